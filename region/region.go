@@ -1,0 +1,88 @@
+// Package region holds the values that stores, routers and the metadata service exchange:
+// key ranges, regions, reports, sizes and timestamps. It does no I/O.
+//
+// Keys are arbitrary bytes, compared bytewise. Nothing in this package copies or changes the
+// slices it is given, except the methods named Clone.
+package region
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+)
+
+// Range is the keys from Start up to, but not including, End. An empty End is the end of the
+// keyspace, so the zero Range holds every key.
+type Range struct {
+	Start, End []byte
+}
+
+// Contains reports whether key lies in r.
+func (r Range) Contains(key []byte) bool {
+	return bytes.Compare(r.Start, key) <= 0 && r.EndsAfter(key)
+}
+
+// EndsAfter reports whether r's end lies beyond key.
+func (r Range) EndsAfter(key []byte) bool {
+	return len(r.End) == 0 || bytes.Compare(key, r.End) < 0
+}
+
+// Overlaps reports whether r and other share a key.
+func (r Range) Overlaps(other Range) bool {
+	return r.EndsAfter(other.Start) && other.EndsAfter(r.Start)
+}
+
+// Equal reports whether r and other hold the same keys.
+func (r Range) Equal(other Range) bool {
+	return bytes.Equal(r.Start, other.Start) && bytes.Equal(r.End, other.End)
+}
+
+// Clone returns a copy of r that shares no memory with it.
+func (r Range) Clone() Range {
+	return Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}
+}
+
+// Epoch dates a region's shape. Version rises with each change of range, and ConfVer with each
+// change of peers. For any one key, Version only rises.
+type Epoch struct {
+	Version, ConfVer uint64
+}
+
+// Compare orders two epochs of one region: by Version, then by ConfVer.
+func (e Epoch) Compare(other Epoch) int {
+	return cmp.Or(cmp.Compare(e.Version, other.Version), cmp.Compare(e.ConfVer, other.ConfVer))
+}
+
+// Region is a range of keys, the stores that hold it, and its size.
+type Region struct {
+	ID    uint64
+	Range Range
+	Epoch Epoch
+	// Leader is the store that leads the region. It is one of Peers.
+	Leader uint64
+	// Term rises with each new leader, and when a leader restarts.
+	Term uint64
+	// Peers are the stores that hold a copy.
+	Peers []uint64
+	// Bytes and Keys are the region's last measured size.
+	Bytes, Keys uint64
+}
+
+// Clone returns a copy of r that shares no memory with it.
+func (r *Region) Clone() Region {
+	c := *r
+	c.Range, c.Peers = r.Range.Clone(), slices.Clone(r.Peers)
+	return c
+}
+
+// Span is one stretch of the map: a region, or a gap that no region covers. A gap has ID 0, and
+// only its Range and Epoch.Version are set. That version is the gap's floor: the version that
+// last covered its keys, which a report must exceed to fill it.
+type Span struct {
+	Region
+	// HeardMillis is when the region's newest report was saved, in Unix milliseconds.
+	HeardMillis int64
+}
+
+// IsGap reports whether no region covers the span.
+func (s *Span) IsGap() bool { return s.ID == 0 }

@@ -1,0 +1,99 @@
+package region
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Limits on what the service accepts.
+const (
+	// MaxKeyBytes is the longest key.
+	MaxKeyBytes = 16 << 10
+	// MaxPeers is the most stores that may hold one region.
+	MaxPeers = 16
+	// MaxPieces is the most regions in one split or merge.
+	MaxPieces = 16384
+	// MaxBatch is the most reports in one message, and the most queries in one lookup.
+	MaxBatch = 16384
+	// MaxMessageBytes is the largest message, a split with all its keys included.
+	MaxMessageBytes = 16 << 20
+)
+
+// ValidateKey says why key cannot be used, if it cannot.
+func ValidateKey(key []byte) error {
+	if len(key) > MaxKeyBytes {
+		return fmt.Errorf("a key of %d bytes is past the limit of %d", len(key), MaxKeyBytes)
+	}
+	return nil
+}
+
+// Validate says why r is not a range, if it is not.
+func (r Range) Validate() error {
+	if err := errors.Join(ValidateKey(r.Start), ValidateKey(r.End)); err != nil {
+		return err
+	}
+	switch {
+	case r.EndsAfter(r.Start):
+		return nil
+	case bytes.Equal(r.Start, r.End):
+		return fmt.Errorf("the range is empty: it starts and ends at %.64q", r.Start)
+	default:
+		return fmt.Errorf("the range is reversed: its start %.64q is after its end %.64q", r.Start, r.End)
+	}
+}
+
+// Validate says what is wrong with r, as far as that can be known without the map.
+func (r *Report) Validate() error {
+	switch {
+	case r.ID == 0:
+		return errors.New("region ID 0 is not allowed")
+	case r.Epoch.Version == 0:
+		return errors.New("version 0 is not allowed: versions start at 1")
+	case r.Leader == 0:
+		return errors.New("the region has no leader: store ID 0 is not allowed")
+	case r.Short:
+		return nil
+	case len(r.Peers) > MaxPeers:
+		return fmt.Errorf("%d peers are past the limit of %d", len(r.Peers), MaxPeers)
+	case !slices.Contains(r.Peers, r.Leader):
+		return fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, r.Peers)
+	}
+	for i, peer := range r.Peers {
+		if slices.Contains(r.Peers[:i], peer) {
+			return fmt.Errorf("store %d is among the peers twice", peer)
+		}
+	}
+	return r.Range.Validate()
+}
+
+// ValidatePieces says what is wrong with a split or merge: each piece must be a valid, full
+// report with an ID of its own, and must start where the one before it ends.
+func ValidatePieces(pieces []Report) error {
+	if len(pieces) == 0 || len(pieces) > MaxPieces {
+		return fmt.Errorf("a split or merge has 1 to %d pieces, not %d", MaxPieces, len(pieces))
+	}
+	seen := make(map[uint64]struct{}, len(pieces))
+	for i := range pieces {
+		piece := &pieces[i]
+		if err := piece.Validate(); err != nil {
+			return fmt.Errorf("piece %d: %w", i, err)
+		}
+		if piece.Short {
+			return fmt.Errorf("piece %d: a split or merge must give its keys", i)
+		}
+		if _, twice := seen[piece.ID]; twice {
+			return fmt.Errorf("piece %d: region ID %d is used twice", i, piece.ID)
+		}
+		seen[piece.ID] = struct{}{}
+		if i == 0 {
+			continue
+		}
+		if end := pieces[i-1].Range.End; len(end) == 0 || !bytes.Equal(end, piece.Range.Start) {
+			return fmt.Errorf("the pieces do not tile: piece %d ends at %.64q but piece %d starts at %.64q",
+				i-1, end, i, piece.Range.Start)
+		}
+	}
+	return nil
+}
