@@ -1,0 +1,109 @@
+// Package refusal is the one set of reasons for which a Quarry server turns a request down, and
+// their form as gRPC statuses. Servers return an *Error from any handler, on any transport, and
+// clients test it with errors.Is.
+package refusal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+// Reason is a kind of refusal. It is an error itself, as a target for errors.Is.
+type Reason quarryv1.Refusal_Reason
+
+// The reasons, as proto/quarry/v1/region.proto describes them.
+const (
+	Invalid      = Reason(quarryv1.Refusal_REASON_INVALID)
+	Unavailable  = Reason(quarryv1.Refusal_REASON_UNAVAILABLE)
+	NotReady     = Reason(quarryv1.Refusal_REASON_NOT_READY)
+	Overloaded   = Reason(quarryv1.Refusal_REASON_OVERLOADED)
+	WrongCluster = Reason(quarryv1.Refusal_REASON_WRONG_CLUSTER)
+	Denied       = Reason(quarryv1.Refusal_REASON_DENIED)
+	NotFound     = Reason(quarryv1.Refusal_REASON_NOT_FOUND)
+	Expired      = Reason(quarryv1.Refusal_REASON_EXPIRED)
+)
+
+var reasons = map[Reason]struct {
+	words string
+	code  codes.Code
+}{
+	Invalid:      {"invalid", codes.InvalidArgument},
+	Unavailable:  {"unavailable", codes.Unavailable},
+	NotReady:     {"not ready", codes.Unavailable},
+	Overloaded:   {"overloaded", codes.ResourceExhausted},
+	WrongCluster: {"wrong cluster", codes.FailedPrecondition},
+	Denied:       {"denied", codes.PermissionDenied},
+	NotFound:     {"not found", codes.NotFound},
+	Expired:      {"expired", codes.OutOfRange},
+}
+
+func (r Reason) Error() string { return reasons[r].words }
+
+// Because returns a refusal for this reason, with its cause in words.
+func (r Reason) Because(format string, args ...any) error {
+	return &Error{Reason: r, Cause: fmt.Sprintf(format, args...)}
+}
+
+// If returns a refusal for this reason whose cause is err, or nil if err is nil.
+func (r Reason) If(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Error{Reason: r, Cause: err.Error()}
+}
+
+// Error is a refusal and its cause.
+type Error struct {
+	Reason Reason
+	Cause  string
+}
+
+func (e *Error) Error() string { return e.Reason.Error() + ": " + e.Cause }
+
+// Unwrap returns the reason.
+func (e *Error) Unwrap() error { return e.Reason }
+
+// GRPCStatus lets a gRPC handler return the refusal as it is.
+func (e *Error) GRPCStatus() *status.Status {
+	plain := status.New(reasons[e.Reason].code, e.Cause)
+	detailed, err := plain.WithDetails(&quarryv1.Refusal{Reason: quarryv1.Refusal_Reason(e.Reason)})
+	if err != nil {
+		return plain
+	}
+	return detailed
+}
+
+// From turns any error, from a gRPC call or a connection, into a refusal. What has no better
+// reason is Unavailable.
+func From(err error) *Error {
+	if refused, ok := errors.AsType[*Error](err); ok {
+		return refused
+	}
+	st := status.Convert(err)
+	for _, detail := range st.Details() {
+		if d, ok := detail.(*quarryv1.Refusal); ok {
+			return &Error{Reason: Reason(d.GetReason()), Cause: st.Message()}
+		}
+	}
+	for _, reason := range []Reason{Invalid, Overloaded, Denied, NotFound, Expired} {
+		if reasons[reason].code == st.Code() {
+			return &Error{Reason: reason, Cause: st.Message()}
+		}
+	}
+	return &Error{Reason: Unavailable, Cause: st.Message()}
+}
+
+// Retryable reports whether the same request may succeed later, or on another server.
+func Retryable(err error) bool {
+	if errors.Is(err, context.Canceled) {
+		return false
+	}
+	reason := From(err).Reason
+	return reason == Unavailable || reason == NotReady || reason == Overloaded
+}

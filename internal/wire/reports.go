@@ -1,0 +1,144 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// The flags that open each report.
+const (
+	flagShort      = 1 << iota
+	flagUnmeasured // no size follows
+	flagNewLeader  // the leader differs from the previous report's, and follows
+	flagJoined     // a further piece of the previous report's split or merge
+	flagsEnd
+)
+
+// ReportEncoder builds a batch of reports. A short heartbeat takes about 15 bytes.
+type ReportEncoder struct {
+	Buf    []byte
+	leader uint64
+}
+
+// Add appends r. If joined, r is a further piece of the split or merge added last.
+func (e *ReportEncoder) Add(r *region.Report, joined bool) {
+	var flags byte
+	if r.Short {
+		flags |= flagShort
+	}
+	if r.Unmeasured {
+		flags |= flagUnmeasured
+	}
+	if r.Leader != e.leader {
+		flags |= flagNewLeader
+	}
+	if joined {
+		flags |= flagJoined
+	}
+	buf := AppendUints(append(e.Buf, flags), r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter)
+	if r.Leader != e.leader {
+		buf, e.leader = binary.AppendUvarint(buf, r.Leader), r.Leader
+	}
+	if !r.Unmeasured {
+		buf = AppendUints(buf, r.Bytes, r.Keys)
+	}
+	if !r.Short {
+		buf = appendCounted(AppendRange(buf, r.Range), r.Peers)
+	}
+	e.Buf = buf
+}
+
+// MaxReportBytes returns an upper bound on the encoded size of r.
+func MaxReportBytes(r *region.Report) int {
+	const varints = 12
+	return len(r.Range.Start) + len(r.Range.End) + binary.MaxVarintLen64*(varints+len(r.Peers))
+}
+
+// ReportBatch holds decoded reports, and is reused from one batch to the next.
+type ReportBatch struct {
+	Reports []region.Report
+	// Joined[i] says that Reports[i] is a further piece of the split or merge before it.
+	Joined []bool
+	peers  []uint64
+}
+
+// Decode replaces the batch with the reports in body.
+func (b *ReportBatch) Decode(body []byte) error {
+	b.Reports, b.Joined, b.peers = b.Reports[:0], b.Joined[:0], b.peers[:0]
+	d := Decode(body)
+	var leader uint64
+	for d.More() {
+		if len(b.Reports) == region.MaxBatch {
+			return fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
+		}
+		flags := d.Uint()
+		if flags >= flagsEnd || flags&flagJoined != 0 && len(b.Reports) == 0 {
+			d.Fail()
+		}
+		b.Reports, b.Joined = slices.Grow(b.Reports, 1)[:len(b.Reports)+1], append(b.Joined, flags&flagJoined != 0)
+		r := &b.Reports[len(b.Reports)-1]
+		*r = region.Report{Short: flags&flagShort != 0, Unmeasured: flags&flagUnmeasured != 0}
+		r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter = d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint()
+		if flags&flagNewLeader != 0 {
+			leader = d.Uint()
+		}
+		r.Leader = leader
+		if !r.Unmeasured {
+			r.Bytes, r.Keys = d.Uint(), d.Uint()
+		}
+		if !r.Short {
+			r.Range, r.Peers = d.Range(), d.uints(&b.peers)
+		}
+	}
+	return d.Err()
+}
+
+// Exception is the verdict on a report that was not saved. The answer to a batch is its log
+// position, then its exceptions in order of Index; every other report was saved.
+type Exception struct {
+	Index   int
+	Verdict region.Verdict
+	// Held is set for an Outdated report, and Cause for an Invalid one.
+	Held  region.Span
+	Cause string
+}
+
+// AppendException appends e to an answer.
+func AppendException(buf []byte, e *Exception) []byte {
+	buf = AppendUints(buf, uint64(e.Index), uint64(e.Verdict))
+	switch e.Verdict {
+	case region.Outdated:
+		return AppendSpan(buf, &e.Held)
+	case region.Invalid:
+		return AppendBytes(buf, []byte(e.Cause))
+	default:
+		return buf
+	}
+}
+
+// DecodeVerdicts reads the answer to a batch of count reports.
+func DecodeVerdicts(body []byte, count int) (position uint64, exceptions []Exception, err error) {
+	d := Decode(body)
+	position = d.Uint()
+	var peers []uint64
+	for next := uint64(0); d.More(); {
+		index, verdict := d.Uint(), d.Uint()
+		if index < next || index >= uint64(count) || verdict > uint64(region.Invalid) {
+			return 0, nil, ErrMalformed
+		}
+		next = index + 1
+		e := Exception{Index: int(index), Verdict: region.Verdict(verdict)}
+		switch e.Verdict {
+		case region.Outdated:
+			d.span(&e.Held, &peers)
+		case region.Invalid:
+			e.Cause = string(d.Bytes())
+		default:
+		}
+		exceptions = append(exceptions, e)
+	}
+	return position, exceptions, d.Err()
+}
