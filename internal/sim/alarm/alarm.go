@@ -1,0 +1,13 @@
+// Package alarm wakes a goroutine on time. An idle Go process waits for its timers in whole
+// milliseconds, so time.Sleep is up to a millisecond late, and an open-loop load generator would
+// add that to every latency it measures.
+//
+// One goroutine at a time may wait on an Alarm. Any goroutine may close it.
+package alarm
+
+import "time"
+
+// WaitUntil returns true once t has come, or false if the Alarm was closed first.
+func (a *Alarm) WaitUntil(t time.Time) bool {
+	return a.wait(max(time.Until(t), time.Nanosecond))
+}
