@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/alecthomas/kong"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const envPrefix = "QUARRY"
+
+// configFile is the path of a file of settings, given by flag or in the environment.
+type configFile string
+
+// BeforeResolve lets the config file supply the flags that were not given.
+func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
+	for _, flag := range ctx.Flags() {
+		if path, ok := ctx.FlagValue(flag).(configFile); ok && path != "" {
+			file, err := readSettings(string(path), ctx.Model)
+			if err != nil {
+				return fmt.Errorf("config file %s: %w", path, err)
+			}
+			ctx.AddResolver(kong.ResolverFunc(file.resolve))
+		}
+	}
+	return nil
+}
+
+// settings holds a config file's values as they would be typed after their flags. One file may
+// serve several commands, so each takes the settings that it has flags for.
+type settings struct {
+	path   string
+	values map[string]string
+}
+
+func readSettings(path string, app *kong.Application) (*settings, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var raw map[string]any
+	if _, err := toml.NewDecoder(transform.NewReader(file, unicode.BOMOverride(transform.Nop))).Decode(&raw); err != nil {
+		return nil, err
+	}
+	flags := allFlags(app)
+	s := &settings{path: path, values: map[string]string{}}
+	for _, written := range slices.Sorted(maps.Keys(raw)) {
+		name := strings.ReplaceAll(strings.ToLower(written), "_", "-")
+		if _, isTable := raw[written].(map[string]any); isTable {
+			return nil, fmt.Errorf("%q is a section, and the file has none: write each setting as name = value", written)
+		}
+		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == name }) {
+			return nil, fmt.Errorf("unknown setting %q: settings are named as the flags are", written)
+		}
+		if _, twice := s.values[name]; twice {
+			return nil, fmt.Errorf("the setting %q is there twice", name)
+		}
+		s.values[name] = asTyped(raw[written])
+	}
+	return s, nil
+}
+
+func asTyped(value any) string {
+	list, isList := value.([]any)
+	if !isList {
+		return fmt.Sprint(value)
+	}
+	words := make([]string, len(list))
+	for i, item := range list {
+		words[i] = fmt.Sprint(item)
+	}
+	return kong.JoinEscaped(words, ',')
+}
+
+func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+	value, inFile := s.values[flag.Name]
+	if !inFile || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+		return nil, nil
+	}
+	// Trying the value here lets a mistake name the file, which kong's own message would not.
+	trial := reflect.New(flag.Target.Type()).Elem()
+	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: kong.Scan().PushTyped(value, kong.FlagValueToken)}, trial); err != nil {
+		return nil, fmt.Errorf("set in %s: %w", s.path, err)
+	}
+	return value, nil
+}
+
+func allFlags(app *kong.Application) []*kong.Flag {
+	var flags []*kong.Flag
+	_ = kong.Visit(app, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok {
+			flags = append(flags, flag)
+		}
+		return next(nil)
+	})
+	return flags
+}
+
+// warnOfUnknownVariables points out a misspelt variable. It cannot refuse one, because Kubernetes
+// sets variables of its own, such as QUARRY_SERVICE_HOST, for a service named quarry.
+func warnOfUnknownVariables(app *kong.Application, stderr io.Writer) {
+	flags := allFlags(app)
+	for _, variable := range os.Environ() {
+		name, _, _ := strings.Cut(variable, "=")
+		if strings.HasPrefix(name, envPrefix+"_") && !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return slices.Contains(flag.Envs, name) }) {
+			fmt.Fprintf(stderr, "quarry: ignoring the environment variable %q, which is no setting\n", name)
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"text/tabwriter"
+
+	"quarry.example/quarry/tlsfolder"
+)
+
+type globalFlags struct {
+	Config   configFile `placeholder:"FILE" help:"TOML file of settings, named as the flags are. Flags and the environment override it."`
+	TLS      string     `name:"tls" placeholder:"FOLDER" help:"Folder with ca.crt, tls.crt and tls.key, as \"quarry certs\" makes. Turns on mutual TLS."`
+	JSON     bool       `name:"json" help:"Write results and logs as JSON."`
+	LogLevel slog.Level `default:"info" help:"Least level to log: debug, info, warn or error."`
+}
+
+// Env is what every command is given.
+type Env struct {
+	Stdout, Stderr io.Writer
+	// Logger writes to Stderr.
+	Logger *slog.Logger
+	// JSON says that results are for a script.
+	JSON bool
+	// TLS is for listening and for dialling. It is nil without --tls.
+	TLS *tls.Config
+}
+
+func (f *globalFlags) env(stdout, stderr io.Writer) (*Env, error) {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	env := &Env{Stdout: stdout, Stderr: stderr, JSON: f.JSON, Logger: slog.New(slog.NewTextHandler(stderr, options))}
+	if f.JSON {
+		env.Logger = slog.New(slog.NewJSONHandler(stderr, options))
+	}
+	if f.TLS != "" {
+		var err error
+		if env.TLS, err = tlsfolder.Load(f.TLS); err != nil {
+			return nil, fmt.Errorf("--tls: %w", err)
+		}
+	}
+	return env, nil
+}
+
+// Print writes a result: value as one line of JSON under --json, and otherwise whatever text
+// writes, with its tab-separated columns aligned.
+func (e *Env) Print(value any, text func(w io.Writer)) error {
+	if e.JSON {
+		return json.NewEncoder(e.Stdout).Encode(value)
+	}
+	table := tabwriter.NewWriter(e.Stdout, 0, 0, 2, ' ', 0)
+	text(table)
+	return table.Flush()
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/alecthomas/kong"
+
+	"quarry.example/quarry/internal/keytext"
+	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/region"
+)
+
+// Key is a key typed as text or hex. It is written the same way in JSON.
+type Key []byte
+
+// Decode reads the argument's own bytes, which kong would first force into UTF-8.
+func (k *Key) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("key")
+	if err != nil {
+		return err
+	}
+	if *k, err = keytext.Parse(token.String()); err != nil {
+		return err
+	}
+	return region.ValidateKey(*k)
+}
+
+// MarshalText writes the key as it would be typed.
+func (k Key) MarshalText() ([]byte, error) { return []byte(keytext.Format(k)), nil }
+
+// rangeFlags are for commands that take a range of keys.
+type rangeFlags struct {
+	From   Key `placeholder:"KEY" xor:"from" help:"First key of the range. Default: the start of the keyspace."`
+	To     Key `placeholder:"KEY" xor:"to" help:"Key at which the range ends, itself left out. Default: the end of the keyspace."`
+	Prefix Key `placeholder:"KEY" xor:"from,to" help:"The range of all keys that start with this."`
+}
+
+func (f *rangeFlags) keyRange() (region.Range, error) {
+	if len(f.Prefix) > 0 {
+		return prefixRange(f.Prefix), nil
+	}
+	keys := region.Range{Start: f.From, End: f.To}
+	if err := keys.Validate(); err != nil {
+		return keys, fmt.Errorf("--from and --to: %w", err)
+	}
+	return keys, nil
+}
+
+func prefixRange(prefix []byte) region.Range {
+	for i, b := range slices.Backward(prefix) {
+		if b != 0xff {
+			return region.Range{Start: prefix, End: append(prefix[:i:i], b+1)}
+		}
+	}
+	return region.Range{Start: prefix}
+}
+
+// clusterFlags are for commands that talk to a running cluster.
+type clusterFlags struct {
+	Endpoints []string `placeholder:"HOST:PORT" default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+}
+
+// listenFlags are for commands that listen.
+type listenFlags struct {
+	Insecure bool `help:"Allow listening beyond loopback without TLS. Anyone who can reach the port can then do anything."`
+}
+
+// check refuses addresses that would be open to the network. Empty ones are not listened on.
+func (f *listenFlags) check(env *Env, addresses ...string) error {
+	for _, address := range addresses {
+		if address == "" {
+			continue
+		}
+		if err := security.CheckListen(address, env.TLS != nil, f.Insecure); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+// Package cli is the quarry command. Each subcommand is a struct in a file of its own, listed in
+// commands, with a method
+//
+//	Run(ctx context.Context, env *Env) error
+//
+// The context ends at the first Ctrl-C or SIGTERM, and a command must then return promptly. Results
+// go to env.Stdout, and everything else to env.Stderr. Every flag can also be set in the
+// environment or in the config file, with no work on the command's part.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
+)
+
+type commands struct {
+	globalFlags
+
+	Certs certsCmd `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
+
+	Version    versionCmd    `cmd:"" help:"Print the version."`
+	Completion completionCmd `cmd:"" help:"Print the line that turns on tab completion in a shell."`
+}
+
+var groups = []kong.Group{
+	{Key: "run", Title: "Run:"},
+	{Key: "map", Title: "Read the map:"},
+	{Key: "data", Title: "Write and follow changes:"},
+	{Key: "operate", Title: "Operate:"},
+}
+
+// Exit codes.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+)
+
+// Main runs the command line and returns the process's exit code.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// A second signal gets the default treatment, and ends a shutdown that hangs.
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, args, os.Stdout, os.Stderr)
+}
+
+// Run is Main with the context and the outputs given.
+func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	var cli commands
+	helped := false
+	parser := kong.Must(&cli,
+		kong.Name("quarry"),
+		kong.Description("Quarry's metadata service: the region map, range sizes and change feeds.\n\n"+
+			"Try \"quarry up --demo\". Keys are text, or hex after 0x."),
+		kong.Writers(stdout, stderr),
+		kong.Exit(func(int) { helped = true }),
+		kong.DefaultEnvars(envPrefix),
+		kong.ExplicitGroups(groups),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}),
+		kong.BindFor(ctx),
+	)
+	if kongplete.Complete(parser); helped {
+		return 0
+	}
+	parsed, err := parser.Parse(args)
+	if helped {
+		return 0
+	}
+	if err != nil {
+		fmt.Fprintf(stderr, "quarry: %v\nSee \"%s --help\".\n", err, commandPath(err))
+		return exitUsage
+	}
+	warnOfUnknownVariables(parser.Model, stderr)
+	env, err := cli.env(stdout, stderr)
+	if err == nil {
+		err = parsed.Run(env)
+	}
+	if err != nil {
+		fmt.Fprintf(stderr, "quarry: %v\n", err)
+		return exitFailure
+	}
+	return 0
+}
+
+// commandPath names as much of the command as was understood before a mistake.
+func commandPath(err error) string {
+	if mistake, ok := errors.AsType[*kong.ParseError](err); ok && mistake.Context != nil && mistake.Context.Selected() != nil {
+		return mistake.Context.Selected().FullPath()
+	}
+	return "quarry"
+}

@@ -1,0 +1,77 @@
+// Package keytext turns keys, which are arbitrary bytes, into words that people can type and read.
+//
+// A word that starts with 0x is hex, in either case. Any other word stands for its own bytes. Show
+// keys only through this package: what it returns never holds a control character.
+package keytext
+
+import (
+	"encoding/hex"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"quarry.example/quarry/region"
+)
+
+// Parse returns the bytes that word stands for.
+func Parse(word string) ([]byte, error) {
+	if !isHex(word) {
+		return []byte(word), nil
+	}
+	key, err := hex.DecodeString(word[2:])
+	if err != nil {
+		return nil, fmt.Errorf("%.64q starts with 0x but is not pairs of hex digits; as text, it is written %.130s",
+			word, toHex([]byte(word)))
+	}
+	return key, nil
+}
+
+// Format returns a word that Parse turns back into key: the key itself if it is printable text,
+// and hex if not.
+func Format(key []byte) string {
+	text := string(key)
+	if isHex(text) || !utf8.Valid(key) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return toHex(key)
+	}
+	return text
+}
+
+var bareWord = regexp.MustCompile(`^[\w./:@%+,][\w./:@%+,=-]*$`)
+
+// Quote is Format for tables and messages: the result can be pasted into a shell as one argument,
+// and is never mistaken for a flag.
+func Quote(key []byte) string {
+	word := Format(key)
+	switch {
+	case bareWord.MatchString(word):
+		return word
+	case strings.HasPrefix(word, "-") || strings.ContainsAny(word, `'\`):
+		return toHex(key)
+	default:
+		return "'" + word + "'"
+	}
+}
+
+// Bounds quotes both ends of r, naming the ends of the keyspace (start) and (end).
+func Bounds(r region.Range) (start, end string) {
+	start, end = "(start)", "(end)"
+	if len(r.Start) > 0 {
+		start = Quote(r.Start)
+	}
+	if len(r.End) > 0 {
+		end = Quote(r.End)
+	}
+	return start, end
+}
+
+// Range writes r as "start .. end".
+func Range(r region.Range) string {
+	start, end := Bounds(r)
+	return start + " .. " + end
+}
+
+func isHex(word string) bool { return strings.HasPrefix(word, "0x") || strings.HasPrefix(word, "0X") }
+
+func toHex(key []byte) string { return "0x" + hex.EncodeToString(key) }

@@ -1,0 +1,130 @@
+// Package security decides who may do what. A caller's role comes from its certificate, and one
+// table (policy.go) lists the roles that may perform each operation.
+//
+// Every listener must pass its address to CheckListen. A gRPC server installs ServerOptions, an
+// HTTP server wraps its handler in GuardHTTP, and any other protocol calls Identity.May before it
+// serves a connection. Code that accepts a store's word must also call Identity.SpeaksFor.
+//
+// Without TLS there are no identities, and every caller may do everything.
+package security
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// ErrDenied is wrapped by every refusal.
+var ErrDenied = errors.New("permission denied")
+
+// Role is what a certificate's holder is to the cluster.
+type Role string
+
+// The roles.
+const (
+	Replica    Role = "replica"
+	Store      Role = "store"
+	Feed       Role = "feed"
+	Reader     Role = "reader"
+	Subscriber Role = "subscriber"
+	Admin      Role = "admin"
+)
+
+// Roles lists every role.
+var Roles = []Role{Replica, Store, Feed, Reader, Subscriber, Admin}
+
+// Stores is an inclusive range of store IDs.
+type Stores struct{ First, Last uint64 }
+
+// AllStores holds every store ID.
+var AllStores = Stores{First: 1, Last: math.MaxUint64}
+
+// UnmarshalText reads "7" or "1-600".
+func (s *Stores) UnmarshalText(text []byte) error {
+	first, last, isRange := strings.Cut(string(text), "-")
+	if !isRange {
+		last = first
+	}
+	low, errLow := strconv.ParseUint(first, 10, 64)
+	high, errHigh := strconv.ParseUint(last, 10, 64)
+	if errLow != nil || errHigh != nil || low == 0 || high < low {
+		return fmt.Errorf("%q is neither a store ID, such as 7, nor a range of them, such as 1-600", text)
+	}
+	*s = Stores{First: low, Last: high}
+	return nil
+}
+
+// String writes the range as UnmarshalText reads it.
+func (s Stores) String() string {
+	if s.First == s.Last {
+		return strconv.FormatUint(s.First, 10)
+	}
+	return fmt.Sprintf("%d-%d", s.First, s.Last)
+}
+
+// Identity is who is at the other end of a connection. The zero Identity may do nothing.
+type Identity struct {
+	Role Role
+	// Stores are the stores that a holder of the Store role speaks for.
+	Stores Stores
+	// plaintext marks a caller on a listener without TLS.
+	plaintext bool
+}
+
+// A certificate names its role in a URI, such as quarry://reader or quarry://store/7.
+const uriScheme = "quarry"
+
+func (id Identity) uri() *url.URL {
+	uri := &url.URL{Scheme: uriScheme, Host: string(id.Role)}
+	if id.Role == Store {
+		uri.Path = "/" + id.Stores.String()
+	}
+	return uri
+}
+
+// Peer returns the identity of a connection's other end, given the state after its handshake, or
+// nil for a connection without TLS.
+func Peer(state *tls.ConnectionState) Identity {
+	if state == nil {
+		return Identity{plaintext: true}
+	}
+	if len(state.VerifiedChains) == 0 {
+		return Identity{}
+	}
+	for _, uri := range state.VerifiedChains[0][0].URIs {
+		id := Identity{Role: Role(uri.Host)}
+		if uri.Scheme != uriScheme || !slices.Contains(Roles, id.Role) {
+			continue
+		}
+		if id.Role != Store || id.Stores.UnmarshalText([]byte(strings.TrimPrefix(uri.Path, "/"))) == nil {
+			return id
+		}
+	}
+	return Identity{}
+}
+
+// SpeaksFor says why the holder may not act as the given store, if it may not. It is cheap enough
+// to call for every report.
+func (id Identity) SpeaksFor(store uint64) error {
+	if id.plaintext || id.Role == Admin || id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last {
+		return nil
+	}
+	return fmt.Errorf("%w: %s cannot speak for store %d", ErrDenied, id, store)
+}
+
+// String describes the identity for a refusal.
+func (id Identity) String() string {
+	switch id.Role {
+	case "":
+		return "a certificate that names no role"
+	case Store:
+		return "the certificate of store " + id.Stores.String()
+	default:
+		return "a certificate with the role " + string(id.Role)
+	}
+}

@@ -1,0 +1,59 @@
+package security
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Operations other than gRPC methods, which go by their full names.
+const (
+	// OpRaft is the traffic between replicas.
+	OpRaft = "replicate"
+	// OpReport is saving heartbeats, splits and merges.
+	OpReport = "report"
+	// OpRead is any read of the map, its sizes or the cluster's state.
+	OpRead = "read"
+	// OpCapture is taking changes from a store, or from another feed server.
+	OpCapture = "capture"
+	// OpSubscribe is taking changes from a feed server.
+	OpSubscribe = "subscribe"
+	// OpHandover is one store passing a region to another.
+	OpHandover = "hand over"
+	// OpWrite is writing keys to a simulated store.
+	OpWrite = "write"
+	// OpProfile is taking a profile of a running server.
+	OpProfile = "profile"
+)
+
+// policy lists who, besides administrators, may perform each operation. A row that ends in a slash
+// covers the methods of a gRPC service that have no row of their own. Whatever is not listed is for
+// administrators alone.
+var policy = map[string][]Role{
+	OpRaft:      {Replica},
+	OpReport:    {Store},
+	OpRead:      Roles,
+	OpCapture:   {Feed},
+	OpSubscribe: {Subscriber, Feed},
+	OpHandover:  {Store},
+	OpWrite:     {Store},
+
+	"/grpc.health.v1.Health/":                    Roles,
+	"/grpc.reflection.v1.ServerReflection/":      Roles,
+	"/grpc.reflection.v1alpha.ServerReflection/": Roles,
+}
+
+// May says why the holder may not perform operation, if it may not.
+func (id Identity) May(operation string) error {
+	allowed, listed := policy[operation]
+	if !listed {
+		allowed = policy[operation[:strings.LastIndexByte(operation, '/')+1]]
+	}
+	if id.plaintext || id.Role == Admin || slices.Contains(allowed, id.Role) {
+		return nil
+	}
+	if !slices.Contains(allowed, Admin) {
+		allowed = append(slices.Clone(allowed), Admin)
+	}
+	return fmt.Errorf("%w: %q takes one of the roles %v, and this is %s", ErrDenied, operation, allowed, id)
+}
