@@ -1,0 +1,42 @@
+package localcluster
+
+import (
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// startChild starts cmd on the given CPUs, or on any if there are none. The caller's goroutine must
+// last as long as the child: the child inherits that thread's affinity, and dies when the thread does.
+func startChild(cmd *exec.Cmd, cpus []int) error {
+	runtime.LockOSThread()
+	if len(cpus) > 0 {
+		var set unix.CPUSet
+		for _, cpu := range cpus {
+			set.Set(cpu)
+		}
+		if err := unix.SchedSetaffinity(0, &set); err != nil {
+			return err
+		}
+	}
+	// In a group of its own the child misses the terminal's Ctrl-C, and is stopped in order instead.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return cmd.Start()
+}
+
+// usableCPUs lists the CPUs that children can be bound to.
+func usableCPUs() []int {
+	var set unix.CPUSet
+	if unix.SchedGetaffinity(0, &set) != nil {
+		return nil
+	}
+	var cpus []int
+	for cpu := 0; len(cpus) < set.Count(); cpu++ {
+		if set.IsSet(cpu) {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus
+}

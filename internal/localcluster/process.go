@@ -1,0 +1,216 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// stopTimeout is how long a process has to end by itself before Stop kills it.
+	stopTimeout  = 10 * time.Second
+	pollInterval = 10 * time.Millisecond
+	logTailLines = 15
+)
+
+// Process is one child, through all its restarts. Its methods are safe for concurrent use.
+type Process struct {
+	// Name is unique in the cluster, and Role is one of the Role constants.
+	Name, Role string
+	// Addr is a loopback address reserved for the process, and HTTPAddr a second one.
+	Addr, HTTPAddr string
+	// DataDir is its disk, and LogPath takes its output.
+	DataDir, LogPath string
+
+	cluster *Cluster
+	args    []string
+	env     []string
+	cpus    []int
+
+	mu   sync.Mutex
+	life *life // nil while the process is not running
+	past Usage // of the lives that have ended
+}
+
+// life is one run of a process.
+type life struct {
+	os       *os.Process
+	ended    chan struct{}
+	expected bool // its end was asked for
+}
+
+// Usage is what a process has consumed, over all its restarts.
+type Usage struct {
+	CPU time.Duration
+	// PeakRSSBytes is known on Linux only.
+	PeakRSSBytes uint64
+}
+
+// Start runs the process again, with the same arguments. It does not wait for it to listen, and
+// does nothing if the process is running.
+func (p *Process) Start() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != nil {
+		return nil
+	}
+	log, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.cluster.config.Binary, p.args...)
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, p.env
+	run := &life{ended: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		err := startChild(cmd, p.cpus)
+		if started <- err; err == nil {
+			p.reap(cmd, run)
+		}
+	}()
+	if err := <-started; err != nil {
+		return fmt.Errorf("starting %s: %w", p.Name, err)
+	}
+	run.os, p.life = cmd.Process, run
+	return nil
+}
+
+func (p *Process) reap(cmd *exec.Cmd, run *life) {
+	_ = cmd.Wait() // The state says how it ended.
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.life = nil
+	p.past.CPU += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	if !run.expected && !cmd.ProcessState.Success() {
+		p.cluster.fail(fmt.Errorf("%s ended by itself (%s):\n%s", p.Name, cmd.ProcessState, p.LogTail()))
+	}
+	close(run.ended)
+}
+
+// Kill ends the process abruptly, and returns once it is gone.
+func (p *Process) Kill() { <-p.end(syscall.SIGKILL) }
+
+// Stop asks the process to end, and returns once it is gone.
+func (p *Process) Stop() {
+	ended := p.end(syscall.SIGTERM)
+	p.Resume()
+	select {
+	case <-ended:
+	case <-time.After(stopTimeout):
+		p.Kill()
+	}
+}
+
+func (p *Process) end(signal os.Signal) <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil {
+		ended := make(chan struct{})
+		close(ended)
+		return ended
+	}
+	p.past.PeakRSSBytes = p.usage().PeakRSSBytes
+	p.life.expected = true
+	_ = p.life.os.Signal(signal) // It fails only if the process has just ended.
+	return p.life.ended
+}
+
+// Pause freezes the process, leaving its connections open.
+func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+
+// Resume thaws the process.
+func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
+
+func (p *Process) signal(signal os.Signal) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != nil {
+		_ = p.life.os.Signal(signal) // It fails only if the process has just ended.
+	}
+}
+
+// Wipe kills the process and empties its disk.
+func (p *Process) Wipe() error {
+	p.Kill()
+	return os.RemoveAll(p.DataDir)
+}
+
+// PID returns the process's ID, or 0 if it is not running.
+func (p *Process) PID() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil {
+		return 0
+	}
+	return p.life.os.Pid
+}
+
+// Usage returns what the process has consumed so far.
+func (p *Process) Usage() Usage {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.usage()
+}
+
+func (p *Process) usage() Usage {
+	usage := p.past
+	if p.life == nil {
+		return usage
+	}
+	proc, err := procfs.NewProc(p.life.os.Pid)
+	if err != nil {
+		return usage
+	}
+	if stat, err := proc.Stat(); err == nil {
+		usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	if status, err := proc.NewStatus(); err == nil {
+		usage.PeakRSSBytes = max(usage.PeakRSSBytes, status.VmHWM)
+	}
+	return usage
+}
+
+// WaitListening returns once the process accepts connections on Addr.
+func (p *Process) WaitListening(ctx context.Context) error {
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.Addr)
+		if err == nil {
+			return conn.Close()
+		}
+		if p.PID() == 0 {
+			return fmt.Errorf("%s ended before it listened:\n%s", p.Name, p.LogTail())
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("waiting for %s to listen: %w", p.Name, errors.Join(context.Cause(ctx), err))
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// LogTail returns the end of the process's output or, if it panicked, the start of the panic.
+func (p *Process) LogTail() string {
+	log, err := os.ReadFile(p.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	first := slices.IndexFunc(lines, func(line string) bool {
+		return strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") || line == "WARNING: DATA RACE"
+	})
+	if first >= 0 {
+		return strings.Join(lines[first:min(len(lines), first+3*logTailLines)], "\n")
+	}
+	return strings.Join(lines[max(0, len(lines)-logTailLines):], "\n")
+}
