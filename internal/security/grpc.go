@@ -4,10 +4,8 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 )
 
 // PeerOf returns the identity of a gRPC handler's caller. A server that uses TLS must give gRPC a
@@ -17,7 +15,7 @@ func PeerOf(ctx context.Context) Identity {
 	if !ok {
 		return Identity{}
 	}
-	if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
+	if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok && info.State.HandshakeComplete {
 		return Peer(&info.State)
 	}
 	return Peer(nil)
@@ -27,23 +25,16 @@ func PeerOf(ctx context.Context) Identity {
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if err := admit(ctx, info.FullMethod); err != nil {
+			if err := PeerOf(ctx).May(info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handle(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if err := admit(stream.Context(), info.FullMethod); err != nil {
+			if err := PeerOf(stream.Context()).May(info.FullMethod); err != nil {
 				return err
 			}
 			return handle(server, stream)
 		}),
 	}
-}
-
-func admit(ctx context.Context, method string) error {
-	if err := PeerOf(ctx).May(method); err != nil {
-		return status.Error(codes.PermissionDenied, err.Error())
-	}
-	return nil
 }

@@ -10,17 +10,16 @@ package security
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-)
 
-// ErrDenied is wrapped by every refusal.
-var ErrDenied = errors.New("permission denied")
+	"quarry.example/quarry/internal/refusal"
+)
 
 // Role is what a certificate's holder is to the cluster.
 type Role string
@@ -87,6 +86,14 @@ func (id Identity) uri() *url.URL {
 	return uri
 }
 
+// PeerOfConn returns the identity of the other end of a connection that has been read from.
+func PeerOfConn(conn net.Conn) Identity {
+	if secured, ok := conn.(*tls.Conn); ok {
+		return Peer(new(secured.ConnectionState()))
+	}
+	return Peer(nil)
+}
+
 // Peer returns the identity of a connection's other end, given the state after its handshake, or
 // nil for a connection without TLS.
 func Peer(state *tls.ConnectionState) Identity {
@@ -114,7 +121,7 @@ func (id Identity) SpeaksFor(store uint64) error {
 	if id.plaintext || id.Role == Admin || id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last {
 		return nil
 	}
-	return fmt.Errorf("%w: %s cannot speak for store %d", ErrDenied, id, store)
+	return refusal.Denied.Because("%s cannot speak for store %d", id, store)
 }
 
 // String describes the identity for a refusal.

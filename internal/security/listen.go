@@ -7,6 +7,8 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+
+	"quarry.example/quarry/internal/refusal"
 )
 
 // CheckListen refuses an address that other machines can reach, unless the listener is secured
@@ -50,7 +52,7 @@ func checkHost(r *http.Request, ownHost string) error {
 	if r.TLS != nil || net.ParseIP(host) != nil || isLoopback(host) || strings.EqualFold(host, ownHost) {
 		return nil
 	}
-	return fmt.Errorf("%w: without TLS, ask for this server by its IP address or by the name it listens on, not as %q", ErrDenied, host)
+	return refusal.Denied.Because("without TLS, ask for this server by its IP address or by the name it listens on, not as %q", host)
 }
 
 // checkOrigin covers GET too, unlike http.CrossOriginProtection: a GET here can start a profile or
@@ -62,7 +64,7 @@ func checkOrigin(r *http.Request) error {
 	asPost := *r
 	asPost.Method = http.MethodPost
 	if http.NewCrossOriginProtection().Check(&asPost) != nil {
-		return fmt.Errorf("%w: the request comes from a page on another origin", ErrDenied)
+		return refusal.Denied.Because("the request comes from a page on another origin")
 	}
 	return nil
 }

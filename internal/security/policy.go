@@ -1,9 +1,10 @@
 package security
 
 import (
-	"fmt"
 	"slices"
 	"strings"
+
+	"quarry.example/quarry/internal/refusal"
 )
 
 // Operations other than gRPC methods, which go by their full names.
@@ -38,6 +39,27 @@ var policy = map[string][]Role{
 	OpHandover:  {Store},
 	OpWrite:     {Store},
 
+	"/quarry.v1.MapService/RegisterStore":      {Store},
+	"/quarry.v1.MapService/Report":             {Store},
+	"/quarry.v1.MapService/AllocateIds":        {Store},
+	"/quarry.v1.MapService/AllocateTimestamps": {Store, Feed, Subscriber},
+	"/quarry.v1.MapService/Lookup":             Roles,
+	"/quarry.v1.MapService/LookupStream":       Roles,
+	"/quarry.v1.MapService/Scan":               Roles,
+	"/quarry.v1.MapService/Watch":              Roles,
+	"/quarry.v1.MapService/ListStores":         Roles,
+	"/quarry.v1.MapService/Size":               Roles,
+	"/quarry.v1.MapService/Cut":                Roles,
+	"/quarry.v1.MapService/StoreTotals":        Roles,
+
+	"/quarry.v1.ClusterService/Status": Roles,
+
+	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
+	"/quarry.v1.FeedRegistryService/ListFeedServers":    Roles,
+	"/quarry.v1.FeedRegistryService/SaveSubscription":   {Subscriber, Feed},
+	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,
+	"/quarry.v1.FeedRegistryService/GetRetention":       Roles,
+
 	"/grpc.health.v1.Health/":                    Roles,
 	"/grpc.reflection.v1.ServerReflection/":      Roles,
 	"/grpc.reflection.v1alpha.ServerReflection/": Roles,
@@ -55,5 +77,5 @@ func (id Identity) May(operation string) error {
 	if !slices.Contains(allowed, Admin) {
 		allowed = append(slices.Clone(allowed), Admin)
 	}
-	return fmt.Errorf("%w: %q takes one of the roles %v, and this is %s", ErrDenied, operation, allowed, id)
+	return refusal.Denied.Because("%s takes one of the roles %v, and this is %s", operation, allowed, id)
 }

@@ -1,0 +1,142 @@
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/tlsfolder"
+)
+
+func newAuthority(t *testing.T) *Authority {
+	authority, created, err := OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	require.True(t, created)
+	return authority
+}
+
+func issue(t *testing.T, authority *Authority, id Identity, hosts ...string) *tls.Config {
+	dir := filepath.Join(t.TempDir(), "holder")
+	require.NoError(t, authority.Issue(dir, id, hosts, time.Hour))
+	config, err := tlsfolder.Load(dir)
+	require.NoError(t, err)
+	return config
+}
+
+// registry accepts a store from whoever speaks for it.
+type registry struct {
+	quarryv1.UnimplementedMapServiceServer
+}
+
+func (registry) RegisterStore(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
+	return &quarryv1.RegisterStoreResponse{}, PeerOf(ctx).SpeaksFor(request.GetStore().GetId())
+}
+
+func serveRegistry(t *testing.T, config *tls.Config) (register func(*tls.Config, uint64) codes.Code) {
+	server, err := port.Listen("127.0.0.1:0", config, ServerOptions()...)
+	require.NoError(t, err)
+	quarryv1.RegisterMapServiceServer(server.GRPC, registry{})
+	var serving sync.WaitGroup
+	serving.Go(func() { server.Serve(t.Context()) })
+	t.Cleanup(serving.Wait)
+	return func(caller *tls.Config, store uint64) codes.Code {
+		conn, err := port.DialGRPC(server.Address(), caller)
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = quarryv1.NewMapServiceClient(conn).RegisterStore(t.Context(), &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: store}})
+		return status.Code(err)
+	}
+}
+
+func TestRolesComeFromCertificates(t *testing.T) {
+	authority := newAuthority(t)
+	register := serveRegistry(t, issue(t, authority, Identity{Role: Replica}, "127.0.0.1"))
+
+	store := issue(t, authority, Identity{Role: Store, Stores: Stores{First: 7, Last: 9}})
+	for id, want := range map[uint64]codes.Code{6: codes.PermissionDenied, 7: codes.OK, 9: codes.OK, 10: codes.PermissionDenied} {
+		require.Equal(t, want, register(store, id), "store %d", id)
+	}
+	require.Equal(t, codes.OK, register(issue(t, authority, Identity{Role: Admin}), 1))
+	for _, role := range []Role{Replica, Feed, Reader, Subscriber, "owner"} {
+		require.Equal(t, codes.PermissionDenied, register(issue(t, authority, Identity{Role: role}), 7), role)
+	}
+
+	foreign := issue(t, newAuthority(t), Identity{Role: Admin})
+	foreign.RootCAs = store.RootCAs
+	require.Equal(t, codes.Unavailable, register(foreign, 7), "signed by another authority")
+	require.Equal(t, codes.Unavailable, register(&tls.Config{RootCAs: store.RootCAs}, 7), "no certificate")
+	require.Equal(t, codes.Unavailable, register(nil, 7), "no TLS")
+}
+
+func TestWithoutTLSEveryoneMay(t *testing.T) {
+	require.Equal(t, codes.OK, serveRegistry(t, nil)(nil, 7))
+}
+
+func TestUnlistedOperationsAreForAdministrators(t *testing.T) {
+	for _, operation := range []string{OpProfile, "/quarry.v1.ClusterService/RemoveMember", "/quarry.v1.MapService/Future", ""} {
+		for _, role := range Roles {
+			require.Equal(t, role == Admin, Identity{Role: role}.May(operation) == nil, "%s by %s", operation, role)
+		}
+	}
+	require.ErrorIs(t, Identity{}.May(OpRead), refusal.Denied)
+}
+
+func TestCheckListen(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:1", "[::1]:1", "localhost:1"} {
+		require.NoError(t, CheckListen(address, false, false))
+	}
+	for _, address := range []string{":1", "0.0.0.0:1", "[::]:1", "192.0.2.1:1", "meta.example:1"} {
+		require.ErrorContains(t, CheckListen(address, false, false), "--insecure")
+		require.NoError(t, CheckListen(address, true, false))
+		require.NoError(t, CheckListen(address, false, true))
+	}
+	require.ErrorContains(t, CheckListen("7400", true, true), "HOST:PORT")
+}
+
+func TestGuardHTTP(t *testing.T) {
+	guarded := GuardHTTP(OpRead, "meta.example", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for _, test := range []struct {
+		url, header, value string
+		want               int
+	}{
+		{"http://127.0.0.1:7480/v1/size", "Accept", "*/*", http.StatusOK},
+		{"http://meta.example:7480/v1/size", "Sec-Fetch-Site", "same-origin", http.StatusOK},
+		{"http://localhost:7480/", "Sec-Fetch-Site", "cross-site", http.StatusOK},
+		{"http://localhost:7480/v1/size", "Sec-Fetch-Site", "cross-site", http.StatusForbidden},
+		{"http://localhost:7480/v1/size", "Sec-Fetch-Site", "same-site", http.StatusForbidden},
+		{"http://localhost:7480/v1/size", "Origin", "http://localhost:3000", http.StatusForbidden},
+		{"http://rebound.example:7480/v1/size", "Sec-Fetch-Site", "same-origin", http.StatusForbidden},
+	} {
+		request, response := httptest.NewRequest(http.MethodGet, test.url, nil), httptest.NewRecorder()
+		request.Header.Set(test.header, test.value)
+		guarded.ServeHTTP(response, request)
+		require.Equal(t, test.want, response.Code, "%+v", test)
+	}
+}
+
+func FuzzStores(f *testing.F) {
+	for _, seed := range []string{"7", "1-600", "0", "9-3", "-"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var read, again Stores
+		if read.UnmarshalText([]byte(text)) != nil {
+			return
+		}
+		require.True(t, 0 < read.First && read.First <= read.Last)
+		require.NoError(t, again.UnmarshalText([]byte(read.String())))
+		require.Equal(t, read, again)
+	})
+}
