@@ -1,0 +1,41 @@
+#!/usr/bin/env bash
+# Sourced by .ci/run. Puts the checks' tools in bin/, and takes missing programs from Debian.
+
+export GOBIN=$PWD/bin
+export PATH=$GOBIN:$PATH
+
+go_tools=(
+  github.com/bufbuild/buf/cmd/buf@v1.75.0
+  github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4
+  github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+  google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
+  google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+)
+
+install_tools() {
+  local tool program missing=()
+  for tool in "${go_tools[@]}"; do
+    go install "$tool"
+  done
+  for program in chromium curl promtool shellcheck; do
+    command -v "$program" >/dev/null || missing+=("$program")
+  done
+  if [ ${#missing[@]} -gt 0 ]; then
+    apt-get update -qq
+  fi
+  for program in "${missing[@]}"; do
+    if [ "$program" = promtool ]; then
+      unpack_promtool
+    else
+      DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$program"
+    fi
+  done
+}
+
+# Installing the package would also start a Prometheus server.
+unpack_promtool() (
+  cd "$GOBIN" || exit
+  apt-get download -qq prometheus
+  dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=3 ./usr/bin/promtool
+  rm prometheus_*.deb
+)
