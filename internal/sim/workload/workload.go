@@ -1,0 +1,268 @@
+// Package workload reads the files that describe a simulated cluster and its load.
+//
+// Callers get a Workload from Open or Parse, which fill in every default and refuse what makes no
+// sense. One that is changed afterwards must pass Validate again. A Workload is then read-only,
+// and may be shared between goroutines.
+package workload
+
+import (
+	"math"
+	"time"
+)
+
+// Workload is one run of the simulator.
+type Workload struct {
+	Name string `json:"name"`
+	Seed uint64 `json:"seed"`
+	// Duration is the length of the load.
+	Duration    Seconds    `json:"duration_s"`
+	Cluster     Cluster    `json:"cluster"`
+	Keys        Keys       `json:"keys"`
+	Heartbeats  Heartbeats `json:"heartbeats"`
+	Delivery    Delivery   `json:"delivery"`
+	Load        []Load     `json:"load"`
+	Subscribers []Cohort   `json:"subscribers"`
+	Events      []Event    `json:"events"`
+	Limits      Limits     `json:"limits"`
+}
+
+// Seconds is a time or a duration in seconds.
+type Seconds float64
+
+// Duration converts s.
+func (s Seconds) Duration() time.Duration { return time.Duration(math.Round(float64(s) * 1e9)) }
+
+// Millis is a duration in milliseconds.
+type Millis float64
+
+// Duration converts m.
+func (m Millis) Duration() time.Duration { return time.Duration(math.Round(float64(m) * 1e6)) }
+
+// Cluster is the processes, the stores and the initial regions.
+type Cluster struct {
+	Replicas int `json:"replicas"`
+	Stores   int `json:"stores"`
+	// StoreHosts is never more than Stores.
+	StoreHosts  int `json:"store_hosts"`
+	FeedServers int `json:"feed_servers"`
+	Regions     int `json:"regions"`
+	// StoreSkew is the Zipf exponent of leaders per store.
+	StoreSkew   float64 `json:"store_skew"`
+	RegionBytes Dist    `json:"region_bytes"`
+}
+
+// The kinds of key suffix.
+const (
+	SuffixRandom  = "random"
+	SuffixCounter = "counter"
+	SuffixText    = "text"
+)
+
+// Keys is the shape of keys: a shared prefix, a group's prefix and a suffix.
+type Keys struct {
+	SharedPrefixBytes int `json:"shared_prefix_bytes"`
+	Groups            int `json:"groups"`
+	// GroupSkew is the Zipf exponent of regions per group.
+	GroupSkew        float64 `json:"group_skew"`
+	GroupPrefixBytes Dist    `json:"group_prefix_bytes"`
+	Suffix           string  `json:"suffix"`
+	SuffixBytes      Dist    `json:"suffix_bytes"`
+}
+
+// The ways in which heartbeats fall due over their period.
+const (
+	PhaseSpread   = "spread"
+	PhasePerStore = "per_store"
+	PhaseAligned  = "aligned"
+)
+
+// Heartbeats is when regions report.
+type Heartbeats struct {
+	Interval Seconds `json:"interval_s"`
+	Phase    string  `json:"phase"`
+	Burst    Millis  `json:"burst_ms"`
+	// Tick is the stores' timer. With 0, each heartbeat is due by itself.
+	Tick            Millis  `json:"tick_ms"`
+	ChangedFraction float64 `json:"changed_fraction"`
+}
+
+// Delivery is how reports are held back and repeated.
+type Delivery struct {
+	LateFraction      float64 `json:"late_fraction"`
+	DuplicateFraction float64 `json:"duplicate_fraction"`
+	LateMillis        Dist    `json:"late_ms"`
+}
+
+// Span is a stretch of the initial regions in key order, as two fractions.
+type Span [2]float64
+
+// Everything is the span of the whole keyspace.
+var Everything = Span{0, 1}
+
+// The ways to pick a place in a span.
+const (
+	PickUniform = "uniform"
+	PickZipf    = "zipf"
+	PickTail    = "tail"
+	PickSweep   = "sweep"
+)
+
+// Where says where and when a load entry or a cohort of subscribers acts.
+type Where struct {
+	From Seconds `json:"from_s"`
+	// To is 0 for the end of the run.
+	To     Seconds `json:"to_s"`
+	Span   Span    `json:"span"`
+	Pick   string  `json:"pick"`
+	Skew   float64 `json:"skew"`
+	Points int     `json:"points"`
+	// Width is a range's length in regions, or nil for the whole span.
+	Width *Dist `json:"width"`
+}
+
+// Until returns when the entry ends, in a run of the given length. A length of 0 is a run without
+// an end.
+func (w *Where) Until(run Seconds) time.Duration {
+	end := time.Duration(math.MaxInt64)
+	for _, limit := range []Seconds{w.To, run} {
+		if limit > 0 {
+			end = min(end, limit.Duration())
+		}
+	}
+	return end
+}
+
+// The kinds of load.
+const (
+	Split  = "split"
+	Merge  = "merge"
+	Move   = "move"
+	Write  = "write"
+	Lookup = "lookup"
+	Size   = "size"
+	Scan   = "scan"
+)
+
+// BackToBack is the rate of an entry whose clients each start a call when their last one ends.
+const BackToBack = -1
+
+// Load is one stream of work.
+type Load struct {
+	Kind string `json:"kind"`
+	Where
+	// PerSecond is the Poisson rate in total. For reads it may be BackToBack.
+	PerSecond      float64 `json:"per_s"`
+	Clients        int     `json:"clients"`
+	Batch          Dist    `json:"batch"`
+	ValueBytes     Dist    `json:"value_bytes"`
+	DeleteFraction float64 `json:"delete_fraction"`
+	HoldMillis     Dist    `json:"hold_ms"`
+}
+
+// IsRead reports whether routers issue the entry's work. Stores do the rest.
+func (l *Load) IsRead() bool { return l.Kind == Lookup || l.Kind == Size || l.Kind == Scan }
+
+// Cohort is a number of like subscribers.
+type Cohort struct {
+	Where
+	Count int `json:"count"`
+	// ReadPerSecond is 0 for no cap.
+	ReadPerSecond float64 `json:"read_per_s"`
+	Rewind        Seconds `json:"rewind_s"`
+}
+
+// What an event does.
+const (
+	Kill     = "kill"
+	Wipe     = "wipe"
+	Rollback = "rollback"
+	Pause    = "pause"
+	Isolate  = "isolate"
+	Resize   = "resize"
+	Quiesce  = "quiesce"
+)
+
+// What an event is done to.
+const (
+	TargetLeader      = "leader"
+	TargetFollower    = "follower"
+	TargetReplicas    = "replicas"
+	TargetStores      = "stores"
+	TargetStoreHost   = "store_host"
+	TargetSubscribers = "subscribers"
+	TargetFeedServer  = "feed_server"
+)
+
+// Event is a fault, or another change that is made during the run.
+type Event struct {
+	At Seconds `json:"at_s"`
+	// For is nil for an event that is never undone.
+	For    *Seconds `json:"for_s"`
+	Do     string   `json:"do"`
+	Target string   `json:"target"`
+	// Fraction is 1 if the file names no share of the target.
+	Fraction float64 `json:"fraction"`
+	// Cohort is nil for all subscribers.
+	Cohort *int `json:"cohort"`
+	// TakeoverMillis is nil if a stopped store's regions wait for its return.
+	TakeoverMillis *Dist   `json:"takeover_ms"`
+	Grace          Seconds `json:"grace_s"`
+	Span           Span    `json:"span"`
+	RegionBytes    *Dist   `json:"region_bytes"`
+}
+
+// Limits is what a run must hold to pass. A nil limit is not checked.
+type Limits struct {
+	Window             Seconds  `json:"window_s"`
+	HeartbeatP99       *float64 `json:"heartbeat_p99_ms"`
+	LookupP99          *float64 `json:"lookup_p99_ms"`
+	SizeP99            *float64 `json:"size_p99_ms"`
+	DeliveryP99        *float64 `json:"delivery_p99_ms"`
+	ResolvedLagP99     *float64 `json:"resolved_lag_p99_ms"`
+	UnansweredFraction *float64 `json:"unanswered_fraction"`
+	Drain              *float64 `json:"drain_s"`
+	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
+
+	AckedLost          uint64 `json:"acked_lost"`
+	StaleEpochLookups  uint64 `json:"stale_epoch_lookups"`
+	MinorityAcks       uint64 `json:"minority_acks"`
+	PartialSizeAnswers uint64 `json:"partial_size_answers"`
+	InexactSizeAnswers uint64 `json:"inexact_size_answers"`
+	FeedMissing        uint64 `json:"feed_missing"`
+	FeedOutOfOrder     uint64 `json:"feed_out_of_order"`
+	FeedAfterResolved  uint64 `json:"feed_after_resolved"`
+}
+
+// Has reports whether some load entry is of the given kind.
+func (w *Workload) Has(kind string) bool {
+	for i := range w.Load {
+		if w.Load[i].Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
+// Default returns the workload of an empty file.
+func Default() *Workload {
+	return &Workload{
+		Name:     "unnamed",
+		Seed:     1,
+		Duration: 60,
+		Cluster: Cluster{
+			Replicas: 3, Stores: 12, StoreHosts: 8, FeedServers: 2, Regions: 10_000,
+			RegionBytes: Fixed(64 << 20),
+		},
+		Keys:       Keys{Groups: 1, GroupPrefixBytes: Fixed(4), Suffix: SuffixRandom, SuffixBytes: Fixed(16)},
+		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread},
+		Delivery:   Delivery{LateMillis: Fixed(200)},
+		Limits:     Limits{Window: 10, SizeExactWithin: 5},
+	}
+}
+
+func defaultWhere() Where { return Where{Span: Everything, Pick: PickUniform, Points: 1} }
+
+// NewLoad returns a load entry with every default.
+func NewLoad(kind string) Load {
+	return Load{Kind: kind, Where: defaultWhere(), PerSecond: BackToBack, Clients: 1, Batch: Fixed(1), ValueBytes: Fixed(100)}
+}
