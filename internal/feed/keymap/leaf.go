@@ -1,0 +1,129 @@
+package keymap
+
+import (
+	"bytes"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// leafEntries is the size past which a leaf is split. An insertion moves half of it.
+const leafEntries = 64
+
+// leaf is a run of consecutive pieces.
+type leaf[V comparable] struct {
+	// arena holds the keys. Its bytes are never overwritten, so keys can be handed out uncopied.
+	arena          []byte
+	entries        []entry[V]
+	previous, next *leaf[V]
+}
+
+// entry is a piece: where its first key lies in the arena, and its value.
+type entry[V comparable] struct {
+	offset, length uint32
+	value          V
+}
+
+func (l *leaf[V]) key(i int) []byte {
+	e := &l.entries[i]
+	return l.arena[e.offset : e.offset+e.length : e.offset+e.length]
+}
+
+// search returns the last entry that starts at or before key. The first one does.
+func (l *leaf[V]) search(key []byte) int {
+	low, high := 0, len(l.entries)
+	for high-low > 1 {
+		if middle := (low + high) / 2; bytes.Compare(l.key(middle), key) <= 0 {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+func (l *leaf[V]) insert(i int, key []byte, value V) {
+	if len(key) > cap(l.arena)-len(l.arena) {
+		live := l.keyBytes() + len(key)
+		l.repack(live + live/2)
+	}
+	l.entries = slices.Insert(l.entries, i, entry[V]{uint32(len(l.arena)), uint32(len(key)), value})
+	l.arena = append(l.arena, key...)
+}
+
+// remove deletes an entry, and unlinks the leaf with its last one. The keyspace's first entry is
+// never removed.
+func (l *leaf[V]) remove(i int) {
+	if l.entries = slices.Delete(l.entries, i, i+1); len(l.entries) > 0 {
+		return
+	}
+	l.previous.next = l.next
+	if l.next != nil {
+		l.next.previous = l.previous
+	}
+}
+
+// split moves the upper half of the entries to a new leaf, and returns it.
+func (l *leaf[V]) split() *leaf[V] {
+	half := len(l.entries) / 2
+	right := &leaf[V]{arena: l.arena, previous: l, next: l.next}
+	right.entries = append(make([]entry[V], 0, leafEntries+2), l.entries[half:]...)
+	right.repack(len(l.arena))
+	l.entries = l.entries[:half]
+	l.repack(l.keyBytes())
+	if l.next != nil {
+		l.next.previous = right
+	}
+	l.next = right
+	return right
+}
+
+func (l *leaf[V]) keyBytes() (total int) {
+	for i := range l.entries {
+		total += int(l.entries[i].length)
+	}
+	return total
+}
+
+// repack copies the keys in use to a new arena.
+func (l *leaf[V]) repack(capacity int) {
+	arena := slices.Grow([]byte(nil), capacity)
+	for i := range l.entries {
+		key := l.key(i)
+		l.entries[i].offset = uint32(len(arena))
+		arena = append(arena, key...)
+	}
+	l.arena = arena
+}
+
+// cursor names a piece. With a nil leaf it is off either end of the keyspace.
+type cursor[V comparable] struct {
+	leaf  *leaf[V]
+	index int
+}
+
+func (c cursor[V]) key() []byte { return c.leaf.key(c.index) }
+func (c cursor[V]) value() *V   { return &c.leaf.entries[c.index].value }
+
+// startsIn reports whether the piece starts before the end of keys.
+func (c cursor[V]) startsIn(keys region.Range) bool {
+	return c.leaf != nil && keys.EndsAfter(c.key())
+}
+
+func (c cursor[V]) next() cursor[V] {
+	if c.index+1 < len(c.leaf.entries) {
+		return cursor[V]{c.leaf, c.index + 1}
+	}
+	return cursor[V]{leaf: c.leaf.next}
+}
+
+func (c cursor[V]) previous() cursor[V] {
+	switch before := c.leaf.previous; {
+	case c.index > 0:
+		return cursor[V]{c.leaf, c.index - 1}
+	case before == nil:
+		return cursor[V]{}
+	default:
+		return cursor[V]{before, len(before.entries) - 1}
+	}
+}

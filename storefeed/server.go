@@ -1,0 +1,160 @@
+package storefeed
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+)
+
+// Protocol is the four bytes with which a feed server opens a connection.
+const Protocol = storewire.Protocol
+
+const (
+	// flushInterval is the least time between two small writes to a feed server. An event after a
+	// quiet spell goes at once; on a busy store, events share a write.
+	flushInterval = 20 * time.Millisecond
+	// helloTimeout is how long a new connection has to name its store.
+	helloTimeout = 10 * time.Second
+)
+
+// Server connects feed servers to the stores at one address.
+type Server struct {
+	cluster uint64
+	stores  sync.Map // store ID to *Store
+}
+
+// NewServer returns a server with no stores, which refuses feed servers of any other cluster.
+func NewServer(clusterID uint64) *Server { return &Server{cluster: clusterID} }
+
+// Add starts serving store, and closes the one that had its ID, if any. A node that starts should
+// Adopt its ranges first, since feed servers then take them up in one go.
+func (s *Server) Add(store *Store) {
+	previous, _ := s.stores.Swap(store.id, store)
+	if replaced, ok := previous.(*Store); ok && replaced != store {
+		replaced.Close()
+	}
+}
+
+// Listen opens address, and serves it in the background until ctx ends. It returns the address to
+// register the stores with. With a nil tlsConfig, connections are plain TCP.
+func (s *Server) Listen(ctx context.Context, address string, tlsConfig *tls.Config) (string, error) {
+	server, err := port.Listen(address, tlsConfig)
+	if err != nil {
+		return "", err
+	}
+	server.Handle(Protocol, s.ServeConn)
+	go server.Serve(ctx)
+	return server.Address(), nil
+}
+
+// ServeConn is for a node that shares its port with other protocols. It serves a connection from
+// which Protocol has been read, until either end stops or ctx ends, and closes it.
+func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
+	ctx, stop := context.WithCancel(ctx)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer stop()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+
+	requests := make(chan []storewire.Message)
+	reading.Go(func() {
+		defer close(requests)
+		readRequests(ctx, conn, requests)
+	})
+	if err := s.converse(conn, requests); err != nil {
+		reason := refusal.Unavailable
+		errors.As(err, &reason)
+		_, _ = conn.Write(wire.AppendRefusal(nil, 0, reason.If(err)))
+	}
+}
+
+func (s *Server) converse(conn net.Conn, requests <-chan []storewire.Message) error {
+	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
+	first := <-requests
+	_ = conn.SetReadDeadline(time.Time{})
+	if len(first) == 0 || first[0].Op != storewire.Hello {
+		return refusal.Invalid.Because("the connection did not start with a hello")
+	}
+	if first[0].Cluster != s.cluster {
+		return refusal.WrongCluster.Because("this store is in cluster %d, not %d", s.cluster, first[0].Cluster)
+	}
+	found, _ := s.stores.Load(first[0].ID)
+	store, ok := found.(*Store)
+	if !ok {
+		return refusal.NotFound.Because("store %d is not at this address", first[0].ID)
+	}
+	session := store.connect(conn)
+	defer session.disconnect()
+	return session.run(first[1:], requests)
+}
+
+// run answers requests and writes live events, until the requests end.
+func (c *session) run(batch []storewire.Message, requests <-chan []storewire.Message) error {
+	pace := time.NewTimer(flushInterval)
+	defer pace.Stop()
+	for open := true; open; {
+		for i := range batch {
+			if err := c.handle(&batch[i]); err != nil {
+				return err
+			}
+		}
+		if err := c.flush(); err != nil {
+			return err
+		}
+		batch, open = c.await(pace, requests)
+	}
+	return nil
+}
+
+// await returns when there is something to answer or write.
+func (c *session) await(pace *time.Timer, requests <-chan []storewire.Message) (batch []storewire.Message, open bool) {
+	flushed := time.Now()
+	for {
+		select {
+		case batch, open = <-requests:
+			return batch, open
+		case <-c.waiting:
+			wait := flushInterval - time.Since(flushed)
+			if wait <= 0 {
+				pace.Stop()
+				return nil, true
+			}
+			pace.Reset(wait)
+		case <-pace.C:
+			return nil, true
+		case <-c.urgent:
+			return nil, true
+		}
+	}
+}
+
+// readRequests passes on each batch of requests, until one is malformed or the connection ends.
+func readRequests(ctx context.Context, conn net.Conn, requests chan<- []storewire.Message) {
+	reader := wire.NewFrameReader(conn)
+	for {
+		frames, err := reader.Next()
+		if err != nil {
+			return
+		}
+		batch := make([]storewire.Message, len(frames))
+		for i, frame := range frames {
+			if batch[i].Decode(frame) != nil {
+				return
+			}
+			batch[i].Keys = batch[i].Keys.Clone()
+		}
+		select {
+		case requests <- batch:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
