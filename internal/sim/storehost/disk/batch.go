@@ -1,0 +1,65 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+)
+
+// Batch is a set of updates that reach the disk together or not at all. It copies what it is given,
+// and keeps any error for Commit.
+type Batch struct {
+	batch   *pebble.Batch
+	scratch []byte
+	err     error
+}
+
+// NewBatch returns an empty batch.
+func (d *Disk) NewBatch() *Batch { return &Batch{batch: d.db.NewBatch()} }
+
+// Bytes returns the size of the updates so far.
+func (b *Batch) Bytes() int { return b.batch.Len() }
+
+// SetRegion replaces a region's record.
+func (b *Batch) SetRegion(id uint64, record *quarryv1.SimRegionRecord) {
+	b.setRecord(regionPrefix, id, record)
+}
+
+// DeleteRegion removes a region's record.
+func (b *Batch) DeleteRegion(id uint64) {
+	b.err = cmp.Or(b.err, b.batch.Delete(recordKey(regionPrefix, id), nil))
+}
+
+// SetReceipts replaces the receipts for one host's handovers.
+func (b *Batch) SetReceipts(fromHost uint64, receipts *quarryv1.SimReceipts) {
+	b.setRecord(receiptsPrefix, fromHost, receipts)
+}
+
+func (b *Batch) setRecord(prefix byte, id uint64, record proto.Message) {
+	value, err := proto.Marshal(record)
+	b.err = cmp.Or(b.err, err, b.batch.Set(recordKey(prefix, id), value, nil))
+}
+
+// AddVersion saves one version of a key.
+func (b *Batch) AddVersion(change *region.Change) {
+	b.scratch = appendVersionKey(b.scratch[:0], change.Key, change.Timestamp)
+	keyLen := len(b.scratch)
+	if !change.Deleted {
+		b.scratch = append(append(b.scratch, putMark), change.Value...)
+	}
+	b.err = cmp.Or(b.err, b.batch.Set(b.scratch[:keyLen], b.scratch[keyLen:], nil))
+}
+
+// Commit saves the batch and the host's record with one sync. The batch cannot be used again.
+func (b *Batch) Commit(host *quarryv1.SimHostRecord) error {
+	b.setRecord(hostPrefix, 0, host)
+	if b.err == nil {
+		b.err = b.batch.Commit(pebble.Sync)
+	}
+	return errors.Join(b.err, b.batch.Close())
+}
