@@ -1,0 +1,297 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+)
+
+const (
+	// probeWait is how long a round of probes waits before it counts a replica as silent.
+	probeWait = 40 * time.Millisecond
+	// A view is trusted this long: briefly while a replica is missing, longer otherwise.
+	troubledViewLife, healthyViewLife = time.Second, 10 * time.Second
+	// Retries back off from the first pause to the longest.
+	firstPause, longestPause = 2 * time.Millisecond, 40 * time.Millisecond
+)
+
+// audience says which replicas can take a call.
+type audience bool
+
+const (
+	anyReplica audience = false
+	leaderOnly audience = true
+)
+
+// target is a replica to send to.
+type target struct {
+	address       string
+	id, clusterID uint64
+}
+
+// view is what the directory believes at one moment. It is never changed once published.
+type view struct {
+	clusterID uint64
+	leaders   []target // at most one
+	readers   []target
+	// trouble says why leaders or readers is empty.
+	trouble error
+	expires time.Time
+}
+
+// directory keeps track of which replica leads and which can answer reads, by asking each of them.
+type directory struct {
+	life   context.Context
+	config Config
+	view   atomic.Pointer[view]
+
+	mu        sync.Mutex
+	clusterID uint64
+	members   []*member
+	// round is closed when the probes under way have been answered or have run out of time.
+	round chan struct{}
+	// mixed is set for good if the endpoints turn out to name different clusters.
+	mixed error
+}
+
+type member struct {
+	directory *directory
+	address   string
+	seed      bool
+	probe     *conn
+	// probing says that a probe is unanswered, and awaited that the current round waits for it.
+	probing, awaited bool
+	// status is the last answer, which may be stale; trouble is nil only while it can be used.
+	status  *quarryv1.StatusResponse
+	trouble error
+}
+
+func newDirectory(life context.Context, config Config) *directory {
+	d := &directory{life: life, config: config, clusterID: config.ClusterID}
+	for _, address := range config.Endpoints {
+		d.add(address, true)
+	}
+	d.publish()
+	return d
+}
+
+func (d *directory) add(address string, seed bool) {
+	d.members = append(d.members, &member{directory: d, address: address, seed: seed, trouble: silence(address)})
+}
+
+func silence(address string) error { return refusal.Unavailable.Because("%s has not answered", address) }
+
+// pick returns a replica for the audience. The same turn gives the same one while all is well.
+func (d *directory) pick(who audience, turn uint32) (target, error) {
+	if d.life.Err() != nil {
+		return target{}, context.Cause(d.life)
+	}
+	v := d.view.Load()
+	if time.Until(v.expires) < 0 {
+		d.refresh()
+	}
+	choices := v.readers
+	if who == leaderOnly {
+		choices = v.leaders
+	}
+	if len(choices) == 0 {
+		return target{}, v.trouble
+	}
+	return choices[turn%uint32(len(choices))], nil
+}
+
+// suspect stops using a replica that failed a call, until it answers a probe.
+func (d *directory) suspect(replica target, err error) {
+	if errors.Is(err, refusal.Overloaded) {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, m := range d.members {
+		if m.address == replica.address && m.trouble == nil {
+			m.trouble = err
+			d.publish()
+		}
+	}
+}
+
+// pause waits before a retry, longer after more attempts, and then for fresh probes.
+func (d *directory) pause(attempt int) {
+	if attempt > 0 {
+		wait := min(firstPause<<min(attempt, 8), longestPause)
+		time.Sleep(wait/2 + rand.N(wait/2))
+	}
+	<-d.refresh()
+}
+
+// refresh starts a round of probes unless one is under way, and returns its end.
+func (d *directory) refresh() <-chan struct{} {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.round != nil {
+		return d.round
+	}
+	round := make(chan struct{})
+	d.round = round
+	for _, m := range d.members {
+		d.probe(m)
+	}
+	time.AfterFunc(probeWait, func() { d.giveUp(round) })
+	d.settle()
+	return round
+}
+
+// probe asks m for its status. A replica that still owes an answer is not waited for again.
+func (d *directory) probe(m *member) {
+	if m.probing {
+		return
+	}
+	if m.probe == nil || m.probe.failed() {
+		m.probe = dial(d.life, target{address: m.address}, d.config.TLS, nil)
+	}
+	m.probing, m.awaited = true, true
+	go m.probe.send(wire.OpStatus, nil, m)
+}
+
+func (d *directory) giveUp(round chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.round != round {
+		return
+	}
+	for _, m := range d.members {
+		if m.awaited {
+			m.awaited, m.trouble = false, silence(m.address)
+		}
+	}
+	d.settle()
+}
+
+func (m *member) answered(_ *conn, body []byte, err error) {
+	status := new(quarryv1.StatusResponse)
+	if err == nil {
+		err = refusal.Unavailable.If(proto.Unmarshal(body, status))
+	}
+	d := m.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	m.probing, m.awaited, m.trouble = false, false, err
+	if err == nil {
+		m.trouble = d.admit(m, status)
+	}
+	d.settle()
+}
+
+// admit records a replica's status, and says why it cannot be used if it cannot.
+func (d *directory) admit(m *member, status *quarryv1.StatusResponse) error {
+	if d.clusterID == 0 {
+		d.clusterID = status.GetClusterId()
+	}
+	if id := status.GetClusterId(); id != 0 && id != d.clusterID {
+		err := refusal.WrongCluster.Because("%s belongs to cluster %d, not %d", m.address, id, d.clusterID)
+		if m.seed && m.status == nil && d.config.ClusterID == 0 {
+			d.mixed = err
+		}
+		return err
+	}
+	m.status = status
+	if !status.GetServing() {
+		return refusal.NotReady.Because("%s is %s: %s", m.address, status.GetPhase(), status.GetReason())
+	}
+	if !d.config.OnlyEndpoints {
+		d.learn(status.GetMembers(), status.GetLeader() == status.GetId())
+	}
+	return nil
+}
+
+// learn adds the members that are new, and drops those that the leader no longer lists.
+func (d *directory) learn(listed []*quarryv1.Member, fromLeader bool) {
+	for _, l := range listed {
+		if !slices.ContainsFunc(d.members, func(m *member) bool { return m.is(l) }) {
+			d.add(l.GetAddress(), false)
+			d.probe(d.members[len(d.members)-1])
+		}
+	}
+	if !fromLeader {
+		return
+	}
+	d.members = slices.DeleteFunc(d.members, func(m *member) bool {
+		gone := !m.seed && !slices.ContainsFunc(listed, m.is)
+		if gone {
+			m.probe.cancel()
+		}
+		return gone
+	})
+}
+
+func (m *member) is(listed *quarryv1.Member) bool {
+	return m.address == listed.GetAddress() || m.status.GetId() == listed.GetId()
+}
+
+// settle publishes what is known, and ends the round if nothing more is awaited.
+func (d *directory) settle() {
+	d.publish()
+	if d.round != nil && !slices.ContainsFunc(d.members, func(m *member) bool { return m.awaited }) {
+		close(d.round)
+		d.round = nil
+	}
+}
+
+func (d *directory) publish() {
+	v := &view{clusterID: d.clusterID, trouble: d.mixed}
+	var troubles []error
+	var term uint64
+	for _, m := range d.members {
+		replica := target{address: m.address, id: m.status.GetId(), clusterID: d.clusterID}
+		switch {
+		case m.trouble != nil:
+			troubles = append(troubles, m.trouble)
+		case d.mixed != nil || slices.ContainsFunc(v.readers, func(t target) bool { return t.id == replica.id }):
+		default:
+			v.readers = append(v.readers, replica)
+			if m.status.GetLeader() == replica.id && m.status.GetTerm() >= term {
+				v.leaders, term = []target{replica}, m.status.GetTerm()
+			}
+		}
+	}
+	// The leader's cores are for heartbeats, as long as two others can share the reads.
+	if len(v.leaders) > 0 && len(v.readers) > 2 {
+		v.readers = slices.DeleteFunc(v.readers, func(t target) bool { return t == v.leaders[0] })
+	}
+	if v.trouble == nil {
+		v.trouble = summarize(troubles, len(v.readers) > 0)
+	}
+	v.expires = time.Now().Add(healthyViewLife)
+	if len(troubles) > 0 {
+		v.expires = time.Now().Add(troubledViewLife)
+	}
+	d.view.Store(v)
+}
+
+// summarize gives one error for all replicas. It is final only if each of theirs is.
+func summarize(troubles []error, someServe bool) error {
+	reason, causes := refusal.Unavailable, make([]string, 0, len(troubles)+1)
+	if someServe {
+		causes = append(causes, "no replica within reach leads")
+	}
+	final := !someServe && !slices.ContainsFunc(troubles, refusal.Retryable)
+	for _, trouble := range troubles {
+		refused := refusal.From(trouble)
+		causes = append(causes, refused.Cause)
+		if final || !someServe && refused.Reason == refusal.NotReady {
+			reason = refused.Reason
+		}
+	}
+	return reason.Because("%s", strings.Join(causes, "; "))
+}

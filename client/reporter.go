@@ -1,0 +1,339 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	defaultMaxDelay   = 6 * time.Millisecond
+	defaultMaxPending = 1 << 18
+	// maxFrames is the most messages that a Reporter has unanswered. Later reports wait, and so
+	// share larger messages.
+	maxFrames = 8
+)
+
+// Answer is the outcome of one heartbeat, or of one piece of a split or merge.
+type Answer struct {
+	// Tag is the value given with the report, and Piece the index among its pieces.
+	Tag   uint64
+	Piece int
+	// Verdict is Saved, Outdated, Invalid or Superseded. A superseded report is answered together
+	// with the one that took its place.
+	Verdict region.Verdict
+	// Position is the log position at which the report was judged, and Replica who said so.
+	Position, Replica uint64
+	// Retried says that an earlier try had no answer, and may have been saved before Position.
+	Retried bool
+	// Held is what the map holds instead of an Outdated report.
+	Held *region.Span
+	// Err is set for an Outdated report (ErrOutdated) and an Invalid one (ErrInvalid, ErrDenied
+	// or ErrWrongCluster).
+	Err error
+}
+
+// ReporterConfig sets up a Reporter.
+type ReporterConfig struct {
+	// OnAnswers is called with each batch of answers, one call at a time. The slice is only lent.
+	OnAnswers func([]Answer)
+	// MaxDelay is how long a heartbeat waits for others to share its message, unless Flush is
+	// called first. The default is 6 ms.
+	MaxDelay time.Duration
+	// MaxPending is the most reports that may be unanswered. The default is 262,144.
+	MaxPending int
+}
+
+// Reporter sends one store's reports, on a connection of its own, and retries each until it is
+// answered. None of its methods wait for the network.
+//
+// It keeps the keys and peers of each report without copying them, so they must not change until
+// the report is answered.
+type Reporter struct {
+	config ReporterConfig
+	route  *route
+	stop   context.CancelCauseFunc
+
+	mu      sync.Mutex
+	backlog backlog
+	// pending counts the reports without an answer, and frames the messages without one.
+	pending, frames int
+	// due says that the backlog should go as soon as there is room.
+	due bool
+	// recovering holds the backlog back until a leader is found; failures counts the failed
+	// messages since the last answer.
+	recovering bool
+	failures   int
+	timer      *time.Timer
+	timing     bool
+	spare      []*frame
+
+	delivering sync.Mutex
+	answers    []Answer
+}
+
+// NewReporter returns a Reporter, which must be closed.
+func (c *Client) NewReporter(config ReporterConfig) *Reporter {
+	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, defaultMaxDelay), cmp.Or(config.MaxPending, defaultMaxPending)
+	life, stop := context.WithCancelCause(c.life)
+	r := &Reporter{config: config, route: newRoute(life, c.directory, leaderOnly), stop: stop}
+	r.timer = time.AfterFunc(time.Hour, r.expire)
+	r.timer.Stop()
+	return r
+}
+
+// Close drops the connection. Reports that are still unanswered get no answer, and may or may not
+// be saved.
+func (r *Reporter) Close() { r.stop(ErrClosed) }
+
+// Heartbeat queues a report of a region that has been announced at this epoch. Its keys and peers
+// are sent only if the map turns out not to hold that epoch. The error is ErrInvalid,
+// ErrOverloaded or ErrClosed, and then no answer follows.
+func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
+	entry := queued{Report: *report, tag: tag}
+	entry.Short = false
+	if err := entry.Validate(); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	entry.Short = true
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.admit(1); err != nil {
+		return err
+	}
+	r.backlog.queue = append(r.backlog.queue, entry)
+	if !r.timing && !r.due {
+		r.timing = true
+		r.timer.Reset(r.config.MaxDelay)
+	}
+	return nil
+}
+
+// Announce sends at once, and in full, the regions that result from a split or merge, in key order;
+// or the one region that is new or has moved. Each piece gets its own answer. Errors are as for
+// Heartbeat.
+func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
+	if err := region.ValidatePieces(pieces); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	size := 0
+	for i := range pieces {
+		size += wire.MaxReportBytes(&pieces[i])
+	}
+	if size > region.MaxMessageBytes {
+		return refusal.Invalid.Because("the pieces take %d bytes, past the limit of %d", size, region.MaxMessageBytes)
+	}
+
+	r.mu.Lock()
+	err := r.admit(len(pieces))
+	if err == nil {
+		for i := range pieces {
+			r.backlog.queue = append(r.backlog.queue, queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
+		}
+	}
+	r.mu.Unlock()
+	r.Flush()
+	return err
+}
+
+// Flush sends the queued heartbeats now. A store that reports on a timer calls it after each tick.
+func (r *Reporter) Flush() {
+	r.mu.Lock()
+	if r.timing {
+		r.timing = false
+		r.timer.Stop()
+	}
+	r.due = true
+	r.mu.Unlock()
+	r.pump()
+}
+
+func (r *Reporter) expire() {
+	r.mu.Lock()
+	r.timing, r.due = false, true
+	r.mu.Unlock()
+	r.pump()
+}
+
+func (r *Reporter) admit(count int) error {
+	if r.route.life.Err() != nil {
+		return ErrClosed
+	}
+	if r.failures > 0 {
+		r.pending -= r.backlog.coalesce(r.pending+count > r.config.MaxPending)
+	}
+	if r.pending+count > r.config.MaxPending {
+		return refusal.Overloaded.Because("%d reports are already waiting for answers", r.pending)
+	}
+	r.pending += count
+	return nil
+}
+
+// pump sends the backlog, if it is due, as far as there is room.
+func (r *Reporter) pump() {
+	for f := r.nextFrame(); f != nil; f = r.nextFrame() {
+		if to, err := r.route.conn(); err != nil {
+			r.failed(f, err, false)
+		} else {
+			to.send(wire.OpReport, f.encode(), f)
+		}
+	}
+}
+
+func (r *Reporter) nextFrame() *frame {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.due = r.due && len(r.backlog.queue) > 0
+	// After a failure one message tests the way, so that a leaderless cluster is not flooded.
+	if !r.due || r.recovering || r.frames >= maxFrames || r.failures > 0 && r.frames > 0 {
+		return nil
+	}
+	f := &frame{reporter: r}
+	if last := len(r.spare) - 1; last >= 0 {
+		f, r.spare = r.spare[last], r.spare[:last]
+	}
+	f.reports = r.backlog.take(f.reports)
+	r.frames++
+	return f
+}
+
+// failed puts a message's reports back, or refuses them if retrying cannot help.
+func (r *Reporter) failed(f *frame, err error, sent bool) {
+	if r.route.life.Err() != nil {
+		return
+	}
+	if !retryable(err) {
+		r.deliver(f, func(_ int, a *Answer) { a.Verdict, a.Err = region.Invalid, err })
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.backlog.putBack(f.reports, sent && !errors.Is(err, ErrOverloaded))
+	r.frames--
+	r.failures++
+	r.due = true
+	if !r.recovering {
+		r.recovering = true
+		go r.recover(r.failures - 1)
+	}
+}
+
+func (r *Reporter) recover(attempt int) {
+	for ; r.route.life.Err() == nil; attempt++ {
+		r.route.directory.pause(attempt)
+		if _, err := r.route.conn(); err == nil || !retryable(err) {
+			break
+		}
+	}
+	r.mu.Lock()
+	r.pending -= r.backlog.coalesce(false)
+	r.recovering = r.route.life.Err() != nil
+	r.mu.Unlock()
+	r.pump()
+}
+
+// deliver answers each of a message's reports as judge says, and requeues the ones wanted in full.
+func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
+	r.delivering.Lock()
+	answers := r.answers[:0]
+	r.mu.Lock()
+	for i := range f.reports {
+		q := &f.reports[i]
+		a := Answer{Tag: q.tag, Piece: int(q.piece), Retried: q.retried}
+		if judge(i, &a); a.Verdict == region.SendInFull {
+			q.Short, r.due = false, true
+			r.backlog.queue = append(r.backlog.queue, *q)
+			continue
+		}
+		r.pending--
+		answers = r.backlog.appendSuperseded(append(answers, a), &q.Report)
+	}
+	r.frames--
+	r.failures = 0
+	if f.recycle() {
+		r.spare = append(r.spare, f)
+	}
+	r.mu.Unlock()
+	if len(answers) > 0 && r.config.OnAnswers != nil {
+		r.config.OnAnswers(answers)
+	}
+	if r.answers = nil; cap(answers) <= keptReports {
+		r.answers = answers
+	}
+	r.delivering.Unlock()
+}
+
+// frame is one message of reports.
+type frame struct {
+	reporter *Reporter
+	reports  []queued
+	body     []byte
+}
+
+func (f *frame) encode() []byte {
+	encoder := wire.ReportEncoder{Buf: f.body[:0]}
+	for i := range f.reports {
+		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
+	}
+	f.body = encoder.Buf
+	return f.body
+}
+
+// recycle empties f, and reports whether it is small enough to keep.
+func (f *frame) recycle() bool {
+	clear(f.reports)
+	f.reports = f.reports[:0]
+	return cap(f.reports) <= keptReports && wire.Recycle(f.body) != nil
+}
+
+func (f *frame) answered(from *conn, body []byte, err error) {
+	r := f.reporter
+	var position uint64
+	var exceptions []wire.Exception
+	if err == nil {
+		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
+	}
+	if r.route.heard(from, err); err != nil {
+		r.failed(f, err, true)
+		return
+	}
+	r.deliver(f, func(index int, a *Answer) {
+		a.Position, a.Replica = position, from.replica.id
+		if len(exceptions) > 0 && exceptions[0].Index == index {
+			a.except(&exceptions[0])
+			exceptions = exceptions[1:]
+		}
+	})
+	r.pump()
+}
+
+func (a *Answer) except(e *wire.Exception) {
+	switch a.Verdict = e.Verdict; e.Verdict {
+	case region.Outdated:
+		a.Held = &region.Span{Region: e.Held.Clone(), HeardMillis: e.Held.HeardMillis}
+		a.Err = outdatedError{a.Held}
+	case region.Invalid:
+		a.Err = refusal.Invalid.Because("%s", e.Cause)
+	default:
+	}
+}
+
+type outdatedError struct{ held *region.Span }
+
+func (e outdatedError) Unwrap() error { return ErrOutdated }
+
+func (e outdatedError) Error() string {
+	if e.held.IsGap() {
+		return fmt.Sprintf("outdated: the map has seen version %d", e.held.Epoch.Version)
+	}
+	return fmt.Sprintf("outdated: the map holds region %d at version %d, conf_ver %d, term %d",
+		e.held.ID, e.held.Epoch.Version, e.held.Epoch.ConfVer, e.held.Term)
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/internal/refusal"
+)
+
+// slowReadAfter is how long a replica that answers probes may keep a read waiting before another
+// is tried. It doubles each time that no answer comes in between.
+const slowReadAfter = 250 * time.Millisecond
+
+// route keeps one user's connections, and leads its requests away from replicas that fail.
+type route struct {
+	life      context.Context
+	directory *directory
+	audience  audience
+	turn      atomic.Uint32
+	slowReads atomic.Uint32
+
+	mu    sync.Mutex
+	conns map[target]*conn
+}
+
+func newRoute(life context.Context, d *directory, who audience) *route {
+	r := &route{life: life, directory: d, audience: who, conns: map[target]*conn{}}
+	r.turn.Store(rand.Uint32())
+	return r
+}
+
+// conn returns the connection to send on now.
+func (r *route) conn() (*conn, error) {
+	replica, err := r.directory.pick(r.audience, r.turn.Load())
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.conns[replica]
+	if c == nil || c.failed() {
+		c = dial(r.life, replica, r.directory.config.TLS, r.stalled)
+		r.conns[replica] = c
+	}
+	return c, nil
+}
+
+// heard takes the outcome of a request that was sent on c.
+func (r *route) heard(c *conn, err error) {
+	if err == nil {
+		r.slowReads.Store(0)
+	} else if retryable(err) && r.life.Err() == nil {
+		r.directory.suspect(c.replica, err)
+		r.turn.Add(1)
+	}
+}
+
+// stalled gives up on c's requests if another replica would do better. A frozen replica keeps its
+// connections open, so only the others can tell.
+func (r *route) stalled(c *conn, quiet time.Duration) {
+	<-r.directory.refresh()
+	v := r.directory.view.Load()
+	var better bool
+	if r.audience == leaderOnly {
+		better = len(v.leaders) > 0 && v.leaders[0] != c.replica
+	} else if !slices.Contains(v.readers, c.replica) {
+		better = len(v.readers) > 0
+	} else if len(v.readers) > 1 && quiet > slowReadAfter<<r.slowReads.Load() {
+		r.slowReads.Add(1)
+		better = true
+	}
+	if better {
+		c.abandon(refusal.Unavailable.Because("%s has not answered for %v", c.replica.address, quiet.Round(time.Millisecond)))
+	}
+}
