@@ -1,0 +1,32 @@
+# The HTTP/JSON routes, for grpc-gateway. Only reads belong here: the HTTP port lets every role
+# call each of them.
+type: google.api.Service
+config_version: 3
+http:
+  rules:
+    - selector: quarry.v1.ClusterService.Status
+      get: /v1/status
+    - selector: quarry.v1.MapService.Lookup
+      post: /v1/lookup
+      body: "*"
+    - selector: quarry.v1.MapService.Scan
+      get: /v1/scan
+      additional_bindings: [{post: /v1/scan, body: "*"}]
+    - selector: quarry.v1.MapService.Watch
+      get: /v1/watch
+    - selector: quarry.v1.MapService.Size
+      get: /v1/size
+      additional_bindings: [{post: /v1/size, body: "*"}]
+    - selector: quarry.v1.MapService.Cut
+      get: /v1/cut
+      additional_bindings: [{post: /v1/cut, body: "*"}]
+    - selector: quarry.v1.MapService.ListStores
+      get: /v1/stores
+    - selector: quarry.v1.MapService.StoreTotals
+      get: /v1/store-totals
+    - selector: quarry.v1.FeedRegistryService.ListFeedServers
+      get: /v1/feed-servers
+    - selector: quarry.v1.FeedRegistryService.ListSubscriptions
+      get: /v1/subscriptions
+    - selector: quarry.v1.FeedRegistryService.GetRetention
+      get: /v1/retention
