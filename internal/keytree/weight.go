@@ -1,0 +1,95 @@
+package keytree
+
+// Total returns the weight of every slot together.
+func (t *Tree) Total() Weight { return t.total }
+
+// Reweigh records that the slots of a leaf have together grown by delta.
+func (t *Tree) Reweigh(id Leaf, delta Weight) {
+	if delta == (Weight{}) {
+		return
+	}
+	for at := t.leaf(id).link; at.parent != 0; {
+		b := t.branches.At(at.parent)
+		b.weights[at.at] = b.weights[at.at].Plus(delta)
+		at = b.link
+	}
+	t.total = t.total.Plus(delta)
+}
+
+// Warm loads what Reweigh will change for each of the leaves, so that the cache misses overlap.
+// The result means nothing; it only keeps the loads from being optimised away.
+//
+//go:noinline
+func (t *Tree) Warm(leaves []Leaf) (loaded uint64) {
+	for _, id := range leaves {
+		loaded += uint64(t.leaf(id).count)
+	}
+	for _, id := range leaves {
+		at := t.leaf(id).link
+		b := t.branches.At(at.parent)
+		loaded += uint64(b.count) + b.weights[at.at].Bytes + b.weights[at.at].Gaps
+	}
+	return loaded
+}
+
+// Rank finds the last key that is not above key, which must exist. It returns that key's slot,
+// the weight of all slots before it, and whether the two keys are equal.
+func (t *Tree) Rank(key []byte) (slot uint32, before Weight, exact bool) {
+	id := t.descend(key)
+	l := t.leaf(id)
+	for at := l.link; at.parent != 0; {
+		b := t.branches.At(at.parent)
+		before, at = before.Plus(b.weightBefore(at.at)), b.link
+	}
+	data := t.arena.Bytes(l.entries)
+	at := search(data, key)
+	if at.next == 0 {
+		slot, _ = find(t.entries(l.previous), 0)
+		return slot, before.Minus(t.owner.Weigh(slot)), false
+	}
+	return entryAt(data, at.floor).slot, before.Plus(t.weigh(data[:at.floor])), at.exact
+}
+
+// Select moves to the first slot at which the running total, as measured, passes target, and
+// returns the weight of all slots before it. The measure of the whole tree must be above target.
+func (c *Cursor) Select(t *Tree, measure func(Weight) uint64, target uint64) (before Weight) {
+	for child, bottom := t.root, false; ; {
+		if bottom {
+			c.enter(t, Leaf(child))
+			break
+		}
+		b, at := t.branches.At(child), uint32(0)
+		for ; at+1 < b.count && measure(before.Plus(b.weights[at])) <= target; at++ {
+			before = before.Plus(b.weights[at])
+		}
+		child, bottom = b.children[at], b.bottom
+	}
+	for c.Next() {
+		through := before.Plus(t.owner.Weigh(c.Slot))
+		if measure(through) > target {
+			break
+		}
+		before = through
+	}
+	return before
+}
+
+// AddsUp recomputes the sums from a leaf to the root, and reports whether they are as recorded.
+func (t *Tree) AddsUp(id Leaf) bool {
+	sum := t.weigh(t.entries(id))
+	for at := t.leaf(id).link; at.parent != 0; {
+		b := t.branches.At(at.parent)
+		if b.weights[at.at] != sum {
+			return false
+		}
+		sum, at = b.weightBefore(b.count), b.link
+	}
+	return sum == t.total
+}
+
+func (t *Tree) weigh(entries []byte) (sum Weight) {
+	for slot := range slotsOf(entries) {
+		sum = sum.Plus(t.owner.Weigh(slot))
+	}
+	return sum
+}

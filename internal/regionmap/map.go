@@ -1,0 +1,171 @@
+// Package regionmap is one replica's region map, safe for concurrent use: the region tree behind
+// its lock, the size index that follows it, the log of routing changes, and snapshots.
+//
+// One goroutine applies the log: it calls Apply for every entry in order, and Snapshot and Restore
+// between entries. Any goroutine may read. The functions given to Apply and Read run under the
+// tree's lock, so they must be short, must not block, and must not call the Map. Size queries are
+// refused until Run, or Step, has built the index.
+package regionmap
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+
+	"quarry.example/quarry/internal/regiontree"
+	"quarry.example/quarry/internal/sizeindex"
+	"quarry.example/quarry/region"
+)
+
+// Options configures a Map.
+type Options struct {
+	// Logger receives the audit's findings. The default is slog.Default.
+	Logger *slog.Logger
+}
+
+// Map is the region map at the last position applied.
+type Map struct {
+	// mu guards the tree and the changes.
+	mu      sync.RWMutex
+	tree    *regiontree.Tree
+	changes changeLog
+
+	index   *sizeindex.Index
+	changed signal
+	writer  Writer
+	readers sync.Pool
+}
+
+// New returns an empty map at position 0.
+func New(options Options) *Map {
+	m := &Map{tree: regiontree.New()}
+	m.index = sizeindex.New(m.hold, cmp.Or(options.Logger, slog.Default()))
+	m.readers.New = func() any { return &Reader{m: m} }
+	return m
+}
+
+func (m *Map) hold(read func(*regiontree.Tree)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	read(m.tree)
+}
+
+// Writer changes the map during one log entry. The reports given to it must have passed
+// region.Report.Validate or region.ValidatePieces, and are only borrowed.
+type Writer struct {
+	tree *regiontree.Tree
+}
+
+// Heartbeats judges and applies independent reports, short or full, in order, and fills in one
+// verdict for each.
+func (w *Writer) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
+	w.tree.Heartbeats(reports, verdicts)
+}
+
+// Pieces judges and applies one split or merge, and fills in one verdict for each piece.
+func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+	w.tree.Pieces(pieces, verdicts)
+}
+
+// Explain gives the grounds of a verdict passed during this entry: for an Outdated report a copy
+// of what the map holds against it, and for an Invalid one the cause.
+func (w *Writer) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
+	return w.tree.Explain(r, verdict)
+}
+
+// Apply moves the map to the entry at position, which the leader stamped with nowMillis, in one
+// step as readers see it. change may be nil. An entry without a stamp passes 0.
+func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
+	m.mu.Lock()
+	m.tree.Begin(position, nowMillis)
+	if change != nil {
+		m.writer.tree = m.tree
+		change(&m.writer)
+	}
+	rerouted := m.tree.End()
+	m.changes.add(position, rerouted)
+	backlog := m.tree.Backlog()
+	m.mu.Unlock()
+
+	m.index.Applied(backlog)
+	if len(rerouted) > 0 {
+		m.changed.raise()
+	}
+}
+
+// Restore replaces the whole map by a snapshot taken at position, and reads nothing past its end.
+// Size queries are refused until the index has been built again, and an open Snapshot fails. On an
+// error the map keeps its regions.
+func (m *Map) Restore(position uint64, snapshot *bufio.Reader) (err error) {
+	m.index.Rebuild(func() {
+		var tree *regiontree.Tree
+		if tree, err = regiontree.Restore(position, snapshot); err == nil {
+			m.replace(tree)
+		}
+	})
+	return err
+}
+
+// Close empties the map and releases its memory, which the garbage collector does not do. Calls
+// that are still under way are safe, but see an empty map at position 0.
+func (m *Map) Close() {
+	m.index.Rebuild(func() { m.replace(regiontree.New()) })
+}
+
+func (m *Map) replace(tree *regiontree.Tree) {
+	m.mu.Lock()
+	old := m.tree
+	m.tree, m.changes = tree, changeLog{completeAfter: tree.Position()}
+	m.mu.Unlock()
+	old.Free()
+	m.changed.raise()
+}
+
+// Run builds the size index, keeps it fresh and audits it, until ctx ends.
+func (m *Map) Run(ctx context.Context) { m.index.Run(ctx) }
+
+// Step stands in for Run where no goroutine is wanted. It does a little of the index's build and
+// returns true, or publishes the applied position and returns false.
+func (m *Map) Step() (building bool) { return m.index.Step() }
+
+// Audit checks a few more spans of the index, as Run does on a timer.
+func (m *Map) Audit() { m.index.Audit() }
+
+// Stats describes a map.
+type Stats struct {
+	Regions, Gaps uint64
+	// Bytes and Keys are the totals of all regions.
+	Bytes, Keys uint64
+	// Position is the last position applied.
+	Position uint64
+	// DepartedIDs counts the IDs remembered as having left the map. It keeps growing while some
+	// key goes unreported.
+	DepartedIDs int
+	// MemoryBytes is what the tree and the index take, most of it outside the Go heap.
+	MemoryBytes int
+
+	// IndexReady says that size queries are answered, at IndexPosition.
+	IndexReady    bool
+	IndexPosition uint64
+	// IndexBacklog is the number of spans that the index has yet to reload.
+	IndexBacklog int
+	// AuditMismatches counts the times the index was found wrong, and Rebuilds the times it was
+	// discarded, for that reason or for a restore.
+	AuditMismatches, Rebuilds uint64
+}
+
+// Stats returns the map's figures.
+func (m *Map) Stats() Stats {
+	index := m.index.Stats()
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	total := m.tree.Total()
+	return Stats{
+		Regions: total.Regions, Gaps: total.Gaps, Bytes: total.Bytes, Keys: total.Keys,
+		Position: m.tree.Position(), DepartedIDs: m.tree.Departed(), MemoryBytes: m.tree.Bytes() + index.Bytes,
+		IndexReady: index.Ready, IndexPosition: index.Position, IndexBacklog: index.Backlog,
+		AuditMismatches: index.Mismatches, Rebuilds: index.Rebuilds,
+	}
+}

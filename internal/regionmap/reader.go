@@ -1,0 +1,47 @@
+package regionmap
+
+import (
+	"quarry.example/quarry/internal/regiontree"
+	"quarry.example/quarry/region"
+)
+
+// Reader reads the map at one position, without allocating. The slices that it returns, in spans
+// or by themselves, are valid until its next call of the same kind or the end of the hold.
+type Reader struct {
+	m    *Map
+	view regiontree.View
+	span region.Span
+	ids  []uint64
+}
+
+// Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
+// must be divided into holds of a few hundred spans.
+func (m *Map) Read(read func(*Reader)) {
+	r := m.readers.Get().(*Reader)
+	defer m.readers.Put(r)
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	r.view.Of(m.tree)
+	read(r)
+}
+
+// Position returns the last position applied.
+func (r *Reader) Position() uint64 { return r.m.tree.Position() }
+
+// Count returns the number of regions.
+func (r *Reader) Count() uint64 { return r.m.tree.Total().Regions }
+
+// Locate finds the region or gap that holds key.
+func (r *Reader) Locate(key []byte, span *region.Span) { r.view.Locate(key, span) }
+
+// Previous finds the region or gap before the one that holds key, if there is one.
+func (r *Reader) Previous(key []byte, span *region.Span) bool { return r.view.Previous(key, span) }
+
+// ByID finds a region by its ID, if the map holds it.
+func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id, span) }
+
+// Scan calls visit with each region and gap that touches keys, whole and in key order, until it
+// returns false. visit must not look up other spans, and keys must not be borrowed from the Reader.
+func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
+	r.view.Scan(keys, &r.span, visit)
+}

@@ -1,0 +1,75 @@
+package regionmap
+
+import (
+	"errors"
+	"io"
+
+	"quarry.example/quarry/internal/regiontree"
+)
+
+// writeBytes is how much of a snapshot is gathered for one write.
+const writeBytes = 64 << 10
+
+// ErrSnapshotAbandoned ends a snapshot that was closed, or whose map was restored or closed,
+// before it had been written.
+var ErrSnapshotAbandoned = errors.New("the region map's snapshot was abandoned")
+
+// Snapshot is the map as it was at one position. While it is open, the old state of each span
+// that changes is kept until it has been written.
+type Snapshot struct {
+	m    *Map
+	tree *regiontree.Tree
+	// capture is nil once the snapshot is closed. The map's lock guards it.
+	capture *regiontree.Capture
+}
+
+// Snapshot fixes the map's current state, without copying it. The last Snapshot must be closed.
+func (m *Map) Snapshot() *Snapshot {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &Snapshot{m: m, tree: m.tree, capture: m.tree.Capture()}
+}
+
+// WriteTo writes the snapshot, once, while entries go on being applied. It holds the tree's lock
+// only briefly and never while it writes, so w may be slow. Equal maps give equal bytes.
+func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
+	var buffer []byte
+	for more := true; more; {
+		if buffer, more, err = s.step(buffer); err != nil {
+			return written, err
+		}
+		if len(buffer) < writeBytes && more {
+			continue
+		}
+		n, err := w.Write(buffer)
+		written += int64(n)
+		if err != nil {
+			return written, err
+		}
+		buffer = buffer[:0]
+	}
+	return written, nil
+}
+
+func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
+	s.m.mu.RLock()
+	defer s.m.mu.RUnlock()
+	if s.capture == nil || s.m.tree != s.tree {
+		return nil, false, ErrSnapshotAbandoned
+	}
+	buffer, more = s.capture.Step(buffer)
+	return buffer, more, nil
+}
+
+// Close releases the snapshot. It may be called at any time, and more than once.
+func (s *Snapshot) Close() {
+	s.m.mu.Lock()
+	capture := s.capture
+	if s.capture = nil; capture != nil {
+		capture.Detach()
+	}
+	s.m.mu.Unlock()
+	if capture != nil {
+		capture.Free()
+	}
+}

@@ -1,0 +1,244 @@
+package regiontree
+
+import (
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// warmGroup is how many heartbeats have their memory fetched together.
+const warmGroup = 64
+
+// Heartbeats judges and applies independent reports in order, and fills in their verdicts.
+func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
+	var guesses [warmGroup]uint32
+	for len(reports) > 0 {
+		group := reports[:min(len(reports), warmGroup)]
+		t.guessSlots(group, &guesses)
+		for i := range group {
+			own := guesses[i]
+			if t.records.At(own).id != group[i].ID {
+				own = t.ids.find(group[i].ID)
+			}
+			verdicts[i] = t.apply(&group[i], own)
+		}
+		reports, verdicts = reports[len(group):], verdicts[len(group):]
+	}
+}
+
+// guessSlots finds the likely slot of each report and loads its record. A heartbeat is two
+// dependent cache misses and little else; taking each step for the whole group overlaps them.
+//
+//go:noinline
+func (t *Tree) guessSlots(group []region.Report, guesses *[warmGroup]uint32) (loaded uint64) {
+	var all [warmGroup]uint32
+	hashes := all[:len(group)]
+	for i := range hashes {
+		hashes[i] = t.ids.hash(group[i].ID)
+	}
+	t.ids.warm(hashes)
+	for i, hash := range hashes {
+		guesses[i] = t.ids.guess(hash)
+	}
+	for _, slot := range guesses[:len(group)] {
+		loaded += t.records.At(slot).touch()
+	}
+	if t.capture != nil {
+		t.capture.warm(guesses[:len(group)])
+	}
+	return loaded
+}
+
+// Pieces judges and applies the regions that result from one split or merge, and fills in their
+// verdicts. Each piece stands by itself, since one may already have split again.
+func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
+		// A piece may evict the region whose size a later piece is to keep.
+		pieces = slices.Clone(pieces)
+		for i := range pieces {
+			if piece := &pieces[i]; piece.Unmeasured {
+				held := t.records.At(t.ids.find(piece.ID))
+				piece.Bytes, piece.Keys, piece.Unmeasured = held.bytes, held.keys, false
+			}
+		}
+	}
+	t.Heartbeats(pieces, verdicts)
+}
+
+func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
+	ruling := t.judge(r, own)
+	switch {
+	case ruling.inPlace:
+		t.update(r, own)
+	case ruling.reshapes:
+		t.reshape(r, own)
+	case ruling.cause != nil:
+		t.invalid[nameOf(r)] = ruling.cause
+	}
+	return ruling.verdict
+}
+
+// update takes in a newer report with an unchanged range.
+func (t *Tree) update(r *region.Report, slot uint32) {
+	held := t.edit(slot)
+	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
+		t.route(r, slot, held)
+	}
+	if !r.Unmeasured {
+		t.resize(slot, held, r.Bytes, r.Keys)
+	}
+	t.hear(r, held)
+}
+
+// route takes in a report's epoch, peers, leader and term.
+func (t *Tree) route(r *region.Report, slot uint32, held *record) {
+	if r.Epoch != (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
+		t.peers.ReleaseList(held.peers)
+		held.peers = t.peers.PutList(r.Peers)
+	}
+	held.version, held.confVer, held.term = r.Epoch.Version, r.Epoch.ConfVer, r.Term
+	held.leader = uint8(t.peers.IndexOf(held.peers, r.Leader))
+	t.markDirty(slot, held, dirtListed)
+	t.rerouted = append(t.rerouted, r.ID)
+}
+
+func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
+	if bytes != held.bytes || keys != held.keys {
+		t.total.Bytes += bytes - held.bytes
+		t.total.Keys += keys - held.keys
+		held.bytes, held.keys = bytes, keys
+		t.markDirty(slot, held, dirtListed)
+	}
+}
+
+func (t *Tree) hear(r *region.Report, held *record) {
+	held.counter, held.heard = r.Counter, t.now
+	if held.round != t.memory.round {
+		held.round = t.memory.round
+		t.memory.reported++
+	}
+}
+
+// reshape puts a report in place of the spans in t.overlap. Whatever it leaves uncovered of them,
+// and of its own former range, becomes a gap.
+func (t *Tree) reshape(r *region.Report, own uint32) {
+	bytes, keys := r.Bytes, r.Keys
+	if r.Unmeasured {
+		bytes, keys = t.records.At(own).bytes, t.records.At(own).keys
+	}
+	if own != 0 {
+		t.vacate(own)
+	}
+	covered := t.overlap.slots
+	for _, slot := range covered {
+		if evicted := t.records.At(slot); evicted.kind == Region {
+			t.memory.current.add(departure{evicted.id, evicted.version})
+			t.vacate(slot)
+		}
+	}
+	var left, right uint32
+	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
+		right = t.addGap(r.Range.End, last.version, last.round)
+	}
+	slot := covered[0]
+	if !t.overlap.sameStart {
+		left, slot = slot, t.addGap(r.Range.Start, 0, t.memory.round)
+	}
+	for _, inner := range covered[1:] {
+		t.dropGap(inner)
+	}
+	t.occupy(r, slot, bytes, keys)
+	for _, gap := range [...]uint32{left, right, own} {
+		t.joinGaps(gap)
+	}
+}
+
+// occupy turns a gap into the region reported.
+func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
+	held := t.edit(slot)
+	held.kind, held.id = Region, r.ID
+	t.total.Gaps--
+	t.total.Regions++
+	t.ids.add(r.ID, slot)
+	t.route(r, slot, held)
+	t.resize(slot, held, bytes, keys)
+	t.hear(r, held)
+}
+
+// vacate turns a region into a gap that remembers its version.
+func (t *Tree) vacate(slot uint32) {
+	held := t.edit(slot)
+	t.rerouted = append(t.rerouted, held.id)
+	t.ids.remove(held.id, slot)
+	t.peers.ReleaseList(held.peers)
+	t.total = t.total.Minus(held.weight())
+	t.total.Gaps++
+	*held = record{kind: Gap, version: held.version, round: held.round, leaf: held.leaf, dirt: held.dirt}
+	t.markDirty(slot, held, dirtListed)
+}
+
+// addGap starts a gap at a key where no span starts.
+func (t *Tree) addGap(start []byte, floor uint64, round bool) uint32 {
+	slot, gap := t.records.Alloc()
+	*gap = record{kind: Gap, version: floor, round: round, dirt: gap.dirt}
+	t.count(gap)
+	t.order.Insert(start, slot)
+	t.markDirty(slot, gap, dirtListed|dirtMoved)
+	if t.capture != nil {
+		t.capture.added(slot)
+	}
+	return slot
+}
+
+// count adds a new span to the sums.
+func (t *Tree) count(span *record) {
+	t.total = t.total.Plus(span.weight())
+	if span.round == t.memory.round {
+		t.memory.reported++
+	}
+}
+
+// dropGap gives a gap's keys to the span before it.
+func (t *Tree) dropGap(slot uint32) {
+	gap := t.edit(slot)
+	if t.capture != nil {
+		t.capture.dropping(slot)
+	}
+	t.total.Gaps--
+	if gap.round == t.memory.round {
+		t.memory.reported--
+	}
+	t.order.Remove(gap.leaf, slot)
+	*gap = record{dirt: gap.dirt}
+	t.markDirty(slot, gap, dirtListed|dirtMoved)
+	t.records.Release(slot)
+}
+
+// joinGaps makes one gap of slot, if it is a gap, and its neighbours with the same floor. Gaps
+// with different floors stay apart: the higher floor could shut a live region out of the other.
+func (t *Tree) joinGaps(slot uint32) {
+	gap := t.records.At(slot)
+	if gap.kind != Gap {
+		return
+	}
+	before, after := t.order.Neighbours(gap.leaf, slot)
+	for _, pair := range [...][2]uint32{{slot, after}, {before, slot}} {
+		first, second := t.records.At(pair[0]), t.records.At(pair[1])
+		if first.kind != Gap || second.kind != Gap || first.version != second.version {
+			continue
+		}
+		if first.round == t.memory.round && second.round != first.round {
+			t.edit(pair[0]).round = second.round
+			t.memory.reported--
+		}
+		t.dropGap(pair[1])
+	}
+}
+
+// edit returns a record that is about to change.
+func (t *Tree) edit(slot uint32) *record {
+	if t.capture != nil {
+		t.capture.preserve(slot)
+	}
+	return t.records.At(slot)
+}

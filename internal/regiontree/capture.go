@@ -1,0 +1,207 @@
+package regiontree
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/slab"
+)
+
+const (
+	// stepSpans and stepBytes bound the work of one Capture.Step.
+	stepSpans = 512
+	stepBytes = 128 << 10
+)
+
+// Capture encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
+// changing. A span that changes before its turn has its old state set aside, encoded, until then.
+// That happens once to a span at most, so even a capture that stalls holds less than one snapshot.
+type Capture struct {
+	tree *Tree
+	pool slab.Pool
+	// fates holds, for each slot that existed at the start, what the snapshot needs of it.
+	fates slab.Array[fate]
+	// aside holds the encoded states that have been set aside.
+	aside  *slab.Arena
+	states states
+	// dropped orders the states of the spans that have lost their slots.
+	dropped *keytree.Tree
+
+	memory memory
+	spans  uint64
+	// departures counts those written, and written the spans.
+	departures int
+	written    uint64
+	started    bool
+	// from is the least key not yet passed, and last the last key written.
+	from, last []byte
+
+	live, gone    keytree.Cursor
+	state, fields []byte
+}
+
+// fate is unchanged, done, or the number of a state set aside plus done.
+type fate uint32
+
+const (
+	unchanged fate = iota
+	// done means that the slot's span has been written, or is newer than the snapshot.
+	done
+)
+
+type states struct {
+	slab.Table[slab.Block]
+}
+
+func (*states) Place(uint32, keytree.Leaf) {}
+
+func (*states) Weigh(uint32) keytree.Weight { return keytree.Weight{} }
+
+// Capture starts a snapshot of the tree as it is, between entries. It counts as a change, and no
+// other capture may be attached.
+func (t *Tree) Capture() *Capture {
+	if t.capture != nil {
+		panic("regiontree: a snapshot is already being taken")
+	}
+	c := &Capture{tree: t, memory: t.memory, spans: t.total.Regions + t.total.Gaps}
+	c.fates = slab.NewArray[fate](&c.pool)
+	c.fates.Grow(t.records.Len())
+	c.aside = slab.NewArena(&c.pool)
+	c.states.Table = slab.NewTable[slab.Block](&c.pool)
+	c.dropped = keytree.New(&c.pool, &c.states)
+	t.capture = c
+	return c
+}
+
+// Detach stops the tree from keeping the capture informed. It counts as a change.
+func (c *Capture) Detach() { c.tree.capture = nil }
+
+// Free releases the memory of a detached capture.
+func (c *Capture) Free() { c.pool.Free() }
+
+// Bytes returns how much memory the capture has needed.
+func (c *Capture) Bytes() int { return c.pool.Bytes() }
+
+// Step appends the next part of the snapshot to dst, and reports whether more follows. It counts
+// as a read. The parts together are the same on every replica.
+func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
+	if !c.started {
+		c.started = true
+		return appendSnapshotHeader(dst, &c.memory, c.spans), true
+	}
+	previous, current := &c.memory.previous, &c.memory.current
+	if end := min(c.departures+stepSpans, previous.count+current.count); c.departures < end {
+		for ; c.departures < end; c.departures++ {
+			if c.departures < previous.count {
+				dst = appendDeparture(dst, previous.at(c.departures))
+			} else {
+				dst = appendDeparture(dst, current.at(c.departures-previous.count))
+			}
+		}
+		return dst, true
+	}
+	return c.appendSpans(dst), c.written < c.spans
+}
+
+// appendSpans merges the spans still in the tree with those dropped from it.
+func (c *Capture) appendSpans(dst []byte) []byte {
+	t, limit := c.tree, len(dst)+stepBytes
+	c.live.Below(t.order, c.from)
+	c.gone.Below(c.dropped, c.from)
+	hasLive, hasGone := c.live.Next(), c.gone.Next()
+	for visits := 0; hasLive || hasGone; visits++ {
+		next := &c.live
+		if hasGone && (!hasLive || bytes.Compare(c.gone.Key, c.live.Key) <= 0) {
+			next = &c.gone
+		}
+		if visits >= stepSpans || len(dst) >= limit {
+			c.from = append(c.from[:0], next.Key...)
+			break
+		}
+		if next == &c.gone {
+			dst = c.appendAside(dst, next.Key, next.Slot)
+			hasGone = next.Next()
+		} else {
+			dst = c.appendLive(dst, next.Key, next.Slot)
+			hasLive = t.next(next)
+		}
+	}
+	return dst
+}
+
+func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
+	f := c.fateOf(slot)
+	switch f {
+	case done:
+		return dst
+	case unchanged:
+		dst = c.appendSpan(dst, key, c.encode(slot))
+	default:
+		dst = c.appendAside(dst, key, uint32(f-done))
+		c.states.Release(uint32(f - done))
+	}
+	*c.fates.At(slot) = done
+	return dst
+}
+
+func (c *Capture) appendAside(dst, key []byte, number uint32) []byte {
+	block := *c.states.At(number)
+	dst = c.appendSpan(dst, key, c.aside.Bytes(block))
+	c.aside.Release(block)
+	return dst
+}
+
+func (c *Capture) appendSpan(dst, key, state []byte) []byte {
+	shared := keytree.SharedPrefix(c.last, key)
+	c.last = append(c.last[:shared], key[shared:]...)
+	c.written++
+	c.fields = appendNumbers(c.fields[:0], uint64(shared), uint64(len(key)-shared))
+	dst = binary.AppendUvarint(dst, uint64(len(c.fields)+len(key)-shared+len(state)))
+	return append(append(append(dst, c.fields...), key[shared:]...), state...)
+}
+
+func (c *Capture) encode(slot uint32) []byte {
+	c.state = c.tree.appendState(c.state[:0], c.tree.records.At(slot), c.memory.began)
+	return c.state
+}
+
+func (c *Capture) fateOf(slot uint32) fate {
+	if slot >= c.fates.Len() {
+		return done
+	}
+	return *c.fates.At(slot)
+}
+
+//go:noinline
+func (c *Capture) warm(slots []uint32) (loaded uint64) {
+	for _, slot := range slots {
+		loaded += uint64(c.fateOf(slot))
+	}
+	return loaded
+}
+
+// preserve sets aside the state of a span that is about to change.
+func (c *Capture) preserve(slot uint32) {
+	if c.fateOf(slot) == unchanged {
+		number, block := c.states.Alloc()
+		*block = c.aside.Put(c.encode(slot))
+		*c.fates.At(slot) = fate(number) + done
+	}
+}
+
+// added notes a span that is newer than the snapshot.
+func (c *Capture) added(slot uint32) {
+	if slot < c.fates.Len() {
+		*c.fates.At(slot) = done
+	}
+}
+
+// dropping keeps the key of a preserved span that is about to lose its slot.
+func (c *Capture) dropping(slot uint32) {
+	if f := c.fateOf(slot); f != done {
+		c.live.Find(c.tree.order, c.tree.records.At(slot).leaf, slot)
+		c.dropped.Insert(c.live.Key, uint32(f-done))
+		*c.fates.At(slot) = done
+	}
+}

@@ -1,0 +1,175 @@
+package regiontree
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/region"
+)
+
+// ruling is a verdict with its grounds.
+type ruling struct {
+	verdict region.Verdict
+	// obstacle is the span that makes a report Outdated, if there is one.
+	obstacle uint32
+	// cause is what makes a report Invalid.
+	cause error
+	// inPlace and reshapes say how a Saved report changes the map. A repeat has neither.
+	inPlace, reshapes bool
+}
+
+// overlap is the spans that a report's range touches, in key order.
+type overlap struct {
+	slots []uint32
+	// sameStart and sameEnd say that the range starts and ends where a span does.
+	sameStart, sameEnd bool
+}
+
+func outdatedBy(slot uint32) ruling { return ruling{verdict: region.Outdated, obstacle: slot} }
+
+func invalid(cause error) ruling { return ruling{verdict: region.Invalid, cause: cause} }
+
+// judge rules on a report without changing the map. own is the slot that holds its ID, or 0.
+func (t *Tree) judge(r *region.Report, own uint32) ruling {
+	held := t.records.At(own)
+	switch {
+	case own != 0 && r.Epoch.Version < held.version:
+		return outdatedBy(own)
+	case own != 0 && r.Epoch.Version == held.version:
+		return t.judgeInPlace(r, own, held)
+	case r.Short:
+		return ruling{verdict: region.SendInFull}
+	default:
+		return t.judgeReshape(r, own)
+	}
+}
+
+// judgeInPlace rules on a report of a region at the version that the map holds.
+func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
+	order := cmp.Compare(r.Epoch.ConfVer, held.confVer)
+	sameEpoch := order == 0
+	if sameEpoch {
+		order = cmp.Or(cmp.Compare(r.Term, held.term), cmp.Compare(r.Counter, held.counter))
+	}
+	switch {
+	case order < 0:
+		return outdatedBy(own)
+	case r.Short && !sameEpoch:
+		return ruling{verdict: region.SendInFull}
+	case r.Short && t.leaderOf(held) != r.Leader && t.peers.IndexOf(held.peers, r.Leader) < 0:
+		return invalid(fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, t.peers.AppendList(nil, held.peers)))
+	case !r.Short && !t.hasRange(own, r.Range):
+		return invalid(fmt.Errorf("region %d has another range at version %d: a change of range must raise the version", r.ID, held.version))
+	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
+		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
+			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
+	case order == 0:
+		return ruling{verdict: region.Saved}
+	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys):
+		return invalid(errOverflow)
+	default:
+		return ruling{verdict: region.Saved, inPlace: true}
+	}
+}
+
+// judgeReshape rules on a full report of a new ID or a higher version. Its version must be above
+// that of every region it would replace, the floor of every gap it would fill, and the version at
+// which its ID last left the map. It leaves the spans concerned in t.overlap.
+func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
+	c, o := &t.cursor, &t.overlap
+	c.Floor(t.order, r.Range.Start)
+	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
+	rest := t.total.Minus(t.records.At(own).weight())
+	for {
+		span := t.records.At(c.Slot)
+		if span.version >= r.Epoch.Version {
+			return outdatedBy(c.Slot)
+		}
+		o.slots = append(o.slots, c.Slot)
+		if c.Slot != own {
+			rest = rest.Minus(span.weight())
+		}
+		if !c.Next() {
+			o.sameEnd = len(r.Range.End) == 0
+			break
+		}
+		if !r.Range.EndsAfter(c.Key) {
+			o.sameEnd = bytes.Equal(c.Key, r.Range.End)
+			break
+		}
+	}
+	switch {
+	case own == 0 && r.Epoch.Version <= t.memory.lastVersion(r.ID):
+		return outdatedBy(0)
+	case overflows(r, rest.Bytes, rest.Keys):
+		return invalid(errOverflow)
+	default:
+		return ruling{verdict: region.Saved, reshapes: true}
+	}
+}
+
+var errOverflow = errors.New("the size would overflow the map's 64-bit total of bytes or keys")
+
+// overflows reports whether r's size is too much on top of the rest of the map. Every other sum
+// is a part of the total, so none can wrap while the total does not.
+func overflows(r *region.Report, restBytes, restKeys uint64) bool {
+	return !r.Unmeasured && (r.Bytes > math.MaxUint64-restBytes || r.Keys > math.MaxUint64-restKeys)
+}
+
+func (r *record) weight() keytree.Weight { return r.kind.Weight(r.bytes, r.keys) }
+
+func (t *Tree) leaderOf(r *record) uint64 { return t.peers.Item(r.peers, int(r.leader)) }
+
+func (t *Tree) hasRange(slot uint32, r region.Range) bool {
+	c := &t.cursor
+	c.Find(t.order, t.records.At(slot).leaf, slot)
+	if !bytes.Equal(c.Key, r.Start) {
+		return false
+	}
+	if !c.Next() {
+		return len(r.End) == 0
+	}
+	return bytes.Equal(c.Key, r.End)
+}
+
+// hasPeers compares peers in any order.
+func (t *Tree) hasPeers(held *record, peers []uint64) bool {
+	return held.peers.Len() == len(peers) &&
+		!slices.ContainsFunc(peers, func(peer uint64) bool { return t.peers.IndexOf(held.peers, peer) < 0 })
+}
+
+// reportName tells apart the reports of one log entry.
+type reportName struct {
+	id, leader, term, counter uint64
+	epoch                     region.Epoch
+}
+
+func nameOf(r *region.Report) reportName {
+	return reportName{id: r.ID, leader: r.Leader, term: r.Term, counter: r.Counter, epoch: r.Epoch}
+}
+
+// Explain gives the grounds of a verdict passed in the current entry: for an Outdated report a
+// copy of the span that the map holds against it, and for an Invalid one the cause. If only the
+// memory of a departed ID stands against a report, the span is a gap over the report's range whose
+// floor is the version at which the ID left.
+func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
+	if verdict == region.Invalid {
+		return held, t.invalid[nameOf(r)]
+	}
+	if verdict != region.Outdated {
+		return held, nil
+	}
+	own := t.ids.find(r.ID)
+	if obstacle := cmp.Or(t.judge(r, own).obstacle, own); obstacle != 0 {
+		view := View{tree: t}
+		view.bySlot(obstacle, &held)
+	} else {
+		held.Range, held.Epoch.Version = r.Range.Clone(), t.memory.lastVersion(r.ID)
+	}
+	return held, nil
+}

@@ -1,0 +1,162 @@
+// Package regiontree is the authoritative region map, as a pure state machine: it has no clock,
+// goroutine or I/O, and the same log gives the same map on every replica.
+//
+// The map is a sequence of spans, regions and gaps, that covers every key once. For any one key
+// the version only rises, from which the rules in judge.go follow.
+//
+// The caller brackets each log entry with Begin and End, passes only reports that have passed
+// their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
+// Between them any number of Views may read, together with one follower (see Batch) and one Capture.
+package regiontree
+
+import (
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/slab"
+)
+
+// Kind says what a slot holds. A slot is the tree's dense number for a span, which keeps its
+// start key for as long as it keeps its slot.
+type Kind uint8
+
+// The kinds of slot.
+const (
+	Unused Kind = iota
+	Gap
+	Region
+)
+
+// record is one span. Its start key is in the order, and it ends where the next one starts.
+// A gap has only a version, its floor.
+type record struct {
+	id, version, confVer, term, counter uint64
+	bytes, keys                         uint64
+	heard                               int64
+	peers                               slab.List
+	leaf                                keytree.Leaf
+	kind                                Kind
+	// leader is the leader's place among the peers.
+	leader uint8
+	// round is the parity of the round in which the span's keys were last reported.
+	round bool
+	// dirt belongs to the follower, which clears it while others read the rest.
+	dirt uint8
+}
+
+// records tells the order about the spans. They weigh nothing there: sums are the size index's job.
+type records struct {
+	slab.Table[record]
+}
+
+func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.At(slot).leaf = leaf }
+
+func (r *records) Weigh(uint32) keytree.Weight { return keytree.Weight{} }
+
+// Tree is the region map.
+type Tree struct {
+	pool    slab.Pool
+	records records
+	peers   *slab.Arena
+	order   *keytree.Tree
+	ids     idTable
+	total   keytree.Weight
+	memory  memory
+
+	position uint64
+	now      int64
+
+	dirty    slab.Array[uint32]
+	rerouted []uint64
+	invalid  map[reportName]error
+	capture  *Capture
+
+	// Working space for judging.
+	cursor  keytree.Cursor
+	overlap overlap
+}
+
+// New returns a map that is one gap.
+func New() *Tree {
+	t := newEmpty()
+	t.addGap(nil, 0, !t.memory.round)
+	return t
+}
+
+func newEmpty() *Tree {
+	t := &Tree{invalid: map[reportName]error{}}
+	t.records.Table = slab.NewTable[record](&t.pool)
+	t.peers = slab.NewArena(&t.pool)
+	t.order = keytree.New(&t.pool, &t.records)
+	t.ids = newIDTable(&t.pool, &t.records)
+	t.dirty = slab.NewArray[uint32](&t.pool)
+	return t
+}
+
+// Free releases the tree's memory. Neither the tree nor anything borrowed from it may be used again.
+func (t *Tree) Free() { t.pool.Free() }
+
+// Begin starts the log entry at position, which the leader stamped with nowMillis. An entry
+// without a stamp passes 0, and must hold no reports.
+func (t *Tree) Begin(position uint64, nowMillis int64) {
+	t.position, t.now, t.rerouted = position, nowMillis, t.rerouted[:0]
+	if len(t.invalid) > 0 {
+		clear(t.invalid)
+	}
+}
+
+// End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers or presence
+// it changed, perhaps with repeats. They are valid until the next Begin.
+func (t *Tree) End() (rerouted []uint64) {
+	if t.now != 0 {
+		t.memory.endRoundIfDue(t.now, t.total.Regions+t.total.Gaps)
+	}
+	return t.rerouted
+}
+
+// Position returns the position of the last entry begun.
+func (t *Tree) Position() uint64 { return t.position }
+
+// Total returns the sums of the whole map.
+func (t *Tree) Total() keytree.Weight { return t.total }
+
+// Departed returns how many departures of IDs the tree remembers.
+func (t *Tree) Departed() int { return t.memory.current.count + t.memory.previous.count }
+
+// Bytes returns how much memory the spans take.
+func (t *Tree) Bytes() int { return t.pool.Bytes() }
+
+// Weight returns what a span of this kind and size adds to the map's sums.
+func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
+	switch k {
+	case Region:
+		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1}
+	case Gap:
+		return keytree.Weight{Gaps: 1}
+	default:
+		return keytree.Weight{}
+	}
+}
+
+// warm loads the records of a leaf, so that their cache misses overlap.
+//
+//go:noinline
+func (t *Tree) warm(leaf keytree.Leaf) (loaded uint64) {
+	for slot := range t.order.Slots(leaf) {
+		loaded += t.records.At(slot).touch()
+	}
+	return loaded
+}
+
+// touch reads both cache lines that the record may lie in.
+func (r *record) touch() uint64 { return r.id + uint64(r.kind) }
+
+// next moves a cursor that is walking many spans.
+func (t *Tree) next(c *keytree.Cursor) bool {
+	leaf := c.Leaf
+	if !c.Next() {
+		return false
+	}
+	if c.Leaf != leaf {
+		t.warm(c.Leaf)
+	}
+	return true
+}

@@ -1,0 +1,107 @@
+package regiontree
+
+import (
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/region"
+)
+
+// View reads spans out of a tree. It serves one goroutine, and allocates nothing once it is warm.
+// A span's slices belong to the View, and are valid until its next call.
+type View struct {
+	tree   *Tree
+	cursor keytree.Cursor
+	start  []byte
+	peers  [region.MaxPeers]uint64
+}
+
+// Of points the view at t.
+func (v *View) Of(t *Tree) { v.tree = t }
+
+// Locate finds the region or gap that holds key.
+func (v *View) Locate(key []byte, span *region.Span) {
+	v.cursor.Floor(v.tree.order, key)
+	v.read(span)
+}
+
+// Previous finds the span before the one that holds key, if there is one.
+func (v *View) Previous(key []byte, span *region.Span) bool {
+	v.cursor.Floor(v.tree.order, key)
+	v.start = append(v.start[:0], v.cursor.Key...)
+	if !v.cursor.Below(v.tree.order, v.start) {
+		return false
+	}
+	v.read(span)
+	return true
+}
+
+// ByID finds a region by its ID, if the map holds it.
+func (v *View) ByID(id uint64, span *region.Span) bool {
+	slot := v.tree.ids.find(id)
+	if slot != 0 {
+		v.bySlot(slot, span)
+	}
+	return slot != 0
+}
+
+// Scan calls visit with each region and gap that touches r, whole and in key order, until it
+// returns false. visit must not use the View.
+func (v *View) Scan(r region.Range, span *region.Span, visit func(*region.Span) bool) {
+	c := &v.cursor
+	c.Floor(v.tree.order, r.Start)
+	for warmed := keytree.Leaf(0); ; {
+		if c.Leaf != warmed {
+			warmed = c.Leaf
+			v.tree.warm(warmed)
+		}
+		if more := v.read(span); !visit(span) || !more || !r.EndsAfter(c.Key) {
+			return
+		}
+	}
+}
+
+func (v *View) bySlot(slot uint32, span *region.Span) {
+	v.cursor.Find(v.tree.order, v.tree.records.At(slot).leaf, slot)
+	v.read(span)
+}
+
+// read describes the span at the cursor, and moves to the next one if there is one.
+func (v *View) read(span *region.Span) (more bool) {
+	c := &v.cursor
+	v.describe(v.tree.records.At(c.Slot), span)
+	if len(c.Key) > 0 {
+		v.start = append(v.start[:0], c.Key...)
+		span.Range.Start = v.start
+	}
+	if more = c.Next(); more {
+		span.Range.End = c.Key
+	}
+	return more
+}
+
+// describe fills in all of a span but its range.
+func (v *View) describe(r *record, span *region.Span) {
+	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
+	span.Bytes, span.Keys, span.HeardMillis = r.bytes, r.keys, r.heard
+	span.Range, span.Peers, span.Leader = region.Range{}, nil, 0
+	if r.kind == Region {
+		span.Peers = v.tree.peers.AppendList(v.peers[:0], r.peers)
+		span.Leader = span.Peers[r.leader]
+	}
+}
+
+// Sweep calls visit with the regions in up to n slots from the given one on, in no useful order
+// and without their ranges, which makes it far quicker than Scan. It returns the slot to go on
+// from, or 0 at the end; a sweep starts at 0.
+func (v *View) Sweep(from, n uint32, span *region.Span, visit func(*region.Span)) (next uint32) {
+	slots := v.tree.records.Len()
+	for slot := from; slot < min(from+n, slots); slot++ {
+		if r := v.tree.records.At(slot); r.kind == Region {
+			v.describe(r, span)
+			visit(span)
+		}
+	}
+	if from+n >= slots {
+		return 0
+	}
+	return from + n
+}

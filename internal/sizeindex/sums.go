@@ -1,0 +1,198 @@
+package sizeindex
+
+import (
+	"slices"
+
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/regiontree"
+	"quarry.example/quarry/internal/slab"
+	"quarry.example/quarry/region"
+)
+
+// warmGroup is how many extents have their memory fetched together.
+const warmGroup = 64
+
+// sums is the index's data: a copy of every span's start key, size and stores, by the tree's slots.
+type sums struct {
+	pool     slab.Pool
+	position uint64
+	entries  entries
+	peers    *slab.Arena
+	order    *keytree.Tree
+	stores   map[uint64]*store
+	// audited is the first slot that the audit's current pass has not reached.
+	audited uint32
+}
+
+type entry struct {
+	bytes, keys uint64
+	peers       slab.List
+	leaf        keytree.Leaf
+	kind        regiontree.Kind
+	leader      uint8
+}
+
+func (e *entry) weight() keytree.Weight { return e.kind.Weight(e.bytes, e.keys) }
+
+type entries struct {
+	slab.Array[entry]
+}
+
+func (e *entries) Place(slot uint32, leaf keytree.Leaf) { e.At(slot).leaf = leaf }
+
+func (e *entries) Weigh(slot uint32) keytree.Weight { return e.At(slot).weight() }
+
+// store is one store's total, and the same counted afresh over the slots audited in this pass.
+type store struct {
+	total, recount region.StoreTotal
+}
+
+func newSums() *sums {
+	s := &sums{stores: map[uint64]*store{}}
+	s.entries.Array = slab.NewArray[entry](&s.pool)
+	s.peers = slab.NewArena(&s.pool)
+	s.order = keytree.New(&s.pool, &s.entries)
+	return s
+}
+
+// extend adds spans that follow all those it has.
+func (s *sums) extend(builder *keytree.Builder, extents []regiontree.Extent) {
+	s.warmEntries(extents)
+	for i := range extents {
+		// A slot met twice has moved since, so it is dirty and will be put right.
+		if x := &extents[i]; s.entries.At(x.Slot).kind == regiontree.Unused {
+			s.set(x)
+			builder.Add(x.Start, x.Slot)
+		}
+	}
+}
+
+// apply makes each slot as its extent says.
+func (s *sums) apply(extents []regiontree.Extent) {
+	for group := range slices.Chunk(extents, warmGroup) {
+		s.warmEntries(group)
+		var leaves [warmGroup]keytree.Leaf
+		for i := range group {
+			leaves[i] = s.entries.At(group[i].Slot).leaf
+		}
+		s.order.Warm(leaves[:len(group)])
+		for i := range group {
+			switch x := &group[i]; {
+			case x.Kind == regiontree.Unused:
+				s.remove(x.Slot)
+			case x.Keyed:
+				s.move(x)
+			default:
+				s.update(x)
+			}
+		}
+	}
+}
+
+// warmEntries makes room for the extents' slots and loads them, so that the cache misses overlap.
+//
+//go:noinline
+func (s *sums) warmEntries(extents []regiontree.Extent) (loaded uint64) {
+	var highest uint32
+	for i := range extents {
+		highest = max(highest, extents[i].Slot)
+	}
+	s.entries.Grow(highest + 1)
+	for i := range extents {
+		loaded += s.entries.At(extents[i].Slot).bytes
+	}
+	return loaded
+}
+
+// update changes a slot that keeps its start key.
+func (s *sums) update(x *regiontree.Extent) {
+	e := s.entries.At(x.Slot)
+	if e.kind == regiontree.Unused {
+		// Only a damaged index lacks the slot, which the audit will find.
+		return
+	}
+	before := e.weight()
+	if e.leader == x.Leader && s.hasPeers(e, x.Peers) {
+		e.bytes, e.keys = x.Bytes, x.Keys
+		s.credit(x.Slot, e.weight().Minus(before))
+	} else {
+		s.unset(x.Slot)
+		s.set(x)
+	}
+	s.order.Reweigh(e.leaf, e.weight().Minus(before))
+}
+
+// move puts a slot at a new start key.
+func (s *sums) move(x *regiontree.Extent) {
+	s.remove(x.Slot)
+	s.set(x)
+	// A slot that still has the key here lost it in the tree, and is dirty.
+	if former := s.order.Insert(x.Start, x.Slot); former != 0 {
+		s.remove(former)
+		s.order.Insert(x.Start, x.Slot)
+	}
+}
+
+func (s *sums) remove(slot uint32) {
+	if e := s.entries.At(slot); e.kind != regiontree.Unused {
+		s.order.Remove(e.leaf, slot)
+		s.unset(slot)
+	}
+}
+
+// set fills an unused entry, and counts it for its stores.
+func (s *sums) set(x *regiontree.Extent) {
+	e := s.entries.At(x.Slot)
+	*e = entry{bytes: x.Bytes, keys: x.Keys, peers: s.peers.PutList(x.Peers), leaf: e.leaf, kind: x.Kind, leader: x.Leader}
+	s.credit(x.Slot, e.weight())
+}
+
+func (s *sums) unset(slot uint32) {
+	e := s.entries.At(slot)
+	s.credit(slot, keytree.Weight{}.Minus(e.weight()))
+	s.peers.ReleaseList(e.peers)
+	*e = entry{leaf: e.leaf}
+}
+
+func (s *sums) hasPeers(e *entry, peers []uint64) bool {
+	if e.peers.Len() != len(peers) {
+		return false
+	}
+	for i, peer := range peers {
+		if s.peers.Item(e.peers, i) != peer {
+			return false
+		}
+	}
+	return true
+}
+
+// credit adds delta to the totals of a slot's stores.
+func (s *sums) credit(slot uint32, delta keytree.Weight) {
+	e := s.entries.At(slot)
+	for i := range e.peers.Len() {
+		st, leads := s.store(s.peers.Item(e.peers, i)), i == int(e.leader)
+		add(&st.total, delta, leads)
+		if slot < s.audited {
+			add(&st.recount, delta, leads)
+		}
+	}
+}
+
+func (s *sums) store(id uint64) *store {
+	st := s.stores[id]
+	if st == nil {
+		st = &store{total: region.StoreTotal{Store: id}, recount: region.StoreTotal{Store: id}}
+		s.stores[id] = st
+	}
+	return st
+}
+
+func add(total *region.StoreTotal, delta keytree.Weight, leads bool) {
+	total.PeerBytes += delta.Bytes
+	total.PeerRegions += delta.Regions
+	if leads {
+		total.LeaderBytes += delta.Bytes
+		total.LeaderKeys += delta.Keys
+		total.LeaderRegions += delta.Regions
+	}
+}

@@ -1,0 +1,144 @@
+package sizeindex
+
+import (
+	"context"
+	"time"
+
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/regiontree"
+)
+
+const (
+	// holdSlots is how many slots the worker reloads in one hold of the tree.
+	holdSlots = 512
+	// maxHoldSlots bounds the longer holds that it takes when the dirty set stops shrinking.
+	maxHoldSlots = 32 * holdSlots
+	// tick is how often the index catches up unasked, and audits a few slots.
+	tick = 20 * time.Millisecond
+)
+
+// worker is the state of whoever holds Index.working.
+type worker struct {
+	batch regiontree.Batch
+	// draft is the index being built, and from the key that the build has reached.
+	draft   *sums
+	builder *keytree.Builder
+	from    []byte
+	sample  sample
+}
+
+// Run builds the index, keeps it fresh and audits it, until ctx ends.
+func (x *Index) Run(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		if building := x.Step(); building {
+			continue
+		}
+		select {
+		case <-x.wake:
+		case <-ticker.C:
+			x.Audit()
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Step does a little of the build and returns true, or brings the index up to the tree's position,
+// publishes it and returns false.
+func (x *Index) Step() (building bool) {
+	x.working.Lock()
+	defer x.working.Unlock()
+	if x.sums == nil {
+		return x.build()
+	}
+	x.refresh(nil)
+	return false
+}
+
+// Rebuild discards the index, so that queries are refused until it has been built again. In
+// between it calls replace, which may give the Source another tree.
+func (x *Index) Rebuild(replace func()) {
+	x.working.Lock()
+	defer x.working.Unlock()
+	x.discard()
+	replace()
+}
+
+func (x *Index) discard() {
+	x.publish(false, 0)
+	x.mu.Lock()
+	old := x.sums
+	x.sums = nil
+	x.mu.Unlock()
+	if old != nil {
+		x.rebuilds.Add(1)
+		old.pool.Free()
+	}
+	if w := &x.worker; w.draft != nil {
+		w.draft.pool.Free()
+		w.draft, w.builder = nil, nil
+	}
+	x.bytes.Store(0)
+	x.nudge()
+}
+
+// build copies the next spans in key order. Whatever changes meanwhile is dirty, so catching up
+// at the end makes the copy exact.
+func (x *Index) build() (building bool) {
+	w := &x.worker
+	if w.draft == nil {
+		w.draft, w.from = newSums(), w.from[:0]
+		w.builder = keytree.NewBuilder(w.draft.order)
+	}
+	x.source(func(t *regiontree.Tree) {
+		var next []byte
+		next, building = t.LoadInOrder(&w.batch, w.from, holdSlots)
+		w.from = append(w.from[:0], next...)
+	})
+	w.draft.extend(w.builder, w.batch.Extents)
+	if building {
+		return true
+	}
+	w.builder.Flush()
+	x.catchUp(w.draft, nil)
+	x.mu.Lock()
+	x.sums, w.draft, w.builder = w.draft, nil, nil
+	x.mu.Unlock()
+	x.publish(true, x.sums.position)
+	return false
+}
+
+func (x *Index) refresh(atPosition func(*regiontree.Tree)) {
+	x.mu.Lock()
+	x.catchUp(x.sums, atPosition)
+	x.mu.Unlock()
+	x.publish(true, x.sums.position)
+}
+
+// catchUp makes s equal to the tree at some position. Separate holds see different states, so
+// only the hold that empties the dirty set yields one; atPosition, if given, is called in it.
+func (x *Index) catchUp(s *sums, atPosition func(*regiontree.Tree)) {
+	batch, limit, backlog := &x.worker.batch, holdSlots, -1
+	for backlog != 0 {
+		before := backlog
+		x.source(func(t *regiontree.Tree) {
+			t.TakeDirty(batch, limit)
+			backlog = t.Backlog()
+			x.backlog.Store(int64(backlog))
+			if backlog == 0 {
+				s.position = t.Position()
+				if atPosition != nil {
+					atPosition(t)
+				}
+			}
+		})
+		s.apply(batch.Extents)
+		if before >= 0 && backlog >= before {
+			limit = min(2*limit, maxHoldSlots)
+		} else {
+			limit = max(limit*7/8, holdSlots)
+		}
+	}
+	x.bytes.Store(int64(s.pool.Bytes()))
+}

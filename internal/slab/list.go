@@ -1,0 +1,79 @@
+package slab
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	packedItems = 3
+	packedBits  = 21
+	packedMask  = 1<<packedBits - 1
+	spilled     = 1 << 63
+	itemBytes   = 8
+)
+
+// List is a short list of numbers in one word. Up to three small, nonzero numbers, such as a
+// region's usual peers, are packed into the word itself; any other list spills into an Arena.
+// The zero List is empty.
+type List uint64
+
+func (l List) block() Block { return Block{address: uint32(l), length: uint32(l &^ spilled >> 32)} }
+
+// Len returns the number of items.
+func (l List) Len() int {
+	if l&spilled != 0 {
+		return l.block().Len() / itemBytes
+	}
+	return (bits.Len64(uint64(l)) + packedBits - 1) / packedBits
+}
+
+// PutList stores a copy of items.
+func (a *Arena) PutList(items []uint64) List {
+	if len(items) <= packedItems && !slices.ContainsFunc(items, func(item uint64) bool { return item == 0 || item > packedMask }) {
+		var l List
+		for i, item := range items {
+			l |= List(item) << (i * packedBits)
+		}
+		return l
+	}
+	b := a.alloc(len(items) * itemBytes)
+	for i, item := range items {
+		binary.LittleEndian.PutUint64(a.Bytes(b)[i*itemBytes:], item)
+	}
+	return spilled | List(b.length)<<32 | List(b.address)
+}
+
+// ReleaseList frees a list.
+func (a *Arena) ReleaseList(l List) {
+	if l&spilled != 0 {
+		a.Release(l.block())
+	}
+}
+
+// Item returns item i of a list.
+func (a *Arena) Item(l List, i int) uint64 {
+	if l&spilled != 0 {
+		return binary.LittleEndian.Uint64(a.Bytes(l.block())[i*itemBytes:])
+	}
+	return uint64(l) >> (uint(i) * packedBits) & packedMask
+}
+
+// IndexOf returns the place of item in a list, or -1.
+func (a *Arena) IndexOf(l List, item uint64) int {
+	for i := range l.Len() {
+		if a.Item(l, i) == item {
+			return i
+		}
+	}
+	return -1
+}
+
+// AppendList appends a list's items to dst.
+func (a *Arena) AppendList(dst []uint64, l List) []uint64 {
+	for i := range l.Len() {
+		dst = append(dst, a.Item(l, i))
+	}
+	return dst
+}
