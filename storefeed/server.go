@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
 )
 
@@ -70,9 +71,10 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 		readRequests(ctx, conn, requests)
 	})
 	if err := s.converse(conn, requests); err != nil {
-		reason := refusal.Unavailable
-		errors.As(err, &reason)
-		_, _ = conn.Write(wire.AppendRefusal(nil, 0, reason.If(err)))
+		if reason, ok := errors.AsType[refusal.Reason](err); ok && !errors.As(err, new(*refusal.Error)) {
+			err = reason.If(err)
+		}
+		_, _ = conn.Write(wire.AppendRefusal(nil, 0, err))
 	}
 }
 
@@ -82,6 +84,9 @@ func (s *Server) converse(conn net.Conn, requests <-chan []storewire.Message) er
 	_ = conn.SetReadDeadline(time.Time{})
 	if len(first) == 0 || first[0].Op != storewire.Hello {
 		return refusal.Invalid.Because("the connection did not start with a hello")
+	}
+	if err := security.PeerOfConn(conn).May(security.OpCapture); err != nil {
+		return err
 	}
 	if first[0].Cluster != s.cluster {
 		return refusal.WrongCluster.Because("this store is in cluster %d, not %d", s.cluster, first[0].Cluster)

@@ -1,0 +1,98 @@
+package capture
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/refusal"
+)
+
+const (
+	// relistInterval is how often the store list is read in case the watch missed a change to it.
+	relistInterval = 5 * time.Second
+	// relistPause is the least time between two readings, and between two tries of the watch.
+	relistPause = 100 * time.Millisecond
+)
+
+// follower keeps one link for each registered store. It learns from the map which stores to talk
+// to and when; what each one owns, it takes from that store's own stream, where that is ordered
+// with the changes.
+type follower struct {
+	capture *Capture
+	group   *errgroup.Group
+	relist  chan struct{}
+
+	mu    sync.Mutex
+	links map[uint64]*link
+}
+
+// Run captures until ctx ends, and may be called once. It outlasts any failure of stores or of the
+// metadata service. It fails with refusal.Expired if a store has discarded a change that was not
+// captured, and then only a new Capture, from a later timestamp, can go on.
+func (c *Capture) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	f := &follower{capture: c, group: group, relist: make(chan struct{}, 1), links: map[uint64]*link{}}
+	group.Go(func() error { return f.listStores(ctx) })
+	group.Go(func() error { return f.watchMap(ctx) })
+	return group.Wait()
+}
+
+func (f *follower) listStores(ctx context.Context) error {
+	for {
+		stores, err := f.capture.config.Cluster.Stores(ctx)
+		if err == nil {
+			f.learn(ctx, client.MapUpdate{Stores: stores})
+		} else if signal(f.relist); ctx.Err() == nil && !refusal.Retryable(err) {
+			return err
+		}
+		if !pause(ctx, relistPause, nil) || !pause(ctx, relistInterval, f.relist) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (f *follower) watchMap(ctx context.Context) error {
+	return f.capture.config.Cluster.WatchMap(ctx, client.MapWatch{ChangesOnly: true}, func(update client.MapUpdate) error {
+		f.learn(ctx, update)
+		return nil
+	})
+}
+
+func (f *follower) learn(ctx context.Context, update client.MapUpdate) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, store := range update.Stores {
+		f.link(ctx, store)
+	}
+	if update.Clear {
+		signal(f.relist)
+	}
+	for i := range update.Regions {
+		// A store that reports is up, so its link need not sit out its backoff.
+		if l := f.links[update.Regions[i].Leader]; l != nil {
+			signal(l.alive)
+		} else {
+			signal(f.relist)
+		}
+	}
+}
+
+// link starts a link to the store, unless there is one to the same address.
+func (f *follower) link(ctx context.Context, store client.Store) {
+	old := f.links[store.ID]
+	if old != nil && old.address == store.Address {
+		return
+	}
+	if old != nil {
+		old.stop()
+	}
+	ctx, stop := context.WithCancel(ctx)
+	l := &link{capture: f.capture, store: store.ID, address: store.Address, stop: stop, alive: make(chan struct{}, 1)}
+	f.links[store.ID] = l
+	f.capture.stores.Store(int64(len(f.links)))
+	f.group.Go(func() error { return l.run(ctx) })
+}
