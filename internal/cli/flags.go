@@ -3,9 +3,12 @@ package cli
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/keytext"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
@@ -58,7 +61,30 @@ func prefixRange(prefix []byte) region.Range {
 
 // clusterFlags are for commands that talk to a running cluster.
 type clusterFlags struct {
-	Endpoints []string `placeholder:"HOST:PORT" default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+	Endpoints []string      `placeholder:"HOST:PORT" default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+	Timeout   time.Duration `default:"10s" help:"How long to keep trying each call."`
+}
+
+// connect returns a client, which the caller must close.
+func (f *clusterFlags) connect(env *Env) (*client.Client, error) {
+	return connect(env, f.Endpoints, f.Timeout)
+}
+
+func connect(env *Env, endpoints []string, timeout time.Duration) (*client.Client, error) {
+	for i, endpoint := range endpoints {
+		endpoints[i] = strings.TrimSpace(endpoint)
+	}
+	return client.New(client.Config{Endpoints: endpoints, TLS: env.TLS, Timeout: timeout})
+}
+
+// withClient runs work with a client that lasts as long as it does.
+func (f *clusterFlags) withClient(env *Env, work func(*client.Client) error) error {
+	c, err := f.connect(env)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return work(c)
 }
 
 // listenFlags are for commands that listen.

@@ -24,7 +24,18 @@ import (
 type commands struct {
 	globalFlags
 
-	Certs certsCmd `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
+	Init initCmd `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Do this once."`
+
+	Locate  locateCmd  `cmd:"" group:"map" help:"Find the region that holds a key."`
+	Size    sizeCmd    `cmd:"" group:"map" help:"Add up a range of keys, or cut it into equal parts."`
+	Scan    scanCmd    `cmd:"" group:"map" help:"List regions: all of them, one store's, the silent ones, or the gaps."`
+	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
+	Stores  storesCmd  `cmd:"" group:"map" help:"List the stores, what they hold and when they were last heard from."`
+
+	Status statusCmd `cmd:"" group:"operate" help:"Show the replicas, and who leads."`
+	Member memberCmd `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
+	Backup backupCmd `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
+	Certs  certsCmd  `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the line that turns on tab completion in a shell."`

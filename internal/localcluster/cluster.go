@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -87,6 +88,8 @@ type Cluster struct {
 	// TLS holds an administrator's credentials, and TLSDir is their folder. Both are unset without TLS.
 	TLS    *tls.Config
 	TLSDir string
+	// Client is an administrator's client of the replicas. It is nil after New.
+	Client *client.Client
 
 	config    Config
 	authority *security.Authority
@@ -251,6 +254,9 @@ func childEnv() []string {
 // Close kills every process, which costs nothing that was acknowledged. It leaves Dir as it is.
 func (c *Cluster) Close() {
 	c.fail(nil)
+	if c.Client != nil {
+		c.Client.Close()
+	}
 	var wg sync.WaitGroup
 	for _, p := range c.Processes() {
 		wg.Go(p.Kill)

@@ -1,9 +1,17 @@
 package localcluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"os/exec"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/survey"
 )
+
+// waitTimeout is long enough for replicas to load tens of millions of regions.
+const waitTimeout = 2 * time.Minute
 
 func replicaArgs(p *Process) []string {
 	return []string{"meta", "--data", p.DataDir, "--listen", p.Addr, "--http", p.HTTPAddr}
@@ -52,11 +60,43 @@ func (c *Cluster) detours(from uint64) ([]string, error) {
 	return flags, nil
 }
 
-func (c *Cluster) found() error {
-	cmd := exec.CommandContext(c.ctx, c.config.Binary, append([]string{"init", "--tls=" + c.TLSDir}, c.Endpoints()...)...)
-	cmd.Env = childEnv()
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("founding the cluster: %w: %s", err, output)
+func (c *Cluster) found() (err error) {
+	if c.Client, err = client.New(client.Config{Endpoints: c.Endpoints(), TLS: c.TLS}); err != nil {
+		return err
 	}
-	return nil
+	replicas, err := c.WaitUntil(survey.Replicas.Answered)
+	if err != nil {
+		return err
+	}
+	if replicas.Newest().GetClusterId() == 0 {
+		if _, err := c.Client.Init(c.ctx); err != nil {
+			return fmt.Errorf("founding the cluster: %w", err)
+		}
+	}
+	_, err = c.WaitUntil(survey.Replicas.Healthy)
+	return err
+}
+
+// WaitUntil surveys the replicas until they are as wanted, for example survey.Replicas.Healthy.
+func (c *Cluster) WaitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, error) {
+	ctx, cancel := context.WithTimeoutCause(c.ctx, waitTimeout, errors.New("gave up waiting for the replicas"))
+	defer cancel()
+	return survey.Until(ctx, c.Client, c.Endpoints(), wanted)
+}
+
+// Leader waits until a replica leads, and returns it.
+func (c *Cluster) Leader() (*Process, error) {
+	var leader survey.Replica
+	if _, err := c.WaitUntil(func(replicas survey.Replicas) (found bool) {
+		leader, found = replicas.Leader()
+		return found
+	}); err != nil {
+		return nil, err
+	}
+	for _, p := range c.Processes() {
+		if p.Addr == leader.Address {
+			return p, nil
+		}
+	}
+	return nil, fmt.Errorf("the leader, at %s, is not one of this cluster's processes", leader.Address)
 }

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/survey"
+)
+
+// catchUpTimeout is how long a command waits for a new member to copy the map.
+const catchUpTimeout = 10 * time.Minute
+
+type memberCmd struct {
+	Add          memberAddCmd          `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
+	Remove       memberRemoveCmd       `cmd:"" help:"Remove a replica for good."`
+	Replace      memberReplaceCmd      `cmd:"" help:"Add a replica at a new address, then remove an old one."`
+	Transfer     memberTransferCmd     `cmd:"" help:"Hand the leadership to another replica."`
+	ForceRecover memberForceRecoverCmd `cmd:"" help:"Tell a replica to trust a disk that it cannot prove current."`
+}
+
+// done reports a change to one member.
+func done(env *Env, id uint64, what string) error {
+	return env.Print(map[string]uint64{"id": id}, func(w io.Writer) { fmt.Fprintf(w, "Member %d %s.\n", id, what) })
+}
+
+type memberAddCmd struct {
+	clusterFlags
+	Address string `arg:"" help:"HOST:PORT at which the others reach it."`
+	Learner bool   `help:"It answers reads and never votes."`
+}
+
+func (cmd *memberAddCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		id, err := cmd.add(ctx, env, c)
+		if err != nil {
+			return err
+		}
+		return done(env, id, "has caught up and serves")
+	})
+}
+
+// add takes up where an interrupted run left off, if the address is already a member's.
+func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (uint64, error) {
+	status, err := c.Status(ctx, cmd.Address)
+	if err != nil {
+		return 0, fmt.Errorf(`no replica answers at %s; start "quarry meta" there first: %w`, cmd.Address, err)
+	}
+	id := status.GetId()
+	replicas := survey.Take(ctx, c, cmd.Endpoints)
+	if !slices.ContainsFunc(replicas, func(r survey.Replica) bool { return r.ID != 0 && r.ID == id && r.Address == cmd.Address }) {
+		if id, err = c.AddMember(ctx, cmd.Address, cmd.Learner); err != nil {
+			return 0, err
+		}
+	}
+	fmt.Fprintf(env.Stderr, "%s is member %d. Waiting for it to catch up.\n", cmd.Address, id)
+	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("gave up waiting; the same command waits again"))
+	defer cancel()
+	_, err = survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) bool {
+		member, _ := replicas.Member(id)
+		return member.Status.GetServing() && (cmd.Learner || !member.Learner)
+	})
+	return id, err
+}
+
+type memberRemoveCmd struct {
+	clusterFlags
+	ID uint64 `arg:"" help:"The member, as \"quarry status\" numbers it."`
+}
+
+func (cmd *memberRemoveCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		if err := c.RemoveMember(ctx, cmd.ID); err != nil {
+			return err
+		}
+		return done(env, cmd.ID, "is removed. Stop its process and delete its data folder")
+	})
+}
+
+type memberReplaceCmd struct {
+	clusterFlags
+	ID      uint64 `arg:"" help:"The member to remove, running or not."`
+	Address string `arg:"" help:"HOST:PORT of the new replica, whose disk is empty."`
+}
+
+func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		replicas := survey.Take(ctx, c, cmd.Endpoints)
+		old, found := replicas.Member(cmd.ID)
+		switch _, led := replicas.Leader(); {
+		case !led:
+			return errors.New(`no replica leads: see "quarry status"`)
+		case !found:
+			return fmt.Errorf(`there is no member %d: see "quarry status"`, cmd.ID)
+		case old.Address == cmd.Address:
+			return fmt.Errorf("%s is member %d's own address: a replica started there with an empty disk is refilled by itself", cmd.Address, cmd.ID)
+		}
+		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner}
+		id, err := adding.add(ctx, env, c)
+		if err != nil {
+			return err
+		}
+		if err := c.RemoveMember(ctx, cmd.ID); err != nil {
+			return fmt.Errorf("member %d is added, but member %d is not removed: %w", id, cmd.ID, err)
+		}
+		return done(env, id, fmt.Sprintf("has replaced member %d. Stop the old process and delete its data folder", cmd.ID))
+	})
+}
+
+type memberTransferCmd struct {
+	clusterFlags
+	ID uint64 `arg:"" optional:"" help:"The member that is to lead. Default: the voter that is furthest ahead."`
+}
+
+func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		if err := c.TransferLeader(ctx, cmd.ID); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("no replica leads since the handover"))
+		defer cancel()
+		var leader survey.Replica
+		if _, err := survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) (found bool) {
+			leader, found = replicas.Leader()
+			return found
+		}); err != nil {
+			return err
+		}
+		return done(env, leader.ID, "leads")
+	})
+}
+
+type memberForceRecoverCmd struct {
+	Address        string `arg:"" help:"HOST:PORT of the replica that is stuck recovering."`
+	AcceptDataLoss bool   `env:"-" help:"Accept that acknowledged writes are lost if its disk is an old copy."`
+}
+
+func (cmd *memberForceRecoverCmd) Run(ctx context.Context, env *Env) error {
+	if !cmd.AcceptDataLoss {
+		return errors.New("this is safe only if the replica's disk is the one it last ran with, not an older copy or an empty one; " +
+			"otherwise acknowledged writes can be lost. To go ahead, add --accept-data-loss")
+	}
+	c, err := connect(env, []string{cmd.Address}, 0)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.ForceRecover(ctx, cmd.Address); err != nil {
+		return err
+	}
+	return env.Print(map[string]string{"address": cmd.Address}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s now trusts its disk.\n", cmd.Address)
+	})
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/keytext"
+	"quarry.example/quarry/region"
+)
+
+// tableRows is the most rows that are held back to align their columns.
+const tableRows = 1024
+
+type scanCmd struct {
+	clusterFlags
+	rangeFlags
+	Store  uint64        `placeholder:"ID" help:"Only the regions that this store holds a copy of."`
+	Silent time.Duration `placeholder:"DURATION" help:"Only the regions not heard from for this long, such as 30s."`
+	Gaps   bool          `help:"Only the stretches that no region covers."`
+	Limit  uint          `default:"50" help:"Most rows to list; 0 lists them all."`
+}
+
+func (cmd *scanCmd) Validate() error {
+	if cmd.Gaps && (cmd.Store != 0 || cmd.Silent != 0) {
+		return errors.New("--gaps lists no regions, so it cannot go with --store or --silent")
+	}
+	return nil
+}
+
+func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
+	keys, err := cmd.keyRange()
+	if err != nil {
+		return err
+	}
+	filter := region.Filter{Store: cmd.Store, Gaps: cmd.Gaps}
+	if cmd.Silent != 0 {
+		filter.HeardBeforeMillis = time.Now().Add(-cmd.Silent).UnixMilli()
+	}
+	return cmd.withClient(env, func(c *client.Client) error {
+		var rows []region.Span
+		var listed uint
+		for span, err := range c.Scan(ctx, keys, filter) {
+			if err != nil {
+				return err
+			}
+			if listed++; listed > cmd.Limit && cmd.Limit > 0 {
+				defer cmd.offerNextPage(env, region.Range{Start: span.Range.Start, End: keys.End}.Clone())
+				break
+			}
+			if len(rows) == tableRows {
+				if err := printSpans(env, rows); err != nil {
+					return err
+				}
+				rows = rows[:0]
+			}
+			rows = append(rows, region.Span{Region: span.Clone(), HeardMillis: span.HeardMillis})
+		}
+		return printSpans(env, rows)
+	})
+}
+
+func (*scanCmd) offerNextPage(env *Env, rest region.Range) {
+	flags := "--from " + keytext.Quote(rest.Start)
+	if len(rest.End) > 0 {
+		flags += " --to " + keytext.Quote(rest.End)
+	}
+	fmt.Fprintf(env.Stderr, "There are more. For the next page: %s\n", flags)
+}

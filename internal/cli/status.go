@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/survey"
+)
+
+type statusCmd struct {
+	clusterFlags
+	Wait time.Duration `placeholder:"DURATION" help:"First wait, this long at most, until every member serves. Use it between the steps of a rolling restart."`
+}
+
+type statusResult struct {
+	// ClusterID is a string, because JSON readers round numbers this large.
+	ClusterID uint64          `json:"cluster_id,string"`
+	Healthy   bool            `json:"healthy"`
+	Leader    uint64          `json:"leader"`
+	Regions   uint64          `json:"regions"`
+	Gaps      uint64          `json:"gaps"`
+	Stores    uint64          `json:"stores"`
+	Replicas  []replicaResult `json:"replicas"`
+}
+
+type replicaResult struct {
+	ID           uint64 `json:"id"`
+	Address      string `json:"address"`
+	State        string `json:"state"`
+	Term         uint64 `json:"term"`
+	Applied      uint64 `json:"applied"`
+	IndexReady   bool   `json:"index_ready"`
+	IndexBacklog uint64 `json:"index_backlog"`
+	Trouble      string `json:"trouble,omitempty"`
+}
+
+func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, cmd.Wait)
+		defer cancel()
+		replicas, _ := survey.Until(ctx, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
+		result := newStatusResult(replicas)
+		switch err := env.Print(result, result.write); {
+		case err != nil:
+			return err
+		case replicas.Newest() == nil:
+			return errors.New(`no replica answers: check --endpoints and --tls, or start a local cluster with "quarry up"`)
+		case result.Leader == 0:
+			return errors.New("no replica leads")
+		case cmd.Wait > 0 && !result.Healthy:
+			return fmt.Errorf("not every member serves after %v", cmd.Wait)
+		}
+		return nil
+	})
+}
+
+func newStatusResult(replicas survey.Replicas) *statusResult {
+	newest := replicas.Newest()
+	leader, _ := replicas.Leader()
+	result := &statusResult{
+		ClusterID: newest.GetClusterId(), Healthy: replicas.Healthy(), Leader: leader.ID,
+		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(),
+	}
+	for _, r := range replicas {
+		result.Replicas = append(result.Replicas, replicaResult{
+			ID: r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(),
+			Term: r.Status.GetTerm(), Applied: r.Status.GetApplied(),
+			IndexReady: r.Status.GetIndexReady(), IndexBacklog: r.Status.GetIndexBacklog(),
+		})
+	}
+	return result
+}
+
+func (s *statusResult) write(w io.Writer) {
+	if s.ClusterID != 0 {
+		fmt.Fprintf(w, "Cluster %d: %s, %s, %s\n\n", s.ClusterID, plural(s.Regions, "region"), plural(s.Gaps, "gap"), plural(s.Stores, "store"))
+	}
+	fmt.Fprintln(w, "ID\tADDRESS\tSTATE\tTERM\tAPPLIED\tSIZE INDEX")
+	for _, r := range s.Replicas {
+		id, progress := "-", "-\t-\t-"
+		if r.ID != 0 {
+			id = fmt.Sprint(r.ID)
+		}
+		if r.Term != 0 {
+			index := "building"
+			if r.IndexReady {
+				index = "ready, backlog " + count(r.IndexBacklog)
+			}
+			progress = fmt.Sprintf("%d\t%d\t%s", r.Term, r.Applied, index)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", id, text(r.Address), r.State, progress)
+	}
+	for _, r := range s.Replicas {
+		if r.Trouble != "" {
+			fmt.Fprintf(w, "\n%s: %s\n", text(r.Address), r.Trouble)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+type storesCmd struct {
+	clusterFlags
+	Silent  time.Duration `placeholder:"DURATION" help:"Only the stores not heard from for this long, such as 30s."`
+	AfterID uint64        `placeholder:"ID" help:"Only the stores with a higher ID."`
+	Limit   uint          `default:"50" help:"Most rows to list; 0 lists them all."`
+}
+
+func (cmd *storesCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		stores, err := c.Stores(ctx)
+		if err != nil {
+			return err
+		}
+		totals, _, err := c.StoreTotals(ctx)
+		if err != nil {
+			return err
+		}
+		stores = slices.DeleteFunc(stores, func(s client.Store) bool {
+			return s.ID <= cmd.AfterID || cmd.Silent != 0 && time.Since(s.Heard) < cmd.Silent
+		})
+		if cmd.Limit > 0 && uint(len(stores)) > cmd.Limit {
+			stores = stores[:cmd.Limit]
+			defer fmt.Fprintf(env.Stderr, "There are more. For the next page: --after-id %d\n", stores[len(stores)-1].ID)
+		}
+		return printStores(env, stores, totals)
+	})
+}
+
+func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) error {
+	totalOf := make(map[uint64]region.StoreTotal, len(totals))
+	for _, total := range totals {
+		totalOf[total.Store] = total
+	}
+	const header = "STORE\tADDRESS\tLEADS\tLED SIZE\tHOLDS\tHELD SIZE\tHEARD\tLABELS"
+	return printRows(env, header, stores, func(s *client.Store) any {
+		t := totalOf[s.ID]
+		return map[string]any{
+			"id": s.ID, "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(),
+			"leader_regions": t.LeaderRegions, "leader_bytes": t.LeaderBytes, "leader_keys": t.LeaderKeys,
+			"peer_regions": t.PeerRegions, "peer_bytes": t.PeerBytes,
+		}
+	}, func(w io.Writer, s *client.Store) {
+		var labels []string
+		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
+			labels = append(labels, text(name)+"="+text(s.Labels[name]))
+		}
+		t := totalOf[s.ID]
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
+			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), ago(s.Heard), strings.Join(labels, " "))
+	})
+}

@@ -1,0 +1,170 @@
+// Package survey asks every replica of a cluster how it is. It needs no majority, so it is what to
+// use when something is wrong. A survey is not a consistent read: each replica speaks for itself.
+package survey
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+)
+
+const (
+	// answerTimeout is how long a frozen replica can hold up a survey.
+	answerTimeout = time.Second
+	retryPause    = 20 * time.Millisecond
+)
+
+// Replica is one member, or an endpoint that is not known to be one.
+type Replica struct {
+	// ID is 0 for an endpoint that is no member.
+	ID      uint64
+	Address string
+	Learner bool
+	// Status is nil if the replica did not answer, and Err then says why.
+	Status *quarryv1.StatusResponse
+	Err    error
+}
+
+// Leads reports whether the replica answers clients as their leader.
+func (r Replica) Leads() bool {
+	return r.Status.GetServing() && r.Status.GetLeader() == r.Status.GetId()
+}
+
+// State says in a word or two what the replica is doing.
+func (r Replica) State() string {
+	switch {
+	case r.Status == nil:
+		return "unreachable"
+	case !r.Status.GetServing():
+		return r.Status.GetPhase()
+	case r.Leads():
+		return "leader"
+	case r.Learner:
+		return "learner"
+	default:
+		return "follower"
+	}
+}
+
+// Trouble says why the replica does not serve. It is empty if it does.
+func (r Replica) Trouble() string {
+	if r.Err != nil {
+		return r.Err.Error()
+	}
+	return r.Status.GetReason()
+}
+
+// Replicas is the result of a survey, members first and in order of ID.
+type Replicas []Replica
+
+// Take asks the endpoints, and then the other members that they name.
+func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
+	asked := make(Replicas, len(endpoints))
+	for i, endpoint := range endpoints {
+		asked[i].Address = endpoint
+	}
+	asked.ask(ctx, c)
+	var found Replicas
+	for _, member := range asked.Newest().GetMembers() {
+		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner()}
+		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || r.Status.GetId() == replica.ID }); i >= 0 {
+			replica.Status, replica.Err = asked[i].Status, asked[i].Err
+			asked = slices.Delete(asked, i, i+1)
+		}
+		found = append(found, replica)
+	}
+	if len(found) == 0 {
+		return asked
+	}
+	found.ask(ctx, c)
+	slices.SortFunc(found, func(a, b Replica) int { return cmp.Compare(a.ID, b.ID) })
+	return append(found, slices.DeleteFunc(asked, func(r Replica) bool { return r.Status == nil })...)
+}
+
+// ask fills in the replicas that have not been asked yet.
+func (rs Replicas) ask(ctx context.Context, c *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for i := range rs {
+		if r := &rs[i]; r.Status == nil && r.Err == nil {
+			asking.Go(func() { r.Status, r.Err = c.Status(ctx, r.Address) })
+		}
+	}
+	asking.Wait()
+}
+
+// Until takes surveys until one is good, and returns it. If ctx ends first, the error says what was
+// wrong with the replicas.
+func Until(ctx context.Context, c *client.Client, endpoints []string, good func(Replicas) bool) (Replicas, error) {
+	for {
+		// A survey cut short by ctx would blame the deadline, and hide the cause.
+		found := Take(context.WithoutCancel(ctx), c, endpoints)
+		if good(found) {
+			return found, nil
+		}
+		select {
+		case <-ctx.Done():
+			return found, fmt.Errorf("%w%s", context.Cause(ctx), found.troubles())
+		case <-time.After(retryPause):
+		}
+	}
+}
+
+func (rs Replicas) troubles() string {
+	var lines strings.Builder
+	for _, r := range rs {
+		if !r.Status.GetServing() {
+			fmt.Fprintf(&lines, "\n  %s is %s: %s", r.Address, r.State(), r.Trouble())
+		}
+	}
+	return lines.String()
+}
+
+// Newest returns the status of the replica that is furthest on, or nil if none answered.
+func (rs Replicas) Newest() *quarryv1.StatusResponse {
+	if len(rs) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(rs, func(a, b Replica) int {
+		return cmp.Or(cmp.Compare(a.Status.GetApplied(), b.Status.GetApplied()), cmp.Compare(a.Status.GetClusterId(), b.Status.GetClusterId()))
+	}).Status
+}
+
+// Leader returns the replica that leads in the highest term.
+func (rs Replicas) Leader() (leader Replica, found bool) {
+	for _, r := range rs {
+		if r.Leads() && r.Status.GetTerm() >= leader.Status.GetTerm() {
+			leader, found = r, true
+		}
+	}
+	return leader, found
+}
+
+// Member returns the member with the given ID.
+func (rs Replicas) Member(id uint64) (member Replica, found bool) {
+	if i := slices.IndexFunc(rs, func(r Replica) bool { return r.ID == id }); id != 0 && i >= 0 {
+		return rs[i], true
+	}
+	return Replica{}, false
+}
+
+// Answered reports whether every replica answered.
+func (rs Replicas) Answered() bool {
+	return !slices.ContainsFunc(rs, func(r Replica) bool { return r.Status == nil })
+}
+
+// Healthy reports whether there is a leader, and every member answers lookups and size queries.
+func (rs Replicas) Healthy() bool {
+	_, led := rs.Leader()
+	return led && !slices.ContainsFunc(rs, func(r Replica) bool {
+		return r.ID != 0 && (!r.Status.GetServing() || !r.Status.GetIndexReady())
+	})
+}
