@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/truth"
+	"quarry.example/quarry/region"
+)
+
+// Answer is the service's word on the report with a tag.
+type Answer struct {
+	Tag      uint64
+	Verdict  region.Verdict
+	Position uint64
+	Replica  uint64
+	// Retried says that the report was sent more than once, and may have been saved before Position.
+	Retried bool
+}
+
+// Inbox notes what stores send and hear, for a Ledger to work through later. It does no more than
+// append, so that the bookkeeping adds nothing to the latencies. It is safe for concurrent use.
+type Inbox struct {
+	clock *measure.Clock
+	keys  *keyspace.Map
+
+	mu      sync.Mutex
+	lastTag uint64
+	notes   *Notes
+}
+
+// Notes is what an Inbox took down.
+type Notes struct {
+	sent []sentNote
+	// keys and peers hold those of the sent reports, in order, except for initial regions'.
+	keys      []byte
+	peers     []uint64
+	answers   []answerNote
+	abandoned []abandonNote
+	// until is a time before which everything is in these notes or in earlier ones.
+	until time.Duration
+}
+
+type sentNote struct {
+	name                        truth.Name
+	tag, store                  uint64
+	counter, bytes, keys        uint64
+	due, at                     time.Duration
+	slot                        int32
+	startLen, endLen, peerCount uint16
+	notice                      bool
+}
+
+type answerNote struct {
+	Answer
+	at time.Duration
+}
+
+type abandonNote struct {
+	store, lastTag uint64
+}
+
+// NewInbox returns an empty inbox.
+func NewInbox(clock *measure.Clock, keys *keyspace.Map) *Inbox {
+	return &Inbox{clock: clock, keys: keys, notes: new(Notes)}
+}
+
+// Sending notes reports that are about to be handed to their leader's client, and returns the
+// first of their consecutive tags. A notice is a report of a split, merge or move.
+func (in *Inbox) Sending(reports []region.Report, due time.Time, notice bool) (firstTag uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	n, now := in.notes, in.clock.Now()
+	for i := range reports {
+		r := &reports[i]
+		in.lastTag++
+		note := sentNote{
+			name: truth.NameOf(&r.Region), tag: in.lastTag, store: r.Leader, counter: r.Counter, bytes: r.Bytes, keys: r.Keys,
+			due: in.clock.Of(due), at: now, slot: truth.NoSlot, notice: notice,
+		}
+		if slot, ok := in.keys.InitialSlot(&r.Region); ok {
+			note.slot = int32(slot)
+		} else {
+			note.startLen, note.endLen, note.peerCount = uint16(len(r.Range.Start)), uint16(len(r.Range.End)), uint16(len(r.Peers))
+			n.keys = append(append(n.keys, r.Range.Start...), r.Range.End...)
+			n.peers = append(n.peers, r.Peers...)
+		}
+		n.sent = append(n.sent, note)
+	}
+	return in.lastTag + 1 - uint64(len(reports))
+}
+
+// Answered notes count answers that have just arrived.
+func (in *Inbox) Answered(count int, answer func(i int) Answer) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now := in.clock.Now()
+	for i := range count {
+		in.notes.answers = append(in.notes.answers, answerNote{answer(i), now})
+	}
+}
+
+// Abandoned notes that a store has stopped, so that its open reports may get no answer.
+func (in *Inbox) Abandoned(store uint64) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.notes.abandoned = append(in.notes.abandoned, abandonNote{store, in.lastTag})
+}
+
+// Take returns the notes. It reuses the memory of earlier ones, if spare is not nil.
+func (in *Inbox) Take(spare *Notes) *Notes {
+	notes := in.Hold(spare)
+	in.Release()
+	return notes
+}
+
+// Hold is like Take, but blocks every other call until Release. The process can then be killed or
+// frozen with nothing sent that its ledger does not know of.
+func (in *Inbox) Hold(spare *Notes) *Notes {
+	fresh := new(Notes)
+	// Buffers that grew for a burst are let go.
+	if spare != nil && len(spare.sent) >= cap(spare.sent)/8 {
+		*fresh = Notes{sent: spare.sent[:0], keys: spare.keys[:0], peers: spare.peers[:0], answers: spare.answers[:0]}
+	}
+	in.mu.Lock()
+	notes := in.notes
+	in.notes, notes.until = fresh, in.clock.Now()
+	return notes
+}
+
+// Release ends a Hold.
+func (in *Inbox) Release() { in.mu.Unlock() }

@@ -1,0 +1,306 @@
+// Package ledger keeps a store host's account of its reports and their answers. From it come the
+// heartbeat latencies, the checks of every verdict, and the host's share of the true size of any
+// range at any recent log position. Heartbeats never leave their host.
+//
+// The owner of a Ledger feeds it an Inbox's notes, sends its Harvest to the coordinator, and gives
+// it the coordinator's Briefing. A Ledger is not safe for concurrent use.
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/truth"
+	"quarry.example/quarry/region"
+)
+
+// longestWait is how long the checks wait for an answer. After that they go on, with the report in doubt.
+const longestWait = 3 * time.Second
+
+// Ledger is the account. Its State can be moved to another process, to outlive a killed host.
+type Ledger struct {
+	State
+	keys     *keyspace.Map
+	schedule *measure.Schedule
+	index    map[uint64]int32 // of lives, by their names' hashes
+	free     []int32
+	// changed holds the lives with a fate to tell, and ending those that something replaces.
+	changed, ending map[int32]struct{}
+	marks           []truth.Mark
+	sheet           *measure.Sheet
+	until           time.Duration
+	// slack and steadyFor are those of the last briefing.
+	slack, steadyFor time.Duration
+	scratch          region.Region
+}
+
+// State is the lives that the host has reported, and its recent reports.
+type State struct {
+	// Lives and Sizes have the same indexes. They are apart because every size check reads all of Sizes.
+	Lives []life
+	Sizes []size
+	// Stories holds more for the lives that are not initial regions, or have ended.
+	Stories map[int32]*story
+	// Reports is ordered by tag.
+	Reports []report
+}
+
+type life struct {
+	NameHash, ID, Print uint64
+	// Counter is that of the report that Sizes holds. Sent and Acked are the highest sent and acknowledged.
+	Counter, Sent, Acked uint64
+	// Reports counts those of the life that the ledger still lists.
+	Reports               int32
+	Used, Initial, Ending bool
+	// latest is the last listed report, while sums are being made.
+	latest int32
+}
+
+// size is a life's newest report among those that were saved before the horizon.
+type size struct {
+	First, Last int32 // the slots that the life touches
+	Bytes, Keys uint64
+	// Changed is when the last report with a new size was answered, or Never if none is saved.
+	Changed time.Duration
+}
+
+type story struct {
+	Region    region.Region
+	Fate, End truth.Fate
+}
+
+type report struct {
+	Tag, Counter, Bytes, Keys, Position uint64
+	Due, Sent, Answered                 time.Duration
+	Life, earlier                       int32
+	Store                               uint32
+	Replica                             uint16
+	Verdict                             region.Verdict
+	// Doubted says that the report may have been saved at a position other than Position.
+	Doubted bool
+	// Behind and Overtaken say that a newer report of the life was acknowledged before this one was
+	// sent, and sent before this one was answered.
+	Behind, Overtaken bool
+	Notice            bool
+	Timed, Judged     bool
+}
+
+func (r *report) saved() bool { return r.Answered != measure.Never && r.Verdict == region.Saved }
+
+// New returns an empty ledger.
+func New(keys *keyspace.Map) *Ledger { return Adopt(keys, State{}) }
+
+// Adopt returns a ledger that goes on from another's state.
+func Adopt(keys *keyspace.Map, state State) *Ledger {
+	l := &Ledger{
+		State: state, keys: keys, sheet: measure.NewSheet(),
+		index: map[uint64]int32{}, changed: map[int32]struct{}{}, ending: map[int32]struct{}{},
+	}
+	if l.Stories == nil {
+		l.Stories = map[int32]*story{}
+	}
+	for i := range l.Lives {
+		if l.Lives[i].Used {
+			l.index[l.Lives[i].NameHash] = int32(i)
+		}
+	}
+	for i, s := range l.Stories {
+		if s.End != truth.Unborn {
+			l.ending[i] = struct{}{}
+		}
+	}
+	return l
+}
+
+// Start says when the load runs. The initial map's reports must all have been entered.
+func (l *Ledger) Start(schedule *measure.Schedule) { l.schedule = schedule }
+
+// Enter works through notes.
+func (l *Ledger) Enter(n *Notes) {
+	keys, peers := n.keys, n.peers
+	lateness := l.sheet.Series(measure.StoreLateness)
+	for i := range n.sent {
+		note := &n.sent[i]
+		r := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
+		keys, peers = keys[note.startLen+note.endLen:], peers[note.peerCount:]
+		l.enterSent(note, &r)
+		lateness.Record(l.schedule, note.due, note.at, 1)
+	}
+	for i := range n.answers {
+		l.enterAnswer(&n.answers[i])
+	}
+	if len(n.abandoned) > 0 {
+		lastTags := map[uint32]uint64{}
+		for _, note := range n.abandoned {
+			lastTags[uint32(note.store)] = note.lastTag
+		}
+		l.abandon(func(r *report) bool { return r.Tag <= lastTags[r.Store] })
+	}
+	l.until = n.until
+}
+
+func (l *Ledger) enterSent(note *sentNote, shape *region.Region) {
+	i, known := l.index[note.name.Hash()]
+	if !known {
+		i = l.addLife(note, shape)
+	}
+	life := &l.Lives[i]
+	life.Sent = max(life.Sent, note.counter)
+	life.Reports++
+	l.Reports = append(l.Reports, report{
+		Tag: note.tag, Counter: note.counter, Bytes: note.bytes, Keys: note.keys, Due: note.due, Sent: note.at, Answered: measure.Never,
+		Life: i, Store: uint32(note.store), Behind: life.Acked > note.counter, Notice: note.notice,
+	})
+}
+
+func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {
+	first, last := int(note.slot), int(note.slot)
+	if note.slot == truth.NoSlot {
+		shape.ID, shape.Epoch, shape.Term, shape.Leader = note.name.ID, note.name.Epoch, note.name.Term, note.store
+		first, last = l.keys.Touched(shape.Range)
+	} else {
+		shape = &l.scratch
+		l.keys.Fill(shape, first)
+	}
+	if len(l.free) == 0 {
+		l.free = append(l.free, int32(len(l.Lives)))
+		l.Lives, l.Sizes = append(l.Lives, life{}), append(l.Sizes, size{})
+	}
+	i := l.free[len(l.free)-1]
+	l.free = l.free[:len(l.free)-1]
+	l.Lives[i] = life{NameHash: note.name.Hash(), ID: note.name.ID, Print: truth.Print(shape), Used: true, Initial: true}
+	l.Sizes[i] = size{First: int32(first), Last: int32(last), Changed: measure.Never}
+	l.index[note.name.Hash()] = i
+	// Once the load runs, an initial region that is not listed has been replaced and forgotten.
+	if l.schedule != nil || note.slot == truth.NoSlot {
+		l.Lives[i].Initial = false
+		l.Stories[i] = &story{Region: shape.Clone(), Fate: truth.Unborn, End: truth.Unborn}
+		fate := truth.Unborn
+		fate.Sent = note.at
+		l.tell(i, fate)
+	}
+	return i
+}
+
+// tell adds to a life's fate, which the coordinator must then hear of.
+func (l *Ledger) tell(i int32, fate truth.Fate) {
+	if !l.Lives[i].Initial && l.Stories[i].Fate.Merge(fate) {
+		l.changed[i] = struct{}{}
+	}
+}
+
+func (l *Ledger) find(tag uint64) *report {
+	// Recent tags are consecutive.
+	if n := uint64(len(l.Reports)); n > 0 {
+		if i := n - 1 - (l.Reports[n-1].Tag - tag); i < n && l.Reports[i].Tag == tag {
+			return &l.Reports[i]
+		}
+	}
+	if i, ok := slices.BinarySearchFunc(l.Reports, tag, func(r report, tag uint64) int { return cmp.Compare(r.Tag, tag) }); ok {
+		return &l.Reports[i]
+	}
+	return nil
+}
+
+func (l *Ledger) enterAnswer(note *answerNote) {
+	r := l.find(note.Tag)
+	if r == nil || r.Answered != measure.Never {
+		return
+	}
+	life := &l.Lives[r.Life]
+	r.Answered, r.Verdict, r.Position, r.Replica = note.at, note.Verdict, note.Position, uint16(note.Replica)
+	r.Overtaken, r.Doubted = life.Sent > r.Counter, false
+	if note.Retried || note.Verdict == region.Superseded {
+		l.doubt(r)
+	}
+	if !r.saved() {
+		return
+	}
+	life.Acked = max(life.Acked, r.Counter)
+	fate := truth.Unborn
+	fate.Acked, fate.Position = note.at, note.Position
+	l.tell(r.Life, fate)
+
+	at := note.at.Truncate(truth.MarkStep) + truth.MarkStep
+	if len(l.marks) == 0 || l.marks[len(l.marks)-1].At != at {
+		l.marks = append(l.marks, truth.Mark{At: at})
+	}
+	mark := &l.marks[len(l.marks)-1]
+	mark.Position = max(mark.Position, note.Position)
+}
+
+func (l *Ledger) doubt(r *report) {
+	r.Doubted = true
+	fate := truth.Unborn
+	fate.Doubted = r.Sent
+	l.tell(r.Life, fate)
+}
+
+// abandon stops waiting for some of the open reports. A stopped store has nothing due.
+func (l *Ledger) abandon(stopped func(*report) bool) {
+	for i := range l.Reports {
+		if r := &l.Reports[i]; r.Answered == measure.Never && stopped(r) {
+			r.Timed = true
+			l.doubt(r)
+		}
+	}
+}
+
+// AbandonAll stops waiting for every open report, because the host is about to be stopped.
+func (l *Ledger) AbandonAll() { l.abandon(func(*report) bool { return true }) }
+
+// Harvest is what a ledger has to tell the coordinator.
+type Harvest struct {
+	Records []truth.Record
+	Marks   []truth.Mark
+	Sheet   *measure.Sheet
+	// Complete is a time such that every report sent before it is answered or in doubt, and told of.
+	Complete time.Duration
+}
+
+// Harvest returns what is new.
+func (l *Ledger) Harvest() Harvest {
+	h := Harvest{Marks: l.marks, Complete: l.until}
+	for i := range l.Reports {
+		switch r := &l.Reports[i]; {
+		case r.Answered != measure.Never || r.Doubted:
+		case r.Sent < l.until-longestWait:
+			l.doubt(r)
+		default:
+			h.Complete = min(h.Complete, r.Sent)
+		}
+	}
+	l.timeAnswers()
+	for i := range l.changed {
+		h.Records = append(h.Records, truth.Record{Region: l.Stories[i].Region, Fate: l.Stories[i].Fate})
+	}
+	clear(l.changed)
+	l.marks, h.Sheet = nil, l.sheet.Take()
+	return h
+}
+
+// rangeOf returns a life's keys, which are valid until the next call.
+func (l *Ledger) rangeOf(i int32) region.Range {
+	if !l.Lives[i].Initial {
+		return l.Stories[i].Region.Range
+	}
+	l.keys.Fill(&l.scratch, int(l.Sizes[i].First))
+	return l.scratch.Range
+}
+
+// endOf returns the fate of the reports that replace a life.
+func (l *Ledger) endOf(i int32) truth.Fate {
+	if l.Lives[i].Ending {
+		return l.Stories[i].End
+	}
+	return truth.Unborn
+}
+
+func within(inner, outer region.Range) bool {
+	return bytes.Compare(inner.Start, outer.Start) >= 0 &&
+		(len(outer.End) == 0 || len(inner.End) > 0 && bytes.Compare(inner.End, outer.End) <= 0)
+}

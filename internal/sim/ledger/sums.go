@@ -1,0 +1,205 @@
+package ledger
+
+import (
+	"math"
+	"time"
+
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/region"
+)
+
+// Sample is a size answer that was chosen to be checked.
+type Sample struct {
+	Range          region.Range
+	Answer         region.Size
+	Sent, Answered time.Duration
+}
+
+// Totals is the figures of a size answer that add up.
+type Totals struct {
+	Bytes, Keys, Regions, InsideBytes uint64
+}
+
+func (t *Totals) add(other Totals) {
+	*t = Totals{t.Bytes + other.Bytes, t.Keys + other.Keys, t.Regions + other.Regions, t.InsideBytes + other.InsideBytes}
+}
+
+func (t Totals) atMost(other Totals) bool {
+	return t.Bytes <= other.Bytes && t.Keys <= other.Keys && t.Regions <= other.Regions && t.InsideBytes <= other.InsideBytes
+}
+
+// Share is what some hosts' regions add to a sample's true answer. Low and High differ only where
+// reports are in doubt.
+type Share struct {
+	Low, High Totals
+	// SteadyBytes counts the regions whose size has stood for the workload's size_exact_within_s.
+	SteadyBytes uint64
+}
+
+// Add adds another host's share.
+func (s *Share) Add(other Share) {
+	s.Low.add(other.Low)
+	s.High.add(other.High)
+	s.SteadyBytes += other.SteadyBytes
+}
+
+// Check holds a sample against the sum of all hosts' shares, and reports whether it is right.
+func (s *Share) Check(sample *Sample, sheet *measure.Sheet) bool {
+	answer := sample.Answer
+	got := Totals{answer.Bytes, answer.Keys, answer.Regions, answer.InsideBytes}
+	sheet.Counts[measure.CheckedSizeSums]++
+	if s.Low == s.High {
+		sheet.Counts[measure.CheckedExactSums]++
+	}
+	if got.Bytes < s.SteadyBytes {
+		sheet.Fault(measure.PartialSizeAnswers, "at %v, %.48q was said to hold %d bytes, but its unchanged regions hold %d",
+			sample.Sent, sample.Range, got.Bytes, s.SteadyBytes)
+	}
+	right := s.Low.atMost(got) && got.atMost(s.High)
+	if !right {
+		sheet.Fault(measure.InexactSizeAnswers, "at %v, %.48q at position %d was said to hold %+v, not %+v to %+v",
+			sample.Sent, sample.Range, answer.Position, got, s.Low, s.High)
+	}
+	return right
+}
+
+// moment is a state of the map: that at a log position, which was reached by a certain time.
+type moment struct {
+	position uint64
+	by       time.Duration
+}
+
+// latest is the state after everything that was sent.
+var latest = moment{math.MaxUint64 - 1, measure.Never - 1}
+
+// presence is how the map holds a life at some moment.
+type presence struct {
+	Sure, Possible bool
+	// The least and the most that its size may be, if it is there.
+	LowBytes, HighBytes, LowKeys, HighKeys uint64
+}
+
+func (p *presence) admit(bytes, keys uint64) {
+	if !p.Possible {
+		p.Possible, p.LowBytes, p.LowKeys = true, bytes, keys
+	}
+	p.LowBytes, p.HighBytes = min(p.LowBytes, bytes), max(p.HighBytes, bytes)
+	p.LowKeys, p.HighKeys = min(p.LowKeys, keys), max(p.HighKeys, keys)
+}
+
+// chainReports links each life to its listed reports, and returns the lives for which Sizes does
+// not tell all.
+func (l *Ledger) chainReports() (unsettled []int32) {
+	const none = -1
+	for i := range l.ending {
+		l.Lives[i].latest = none
+		if l.Lives[i].Reports == 0 {
+			unsettled = append(unsettled, i)
+		}
+	}
+	for i := range l.Reports {
+		l.Lives[l.Reports[i].Life].latest = none
+	}
+	for i := range l.Reports {
+		r := &l.Reports[i]
+		life := &l.Lives[r.Life]
+		if life.latest == none {
+			unsettled = append(unsettled, r.Life)
+		}
+		r.earlier, life.latest = life.latest, int32(i)
+	}
+	return unsettled
+}
+
+// presenceAt works out how the map holds an unsettled life, and whether all its reports until
+// then gave the size that Sizes has.
+func (l *Ledger) presenceAt(i int32, at moment) (p presence, steady bool) {
+	life, s, end := &l.Lives[i], &l.Sizes[i], l.endOf(i)
+	if end.Position <= at.position {
+		return p, false
+	}
+	steady = end.Sent > at.by
+	saved, counter, bytes, keys := s.Changed != measure.Never, life.Counter, s.Bytes, s.Keys
+	for j := life.latest; j >= 0; j = l.Reports[j].earlier {
+		r := &l.Reports[j]
+		if r.saved() && r.Position <= at.position && (!saved || r.Counter > counter) {
+			saved, counter, bytes, keys = true, r.Counter, r.Bytes, r.Keys
+		}
+		steady = steady && (r.Sent > at.by || r.Bytes == s.Bytes)
+	}
+	if saved {
+		p.Sure = end.Doubted > at.by
+		p.admit(bytes, keys)
+	}
+	for j := life.latest; j >= 0; j = l.Reports[j].earlier {
+		if r := &l.Reports[j]; r.Doubted && r.Sent <= at.by && (!saved || r.Counter > counter) {
+			p.admit(r.Bytes, r.Keys)
+		}
+	}
+	return p, steady
+}
+
+func (l *Ledger) shares(samples []Sample) []Share {
+	if len(samples) == 0 {
+		return nil
+	}
+	unsettled := l.chainReports()
+	isUnsettled := make([]bool, len(l.Lives))
+	for _, i := range unsettled {
+		isUnsettled[i] = true
+	}
+	shares := make([]Share, len(samples))
+	for i := range samples {
+		shares[i] = l.share(&samples[i], unsettled, isUnsettled)
+	}
+	return shares
+}
+
+func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (share Share) {
+	firstSlot, lastSlot := l.keys.Touched(sample.Range)
+	first, last := int32(firstSlot), int32(lastSlot)
+	steadyBefore := sample.Sent - l.steadyFor - l.slack
+	// place says whether a life that touches the sample's slots touches its range, and lies inside.
+	place := func(i int32) (touches bool, inside uint64) {
+		if s := &l.Sizes[i]; s.First > first && s.Last < last {
+			return true, 1
+		}
+		r := l.rangeOf(i)
+		if within(r, sample.Range) {
+			inside = 1
+		}
+		return r.Overlaps(sample.Range), inside
+	}
+	for i := range l.Sizes {
+		s := &l.Sizes[i]
+		if s.Last < first || s.First > last || s.Changed == measure.Never || isUnsettled[i] {
+			continue
+		}
+		if touches, inside := place(int32(i)); touches {
+			share.Low.add(Totals{s.Bytes, s.Keys, 1, inside * s.Bytes})
+			if s.Changed < steadyBefore {
+				share.SteadyBytes += s.Bytes
+			}
+		}
+	}
+	share.High = share.Low
+	for _, i := range unsettled {
+		s := &l.Sizes[i]
+		if s.Last < first || s.First > last {
+			continue
+		}
+		p, steady := l.presenceAt(i, moment{sample.Answer.Position, sample.Answered + l.slack})
+		touches, inside := place(i)
+		if !touches || !p.Possible {
+			continue
+		}
+		share.High.add(Totals{p.HighBytes, p.HighKeys, 1, inside * p.HighBytes})
+		if p.Sure {
+			share.Low.add(Totals{p.LowBytes, p.LowKeys, 1, inside * p.LowBytes})
+		}
+		if steady && s.Changed < steadyBefore {
+			share.SteadyBytes += s.Bytes
+		}
+	}
+	return share
+}

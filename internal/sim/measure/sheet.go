@@ -1,0 +1,121 @@
+package measure
+
+import "fmt"
+
+// Metric names a Series.
+type Metric string
+
+// The waits that are measured.
+const (
+	// Heartbeat is every report. Notice is those of them that told of a split, merge or move.
+	Heartbeat   Metric = "heartbeat"
+	Notice      Metric = "notice"
+	Lookup      Metric = "lookup"
+	Size        Metric = "size"
+	Scan        Metric = "scan"
+	Delivery    Metric = "delivery"
+	ResolvedLag Metric = "resolved_lag"
+	// StoreLateness and RouterLateness are how late the simulator itself began its work.
+	StoreLateness  Metric = "store_lateness"
+	RouterLateness Metric = "router_lateness"
+)
+
+// Counter names a count. Those of faults are also the names of their limits.
+type Counter string
+
+// The faults that are counted.
+const (
+	AckedLost          Counter = "acked_lost"
+	StaleEpochLookups  Counter = "stale_epoch_lookups"
+	MinorityAcks       Counter = "minority_acks"
+	PartialSizeAnswers Counter = "partial_size_answers"
+	InexactSizeAnswers Counter = "inexact_size_answers"
+	FeedMissing        Counter = "feed_missing"
+	FeedOutOfOrder     Counter = "feed_out_of_order"
+	FeedAfterResolved  Counter = "feed_after_resolved"
+	// WrongAnswers counts the verdicts and answers that are wrong in any other way.
+	WrongAnswers Counter = "wrong_answers"
+	// GraceOverruns counts the excused reports that were answered too long after their grace.
+	GraceOverruns Counter = "grace_overruns"
+)
+
+// The traffic that is counted.
+const (
+	CheckedReports     Counter = "reports"
+	CheckedLookups     Counter = "lookups"
+	CheckedSizes       Counter = "sizes"
+	CheckedChanges     Counter = "changes"
+	CheckedScanned     Counter = "scanned_regions"
+	CheckedOutdated    Counter = "outdated_verdicts"
+	CheckedSizeSums    Counter = "size_sums"
+	CheckedExactSums   Counter = "size_sums_without_doubt"
+	CheckedMapRegions  Counter = "map_regions"
+	Deliveries         Counter = "deliveries"
+	RepeatedDeliveries Counter = "repeated_deliveries"
+	Reconnects         Counter = "reconnects"
+	// FailedCalls counts the reads that ended in an error.
+	FailedCalls Counter = "failed_calls"
+)
+
+// Offered names the count of the work that fell due for a load entry.
+func Offered(entry int) Counter { return Counter(fmt.Sprintf("load[%d] offered", entry)) }
+
+// Done names the count of a load entry's finished work.
+func Done(entry int) Counter { return Counter(fmt.Sprintf("load[%d] done", entry)) }
+
+// maxExamples is how many examples of each fault are kept.
+const maxExamples = 5
+
+// Sheet is measurements that can be added to others.
+type Sheet struct {
+	Waits    map[Metric]Series
+	Counts   map[Counter]uint64
+	Examples map[Counter][]string
+}
+
+// NewSheet returns an empty sheet.
+func NewSheet() *Sheet {
+	return &Sheet{Waits: map[Metric]Series{}, Counts: map[Counter]uint64{}, Examples: map[Counter][]string{}}
+}
+
+// Series returns a metric's series, to read or to record in.
+func (s *Sheet) Series(metric Metric) Series {
+	if s.Waits[metric] == nil {
+		s.Waits[metric] = Series{}
+	}
+	return s.Waits[metric]
+}
+
+// Fault counts one, and describes it if it is among the first.
+func (s *Sheet) Fault(counter Counter, format string, args ...any) {
+	s.Counts[counter]++
+	if len(s.Examples[counter]) < maxExamples {
+		s.Examples[counter] = append(s.Examples[counter], fmt.Sprintf(format, args...))
+	}
+}
+
+// Merge adds other, which may be nil, to s.
+func (s *Sheet) Merge(other *Sheet) {
+	if other == nil {
+		return
+	}
+	for metric, series := range other.Waits {
+		for step, slice := range series {
+			s.Series(metric).slice(step).Merge(slice)
+		}
+	}
+	for counter, count := range other.Counts {
+		s.Counts[counter] += count
+	}
+	for counter, examples := range other.Examples {
+		room := maxExamples - len(s.Examples[counter])
+		s.Examples[counter] = append(s.Examples[counter], examples[:min(room, len(examples))]...)
+	}
+}
+
+// Take returns what s holds, and leaves it empty.
+func (s *Sheet) Take() *Sheet {
+	taken := *s
+	*s = *NewSheet()
+	return &taken
+}

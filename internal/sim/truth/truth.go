@@ -1,0 +1,119 @@
+// Package truth knows which regions the map may and must hold, from the reports that stores sent
+// and the answers that they got. It shares no logic with the region tree.
+//
+// Its unit is the life: one region ID at one epoch and term, which has one range, one leader and
+// one set of peers. A life's Fate says when its reports were sent and saved. Its end is the
+// earliest fate of all the lives that replace it. The map holds a life from its fate to its end.
+//
+// Store hosts send Records to the coordinator's History, which finds the ends. Its News go back to
+// the hosts, and to the View against which each load worker checks its answers. Nothing here is
+// safe for concurrent use, unless it says so.
+package truth
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+// Name identifies a life.
+type Name struct {
+	ID    uint64
+	Epoch region.Epoch
+	Term  uint64
+}
+
+// NameOf returns the name of the life that r describes.
+func NameOf(r *region.Region) Name { return Name{r.ID, r.Epoch, r.Term} }
+
+// String returns the name in words.
+func (n Name) String() string {
+	return fmt.Sprintf("region %d (version %d, conf_ver %d, term %d)", n.ID, n.Epoch.Version, n.Epoch.ConfVer, n.Term)
+}
+
+// Hash returns a number that stands for the name.
+func (n Name) Hash() uint64 {
+	return workload.Mix(workload.Mix(workload.Mix(workload.Mix(n.ID)+n.Epoch.Version)+n.Epoch.ConfVer) + n.Term)
+}
+
+// replaces reports whether n is the later of two lives that share an ID or a key.
+func (n Name) replaces(other Name) bool {
+	if n.ID != other.ID {
+		return n.Epoch.Version > other.Epoch.Version
+	}
+	return cmp.Or(cmp.Compare(n.Epoch.Version, other.Epoch.Version),
+		cmp.Compare(n.Epoch.ConfVer, other.Epoch.ConfVer), cmp.Compare(n.Term, other.Term)) > 0
+}
+
+// Print returns a fingerprint of everything about r but its size. The order of peers does not count.
+func Print(r *region.Region) uint64 {
+	sum := workload.Mix(NameOf(r).Hash() + xxhash.Sum64(r.Range.Start))
+	sum = workload.Mix(workload.Mix(sum+xxhash.Sum64(r.Range.End)) + r.Leader)
+	for _, peer := range r.Peers {
+		sum += workload.Mix(peer)
+	}
+	return sum
+}
+
+// Fate is the earliest that anything happened to a set of reports.
+type Fate struct {
+	Sent, Acked time.Duration
+	// Position is the lowest log position at which one is known to have been saved.
+	Position uint64
+	// Doubted is when the first was sent that may have been saved at a position that nobody was
+	// told: it was retried, or never answered.
+	Doubted time.Duration
+}
+
+// Unborn is the fate of no reports.
+var Unborn = Fate{Sent: measure.Never, Acked: measure.Never, Position: math.MaxUint64, Doubted: measure.Never}
+
+// Merge adds other's reports, and reports whether that changed f.
+func (f *Fate) Merge(other Fate) bool {
+	before := *f
+	*f = Fate{min(f.Sent, other.Sent), min(f.Acked, other.Acked), min(f.Position, other.Position), min(f.Doubted, other.Doubted)}
+	return *f != before
+}
+
+// Record is what a store host knows of a life. It is sent again whenever the fate changes.
+type Record struct {
+	Region region.Region
+	Fate   Fate
+}
+
+// NoSlot is the slot of a life that is not one of the initial regions.
+const NoSlot = -1
+
+// News is what the coordinator knows of a life.
+type News struct {
+	Name  Name
+	Print uint64
+	Store uint64
+	Slot  int
+	Start []byte
+	Sent  time.Duration
+	End   Fate
+}
+
+// Mark says that a log position had been acknowledged to some store by a certain time.
+type Mark struct {
+	At       time.Duration
+	Position uint64
+}
+
+// MarkStep is how finely marks are kept.
+const MarkStep = time.Millisecond
+
+// Gap is an answer that said that no region holds Key.
+type Gap struct {
+	Key            []byte
+	Floor          uint64
+	Sent, Answered time.Duration
+}

@@ -1,0 +1,134 @@
+package truth
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/region"
+)
+
+// remembered is how long a View keeps ended lives and marks. An answer older than that is still a
+// fault, but can no longer be told from one that was made up.
+const remembered = 30 * time.Second
+
+// Sighting is a region in an answer, reduced to what is needed to check it later.
+type Sighting struct {
+	Print, ID uint64
+	Slot      int32
+}
+
+// Sight reduces r.
+func Sight(keys *keyspace.Map, r *region.Region) Sighting {
+	s := Sighting{Print: Print(r), ID: r.ID, Slot: NoSlot}
+	if slot, ok := keys.InitialSlot(r); ok {
+		s.Slot = int32(slot)
+	}
+	return s
+}
+
+// View is a load worker's copy of the history: enough to check answers, and free of pointers.
+// An answer can be checked once the view has learnt of all reports sent before it arrived.
+type View struct {
+	keys *keyspace.Map
+	// initial holds the prints of the initial regions, each worked out when first needed.
+	initial []uint64
+	scratch region.Region
+	// disturbed marks the slots whose initial regions are, or were, in lives.
+	disturbed bitset
+	lives     map[uint64]span
+	ended     []ending
+	marks     []Mark
+	slack     time.Duration
+}
+
+// span is when a life's first report was sent, and when the first that replaces it was acknowledged.
+type span struct {
+	sent, replaced time.Duration
+}
+
+type ending struct {
+	print uint64
+	at    time.Duration
+}
+
+// NewView returns the view of a map that holds its initial regions.
+func NewView(keys *keyspace.Map) *View {
+	return &View{keys: keys, initial: make([]uint64, keys.Regions()), disturbed: newBitset(keys.Regions()), lives: map[uint64]span{}}
+}
+
+// Learn takes in news and marks. Slack is how far two clocks may differ.
+func (v *View) Learn(news []News, marks []Mark, now, slack time.Duration) {
+	v.slack = slack
+	for i := range news {
+		n := &news[i]
+		known, ok := v.lives[n.Print]
+		if !ok {
+			known = span{measure.Never, measure.Never}
+		}
+		if known.replaced == measure.Never && n.End.Acked != measure.Never {
+			v.ended = append(v.ended, ending{n.Print, now})
+		}
+		v.lives[n.Print] = span{min(known.sent, n.Sent), min(known.replaced, n.End.Acked)}
+		if n.Slot != NoSlot {
+			v.disturbed.add(n.Slot)
+		}
+	}
+	for len(v.ended) > 0 && v.ended[0].at < now-remembered {
+		delete(v.lives, v.ended[0].print)
+		v.ended = v.ended[1:]
+	}
+	v.marks = MergeMarks(append(v.marks, marks...))
+	for len(v.marks) > 1 && v.marks[1].At < now-remembered {
+		v.marks = v.marks[1:]
+	}
+}
+
+// MergeMarks sorts marks, keeps one for each time, and makes their positions rise.
+func MergeMarks(marks []Mark) []Mark {
+	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(b.Position, a.Position)) })
+	marks = slices.CompactFunc(marks, func(a, b Mark) bool { return a.At == b.At })
+	for i := 1; i < len(marks); i++ {
+		marks[i].Position = max(marks[i].Position, marks[i-1].Position)
+	}
+	return marks
+}
+
+// CheckRegion counts a fault unless the map may have held the region at some moment of a call.
+func (v *View) CheckRegion(s Sighting, sent, answered time.Duration, sheet *measure.Sheet) {
+	isInitial := s.Slot != NoSlot && s.Print == v.initialPrint(int(s.Slot))
+	if isInitial && !v.disturbed.has(int(s.Slot)) {
+		return
+	}
+	known, ok := v.lives[s.Print]
+	switch {
+	case !ok && isInitial:
+		sheet.Fault(measure.StaleEpochLookups, "a call sent at %v got region %d as it was at the start, long replaced", sent, s.ID)
+	case !ok || known.sent > answered+v.slack:
+		sheet.Fault(measure.WrongAnswers, "a call sent at %v got region %d in a form that no store had reported, or none lately", sent, s.ID)
+	case known.replaced < sent-v.slack:
+		sheet.Fault(measure.StaleEpochLookups, "a call sent at %v got region %d in a form whose replacement was acknowledged at %v",
+			sent, s.ID, known.replaced)
+	}
+}
+
+func (v *View) initialPrint(slot int) uint64 {
+	if v.initial[slot] == 0 {
+		v.keys.Fill(&v.scratch, slot)
+		v.initial[slot] = Print(&v.scratch)
+	}
+	return v.initial[slot]
+}
+
+// CheckPosition counts a fault if a size answer describes a log position older than one that was
+// acknowledged before the query was sent.
+func (v *View) CheckPosition(position uint64, sent time.Duration, sheet *measure.Sheet) {
+	before := sort.Search(len(v.marks), func(i int) bool { return v.marks[i].At >= sent-v.slack }) - 1
+	if before >= 0 && position < v.marks[before].Position {
+		sheet.Fault(measure.WrongAnswers, "a size query sent at %v was answered for position %d, but %d was acknowledged by %v",
+			sent, position, v.marks[before].Position, v.marks[before].At)
+	}
+}
