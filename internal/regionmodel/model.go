@@ -1,0 +1,190 @@
+// Package regionmodel supports tests of the region map. Model is a naive map, slow and plain
+// enough to be checked by eye, that shares no logic with the real one. World makes seeded
+// histories of reports and delivers them late, twice and out of order.
+//
+// Nothing here is safe for concurrent use, and only tests may import it.
+package regionmodel
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// Model is a list of spans. It never forgets a departed ID.
+type Model struct {
+	spans []region.Span
+	// newest is the last report saved for each ID, in the map or not.
+	newest map[uint64]region.Report
+}
+
+// New returns a model that is one gap.
+func New() *Model {
+	return &Model{spans: []region.Span{{}}, newest: map[uint64]region.Report{}}
+}
+
+// Spans returns the regions and gaps that touch r, in key order. Their slices must not be changed.
+func (m *Model) Spans(r region.Range) (spans []region.Span) {
+	for _, span := range m.spans {
+		if span.Range.Overlaps(r) {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// ByID returns a region, if the map holds it.
+func (m *Model) ByID(id uint64) (region.Span, bool) {
+	for _, span := range m.spans {
+		if span.ID == id {
+			return span, true
+		}
+	}
+	return region.Span{}, false
+}
+
+// Apply judges and applies a message, and returns a verdict for each of its reports.
+func (m *Model) Apply(message Message, nowMillis int64) (verdicts []region.Verdict) {
+	before := Model{spans: slices.Clone(m.spans)}
+	for _, r := range message.Reports {
+		sizes := m
+		if message.Pieces {
+			sizes = &before
+		}
+		if r.Unmeasured {
+			held, _ := sizes.ByID(r.ID)
+			r.Bytes, r.Keys = held.Bytes, held.Keys
+		}
+		verdicts = append(verdicts, m.report(r, nowMillis))
+	}
+	return verdicts
+}
+
+func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
+	held, live := m.ByID(r.ID)
+	newest := m.newest[r.ID]
+	inPlace := live && r.Epoch.Version == held.Epoch.Version
+	switch {
+	case live && r.Compare(&newest) < 0:
+		return region.Outdated
+	case r.Short && (!live || r.Epoch != held.Epoch):
+		return region.SendInFull
+	case !live && r.Epoch.Version <= newest.Epoch.Version:
+		return region.Outdated
+	case r.Short:
+		r.Range, r.Peers = held.Range, held.Peers
+	}
+	if inPlace {
+		if r.Epoch == held.Epoch {
+			if !slices.Equal(slices.Sorted(slices.Values(r.Peers)), slices.Sorted(slices.Values(held.Peers))) {
+				return region.Invalid
+			}
+			r.Peers = held.Peers
+		}
+		if !r.Range.Equal(held.Range) || !slices.Contains(r.Peers, r.Leader) {
+			return region.Invalid
+		}
+		if r.Compare(&newest) == 0 {
+			return region.Saved
+		}
+	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
+		return region.Outdated
+	}
+	spans := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis})
+	if overflows(spans) {
+		return region.Invalid
+	}
+	m.spans, m.newest[r.ID] = spans, r
+	return region.Saved
+}
+
+// with returns the spans that result from putting a region in.
+func (m *Model) with(added region.Span) (joined []region.Span) {
+	added.Range = rangeOf(added.Range.Start, added.Range.End)
+	spans := []region.Span{added}
+	for _, s := range m.spans {
+		switch {
+		case s.Range.Overlaps(added.Range):
+			if bytes.Compare(s.Range.Start, added.Range.Start) < 0 {
+				spans = append(spans, gap(s.Range.Start, added.Range.Start, s.Epoch.Version))
+			}
+			if added.Range.End != nil && s.Range.EndsAfter(added.Range.End) {
+				spans = append(spans, gap(added.Range.End, s.Range.End, s.Epoch.Version))
+			}
+		case s.ID == added.ID:
+			spans = append(spans, gap(s.Range.Start, s.Range.End, s.Epoch.Version))
+		default:
+			spans = append(spans, s)
+		}
+	}
+	slices.SortFunc(spans, func(a, b region.Span) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	for _, s := range spans {
+		if last := len(joined) - 1; last >= 0 && s.IsGap() && joined[last].IsGap() && s.Epoch == joined[last].Epoch {
+			joined[last].Range.End = s.Range.End
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
+
+// rangeOf spells both ends of the keyspace as nil, as the real map does.
+func rangeOf(start, end []byte) region.Range {
+	return region.Range{Start: append([]byte(nil), start...), End: append([]byte(nil), end...)}
+}
+
+func gap(start, end []byte, floor uint64) region.Span {
+	return region.Span{Region: region.Region{Range: rangeOf(start, end), Epoch: region.Epoch{Version: floor}}}
+}
+
+func overflows(spans []region.Span) bool {
+	var size, keys, n big.Int
+	for _, s := range spans {
+		size.Add(&size, n.SetUint64(s.Bytes))
+		keys.Add(&keys, n.SetUint64(s.Keys))
+	}
+	return !size.IsUint64() || !keys.IsUint64()
+}
+
+// Size adds up the regions that touch r. The position is left 0.
+func (m *Model) Size(r region.Range) (size region.Size) {
+	for _, s := range m.Spans(r) {
+		if s.IsGap() {
+			size.HasGaps = true
+			continue
+		}
+		size.Bytes += s.Bytes
+		size.Keys += s.Keys
+		size.Regions++
+		if r.Contains(s.Range.Start) && (len(r.End) == 0 || !s.Range.EndsAfter(r.End)) {
+			size.InsideBytes += s.Bytes
+		}
+	}
+	return size
+}
+
+// StoreTotals adds up each store's regions, in order of store ID.
+func (m *Model) StoreTotals() []region.StoreTotal {
+	totals := map[uint64]region.StoreTotal{}
+	for _, s := range m.spans {
+		for _, store := range s.Peers {
+			total := totals[store]
+			total.Store = store
+			total.PeerBytes += s.Bytes
+			total.PeerRegions++
+			if store == s.Leader {
+				total.LeaderBytes += s.Bytes
+				total.LeaderKeys += s.Keys
+				total.LeaderRegions++
+			}
+			totals[store] = total
+		}
+	}
+	sorted := slices.AppendSeq([]region.StoreTotal{}, maps.Values(totals))
+	slices.SortFunc(sorted, func(a, b region.StoreTotal) int { return cmp.Compare(a.Store, b.Store) })
+	return sorted
+}
