@@ -15,7 +15,9 @@ func (c *Client) AllocateIDs(ctx context.Context, count uint64) (first uint64, e
 }
 
 // Timestamp returns a timestamp above every one that was handed out before the call began.
-func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) { return c.Timestamps(ctx, 1) }
+func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) {
+	return c.Timestamps(ctx, 1)
+}
 
 // Timestamps is Timestamp for the count timestamps that start at first.
 func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Timestamp, err error) {

@@ -90,7 +90,9 @@ func (d *directory) add(address string, seed bool) {
 	d.members = append(d.members, &member{directory: d, address: address, seed: seed, trouble: silence(address)})
 }
 
-func silence(address string) error { return refusal.Unavailable.Because("%s has not answered", address) }
+func silence(address string) error {
+	return refusal.Unavailable.Because("%s has not answered", address)
+}
 
 // pick returns a replica for the audience. The same turn gives the same one while all is well.
 func (d *directory) pick(who audience, turn uint32) (target, error) {
