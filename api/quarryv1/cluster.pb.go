@@ -144,9 +144,62 @@ func (x *SlowestSync) GetMicros() int64 {
 	return 0
 }
 
+// How many took at most upper_micros, and more than the bucket before. The last has no bound.
+type LatencyBucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UpperMicros   int64                  `protobuf:"varint,1,opt,name=upper_micros,json=upperMicros,proto3" json:"upper_micros,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyBucket) Reset() {
+	*x = LatencyBucket{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyBucket) ProtoMessage() {}
+
+func (x *LatencyBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyBucket.ProtoReflect.Descriptor instead.
+func (*LatencyBucket) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LatencyBucket) GetUpperMicros() int64 {
+	if x != nil {
+		return x.UpperMicros
+	}
+	return 0
+}
+
+func (x *LatencyBucket) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Include slowest_syncs.
+	// Include slowest_syncs and report_latency.
 	Syncs         bool `protobuf:"varint,1,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -154,7 +207,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +219,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[2]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +232,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusRequest) GetSyncs() bool {
@@ -216,15 +269,23 @@ type StatusResponse struct {
 	// Regions changed in the tree but not yet in the size index.
 	IndexBacklog uint64 `protobuf:"varint,17,opt,name=index_backlog,json=indexBacklog,proto3" json:"index_backlog,omitempty"`
 	// Region reports applied since this process started.
-	Reports       uint64         `protobuf:"varint,18,opt,name=reports,proto3" json:"reports,omitempty"`
-	SlowestSyncs  []*SlowestSync `protobuf:"bytes,19,rep,name=slowest_syncs,json=slowestSyncs,proto3" json:"slowest_syncs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reports      uint64         `protobuf:"varint,18,opt,name=reports,proto3" json:"reports,omitempty"`
+	SlowestSyncs []*SlowestSync `protobuf:"bytes,19,rep,name=slowest_syncs,json=slowestSyncs,proto3" json:"slowest_syncs,omitempty"`
+	// The rest count since this process started, like reports.
+	IndexMismatches  uint64 `protobuf:"varint,20,opt,name=index_mismatches,json=indexMismatches,proto3" json:"index_mismatches,omitempty"`
+	OverloadRefusals uint64 `protobuf:"varint,21,opt,name=overload_refusals,json=overloadRefusals,proto3" json:"overload_refusals,omitempty"`
+	Lookups          uint64 `protobuf:"varint,22,opt,name=lookups,proto3" json:"lookups,omitempty"`
+	SizeQueries      uint64 `protobuf:"varint,23,opt,name=size_queries,json=sizeQueries,proto3" json:"size_queries,omitempty"`
+	// On the leader, from each report's arrival to its answer. Sent with slowest_syncs.
+	ReportLatency          []*LatencyBucket `protobuf:"bytes,24,rep,name=report_latency,json=reportLatency,proto3" json:"report_latency,omitempty"`
+	ReportLatencySumMicros uint64           `protobuf:"varint,25,opt,name=report_latency_sum_micros,json=reportLatencySumMicros,proto3" json:"report_latency_sum_micros,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +297,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[3]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +310,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StatusResponse) GetClusterId() uint64 {
@@ -385,6 +446,48 @@ func (x *StatusResponse) GetSlowestSyncs() []*SlowestSync {
 	return nil
 }
 
+func (x *StatusResponse) GetIndexMismatches() uint64 {
+	if x != nil {
+		return x.IndexMismatches
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetOverloadRefusals() uint64 {
+	if x != nil {
+		return x.OverloadRefusals
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetLookups() uint64 {
+	if x != nil {
+		return x.Lookups
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetSizeQueries() uint64 {
+	if x != nil {
+		return x.SizeQueries
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetReportLatency() []*LatencyBucket {
+	if x != nil {
+		return x.ReportLatency
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetReportLatencySumMicros() uint64 {
+	if x != nil {
+		return x.ReportLatencySumMicros
+	}
+	return 0
+}
+
 type InitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the replicas reach each other, as host:port. They become members 1, 2 and so on.
@@ -395,7 +498,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +510,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[4]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +523,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InitRequest) GetAddresses() []string {
@@ -439,7 +542,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +554,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[5]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +567,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InitResponse) GetClusterId() uint64 {
@@ -485,7 +588,7 @@ type AddMemberRequest struct {
 
 func (x *AddMemberRequest) Reset() {
 	*x = AddMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +600,7 @@ func (x *AddMemberRequest) String() string {
 func (*AddMemberRequest) ProtoMessage() {}
 
 func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[6]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +613,7 @@ func (x *AddMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberRequest.ProtoReflect.Descriptor instead.
 func (*AddMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddMemberRequest) GetAddress() string {
@@ -536,7 +639,7 @@ type AddMemberResponse struct {
 
 func (x *AddMemberResponse) Reset() {
 	*x = AddMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +651,7 @@ func (x *AddMemberResponse) String() string {
 func (*AddMemberResponse) ProtoMessage() {}
 
 func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[7]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +664,7 @@ func (x *AddMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMemberResponse.ProtoReflect.Descriptor instead.
 func (*AddMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddMemberResponse) GetId() uint64 {
@@ -580,7 +683,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +695,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[8]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +708,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveMemberRequest) GetId() uint64 {
@@ -623,7 +726,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +738,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +751,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type TransferLeaderRequest struct {
@@ -661,7 +764,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +776,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +789,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransferLeaderRequest) GetId() uint64 {
@@ -704,7 +807,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +819,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +832,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type ForceRecoverRequest struct {
@@ -740,7 +843,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +855,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +868,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type ForceRecoverResponse struct {
@@ -776,7 +879,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +891,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +904,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type BackupRequest struct {
@@ -812,7 +915,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +927,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +940,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type BackupResponse struct {
@@ -850,7 +953,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +965,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +978,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -897,9 +1000,12 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x05match\x18\x04 \x01(\x04R\x05match\"H\n" +
 	"\vSlowestSync\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x16\n" +
-	"\x06micros\x18\x02 \x01(\x03R\x06micros\"%\n" +
+	"\x06micros\x18\x02 \x01(\x03R\x06micros\"H\n" +
+	"\rLatencyBucket\x12!\n" +
+	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xba\x04\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xcb\x06\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -922,7 +1028,13 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0eindex_position\x18\x10 \x01(\x04R\rindexPosition\x12#\n" +
 	"\rindex_backlog\x18\x11 \x01(\x04R\findexBacklog\x12\x18\n" +
 	"\areports\x18\x12 \x01(\x04R\areports\x12;\n" +
-	"\rslowest_syncs\x18\x13 \x03(\v2\x16.quarry.v1.SlowestSyncR\fslowestSyncs\"+\n" +
+	"\rslowest_syncs\x18\x13 \x03(\v2\x16.quarry.v1.SlowestSyncR\fslowestSyncs\x12)\n" +
+	"\x10index_mismatches\x18\x14 \x01(\x04R\x0findexMismatches\x12+\n" +
+	"\x11overload_refusals\x18\x15 \x01(\x04R\x10overloadRefusals\x12\x18\n" +
+	"\alookups\x18\x16 \x01(\x04R\alookups\x12!\n" +
+	"\fsize_queries\x18\x17 \x01(\x04R\vsizeQueries\x12?\n" +
+	"\x0ereport_latency\x18\x18 \x03(\v2\x18.quarry.v1.LatencyBucketR\rreportLatency\x129\n" +
+	"\x19report_latency_sum_micros\x18\x19 \x01(\x04R\x16reportLatencySumMicros\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
@@ -965,47 +1077,49 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
-	(*StatusRequest)(nil),          // 2: quarry.v1.StatusRequest
-	(*StatusResponse)(nil),         // 3: quarry.v1.StatusResponse
-	(*InitRequest)(nil),            // 4: quarry.v1.InitRequest
-	(*InitResponse)(nil),           // 5: quarry.v1.InitResponse
-	(*AddMemberRequest)(nil),       // 6: quarry.v1.AddMemberRequest
-	(*AddMemberResponse)(nil),      // 7: quarry.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),    // 8: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),   // 9: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),  // 10: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 11: quarry.v1.TransferLeaderResponse
-	(*ForceRecoverRequest)(nil),    // 12: quarry.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),   // 13: quarry.v1.ForceRecoverResponse
-	(*BackupRequest)(nil),          // 14: quarry.v1.BackupRequest
-	(*BackupResponse)(nil),         // 15: quarry.v1.BackupResponse
+	(*LatencyBucket)(nil),          // 2: quarry.v1.LatencyBucket
+	(*StatusRequest)(nil),          // 3: quarry.v1.StatusRequest
+	(*StatusResponse)(nil),         // 4: quarry.v1.StatusResponse
+	(*InitRequest)(nil),            // 5: quarry.v1.InitRequest
+	(*InitResponse)(nil),           // 6: quarry.v1.InitResponse
+	(*AddMemberRequest)(nil),       // 7: quarry.v1.AddMemberRequest
+	(*AddMemberResponse)(nil),      // 8: quarry.v1.AddMemberResponse
+	(*RemoveMemberRequest)(nil),    // 9: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),   // 10: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),  // 11: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 12: quarry.v1.TransferLeaderResponse
+	(*ForceRecoverRequest)(nil),    // 13: quarry.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),   // 14: quarry.v1.ForceRecoverResponse
+	(*BackupRequest)(nil),          // 15: quarry.v1.BackupRequest
+	(*BackupResponse)(nil),         // 16: quarry.v1.BackupResponse
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
 	1,  // 1: quarry.v1.StatusResponse.slowest_syncs:type_name -> quarry.v1.SlowestSync
-	2,  // 2: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
-	4,  // 3: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
-	6,  // 4: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	8,  // 5: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	10, // 6: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	12, // 7: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
-	14, // 8: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	3,  // 9: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	5,  // 10: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	7,  // 11: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	9,  // 12: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	11, // 13: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	13, // 14: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
-	15, // 15: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	9,  // [9:16] is the sub-list for method output_type
-	2,  // [2:9] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	2,  // 2: quarry.v1.StatusResponse.report_latency:type_name -> quarry.v1.LatencyBucket
+	3,  // 3: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
+	5,  // 4: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
+	7,  // 5: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
+	9,  // 6: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	11, // 7: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	13, // 8: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
+	15, // 9: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	4,  // 10: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	6,  // 11: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	8,  // 12: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	10, // 13: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	12, // 14: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	14, // 15: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
+	16, // 16: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	10, // [10:17] is the sub-list for method output_type
+	3,  // [3:10] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_cluster_proto_init() }
@@ -1019,7 +1133,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,7 +3,6 @@ package port
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"net"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/peer"
 
 	"quarry.example/quarry/region"
 )
@@ -35,32 +33,6 @@ func DialGRPC(address string, tlsConfig *tls.Config, options ...grpc.DialOption)
 		}),
 	}
 	return grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
-}
-
-// Certificate returns the verified certificate of a framed connection's other end, or nil on
-// plain TCP.
-func Certificate(conn net.Conn) *x509.Certificate {
-	if secured, ok := conn.(*tls.Conn); ok {
-		return leaf(secured.ConnectionState())
-	}
-	return nil
-}
-
-// CallerCertificate is Certificate for the caller of a gRPC handler.
-func CallerCertificate(ctx context.Context) *x509.Certificate {
-	if caller, ok := peer.FromContext(ctx); ok {
-		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
-			return leaf(info.State)
-		}
-	}
-	return nil
-}
-
-func leaf(state tls.ConnectionState) *x509.Certificate {
-	if len(state.VerifiedChains) == 0 {
-		return nil
-	}
-	return state.VerifiedChains[0][0]
 }
 
 // handoff is the listener from which the gRPC server takes its share of the port's connections.

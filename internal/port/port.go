@@ -2,7 +2,8 @@
 //
 // A connection's first four bytes, after the TLS handshake, choose its protocol. Register gRPC
 // services and protocol handlers before calling Serve. A handler owns its connection until it
-// returns, and must return once the connection is closed.
+// returns, and must return once the connection is closed. gRPC calls are checked against the
+// security policy here; a framed protocol's handler must check its own.
 package port
 
 import (
@@ -11,12 +12,17 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
 
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
@@ -39,6 +45,8 @@ const grpcPreface Protocol = "PRI "
 type Server struct {
 	// GRPC takes the connections that speak HTTP/2.
 	GRPC *grpc.Server
+	// Health answers gRPC health checks. It starts out as serving.
+	Health *health.Server
 
 	listener net.Listener
 	tls      *tls.Config
@@ -62,8 +70,13 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}
+	server := grpc.NewServer(slices.Concat(defaults, security.ServerOptions(), options)...)
+	health := health.NewServer()
+	healthpb.RegisterHealthServer(server, health)
+	reflection.Register(server)
 	return &Server{
-		GRPC:     grpc.NewServer(append(defaults, options...)...),
+		GRPC:     server,
+		Health:   health,
 		listener: listener,
 		tls:      tlsConfig,
 		handlers: map[Protocol]func(context.Context, net.Conn){},
