@@ -1,4 +1,4 @@
-package security
+package security_test
 
 import (
 	"context"
@@ -17,17 +17,18 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/tlsfolder"
 )
 
-func newAuthority(t *testing.T) *Authority {
-	authority, created, err := OpenAuthority(t.TempDir())
+func newAuthority(t *testing.T) *security.Authority {
+	authority, created, err := security.OpenAuthority(t.TempDir())
 	require.NoError(t, err)
 	require.True(t, created)
 	return authority
 }
 
-func issue(t *testing.T, authority *Authority, id Identity, hosts ...string) *tls.Config {
+func issue(t *testing.T, authority *security.Authority, id security.Identity, hosts ...string) *tls.Config {
 	dir := filepath.Join(t.TempDir(), "holder")
 	require.NoError(t, authority.Issue(dir, id, hosts, time.Hour))
 	config, err := tlsfolder.Load(dir)
@@ -41,11 +42,11 @@ type registry struct {
 }
 
 func (registry) RegisterStore(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	return &quarryv1.RegisterStoreResponse{}, PeerOf(ctx).SpeaksFor(request.GetStore().GetId())
+	return &quarryv1.RegisterStoreResponse{}, security.PeerOf(ctx).SpeaksFor(request.GetStore().GetId())
 }
 
 func serveRegistry(t *testing.T, config *tls.Config) (register func(*tls.Config, uint64) codes.Code) {
-	server, err := port.Listen("127.0.0.1:0", config, ServerOptions()...)
+	server, err := port.Listen("127.0.0.1:0", config)
 	require.NoError(t, err)
 	quarryv1.RegisterMapServiceServer(server.GRPC, registry{})
 	var serving sync.WaitGroup
@@ -62,18 +63,18 @@ func serveRegistry(t *testing.T, config *tls.Config) (register func(*tls.Config,
 
 func TestRolesComeFromCertificates(t *testing.T) {
 	authority := newAuthority(t)
-	register := serveRegistry(t, issue(t, authority, Identity{Role: Replica}, "127.0.0.1"))
+	register := serveRegistry(t, issue(t, authority, security.Identity{Role: security.Replica}, "127.0.0.1"))
 
-	store := issue(t, authority, Identity{Role: Store, Stores: Stores{First: 7, Last: 9}})
+	store := issue(t, authority, security.Identity{Role: security.Store, Stores: security.Stores{First: 7, Last: 9}})
 	for id, want := range map[uint64]codes.Code{6: codes.PermissionDenied, 7: codes.OK, 9: codes.OK, 10: codes.PermissionDenied} {
 		require.Equal(t, want, register(store, id), "store %d", id)
 	}
-	require.Equal(t, codes.OK, register(issue(t, authority, Identity{Role: Admin}), 1))
-	for _, role := range []Role{Replica, Feed, Reader, Subscriber, "owner"} {
-		require.Equal(t, codes.PermissionDenied, register(issue(t, authority, Identity{Role: role}), 7), role)
+	require.Equal(t, codes.OK, register(issue(t, authority, security.Identity{Role: security.Admin}), 1))
+	for _, role := range []security.Role{security.Replica, security.Feed, security.Reader, security.Subscriber, "owner"} {
+		require.Equal(t, codes.PermissionDenied, register(issue(t, authority, security.Identity{Role: role}), 7), role)
 	}
 
-	foreign := issue(t, newAuthority(t), Identity{Role: Admin})
+	foreign := issue(t, newAuthority(t), security.Identity{Role: security.Admin})
 	foreign.RootCAs = store.RootCAs
 	require.Equal(t, codes.Unavailable, register(foreign, 7), "signed by another authority")
 	require.Equal(t, codes.Unavailable, register(&tls.Config{RootCAs: store.RootCAs}, 7), "no certificate")
@@ -85,28 +86,28 @@ func TestWithoutTLSEveryoneMay(t *testing.T) {
 }
 
 func TestUnlistedOperationsAreForAdministrators(t *testing.T) {
-	for _, operation := range []string{OpProfile, "/quarry.v1.ClusterService/RemoveMember", "/quarry.v1.MapService/Future", ""} {
-		for _, role := range Roles {
-			require.Equal(t, role == Admin, Identity{Role: role}.May(operation) == nil, "%s by %s", operation, role)
+	for _, operation := range []string{security.OpProfile, "/quarry.v1.ClusterService/RemoveMember", "/quarry.v1.MapService/Future", ""} {
+		for _, role := range security.Roles {
+			require.Equal(t, role == security.Admin, security.Identity{Role: role}.May(operation) == nil, "%s by %s", operation, role)
 		}
 	}
-	require.ErrorIs(t, Identity{}.May(OpRead), refusal.Denied)
+	require.ErrorIs(t, security.Identity{}.May(security.OpRead), refusal.Denied)
 }
 
 func TestCheckListen(t *testing.T) {
 	for _, address := range []string{"127.0.0.1:1", "[::1]:1", "localhost:1"} {
-		require.NoError(t, CheckListen(address, false, false))
+		require.NoError(t, security.CheckListen(address, false, false))
 	}
 	for _, address := range []string{":1", "0.0.0.0:1", "[::]:1", "192.0.2.1:1", "meta.example:1"} {
-		require.ErrorContains(t, CheckListen(address, false, false), "--insecure")
-		require.NoError(t, CheckListen(address, true, false))
-		require.NoError(t, CheckListen(address, false, true))
+		require.ErrorContains(t, security.CheckListen(address, false, false), "--insecure")
+		require.NoError(t, security.CheckListen(address, true, false))
+		require.NoError(t, security.CheckListen(address, false, true))
 	}
-	require.ErrorContains(t, CheckListen("7400", true, true), "HOST:PORT")
+	require.ErrorContains(t, security.CheckListen("7400", true, true), "HOST:PORT")
 }
 
 func TestGuardHTTP(t *testing.T) {
-	guarded := GuardHTTP(OpRead, "meta.example", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	guarded := security.GuardHTTP(security.OpRead, "meta.example", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for _, test := range []struct {
 		url, header, value string
 		want               int
@@ -131,7 +132,7 @@ func FuzzStores(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		var read, again Stores
+		var read, again security.Stores
 		if read.UnmarshalText([]byte(text)) != nil {
 			return
 		}

@@ -21,12 +21,13 @@ const Protocol port.Protocol = "QMC1"
 // ClusterHeader is the gRPC metadata in which a client names its cluster, in decimal.
 const ClusterHeader = "quarry-cluster-id"
 
-// Op says what a frame holds. An answer has the Op and ID of its request, or is OpRefused.
+// Op says what a frame holds. An answer has the ID of its request, and is OpDone or OpRefused.
 type Op uint8
 
 // The ops, with the body of each request and of its answer.
 const (
 	OpRefused    Op = iota // none; a reason byte and the cause
+	OpDone                 // none; as its request says below
 	OpHello                // the client's cluster ID, or 0; never answered
 	OpStatus               // empty; a protobuf StatusResponse
 	OpReport               // reports; verdicts

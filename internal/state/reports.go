@@ -1,0 +1,127 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// explainedBytes is how long an answer may grow before it leaves out the keys of what the map
+// holds. Without that, a batch of short reports could draw an answer of gigabytes.
+const explainedBytes = 1 << 20
+
+// judge is the scratch space for one batch of reports.
+type judge struct {
+	batch    wire.ReportBatch
+	verdicts []region.Verdict
+	// heard is the last leader whose store was looked up and marked as heard from.
+	heard      uint64
+	replyStart int
+}
+
+// applyReports judges a batch in order. Good heartbeats go to the tree in runs, which lets it
+// overlap their cache misses.
+func (m *Machine) applyReports(s step, payload []byte) (count int, err error) {
+	j := &m.judge
+	if err := j.batch.Decode(payload); err != nil {
+		return 0, refusal.Invalid.If(err)
+	}
+	reports := j.batch.Reports
+	j.verdicts = slices.Grow(j.verdicts[:0], len(reports))[:len(reports)]
+	j.heard, j.replyStart = 0, len(m.replies)
+	m.replies = wire.AppendUints(m.replies, s.position)
+
+	run := 0
+	for start, end := 0, 1; start < len(reports); start, end = end, end+1 {
+		for end < len(reports) && j.batch.Joined[end] {
+			end++
+		}
+		cause := m.check(s, reports[start:end])
+		if cause == nil && end-start == 1 {
+			continue
+		}
+		m.saveHeartbeats(s, run, start)
+		run = end
+		if cause != nil {
+			m.refuse(s, start, end, cause)
+			continue
+		}
+		s.writer.Pieces(reports[start:end], j.verdicts[start:end])
+		m.explain(s, start, end)
+	}
+	m.saveHeartbeats(s, run, len(reports))
+	m.reportCount.Add(uint64(len(reports)))
+	return len(reports), nil
+}
+
+func (m *Machine) saveHeartbeats(s step, start, end int) {
+	if start < end {
+		s.writer.Heartbeats(m.judge.batch.Reports[start:end], m.judge.verdicts[start:end])
+		m.explain(s, start, end)
+	}
+}
+
+// check says what is wrong with a heartbeat, split or merge, as far as the tree need not be asked.
+func (m *Machine) check(s step, pieces []region.Report) error {
+	var err error
+	if len(pieces) == 1 {
+		err = pieces[0].Validate()
+	} else {
+		err = region.ValidatePieces(pieces)
+	}
+	if err != nil {
+		return err
+	}
+	for i := range pieces {
+		piece := &pieces[i]
+		if piece.Leader != m.judge.heard {
+			if !m.stores.hear(piece.Leader, s.now) {
+				return unknownStore(piece.Leader)
+			}
+			m.judge.heard = piece.Leader
+		}
+		for _, peer := range piece.Peers {
+			if m.stores.byID[peer] == nil {
+				return unknownStore(peer)
+			}
+		}
+	}
+	return nil
+}
+
+func unknownStore(id uint64) error { return fmt.Errorf("store %d is not registered", id) }
+
+func (m *Machine) refuse(s step, start, end int, cause error) {
+	for i := start; i < end && s.explain; i++ {
+		m.except(&wire.Exception{Index: i, Verdict: region.Invalid, Cause: cause.Error()})
+	}
+}
+
+// explain adds the reports that the tree did not save to the answer.
+func (m *Machine) explain(s step, start, end int) {
+	for i := start; i < end && s.explain; i++ {
+		verdict := m.judge.verdicts[i]
+		if verdict == region.Saved {
+			continue
+		}
+		e := wire.Exception{Index: i, Verdict: verdict}
+		if verdict != region.SendInFull {
+			held, cause := s.writer.Explain(&m.judge.batch.Reports[i], verdict)
+			if e.Held = held; cause != nil {
+				e.Cause = cause.Error()
+			}
+		}
+		m.except(&e)
+	}
+}
+
+func (m *Machine) except(e *wire.Exception) {
+	const briefCause = 160
+	if len(m.replies)-m.judge.replyStart > explainedBytes {
+		e.Held.Range, e.Cause = region.Range{}, e.Cause[:min(len(e.Cause), briefCause)]
+	}
+	m.replies = wire.AppendException(m.replies, e)
+}
