@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/consensus/core"
+)
+
+// foundingTimeout allows for copying a large seed.
+const foundingTimeout = 5 * time.Minute
+
+// Init founds a cluster of the waiting replicas at addresses, numbered from 1 in
+// that order, and returns when they all serve. It fails with
+// ErrAlreadyInitialised if any of them belongs to a cluster. If it is cut short,
+// either nothing has happened or the founding completes by itself.
+func (n *Node) Init(ctx context.Context, addresses []string) error {
+	if len(addresses) == 0 || len(addresses) > core.MaxMembers {
+		return fmt.Errorf("%w: a cluster has 1 to %d replicas, not %d", ErrRefused, core.MaxMembers, len(addresses))
+	}
+	var replies []reply
+	for _, address := range addresses {
+		r, err := n.probe(ctx, address)
+		if err != nil {
+			return err
+		}
+		if r.Cluster != 0 {
+			return fmt.Errorf("%w: %s is replica %d of cluster %016x", ErrAlreadyInitialised, address, r.ID, r.Cluster)
+		}
+		if i := slices.IndexFunc(replies, func(other reply) bool { return other.Life == r.Life }); i >= 0 {
+			return fmt.Errorf("%w: %s and %s are the same replica", ErrRefused, addresses[i], address)
+		}
+		if r.Seeded && slices.ContainsFunc(replies, seeded) {
+			return fmt.Errorf("%w: several replicas hold restored state; restore into one, and empty the folder of %s", ErrRefused, address)
+		}
+		replies = append(replies, r)
+	}
+	// Two runs of the same command pick the same founder, which obeys only one.
+	founder := max(slices.IndexFunc(replies, seeded), 0)
+	c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, To: uint64(founder + 1), Founders: addresses}, foundingTimeout)
+	if err != nil {
+		return fmt.Errorf("found the cluster at %s: %w", addresses[founder], err)
+	}
+	c.close()
+	for _, address := range addresses {
+		err := n.poll(ctx, func() bool {
+			r, err := n.probe(ctx, address)
+			return err == nil && r.Phase == Serving
+		})
+		if err != nil {
+			return fmt.Errorf("the cluster is founded, but %s does not serve yet (`quarry status` says why): %w", address, err)
+		}
+	}
+	return nil
+}
+
+func seeded(r reply) bool { return r.Seeded }
+
+func (n *Node) probe(ctx context.Context, address string) (reply, error) {
+	c, r, err := n.connect(ctx, address, hello{Purpose: forProbe}, helloTimeout)
+	if err != nil {
+		return r, fmt.Errorf("%w: no replica answers at %s (start it with `quarry meta`): %w", ErrRefused, address, err)
+	}
+	c.close()
+	return r, nil
+}
+
+// command runs start in the core and waits for the result it reports.
+func (n *Node) command(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	if err := n.do(func() { start(func(err error) { result <- err }) }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// AddMember adds the waiting replica at addr as a learner. Unless learner is set
+// it becomes a voter once it has caught up; that also promotes an existing
+// learner. Only the leader can do it, and repeating it is harmless.
+func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64, error) {
+	if _, _, isSelf := n.Leader(); !isSelf {
+		return 0, ErrNotLeader
+	}
+	r, err := n.probe(ctx, addr)
+	if err != nil {
+		return 0, err
+	}
+	known := func(m Member) bool { return r.Cluster == n.ClusterID() && m.ID == r.ID && m.Address == addr }
+	if r.Seeded || r.Cluster != 0 && !slices.ContainsFunc(n.Status().Members, known) {
+		return 0, fmt.Errorf("%w: the data folder of %s is not empty (replica %d of cluster %016x)", ErrRefused, addr, r.ID, r.Cluster)
+	}
+	var id uint64
+	err = n.command(ctx, func(done func(error)) {
+		n.core.AddMember(addr, learner, func(added uint64, err error) {
+			id = added
+			done(err)
+		})
+	})
+	if err != nil {
+		return 0, err
+	}
+	return id, nil
+}
+
+// RemoveMember removes a replica for good. Only the leader can do it; asked to
+// remove itself, it hands over and returns ErrNotLeader.
+func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
+	return n.command(ctx, func(done func(error)) { n.core.RemoveMember(id, done) })
+}
+
+// Transfer hands leadership to replica id, or if id is 0 to the best placed.
+func (n *Node) Transfer(ctx context.Context, id uint64) error {
+	return n.command(ctx, func(done func(error)) { n.core.Transfer(id, done) })
+}
+
+// AcceptRisk lets a replica that cannot prove its recovery safe go on with
+// whichever majority it can reach. What only the others held is lost.
+func (n *Node) AcceptRisk(ctx context.Context) error {
+	if err := n.command(ctx, func(done func(error)) { done(n.core.AcceptRisk()) }); err != nil {
+		return err
+	}
+	window, cancel := context.WithTimeout(ctx, core.RiskTicks*core.TickInterval)
+	defer cancel()
+	if n.poll(window, func() bool { return n.Phase() != Recovering }) == nil {
+		return nil
+	}
+	return cmp.Or(ctx.Err(), fmt.Errorf("%w: fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup", ErrRefused))
+}

@@ -1,0 +1,102 @@
+// Package consensus replicates a log among a few processes with Raft, and
+// applies it to an Application. It gives package core goroutines, a clock,
+// sockets and a real disk.
+//
+// The caller's obligations: call Run once for each Open; pass ServePeer the
+// connections that other replicas' Config.Dial makes, having authenticated
+// them; acknowledge a write only from Application.Apply; and read the
+// application's state only after Barrier.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"time"
+
+	"quarry.example/quarry/internal/consensus/core"
+)
+
+// Types that package core defines and documents.
+type (
+	Snapshot     = core.Snapshot
+	StateMachine = core.StateMachine
+	Status       = core.Status
+	Member       = core.MemberStatus
+	Phase        = core.Phase
+)
+
+// The phases of a replica.
+const (
+	WaitingForInit = core.WaitingForInit
+	Recovering     = core.Recovering
+	CatchingUp     = core.CatchingUp
+	Serving        = core.Serving
+	Removed        = core.Removed
+)
+
+// Errors that package core defines and documents. Test for them with errors.Is.
+var (
+	ErrNotLeader          = core.ErrNotLeader
+	ErrUnavailable        = core.ErrUnavailable
+	ErrNotReady           = core.ErrNotReady
+	ErrStopped            = core.ErrStopped
+	ErrAlreadyInitialised = core.ErrAlreadyInitialised
+	ErrRefused            = core.ErrRefused
+)
+
+// MaxEntryBytes is the most that Application.Next may return.
+const MaxEntryBytes = 32 << 20
+
+// Application is the source of the log's entries and their destination. None of
+// its methods is called with a lock of the Node's held.
+type Application interface {
+	// Next returns the next entry to propose, or nil if nothing waits. It is
+	// called on one goroutine, after Wake, whenever the pipeline has room, so
+	// whatever arrives meanwhile shares an entry. A replica that does not lead
+	// calls it too, and then Lost at once on the same goroutine. data is copied
+	// or no longer needed by the time waiter is answered.
+	Next() (data []byte, waiter any)
+	StateMachine
+}
+
+// Config configures a Node. Only Dir and Dial are required.
+type Config struct {
+	// Dir is the data folder, created if need be.
+	Dir string
+	// Dial connects to the ServePeer of the replica at addr. replicaID is 0 for
+	// one that is not yet a member.
+	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)
+	Logger *slog.Logger
+
+	// ElectionTimeout is how long a leader may be silent before it is replaced.
+	ElectionTimeout time.Duration
+	// ReadInterval is the least time between rounds of Barrier.
+	ReadInterval time.Duration
+	// PipelineDepth is how many entries may await their commit.
+	PipelineDepth int
+	// SegmentBytes is the size of a log file.
+	SegmentBytes int64
+	// SnapshotBytes is the least log worth replacing with a snapshot.
+	SnapshotBytes int64
+	// BackgroundBytesPerSecond limits the writing of snapshots and spare files.
+	BackgroundBytesPerSecond int
+}
+
+const (
+	defaultSegmentBytes = 16 << 20
+	logCacheBytes       = 8 << 20
+	minElectionTimeout  = 200 * time.Millisecond
+)
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.ElectionTimeout = max(cmp.Or(c.ElectionTimeout, 400*time.Millisecond), minElectionTimeout)
+	c.ReadInterval = cmp.Or(c.ReadInterval, time.Millisecond)
+	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes)
+	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 64<<20)
+	c.BackgroundBytesPerSecond = cmp.Or(c.BackgroundBytesPerSecond, 160<<20)
+	return c
+}

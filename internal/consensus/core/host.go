@@ -1,0 +1,92 @@
+package core
+
+import (
+	"bufio"
+	"errors"
+	"io"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Why a proposal, a read or a command was not carried out.
+var (
+	// ErrNotLeader: only the leader can do this. A proposal that was already in
+	// the log when leadership was lost may still be applied.
+	ErrNotLeader = errors.New("this replica is not the leader")
+	// ErrUnavailable: no leader backed by a majority answered in time.
+	ErrUnavailable = errors.New("this replica cannot reach a leader with a majority")
+	// ErrNotReady: the replica awaits founding, is recovering or is catching up.
+	ErrNotReady = errors.New("this replica is not ready")
+	// ErrStopped: the replica is shutting down. It is also an ErrUnavailable.
+	ErrStopped error = stoppedError{}
+	// ErrAlreadyInitialised: a replica that belongs to a cluster cannot found one.
+	ErrAlreadyInitialised = errors.New("already initialised")
+	// ErrRefused: the command makes no sense, or is unsafe, as things stand.
+	ErrRefused = errors.New("refused")
+)
+
+type stoppedError struct{}
+
+func (stoppedError) Error() string { return "this replica is stopping" }
+func (stoppedError) Unwrap() error { return ErrUnavailable }
+
+// StateMachine is what the log is applied to. All its methods are called on
+// ApplyLane.
+type StateMachine interface {
+	// Apply is called for every committed index, in order. data is nil for
+	// entries of Raft's own, and must not be changed. waiter is set only in the
+	// process that proposed the entry.
+	Apply(index uint64, data []byte, waiter any)
+	// Lost says that waiter's proposal was refused, or that its fate is unknown.
+	// Each waiter gets one call, of either Apply or Lost.
+	Lost(waiter any, err error)
+	// Snapshot captures the present state, quickly. Only one is open at a time,
+	// and none during Restore.
+	Snapshot() Snapshot
+	// Restore replaces the state with what a Snapshot wrote at index.
+	Restore(index uint64, r *bufio.Reader) error
+}
+
+// Snapshot is a captured state. It is written and closed on FileLane, while
+// applying goes on.
+type Snapshot interface {
+	io.WriterTo
+	Close()
+}
+
+// Lane is a queue of work that may block. Work in one lane runs in order.
+type Lane int
+
+// The lanes.
+const (
+	LogLane     Lane = iota // writes to the log
+	ApplyLane               // calls to the state machine
+	FileLane                // snapshots being written and removed
+	PrepareLane             // log segments being written in advance
+	Lanes                   // how many there are
+)
+
+// Host is the world around a Core. No method but Pace may block, and none may
+// call back into the Core before it returns.
+type Host interface {
+	// Send may lose, delay, repeat or reorder the message.
+	Send(m Message)
+	// SendSnapshot has the recipient call ReceiveSnapshot with the named file,
+	// then reports to SnapshotSent.
+	SendSnapshot(m *pb.Message, file string)
+	// Meet gives the addresses of replicas that messages may be sent to.
+	Meet(m Membership)
+	// Run queues work, and may be called from other work. If it succeeds, done
+	// (if not nil) is called within Core.Do; an error goes to Core.Stop.
+	Run(lane Lane, work func() error, done func())
+	// Pace spreads out background work on the disk; see disk.Pace.
+	Pace(bytes int) error
+}
+
+// Message is what replicas send each other. One of its last fields is set.
+type Message struct {
+	From, To uint64
+	Raft     *pb.Message
+	Ask      *Ask
+	Answer   *Answer
+}

@@ -1,0 +1,199 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+type members struct {
+	// current is the membership as of the last dispatched entry.
+	current Membership
+	// newest is the latest committed membership that anyone has told of.
+	newest Membership
+	// change is the operator's change that is under way.
+	change *change
+	// settledAt is an index that must be applied before the next change.
+	settledAt uint64
+	// recentCommit is the commit index a tick ago: a learner that has reached
+	// it is keeping up.
+	recentCommit uint64
+}
+
+type change struct {
+	// plan returns the membership wanted and the replica that differs in it.
+	plan     func() (Membership, uint64, error)
+	done     func(id uint64, err error)
+	id       uint64
+	index    uint64 // of its entry, once proposed
+	term     uint64
+	deadline int
+}
+
+// changeTicks is how long a change of membership may take.
+const changeTicks = 500
+
+// Learn takes word of a committed membership.
+func (c *Core) Learn(m Membership) {
+	if m.Version > c.members.newest.Version {
+		c.members.newest = m
+		c.Host.Meet(m)
+	}
+}
+
+func (c *Core) setMembership(m Membership) {
+	c.members.current = m
+	c.Learn(m)
+}
+
+func (c *Core) removed() bool { return c.members.newest.removed(c.identity.ID) }
+
+// AddMember adds the replica at address as a learner, which unless learner is
+// set becomes a voter when it has caught up. Repeating it is harmless.
+func (c *Core) AddMember(address string, learner bool, done func(id uint64, err error)) {
+	c.beginChange(done, func() (Membership, uint64, error) {
+		m := c.members.current
+		wanted := Member{ID: m.NextID, Address: address, Learner: true, Joining: !learner}
+		i := slices.IndexFunc(m.Members, func(member Member) bool { return member.Address == address })
+		switch {
+		case i < 0 && len(m.Members) >= MaxMembers:
+			return m, 0, fmt.Errorf("%w: a cluster has at most %d members", ErrRefused, MaxMembers)
+		case i < 0:
+		case m.Members[i].Learner:
+			wanted.ID = m.Members[i].ID
+		case learner:
+			return m, 0, fmt.Errorf("%w: %s is already the voting replica %d", ErrRefused, address, m.Members[i].ID)
+		default:
+			return m, m.Members[i].ID, nil
+		}
+		return m.with(wanted), wanted.ID, nil
+	})
+}
+
+// RemoveMember removes a replica for good. Asked to remove itself, the leader
+// hands over and answers ErrNotLeader, so that its successor is asked.
+func (c *Core) RemoveMember(id uint64, done func(error)) {
+	if id == c.identity.ID && c.role == raft.StateLeader {
+		c.Transfer(raft.None, func(err error) {
+			if err == nil {
+				err = ErrNotLeader
+			}
+			done(err)
+		})
+		return
+	}
+	c.beginChange(func(_ uint64, err error) { done(err) }, func() (Membership, uint64, error) {
+		m := c.members.current
+		switch {
+		case id == raft.None || id >= m.NextID:
+			return m, id, fmt.Errorf("%w: there is no replica %d", ErrRefused, id)
+		case m.removed(id):
+			return m, id, nil
+		case id == c.identity.ID:
+			return m, id, ErrNotLeader
+		case !m.without(id).hasMajority(c.responsive):
+			return m, id, fmt.Errorf("%w: without replica %d too few voters are answering to form a majority", ErrRefused, id)
+		}
+		return m.without(id), id, nil
+	})
+}
+
+func (c *Core) beginChange(done func(uint64, error), plan func() (Membership, uint64, error)) {
+	switch {
+	case c.role != raft.StateLeader:
+		done(0, ErrNotLeader)
+	case c.members.change != nil:
+		done(0, fmt.Errorf("%w: another change of membership is under way", ErrRefused))
+	default:
+		c.members.change = &change{plan: plan, done: done, deadline: c.now + changeTicks}
+	}
+}
+
+func (c *Core) endChange(result error) {
+	if ch := c.members.change; ch != nil {
+		c.members.change = nil
+		ch.done(ch.id, result)
+	}
+}
+
+func (c *Core) tickMembers() {
+	c.drainReady()
+	ms := &c.members
+	switch ch := ms.change; {
+	case ch != nil && c.leader != c.identity.ID && c.now >= c.proposals.graceUntil:
+		c.endChange(ErrNotLeader)
+	case ch != nil && c.now >= ch.deadline:
+		c.endChange(ErrUnavailable)
+	case !c.mayChangeMembership():
+	case ch == nil:
+		c.promoteLearner()
+	default:
+		c.proposePlan(ch)
+	}
+	ms.recentCommit = c.state.Commit
+}
+
+// mayChangeMembership is stricter than the library, which would silently turn
+// a change that came too early into an empty entry.
+func (c *Core) mayChangeMembership() bool {
+	return c.role == raft.StateLeader && c.handover == nil && c.applied.Term == c.state.Term && c.applied.Index >= c.members.settledAt
+}
+
+func (c *Core) proposePlan(ch *change) {
+	next, id, err := ch.plan()
+	ch.id = id
+	if err == nil && next.Version != c.members.current.Version {
+		if err = c.proposeMembership(next, id); err == nil {
+			ch.term, ch.index = c.state.Term, c.members.settledAt
+			return
+		}
+	}
+	c.endChange(err)
+}
+
+func (c *Core) promoteLearner() {
+	for _, m := range c.members.current.Members {
+		if m.Joining && c.responsive(m.ID) && c.matches()[m.ID] >= c.members.recentCommit {
+			if err := c.proposeMembership(c.members.current.with(Member{ID: m.ID, Address: m.Address}), m.ID); err != nil {
+				c.Logger.Warn("cannot promote a learner", "replica", m.ID, "error", err)
+			}
+			return
+		}
+	}
+}
+
+func (c *Core) proposeMembership(next Membership, changed uint64) error {
+	confChange, err := next.confChange(changed)
+	if err != nil {
+		return err
+	}
+	if err := c.raft.ProposeConfChange(confChange); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotLeader, err)
+	}
+	c.drainReady()
+	c.members.settledAt = c.log.last.Index
+	return nil
+}
+
+// commitChange puts a committed change of membership into effect.
+func (c *Core) commitChange(e *pb.Entry) {
+	confChange, m := decodeConfChange(e)
+	c.raft.ApplyConfChange(confChange)
+	c.setMembership(m)
+	c.log.confChanges = slices.DeleteFunc(c.log.confChanges, func(other *pb.Entry) bool { return other.GetIndex() <= e.GetIndex() })
+	c.Logger.Info("membership changed", "change", confChange.GetType().String(), "replica", confChange.GetNodeId())
+	if ch := c.members.change; ch != nil && ch.index == e.GetIndex() && ch.term == e.GetTerm() {
+		c.endChange(nil)
+	}
+}
+
+// pendingMemberships are those in the log that have not taken effect here.
+func (c *Core) pendingMemberships() (pending []Membership) {
+	for _, e := range c.log.confChanges {
+		_, m := decodeConfChange(e)
+		pending = append(pending, m)
+	}
+	return pending
+}

@@ -1,0 +1,119 @@
+package core
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// MaxMembers bounds the voters and learners of a cluster together.
+const MaxMembers = 32
+
+// Member is a replica that belongs to the cluster.
+type Member struct {
+	ID      uint64
+	Address string
+	// Learner replicas hold the log and answer reads, but do not vote.
+	Learner bool
+	// Joining marks a learner that gets a vote once it has caught up.
+	Joining bool
+}
+
+// Membership is who belongs to the cluster. Values are never changed in place.
+type Membership struct {
+	// Version rises by one with each change.
+	Version uint64
+	// NextID is above every ID ever given out.
+	NextID  uint64
+	Members []Member // by ID
+}
+
+// Member returns the member with an ID.
+func (m Membership) Member(id uint64) (Member, bool) {
+	for _, member := range m.Members {
+		if member.ID == id {
+			return member, true
+		}
+	}
+	return Member{}, false
+}
+
+func (m Membership) votes(id uint64) bool {
+	member, ok := m.Member(id)
+	return ok && !member.Learner
+}
+
+func (m Membership) removed(id uint64) bool {
+	_, ok := m.Member(id)
+	return !ok && id < m.NextID
+}
+
+// voters returns the IDs of the voters for which keep is true.
+func (m Membership) voters(keep func(id uint64) bool) (ids []uint64) {
+	for _, member := range m.Members {
+		if !member.Learner && keep(member.ID) {
+			ids = append(ids, member.ID)
+		}
+	}
+	return ids
+}
+
+func everyone(uint64) bool { return true }
+
+func (m Membership) hasMajority(counts func(id uint64) bool) bool {
+	return 2*len(m.voters(counts)) > len(m.voters(everyone))
+}
+
+func (m Membership) confState() *pb.ConfState {
+	state := &pb.ConfState{Voters: m.voters(everyone), AutoLeave: new(false)}
+	for _, member := range m.Members {
+		if member.Learner {
+			state.Learners = append(state.Learners, member.ID)
+		}
+	}
+	return state
+}
+
+// without returns the next version, in which id is no member.
+func (m Membership) without(id uint64) Membership {
+	m.Version++
+	m.Members = slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.ID == id })
+	return m
+}
+
+// with returns the next version, in which member is added or changed.
+func (m Membership) with(member Member) Membership {
+	m = m.without(member.ID)
+	m.NextID = max(m.NextID, member.ID+1)
+	m.Members = append(m.Members, member)
+	slices.SortFunc(m.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })
+	return m
+}
+
+// confChange is the log entry that makes m the membership by changing one
+// replica. It carries all of m, so that any one entry tells the whole.
+func (m Membership) confChange(changed uint64) (*pb.ConfChange, error) {
+	kind := pb.ConfChangeRemoveNode
+	if member, ok := m.Member(changed); ok && member.Learner {
+		kind = pb.ConfChangeAddLearnerNode
+	} else if ok {
+		kind = pb.ConfChangeAddNode
+	}
+	encoded, err := json.Marshal(m)
+	return &pb.ConfChange{Type: kind.Enum(), NodeId: new(changed), Context: encoded}, err
+}
+
+func decodeConfChange(e *pb.Entry) (*pb.ConfChange, Membership) {
+	change, m := &pb.ConfChange{}, Membership{}
+	err := proto.Unmarshal(e.GetData(), change)
+	if err == nil {
+		err = json.Unmarshal(change.GetContext(), &m)
+	}
+	if err != nil {
+		panic(readFailure{fmt.Errorf("decode the change of membership at index %d: %w", e.GetIndex(), err)})
+	}
+	return change, m
+}

@@ -1,0 +1,163 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/internal/wal"
+)
+
+// graceTicks is how long a replica that has just stopped leading keeps its
+// proposals. Most changes of leader are planned and take a few milliseconds,
+// after which the proposals commit as if nothing had happened.
+const graceTicks = 15
+
+// Gate says what would become of a proposal.
+type Gate int
+
+// The gates.
+const (
+	Refuse Gate = iota // it would be lost at once
+	Hold               // it would wait, so it had better keep growing
+	Accept
+)
+
+type proposals struct {
+	held       []proposal // taken while the gate was closing
+	logged     []proposal // in the log, in order
+	graceUntil int
+}
+
+type proposal struct {
+	at     wal.Position
+	data   []byte
+	waiter any
+}
+
+// Gate may be called outside Do, though not during it.
+func (c *Core) Gate() Gate {
+	if len(c.proposals.held) > 0 {
+		return Hold
+	}
+	return c.room()
+}
+
+func (c *Core) room() Gate {
+	switch {
+	case c.stopped != nil:
+		return Refuse
+	case c.role != raft.StateLeader:
+		if c.leader == raft.None && c.now < c.proposals.graceUntil {
+			return Hold
+		}
+		return Refuse
+	case c.handover != nil, c.writer.full(),
+		c.log.last.Index-c.state.Commit >= uint64(c.PipelineDepth),
+		c.log.last.Index-c.applied.Index >= 2*uint64(c.PipelineDepth):
+		return Hold
+	}
+	return Accept
+}
+
+// Propose offers data for the log, which keeps it. The caller must not offer
+// more while Gate says Hold.
+func (c *Core) Propose(data []byte, waiter any) {
+	if c.raft == nil {
+		c.lose([]proposal{{waiter: waiter}}, ErrNotLeader)
+		return
+	}
+	c.proposals.held = append(c.proposals.held, proposal{data: data, waiter: waiter})
+}
+
+func (c *Core) settleProposals() {
+	p := &c.proposals
+	if c.role != raft.StateLeader && c.now >= p.graceUntil {
+		c.loseProposals(ErrNotLeader)
+	}
+	for len(p.held) > 0 {
+		gate, next := c.room(), p.held[0]
+		if gate == Hold {
+			return
+		}
+		p.held = p.held[1:]
+		if gate == Refuse || c.raft.Propose(next.data) != nil {
+			c.lose([]proposal{next}, ErrNotLeader)
+			continue
+		}
+		p.logged = append(p.logged, proposal{at: wal.Position{Term: c.state.Term, Index: c.log.last.Index + 1}, waiter: next.waiter})
+		c.drainReady()
+	}
+}
+
+func (c *Core) loseProposals(cause error) {
+	c.lose(append(c.proposals.logged, c.proposals.held...), cause)
+	c.proposals.logged, c.proposals.held = nil, nil
+}
+
+// loseReplacedProposals gives up on those whose entries have left the log.
+func (c *Core) loseReplacedProposals() {
+	logged := c.proposals.logged
+	for i, p := range logged {
+		if term, err := c.log.Term(p.at.Index); err != nil || term != p.at.Term {
+			c.lose(logged[i:], ErrNotLeader)
+			c.proposals.logged = logged[:i:i]
+			return
+		}
+	}
+}
+
+func (c *Core) lose(lost []proposal, cause error) {
+	if len(lost) == 0 {
+		return
+	}
+	c.Host.Run(ApplyLane, func() error {
+		for _, p := range lost {
+			if p.waiter != nil {
+				c.Machine.Lost(p.waiter, cause)
+			}
+		}
+		return nil
+	}, nil)
+}
+
+// dispatch queues committed entries for the state machine.
+func (c *Core) dispatch(m *pb.Message) {
+	c.loseReplacedProposals()
+	entries := m.GetEntries()
+	waiters := make([]any, len(entries))
+	for i, e := range entries {
+		c.dispatched = position(e)
+		c.snapshots.logBytes += int64(len(e.GetData()) + wal.RecordOverhead)
+		if logged := c.proposals.logged; len(logged) > 0 && logged[0].at == c.dispatched {
+			waiters[i], c.proposals.logged = logged[0].waiter, logged[1:]
+		}
+		if e.GetType() == pb.EntryConfChange {
+			c.commitChange(e)
+		}
+	}
+	last := c.dispatched
+	c.Host.Run(ApplyLane, func() error {
+		for i, e := range entries {
+			c.Machine.Apply(e.GetIndex(), payload(e), waiters[i])
+		}
+		return nil
+	}, func() {
+		for _, response := range m.GetResponses() {
+			c.step(response)
+		}
+		c.noteApplied(last)
+	})
+}
+
+// payload is what the state machine sees of an entry.
+func payload(e *pb.Entry) []byte {
+	if e.GetType() != pb.EntryNormal || len(e.GetData()) == 0 {
+		return nil
+	}
+	return e.GetData()
+}
+
+func (c *Core) noteApplied(last wal.Position) {
+	c.applied = last
+	c.maybeFinishRecovery()
+}

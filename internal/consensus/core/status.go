@@ -1,0 +1,130 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Phase is how far a replica has come since it started.
+type Phase int
+
+// The phases.
+const (
+	WaitingForInit Phase = iota // its folder is empty and no cluster has claimed it
+	Recovering                  // it has yet to learn what it must catch up to
+	CatchingUp
+	Serving
+	Removed // it no longer belongs to the cluster
+)
+
+func (p Phase) String() string {
+	return [...]string{"waiting for init", "recovering", "catching up", "serving", "removed"}[p]
+}
+
+// View is the part of a replica's status that is cheap to compare.
+type View struct {
+	ClusterID, ID uint64
+	// Leader is 0 if none is known.
+	Leader        uint64
+	LeaderAddress string
+	Phase         Phase
+}
+
+// Status describes a replica.
+type Status struct {
+	View
+	// Reason says why the replica does not serve, and what an operator can do.
+	Reason                string
+	Term, Commit, Applied uint64
+	Members               []MemberStatus
+	// Elections counts the leaderships that this process has seen begin.
+	Elections               uint64
+	LogBytes, SnapshotBytes int64
+	SnapshotIndex           uint64
+	// Life is drawn afresh at each start.
+	Life uint64
+	// Seeded says that the folder holds state to found a cluster on.
+	Seeded bool
+}
+
+// MemberStatus is a member and, if the leader is asked, how it is doing.
+type MemberStatus struct {
+	Member
+	// Match is the last index that it is known to have saved.
+	Match      uint64
+	Responsive bool
+}
+
+func (c *Core) phase() Phase {
+	switch {
+	case c.raft == nil:
+		return WaitingForInit
+	case c.removed():
+		return Removed
+	case !c.recovery.admitted:
+		return Recovering
+	case !c.recovery.recovered || c.snapshots.restoring > 0:
+		return CatchingUp
+	}
+	return Serving
+}
+
+// View may be called outside Do, though not during it.
+func (c *Core) View() View {
+	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.leader, Phase: c.phase()}
+	if c.leader == raft.None && c.room() == Hold {
+		v.Leader = v.ID // it is taking up a new term, and still takes proposals
+	}
+	if leader, ok := c.members.newest.Member(v.Leader); ok {
+		v.LeaderAddress = leader.Address
+	}
+	return v
+}
+
+// Membership is the latest that this replica knows to be committed. It may be
+// called outside Do, though not during it.
+func (c *Core) Membership() Membership { return c.members.newest }
+
+// Status may be called outside Do, though not during it.
+func (c *Core) Status() Status {
+	s := Status{
+		View: c.View(), Reason: c.reason(), Life: c.life, Seeded: c.seeded && c.raft == nil,
+		Term: c.state.Term, Commit: c.state.Commit, Applied: c.applied.Index, Elections: c.election.count,
+		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
+	}
+	if c.raft == nil {
+		return s
+	}
+	s.LogBytes = c.log.wal.Bytes()
+	matches := c.matches()
+	for _, m := range c.members.newest.Members {
+		status := MemberStatus{Member: m}
+		if c.role == raft.StateLeader {
+			status.Match, status.Responsive = matches[m.ID], c.responsive(m.ID)
+		}
+		s.Members = append(s.Members, status)
+	}
+	return s
+}
+
+func (c *Core) reason() string {
+	switch c.phase() {
+	case WaitingForInit:
+		if c.seeded {
+			return "it holds restored state: `quarry init` founds a new cluster on it"
+		}
+		return "its data folder is empty: `quarry init` founds a new cluster, `quarry member add` adds it to one, and a cluster that it already belongs to will find it"
+	case Removed:
+		return "it was removed from the cluster: to use it again, empty its data folder and run `quarry member add`"
+	case Recovering:
+		return c.recovery.attempt.lacks(c.identity.ID, c.members.newest)
+	case CatchingUp:
+		return fmt.Sprintf("it has applied the log up to %d, and must reach at least %d", c.applied.Index, max(c.recovery.floor.Index+1, c.state.Commit))
+	case Serving:
+	}
+	if c.readable() != nil {
+		return "it knows no leader: a majority of the voters must be running and able to reach each other"
+	}
+	return ""
+}

@@ -1,0 +1,247 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/internal/consensus/core"
+)
+
+const (
+	// helloTimeout bounds connecting and being greeted.
+	helloTimeout = 2 * time.Second
+	// ioTimeout is how long a read or write may make no progress.
+	ioTimeout = 10 * time.Second
+	// The wait between dials doubles from minRedial to maxRedial.
+	minRedial = 10 * time.Millisecond
+	maxRedial = 200 * time.Millisecond
+	// maxQueuedMessages bounds a link's queue. Raft bounds the bytes in it, and
+	// sends again what is dropped.
+	maxQueuedMessages = 4096
+)
+
+// link is the connection on which this replica sends to another. It is kept
+// open even when there is nothing to say, since that is how a wiped replica
+// learns who it is.
+type link struct {
+	id      uint64
+	address string
+	wake    signal
+	redial  signal
+	failure error // why it is down; guarded by the Node's lock
+
+	mu        sync.Mutex
+	connected bool
+	queue     []core.Message
+}
+
+func (l *link) enqueue(m core.Message) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.connected && len(l.queue) < maxQueuedMessages {
+		l.queue = append(l.queue, m)
+		l.wake.send()
+	}
+}
+
+func (l *link) setConnected(connected bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.connected, l.queue = connected, nil
+}
+
+func (n *Node) runLink(l *link) {
+	for wait := minRedial; ; wait = min(2*wait, maxRedial) {
+		h, wanted := n.helloTo(l, forMessages)
+		if !wanted {
+			return
+		}
+		// A removed replica is dialled only when it calls, to be told so.
+		retry := time.After(wait)
+		if _, member := h.Membership.Member(l.id); !member && l.id < h.Membership.NextID {
+			retry = nil
+		}
+		c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
+		if err == nil {
+			n.notify(func() { l.failure = nil })
+			err, wait = l.stream(n.alive, c), minRedial
+		}
+		n.notify(func() {
+			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
+				n.config.Logger.Info("no connection to a replica", "replica", l.id, "address", l.address, "error", err)
+			}
+			l.failure = err
+			n.core.Unreachable(l.id)
+		})
+		select {
+		case <-retry:
+		case <-l.redial:
+		case <-n.alive.Done():
+		}
+	}
+}
+
+// helloTo returns false if there is no call to make.
+func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if l == nil || n.alive.Err() != nil {
+		return hello{}, false
+	}
+	view := n.core.View()
+	h := hello{Purpose: p, Cluster: view.ClusterID, From: view.ID, To: l.id, Membership: n.core.Membership()}
+	return h, h.To != h.From
+}
+
+// stream writes queued messages until the connection fails, and closes it.
+func (l *link) stream(ctx context.Context, c *peerConn) error {
+	// Nothing comes back, but reading notices at once when the peer is gone.
+	ctx, closed := context.WithCancelCause(ctx)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		_, err := c.frames.ReadByte()
+		closed(fmt.Errorf("the connection closed: %w", err))
+	})
+	defer reader.Wait()
+	defer c.close()
+	l.setConnected(true)
+	defer l.setConnected(false)
+	var batch []core.Message
+	var buffer []byte
+	for {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		clear(batch)
+		l.mu.Lock()
+		batch, l.queue = l.queue, batch[:0]
+		l.mu.Unlock()
+		b := buffer[:0]
+		for _, m := range batch {
+			var err error
+			if b, err = appendMessage(b, m); err != nil {
+				return err
+			}
+		}
+		if cap(b) <= maxKeptBuffer {
+			buffer = b
+		}
+		if _, err := c.Write(b); err != nil {
+			return err
+		}
+	}
+}
+
+// peerConn is a connection between replicas, whose writes time out.
+type peerConn struct {
+	conn    net.Conn
+	frames  *frameReader
+	unwatch func() bool
+	renewed time.Time
+}
+
+// newPeerConn wraps conn, and closes it when ctx ends.
+func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
+	return &peerConn{conn: conn, frames: newFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+}
+
+func (c *peerConn) close() {
+	c.unwatch()
+	_ = c.conn.Close() // all that mattered has been answered, or will be sent again
+}
+
+func (c *peerConn) Write(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	if now := time.Now(); now.Sub(c.renewed) > time.Second {
+		c.renewed = now
+		if err := c.conn.SetWriteDeadline(now.Add(ioTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	return c.conn.Write(p)
+}
+
+// Read times out too, unlike reading c.frames.
+func (c *peerConn) Read(p []byte) (int, error) {
+	if err := c.conn.SetReadDeadline(time.Now().Add(ioTimeout)); err != nil {
+		return 0, err
+	}
+	return c.frames.Read(p)
+}
+
+// expect reads one JSON frame within timeout.
+func (c *peerConn) expect(kind frameKind, into any, timeout time.Duration) error {
+	if err := c.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	if err := c.frames.expect(kind, into); err != nil {
+		return err
+	}
+	return c.conn.SetReadDeadline(time.Time{})
+}
+
+func (c *peerConn) awaitReply(timeout time.Duration) (r reply, err error) {
+	if err = c.expect(frameReply, &r, timeout); err == nil && r.Refusal != "" {
+		err = refusal(r.Refusal)
+	}
+	return r, err
+}
+
+// refusal is another replica's reason for saying no.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+func (refusal) Unwrap() error   { return ErrRefused }
+
+// connect dials and greets a replica. The connection ends with ctx.
+func (n *Node) connect(ctx context.Context, address string, h hello, timeout time.Duration) (*peerConn, reply, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	conn, err := n.config.Dial(dialCtx, h.To, address)
+	if err != nil {
+		return nil, reply{}, err
+	}
+	c := newPeerConn(ctx, conn)
+	h.Version = protocolVersion
+	var r reply
+	if err = writeFrame(c, frameHello, h); err == nil {
+		r, err = c.awaitReply(timeout)
+	}
+	if err != nil {
+		c.close()
+		return nil, r, err
+	}
+	return c, r, nil
+}
+
+// sendSnapshot uses a connection of its own, so that heartbeats do not queue
+// behind the file. The recipient sets the pace.
+func (n *Node) sendSnapshot(l *link, m *pb.Message, file string) error {
+	h, wanted := n.helloTo(l, forSnapshot)
+	if !wanted {
+		return ErrStopped
+	}
+	c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
+	if err != nil {
+		return err
+	}
+	defer c.close()
+	if err := writeFrame(c, frameRaft, m); err != nil {
+		return err
+	}
+	if _, err := core.CopySnapshot(n.folder, file, c); err != nil {
+		return err
+	}
+	_, err = c.awaitReply(ioTimeout)
+	return err
+}

@@ -1,0 +1,267 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/disk"
+)
+
+// farewellTimeout bounds a stopping leader's handover.
+const farewellTimeout = time.Second
+
+// Node is one running replica. Its methods are safe for concurrent use.
+//
+// No goroutine owns the core. Whichever has an event for it (a connection's
+// reader, the log's writer, the proposer) takes the lock and runs it, which
+// saves a wake-up at each step of a commit.
+type Node struct {
+	config Config
+	app    Application
+	folder disk.Folder
+	unlock func() error
+	syncs  *syncTimes
+	pacer  *rate.Limiter
+
+	// alive ends when the core has stopped.
+	alive context.Context
+	end   context.CancelFunc
+	tasks sync.WaitGroup
+	lanes [core.Lanes]*lane
+
+	mu    sync.Mutex
+	core  *core.Core
+	links map[uint64]*link
+
+	view      atomic.Pointer[core.View]
+	gate      atomic.Int32 // the core.Gate
+	waiting   atomic.Bool  // the application may have something to propose
+	propose   signal
+	nextRound atomic.Pointer[round]
+	read      signal
+}
+
+// signal wakes one goroutine. Signals that come while it is busy count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// Open locks and reads the data folder. The application is first called in Run.
+func Open(config Config, app Application) (*Node, error) {
+	dir, err := disk.Lock(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	n, err := open(config.withDefaults(), app, dir)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data folder %s: %w", config.Dir, err), dir.Unlock())
+	}
+	n.unlock = dir.Unlock
+	return n, nil
+}
+
+func open(config Config, app Application, folder disk.Folder) (*Node, error) {
+	n := &Node{
+		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{},
+		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
+		links: map[uint64]*link{}, propose: newSignal(), read: newSignal(),
+	}
+	n.alive, n.end = context.WithCancel(context.Background())
+	n.nextRound.Store(newRound())
+	for i := range n.lanes {
+		n.lanes[i] = &lane{wake: newSignal()}
+	}
+	// Links start dialling as soon as the core names its peers.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var err error
+	n.core, err = core.Open(core.Config{
+		Folder: folder, Host: (*host)(n), Machine: app, Logger: config.Logger, Seed: rand.Uint64(),
+		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
+		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,
+	})
+	if err != nil {
+		n.end()
+		return nil, err
+	}
+	n.view.Store(new(n.core.View()))
+	return n, nil
+}
+
+// do runs an event in the core, or returns ErrStopped.
+func (n *Node) do(event func()) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.core.Do(event) != nil {
+		return ErrStopped
+	}
+	if n.core.Stopped() != nil {
+		n.end()
+	}
+	if view := n.core.View(); view != *n.view.Load() {
+		n.view.Store(new(view))
+	}
+	gate := n.core.Gate()
+	if was := core.Gate(n.gate.Swap(int32(gate))); was == core.Hold && gate != core.Hold && n.waiting.Load() {
+		n.propose.send()
+	}
+	return nil
+}
+
+// notify runs an event that no longer matters once the core has stopped.
+func (n *Node) notify(event func()) { _ = n.do(event) }
+
+// Run works until ctx ends, when a leader first hands over, or until the disk
+// fails, which it returns. It closes the Node.
+func (n *Node) Run(ctx context.Context) error {
+	var lanes [core.Lanes]sync.WaitGroup
+	for i, l := range n.lanes {
+		lanes[i].Go(func() { n.runLane(core.Lane(i), l) })
+	}
+	n.spawn(n.runTicks)
+	n.spawn(n.runProposer)
+	n.spawn(n.runReads)
+	select {
+	case <-ctx.Done():
+		n.handOver(context.WithoutCancel(ctx))
+		n.notify(func() { n.core.Stop(ErrStopped) })
+	case <-n.alive.Done():
+	}
+	n.mu.Lock()
+	cause := n.core.Stopped()
+	n.mu.Unlock()
+	n.tasks.Wait()
+	// In this order no lane is given work after it has finished.
+	for i, l := range n.lanes {
+		l.finish()
+		lanes[i].Wait()
+	}
+	if errors.Is(cause, ErrStopped) {
+		cause = nil
+	}
+	return errors.Join(cause, n.core.Close(), n.unlock())
+}
+
+// spawn starts a goroutine that Run waits for, unless the Node has stopped.
+func (n *Node) spawn(f func()) { n.notify(func() { n.tasks.Go(f) }) }
+
+func (n *Node) handOver(ctx context.Context) {
+	if _, _, isSelf := n.Leader(); !isSelf {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+	defer cancel()
+	err := n.Transfer(ctx, 0)
+	if err == nil {
+		// The successor commits what was in flight, and it is answered from here.
+		err = n.poll(ctx, func() (idle bool) {
+			n.notify(func() { idle = n.core.Idle() })
+			return idle
+		})
+	}
+	if err != nil {
+		n.config.Logger.Info("stopping without a handover", "cause", err)
+	}
+}
+
+// poll waits until done reports true.
+func (n *Node) poll(ctx context.Context, done func() bool) error {
+	for !done() {
+		select {
+		case <-time.After(core.TickInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-n.alive.Done():
+			return ErrStopped
+		}
+	}
+	return nil
+}
+
+func (n *Node) runTicks() {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	for n.do(n.core.Tick) == nil {
+		<-ticker.C
+	}
+}
+
+// Wake says that Application.Next has something to return. It never blocks.
+func (n *Node) Wake() {
+	if !n.waiting.Load() && !n.waiting.Swap(true) && core.Gate(n.gate.Load()) != core.Hold {
+		n.propose.send()
+	}
+}
+
+func (n *Node) runProposer() {
+	for stopped := false; !stopped; {
+		select {
+		case <-n.propose:
+		case <-n.alive.Done():
+			stopped = true
+		}
+		for (stopped || core.Gate(n.gate.Load()) != core.Hold) && n.waiting.Swap(false) {
+			if data, waiter := n.app.Next(); data != nil {
+				n.waiting.Store(true)
+				if err := n.offer(data, waiter); err != nil {
+					n.app.Lost(waiter, err)
+				}
+			}
+		}
+	}
+}
+
+func (n *Node) offer(data []byte, waiter any) (refusal error) {
+	if len(data) > MaxEntryBytes {
+		return fmt.Errorf("%w: an entry of %d bytes is over the limit of %d", ErrRefused, len(data), MaxEntryBytes)
+	}
+	err := n.do(func() {
+		if n.core.Gate() == core.Refuse {
+			refusal = ErrNotLeader
+			return
+		}
+		n.core.Propose(data, waiter)
+	})
+	return cmp.Or(err, refusal)
+}
+
+// ClusterID is 0 until the replica belongs to a cluster. It takes no lock.
+func (n *Node) ClusterID() uint64 { return n.view.Load().ClusterID }
+
+// Phase says how far the replica has come since it started. It takes no lock.
+func (n *Node) Phase() Phase { return n.view.Load().Phase }
+
+// Leader names the leader, or gives ID 0 if none is known. It takes no lock.
+func (n *Node) Leader() (id uint64, addr string, isSelf bool) {
+	v := n.view.Load()
+	return v.Leader, v.LeaderAddress, v.Leader != 0 && v.Leader == v.ID
+}
+
+// Status describes the replica.
+func (n *Node) Status() Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	status := n.core.Status()
+	for _, m := range status.Members {
+		if l := n.links[m.ID]; l != nil && l.failure != nil && status.Reason != "" {
+			status.Reason += fmt.Sprintf(" (replica %d at %s: %v)", m.ID, m.Address, l.failure)
+		}
+	}
+	return status
+}

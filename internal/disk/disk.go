@@ -1,0 +1,122 @@
+// Package disk is the one flat folder that a replica keeps its files in,
+// behind an interface that a simulation can crash.
+//
+// The caller's obligations: written bytes are durable only after File.Sync,
+// and a file's name (created, renamed or removed) only after Folder.Sync. A
+// failed sync may have dropped the data, so it must never be retried.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+)
+
+// ErrDamaged marks bytes that fail their checksum or make no sense.
+var ErrDamaged = errors.New("damaged")
+
+// ErrNewerFormat marks a file written by a later version of the program.
+var ErrNewerFormat = errors.New("written in a newer format than this version of quarry reads")
+
+// Folder is a directory without subdirectories. It is safe for concurrent use.
+type Folder interface {
+	// Create makes an empty file, replacing any of that name.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	// List returns the files' names in order.
+	List() ([]string, error)
+	Sync() error
+}
+
+// File is an open file. It is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	Sync() error
+}
+
+// Dir is a Folder on a real disk, locked against other processes.
+type Dir struct {
+	path string
+	lock *flock.Flock
+}
+
+// Lock creates the directory if need be and takes it for this process.
+func Lock(path string) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create the data folder: %w", err)
+	}
+	lock := flock.New(filepath.Join(path, "lock"))
+	held, err := lock.TryLock()
+	if err != nil {
+		return nil, fmt.Errorf("lock the data folder %s: %w", path, err)
+	}
+	if !held {
+		return nil, fmt.Errorf("the data folder %s is in use by another process", path)
+	}
+	return &Dir{path: path, lock: lock}, nil
+}
+
+// Unlock gives the directory up.
+func (d *Dir) Unlock() error { return d.lock.Unlock() }
+
+// Create implements Folder.
+func (d *Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+
+// Open implements Folder.
+func (d *Dir) Open(name string) (File, error) { return d.open(name, 0) }
+
+func (d *Dir) open(name string, flags int) (File, error) {
+	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Rename implements Folder.
+func (d *Dir) Rename(from, to string) error {
+	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
+}
+
+// Remove implements Folder.
+func (d *Dir) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+
+// List implements Folder.
+func (d *Dir) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+// Sync implements Folder.
+func (d *Dir) Sync() error {
+	f, err := os.Open(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
