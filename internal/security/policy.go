@@ -60,6 +60,11 @@ var policy = map[string][]Role{
 	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,
 	"/quarry.v1.FeedRegistryService/GetRetention":       Roles,
 
+	"/quarry.v1.FeedService/Subscribe":  {Subscriber, Feed},
+	"/quarry.v1.FeedService/FeedStatus": Roles,
+	"/quarry.v1.FeedService/Lag":        Roles,
+	"/quarry.v1.FeedService/Relay":      {Feed},
+
 	"/grpc.health.v1.Health/":                    Roles,
 	"/grpc.reflection.v1.ServerReflection/":      Roles,
 	"/grpc.reflection.v1alpha.ServerReflection/": Roles,

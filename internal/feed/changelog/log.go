@@ -1,0 +1,299 @@
+// Package changelog is the log that all subscribers of one feed server share: blocks of encoded
+// changes in order of arrival, in memory first and on disk behind that, within fixed limits.
+//
+// A subscriber is a Cursor, never a queue, so a slow one costs the others nothing. A block goes to
+// disk only if a cursor has yet to read it. Past the limits the oldest blocks are dropped whoever
+// needs them, and such a cursor gets ErrDropped, never a gap.
+//
+// The caller appends every change later than the log's base, with each key's first appearances in
+// commit order. It calls Seal often, since changes cannot be read before that, and Trim from one
+// goroutine. The disk holds nothing that outlives the process.
+package changelog
+
+import (
+	"context"
+	"errors"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"quarry.example/quarry/region"
+)
+
+const (
+	// blockBytes is the size at which a block is sealed without waiting for Seal.
+	blockBytes = 512 << 10
+	// maxBlocks bounds the memory that describes the blocks, wherever they are.
+	maxBlocks = 1 << 18
+	// blocksPerRead bounds the work of a Read that finds little in its range.
+	blocksPerRead = 64
+)
+
+// ErrDropped means that the log no longer holds what a cursor would read next.
+var ErrDropped = errors.New("the cursor fell off the end of the log")
+
+// Limits bounds a log.
+type Limits struct {
+	// MemoryBytes is the most kept in memory. While the disk is slow it may be half as much again.
+	MemoryBytes int64
+	// DiskBytes is the most kept on disk, give or take an eighth.
+	DiskBytes int64
+}
+
+// Log is safe for concurrent use.
+type Log struct {
+	limits Limits
+	disk   *disk
+
+	appending sync.Mutex // guards open; taken before mu
+	open      Builder
+	// openOldest is the oldest timestamp in open. It falls under appending, and is reset under mu.
+	openOldest atomic.Uint64
+
+	mu       sync.RWMutex
+	entries  []entry
+	first    uint64 // the number of entries[0]
+	onDisk   int    // how many entries, from the front, are on disk
+	base     region.Timestamp
+	memory   int64
+	diskUsed int64
+	cursors  map[*Cursor]struct{}
+}
+
+// entry is one block, in memory or on disk.
+type entry struct {
+	block *Block
+	spill spill
+	// ceiling is the newest timestamp in this block and all before it. floor is the oldest in this
+	// block and all after it. Neither falls from one entry to the next.
+	ceiling, floor region.Timestamp
+}
+
+// New returns an empty log of the changes later than base, which spills into dir.
+func New(dir string, base region.Timestamp, limits Limits) *Log {
+	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), base: base, cursors: map[*Cursor]struct{}{}}
+	l.openOldest.Store(uint64(Never))
+	return l
+}
+
+// Close gives the disk back. No Trim may be running.
+func (l *Log) Close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropFront(len(l.entries))
+	l.disk.close()
+}
+
+// Append copies changes into the log.
+func (l *Log) Append(changes []region.Change) {
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	for i := range changes {
+		if ts := uint64(changes[i].Timestamp); ts < l.openOldest.Load() {
+			l.openOldest.Store(ts)
+		}
+		l.open.Add(&changes[i])
+		if l.open.Size() >= blockBytes {
+			l.seal()
+		}
+	}
+}
+
+// Seal lets cursors read what has been appended.
+func (l *Log) Seal() {
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	if l.open.Size() > 0 {
+		l.seal()
+	}
+}
+
+func (l *Log) seal() {
+	block := l.open.Seal()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	added := entry{block: block, ceiling: block.newest, floor: block.oldest}
+	if n := len(l.entries); n > 0 {
+		added.ceiling = max(added.ceiling, l.entries[n-1].ceiling)
+	}
+	for i := len(l.entries) - 1; i >= 0 && l.entries[i].floor > block.oldest; i-- {
+		l.entries[i].floor = block.oldest
+	}
+	l.entries = append(l.entries, added)
+	l.memory += int64(block.Size())
+	l.openOldest.Store(uint64(Never))
+	// Appending never waits for the disk: that would let a slow subscriber stall the others.
+	for len(l.entries) > 1 && (l.memory > l.limits.MemoryBytes*3/2 || len(l.entries) > maxBlocks) {
+		l.dropFront(1)
+	}
+}
+
+func (l *Log) dropFront(n int) {
+	for _, e := range l.entries[:n] {
+		l.base = max(l.base, e.ceiling)
+		if e.block != nil {
+			l.memory -= int64(e.block.Size())
+		} else {
+			l.onDisk--
+			l.diskUsed -= int64(e.spill.size)
+			e.spill.file.release()
+		}
+	}
+	clear(l.entries[:n])
+	l.entries = l.entries[n:]
+	l.first += uint64(n)
+}
+
+// Skip forgets everything, for a caller that has lost changes and can go on only after base. Every
+// cursor is dropped.
+func (l *Log) Skip(base region.Timestamp) {
+	l.Seal()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dropFront(len(l.entries))
+	l.first++
+	l.base = max(l.base, base)
+}
+
+// Trim brings the log back within its limits, by moving blocks to disk or dropping them. If the
+// disk fails it drops them, and returns the error.
+func (l *Log) Trim() error {
+	for {
+		number, block := l.nextToSpill()
+		if block == nil {
+			return nil
+		}
+		spilled, err := l.disk.write(block.data)
+		l.settleSpill(number, spilled, err)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// nextToSpill drops what is past the limits and need not or cannot be kept, and returns the block
+// that should move to disk, if there is one.
+func (l *Log) nextToSpill() (uint64, *Block) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.diskUsed > l.limits.DiskBytes {
+		l.dropFront(1)
+	}
+	if l.memory <= l.limits.MemoryBytes {
+		return 0, nil
+	}
+	needed := l.first + uint64(len(l.entries))
+	for c := range l.cursors {
+		if next := c.next.Load(); next >= l.first {
+			needed = min(needed, next)
+		}
+	}
+	for l.memory > l.limits.MemoryBytes {
+		if number := l.first + uint64(l.onDisk); number >= needed {
+			return number, l.entries[l.onDisk].block
+		}
+		l.dropFront(l.onDisk + 1)
+	}
+	return 0, nil
+}
+
+func (l *Log) settleSpill(number uint64, spilled spill, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch dropped := number < l.first; {
+	case err != nil && !dropped:
+		l.dropFront(l.onDisk + 1)
+	case err != nil:
+	case dropped:
+		spilled.file.release()
+	default:
+		e := &l.entries[l.onDisk]
+		l.memory -= int64(e.block.Size())
+		l.diskUsed += int64(spilled.size)
+		l.onDisk++
+		e.block, e.spill = nil, spilled
+	}
+}
+
+// Usage is what a log holds.
+type Usage struct {
+	// Base is the timestamp after which the log holds every change.
+	Base                   region.Timestamp
+	MemoryBytes, DiskBytes int64
+}
+
+// Usage returns what the log holds now.
+func (l *Log) Usage() Usage {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return Usage{Base: l.base, MemoryBytes: l.memory, DiskBytes: l.diskUsed}
+}
+
+// Cursor is one reader's place in a log. One goroutine uses it at a time.
+type Cursor struct {
+	log  *Log
+	keys region.Range
+	next atomic.Uint64 // the number of the block to read next
+}
+
+// Open returns a cursor that will see every change to keys that is later than both after and base.
+// If base is the later, the caller must get the changes between them elsewhere.
+func (l *Log) Open(keys region.Range, after region.Timestamp) (c *Cursor, base region.Timestamp) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c = &Cursor{log: l, keys: keys}
+	c.next.Store(l.first + uint64(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].ceiling > after })))
+	l.cursors[c] = struct{}{}
+	return c, l.base
+}
+
+// Close lets the log forget what only this cursor needed.
+func (c *Cursor) Close() {
+	c.log.mu.Lock()
+	defer c.log.mu.Unlock()
+	delete(c.log.cursors, c)
+}
+
+// Progress is where a Read left its cursor.
+type Progress struct {
+	// Through says that the cursor has read every change at or before it that was appended before
+	// the Read began.
+	Through region.Timestamp
+	// More says that further blocks are ready.
+	More bool
+}
+
+// Read appends to buf the cursor's next changes that are later than after. It stops at the end of
+// the block that takes buf to limit bytes. It waits only for its turn at the disk.
+func (c *Cursor) Read(ctx context.Context, buf []byte, after region.Timestamp, limit int) ([]byte, Progress, error) {
+	var room [blocksPerRead + 1]entry
+	ahead, openOldest, err := c.peek(room[:])
+	if err != nil {
+		return buf, Progress{}, err
+	}
+	read := 0
+	for ; read < min(len(ahead), blocksPerRead) && len(buf) < limit; read++ {
+		if e := &ahead[read]; e.block != nil {
+			buf = e.block.AppendTo(buf, c.keys, after)
+		} else if buf, err = c.log.disk.appendTo(ctx, buf, e.spill, c.keys, after); err != nil {
+			return buf, Progress{}, errors.Join(ErrDropped, err)
+		}
+	}
+	c.next.Add(uint64(read))
+	if read == len(ahead) {
+		return buf, Progress{Through: max(openOldest, 1) - 1}, nil
+	}
+	return buf, Progress{Through: max(min(openOldest, ahead[read].floor), 1) - 1, More: true}, nil
+}
+
+// peek copies the entries that come next, and the oldest timestamp that is in no entry yet.
+func (c *Cursor) peek(room []entry) ([]entry, region.Timestamp, error) {
+	l := c.log
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	next := c.next.Load()
+	if next < l.first {
+		return nil, 0, ErrDropped
+	}
+	return room[:copy(room, l.entries[next-l.first:])], region.Timestamp(l.openOldest.Load()), nil
+}
