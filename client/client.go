@@ -70,6 +70,7 @@ type Client struct {
 
 	lookups, scans, sizes, writes *lane
 	ids, timestamps               *allocator
+	feeds                         feedServers
 }
 
 // New returns a client, without waiting for the cluster.

@@ -1,0 +1,85 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	defaultLagLimit = 10
+	maxLagLimit     = 1000
+)
+
+// FeedStatus implements quarryv1.FeedServiceServer.
+func (s *Server) FeedStatus(context.Context, *quarryv1.FeedStatusRequest) (*quarryv1.FeedStatusResponse, error) {
+	return s.status(), nil
+}
+
+func (s *Server) status() *quarryv1.FeedStatusResponse {
+	usage := s.log.Usage()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &quarryv1.FeedStatusResponse{
+		Address: s.Address(), ClusterId: s.cluster.ClusterID(), Started: uint64(s.started), Upstream: s.upstream,
+		Resolved: uint64(s.spans.resolved(s.spans.whole)),
+		LogAfter: uint64(usage.Base), LogMemoryBytes: uint64(usage.MemoryBytes), LogDiskBytes: uint64(usage.DiskBytes),
+		Subscribers: uint32(len(s.subscribers)),
+		Changes:     s.changes.Load(), SentBytes: s.sentBytes.Load(), HistoryReads: s.history.reads.Load(),
+	}
+}
+
+// Lag implements quarryv1.FeedServiceServer.
+func (s *Server) Lag(_ context.Context, request *quarryv1.LagRequest) (*quarryv1.LagResponse, error) {
+	keys := wire.RangeFromProto(request.GetRange())
+	if err := keys.Validate(); err != nil {
+		return nil, refusal.Invalid.If(err)
+	}
+	limit := int(min(cmp.Or(request.GetLimit(), defaultLagLimit), maxLagLimit))
+	response := &quarryv1.LagResponse{Status: s.status(), Subscribers: s.slowest(keys, limit)}
+	s.mu.Lock()
+	capture := s.capture
+	s.mu.Unlock()
+	if capture == nil {
+		return response, nil
+	}
+	for _, holder := range capture.Holders(keys, limit) {
+		response.Holders = append(response.Holders, &quarryv1.Holder{
+			Range: wire.RangeToProto(holder.Keys), Resolved: uint64(holder.Resolved), Store: holder.Store,
+			Cause: holder.Cause.String(), Transaction: holder.Txn,
+		})
+	}
+	return response, nil
+}
+
+func (s *Server) slowest(keys region.Range, limit int) []*quarryv1.Subscriber {
+	var found []*quarryv1.Subscriber
+	s.mu.Lock()
+	for sub := range s.subscribers {
+		if sub.span.keys.Overlaps(keys) {
+			found = append(found, sub.describe())
+		}
+	}
+	s.mu.Unlock()
+	behind := func(sub *quarryv1.Subscriber) uint64 { return sub.GetAvailable() - sub.GetResolved() }
+	slices.SortFunc(found, func(a, b *quarryv1.Subscriber) int { return cmp.Compare(behind(b), behind(a)) })
+	return found[:min(limit, len(found))]
+}
+
+func (s *subscriber) describe() *quarryv1.Subscriber {
+	state := *s.phase.Load()
+	if since := s.sendingSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > longestFlush {
+		state = "not reading fast enough"
+	}
+	sent := s.sentThrough.Load()
+	return &quarryv1.Subscriber{
+		Label: s.label, Address: s.address, Range: wire.RangeToProto(s.span.keys), State: state,
+		Resolved: sent, Available: max(sent, uint64(s.server.spans.resolved(s.span))),
+	}
+}

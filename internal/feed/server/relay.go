@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// relayKeepAlive is the longest that a relaying server is left without a message.
+const relayKeepAlive = 100 * time.Millisecond
+
+// downstream is a feed server that relays from this one: a session over the whole keyspace, and the
+// ranges of its subscribers.
+type downstream struct {
+	*session
+
+	mu     sync.Mutex
+	ranges map[uint64]*relayedRange // nil once closed
+}
+
+type relayedRange struct {
+	span *span
+	// told is the last resolved timestamp sent, and next the one read before the step in progress.
+	told, next region.Timestamp
+}
+
+// Relay implements quarryv1.FeedServiceServer.
+func (s *Server) Relay(stream quarryv1.FeedService_RelayServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	d := &downstream{session: s.newSession(region.Range{}, region.Timestamp(request.GetAfter())), ranges: map[uint64]*relayedRange{}}
+	defer d.close()
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	// Recv returns when this handler does, so the goroutine cannot be waited for.
+	go func() {
+		err := d.update(request)
+		for err == nil {
+			if request, err = stream.Recv(); err == nil {
+				err = d.update(request)
+			}
+		}
+		cancel(err)
+	}()
+
+	var lastSent time.Time
+	for ctx.Err() == nil {
+		told := d.floor
+		response, more, err := d.nextResponse(ctx)
+		if err != nil {
+			return refusal.From(err)
+		}
+		if len(response.GetChanges())+len(response.GetRangeIds()) > 0 || d.floor > told || time.Since(lastSent) >= relayKeepAlive {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+			lastSent = time.Now()
+		}
+		if !more {
+			sleep(ctx, sealEvery)
+		}
+	}
+	return refusal.From(context.Cause(ctx))
+}
+
+func (d *downstream) update(request *quarryv1.RelayRequest) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ranges == nil {
+		return context.Canceled
+	}
+	for _, id := range request.GetRemove() {
+		d.remove(id)
+	}
+	for _, added := range request.GetAdd() {
+		keys := wire.RangeFromProto(added.GetRange())
+		if err := keys.Validate(); err != nil {
+			return refusal.Invalid.If(err)
+		}
+		if len(d.ranges) >= maxRelayedRanges {
+			return refusal.Overloaded.Because("a relay may follow %d ranges", maxRelayedRanges)
+		}
+		d.remove(added.GetId())
+		d.ranges[added.GetId()] = &relayedRange{span: d.server.spans.acquire(keys)}
+	}
+	return nil
+}
+
+// maxRelayedRanges leaves room for a relay that others relay from.
+const maxRelayedRanges = 16 * maxSubscribers
+
+func (d *downstream) remove(id uint64) {
+	if r := d.ranges[id]; r != nil {
+		d.server.spans.release(r.span)
+		delete(d.ranges, id)
+	}
+}
+
+func (d *downstream) close() {
+	d.session.close()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id := range d.ranges {
+		d.remove(id)
+	}
+	d.ranges = nil
+}
+
+func (d *downstream) nextResponse(ctx context.Context) (response *quarryv1.RelayResponse, more bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, r := range d.ranges {
+		r.next = region.Timestamp(r.span.resolved.Load())
+	}
+	changes, progress, err := d.next(ctx, nil)
+	response = &quarryv1.RelayResponse{Changes: changes, Resolved: uint64(d.floor)}
+	for id, r := range d.ranges {
+		if resolved := min(r.next, progress.complete); resolved > max(r.told, d.floor) {
+			r.told = resolved
+			response.RangeIds, response.RangeResolved = append(response.RangeIds, id), append(response.RangeResolved, uint64(resolved))
+		}
+	}
+	return response, progress.more, err
+}

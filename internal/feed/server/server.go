@@ -1,0 +1,222 @@
+// Package server is the feed server. It fills one shared log of changes, and serves subscribers
+// from it over gRPC and over the Go client's framed protocol.
+//
+// The oldest running server captures from the stores, and the others relay from it, so adding
+// servers adds no work for the stores. No election decides this: two servers capturing at once cost
+// time, never a right answer. A server keeps nothing that the stores cannot give again, so it may be
+// killed at any moment, and a subscriber may resume on any other.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/changelog"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/region"
+)
+
+// The default limits on the log.
+const (
+	DefaultMemoryBytes = 256 << 20
+	DefaultDiskBytes   = 4 << 30
+)
+
+const (
+	// sealEvery is how long a change may wait for others to share its block.
+	sealEvery = 10 * time.Millisecond
+	trimEvery = 50 * time.Millisecond
+	// refreshEvery is how often the list of peers and the retention point are read.
+	refreshEvery  = time.Second
+	registerEvery = 5 * time.Second
+	// warmStart is how far in the past the log begins, so that after a restart the subscribers that
+	// resume need nothing from the stores' history.
+	warmStart = 20 * time.Second
+)
+
+// Cluster is what a feed server needs of the metadata service. A *client.Client has it.
+type Cluster interface {
+	ClusterID() uint64
+	Timestamp(ctx context.Context) (region.Timestamp, error)
+	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
+	RegisterFeedServer(ctx context.Context, address string) error
+	FeedServers(ctx context.Context) ([]string, error)
+}
+
+// Config sets up a Server.
+type Config struct {
+	Cluster Cluster
+	Stores  Stores
+	// Listen is the address to listen on. Advertise is where others reach it, if that differs.
+	Listen, Advertise string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Dir takes the part of the log that does not fit in memory.
+	Dir string
+	// Limits bounds the log; a zero field takes its default. History read from the stores takes up to
+	// as much memory again.
+	Limits changelog.Limits
+	Logger *slog.Logger
+}
+
+// Server is one feed server.
+type Server struct {
+	quarryv1.UnimplementedFeedServiceServer
+
+	config  Config
+	cluster Cluster
+	stores  Stores
+	port    *port.Server
+	started region.Timestamp
+
+	log           *changelog.Log
+	spans         *spans
+	history       *history
+	contentsTurns *semaphore.Weighted
+
+	retention          atomic.Uint64
+	changes, sentBytes atomic.Uint64
+	subscriberCount    atomic.Int64
+
+	mu          sync.Mutex
+	subscribers map[*subscriber]struct{}
+	peers       []string
+	// One of these is set, except between sources.
+	capture  Capture
+	upstream string
+}
+
+// Listen opens a server's port. The caller must then Run it.
+func Listen(config Config) (*Server, error) {
+	config.Limits.MemoryBytes = cmp.Or(config.Limits.MemoryBytes, DefaultMemoryBytes)
+	config.Limits.DiskBytes = cmp.Or(config.Limits.DiskBytes, DefaultDiskBytes)
+	if err := os.MkdirAll(config.Dir, 0o750); err != nil {
+		return nil, err
+	}
+	listening, err := port.Listen(config.Listen, config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	config.Advertise = cmp.Or(config.Advertise, listening.Address())
+	s := &Server{
+		config: config, cluster: config.Cluster, stores: config.Stores, port: listening,
+		spans: newSpans(), contentsTurns: semaphore.NewWeighted(contentsReaders), subscribers: map[*subscriber]struct{}{},
+		history: &history{
+			stores: config.Stores, turns: semaphore.NewWeighted(historyReaders),
+			roundBytes: int(min(config.Limits.MemoryBytes, DefaultMemoryBytes) / (roundsKept + 2*historyReaders)),
+		},
+	}
+	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
+	listening.Handle(feedwire.Protocol, s.serveFramed)
+	return s, nil
+}
+
+// Address returns where subscribers reach the server.
+func (s *Server) Address() string { return s.config.Advertise }
+
+// Run serves until ctx ends. It waits for a metadata service that is not there yet, and fails only
+// if that refuses it for good.
+func (s *Server) Run(ctx context.Context) error {
+	if err := s.join(ctx); err != nil {
+		_ = s.port.Close()
+		if ctx.Err() != nil {
+			return nil
+		}
+		return fmt.Errorf("joining the cluster: %w", err)
+	}
+	base := max(region.TimestampAt(s.started.Time().Add(-warmStart)), region.Timestamp(s.retention.Load()), 1)
+	if elder := s.findElder(ctx); elder != nil {
+		base = max(base, region.Timestamp(elder.GetLogAfter()))
+	}
+	s.log = changelog.New(s.config.Dir, base, s.config.Limits)
+	defer s.log.Close()
+	defer s.history.running.Wait()
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.fill(ctx, base) })
+	running.Go(func() {
+		s.repeat(ctx, trimEvery, "spilling the log to disk", func(context.Context) error { return s.log.Trim() })
+	})
+	running.Go(func() { s.repeat(ctx, refreshEvery, "reading the feed registry", s.refresh) })
+	running.Go(func() { s.repeat(ctx, registerEvery, "registering", s.register) })
+	s.config.Logger.Info("serving feeds", "address", s.Address())
+	s.port.Serve(ctx)
+	return nil
+}
+
+func (s *Server) join(ctx context.Context) error {
+	for {
+		var err error
+		if s.started, err = s.cluster.Timestamp(ctx); err == nil {
+			err = s.refresh(ctx)
+		}
+		if err == nil {
+			err = s.register(ctx)
+		}
+		if err == nil || ctx.Err() != nil || !refusal.Retryable(err) {
+			return err
+		}
+		s.config.Logger.Warn("waiting for the metadata service", "error", err)
+		sleep(ctx, retryPause)
+	}
+}
+
+func (s *Server) register(ctx context.Context) error {
+	return s.cluster.RegisterFeedServer(ctx, s.Address())
+}
+
+func (s *Server) refresh(ctx context.Context) error {
+	point, _, err := s.cluster.Retention(ctx)
+	if err != nil {
+		return err
+	}
+	s.retention.Store(uint64(point))
+	peers, err := s.cluster.FeedServers(ctx)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.peers = peers
+	return nil
+}
+
+// repeat does a chore until ctx ends, and logs the first of each run of failures.
+func (s *Server) repeat(ctx context.Context, every time.Duration, chore string, do func(context.Context) error) {
+	var lastFailure time.Time
+	for sleep(ctx, every) {
+		if err := do(ctx); err != nil && ctx.Err() == nil {
+			if time.Since(lastFailure) > time.Minute {
+				s.config.Logger.Warn(chore+" failed", "error", err)
+			}
+			lastFailure = time.Now()
+		}
+	}
+}
+
+func (s *Server) append(changes []region.Change) {
+	s.log.Append(changes)
+	s.changes.Add(uint64(len(changes)))
+}
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
