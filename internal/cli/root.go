@@ -25,6 +25,11 @@ type commands struct {
 	globalFlags
 
 	Init initCmd `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Do this once."`
+	Feed feedCmd `cmd:"" group:"run" help:"Run a feed server."`
+
+	Watch        watchCmd        `cmd:"" group:"data" help:"Follow the changes to a range of keys, as JSON lines."`
+	Subscription subscriptionCmd `cmd:"" group:"data" help:"Create, list or drop named subscriptions, or set how long history is kept."`
+	Lag          lagCmd          `cmd:"" group:"data" help:"Say why a feed is behind."`
 
 	Locate  locateCmd  `cmd:"" group:"map" help:"Find the region that holds a key."`
 	Size    sizeCmd    `cmd:"" group:"map" help:"Add up a range of keys, or cut it into equal parts."`

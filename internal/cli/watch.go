@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+type watchCmd struct {
+	clusterFlags
+	rangeFlags
+	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now."`
+	Until         moment        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
+	Name          string        `help:"Resume a named subscription, and save its checkpoint while printing."`
+	Contents      bool          `help:"First print the range as it stands."`
+	ResolvedEvery time.Duration `default:"1s" placeholder:"DURATION" help:"Least time between two resolved timestamps. Default: ${default}."`
+	ChangesOnly   bool          `help:"Print no resolved timestamps."`
+	Repeats       bool          `help:"Print a change again if it is delivered again, as after a reconnect."`
+}
+
+// watchLine is a change or a resolved timestamp. Timestamps are strings, because they are too large
+// for a JSON number to hold exactly.
+type watchLine struct {
+	Key       *Key             `json:"key,omitempty"`
+	Value     *Key             `json:"value,omitempty"`
+	Deleted   bool             `json:"deleted,omitempty"`
+	Timestamp region.Timestamp `json:"timestamp,omitempty,string"`
+	Resolved  region.Timestamp `json:"resolved,omitempty,string"`
+	Time      time.Time        `json:"time"`
+}
+
+func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
+	keys, err := cmd.keyRange()
+	if err != nil {
+		return err
+	}
+	if cmd.Until != 0 && cmd.Until < cmd.After {
+		return errors.New("--until is before --after")
+	}
+	if cmd.Until != 0 && cmd.Name != "" {
+		return errors.New("--until cannot be used with --name, whose checkpoint would pass the changes left out")
+	}
+	return cmd.withClient(env, func(c *client.Client) error {
+		feed, err := c.Subscribe(ctx, client.SubscribeOptions{
+			Range: keys, After: region.Timestamp(cmd.After), Name: cmd.Name, Contents: cmd.Contents,
+			ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
+			OnLost: func(err error) { env.Logger.Warn("lost the feed server; trying again", "error", err) },
+		})
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(env.Stderr, "Watching for changes after %d.\n", feed.After())
+		if err = cmd.print(env, feed); ctx.Err() != nil {
+			err = nil
+		}
+		return errors.Join(err, feed.Close())
+	})
+}
+
+func (cmd *watchCmd) print(env *Env, feed *client.Subscription) error {
+	out := bufio.NewWriter(env.Stdout)
+	lines := json.NewEncoder(out)
+	lines.SetEscapeHTML(false)
+	until := region.Timestamp(cmd.Until)
+	if until == 0 {
+		until--
+	} else if cmd.Contents {
+		until = max(until, feed.After())
+	}
+	for {
+		batch, err := feed.Next()
+		if err != nil {
+			return err
+		}
+		// A failed write sticks in out, and Flush returns it.
+		for _, c := range batch.Changes {
+			if c.Timestamp <= until {
+				_ = lines.Encode(changeLine(c))
+			}
+		}
+		resolved := min(batch.Resolved, until)
+		if resolved != 0 && !cmd.ChangesOnly {
+			_ = lines.Encode(watchLine{Resolved: resolved, Time: resolved.Time().UTC()})
+		}
+		if err := out.Flush(); err != nil || resolved == until {
+			return err
+		}
+	}
+}
+
+func changeLine(c region.Change) watchLine {
+	line := watchLine{Key: new(Key(c.Key)), Deleted: c.Deleted, Timestamp: c.Timestamp, Time: c.Timestamp.Time().UTC()}
+	if !c.Deleted {
+		line.Value = new(Key(c.Value))
+	}
+	return line
+}
+
+// moment is a timestamp, typed as one, as a time, or as how long ago.
+type moment region.Timestamp
+
+func (m *moment) UnmarshalText(typed []byte) error {
+	word := strings.TrimSpace(string(typed))
+	if n, err := strconv.ParseUint(word, 10, 64); err == nil {
+		// As an option, timestamp 0 would mean now.
+		*m = moment(max(n, 1))
+	} else if at, err := time.Parse(time.RFC3339, word); err == nil {
+		*m = moment(max(region.TimestampAt(at), 1))
+	} else if before, err := time.ParseDuration(word); err == nil {
+		*m = moment(max(region.TimestampAt(time.Now().Add(-before.Abs())), 1))
+	} else {
+		return fmt.Errorf("%q is not a timestamp, a time such as 2027-01-02T15:04:05Z, or a duration such as 5m", typed)
+	}
+	return nil
+}
