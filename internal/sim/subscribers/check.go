@@ -1,0 +1,204 @@
+package subscribers
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"time"
+
+	"quarry.example/quarry/internal/sim/writetruth"
+	"quarry.example/quarry/region"
+)
+
+const maxExamples = 5
+
+// Recorder takes the timings. Windows and grace periods are its business.
+type Recorder interface {
+	// Delivery is given a sampled change's commit time and wait, and how many it stands for.
+	Delivery(committed time.Time, wait time.Duration, weight int)
+	// Lag is given one sample of resolved lag.
+	Lag(at time.Time, lag time.Duration)
+}
+
+// Result is what a Group's checks found. The results of several groups add up.
+type Result struct {
+	// Deliveries counts repeats too. Checked counts the deliveries that the journals call for.
+	Deliveries, Checked uint64
+	// Missing is a lower bound: a digest that is wrong with the right count, or too high a count,
+	// adds one.
+	Missing                   uint64
+	OutOfOrder, AfterResolved uint64
+	Repeats, Reconnects       uint64
+	// Examples describes a few of the broken promises.
+	Examples []string
+}
+
+// Check stops the subscribers and holds them against the journals of all store hosts, each as
+// writetruth's Export wrote it.
+func (g *Group) Check(ctx context.Context, journals []func(context.Context) (io.ReadCloser, error), recorder Recorder) (Result, error) {
+	g.stop()
+	g.running.Wait()
+	if len(g.subscribers) == 0 {
+		return Result{}, nil
+	}
+	a := newAudit(g)
+	for host, open := range journals {
+		journal, err := open(ctx)
+		if err == nil {
+			err = errors.Join(writetruth.Read(journal, a), journal.Close())
+		}
+		if err != nil {
+			return Result{}, fmt.Errorf("reading the writes of store host %d: %w", host, err)
+		}
+	}
+	a.time(recorder)
+	return a.result(), nil
+}
+
+// cells is a run of the pieces into which the subscribers' ranges cut the keyspace.
+type cells struct{ first, end int32 }
+
+// audit takes each write once, whatever the number of subscribers that it concerns.
+type audit struct {
+	group *Group
+	// cuts are the keys at which cells begin. The first is empty.
+	cuts     [][]byte
+	expected map[*Cohort]*expectation
+	cohorts  []*expectation
+	// committed has the commit time of each sampled change, by fingerprint.
+	committed map[uint64]int64
+}
+
+// expectation is the writes in one cohort's time, by cell.
+type expectation struct {
+	after, end region.Timestamp
+	cells      []digest
+}
+
+func newAudit(g *Group) *audit {
+	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, committed: map[uint64]int64{}}
+	for _, s := range g.subscribers {
+		a.cuts = append(a.cuts, s.keys.Start, s.keys.End)
+		for _, arrival := range s.arrivals {
+			a.committed[arrival.fingerprint] = 0
+		}
+	}
+	slices.SortFunc(a.cuts, bytes.Compare)
+	a.cuts = slices.CompactFunc(a.cuts, bytes.Equal)
+	for i := range g.config.Cohorts {
+		e := &expectation{cells: make([]digest, len(a.cuts))}
+		e.after, e.end = g.config.window(&g.config.Cohorts[i])
+		a.expected[&g.config.Cohorts[i]], a.cohorts = e, append(a.cohorts, e)
+	}
+	for i := range g.lags {
+		g.lags[i].cells = a.cellsOf(g.subscribers[g.lags[i].subscriber].keys)
+	}
+	slices.SortFunc(g.lags, func(x, y lagSample) int { return cmp.Compare(x.resolved, y.resolved) })
+	return a
+}
+
+func (a *audit) cellOf(key []byte) int32 {
+	at, exact := slices.BinarySearchFunc(a.cuts, key, bytes.Compare)
+	if !exact {
+		at--
+	}
+	return int32(at)
+}
+
+// cellsOf returns the cells that keys touches.
+func (a *audit) cellsOf(keys region.Range) cells {
+	end := len(a.cuts)
+	if len(keys.End) > 0 {
+		end, _ = slices.BinarySearchFunc(a.cuts, keys.End, bytes.Compare)
+	}
+	return cells{first: a.cellOf(keys.Start), end: int32(end)}
+}
+
+// Write implements writetruth.Visitor.
+func (a *audit) Write(w writetruth.Write) {
+	cell := a.cellOf(w.Key)
+	for _, e := range a.cohorts {
+		if e.after < w.Timestamp && w.Timestamp <= e.end {
+			e.cells[cell].add(digest{1, w.Fingerprint})
+		}
+	}
+	if _, sampled := a.committed[w.Fingerprint]; sampled {
+		a.committed[w.Fingerprint] = w.CommittedMicros
+	}
+	a.hold(cells{cell, cell + 1}, w.Timestamp-1, w.CommittedMicros)
+}
+
+// Outage implements writetruth.Visitor.
+func (a *audit) Outage(o writetruth.Outage) {
+	a.hold(a.cellsOf(o.Range), region.TimestampAt(time.UnixMicro(o.FromMicros)), o.ToMicros)
+}
+
+// hold notes that in some cells nothing later than highest was safe until the given time.
+func (a *audit) hold(held cells, highest region.Timestamp, untilMicros int64) {
+	lags := a.group.lags
+	lags = lags[sort.Search(len(lags), func(i int) bool { return lags[i].resolved >= highest }):]
+	for i := 0; i < len(lags) && lags[i].resolved.Time().UnixMicro() < untilMicros; i++ {
+		if sample := &lags[i]; sample.cells.first < held.end && held.first < sample.cells.end {
+			sample.safeMicros = max(sample.safeMicros, untilMicros)
+		}
+	}
+}
+
+func (a *audit) time(recorder Recorder) {
+	elapsed := func(from, to int64) time.Duration { return time.Duration(max(to-from, 0)) * time.Microsecond }
+	for _, s := range a.group.subscribers {
+		if s.untimed.Load() {
+			continue
+		}
+		for _, arrival := range s.arrivals {
+			// A change that nobody wrote has no commit time, and spoils the digest instead.
+			if committed := a.committed[arrival.fingerprint]; committed != 0 {
+				recorder.Delivery(time.UnixMicro(committed), elapsed(committed, arrival.micros), arrival.weight)
+			}
+		}
+	}
+	for _, sample := range a.group.lags {
+		if !a.group.subscribers[sample.subscriber].untimed.Load() {
+			recorder.Lag(time.UnixMicro(sample.micros), elapsed(sample.safeMicros, sample.micros))
+		}
+	}
+}
+
+func (a *audit) result() Result {
+	var r Result
+	note := func(s *subscriber, what string) {
+		if len(r.Examples) < maxExamples {
+			r.Examples = append(r.Examples, s.String()+": "+what)
+		}
+	}
+	for _, s := range a.group.subscribers {
+		var want digest
+		covered := a.cellsOf(s.keys)
+		for _, cell := range a.expected[s.cohort].cells[covered.first:covered.end] {
+			want.add(cell)
+		}
+		got := s.stream.delivered
+		if s.failure != nil {
+			note(s, "its subscription failed: "+s.failure.Error())
+		}
+		if got != want || s.failure != nil {
+			r.Missing += max(want.count-min(got.count, want.count), 1)
+			note(s, fmt.Sprintf("got %d changes with digest %x, of %d with digest %x", got.count, got.sum, want.count, want.sum))
+		}
+		if s.stream.example != "" {
+			note(s, s.stream.example)
+		}
+		r.Deliveries += s.deliveries.Load()
+		r.Checked += want.count
+		r.OutOfOrder += s.stream.outOfOrder
+		r.AfterResolved += s.stream.afterResolved
+		r.Repeats += s.stream.repeats
+		r.Reconnects += s.reconnects
+	}
+	return r
+}

@@ -1,0 +1,141 @@
+package subscribers
+
+import (
+	"fmt"
+
+	"quarry.example/quarry/internal/keytext"
+	"quarry.example/quarry/internal/sim/writetruth"
+	"quarry.example/quarry/region"
+)
+
+// digest stands for a set of changes, in any order.
+type digest struct{ count, sum uint64 }
+
+func (d *digest) add(other digest) { d.count, d.sum = d.count+other.count, d.sum+other.sum }
+
+// stream checks everything that one subscriber is given, reconnects included. It judges order
+// (P7) and resolved timestamps (P8) as changes arrive, and keeps a digest of the first deliveries,
+// by which completeness is judged afterwards.
+type stream struct {
+	resolved region.Timestamp
+	// end is the last timestamp that the subscriber cares about.
+	end       region.Timestamp
+	delivered digest
+	recent    recent
+
+	repeats, outOfOrder, afterResolved uint64
+	// example describes the first broken promise.
+	example string
+}
+
+// take checks one change. It returns the change's fingerprint, and whether this is its first
+// delivery.
+func (s *stream) take(c *region.Change) (fingerprint uint64, first bool) {
+	if c.Timestamp <= s.resolved {
+		s.afterResolved++
+		s.blame(c, "arrived after the resolved timestamp", s.resolved)
+		return 0, false
+	}
+	key, fingerprint := writetruth.Fingerprint(c)
+	if newest := s.recent.newest(key); c.Timestamp <= newest {
+		if earlier, repeated := s.recent.find(key, c.Timestamp); repeated && earlier == fingerprint {
+			s.repeats++
+			return 0, false
+		} else if s.outOfOrder++; repeated {
+			s.blame(c, "differs from its first delivery at", c.Timestamp)
+			return 0, false
+		}
+		s.blame(c, "first arrived after that key's change at", newest)
+	}
+	s.recent.add(key, c.Timestamp, fingerprint)
+	if c.Timestamp > s.end {
+		return 0, false
+	}
+	s.delivered.add(digest{1, fingerprint})
+	return fingerprint, true
+}
+
+func (s *stream) resolve(ts region.Timestamp) {
+	s.resolved = max(s.resolved, ts)
+	s.recent.forget(s.resolved)
+}
+
+func (s *stream) blame(c *region.Change, what string, other region.Timestamp) {
+	if s.example == "" {
+		s.example = fmt.Sprintf("the change to %s at %d %s %d", keytext.Quote(c.Key), c.Timestamp, what, other)
+	}
+}
+
+// recent is the first deliveries that the resolved timestamp has not passed: a ring in order of
+// arrival, chained by key hash. Forgetting only moves the ring's tail, where chains are cut off, so
+// it costs nothing and never allocates.
+type recent struct {
+	ring  []arrival
+	heads []uint64 // for each hash bucket, the number of its last arrival
+	// Arrivals are numbered from 1. Those after tail, up to last, are remembered.
+	tail, last uint64
+}
+
+type arrival struct {
+	key, fingerprint uint64
+	timestamp        region.Timestamp
+	previous         uint64 // in the same bucket
+}
+
+func (r *recent) at(number uint64) *arrival { return &r.ring[number&uint64(len(r.ring)-1)] }
+
+func (r *recent) head(key uint64) *uint64 { return &r.heads[key&uint64(len(r.heads)-1)] }
+
+// newest returns the timestamp of key's last arrival, or 0.
+func (r *recent) newest(key uint64) region.Timestamp {
+	if r.last == r.tail {
+		return 0
+	}
+	for n := *r.head(key); n > r.tail; n = r.at(n).previous {
+		if a := r.at(n); a.key == key {
+			return a.timestamp
+		}
+	}
+	return 0
+}
+
+func (r *recent) find(key uint64, ts region.Timestamp) (fingerprint uint64, found bool) {
+	for n := *r.head(key); n > r.tail; n = r.at(n).previous {
+		if a := r.at(n); a.key == key && a.timestamp == ts {
+			return a.fingerprint, true
+		}
+	}
+	return 0, false
+}
+
+func (r *recent) add(key uint64, ts region.Timestamp, fingerprint uint64) {
+	if r.last-r.tail == uint64(len(r.ring)) {
+		r.resize(max(2*len(r.ring), smallestRing))
+	}
+	r.last++
+	head := r.head(key)
+	*r.at(r.last) = arrival{key: key, fingerprint: fingerprint, timestamp: ts, previous: *head}
+	*head = r.last
+}
+
+const smallestRing = 64
+
+func (r *recent) resize(size int) {
+	old := *r
+	*r = recent{ring: make([]arrival, size), heads: make([]uint64, size)}
+	for n := old.tail + 1; n <= old.last; n++ {
+		a := old.at(n)
+		r.add(a.key, a.timestamp, a.fingerprint)
+	}
+}
+
+func (r *recent) forget(resolved region.Timestamp) {
+	before := r.last - r.tail
+	for r.tail < r.last && r.at(r.tail+1).timestamp <= resolved {
+		r.tail++
+	}
+	// A ring that grew while the resolved timestamp was held would otherwise stay out of the cache.
+	if len(r.ring) > smallestRing && before > 0 && before < uint64(len(r.ring)/64) {
+		r.resize(max(len(r.ring)/8, smallestRing))
+	}
+}

@@ -1,0 +1,151 @@
+package subscribers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/keytext"
+	"quarry.example/quarry/region"
+)
+
+// subscriber is one connection to the feeds, and the checks on it. Only its own goroutine touches
+// the fields above the atomics until it has ended.
+type subscriber struct {
+	group  *Group
+	cohort *Cohort
+	keys   region.Range
+	stream stream
+	rng    *rand.Rand
+
+	arrivals     []arrivalSample
+	untilSample  int
+	sampleWeight int
+	nextRead     time.Time // under a read cap
+	reconnects   uint64
+	failure      error
+
+	resolved   atomic.Uint64
+	deliveries atomic.Uint64
+	// connectedMicros is when a feed server first answered in this life, or 0 between lives. The time
+	// that the client takes to replace a lost feed server counts as connected.
+	connectedMicros atomic.Int64
+	// untimed says that it was ever capped, rewound or paused.
+	untimed atomic.Bool
+	ended   atomic.Bool
+
+	mu            sync.Mutex
+	changed       sync.Cond
+	kills, pauses int
+	disconnect    context.CancelFunc
+}
+
+func (s *subscriber) String() string {
+	return fmt.Sprintf("a subscriber of cohort %d to %s", s.cohort.Index, keytext.Range(s.keys))
+}
+
+// run lives one life after another, until ctx ends or the subscriber has all that it wants.
+func (s *subscriber) run(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() { s.update(func() {}) })()
+	s.sleep(ctx, s.group.config.Epoch.Add(s.cohort.From))
+	for s.failure == nil && s.stream.resolved < s.stream.end && s.waitUntil(ctx, func() bool { return s.kills == 0 }) {
+		life, disconnect := context.WithCancel(ctx)
+		s.update(func() {
+			if s.disconnect = disconnect; s.kills > 0 {
+				disconnect()
+			}
+		})
+		if err := s.live(life); life.Err() == nil && !errors.Is(err, client.ErrUnavailable) {
+			s.failure = err
+		}
+		disconnect()
+		s.connectedMicros.Store(0)
+	}
+}
+
+func (s *subscriber) live(ctx context.Context) error {
+	feed, err := s.group.config.Client.Subscribe(ctx, client.SubscribeOptions{Range: s.keys, After: s.stream.resolved})
+	if err != nil {
+		return err
+	}
+	defer func() { s.reconnects += feed.Reconnects() }()
+	defer feed.Close()
+	s.connectedMicros.Store(time.Now().UnixMicro())
+	for s.stream.resolved < s.stream.end && s.waitUntil(ctx, func() bool { return s.pauses == 0 }) {
+		batch, err := feed.Next()
+		if err != nil {
+			return err
+		}
+		s.read(ctx, batch.Changes, time.Now().UnixMicro())
+		if batch.Resolved != 0 {
+			s.stream.resolve(batch.Resolved)
+			s.resolved.Store(uint64(s.stream.resolved))
+		}
+	}
+	return nil
+}
+
+// read checks changes, no faster than the cohort's cap until its time is up.
+func (s *subscriber) read(ctx context.Context, changes []region.Change, now int64) {
+	const stepsPerSecond = 10
+	perSecond := s.cohort.ReadPerSecond
+	for perSecond > 0 && len(changes) > 0 {
+		step := min(len(changes), max(int(perSecond/stepsPerSecond), 1))
+		if region.TimestampAt(time.Now()) > s.stream.end || !s.sleep(ctx, s.nextRead) {
+			break
+		}
+		s.nextRead = time.Now().Add(time.Duration(float64(step) / perSecond * float64(time.Second)))
+		s.check(changes[:step], now)
+		changes = changes[step:]
+	}
+	s.check(changes, now)
+}
+
+func (s *subscriber) check(changes []region.Change, now int64) {
+	for i := range changes {
+		if fingerprint, first := s.stream.take(&changes[i]); first {
+			if s.untilSample--; s.untilSample <= 0 {
+				s.sampleArrival(changes[i].Timestamp, fingerprint, now)
+			}
+		}
+	}
+	s.deliveries.Add(uint64(len(changes)))
+}
+
+// sleep reports whether it slept until the given time. The drain cuts every sleep short.
+func (s *subscriber) sleep(ctx context.Context, until time.Time) bool {
+	select {
+	case <-s.group.draining.Done():
+		return false
+	default:
+	}
+	select {
+	case <-time.After(time.Until(until)):
+		return true
+	case <-s.group.draining.Done():
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// waitUntil waits until ready or until ctx ends, and reports whether ctx is still alive.
+func (s *subscriber) waitUntil(ctx context.Context, ready func() bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for !ready() && ctx.Err() == nil {
+		s.changed.Wait()
+	}
+	return ctx.Err() == nil
+}
+
+func (s *subscriber) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	s.changed.Broadcast()
+}
