@@ -50,32 +50,17 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 // timeAnswers records the latencies of the reports that have been answered since the last call.
 func (l *Ledger) timeAnswers() {
 	all, notices := l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
-	// A superseded report waits until the one sent in its place is answered.
-	var later map[uint64]time.Duration
-	if slices.ContainsFunc(l.Reports, func(r report) bool { return !r.Timed && r.Verdict == region.Superseded }) {
-		later = map[uint64]time.Duration{}
-	}
-	for i := len(l.Reports) - 1; i >= 0; i-- {
+	for i := range l.Reports {
 		r := &l.Reports[i]
-		answered := r.Answered
-		if later != nil {
-			id := l.Lives[r.Life].ID
-			if r.Verdict == region.Superseded {
-				answered = max(answered, later[id])
-			}
-			if later[id] = answered; r.Timed && answered == measure.Never {
-				delete(later, id)
-			}
-		}
-		if r.Timed || answered == measure.Never {
+		if r.Timed || r.Answered == measure.Never {
 			continue
 		}
 		r.Timed = true
-		all.Record(l.schedule, r.Due, answered, 1)
+		all.Record(l.schedule, r.Due, r.Answered, 1)
 		if r.Notice {
-			notices.Record(l.schedule, r.Due, answered, 1)
+			notices.Record(l.schedule, r.Due, r.Answered, 1)
 		}
-		l.checkGrace(r, answered)
+		l.checkGrace(r, r.Answered)
 	}
 }
 

@@ -1,0 +1,158 @@
+// Package report turns a run's measurements into its verdict, and writes them for scripts and for
+// people. It does no measuring of its own.
+package report
+
+import (
+	"math"
+	"time"
+
+	"quarry.example/quarry/internal/sim/measure"
+)
+
+// Report is the outcome of a run. Its JSON form is documented in docs/simulator.md.
+type Report struct {
+	Workload  string  `json:"workload"`
+	Seed      uint64  `json:"seed"`
+	DurationS float64 `json:"duration_s"`
+	Passed    bool    `json:"passed"`
+	Void      bool    `json:"void"`
+	// VoidReasons says why the run proves nothing either way.
+	VoidReasons []string `json:"void_reasons"`
+	Limits      []Limit  `json:"limits"`
+
+	Heartbeat Latency `json:"heartbeat"`
+	Notice    Latency `json:"notice"`
+	Lookup    Latency `json:"lookup"`
+	Size      Latency `json:"size"`
+	Scan      Latency `json:"scan"`
+	Feed      Feed    `json:"feed"`
+	Load      []Load  `json:"load"`
+
+	Checked   map[measure.Counter]uint64   `json:"checked"`
+	Examples  map[measure.Counter][]string `json:"examples"`
+	Events    []Event                      `json:"events"`
+	Processes []Process                    `json:"processes"`
+
+	Lateness     Lateness `json:"lateness"`
+	ClockErrorMS float64  `json:"clock_error_ms"`
+	SetupS       float64  `json:"setup_s"`
+	Elections    uint64   `json:"elections"`
+	// AckPauseMS is the longest time without an acknowledgement, outside quiesces.
+	AckPauseMS float64  `json:"ack_pause_ms"`
+	LostHosts  []string `json:"lost_hosts"`
+	LateHosts  []string `json:"late_hosts"`
+	Notes      []string `json:"notes"`
+	Windows    []Window `json:"windows"`
+	Series     []Step   `json:"series"`
+}
+
+// Limit is one check and its outcome.
+type Limit struct {
+	Name     string  `json:"name"`
+	Limit    float64 `json:"limit"`
+	Measured float64 `json:"measured"`
+	Held     bool    `json:"held"`
+	// Note says why a check failed although its figure is within the limit.
+	Note string `json:"note,omitempty"`
+}
+
+// Latency describes one kind of work. The percentiles leave out grace periods.
+type Latency struct {
+	OfferedPerS      float64 `json:"offered_per_s"`
+	AnsweredPerS     float64 `json:"answered_per_s"`
+	P50MS            float64 `json:"p50_ms"`
+	P99MS            float64 `json:"p99_ms"`
+	WorstWindowP99MS float64 `json:"worst_window_p99_ms"`
+	P999MS           float64 `json:"p999_ms"`
+	MaxMS            float64 `json:"max_ms"`
+}
+
+// Feed describes the change feeds. The percentiles are those of the worst window.
+type Feed struct {
+	WritesPerS       float64 `json:"writes_per_s"`
+	DeliveriesPerS   float64 `json:"deliveries_per_s"`
+	DeliveryP99MS    float64 `json:"delivery_p99_ms"`
+	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
+	Repeats          uint64  `json:"repeats"`
+	Reconnects       uint64  `json:"reconnects"`
+}
+
+// Load is how much of a load entry's work was done, a second of the time that it ran.
+type Load struct {
+	Kind        string  `json:"kind"`
+	OfferedPerS float64 `json:"offered_per_s"`
+	DonePerS    float64 `json:"done_per_s"`
+}
+
+// Event is an event of the workload that took place.
+type Event struct {
+	Do     string  `json:"do"`
+	Target string  `json:"target"`
+	AtS    float64 `json:"at_s"`
+	// Hit names what the target turned out to be.
+	Hit string `json:"hit"`
+	// AckPauseMS is the longest time without an acknowledgement from this event to the next.
+	AckPauseMS float64 `json:"ack_pause_ms"`
+}
+
+// Process is what one process used. CPUCores is its mean over the load.
+type Process struct {
+	Role         string  `json:"role"`
+	Name         string  `json:"name"`
+	CPUCores     float64 `json:"cpu_cores"`
+	PeakRSSBytes uint64  `json:"peak_rss_bytes"`
+}
+
+// Lateness is how late the simulator itself began its work.
+type Lateness struct {
+	StoresP99MS  float64 `json:"stores_p99_ms"`
+	RoutersP99MS float64 `json:"routers_p99_ms"`
+}
+
+// Window is the figures of one of the windows in which the limits must hold.
+type Window struct {
+	FromS            float64 `json:"from_s"`
+	HeartbeatP99MS   float64 `json:"heartbeat_p99_ms"`
+	LookupP99MS      float64 `json:"lookup_p99_ms"`
+	SizeP99MS        float64 `json:"size_p99_ms"`
+	DeliveryP99MS    float64 `json:"delivery_p99_ms"`
+	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
+	SlowestSyncMS    float64 `json:"slowest_sync_ms"`
+}
+
+// Step is the figures of about a second, grace periods included.
+type Step struct {
+	FromS          float64 `json:"from_s"`
+	Reports        uint64  `json:"reports"`
+	HeartbeatP99MS float64 `json:"heartbeat_p99_ms"`
+	HeartbeatMaxMS float64 `json:"heartbeat_max_ms"`
+	LookupP99MS    float64 `json:"lookup_p99_ms"`
+	SizeP99MS      float64 `json:"size_p99_ms"`
+	LatenessP99MS  float64 `json:"lateness_p99_ms"`
+	SlowestSyncMS  float64 `json:"slowest_sync_ms"`
+}
+
+// Endless stands for an infinite wait, which JSON has no number for.
+const Endless = 1e9
+
+// Millis converts a wait, to the microsecond.
+func Millis(d time.Duration) float64 {
+	if d == measure.Never {
+		return Endless
+	}
+	return math.Ceil(float64(d)/1e3) / 1e3
+}
+
+func seconds(d time.Duration) float64 {
+	if d == measure.Never {
+		return Endless
+	}
+	return math.Ceil(float64(d)/1e6) / 1e3
+}
+
+func rate(count uint64, over time.Duration) float64 {
+	if over <= 0 {
+		return 0
+	}
+	return math.Round(float64(count)/over.Seconds()*100) / 100
+}
