@@ -1,0 +1,169 @@
+package changelog
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/region"
+)
+
+func key(i int) []byte { return fmt.Appendf(nil, "k%02d", i) }
+
+// reader is a cursor and what it has read, by key.
+type reader struct {
+	cursor *Cursor
+	after  region.Timestamp
+	got    map[string][]region.Timestamp
+}
+
+// TestCursorsAgainstModel appends changes out of timestamp order across keys, to a log so small that
+// blocks spill and drop all the time. A cursor must see a prefix of each key's changes, as far as its
+// progress says, or else be told that it was dropped.
+func TestCursorsAgainstModel(t *testing.T) {
+	var dropped, spilled int
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		log := New(t.TempDir(), 0, Limits{MemoryBytes: 2000, DiskBytes: 4000})
+		model := map[string][]region.Timestamp{}
+		open := func() *reader {
+			start := rng.IntN(20)
+			keys := []region.Range{{}, {Start: key(start)}, {Start: key(start), End: key(start + 1 + rng.IntN(5))}}[rng.IntN(3)]
+			after := region.Timestamp(rng.IntN(3000))
+			cursor, base := log.Open(keys, after)
+			return &reader{cursor: cursor, after: max(after, base), got: map[string][]region.Timestamp{}}
+		}
+		readers := []*reader{open(), open(), open()}
+		for now := range 3000 {
+			switch i := rng.IntN(len(readers)); rng.IntN(12) {
+			case 0:
+				log.Seal()
+			case 1:
+				require.NoError(t, log.Trim())
+				usage := log.Usage()
+				require.LessOrEqual(t, usage.MemoryBytes, int64(2000))
+				require.LessOrEqual(t, usage.DiskBytes, int64(4000))
+				spilled += int(min(usage.DiskBytes, 1))
+			case 2:
+				if i == 0 && rng.IntN(20) > 0 {
+					continue
+				}
+				if !readers[i].check(t, model, 1+rng.IntN(600)) {
+					readers[i].cursor.Close()
+					readers[i] = open()
+					dropped++
+				}
+			default:
+				k := string(key(rng.IntN(20)))
+				ts := region.Timestamp(1 + max(now-rng.IntN(200), 0))
+				if n := len(model[k]); n > 0 {
+					ts = max(ts, model[k][n-1]+1)
+				}
+				model[k] = append(model[k], ts)
+				log.Append([]region.Change{{Key: []byte(k), Value: []byte(k), Timestamp: ts}})
+			}
+		}
+		log.Close()
+	}
+	require.Positive(t, dropped)
+	require.Positive(t, spilled)
+}
+
+func (r *reader) check(t *testing.T, model map[string][]region.Timestamp, limit int) (alive bool) {
+	data, progress, err := r.cursor.Read(t.Context(), nil, r.after, limit)
+	if errors.Is(err, ErrDropped) {
+		return false
+	}
+	require.NoError(t, err)
+	changes, err := feedwire.ReadChanges(nil, data)
+	require.NoError(t, err)
+	for _, c := range changes {
+		require.Equal(t, c.Key, c.Value)
+		r.got[string(c.Key)] = append(r.got[string(c.Key)], c.Timestamp)
+	}
+	for k, all := range model {
+		got := r.got[k]
+		for _, ts := range all {
+			switch {
+			case ts <= r.after || !r.cursor.keys.Contains([]byte(k)):
+			case len(got) > 0:
+				require.Equal(t, ts, got[0], k)
+				got = got[1:]
+			default:
+				require.Greater(t, ts, progress.Through, "%s is missing", k)
+			}
+		}
+		require.Empty(t, got, k)
+	}
+	return true
+}
+
+func fill(log *Log, blocks int) {
+	for i := range blocks {
+		log.Append([]region.Change{{Key: key(i), Value: make([]byte, 100), Timestamp: region.Timestamp(i + 1)}})
+		log.Seal()
+	}
+}
+
+func TestOnlyWhatACursorNeedsIsSpilled(t *testing.T) {
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1 << 20})
+	defer log.Close()
+	fill(log, 10)
+	require.NoError(t, log.Trim())
+	require.Zero(t, log.Usage().DiskBytes)
+	require.Positive(t, log.Usage().Base)
+}
+
+func TestAFailedDiskDropsTheCursor(t *testing.T) {
+	log := New(filepath.Join(t.TempDir(), "missing"), 0, Limits{MemoryBytes: 1000, DiskBytes: 1 << 20})
+	defer log.Close()
+	cursor, _ := log.Open(region.Range{}, 0)
+	fill(log, 10)
+	require.Error(t, log.Trim())
+	_, _, err := cursor.Read(t.Context(), nil, 0, 1<<20)
+	require.ErrorIs(t, err, ErrDropped)
+}
+
+func TestDamageOnDiskDropsTheCursor(t *testing.T) {
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1 << 20})
+	defer log.Close()
+	cursor, _ := log.Open(region.Range{}, 0)
+	fill(log, 10)
+	require.NoError(t, log.Trim())
+	_, err := log.disk.current.WriteAt([]byte{1}, 50)
+	require.NoError(t, err)
+	_, _, err = cursor.Read(t.Context(), nil, 0, 1<<20)
+	require.ErrorIs(t, err, ErrDropped)
+	require.ErrorIs(t, err, errDamaged)
+}
+
+func TestSkipDropsEvenACursorThatIsUpToDate(t *testing.T) {
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1000})
+	defer log.Close()
+	cursor, _ := log.Open(region.Range{}, 0)
+	log.Skip(50)
+	_, _, err := cursor.Read(t.Context(), nil, 0, 1)
+	require.ErrorIs(t, err, ErrDropped)
+	_, base := log.Open(region.Range{}, 0)
+	require.EqualValues(t, 50, base)
+}
+
+func TestSealByTimeNeverSplitsATimestamp(t *testing.T) {
+	var b Builder
+	for i := range 100 {
+		b.Add(&region.Change{Key: key(i % 7), Timestamp: region.Timestamp(20 - i/5)})
+	}
+	require.EqualValues(t, 10, b.Halve())
+	var before region.Timestamp
+	var total int
+	for _, block := range b.SealByTime(100) {
+		require.Greater(t, block.oldest, before)
+		before, total = block.newest, total+len(block.starts)-1
+	}
+	require.Equal(t, 50, total)
+}
