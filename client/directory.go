@@ -214,6 +214,9 @@ func (d *directory) admit(m *member, status *quarryv1.StatusResponse) error {
 	if !d.config.OnlyEndpoints {
 		d.learn(status.GetMembers(), status.GetLeader() == status.GetId())
 	}
+	if status.GetLeader() == 0 {
+		return refusal.Unavailable.Because("%s knows of no leader", m.address)
+	}
 	return nil
 }
 

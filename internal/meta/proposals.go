@@ -1,0 +1,150 @@
+package meta
+
+import (
+	"bufio"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/consensus"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/state"
+)
+
+const (
+	// entryBytes ends a log entry, which bounds one hold of the tree's lock: about 4,000 heartbeats.
+	entryBytes = 64 << 10
+	// reportQueueBytes is how much may be accepted and not yet applied before reports are refused.
+	// Other commands are small and few, and get twice that, so that they survive a flood of reports.
+	reportQueueBytes = 16 << 20
+	// commandOverhead is what a queued command costs beyond its payload.
+	commandOverhead = 64
+)
+
+// replier receives the result of a command. It is called on the goroutine that applies the log, so
+// it must not block, and the body is only lent.
+type replier interface {
+	reply(ticket uint32, body []byte, err error)
+}
+
+// proposals gathers commands into log entries, applies committed entries to the state, and routes
+// each result to whoever asked. It is the consensus node's application.
+type proposals struct {
+	state   *state.Machine
+	metrics *metrics
+	wake    func()
+	// fatal stops the replica.
+	fatal func(error)
+	// broken is set once an entry could not be applied. Nothing after it may be.
+	broken bool
+
+	mu      sync.Mutex
+	waiting []*batch
+	bytes   int
+	// lastBytes and lastCommands size the next batch, which is usually much like the last.
+	lastBytes, lastCommands int
+}
+
+// batch is one log entry and the askers of its commands, in order.
+type batch struct {
+	entry  []byte
+	askers []asker
+	cost   int
+}
+
+type asker struct {
+	replier replier
+	ticket  uint32
+	arrived time.Time
+}
+
+// submit queues a command, copying its payload. Unless it returns an error, the replier gets
+// exactly one reply.
+func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) error {
+	limit, cost, arrived := reportQueueBytes, len(payload)+commandOverhead, time.Now()
+	if kind != state.Reports {
+		limit *= 2
+	}
+	p.mu.Lock()
+	if p.bytes > limit {
+		p.mu.Unlock()
+		p.metrics.overloads.Add(1)
+		return refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", limit>>20)
+	}
+	idle := len(p.waiting) == 0
+	if idle || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
+		p.waiting = append(p.waiting, &batch{
+			entry: make([]byte, 0, max(p.lastBytes, cost)), askers: make([]asker, 0, p.lastCommands+1),
+		})
+	}
+	b := p.waiting[len(p.waiting)-1]
+	b.entry = state.AppendCommand(b.entry, kind, payload)
+	b.askers = append(b.askers, asker{replier: to, ticket: ticket, arrived: arrived})
+	b.cost += cost
+	p.bytes += cost
+	p.mu.Unlock()
+	if idle {
+		p.wake()
+	}
+	return nil
+}
+
+// Next hands the oldest batch to the consensus node.
+func (p *proposals) Next() (data []byte, waiter any) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.waiting) == 0 {
+		return nil, nil
+	}
+	b := p.waiting[0]
+	p.waiting[0], p.waiting = nil, p.waiting[1:]
+	p.lastBytes, p.lastCommands = min(len(b.entry), entryBytes), len(b.askers)
+	state.Stamp(b.entry, time.Now().UnixMilli())
+	return b.entry, b
+}
+
+// Apply runs a committed entry, and only then answers its askers.
+func (p *proposals) Apply(index uint64, data []byte, waiter any) {
+	b, mine := waiter.(*batch)
+	var results []state.Result
+	if !p.broken {
+		var err error
+		if results, err = p.state.Apply(index, data, mine); err != nil {
+			p.broken = true
+			p.fatal(err)
+		}
+	}
+	if !mine {
+		return
+	}
+	if p.broken {
+		p.Lost(b, refusal.Unavailable.Because("the replica is stopping"))
+		return
+	}
+	p.release(b)
+	now := time.Now()
+	for i, a := range b.askers {
+		a.replier.reply(a.ticket, results[i].Body, results[i].Err)
+		p.metrics.latency.observe(now.Sub(a.arrived), results[i].Reports)
+	}
+}
+
+// Lost tells a batch's askers that its fate is unknown.
+func (p *proposals) Lost(waiter any, err error) {
+	b, _ := waiter.(*batch)
+	p.release(b)
+	for _, a := range b.askers {
+		a.replier.reply(a.ticket, nil, err)
+	}
+}
+
+func (p *proposals) release(b *batch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bytes -= b.cost
+}
+
+// Snapshot captures the state.
+func (p *proposals) Snapshot() consensus.Snapshot { return p.state.Snapshot() }
+
+// Restore replaces the state.
+func (p *proposals) Restore(index uint64, r *bufio.Reader) error { return p.state.Restore(index, r) }

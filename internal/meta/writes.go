@@ -1,0 +1,98 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/state"
+	"quarry.example/quarry/internal/wire"
+)
+
+// propose sends a command to the log, if this replica leads.
+func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uint32) error {
+	switch id, address, self := s.node.Leader(); {
+	case self:
+		return s.proposals.submit(kind, payload, to, ticket)
+	case id == 0:
+		return refusal.Unavailable.Because("this replica knows of no leader")
+	default:
+		return refusal.Unavailable.Because("this replica does not lead; member %d at %s does", id, address)
+	}
+}
+
+var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
+
+// proposeReports is propose for a batch of reports, each of which must be the caller's own. They
+// are judged when they are applied.
+func (s *Server) proposeReports(caller security.Identity, payload []byte, to replier, ticket uint32) error {
+	batch, _ := reportBatches.Get().(*wire.ReportBatch)
+	defer reportBatches.Put(batch)
+	if err := batch.Decode(payload); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	var allowed uint64 // store 0 is invalid, which is for the state to say
+	for i := range batch.Reports {
+		if leader := batch.Reports[i].Leader; leader != allowed && leader != 0 {
+			if err := caller.SpeaksFor(leader); err != nil {
+				return err
+			}
+			allowed = leader
+		}
+	}
+	return s.propose(state.Reports, payload, to, ticket)
+}
+
+// future is a replier for a caller that waits.
+type future struct {
+	body []byte
+	done chan error
+}
+
+func newFuture() *future { return &future{done: make(chan error, 1)} }
+
+func (f *future) reply(_ uint32, body []byte, err error) {
+	f.body = bytes.Clone(body)
+	f.done <- err
+}
+
+func (f *future) wait(ctx context.Context) ([]byte, error) {
+	select {
+	case err := <-f.done:
+		return f.body, refused(err)
+	case <-ctx.Done():
+		return nil, refused(ctx.Err())
+	}
+}
+
+// write runs one command and waits for its result.
+func (s *Server) write(ctx context.Context, kind state.Kind, payload []byte) ([]byte, error) {
+	f := newFuture()
+	if err := s.propose(kind, payload, f, 0); err != nil {
+		return nil, err
+	}
+	return f.wait(ctx)
+}
+
+// writeMessage is write for the commands that are gRPC messages.
+func writeMessage[Response proto.Message](ctx context.Context, s *Server, kind state.Kind, request proto.Message, response Response) (Response, error) {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return response, refusal.Invalid.If(err)
+	}
+	body, err := s.write(ctx, kind, payload)
+	if err != nil {
+		return response, err
+	}
+	return response, proto.Unmarshal(body, response)
+}
+
+func (s *Server) allocate(ctx context.Context, kind state.Kind, count uint64) (first uint64, err error) {
+	body, err := s.write(ctx, kind, wire.AppendUints(nil, count))
+	d := wire.Decode(body)
+	return d.Uint(), err
+}
