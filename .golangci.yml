@@ -43,6 +43,9 @@ linters:
     paths:
       - node_modules
     rules:
+      # Reasons read as words, as in refusal.Invalid.Because(...).
+      - path: internal/refusal/
+        linters: [errname]
       - path: _test\.go
         linters: [gocognit, unparam]
 

@@ -98,7 +98,8 @@ func (b *backlog) supersede(q *queued) {
 	if b.superseded == nil {
 		b.superseded = map[uint64][]queued{}
 	}
-	waiting := append(b.superseded[q.ID], *q)
+	waiting := b.superseded[q.ID]
+	waiting = append(waiting, *q)
 	if len(waiting) > maxSuperseded {
 		b.released = append(b.released, waiting[0].tag)
 		waiting = slices.Delete(waiting, 0, 1)

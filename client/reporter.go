@@ -211,7 +211,11 @@ func (r *Reporter) failed(f *frame, err error, sent bool) {
 		return
 	}
 	if !retryable(err) {
-		r.deliver(f, func(_ int, a *Answer) { a.Verdict, a.Err = region.Invalid, err })
+		// This may be the goroutine that called Flush, holding a lock that OnAnswers takes.
+		go func() {
+			r.deliver(f, func(_ int, a *Answer) { a.Verdict, a.Err = region.Invalid, err })
+			r.pump()
+		}()
 		return
 	}
 	r.mu.Lock()

@@ -65,11 +65,12 @@ func (r *route) stalled(c *conn, quiet time.Duration) {
 	<-r.directory.refresh()
 	v := r.directory.view.Load()
 	var better bool
-	if r.audience == leaderOnly {
+	switch {
+	case r.audience == leaderOnly:
 		better = len(v.leaders) > 0 && v.leaders[0] != c.replica
-	} else if !slices.Contains(v.readers, c.replica) {
+	case !slices.Contains(v.readers, c.replica):
 		better = len(v.readers) > 0
-	} else if len(v.readers) > 1 && quiet > slowReadAfter<<r.slowReads.Load() {
+	case len(v.readers) > 1 && quiet > slowReadAfter<<r.slowReads.Load():
 		r.slowReads.Add(1)
 		better = true
 	}

@@ -19,8 +19,10 @@ const (
 	MaxBatch = 16384
 	// MaxMessageBytes is the largest message, a split with all its keys included.
 	MaxMessageBytes = 16 << 20
-	// MaxIDs and MaxTimestamps are the most that one call hands out.
-	MaxIDs, MaxTimestamps = 1 << 32, 1 << logicalBits
+	// MaxIDs is the most region IDs that one call hands out.
+	MaxIDs = 1 << 32
+	// MaxTimestamps is the most timestamps that one call hands out.
+	MaxTimestamps = 1 << logicalBits
 	// MaxParts is the most parts that a range is cut into.
 	MaxParts = 4096
 )

@@ -28,7 +28,7 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 	return writeMessage(ctx, s.Server, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
 }
 
-func (s mapService) AllocateIds(ctx context.Context, request *quarryv1.AllocateIdsRequest) (*quarryv1.AllocateIdsResponse, error) { //nolint:revive,staticcheck // protoc chose the name
+func (s mapService) AllocateIds(ctx context.Context, request *quarryv1.AllocateIdsRequest) (*quarryv1.AllocateIdsResponse, error) { //nolint:revive // protoc chose the name
 	first, err := s.allocate(ctx, state.AllocateIDs, request.GetCount())
 	return &quarryv1.AllocateIdsResponse{First: first}, err
 }
