@@ -15,6 +15,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -59,8 +60,14 @@ const (
 	exitUsage   = 2
 )
 
+// ballastBytes spaces out garbage collections. The map lives outside the Go heap, which is then so
+// small that it would be collected many times a second. The ballast is never touched, so it costs
+// only the garbage that it lets build up.
+const ballastBytes = 32 << 20
+
 // Main runs the command line and returns the process's exit code.
 func Main(args []string) int {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// A second signal gets the default treatment, and ends a shutdown that hangs.
