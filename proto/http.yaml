@@ -30,3 +30,7 @@ http:
       get: /v1/subscriptions
     - selector: quarry.v1.FeedRegistryService.GetRetention
       get: /v1/retention
+    - selector: quarry.v1.FeedService.FeedStatus
+      get: /v1/feed-status
+    - selector: quarry.v1.FeedService.Lag
+      get: /v1/lag

@@ -10,13 +10,16 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/admin"
 	"quarry.example/quarry/internal/feed/changelog"
 	"quarry.example/quarry/internal/feed/server"
+	"quarry.example/quarry/internal/security"
 )
 
 type feedCmd struct {
 	clusterFlags
 	listenFlags
+	httpFlags
 	Data      string   `required:"" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
 	Listen    string   `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
 	Advertise string   `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
@@ -25,7 +28,10 @@ type feedCmd struct {
 }
 
 func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
-	if err := cmd.check(env, cmd.Listen); err != nil {
+	if err := cmd.check(env, cmd.Listen, cmd.HTTP); err != nil {
+		return err
+	}
+	if err := security.CheckOwnRole(env.TLS, security.Feed); err != nil {
 		return err
 	}
 	if cmd.Advertise != "" {
@@ -45,7 +51,7 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		return feed.Run(ctx)
+		return cmd.serve(ctx, env, feed, admin.ListenFeed)
 	})
 }
 

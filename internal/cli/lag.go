@@ -7,20 +7,15 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/keytext"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/survey"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
-
-// lagTimeout is how long a feed server has to answer.
-const lagTimeout = 2 * time.Second
 
 type lagCmd struct {
 	clusterFlags
@@ -94,15 +89,10 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 		if len(addresses) == 0 {
 			return errors.New(`no feed server is running; start one with "quarry feed"`)
 		}
-		now, answers, failures := region.TimestampAt(time.Now()), make([]*quarryv1.LagResponse, len(addresses)), make([]error, len(addresses))
-		var asking sync.WaitGroup
-		for i, address := range addresses {
-			asking.Go(func() { answers[i], failures[i] = cmd.ask(ctx, env, address, keys) })
-		}
-		asking.Wait()
+		now := region.TimestampAt(time.Now())
 		var report lagReport
-		for i, address := range addresses {
-			report.add(address, answers[i], failures[i], now)
+		for _, feed := range survey.Feeds(ctx, addresses, env.TLS, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: cmd.Limit}) {
+			report.add(feed.Address, feed.Lag, feed.Err, now)
 		}
 		slices.SortStableFunc(report.Subscribers, func(a, b lagSubscriber) int { return cmp.Compare(*b.Unread, *a.Unread) })
 		report.Subscribers = report.Subscribers[:min(len(report.Subscribers), int(cmd.Limit))]
@@ -117,20 +107,9 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-func (cmd *lagCmd) ask(ctx context.Context, env *Env, address string, keys region.Range) (*quarryv1.LagResponse, error) {
-	conn, err := port.DialGRPC(address, env.TLS)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, lagTimeout)
-	defer cancel()
-	return quarryv1.NewFeedServiceClient(conn).Lag(ctx, &quarryv1.LagRequest{Range: wire.RangeToProto(keys), Limit: cmd.Limit})
-}
-
 func (r *lagReport) add(address string, answer *quarryv1.LagResponse, err error, now region.Timestamp) {
 	if err != nil {
-		r.Servers = append(r.Servers, lagServer{Address: address, Error: refusal.From(err).Error()})
+		r.Servers = append(r.Servers, lagServer{Address: address, Error: err.Error()})
 		return
 	}
 	status := answer.GetStatus()

@@ -67,6 +67,9 @@ type Config struct {
 	TLS bool
 	// UsualPorts prefers the ports that commands use by default to random ones.
 	UsualPorts bool
+	// OnStopped, if set, is told of a replica or feed server that someone else killed or stopped,
+	// which then does not count as a failure.
+	OnStopped func(*Process)
 	// PeerVia, if set, returns the address through which replica from dials replica to, whose own
 	// address is given. Replica IDs start at 1.
 	PeerVia func(from, to uint64, address string) (string, error)
@@ -184,7 +187,7 @@ func (c *Cluster) Spawn(spec Spec) (*Process, error) {
 // StartFeed starts a feed server and waits until it listens.
 func (c *Cluster) StartFeed() (*Process, error) {
 	return c.startServer(Spec{Role: RoleFeed, Args: func(p *Process) []string {
-		return []string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--endpoints", strings.Join(c.Endpoints(), ",")}
+		return []string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--http", p.HTTPAddr, "--endpoints", strings.Join(c.Endpoints(), ",")}
 	}})
 }
 

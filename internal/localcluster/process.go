@@ -64,6 +64,9 @@ func (p *Process) Start() error {
 	if p.life != nil {
 		return nil
 	}
+	if err := context.Cause(p.cluster.ctx); err != nil {
+		return err
+	}
 	log, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -92,7 +95,12 @@ func (p *Process) reap(cmd *exec.Cmd, run *life) {
 	defer p.mu.Unlock()
 	p.life = nil
 	p.past.CPU += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-	if !run.expected && !cmd.ProcessState.Success() {
+	onStopped, code := p.cluster.config.OnStopped, cmd.ProcessState.ExitCode()
+	switch {
+	case run.expected:
+	case onStopped != nil && code <= 0 && (p.Role == RoleMeta || p.Role == RoleFeed):
+		go onStopped(p)
+	case code != 0:
 		p.cluster.fail(fmt.Errorf("%s ended by itself (%s):\n%s", p.Name, cmd.ProcessState, p.LogTail()))
 	}
 	close(run.ended)

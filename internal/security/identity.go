@@ -10,6 +10,7 @@ package security
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"math"
 	"net"
@@ -103,7 +104,11 @@ func Peer(state *tls.ConnectionState) Identity {
 	if len(state.VerifiedChains) == 0 {
 		return Identity{}
 	}
-	for _, uri := range state.VerifiedChains[0][0].URIs {
+	return identityIn(state.VerifiedChains[0][0])
+}
+
+func identityIn(certificate *x509.Certificate) Identity {
+	for _, uri := range certificate.URIs {
 		id := Identity{Role: Role(uri.Host)}
 		if uri.Scheme != uriScheme || !slices.Contains(Roles, id.Role) {
 			continue

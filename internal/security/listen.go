@@ -1,6 +1,8 @@
 package security
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
@@ -23,6 +25,22 @@ func CheckListen(address string, secured, insecure bool) error {
 	}
 	return fmt.Errorf("refusing to listen on %s without TLS, since anyone who can reach it could change the cluster: "+
 		"give --tls FOLDER (see \"quarry certs\"), or --insecure if the network is trusted", address)
+}
+
+// CheckOwnRole refuses to start a server with credentials that the others would turn away. A nil
+// config passes.
+func CheckOwnRole(config *tls.Config, role Role) error {
+	if config == nil {
+		return nil
+	}
+	own := config.Certificates[0].Leaf
+	if id := identityIn(own); id.Role != role {
+		return fmt.Errorf("--tls holds %s, and this server needs the role %s", id, role)
+	}
+	if _, err := own.Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {
+		return fmt.Errorf("--tls holds a certificate that cannot be used: %w", err)
+	}
+	return nil
 }
 
 func isLoopback(host string) bool {

@@ -1,5 +1,5 @@
-// Package survey asks every replica of a cluster how it is. It needs no majority, so it is what to
-// use when something is wrong. A survey is not a consistent read: each replica speaks for itself.
+// Package survey asks every replica or feed server how it is. It needs no majority, so it is what to
+// use when something is wrong. A survey is not a consistent read: each server speaks for itself.
 package survey
 
 import (

@@ -1,0 +1,108 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+const metricPrefix = "quarry_"
+
+// syncWindowSeconds is how far back the slowest sync is looked for: longer than a usual scrape interval.
+const syncWindowSeconds = 60
+
+// collector reads a server's figures at each scrape. If it fails, so does the scrape.
+type collector func(context.Context, *meter) error
+
+// Describe says nothing, which leaves it to Collect.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+	defer cancel()
+	if err := c(ctx, &meter{out: out}); err != nil {
+		out <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+	}
+}
+
+// meter writes one scrape's metrics.
+type meter struct {
+	out chan<- prometheus.Metric
+}
+
+func describe(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc(metricPrefix+name, help, nil, nil)
+}
+
+func (m *meter) gauge(name string, value float64, help string) {
+	m.out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, value)
+}
+
+func (m *meter) counter(name string, value uint64, help string) {
+	m.out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, float64(value))
+}
+
+func (m *meter) flag(name string, set bool, help string) {
+	value := 0.0
+	if set {
+		value = 1
+	}
+	m.gauge(name, value, help)
+}
+
+func (m *meter) latency(name string, buckets []*quarryv1.LatencyBucket, sumMicros uint64, help string) {
+	var total uint64
+	atMost := map[float64]uint64{}
+	for i, bucket := range buckets {
+		if total += bucket.GetCount(); i < len(buckets)-1 {
+			atMost[float64(bucket.GetUpperMicros())/1e6] = total
+		}
+	}
+	m.out <- prometheus.MustNewConstHistogram(describe(name, help), total, float64(sumMicros)/1e6, atMost)
+}
+
+func measureReplica(m *meter, s *quarryv1.StatusResponse) {
+	m.flag("serving", s.GetServing(), "1 if this replica answers clients.")
+	m.flag("leader", s.GetServing() && s.GetLeader() == s.GetId(), "1 if this replica leads.")
+	m.gauge("term", float64(s.GetTerm()), "The Raft term.")
+	m.counter("elections_total", s.GetElections(), "Changes of leader seen.")
+	m.gauge("commit_position", float64(s.GetCommit()), "The last log position known to be committed.")
+	m.gauge("applied_position", float64(s.GetApplied()), "The last log position applied to the map.")
+	m.gauge("slowest_sync_seconds", slowestSync(s.GetSlowestSyncs()), "The slowest sync of the log in the last minute.")
+
+	m.gauge("regions", float64(s.GetRegions()), "Regions in the map.")
+	m.gauge("gaps", float64(s.GetGaps()), "Stretches of keys that no region covers.")
+	m.gauge("stores", float64(s.GetStores()), "Registered stores.")
+
+	m.counter("reports_total", s.GetReports(), "Heartbeats, and pieces of splits and merges, applied.")
+	m.latency("report_duration_seconds", s.GetReportLatency(), s.GetReportLatencySumMicros(), "From a report's arrival at the leader to its answer.")
+	m.counter("lookups_total", s.GetLookups(), "Lookups answered.")
+	m.counter("size_queries_total", s.GetSizeQueries(), "Size queries answered.")
+	m.counter("overload_refusals_total", s.GetOverloadRefusals(), "Requests refused because a queue was full.")
+
+	m.flag("index_ready", s.GetIndexReady(), "1 if the size index is built.")
+	m.gauge("index_position", float64(s.GetIndexPosition()), "The log position that the size index describes.")
+	m.gauge("index_backlog_regions", float64(s.GetIndexBacklog()), "Regions changed in the map but not yet in the size index.")
+	m.counter("index_mismatches_total", s.GetIndexMismatches(), "Times the audit found the size index wrong.")
+}
+
+func slowestSync(syncs []*quarryv1.SlowestSync) (seconds float64) {
+	since := time.Now().Unix() - syncWindowSeconds
+	for _, sync := range syncs {
+		if sync.GetUnixSeconds() >= since {
+			seconds = max(seconds, float64(sync.GetMicros())/1e6)
+		}
+	}
+	return seconds
+}
+
+func certificateExpiry(config *tls.Config) collector {
+	return func(_ context.Context, m *meter) error {
+		m.gauge("certificate_expiry_timestamp_seconds", float64(config.Certificates[0].Leaf.NotAfter.Unix()), "When this process's certificate expires.")
+		return nil
+	}
+}

@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/internal/admin"
+)
+
+// httpFlags are for the servers that have an HTTP port.
+type httpFlags struct {
+	HTTP string `name:"http" placeholder:"HOST:PORT" help:"Also listen here for HTTP: metrics, JSON, profiles and, on a replica, the dashboard."`
+}
+
+// daemon is a server whose port is open, and which must now be run.
+type daemon interface {
+	Address() string
+	Run(context.Context) error
+}
+
+// serve runs a server, and its HTTP port if it has one, until either fails or ctx ends.
+func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen func(context.Context, admin.Config) (*admin.Server, error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Run(ctx) })
+	env.Logger.Info("listening", "address", server.Address(), "http", f.HTTP, "tls", env.TLS != nil, "version", version())
+	if f.HTTP != "" {
+		group.Go(func() error {
+			port, err := listen(ctx, admin.Config{Listen: f.HTTP, Server: server.Address(), TLS: env.TLS, Logger: env.Logger})
+			if err != nil {
+				return err
+			}
+			return port.Serve(ctx)
+		})
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}

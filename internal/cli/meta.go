@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+
+	"quarry.example/quarry/internal/admin"
+	"quarry.example/quarry/internal/meta"
+	"quarry.example/quarry/internal/security"
+)
+
+type metaCmd struct {
+	Data   string `required:"" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
+	Listen string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
+	httpFlags
+	listenFlags
+	PeerVia map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this member through another address, such as a proxy's."`
+}
+
+func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
+	if err := cmd.check(env, cmd.Listen, cmd.HTTP); err != nil {
+		return err
+	}
+	if err := security.CheckOwnRole(env.TLS, security.Replica); err != nil {
+		return err
+	}
+	replica, err := meta.Open(meta.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
+	if err != nil {
+		return err
+	}
+	return cmd.serve(ctx, env, replica, admin.ListenReplica)
+}

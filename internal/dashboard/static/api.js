@@ -1,0 +1,50 @@
+// The replica's JSON routes. As in all JSON made from protocol buffers, bytes are base64 and 64-bit
+// numbers are strings.
+
+/**
+ * @typedef {{start: string, end: string}} KeyRange
+ * @typedef {{range: KeyRange, bytes: string, regions: string}} Part
+ * @typedef {{store: string, leaderBytes: string, leaderKeys: string, leaderRegions: string}} StoreTotal
+ * @typedef {{id: string, range: KeyRange, epoch: {version: string, confVer: string}, leader: string,
+ *   peers: string[], bytes: string, keys: string, heardMillis: string}} Region
+ * @typedef {{region?: Region, gap?: {range: KeyRange}}} Span
+ * @typedef {{upperMicros: string, count: string}} Bucket
+ * @typedef {{clusterId: string, term: string, applied: string, regions: string, gaps: string, stores: string,
+ *   indexReady: boolean, indexBacklog: string, reports: string, reportLatency: Bucket[]}} Status
+ * @typedef {{id: number, address: string, state: string, trouble: string, status: Status | null}} Replica
+ * @typedef {{address: string, trouble: string, subscribers: number, lagMillis: number, heldBy: string}} Feed
+ * @typedef {{healthy: boolean, replicas: Replica[], feeds: Feed[]}} Overview
+ */
+
+const timeoutMillis = 5000;
+
+/**
+ * @param {string} path
+ * @param {object} [request]
+ */
+async function call(path, request) {
+  const post = request && { method: "POST", body: JSON.stringify(request) };
+  const response = await fetch(path, { ...post, signal: AbortSignal.timeout(timeoutMillis) });
+  const answer = await response.json().catch(() => ({ message: response.statusText }));
+  if (!response.ok) throw new Error(answer.message);
+  return answer;
+}
+
+/** @returns {Promise<Overview>} */
+export const overview = () => call("overview");
+
+/** @returns {Promise<StoreTotal[]>} */
+export const storeTotals = async () => (await call("v1/store-totals")).totals;
+
+/**
+ * @param {KeyRange} range
+ * @param {number} parts
+ * @returns {Promise<Part[]>}
+ */
+export const cut = async (range, parts) => (await call("v1/cut", { range, parts })).parts;
+
+/**
+ * @param {string} key
+ * @returns {Promise<Span>}
+ */
+export const lookup = async (key) => (await call("v1/lookup", { queries: [{ key }] })).spans[0];

@@ -1,0 +1,85 @@
+package meta
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"log/slog"
+
+	"quarry.example/quarry/internal/consensus"
+	"quarry.example/quarry/internal/state"
+	"quarry.example/quarry/region"
+)
+
+// Rescued is the state of a cluster that no longer runs, from which a new one can be founded. It
+// must be closed.
+type Rescued struct {
+	state    *state.Machine
+	position uint64
+}
+
+// Floors are a region ID and a timestamp above which a cluster hands out new ones.
+type Floors struct {
+	ID        uint64
+	Timestamp region.Timestamp
+}
+
+// ReadBackup loads a backup.
+func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
+	return rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(backup, machine) })
+}
+
+// ReadSurvivor loads everything in a stopped replica's data folder, committed or not.
+func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
+	return rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
+}
+
+func rescue(logger *slog.Logger, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
+	machine := &offline{state: state.New(logger)}
+	position, err := load(machine)
+	if err = errors.Join(err, machine.err); err != nil {
+		machine.state.Map.Close()
+		return nil, err
+	}
+	return &Rescued{state: machine.state, position: position}, nil
+}
+
+// Position is the last log position that the state includes.
+func (r *Rescued) Position() uint64 { return r.position }
+
+// Issued returns the highest ID and timestamp that the state knows to have been handed out.
+func (r *Rescued) Issued() (issued Floors) {
+	issued.ID, issued.Timestamp = r.state.Issued()
+	return issued
+}
+
+// Seed writes the state to an unused data folder. A cluster founded on that folder hands out only
+// IDs and timestamps above floors.
+func (r *Rescued) Seed(dir string, floors Floors) error {
+	r.state.RaiseFloors(floors.ID, floors.Timestamp)
+	snapshot := r.state.Snapshot()
+	defer snapshot.Close()
+	return consensus.Seed(dir, r.position, snapshot)
+}
+
+// Close frees the state.
+func (r *Rescued) Close() { r.state.Map.Close() }
+
+// offline applies a log that nobody waits on.
+type offline struct {
+	state *state.Machine
+	err   error
+}
+
+func (o *offline) Apply(position uint64, entry []byte, _ any) {
+	if o.err == nil {
+		_, o.err = o.state.Apply(position, entry, false)
+	}
+}
+
+func (o *offline) Lost(any, error)              {}
+func (o *offline) Snapshot() consensus.Snapshot { return o.state.Snapshot() }
+
+func (o *offline) Restore(position uint64, r *bufio.Reader) error {
+	return o.state.Restore(position, r)
+}
