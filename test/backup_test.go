@@ -1,0 +1,110 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/region"
+)
+
+// firstReplica is where a local cluster in dir keeps its first replica's data.
+func firstReplica(dir string) string { return filepath.Join(dir, "meta-1") }
+
+// issue hands out an ID and a timestamp.
+func (c *cluster) issue() (uint64, region.Timestamp) {
+	id, err := c.Client.AllocateIDs(c.t.Context(), 1000)
+	require.NoError(c.t, err)
+	timestamp, err := c.Client.Timestamp(c.t.Context())
+	require.NoError(c.t, err)
+	return id, timestamp
+}
+
+func TestRestoringABackup(t *testing.T) {
+	old := startCluster(t, localcluster.Config{})
+	load := old.startLoad()
+	load.finish(old)
+	_, err := old.Client.SaveSubscription(t.Context(), client.NamedSubscription{Name: "search"})
+	require.NoError(t, err)
+	old.issue()
+	backup := filepath.Join(t.TempDir(), "map.backup")
+	old.quarry("backup", backup)
+	saved := wholeMap(t, old.Client)
+	lateID, _ := old.issue()
+	for _, p := range old.Replicas {
+		p.Kill()
+	}
+
+	dir := t.TempDir()
+	restore := []string{"restore", backup, "--data", firstReplica(dir)}
+	fails(t, "confirm the floors", restore...)
+	fails(t, "too low", append(restore, "--id-floor=1", "--yes")...)
+	fails(t, "too early", append(restore, "--time-floor=2020-01-01T00:00:00Z", "--yes")...)
+	fails(t, "far in the future", append(restore, "--id-floor=5000", "--time-floor=2200-01-01T00:00:00Z")...)
+	require.NoDirExists(t, firstReplica(dir))
+	timeFloor := time.Now().Add(30 * time.Minute).Truncate(time.Second)
+	succeeds(t, append(restore, "--id-floor=500000", "--time-floor", timeFloor.Format(time.RFC3339))...)
+
+	restored := startCluster(t, localcluster.Config{Dir: dir})
+	for _, endpoint := range restored.Endpoints() {
+		require.Equal(t, saved, wholeMap(t, restored.newClient(endpoint)))
+	}
+	id, timestamp := restored.issue()
+	require.Greater(t, id, max(lateID+1000, 500000))
+	require.Greater(t, timestamp, region.TimestampAt(timeFloor))
+	require.Contains(t, restored.quarry("subscription", "list"), "search")
+	require.NotEqual(t, old.Client.ClusterID(), restored.Client.ClusterID())
+
+	fails(t, "empty", "restore", backup, "--yes", "--data", old.Replicas[0].DataDir)
+	whole, err := os.ReadFile(backup)
+	require.NoError(t, err)
+	for _, damaged := range [][]byte{whole[:len(whole)-1], append([]byte{1}, whole...), nil} {
+		require.NoError(t, os.WriteFile(backup, damaged, 0o600))
+		fails(t, "cannot be read as a backup", "restore", backup, "--yes", "--data", t.TempDir())
+	}
+}
+
+func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
+	old := startCluster(t, localcluster.Config{})
+	load := old.startLoad()
+	lastID, lastTimestamp := old.issue()
+	// The leader is the survivor, since a follower may lack the last acknowledged reports.
+	survivor := old.leader()
+	load.stop()
+	dir := t.TempDir()
+	fails(t, "in use", "recover", survivor.DataDir, "--yes", "--data", firstReplica(dir))
+	survivor.Stop()
+	for _, p := range old.Replicas {
+		p.Kill()
+	}
+
+	succeeds(t, "recover", survivor.DataDir, "--yes", "--data", firstReplica(dir))
+	recovered := startCluster(t, localcluster.Config{Dir: dir})
+	load.finish(recovered, recovered.Endpoints()...)
+	id, timestamp := recovered.issue()
+	require.Greater(t, id, lastID+1000)
+	require.Greater(t, timestamp, lastTimestamp)
+}
+
+func TestForcingAStuckReplicaToRecover(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	load := c.startLoad()
+	load.stop()
+	// With one replica dead for good, another cannot prove after a restart that its disk is current.
+	c.Replicas[2].Kill()
+	c.Replicas[1].Kill()
+	require.NoError(t, c.Replicas[1].Start())
+	require.NoError(t, c.Replicas[1].WaitListening(t.Context()))
+	code, table, _ := run(t, c.aimed("status", "--wait=2s")...)
+	require.NotZero(t, code)
+	require.Contains(t, table, "quarry member force-recover")
+
+	fails(t, "--accept-data-loss", "member", "force-recover", c.Replicas[1].Addr)
+	succeeds(t, "member", "force-recover", c.Replicas[1].Addr, "--accept-data-loss")
+	load.finish(c, c.Endpoints()[:2]...)
+}
