@@ -275,7 +275,9 @@ type SimOpenWrite struct {
 	// How much longer it stays open once it has its timestamp.
 	HoldNanos int64 `protobuf:"varint,2,opt,name=hold_nanos,json=holdNanos,proto3" json:"hold_nanos,omitempty"`
 	// One more than the index of the load entry that its commit counts for, or 0.
-	Credit        uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint32 `protobuf:"varint,3,opt,name=credit,proto3" json:"credit,omitempty"`
+	// Names its transaction.
+	Txn           uint64 `protobuf:"varint,4,opt,name=txn,proto3" json:"txn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,13 @@ func (x *SimOpenWrite) GetHoldNanos() int64 {
 func (x *SimOpenWrite) GetCredit() uint32 {
 	if x != nil {
 		return x.Credit
+	}
+	return 0
+}
+
+func (x *SimOpenWrite) GetTxn() uint64 {
+	if x != nil {
+		return x.Txn
 	}
 	return 0
 }
@@ -402,8 +411,8 @@ type AdoptRequest struct {
 	SettledBelow uint64          `protobuf:"varint,3,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
 	Region       *Region         `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	OpenWrites   []*SimOpenWrite `protobuf:"bytes,5,rep,name=open_writes,json=openWrites,proto3" json:"open_writes,omitempty"`
-	// The feed library's part of the handover.
-	Feed          []byte `protobuf:"bytes,6,opt,name=feed,proto3" json:"feed,omitempty"`
+	// The highest timestamp that an earlier owner promised to feed servers.
+	Promised      uint64 `protobuf:"varint,6,opt,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,11 +482,11 @@ func (x *AdoptRequest) GetOpenWrites() []*SimOpenWrite {
 	return nil
 }
 
-func (x *AdoptRequest) GetFeed() []byte {
+func (x *AdoptRequest) GetPromised() uint64 {
 	if x != nil {
-		return x.Feed
+		return x.Promised
 	}
-	return nil
+	return 0
 }
 
 type AdoptResponse struct {
@@ -857,7 +866,9 @@ type SimHostRecord struct {
 	// The number of the last batch saved.
 	Batch uint64 `protobuf:"varint,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	// History up to this timestamp may have been dropped.
-	Trimmed       uint64 `protobuf:"varint,5,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	Trimmed uint64 `protobuf:"varint,5,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	// No version on this disk is later.
+	Newest        uint64 `protobuf:"varint,6,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +934,13 @@ func (x *SimHostRecord) GetBatch() uint64 {
 func (x *SimHostRecord) GetTrimmed() uint64 {
 	if x != nil {
 		return x.Trimmed
+	}
+	return 0
+}
+
+func (x *SimHostRecord) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
 	}
 	return 0
 }
@@ -1062,24 +1080,25 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\vCopyRequest\x121\n" +
 	"\bversions\x18\x01 \x03(\v2\x15.quarry.v1.SimVersionR\bversions\x12\x18\n" +
 	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"\x0e\n" +
-	"\fCopyResponse\"v\n" +
+	"\fCopyResponse\"\x88\x01\n" +
 	"\fSimOpenWrite\x12/\n" +
 	"\aversion\x18\x01 \x01(\v2\x15.quarry.v1.SimVersionR\aversion\x12\x1d\n" +
 	"\n" +
 	"hold_nanos\x18\x02 \x01(\x03R\tholdNanos\x12\x16\n" +
-	"\x06credit\x18\x03 \x01(\rR\x06credit\"Q\n" +
+	"\x06credit\x18\x03 \x01(\rR\x06credit\x12\x10\n" +
+	"\x03txn\x18\x04 \x01(\x04R\x03txn\"Q\n" +
 	"\vSimHandover\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x14\n" +
-	"\x05merge\x18\x03 \x01(\bR\x05merge\"\xfd\x01\n" +
+	"\x05merge\x18\x03 \x01(\bR\x05merge\"\x85\x02\n" +
 	"\fAdoptRequest\x12\x1b\n" +
 	"\tfrom_host\x18\x01 \x01(\rR\bfromHost\x122\n" +
 	"\bhandover\x18\x02 \x01(\v2\x16.quarry.v1.SimHandoverR\bhandover\x12#\n" +
 	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\x12)\n" +
 	"\x06region\x18\x04 \x01(\v2\x11.quarry.v1.RegionR\x06region\x128\n" +
 	"\vopen_writes\x18\x05 \x03(\v2\x17.quarry.v1.SimOpenWriteR\n" +
-	"openWrites\x12\x12\n" +
-	"\x04feed\x18\x06 \x01(\fR\x04feed\"H\n" +
+	"openWrites\x12\x1a\n" +
+	"\bpromised\x18\x06 \x01(\x04R\bpromised\"H\n" +
 	"\rAdoptResponse\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x1f\n" +
 	"\vsince_nanos\x18\x02 \x01(\x03R\n" +
@@ -1099,13 +1118,14 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\n" +
 	"timestamps\x18\x02 \x03(\x04R\n" +
 	"timestamps\"\x15\n" +
-	"\x13StampWritesResponse\"\x87\x01\n" +
+	"\x13StampWritesResponse\"\x9f\x01\n" +
 	"\rSimHostRecord\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x12\n" +
 	"\x04life\x18\x03 \x01(\x04R\x04life\x12\x14\n" +
 	"\x05batch\x18\x04 \x01(\x04R\x05batch\x12\x18\n" +
-	"\atrimmed\x18\x05 \x01(\x04R\atrimmed\"\x84\x01\n" +
+	"\atrimmed\x18\x05 \x01(\x04R\atrimmed\x12\x16\n" +
+	"\x06newest\x18\x06 \x01(\x04R\x06newest\"\x84\x01\n" +
 	"\x0fSimRegionRecord\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x122\n" +

@@ -19,10 +19,6 @@ const (
 	OpCapture = "capture"
 	// OpSubscribe is taking changes from a feed server.
 	OpSubscribe = "subscribe"
-	// OpHandover is one store passing a region to another.
-	OpHandover = "hand over"
-	// OpWrite is writing keys to a simulated store.
-	OpWrite = "write"
 	// OpProfile is taking a profile of a running server.
 	OpProfile = "profile"
 )
@@ -36,8 +32,6 @@ var policy = map[string][]Role{
 	OpRead:      Roles,
 	OpCapture:   {Feed},
 	OpSubscribe: {Subscriber, Feed},
-	OpHandover:  {Store},
-	OpWrite:     {Store},
 
 	"/quarry.v1.MapService/RegisterStore":      {Store},
 	"/quarry.v1.MapService/Report":             {Store},
@@ -64,6 +58,10 @@ var policy = map[string][]Role{
 	"/quarry.v1.FeedService/FeedStatus": Roles,
 	"/quarry.v1.FeedService/Lag":        Roles,
 	"/quarry.v1.FeedService/Relay":      {Feed},
+
+	"/quarry.v1.SimStoreService/Put":    {Store},
+	"/quarry.v1.SimStoreService/Delete": {Store},
+	"/quarry.v1.SimHostService/":        {Store},
 
 	"/grpc.health.v1.Health/":                    Roles,
 	"/grpc.reflection.v1.ServerReflection/":      Roles,

@@ -14,13 +14,14 @@ import (
 // Batch is a set of updates that reach the disk together or not at all. It copies what it is given,
 // and keeps any error for Commit.
 type Batch struct {
+	disk    *Disk
 	batch   *pebble.Batch
 	scratch []byte
 	err     error
 }
 
 // NewBatch returns an empty batch.
-func (d *Disk) NewBatch() *Batch { return &Batch{batch: d.db.NewBatch()} }
+func (d *Disk) NewBatch() *Batch { return &Batch{disk: d, batch: d.db.NewBatch()} }
 
 // Bytes returns the size of the updates so far.
 func (b *Batch) Bytes() int { return b.batch.Len() }
@@ -59,6 +60,8 @@ func (b *Batch) AddVersion(change *region.Change) {
 func (b *Batch) Commit(host *quarryv1.SimHostRecord) error {
 	b.setRecord(hostPrefix, 0, host)
 	if b.err == nil {
+		b.disk.committing.Lock()
+		defer b.disk.committing.Unlock()
 		b.err = b.batch.Commit(pebble.Sync)
 	}
 	return errors.Join(b.err, b.batch.Close())

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,9 @@ const (
 // Disk is an open data folder.
 type Disk struct {
 	db *pebble.DB
+	// committing keeps reads from starting during a commit. Pebble shows a batch before it has
+	// synced it, and a feed must never carry a change that a crash could take back.
+	committing sync.RWMutex
 }
 
 // Open opens or creates the folder of the host with this identity, and returns the record of the

@@ -47,12 +47,12 @@ func TestRecordsSurviveARestartOfTheSameHostOnly(t *testing.T) {
 	require.ErrorContains(t, err, "has format 2")
 }
 
-func show(c *region.Change) string {
+func show(c region.Change) string {
 	return fmt.Sprintf("%x@%d=%x deleted=%t", c.Key, c.Timestamp, c.Value, c.Deleted)
 }
 
-func collect(into *[]string) func(*region.Change) error {
-	return func(c *region.Change) error {
+func collect(into *[]string) func(region.Change) error {
+	return func(c region.Change) error {
 		*into = append(*into, show(c))
 		return nil
 	}
@@ -99,9 +99,9 @@ func TestReadsAgreeWithASortedListAsHistoryIsTrimmed(t *testing.T) {
 			switch {
 			case !keys.Contains(c.Key) || c.Timestamp > upTo:
 			case c.Timestamp > after:
-				wantHistory = append(wantHistory, show(&c))
+				wantHistory = append(wantHistory, show(c))
 			case !replaced && !c.Deleted:
-				wantContents = append(wantContents, show(&c))
+				wantContents = append(wantContents, show(c))
 			}
 		}
 		require.NoError(t, d.History(keys, after, upTo, collect(&history)))

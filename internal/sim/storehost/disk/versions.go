@@ -71,7 +71,9 @@ func (d *Disk) walk(keys region.Range, use func(*cursor) error) error {
 	if len(keys.End) > 0 {
 		bounds.UpperBound = appendVersionKey(nil, keys.End, 0)
 	}
+	d.committing.RLock()
 	it, err := d.db.NewIter(&bounds)
+	d.committing.RUnlock()
 	if err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (c *cursor) at(ts region.Timestamp) []byte {
 
 // History visits the versions with timestamps above after and up to upTo, by key and then by time.
 // A change is valid only during its visit. An error from visit ends the read.
-func (d *Disk) History(keys region.Range, after, upTo region.Timestamp, visit func(*region.Change) error) error {
+func (d *Disk) History(keys region.Range, after, upTo region.Timestamp, visit func(region.Change) error) error {
 	return d.walk(keys, func(c *cursor) error {
 		for found := c.it.First(); c.load(found); {
 			switch ts := c.change.Timestamp; {
@@ -105,7 +107,7 @@ func (d *Disk) History(keys region.Range, after, upTo region.Timestamp, visit fu
 			case ts > upTo:
 				found = c.it.SeekGE(append(c.at(Newest), 0))
 			default:
-				if err := visit(&c.change); err != nil {
+				if err := visit(c.change); err != nil {
 					return err
 				}
 				found = c.it.Next()
@@ -116,13 +118,13 @@ func (d *Disk) History(keys region.Range, after, upTo region.Timestamp, visit fu
 }
 
 // Contents visits, in key order, each key's last version up to at, unless that is a delete.
-func (d *Disk) Contents(keys region.Range, at region.Timestamp, visit func(*region.Change) error) error {
+func (d *Disk) Contents(keys region.Range, at region.Timestamp, visit func(region.Change) error) error {
 	return d.walk(keys, func(c *cursor) error {
 		for found := c.it.First(); c.load(found); found = c.it.SeekGE(append(c.at(Newest), 0)) {
 			if c.change.Timestamp > at || !c.load(c.it.SeekLT(append(c.at(at), 0))) || c.change.Deleted {
 				continue
 			}
-			if err := visit(&c.change); err != nil {
+			if err := visit(c.change); err != nil {
 				return err
 			}
 		}

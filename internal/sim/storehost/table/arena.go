@@ -2,11 +2,8 @@ package table
 
 import "quarry.example/quarry/region"
 
-const (
-	chunkBytes = 256 << 10
-	// grain is what blocks are rounded up to, so that a freed one soon finds a new use.
-	grain = 8
-)
+// chunkBytes holds the longest range. It is small because one live range keeps a whole chunk.
+const chunkBytes = 2 * region.MaxKeyBytes
 
 // keyRef locates a range's two keys, which lie side by side.
 type keyRef struct {
@@ -14,48 +11,52 @@ type keyRef struct {
 	startLen, endLen uint16
 }
 
-func (k keyRef) blockBytes() int {
-	return (int(k.startLen) + int(k.endLen) + grain - 1) / grain * grain
+// arena stores keys in chunks. It never overwrites a key, since unanswered reports refer to them.
+// Instead it lets go of a chunk once all of its ranges are released.
+type arena struct {
+	chunks []chunk
+	vacant []uint32
+	// filling is the chunk that takes new ranges. It counts as one of its own ranges meanwhile.
+	filling uint32
 }
 
-// arena stores keys in large chunks, and reuses freed blocks for keys of the same size.
-type arena struct {
-	chunks [][]byte
-	used   int
-	free   map[int][]keyRef
+type chunk struct {
+	keys   []byte
+	ranges int
 }
 
 func (a *arena) put(keys region.Range) keyRef {
-	ref := keyRef{startLen: uint16(len(keys.Start)), endLen: uint16(len(keys.End))}
-	ref.chunk, ref.offset = a.allocate(ref.blockBytes())
-	stored := a.get(ref)
-	copy(stored.Start, keys.Start)
-	copy(stored.End, keys.End)
+	if len(a.chunks) == 0 || len(a.chunks[a.filling].keys)+len(keys.Start)+len(keys.End) > chunkBytes {
+		a.openChunk()
+	}
+	c := &a.chunks[a.filling]
+	ref := keyRef{chunk: a.filling, offset: uint32(len(c.keys)), startLen: uint16(len(keys.Start)), endLen: uint16(len(keys.End))}
+	c.keys = append(append(c.keys, keys.Start...), keys.End...)
+	c.ranges++
 	return ref
 }
 
-func (a *arena) allocate(size int) (chunk, offset uint32) {
-	if blocks := a.free[size]; len(blocks) > 0 {
-		block := blocks[len(blocks)-1]
-		a.free[size] = blocks[:len(blocks)-1]
-		return block.chunk, block.offset
+func (a *arena) openChunk() {
+	if len(a.chunks) > 0 {
+		a.release(keyRef{chunk: a.filling})
 	}
-	if len(a.chunks) == 0 || a.used+size > chunkBytes {
-		a.chunks, a.used = append(a.chunks, make([]byte, chunkBytes)), 0
+	if last := len(a.vacant) - 1; last >= 0 {
+		a.filling, a.vacant = a.vacant[last], a.vacant[:last]
+	} else {
+		a.filling, a.chunks = uint32(len(a.chunks)), append(a.chunks, chunk{})
 	}
-	a.used += size
-	return uint32(len(a.chunks) - 1), uint32(a.used - size)
+	a.chunks[a.filling] = chunk{keys: make([]byte, 0, chunkBytes), ranges: 1}
 }
 
 func (a *arena) get(ref keyRef) region.Range {
-	block := a.chunks[ref.chunk][ref.offset:]
+	block := a.chunks[ref.chunk].keys[ref.offset:]
 	middle, end := int(ref.startLen), int(ref.startLen)+int(ref.endLen)
 	return region.Range{Start: block[:middle:middle], End: block[middle:end:end]}
 }
 
 func (a *arena) release(ref keyRef) {
-	if a.free == nil {
-		a.free = map[int][]keyRef{}
+	c := &a.chunks[ref.chunk]
+	if c.ranges--; c.ranges == 0 {
+		c.keys, a.vacant = nil, append(a.vacant, ref.chunk)
 	}
-	a.free[ref.blockBytes()] = append(a.free[ref.blockBytes()], ref)
 }

@@ -2,8 +2,8 @@
 // the collector to follow. Unlike the metadata service's tree it judges nothing, and shares no
 // code with it, because it is the truth that the tree is checked against.
 //
-// The caller serialises all calls and keeps the regions from overlapping. A *Row, and the keys
-// returned for it, are valid until the row is removed.
+// The caller serialises all calls and keeps the regions from overlapping. A *Row is valid until
+// it is removed. The keys returned for it stay as they are for good.
 package table
 
 import (
@@ -55,6 +55,8 @@ type Row struct {
 	// Sizing says which distribution the size was drawn from.
 	Sizing uint16
 	State  State
+	// Leaderless says that the region has had no live leader since some moment.
+	Leaderless bool
 
 	slot Slot
 	keys keyRef
@@ -150,6 +152,17 @@ func (t *Table) From(key []byte) iter.Seq[*Row] {
 		t.sought = key
 		t.ordered.Ascend(probe, func(slot Slot) bool { return yield(t.Row(slot)) })
 	}
+}
+
+// Overlaps reports whether some region shares a key with keys.
+func (t *Table) Overlaps(keys region.Range) bool {
+	if t.Find(keys.Start) != nil {
+		return true
+	}
+	for next := range t.From(keys.Start) {
+		return keys.EndsAfter(t.Range(next).Start)
+	}
+	return false
 }
 
 // Len returns the number of regions.

@@ -38,7 +38,7 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 		}
 		low := rng.IntN(cells)
 		high := low + rng.IntN(cells-low)
-		inside := append(cell(low).Start, 0)
+		inside := slices.Concat(cell(low).Start, []byte{0})
 		require.Same(t, model[low], table.Find(inside))
 
 		held := func(rows []*Row) []*Row {
@@ -50,5 +50,5 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 		require.Len(t, held(model[:high+1]), end)
 	}
 	require.LessOrEqual(t, int(table.slots), cells, "slots are reused")
-	require.Less(t, len(table.keys.chunks), 20, "key blocks are reused")
+	require.Less(t, len(table.keys.chunks), cells, "chunks are let go")
 }

@@ -1,0 +1,145 @@
+package storehost
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/storehost/table"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+const (
+	// loadGrain is the least time between two looks at the streams of work.
+	loadGrain = time.Millisecond
+	// stepDraws is the most draws from one stream in one hold of the lock.
+	stepDraws = 1024
+)
+
+// Work counts one load entry's splits, merges, moves or transactions since the host was opened.
+// Work may be offered on one host and done on another, so only the sums over all hosts compare.
+type Work struct {
+	// Offered leaves out what fell due while halted, or on a stopped store.
+	Offered, Done uint64
+}
+
+// load is the state of the workload's streams.
+type load struct {
+	streams []*stream
+	// counts has an element for each of the workload's entries.
+	counts []Work
+	// everLed holds the slots in which the host has led a key. Most of the other hosts' work is
+	// passed over on this alone.
+	everLed  bitset
+	ids      idPool
+	attempts uint64
+	key      []byte
+}
+
+// stream is one load entry that stores carry out.
+type stream struct {
+	*workload.Load
+	index int
+	span  region.Range
+	// shared, picker and next are the same on every host.
+	shared      *rand.Rand
+	picker      *keyspace.Picker
+	next, until time.Duration
+	// extra picks a transaction's further keys.
+	extra  *keyspace.Picker
+	census *census
+}
+
+func (h *Host) openLoad() {
+	w, keys := h.cfg.Workload, h.cfg.Keys
+	h.load = load{counts: make([]Work, len(w.Load)), everLed: make(bitset, keys.Regions()/64+1)}
+	censuses := map[workload.Span]*census{}
+	for i := range w.Load {
+		entry := &w.Load[i]
+		if entry.IsRead() {
+			continue
+		}
+		s := &stream{
+			Load: entry, index: i, span: keys.SpanRange(entry.Span), shared: w.Rand("work", i),
+			picker: keys.NewPicker(&entry.Where), extra: keys.NewPicker(&entry.Where), until: entry.Until(w.Duration),
+		}
+		s.next = entry.From.Duration() + workload.PoissonGap(s.shared, entry.PerSecond)
+		if censuses[entry.Span] == nil {
+			low, high := keys.Slots(entry.Span)
+			censuses[entry.Span] = &census{keys: s.span, total: high - low}
+		}
+		s.census = censuses[entry.Span]
+		h.load.streams = append(h.load.streams, s)
+	}
+}
+
+// Work returns the counts of each of the workload's load entries.
+func (h *Host) Work() []Work {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return append([]Work(nil), h.load.counts...)
+}
+
+// drawWork draws some of the work that is due, and returns when there will be more, or else limit.
+// It draws while halted too, to stay in step with the other hosts.
+func (h *Host) drawWork(now, limit time.Time) time.Time {
+	elapsed := now.Sub(h.clock.zero)
+	for _, s := range h.load.streams {
+		for n := 0; n < stepDraws && s.next <= elapsed && s.next < s.until; n++ {
+			h.draw(s)
+			s.next += workload.PoissonGap(s.shared, s.PerSecond)
+		}
+		switch {
+		case s.next >= s.until:
+		case s.next <= elapsed:
+			limit = time.Time{}
+		case h.clock.zero.Add(max(s.next, elapsed+loadGrain)).Before(limit):
+			limit = h.clock.zero.Add(max(s.next, elapsed+loadGrain))
+		}
+	}
+	return limit
+}
+
+// draw takes a stream's next piece of work, if it is this host's.
+func (h *Host) draw(s *stream) {
+	wanted := h.clock.ticking() && s.next >= h.clock.since
+	if s.Pick == workload.PickUniform {
+		if wanted && h.rng.IntN(max(s.census.total, 1)) < s.census.own(h.table) {
+			h.offer(&task{stream: s, due: s.next}, s.census.random(h.table, h.rng))
+		}
+		return
+	}
+	pick := s.picker.Next(s.shared, s.next)
+	if s.Pick == workload.PickSweep && s.Kind == workload.Merge {
+		// A merge takes two regions, so the region after it is two slots on.
+		low, high := h.cfg.Keys.Slots(s.Span)
+		pick.Slot = low + (pick.Slot-low+(pick.Slot-s.picker.PointStart(pick.Point)+high-low))%(high-low)
+	}
+	if wanted && h.load.everLed.has(pick.Slot) {
+		h.load.key = s.picker.AppendKey(h.load.key[:0], pick)
+		if row := h.table.Find(h.load.key); row != nil {
+			h.offer(&task{stream: s, due: s.next, key: bytes.Clone(h.load.key)}, row)
+		}
+	}
+}
+
+func (h *Host) offer(t *task, row *table.Row) {
+	if h.leaderOf(row).stop == nil {
+		h.load.counts[t.index].Offered++
+		h.perform(t, row)
+	}
+}
+
+func (h *Host) noteLed(keys region.Range) {
+	first, last := h.cfg.Keys.Touched(keys)
+	for slot := first; slot <= last; slot++ {
+		h.load.everLed.add(slot)
+	}
+}
+
+type bitset []uint64
+
+func (b bitset) add(n int)      { b[n/64] |= 1 << (n % 64) }
+func (b bitset) has(n int) bool { return b[n/64]&(1<<(n%64)) != 0 }

@@ -1,0 +1,244 @@
+package storehost
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/sim/storehost/table"
+	"quarry.example/quarry/region"
+)
+
+// A transaction of several keys is run by the host of its first. It registers every key with its
+// owner, takes one timestamp, and gives that to each owner, which then holds and commits its keys by
+// itself. A key that cannot be registered aborts the rest, so nobody waits while holding anything.
+// Only a host that fails between those steps can leave a transaction partly committed.
+
+const (
+	// roundTimeout bounds a round of transactions up to its timestamps.
+	roundTimeout = time.Second
+	// ticketLife is how long an owner waits for a timestamp before it takes the sender for dead.
+	ticketLife = 3 * roundTimeout
+	// maxRoundKeys and maxRoundBytes end a round, so that its messages stay within their limits.
+	maxRoundKeys  = region.MaxBatch
+	maxRoundBytes = region.MaxMessageBytes / 2
+	// maxValueBytes is the longest value that a simulated store takes.
+	maxValueBytes = 1 << 20
+)
+
+// spanning is the state of the transactions of several keys.
+type spanning struct {
+	// gathering is the round that has yet to begin.
+	gathering *round
+	// tickets holds the writes that are registered here and wait for their timestamps.
+	tickets map[uint64]*write
+}
+
+// round is the transactions that go through the steps together, with one message to each owner.
+type round struct {
+	transactions []*transaction
+	keys, bytes  int
+}
+
+type transaction struct {
+	task      *task
+	writes    []*quarryv1.SimOpenWrite
+	failed    bool
+	timestamp region.Timestamp
+}
+
+// share is the part of a round that one host owns.
+type share struct {
+	store   uint64
+	writes  []*quarryv1.SimOpenWrite
+	parents []*transaction
+	tickets []uint64
+}
+
+func (h *Host) transact(t *task, row *table.Row) {
+	key := t.key
+	if key == nil {
+		key = h.keyIn(t, row)
+	}
+	first := &write{Change: h.drawChange(t, key), hold: t.HoldMillis.Millis(h.rng), credit: uint32(t.index + 1)}
+	if count := min(t.Batch.Int(h.rng), maxRoundKeys); count > 1 {
+		h.gather(t, first, count)
+	} else {
+		// A host with too many open writes leaves the work undone, which voids the run.
+		_ = h.beginAlone(first, row)
+	}
+}
+
+// drawChange makes a value of one random word, repeated, which keeps the host's compactions small.
+func (h *Host) drawChange(t *task, key []byte) region.Change {
+	if h.chance(t.DeleteFraction) {
+		return region.Change{Key: key, Deleted: true}
+	}
+	var word [8]byte
+	binary.BigEndian.PutUint64(word[:], h.rng.Uint64())
+	length := min(t.ValueBytes.Int(h.rng), maxValueBytes)
+	return region.Change{Key: key, Value: bytes.Repeat(word[:], length/len(word)+1)[:length]}
+}
+
+// gather draws a transaction's further keys and adds it to the next round.
+func (h *Host) gather(t *task, first *write, count int) {
+	first.txn = h.newNumber()
+	txn := &transaction{task: t, writes: []*quarryv1.SimOpenWrite{writeToProto(first)}}
+	seen, size := map[string]bool{string(first.Key): true}, first.bytes()
+	for range count - 1 {
+		key := t.extra.AppendKey(nil, t.extra.Next(h.rng, time.Since(h.clock.zero)))
+		if seen[string(key)] || size > maxRoundBytes {
+			continue
+		}
+		w := &write{Change: h.drawChange(t, key), hold: first.hold, txn: first.txn}
+		seen[string(key)], size, txn.writes = true, size+w.bytes(), append(txn.writes, writeToProto(w))
+	}
+	r := h.writes.spanning.gathering
+	if r == nil || r.keys+len(txn.writes) > maxRoundKeys || r.bytes+size > maxRoundBytes {
+		r = &round{}
+		h.writes.spanning.gathering = r
+		h.background(func() { h.runRound(r) })
+	}
+	r.transactions, r.keys, r.bytes = append(r.transactions, txn), r.keys+len(txn.writes), r.bytes+size
+}
+
+func (h *Host) runRound(r *round) {
+	h.pause(stampGap)
+	h.locked(func() {
+		if h.writes.spanning.gathering == r {
+			h.writes.spanning.gathering = nil
+		}
+	})
+	ctx, cancel := context.WithTimeout(h.ctx, roundTimeout)
+	defer cancel()
+	shares := h.divide(ctx, r)
+	eachShare(shares, func(s *share) { h.openShare(ctx, s) })
+	for _, s := range shares {
+		for i, txn := range s.parents {
+			txn.failed = txn.failed || i >= len(s.tickets) || s.tickets[i] == 0
+		}
+	}
+	first, err := h.cfg.Client.Timestamps(ctx, uint64(len(r.transactions)))
+	for i, txn := range r.transactions {
+		if txn.failed = txn.failed || err != nil; !txn.failed {
+			txn.timestamp = first + region.Timestamp(i)
+		}
+	}
+	eachShare(shares, h.stampShare)
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, txn := range r.transactions {
+		if txn.failed {
+			h.redraw(txn.task)
+		}
+	}
+}
+
+// divide asks the map who leads each key of a round. A transaction with a key that nobody does fails.
+func (h *Host) divide(ctx context.Context, r *round) map[int]*share {
+	var queries []region.Query
+	for _, txn := range r.transactions {
+		for _, w := range txn.writes {
+			queries = append(queries, region.Query{Key: w.GetVersion().GetKey()})
+		}
+	}
+	spans, err := h.cfg.Client.Lookup(ctx, queries)
+	shares := map[int]*share{}
+	for _, txn := range r.transactions {
+		if txn.failed = err != nil; txn.failed {
+			continue
+		}
+		own := spans[:len(txn.writes)]
+		spans = spans[len(own):]
+		if txn.failed = slices.ContainsFunc(own, func(s region.Span) bool { return s.IsGap() }); txn.failed {
+			continue
+		}
+		for i, w := range txn.writes {
+			host := h.cfg.Keys.HostOf(own[i].Leader)
+			if shares[host] == nil {
+				shares[host] = &share{store: own[i].Leader}
+			}
+			shares[host].writes, shares[host].parents = append(shares[host].writes, w), append(shares[host].parents, txn)
+		}
+	}
+	return shares
+}
+
+func eachShare(shares map[int]*share, do func(*share)) {
+	var calls sync.WaitGroup
+	for _, s := range shares {
+		calls.Go(func() { do(s) })
+	}
+	calls.Wait()
+}
+
+func (h *Host) openShare(ctx context.Context, s *share) {
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	// A failure leaves the share without tickets.
+	response, _ := call(ctx, h.peers, s.store, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
+	s.tickets = response.GetTickets()
+}
+
+func (h *Host) stampShare(s *share) {
+	if len(s.tickets) != len(s.parents) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, ticketLife)
+	defer cancel()
+	request := &quarryv1.StampWritesRequest{Tickets: s.tickets}
+	for _, txn := range s.parents {
+		request.Timestamps = append(request.Timestamps, uint64(txn.timestamp))
+	}
+	// An owner that does not hear lets the tickets run out.
+	_, _ = call(ctx, h.peers, s.store, quarryv1.SimHostServiceClient.StampWrites, request)
+}
+
+func (s hostService) OpenWrites(_ context.Context, request *quarryv1.OpenWritesRequest) (*quarryv1.OpenWritesResponse, error) {
+	h := s.host
+	tickets := make([]uint64, len(request.GetWrites()))
+	for i, message := range request.GetWrites() {
+		w := writeFromProto(message)
+		w.Timestamp = 0
+		h.locked(func() {
+			if len(w.Value) <= maxValueBytes && h.begin(w, h.table.Find(w.Key)) == nil {
+				tickets[i] = h.newNumber()
+				h.writes.spanning.tickets[tickets[i]] = w
+			}
+		})
+	}
+	time.AfterFunc(ticketLife, func() { h.redeem(tickets, make([]uint64, len(tickets))) })
+	return &quarryv1.OpenWritesResponse{Tickets: tickets}, nil
+}
+
+func (s hostService) StampWrites(_ context.Context, request *quarryv1.StampWritesRequest) (*quarryv1.StampWritesResponse, error) {
+	if len(request.GetTickets()) != len(request.GetTimestamps()) {
+		return nil, refusal.Invalid.Because("each ticket needs one timestamp")
+	}
+	s.host.redeem(request.GetTickets(), request.GetTimestamps())
+	return &quarryv1.StampWritesResponse{}, nil
+}
+
+// redeem stamps or aborts the writes that still hold these tickets.
+func (h *Host) redeem(tickets, timestamps []uint64) {
+	for i, ticket := range tickets {
+		h.locked(func() {
+			w := h.writes.spanning.tickets[ticket]
+			if w == nil || h.ctx.Err() != nil {
+				return
+			}
+			delete(h.writes.spanning.tickets, ticket)
+			if ts := region.Timestamp(timestamps[i]); ts > w.after {
+				h.stamp(w, ts, time.Now())
+			} else {
+				h.abort(w)
+			}
+		})
+	}
+}
