@@ -118,7 +118,12 @@ func (h *history) request(w window, widens bool) *round {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &round{window: w, widens: widens, waiters: 1, cancel: cancel, done: make(chan struct{})}
 	h.pending = append(h.pending, r)
-	h.running.Go(func() { h.run(ctx, r) })
+	gather := gatherTime
+	// Those who go on from a finished round have been gathered already.
+	if slices.ContainsFunc(h.finished, func(before *round) bool { return before.through == w.after }) {
+		gather = 0
+	}
+	h.running.Go(func() { h.run(ctx, r, gather) })
 	return r
 }
 
@@ -143,9 +148,9 @@ func (h *history) leave(r *round) {
 	}
 }
 
-func (h *history) run(ctx context.Context, r *round) {
+func (h *history) run(ctx context.Context, r *round, gather time.Duration) {
 	defer close(r.done)
-	sleep(ctx, gatherTime)
+	sleep(ctx, gather)
 	if r.err = h.turns.Acquire(ctx, 1); r.err != nil {
 		return
 	}
@@ -196,7 +201,7 @@ func (h *history) keep(r *round) {
 	for _, other := range h.finished {
 		held += other.size
 	}
-	for len(h.finished) > 0 && held > roundsKept*max(h.roundBytes, roundOverhead) {
+	for len(h.finished) > 0 && held > roundsKept*h.roundBytes {
 		held -= h.finished[0].size
 		h.finished = slices.Delete(h.finished, 0, 1)
 	}

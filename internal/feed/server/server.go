@@ -115,7 +115,7 @@ func Listen(config Config) (*Server, error) {
 		spans: newSpans(), contentsTurns: semaphore.NewWeighted(contentsReaders), subscribers: map[*subscriber]struct{}{},
 		history: &history{
 			stores: config.Stores, turns: semaphore.NewWeighted(historyReaders),
-			roundBytes: int(min(config.Limits.MemoryBytes, DefaultMemoryBytes) / (roundsKept + 2*historyReaders)),
+			roundBytes: max(int(min(config.Limits.MemoryBytes, DefaultMemoryBytes)/(roundsKept+2*historyReaders)), roundOverhead),
 		},
 	}
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
