@@ -1,0 +1,142 @@
+package capture
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/frontier"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+func TestCapturesHistoryThenLiveChangesThroughMoves(t *testing.T) {
+	c, rng := newTestCluster(t, 5, 50), rand.New(rand.NewPCG(1, 0))
+	c.put(3, "before the start")
+	after := c.tick()
+	c.put(3, "history")
+	r := startCapture(t, c, after)
+	for step := range 2000 {
+		commit := c.open(rng.IntN(50), [][]byte{nil, {}, []byte("value"), make([]byte, 5000)}[rng.IntN(4)])
+		c.move(rng.IntN(50))
+		if now := c.tick(); step%400 == 0 {
+			r.await(func() bool { return r.Stats().Resolved >= now-2 })
+		}
+		commit()
+	}
+	now := c.tick()
+	require.Equal(t, c.between(region.Range{}, after, now), r.through(now))
+	require.Equal(t, 5, r.Stats().Connected)
+	require.Zero(t, r.Stats().Disconnects)
+}
+
+func TestHeldWriteDelaysOnlyTheWatchesThatCoverIt(t *testing.T) {
+	c := newTestCluster(t, 2, 10)
+	r := startCapture(t, c, c.tick())
+	covering, beside := r.Watch(c.regions(0, 5)), r.Watch(c.regions(5, 10))
+	defer r.Unwatch(beside)
+	commit := c.open(4, []byte("held"))
+	now := c.tick()
+	r.await(func() bool {
+		return beside.Resolved() == now && r.Holders(region.Range{}, 1)[0].Cause == frontier.OpenWrite
+	})
+	require.Less(t, covering.Resolved(), now-1)
+	commit()
+	r.await(func() bool { return covering.Resolved() == now })
+}
+
+func TestFollowsStoresThatRestartElsewhere(t *testing.T) {
+	c := newTestCluster(t, 3, 30)
+	r := startCapture(t, c, 1)
+	r.through(c.tick())
+	c.stop()
+	r.await(func() bool { return r.Stats().Connected == 0 })
+	require.Equal(t, frontier.Disconnected, r.Holders(region.Range{}, 1)[0].Cause)
+
+	missed := c.put(7, "while disconnected")
+	c.start()
+	stores, _ := c.Stores(t.Context())
+	c.updates <- client.MapUpdate{Stores: stores}
+	require.Equal(t, []region.Change{missed}, r.through(c.tick()))
+}
+
+func TestReconnectsToAStoreThatIsReplaced(t *testing.T) {
+	c := newTestCluster(t, 1, 1)
+	r := startCapture(t, c, 1)
+	r.through(c.tick())
+	c.stores[0] = storefeed.New(1, c)
+	require.NoError(t, c.stores[0].Adopt(storefeed.Handover{}))
+	missed := c.put(0, "before it is served")
+	c.server.Add(c.stores[0])
+	require.Equal(t, []region.Change{missed}, r.through(c.tick()))
+}
+
+func TestDiscardedHistoryIsAnErrorAndNotAGap(t *testing.T) {
+	c := newTestCluster(t, 2, 10)
+	c.discarded = c.put(1, "gone").Timestamp
+	r := startCapture(t, c, 1)
+	require.ErrorIs(t, <-r.ended, refusal.Expired)
+	require.Less(t, r.Advance(), c.discarded)
+}
+
+func TestStoreSaysWhyItRefuses(t *testing.T) {
+	c := newTestCluster(t, 1, 1)
+	for hello, reason := range map[[2]uint64]error{{testClusterID + 1, 1}: refusal.WrongCluster, {testClusterID, 2}: refusal.NotFound} {
+		conn, err := dial(t.Context(), otherCluster{c, hello[0]}, nil, hello[1], c.address)
+		require.NoError(t, err)
+		frames, err := wire.NewFrameReader(conn).Next()
+		require.NoError(t, err)
+		require.ErrorIs(t, new(storewire.Message).Decode(frames[0]), reason)
+		require.NoError(t, conn.Close())
+	}
+}
+
+type otherCluster struct {
+	Cluster
+	id uint64
+}
+
+func (o otherCluster) ClusterID() uint64 { return o.id }
+
+// BenchmarkStart times a new capture becoming current with 600 stores and 2 million regions. It
+// then reports the CPU that idling costs, the stores' share included.
+func BenchmarkStart(b *testing.B) {
+	c := newTestCluster(b, 600, 2_000_000)
+	heap, now := heapBytes(), c.tick()
+	var r *running
+	for b.Loop() {
+		r = startCapture(b, c, 1)
+		r.through(now)
+	}
+	b.ReportMetric(float64(heapBytes()-heap)/2_000_000/float64(b.N), "B/region")
+
+	began, used := time.Now(), cpuTime(b)
+	for i := range 500 {
+		if time.Sleep(storefeed.TickInterval / 10); i%10 == 0 {
+			c.tick()
+		}
+		r.Advance()
+	}
+	b.ReportMetric(float64(cpuTime(b)-used)/float64(time.Since(began))/float64(b.N), "idle-cores")
+}
+
+func heapBytes() uint64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return memory.HeapAlloc
+}
+
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,242 @@
+package capture
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sort"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+const testClusterID = 42
+
+// testCluster is real stores on loopback sockets, and a stand-in for the metadata service. The
+// stores share one history, and region i holds the keys that start with keyOf(i).
+type testCluster struct {
+	tb      testing.TB
+	updates chan client.MapUpdate
+
+	mu      sync.RWMutex
+	clock   region.Timestamp
+	server  *storefeed.Server
+	stop    context.CancelFunc
+	address string
+	stores  []*storefeed.Store
+	leaders []uint16 // indexes of stores
+	history []region.Change
+	// discarded is the timestamp through which history is gone.
+	discarded region.Timestamp
+	// onYield, if set, is called for each change that a store reads.
+	onYield func(region.Change)
+}
+
+func keyOf(i int) []byte { return fmt.Appendf(nil, "tablespace/%09d/..........", i) }
+
+func newTestCluster(tb testing.TB, stores, regions int) *testCluster {
+	c := &testCluster{tb: tb, updates: make(chan client.MapUpdate), clock: 1, stores: make([]*storefeed.Store, stores)}
+	for i := range regions {
+		c.leaders = append(c.leaders, uint16(uint64(i)*2654435761>>8%uint64(stores)))
+	}
+	c.start()
+	return c
+}
+
+// start brings up all the stores afresh, at a new address.
+func (c *testCluster) start() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.server = storefeed.NewServer(testClusterID)
+	for i := range c.stores {
+		c.stores[i] = storefeed.New(uint64(i+1), c)
+		c.server.Add(c.stores[i])
+	}
+	for i, leader := range c.leaders {
+		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1)}))
+	}
+	ctx, stop := context.WithCancel(c.tb.Context())
+	address, err := c.server.Listen(ctx, "127.0.0.1:0", nil)
+	require.NoError(c.tb, err)
+	c.address, c.stop = address, stop
+}
+
+func (c *testCluster) regions(from, to int) (keys region.Range) {
+	if from > 0 {
+		keys.Start = keyOf(from)
+	}
+	if to < len(c.leaders) {
+		keys.End = keyOf(to)
+	}
+	return keys
+}
+
+func (c *testCluster) tick() region.Timestamp {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.clock++
+	for _, store := range c.stores {
+		store.Tick(c.clock)
+	}
+	return c.clock
+}
+
+// open begins a write to a region's first key, and returns its commit. A nil value is a delete.
+func (c *testCluster) open(i int, value []byte) (commit func() region.Change) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.clock++
+	change := region.Change{Key: keyOf(i), Value: value, Deleted: value == nil, Timestamp: c.clock}
+	require.NoError(c.tb, c.stores[c.leaders[i]].Begin(uint64(change.Timestamp), change.Key))
+	require.NoError(c.tb, c.stores[c.leaders[i]].Stamp(uint64(change.Timestamp), change.Key, change.Timestamp))
+	return func() region.Change {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		at := sort.Search(len(c.history), func(j int) bool { return bytes.Compare(c.history[j].Key, change.Key) > 0 })
+		c.history = slices.Insert(c.history, at, change)
+		require.NoError(c.tb, c.stores[c.leaders[i]].Commit(uint64(change.Timestamp), change))
+		return change
+	}
+}
+
+func (c *testCluster) put(i int, value string) region.Change { return c.open(i, []byte(value))() }
+
+// move hands a region to the next store.
+func (c *testCluster) move(i int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	handover := c.stores[c.leaders[i]].Release(c.regions(i, i+1))
+	c.leaders[i] = (c.leaders[i] + 1) % uint16(len(c.stores))
+	require.NoError(c.tb, c.stores[c.leaders[i]].Adopt(handover))
+}
+
+func (c *testCluster) between(keys region.Range, after, through region.Timestamp) (found []region.Change) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, change := range c.history {
+		if keys.Contains(change.Key) && after < change.Timestamp && change.Timestamp <= through {
+			found = append(found, change)
+		}
+	}
+	return found
+}
+
+func (c *testCluster) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	for _, change := range c.between(keys, after, through) {
+		if change.Timestamp <= c.discarded {
+			return fmt.Errorf("compacted: %w", storefeed.ErrExpired)
+		}
+		if c.onYield != nil {
+			c.onYield(change)
+		}
+		if err := yield(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
+	changes := c.between(keys, 0, at)
+	for i, change := range changes {
+		if change.Deleted || i+1 < len(changes) && bytes.Equal(changes[i+1].Key, change.Key) {
+			continue
+		}
+		if err := yield(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) ClusterID() uint64 { return testClusterID }
+
+func (c *testCluster) Stores(context.Context) (stores []client.Store, _ error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for i := range c.stores {
+		stores = append(stores, client.Store{ID: uint64(i + 1), Address: c.address})
+	}
+	return stores, nil
+}
+
+func (c *testCluster) WatchMap(ctx context.Context, _ client.MapWatch, apply func(client.MapUpdate) error) error {
+	for {
+		select {
+		case update := <-c.updates:
+			if err := apply(update); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *testCluster) ScanPage(_ context.Context, keys region.Range, _ region.Filter, limit int) (page client.Page, _ error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	i := sort.Search(len(c.leaders), func(i int) bool { return c.regions(i, i+1).EndsAfter(keys.Start) })
+	for ; i < len(c.leaders) && len(page.Spans) < limit; i++ {
+		r := region.Region{ID: uint64(i + 1), Range: c.regions(i, i+1), Leader: uint64(c.leaders[i]) + 1}
+		if !r.Range.Overlaps(keys) {
+			break
+		}
+		page.Spans = append(page.Spans, region.Span{Region: r})
+	}
+	return page, nil
+}
+
+// running is a Capture, and the first delivery of each of its changes.
+type running struct {
+	*Capture
+	tb     testing.TB
+	ended  chan error
+	mu     sync.Mutex
+	firsts []region.Change
+}
+
+func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *running {
+	r := &running{tb: tb, ended: make(chan error, 1)}
+	seen := map[region.Timestamp]bool{}
+	r.Capture = New(Config{Cluster: cluster, Logger: slog.New(slog.DiscardHandler), After: after, OnChanges: func(changes []region.Change) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for i := range changes {
+			if !seen[changes[i].Timestamp] {
+				seen[changes[i].Timestamp], r.firsts = true, append(r.firsts, cloned(&changes[i]))
+			}
+		}
+	}})
+	var stopped sync.WaitGroup
+	stopped.Go(func() { r.ended <- r.Run(tb.Context()) })
+	tb.Cleanup(stopped.Wait)
+	return r
+}
+
+func cloned(c *region.Change) region.Change {
+	return region.Change{Key: bytes.Clone(c.Key), Value: bytes.Clone(c.Value), Timestamp: c.Timestamp, Deleted: c.Deleted}
+}
+
+func (r *running) await(condition func() bool) {
+	r.tb.Helper()
+	require.Eventually(r.tb, func() bool { r.Advance(); return condition() }, time.Minute, 2*time.Millisecond)
+}
+
+// through waits for the whole keyspace to be resolved, and returns the changes by key, each key's
+// in order of arrival.
+func (r *running) through(resolved region.Timestamp) []region.Change {
+	r.tb.Helper()
+	r.await(func() bool { return r.Stats().Resolved >= resolved })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.SortedStableFunc(slices.Values(r.firsts), func(a, b region.Change) int { return bytes.Compare(a.Key, b.Key) })
+}

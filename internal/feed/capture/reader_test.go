@@ -1,0 +1,144 @@
+package capture
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/region"
+)
+
+func newTestReader(tb testing.TB, cluster Cluster) *Reader {
+	r := NewReader(cluster, nil)
+	tb.Cleanup(r.Close)
+	return r
+}
+
+func collect(into *[]region.Change) func(*region.Change) error {
+	return func(change *region.Change) error {
+		*into = append(*into, cloned(change))
+		return nil
+	}
+}
+
+func TestHistoryIsExactAndInKeyOrder(t *testing.T) {
+	c := newTestCluster(t, 7, 600)
+	for i := range 1500 {
+		c.put(i*37%600, "value")
+	}
+	now, r := c.tick(), newTestReader(t, c)
+	inside := region.Range{Start: append(keyOf(10), 0), End: append(keyOf(500), 0)}
+	for _, keys := range []region.Range{{}, c.regions(3, 4), inside} {
+		var got []region.Change
+		require.NoError(t, r.History(t.Context(), keys, 100, now-100, collect(&got)))
+		require.Equal(t, c.between(keys, 100, now-100), got)
+	}
+}
+
+func TestContentsAtATimestamp(t *testing.T) {
+	c := newTestCluster(t, 3, 10)
+	c.put(1, "overwritten")
+	c.put(5, "deleted")
+	want := []region.Change{c.put(1, "kept"), c.put(9, "kept")}
+	c.open(5, nil)()
+	at := c.tick()
+	c.put(9, "too late")
+	var got []region.Change
+	require.NoError(t, newTestReader(t, c).Contents(t.Context(), region.Range{}, at, collect(&got)))
+	require.Equal(t, want, got)
+}
+
+// onRetry calls a function when a read asks the map for one region, as it does after a failure.
+type onRetry struct {
+	Cluster
+	call func()
+}
+
+func (o onRetry) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
+	if limit == 1 {
+		o.call()
+	}
+	return o.Cluster.ScanPage(ctx, keys, filter, limit)
+}
+
+func TestHistoryWaitsForAnOpenWrite(t *testing.T) {
+	c := newTestCluster(t, 3, 10)
+	commit := c.open(4, []byte("held"))
+	c.put(8, "later")
+	now := c.tick()
+	r := newTestReader(t, onRetry{c, sync.OnceFunc(func() { commit() })})
+	var got []region.Change
+	require.NoError(t, r.History(t.Context(), region.Range{}, 0, now, collect(&got)))
+	require.Len(t, got, 2)
+}
+
+func TestHistoryOfARegionThatMovesInMidRead(t *testing.T) {
+	c := newTestCluster(t, 3, 10)
+	for range 10 {
+		c.open(4, make([]byte, 40_000))()
+	}
+	var reads atomic.Int64
+	c.onYield = func(region.Change) {
+		if reads.Add(1) == 6 {
+			c.move(4)
+		}
+	}
+	now := c.tick()
+	var got []region.Change
+	require.NoError(t, newTestReader(t, c).History(t.Context(), region.Range{}, 0, now, collect(&got)))
+	require.Equal(t, c.between(region.Range{}, 0, now), got)
+	require.Greater(t, reads.Load(), int64(10))
+}
+
+func TestHistoryAfterTheStoresRestart(t *testing.T) {
+	c := newTestCluster(t, 3, 10)
+	want, r := []region.Change{c.put(2, "value")}, newTestReader(t, c)
+	for range 2 {
+		var got []region.Change
+		require.NoError(t, r.History(t.Context(), region.Range{}, 0, c.tick(), collect(&got)))
+		require.Equal(t, want, got)
+		c.stop()
+		c.start()
+	}
+}
+
+func TestStalledReadDoesNotHoldUpAnother(t *testing.T) {
+	c := newTestCluster(t, 1, 2)
+	for range 20 {
+		c.open(0, make([]byte, 1<<20))()
+	}
+	now, r, enough := c.tick(), newTestReader(t, c), errors.New("enough")
+	var got []region.Change
+	require.ErrorIs(t, r.History(t.Context(), region.Range{}, 0, now, func(*region.Change) error {
+		require.NoError(t, r.History(t.Context(), region.Range{}, 0, now, collect(&got)))
+		return enough
+	}), enough)
+	require.Len(t, got, 20)
+}
+
+func TestReadsThatCannotSucceed(t *testing.T) {
+	c := newTestCluster(t, 2, 10)
+	c.discarded = c.put(6, "gone").Timestamp
+	ctx, cancel := context.WithCancel(t.Context())
+	now, r := c.tick(), newTestReader(t, onRetry{c, cancel})
+	var got []region.Change
+	require.ErrorIs(t, r.History(ctx, region.Range{}, 0, now, collect(&got)), refusal.Expired)
+	require.ErrorIs(t, r.History(ctx, c.regions(5, 4), 0, now, collect(&got)), refusal.Invalid)
+	require.ErrorIs(t, r.Contents(ctx, region.Range{}, now+1, collect(&got)), context.Canceled)
+	require.Empty(t, got)
+}
+
+// BenchmarkHistory times reading an empty history from 2 million regions on 600 stores.
+func BenchmarkHistory(b *testing.B) {
+	c := newTestCluster(b, 600, 2_000_000)
+	now, r := c.tick(), newTestReader(b, c)
+	for b.Loop() {
+		require.NoError(b, r.History(b.Context(), region.Range{}, 0, now, collect(nil)))
+	}
+}

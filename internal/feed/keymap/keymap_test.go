@@ -1,0 +1,99 @@
+package keymap
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+)
+
+// cells is how many stretches the model tells apart: enough for a few dozen leaves.
+const cells = 1500
+
+func cellKey(i int) []byte {
+	if i == 0 || i == cells {
+		return nil
+	}
+	return fmt.Appendf(nil, "%04d%.*s", i, i%7, "padding")
+}
+
+func cellRange(from, to int) region.Range {
+	return region.Range{Start: cellKey(from), End: cellKey(to)}
+}
+
+func randomCells(rng *rand.Rand, longest int) (from, to int) {
+	from = rng.IntN(cells)
+	return from, min(cells, from+1+rng.IntN(longest))
+}
+
+func TestMapMatchesAnArray(t *testing.T) {
+	for seed := range uint64(20) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		var model [cells]int
+		var observed [4]int
+		m := New(0, func(value, delta int) { observed[value] += delta })
+		for step := range 3000 {
+			longest := 3
+			if step%500 == 499 {
+				longest = cells
+			}
+			from, to := randomCells(rng, longest)
+			shift, values := rng.IntN(4), 1+rng.IntN(4)
+			change := func(value int) int { return (value + shift) % values }
+			m.Update(cellRange(from, to), change)
+			for i := from; i < to; i++ {
+				model[i] = change(model[i])
+			}
+			if step%50 == 49 {
+				require.Equal(t, observed, checkPieces(t, m, &model, 0, cells), "seed %d", seed)
+				from, to = randomCells(rng, cells)
+				checkPieces(t, m, &model, from, to)
+			}
+		}
+	}
+}
+
+// checkPieces compares a stretch of the map with the model, and counts its pieces by value.
+func checkPieces(t *testing.T, m *Map[int], model *[cells]int, from, to int) (counts [4]int) {
+	t.Helper()
+	at, total := from, 0
+	for keys, value := range m.Pieces(cellRange(from, to)) {
+		start := at
+		for at < to && model[at] == value {
+			at++
+		}
+		if at == start || !keys.Equal(cellRange(start, at)) || m.At(append(cellKey(start), 0)) != value {
+			t.Fatalf("piece %q = %d, but the model has cells %d to %d", keys, value, start, at)
+		}
+		counts[value]++
+		total++
+	}
+	require.Equal(t, to, at)
+	require.Equal(t, total, m.Count(cellRange(from, to)))
+	return counts
+}
+
+func TestReturnedKeysOutliveChanges(t *testing.T) {
+	m := New(false, nil)
+	m.Set(cellRange(700, 701), true)
+	var kept []region.Range
+	for keys := range m.Pieces(region.Range{}) {
+		kept = append(kept, keys)
+	}
+	m.Set(region.Range{}, false)
+	for i := 0; i < cells; i += 2 {
+		m.Set(cellRange(i, i+1), true)
+	}
+	require.Equal(t, []region.Range{cellRange(700, 701), cellRange(701, cells)}, kept[1:])
+}
+
+func TestPointHoldsOneKey(t *testing.T) {
+	for _, key := range []string{"", "k", "k\x00", "k\xff"} {
+		point := Point([]byte(key))
+		require.True(t, point.Contains([]byte(key)))
+		require.False(t, point.Contains([]byte(key+"\x00")))
+	}
+}
