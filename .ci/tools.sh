@@ -17,6 +17,8 @@ install_tools() {
   for tool in "${go_tools[@]}"; do
     go install "$tool"
   done
+  npm --prefix examples/typescript ci --ignore-scripts --no-audit --no-fund
+  npm --prefix test/browser ci --ignore-scripts --no-audit --no-fund
   for program in chromium curl promtool shellcheck; do
     command -v "$program" >/dev/null || missing+=("$program")
   done

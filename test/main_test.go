@@ -22,10 +22,14 @@ import (
 const patience = 2 * time.Minute
 
 func TestMain(m *testing.M) {
-	if localcluster.IsChild() || filepath.Base(os.Args[0]) == "quarry" {
+	switch {
+	case os.Getenv(inDocs) != "":
+		os.Exit(runFromDocs(os.Args[1:]))
+	case localcluster.IsChild() || filepath.Base(os.Args[0]) == "quarry":
 		os.Exit(cli.Main(os.Args[1:]))
+	default:
+		os.Exit(m.Run())
 	}
-	os.Exit(m.Run())
 }
 
 type cluster struct {

@@ -1,0 +1,93 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/cli"
+)
+
+// inDocs is set for the quarry commands that come from the docs.
+const inDocs = "RUN_FROM_DOCS"
+
+// runFromDocs is quarry, but for pressing Ctrl-C on commands that would run for long or for ever.
+func runFromDocs(args []string) int {
+	switch args[0] {
+	case "watch":
+		time.AfterFunc(2*time.Second, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGINT) })
+	case "up", "sim":
+		// These have tests of their own, at a size that suits a test. Here only their flags are checked.
+		ended, cancel := context.WithCancel(context.Background())
+		cancel()
+		if code := cli.Run(ended, args, os.Stdout, os.Stderr); code == 2 {
+			return code
+		}
+		return 0
+	}
+	return cli.Main(args)
+}
+
+// preamble stands in for the go command: CI builds and tests anyway.
+const preamble = `set -euxo pipefail
+go() { if [ "$1 $2" = "run ./cmd/quarry" ]; then quarry "${@:3}"; fi; }
+`
+
+var (
+	shellBlock   = regexp.MustCompile("(?s)```sh\n(.*?)```")
+	otherProgram = regexp.MustCompile(`\b(curl|grpcurl|jq)\b`)
+)
+
+// script joins a page's sh blocks, but for those that use a program which is not installed.
+func script(t *testing.T, page string) string {
+	text, err := os.ReadFile(page)
+	require.NoError(t, err)
+	var blocks strings.Builder
+	for _, block := range shellBlock.FindAllStringSubmatch(string(text), -1) {
+		if program := otherProgram.FindString(block[1]); program != "" {
+			if _, err := exec.LookPath(program); err != nil {
+				t.Logf("leaving out a block: %v", err)
+				continue
+			}
+		}
+		blocks.WriteString(block[1])
+	}
+	return blocks.String()
+}
+
+func runScript(t *testing.T, script string, env ...string) {
+	dir := t.TempDir()
+	// Servers in the background would hold a pipe open.
+	log, err := os.Create(filepath.Join(dir, "shell.log"))
+	require.NoError(t, err)
+	defer log.Close()
+	shell := command(t, dir, "bash", "-c", preamble+script)
+	shell.Env = append(append(shell.Env, env...), inDocs+"=1")
+	shell.Stdout, shell.Stderr = log, log
+	require.NoError(t, shell.Start())
+	defer func() { _ = shell.Cancel() }()
+	err = shell.Wait()
+	printed, _ := os.ReadFile(log.Name())
+	require.NoError(t, err, "%s", printed)
+}
+
+const operationsPage = "../docs/operations.md"
+
+func TestTheOperationsManual(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a loopback address of its own, to stay clear of any cluster on the manual's ports")
+	}
+	own := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+	runScript(t, strings.ReplaceAll(script(t, operationsPage), "127.0.0.1", own))
+}

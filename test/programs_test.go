@@ -1,0 +1,105 @@
+package test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// command prepares a program that finds this test binary on its PATH as quarry. It runs in a
+// process group of its own, which is killed at the end of the test, or once patience runs out.
+func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
+	t.Helper()
+	self, err := os.Executable()
+	require.NoError(t, err)
+	bin := t.TempDir()
+	require.NoError(t, os.Symlink(self, filepath.Join(bin, "quarry")))
+	if program == "quarry" {
+		program = filepath.Join(bin, program)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
+	cmd.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
+	t.Cleanup(func() {
+		cancel()
+		if cmd.Process != nil && cmd.ProcessState == nil {
+			_ = cmd.Wait()
+		}
+	})
+	return cmd
+}
+
+func output(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	printed, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%s:\n%s", cmd, printed)
+	return string(printed)
+}
+
+// follow starts a program, and returns a function that reads its output up to a line with some text.
+func follow(t *testing.T, cmd *exec.Cmd) (until func(text string) (line string)) {
+	t.Helper()
+	stdout, err := cmd.StdoutPipe()
+	require.NoError(t, err)
+	cmd.Stderr = cmd.Stdout
+	require.NoError(t, cmd.Start())
+	lines := bufio.NewScanner(stdout)
+	return func(text string) string {
+		t.Helper()
+		var skipped []string
+		for lines.Scan() {
+			if strings.Contains(lines.Text(), text) {
+				return lines.Text()
+			}
+			skipped = append(skipped, lines.Text())
+		}
+		t.Fatalf("%s ended without printing %q:\n%s", cmd, text, strings.Join(skipped[max(0, len(skipped)-60):], "\n"))
+		return ""
+	}
+}
+
+// demo is a running "quarry up".
+type demo struct {
+	Endpoints, Feeds []string
+	Dashboard, TLS   string
+
+	cmd   *exec.Cmd
+	tmp   string
+	until func(string) string
+}
+
+func startUp(t *testing.T, program string, flags ...string) *demo {
+	t.Helper()
+	d := &demo{tmp: t.TempDir()}
+	d.cmd = command(t, d.tmp, program, append([]string{"up", "--json"}, flags...)...)
+	// The demo sizes its load to the cores it may use, and other tests are running too.
+	d.cmd.Env = append(d.cmd.Env, "TMPDIR="+d.tmp, "GOMAXPROCS=2")
+	d.until = follow(t, d.cmd)
+	require.NoError(t, json.Unmarshal([]byte(d.until(`"endpoints"`)), d))
+	t.Cleanup(func() { d.interrupt() })
+	return d
+}
+
+// interrupt presses Ctrl-C, and returns the exit code.
+func (d *demo) interrupt() int {
+	if d.cmd.ProcessState == nil {
+		_ = d.cmd.Process.Signal(os.Interrupt)
+		_ = d.cmd.Wait()
+	}
+	return d.cmd.ProcessState.ExitCode()
+}
+
+func (d *demo) quarry(t *testing.T, args ...string) string {
+	t.Helper()
+	return succeeds(t, append(args, "--tls="+d.TLS, "--endpoints="+strings.Join(d.Endpoints, ","))...)
+}

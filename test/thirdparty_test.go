@@ -1,0 +1,138 @@
+//go:build thirdparty
+
+// These tests need more than Go: curl, grpcurl, promtool, Chromium, and the npm packages of
+// examples/typescript and test/browser. ".ci/run thirdparty" installs them and runs the tests.
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/security"
+)
+
+// storeCluster is a cluster whose one region belongs to examples/store.
+type storeCluster struct {
+	*cluster
+	feeds []*localcluster.Process
+	put   func(key, value string)
+}
+
+// startWithOutsideStore builds examples/store as a module of its own, outside this repository.
+func startWithOutsideStore(t *testing.T, config localcluster.Config) *storeCluster {
+	root, err := filepath.Abs("..")
+	require.NoError(t, err)
+	module := t.TempDir()
+	require.NoError(t, os.CopyFS(module, os.DirFS("../examples/store")))
+	for _, args := range []string{"mod init example.com/store", "mod edit -replace quarry.example/quarry=" + root, "mod tidy", "build"} {
+		output(t, command(t, module, "go", strings.SplitN(args, " ", 4)...))
+	}
+
+	c := &storeCluster{cluster: startCluster(t, config)}
+	for range 2 {
+		feed, err := c.StartFeed()
+		require.NoError(t, err)
+		c.feeds = append(c.feeds, feed)
+	}
+	store := command(t, module, "./store", "-id=1", "-endpoints", c.Replicas[0].Addr)
+	if config.TLS {
+		store.Args = append(store.Args, "-tls", c.holder(security.Store).dir)
+	}
+	store.Stderr = t.Output()
+	input, err := store.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, store.Start())
+	c.put = func(key, value string) { fmt.Fprintln(input, key, value) }
+	return c
+}
+
+func (c *storeCluster) watch(tlsDir string) (until func(string) string) {
+	until = follow(c.t, command(c.t, "", "quarry", "watch", "--tls="+tlsDir, "--endpoints", strings.Join(c.Endpoints(), ",")))
+	until("resolved")
+	return until
+}
+
+func TestThirdPartyStoreOnASecuredCluster(t *testing.T) {
+	c := startWithOutsideStore(t, localcluster.Config{TLS: true})
+	until := c.watch(c.holder(security.Subscriber).dir)
+	for i, p := range c.Processes() {
+		p.Stop()
+		c.put(fmt.Sprint("key", i), p.Name)
+		require.Contains(t, until(fmt.Sprint("key", i)), p.Name)
+		require.NoError(t, p.Start())
+		require.NoError(t, p.WaitListening(t.Context()))
+		c.waitHealthy()
+	}
+	fails(t, "denied", "watch", "--tls", c.holder(security.Reader).dir, "--endpoints", c.Replicas[0].Addr)
+}
+
+func TestThirdPartyTools(t *testing.T) {
+	c := startWithOutsideStore(t, localcluster.Config{})
+	c.watch("")
+	replica, feed := c.Replicas[0], c.feeds[0]
+	tool := func(program string, args ...string) string { return output(t, command(t, "", program, args...)) }
+	curl := func(args ...string) string {
+		return tool("curl", append([]string{"-sS", "--noproxy", "*"}, args...)...)
+	}
+	const lookup = `{"queries": [{"key": "aGVsbG8="}]}`
+
+	require.Contains(t, tool("grpcurl", "-plaintext", replica.Addr, "list"), "quarry.v1.MapService")
+	require.Contains(t, tool("grpcurl", "-plaintext", "-d", lookup, replica.Addr, "quarry.v1.MapService/Lookup"), `"leader": "1"`)
+	require.Contains(t, tool("grpcurl", "-plaintext", feed.Addr, "grpc.health.v1.Health/Check"), `"SERVING"`)
+
+	require.Regexp(t, `"leader": ?"1"`, curl(replica.HTTPAddr+"/v1/lookup", "-d", lookup))
+	require.Regexp(t, `"regions": ?"1"`, curl(replica.HTTPAddr+"/v1/size?range.start=YQ=="))
+	require.Contains(t, curl(feed.HTTPAddr+"/v1/lag"), "holders")
+
+	var metrics string
+	for _, p := range []*localcluster.Process{replica, feed} {
+		scraped := curl("--fail", p.HTTPAddr+"/metrics")
+		check := command(t, "", "promtool", "check", "metrics")
+		check.Stdin = strings.NewReader(scraped)
+		output(t, check)
+		metrics += scraped
+	}
+	tool("promtool", "check", "rules", "../deploy/alerts.yml")
+	tool("promtool", "test", "rules", "testdata/alerts_test.yml")
+	rules, err := os.ReadFile("../deploy/alerts.yml")
+	require.NoError(t, err)
+	for _, name := range regexp.MustCompile(`quarry_\w+({le="[\d.]+"})?`).FindAllString(string(rules), -1) {
+		// Only a server with TLS has a certificate.
+		if !strings.HasPrefix(name, "quarry_certificate_") {
+			require.Contains(t, metrics, "\n"+name+" ", "an alert rule names a metric that no server has")
+		}
+	}
+
+	const typescript = "../examples/typescript/dist/"
+	require.Contains(t, tool("node", typescript+"router.js", replica.Addr, "hello"), "on store 1 at 127.0.0.1:")
+	until := follow(t, command(t, "", "node", typescript+"subscriber.js", replica.Addr))
+	until("resolved")
+	for _, feed := range c.feeds {
+		feed.Kill()
+		c.put("without", feed.Name)
+		until(`"value":"` + feed.Name + `"`)
+		require.NoError(t, feed.Start())
+	}
+}
+
+func TestThirdPartyBrowser(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	require.NoError(t, err)
+	c := startCluster(t, localcluster.Config{})
+	// The same key as in dashboard.js.
+	const markup = `<img src=x onerror="document.title='ran'">`
+	announce(t, c.Client, regionOf(1<<40, "", markup, 2, 5), regionOf(1<<41, markup, "a", 2, 5))
+	c.startLoad()
+	_, err = c.StartFeed()
+	require.NoError(t, err)
+	output(t, command(t, "browser", "node", "dashboard.js", chromium, "http://"+c.Replicas[0].HTTPAddr))
+}
