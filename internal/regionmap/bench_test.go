@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"flag"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -211,15 +212,13 @@ func (m *bench) audit(b *testing.B) {
 }
 
 func (m *bench) snapshot(b *testing.B) {
-	var encoded bytes.Buffer
 	for b.Loop() {
-		encoded.Reset()
 		snapshot := m.Snapshot()
-		_, err := snapshot.WriteTo(&encoded)
+		n, err := snapshot.WriteTo(io.Discard)
 		require.NoError(b, err)
 		snapshot.Close()
+		b.ReportMetric(float64(n)/float64(m.grid.Regions), "B/region")
 	}
-	b.ReportMetric(float64(encoded.Len())/float64(m.grid.Regions), "B/region")
 }
 
 func (m *bench) restoreAndBuild(b *testing.B) {

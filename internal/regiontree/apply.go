@@ -43,9 +43,6 @@ func (t *Tree) guessSlots(group []region.Report, guesses *[warmGroup]uint32) (lo
 	for _, slot := range guesses[:len(group)] {
 		loaded += t.records.At(slot).touch()
 	}
-	if t.capture != nil {
-		t.capture.warm(guesses[:len(group)])
-	}
 	return loaded
 }
 
@@ -112,12 +109,14 @@ func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
 }
 
 func (t *Tree) hear(r *region.Report, held *record) {
-	held.counter, held.heard = r.Counter, t.now
-	if held.round != t.memory.round {
-		held.round = t.memory.round
+	if !t.isFresh(held) {
 		t.memory.reported++
 	}
+	held.counter, held.heard = r.Counter, heardAt(t.now, t.memory.round)
 }
+
+// isFresh reports whether a span's keys have been reported in this round.
+func (t *Tree) isFresh(span *record) bool { return span.heard.round() == t.memory.round }
 
 // reshape puts a report in place of the spans in t.overlap. Whatever it leaves uncovered of them,
 // and of its own former range, becomes a gap.
@@ -131,14 +130,14 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	}
 	covered := t.overlap.slots
 	for _, slot := range covered {
-		if evicted := t.records.At(slot); evicted.kind == Region {
+		if evicted := t.records.At(slot); evicted.kind() == Region {
 			t.memory.current.add(departure{evicted.id, evicted.version})
 			t.vacate(slot)
 		}
 	}
 	var left, right uint32
 	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
-		right = t.addGap(r.Range.End, last.version, last.round)
+		right = t.addGap(r.Range.End, last.version, last.heard.round())
 	}
 	slot := covered[0]
 	if !t.overlap.sameStart {
@@ -156,7 +155,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 // occupy turns a gap into the region reported.
 func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	held := t.edit(slot)
-	held.kind, held.id = Region, r.ID
+	held.id = r.ID
 	t.total.Gaps--
 	t.total.Regions++
 	t.ids.add(r.ID, slot)
@@ -173,27 +172,27 @@ func (t *Tree) vacate(slot uint32) {
 	t.peers.ReleaseList(held.peers)
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	*held = record{kind: Gap, version: held.version, round: held.round, leaf: held.leaf, dirt: held.dirt}
+	*held = record{version: held.version, heard: heardAt(0, held.heard.round()), leaf: held.leaf, fate: held.fate, dirt: held.dirt}
 	t.markDirty(slot, held, dirtListed)
 }
 
 // addGap starts a gap at a key where no span starts.
 func (t *Tree) addGap(start []byte, floor uint64, round bool) uint32 {
 	slot, gap := t.records.Alloc()
-	*gap = record{kind: Gap, version: floor, round: round, dirt: gap.dirt}
+	*gap = record{version: floor, heard: heardAt(0, round), dirt: gap.dirt}
 	t.count(gap)
 	t.order.Insert(start, slot)
 	t.markDirty(slot, gap, dirtListed|dirtMoved)
 	if t.capture != nil {
-		t.capture.added(slot)
+		gap.fate = t.capture.done
 	}
 	return slot
 }
 
-// count adds a new span to the sums.
+// count adds a new span, which has no leaf yet, to the sums.
 func (t *Tree) count(span *record) {
-	t.total = t.total.Plus(span.weight())
-	if span.round == t.memory.round {
+	t.total = t.total.Plus(max(span.kind(), Gap).Weight(span.bytes, span.keys))
+	if t.isFresh(span) {
 		t.memory.reported++
 	}
 }
@@ -202,10 +201,10 @@ func (t *Tree) count(span *record) {
 func (t *Tree) dropGap(slot uint32) {
 	gap := t.edit(slot)
 	if t.capture != nil {
-		t.capture.dropping(slot)
+		t.capture.dropping(slot, gap)
 	}
 	t.total.Gaps--
-	if gap.round == t.memory.round {
+	if t.isFresh(gap) {
 		t.memory.reported--
 	}
 	t.order.Remove(gap.leaf, slot)
@@ -218,17 +217,17 @@ func (t *Tree) dropGap(slot uint32) {
 // with different floors stay apart: the higher floor could shut a live region out of the other.
 func (t *Tree) joinGaps(slot uint32) {
 	gap := t.records.At(slot)
-	if gap.kind != Gap {
+	if gap.kind() != Gap {
 		return
 	}
 	before, after := t.order.Neighbours(gap.leaf, slot)
 	for _, pair := range [...][2]uint32{{slot, after}, {before, slot}} {
 		first, second := t.records.At(pair[0]), t.records.At(pair[1])
-		if first.kind != Gap || second.kind != Gap || first.version != second.version {
+		if first.kind() != Gap || second.kind() != Gap || first.version != second.version {
 			continue
 		}
-		if first.round == t.memory.round && second.round != first.round {
-			t.edit(pair[0]).round = second.round
+		if t.isFresh(first) && !t.isFresh(second) {
+			t.edit(pair[0]).heard = second.heard
 			t.memory.reported--
 		}
 		t.dropGap(pair[1])
@@ -237,8 +236,9 @@ func (t *Tree) joinGaps(slot uint32) {
 
 // edit returns a record that is about to change.
 func (t *Tree) edit(slot uint32) *record {
+	r := t.records.At(slot)
 	if t.capture != nil {
-		t.capture.preserve(slot)
+		t.capture.preserve(r)
 	}
-	return t.records.At(slot)
+	return r
 }

@@ -20,8 +20,7 @@ const (
 type Capture struct {
 	tree *Tree
 	pool slab.Pool
-	// fates holds, for each slot that existed at the start, what the snapshot needs of it.
-	fates slab.Array[fate]
+	done fate
 	// aside holds the encoded states that have been set aside.
 	aside  *slab.Arena
 	states states
@@ -41,14 +40,14 @@ type Capture struct {
 	state, fields []byte
 }
 
-// fate is unchanged, done, or the number of a state set aside plus done.
+// fate says what the capture needs of a record. Below the capture's done, the record is as it was
+// at the start. At done it has been written, or is newer than the snapshot. Above, its old state
+// has been set aside, and the difference is that state's number. Each capture counts from higher
+// up than the last, so that starting one touches no record.
 type fate uint32
 
-const (
-	unchanged fate = iota
-	// done means that the slot's span has been written, or is newer than the snapshot.
-	done
-)
+// maxLastFate leaves room above it for a state of every span.
+const maxLastFate = 1 << 31
 
 type states struct {
 	slab.Table[slab.Block]
@@ -64,9 +63,14 @@ func (t *Tree) Capture() *Capture {
 	if t.capture != nil {
 		panic("regiontree: a snapshot is already being taken")
 	}
-	c := &Capture{tree: t, memory: t.memory, spans: t.total.Regions + t.total.Gaps}
-	c.fates = slab.NewArray[fate](&c.pool)
-	c.fates.Grow(t.records.Len())
+	if t.lastFate >= maxLastFate {
+		// It takes hundreds of large captures, all abandoned late, to get here.
+		for slot := range t.records.Len() {
+			t.records.At(slot).fate = 0
+		}
+		t.lastFate = 0
+	}
+	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, spans: t.total.Regions + t.total.Gaps}
 	c.aside = slab.NewArena(&c.pool)
 	c.states.Table = slab.NewTable[slab.Block](&c.pool)
 	c.dropped = keytree.New(&c.pool, &c.states)
@@ -75,7 +79,12 @@ func (t *Tree) Capture() *Capture {
 }
 
 // Detach stops the tree from keeping the capture informed. It counts as a change.
-func (c *Capture) Detach() { c.tree.capture = nil }
+func (c *Capture) Detach() {
+	c.tree.capture, c.tree.lastFate = nil, c.done
+	if c.written < c.spans {
+		c.tree.lastFate += fate(c.states.Len())
+	}
+}
 
 // Free releases the memory of a detached capture.
 func (c *Capture) Free() { c.pool.Free() }
@@ -131,17 +140,14 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 }
 
 func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
-	f := c.fateOf(slot)
-	switch f {
-	case done:
-		return dst
-	case unchanged:
-		dst = c.appendSpan(dst, key, c.encode(slot))
-	default:
-		dst = c.appendAside(dst, key, uint32(f-done))
-		c.states.Release(uint32(f - done))
+	r := c.tree.records.At(slot)
+	if r.fate < c.done {
+		dst = c.appendSpan(dst, key, c.encode(r))
+	} else if number := uint32(r.fate - c.done); number != 0 {
+		dst = c.appendAside(dst, key, number)
+		c.states.Release(number)
 	}
-	*c.fates.At(slot) = done
+	r.fate = c.done
 	return dst
 }
 
@@ -161,47 +167,23 @@ func (c *Capture) appendSpan(dst, key, state []byte) []byte {
 	return append(append(append(dst, c.fields...), key[shared:]...), state...)
 }
 
-func (c *Capture) encode(slot uint32) []byte {
-	c.state = c.tree.appendState(c.state[:0], c.tree.records.At(slot), c.memory.began)
+func (c *Capture) encode(r *record) []byte {
+	c.state = c.tree.appendState(c.state[:0], r, c.memory.began)
 	return c.state
 }
 
-func (c *Capture) fateOf(slot uint32) fate {
-	if slot >= c.fates.Len() {
-		return done
-	}
-	return *c.fates.At(slot)
-}
-
-//go:noinline
-func (c *Capture) warm(slots []uint32) (loaded uint64) {
-	for _, slot := range slots {
-		loaded += uint64(c.fateOf(slot))
-	}
-	return loaded
-}
-
 // preserve sets aside the state of a span that is about to change.
-func (c *Capture) preserve(slot uint32) {
-	if c.fateOf(slot) == unchanged {
+func (c *Capture) preserve(r *record) {
+	if r.fate < c.done {
 		number, block := c.states.Alloc()
-		*block = c.aside.Put(c.encode(slot))
-		*c.fates.At(slot) = fate(number) + done
-	}
-}
-
-// added notes a span that is newer than the snapshot.
-func (c *Capture) added(slot uint32) {
-	if slot < c.fates.Len() {
-		*c.fates.At(slot) = done
+		*block, r.fate = c.aside.Put(c.encode(r)), c.done+fate(number)
 	}
 }
 
 // dropping keeps the key of a preserved span that is about to lose its slot.
-func (c *Capture) dropping(slot uint32) {
-	if f := c.fateOf(slot); f != done {
-		c.live.Find(c.tree.order, c.tree.records.At(slot).leaf, slot)
-		c.dropped.Insert(c.live.Key, uint32(f-done))
-		*c.fates.At(slot) = done
+func (c *Capture) dropping(slot uint32, r *record) {
+	if r.fate != c.done {
+		c.live.Find(c.tree.order, r.leaf, slot)
+		c.dropped.Insert(c.live.Key, uint32(r.fate-c.done))
 	}
 }

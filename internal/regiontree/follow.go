@@ -48,14 +48,14 @@ func (b *Batch) add(t *Tree, slot uint32, keyed bool) {
 	}
 	b.peers = t.peers.AppendList(b.peers, r.peers)
 	b.Extents = append(b.Extents, Extent{
-		Slot: slot, Kind: r.kind, Keyed: keyed, Leader: r.leader, Bytes: r.bytes, Keys: r.keys,
+		Slot: slot, Kind: r.kind(), Keyed: keyed, Leader: r.leader, Bytes: r.bytes, Keys: r.keys,
 		Start: b.keys[keys:], Peers: b.peers[peers:],
 	})
 }
 
 func (b *Batch) addWithKey(t *Tree, slot uint32) {
 	r := t.records.At(slot)
-	b.add(t, slot, r.kind != Unused && b.cursor.Find(t.order, r.leaf, slot))
+	b.add(t, slot, r.kind() != Unused && b.cursor.Find(t.order, r.leaf, slot))
 }
 
 // markDirty puts a slot into the dirty set. The set holds a slot once, however often it changes,

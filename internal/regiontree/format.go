@@ -34,13 +34,6 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 	return dst
 }
 
-func bit(b bool) uint64 {
-	if b {
-		return 1
-	}
-	return 0
-}
-
 func appendSnapshotHeader(dst []byte, m *memory, spans uint64) []byte {
 	return appendNumbers(dst, snapshotFormat, bit(m.round), uint64(m.began), uint64(m.previous.count), uint64(m.current.count), spans)
 }
@@ -49,12 +42,12 @@ func appendDeparture(dst []byte, d *departure) []byte { return appendNumbers(dst
 
 func (t *Tree) appendState(dst []byte, r *record, began int64) []byte {
 	peers := r.peers.Len()
-	dst = appendNumbers(dst, bit(r.round)+2*uint64(peers), r.version)
-	if r.kind == Gap {
+	dst = appendNumbers(dst, bit(r.heard.round())+2*uint64(peers), r.version)
+	if r.kind() == Gap {
 		return dst
 	}
 	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys)
-	dst = append(binary.AppendVarint(dst, r.heard-began), r.leader)
+	dst = append(binary.AppendVarint(dst, r.heard.millis()-began), r.leader)
 	for i := range peers {
 		dst = binary.AppendUvarint(dst, t.peers.Item(r.peers, i))
 	}
@@ -190,15 +183,16 @@ func (d *decoder) startKey(f *fields, first bool) error {
 
 func (d *decoder) state(f *fields, r *record) error {
 	t, shape := d.tree, f.number()
-	r.kind, r.round, r.version = Gap, shape&1 != 0, f.number()
+	round := shape&1 != 0
+	r.heard, r.version = heardAt(0, round), f.number()
 	count := shape / 2
 	if count == 0 {
 		return nil
 	}
-	r.kind, r.id, r.confVer, r.term, r.counter = Region, f.number(), f.number(), f.number(), f.number()
+	r.id, r.confVer, r.term, r.counter = f.number(), f.number(), f.number(), f.number()
 	r.bytes, r.keys = f.number(), f.number()
 	heard, leader := f.number(), f.number()
-	r.heard, r.leader = t.memory.began+(int64(heard>>1)^-int64(heard&1)), uint8(leader)
+	r.heard, r.leader = heardAt(t.memory.began+(int64(heard>>1)^-int64(heard&1)), round), uint8(leader)
 	switch {
 	case r.id == 0 || count > region.MaxPeers || leader >= count:
 		return fmt.Errorf("region %d is led by peer %d of %d", r.id, leader, count)
@@ -226,7 +220,7 @@ func (d *decoder) fileIDs() error {
 	t.ids.warm(waiting)
 	for range waiting {
 		d.filed++
-		if r := t.records.At(d.filed); r.kind == Region {
+		if r := t.records.At(d.filed); r.kind() == Region {
 			if t.ids.find(r.id) != 0 {
 				return fmt.Errorf("region %d appears twice", r.id)
 			}

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 
-	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/region"
 )
 
@@ -120,8 +119,6 @@ var errOverflow = errors.New("the size would overflow the map's 64-bit total of 
 func overflows(r *region.Report, restBytes, restKeys uint64) bool {
 	return !r.Unmeasured && (r.Bytes > math.MaxUint64-restBytes || r.Keys > math.MaxUint64-restKeys)
 }
-
-func (r *record) weight() keytree.Weight { return r.kind.Weight(r.bytes, r.keys) }
 
 func (t *Tree) leaderOf(r *record) uint64 { return t.peers.Item(r.peers, int(r.leader)) }
 

@@ -14,43 +14,6 @@ import (
 	"quarry.example/quarry/internal/slab"
 )
 
-// Kind says what a slot holds. A slot is the tree's dense number for a span, which keeps its
-// start key for as long as it keeps its slot.
-type Kind uint8
-
-// The kinds of slot.
-const (
-	Unused Kind = iota
-	Gap
-	Region
-)
-
-// record is one span. Its start key is in the order, and it ends where the next one starts.
-// A gap has only a version, its floor.
-type record struct {
-	id, version, confVer, term, counter uint64
-	bytes, keys                         uint64
-	heard                               int64
-	peers                               slab.List
-	leaf                                keytree.Leaf
-	kind                                Kind
-	// leader is the leader's place among the peers.
-	leader uint8
-	// round is the parity of the round in which the span's keys were last reported.
-	round bool
-	// dirt belongs to the follower, which clears it while others read the rest.
-	dirt uint8
-}
-
-// records tells the order about the spans. They weigh nothing there: sums are the size index's job.
-type records struct {
-	slab.Table[record]
-}
-
-func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.At(slot).leaf = leaf }
-
-func (r *records) Weigh(uint32) keytree.Weight { return keytree.Weight{} }
-
 // Tree is the region map.
 type Tree struct {
 	pool    slab.Pool
@@ -68,6 +31,8 @@ type Tree struct {
 	rerouted []uint64
 	invalid  map[reportName]error
 	capture  *Capture
+	// lastFate is at least the fate of every record, while no capture is attached.
+	lastFate fate
 
 	// Working space for judging.
 	cursor  keytree.Cursor
@@ -124,18 +89,6 @@ func (t *Tree) Departed() int { return t.memory.current.count + t.memory.previou
 // Bytes returns how much memory the spans take.
 func (t *Tree) Bytes() int { return t.pool.Bytes() }
 
-// Weight returns what a span of this kind and size adds to the map's sums.
-func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
-	switch k {
-	case Region:
-		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1}
-	case Gap:
-		return keytree.Weight{Gaps: 1}
-	default:
-		return keytree.Weight{}
-	}
-}
-
 // warm loads the records of a leaf, so that their cache misses overlap.
 //
 //go:noinline
@@ -145,9 +98,6 @@ func (t *Tree) warm(leaf keytree.Leaf) (loaded uint64) {
 	}
 	return loaded
 }
-
-// touch reads both cache lines that the record may lie in.
-func (r *record) touch() uint64 { return r.id + uint64(r.kind) }
 
 // next moves a cursor that is walking many spans.
 func (t *Tree) next(c *keytree.Cursor) bool {

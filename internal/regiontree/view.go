@@ -81,9 +81,9 @@ func (v *View) read(span *region.Span) (more bool) {
 // describe fills in all of a span but its range.
 func (v *View) describe(r *record, span *region.Span) {
 	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
-	span.Bytes, span.Keys, span.HeardMillis = r.bytes, r.keys, r.heard
+	span.Bytes, span.Keys, span.HeardMillis = r.bytes, r.keys, r.heard.millis()
 	span.Range, span.Peers, span.Leader = region.Range{}, nil, 0
-	if r.kind == Region {
+	if r.kind() == Region {
 		span.Peers = v.tree.peers.AppendList(v.peers[:0], r.peers)
 		span.Leader = span.Peers[r.leader]
 	}
@@ -95,7 +95,7 @@ func (v *View) describe(r *record, span *region.Span) {
 func (v *View) Sweep(from, n uint32, span *region.Span, visit func(*region.Span)) (next uint32) {
 	slots := v.tree.records.Len()
 	for slot := from; slot < min(from+n, slots); slot++ {
-		if r := v.tree.records.At(slot); r.kind == Region {
+		if r := v.tree.records.At(slot); r.kind() == Region {
 			v.describe(r, span)
 			visit(span)
 		}

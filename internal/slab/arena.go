@@ -23,7 +23,7 @@ type Block struct {
 // Len returns the block's length in bytes.
 func (b Block) Len() int { return int(b.length) }
 
-// Arena stores byte blocks of any length. A released block is reused for another of its size class.
+// Arena stores byte blocks of up to 1 MiB. A released block is reused for another of its size class.
 type Arena struct {
 	pool  *Pool
 	pages [][]byte

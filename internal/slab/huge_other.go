@@ -2,4 +2,4 @@
 
 package slab
 
-func adviseHugePages([]byte) {}
+func makeResident(memory []byte) { touch(memory) }

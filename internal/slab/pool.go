@@ -8,16 +8,20 @@ package slab
 
 import (
 	"fmt"
+	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
 	// heapBytes is how much a pool takes from the Go heap before it maps memory of its own. Small
-	// structures thus cost no system call, and the race detector sees them.
+	// structures thus cost no system call or goroutine, and the race detector sees them.
 	heapBytes = 4 << 20
-	// mappingBytes is the address space mapped at a time. Only touched pages become resident.
-	mappingBytes = 64 << 20
+	// hugePage is the unit of mapped memory, and more than any one request.
+	hugePage = 2 << 20
+	// growthShare makes each mapping this fraction of the pool, so that they stay few.
+	growthShare = 64
 	// chunkBytes is the usual size of one request to the pool.
 	chunkBytes = 64 << 10
 	cacheLine  = 64
@@ -29,7 +33,15 @@ const (
 type Pool struct {
 	mappings [][]byte
 	unused   []byte
-	taken    int
+	// spare delivers the next mapping. The first touch of a huge page can take milliseconds, so a
+	// goroutine makes it ahead of need.
+	spare chan mapping
+	taken int
+}
+
+// mapping is memory from the system, and the part of it that is aligned and resident.
+type mapping struct {
+	whole, usable []byte
 }
 
 // Bytes returns how much memory the pool has handed out.
@@ -37,8 +49,11 @@ func (p *Pool) Bytes() int { return p.taken }
 
 // Free returns the pool's memory to the system.
 func (p *Pool) Free() {
-	for _, mapping := range p.mappings {
-		if err := unix.Munmap(mapping); err != nil {
+	if p.spare != nil {
+		p.mappings = append(p.mappings, (<-p.spare).whole)
+	}
+	for _, whole := range p.mappings {
+		if err := unix.Munmap(whole); err != nil {
 			panic(fmt.Sprintf("slab: unmapping memory: %v", err))
 		}
 	}
@@ -48,18 +63,35 @@ func (p *Pool) Free() {
 func (p *Pool) take(size int) []byte {
 	size = (size + cacheLine - 1) &^ (cacheLine - 1)
 	p.taken += size
+	if p.spare == nil && p.taken > heapBytes/2 {
+		p.spare = make(chan mapping, 1)
+		go prepare(hugePage, p.spare)
+	}
 	if p.taken <= heapBytes {
 		return make([]byte, size)
 	}
 	if len(p.unused) < size {
-		mapping, err := unix.Mmap(-1, 0, max(size, mappingBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-		if err != nil {
-			panic(fmt.Sprintf("slab: out of memory: %v", err))
-		}
-		adviseHugePages(mapping)
-		p.mappings, p.unused = append(p.mappings, mapping), mapping
+		next := <-p.spare
+		p.mappings, p.unused = append(p.mappings, next.whole), next.usable
+		go prepare(max(p.taken/growthShare/hugePage, 1)*hugePage, p.spare)
 	}
 	memory := p.unused[:size:size]
 	p.unused = p.unused[size:]
 	return memory
+}
+
+func prepare(size int, ready chan<- mapping) {
+	whole, err := unix.Mmap(-1, 0, size+hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("slab: out of memory: %v", err))
+	}
+	usable := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePage:][:size]
+	makeResident(usable)
+	ready <- mapping{whole, usable}
+}
+
+func touch(memory []byte) {
+	for i := 0; i < len(memory); i += os.Getpagesize() {
+		memory[i] = 0
+	}
 }
