@@ -1,7 +1,7 @@
 package keytree
 
-// builtEntries leaves room in a built leaf, so that the first inserts do not all split.
-const builtEntries = leafEntries * 7 / 8
+// builtKeys leaves room in a built leaf, so that the first inserts do not all split.
+const builtKeys = leafKeys * 7 / 8
 
 // Builder fills an empty tree from keys in ascending order, much faster than Insert.
 type Builder struct {
@@ -10,9 +10,9 @@ type Builder struct {
 	last Leaf
 	// key is the last key added.
 	key []byte
-	// separator, entries and count describe the leaf being gathered.
-	separator, entries []byte
-	count              int
+	// separator and draft describe the leaf being gathered.
+	separator []byte
+	draft     page
 }
 
 // NewBuilder returns a builder for t, which must not be used until Flush.
@@ -22,12 +22,11 @@ func NewBuilder(t *Tree) *Builder { return &Builder{tree: t} }
 func (b *Builder) Add(key []byte, slot uint32) {
 	shared := SharedPrefix(b.key, key)
 	b.key = append(b.key[:shared], key[shared:]...)
-	if b.count == 0 {
+	if len(b.draft.headers) == 0 {
 		b.separator, shared = append(b.separator[:0], key[:min(shared+1, len(key))]...), 0
 	}
-	b.entries = appendEntry(b.entries, slot, shared, key[shared:])
-	b.count++
-	if full(b.count+1, len(b.entries), builtEntries) {
+	b.draft.add(slot, shared, key[shared:])
+	if b.draft.reaches(builtKeys) {
 		b.Flush()
 	}
 }
@@ -35,13 +34,13 @@ func (b *Builder) Add(key []byte, slot uint32) {
 // Flush puts every key added so far into the tree.
 func (b *Builder) Flush() {
 	switch {
-	case b.count == 0:
+	case len(b.draft.headers) == 0:
 		return
 	case b.last == 0:
 		b.last = b.tree.descend(nil)
 	default:
 		b.last = b.tree.addLeaf(b.last, b.separator)
 	}
-	b.tree.fill(b.last, b.entries)
-	b.entries, b.count = b.entries[:0], 0
+	b.tree.fill(b.last, &b.draft)
+	b.draft.reset()
 }

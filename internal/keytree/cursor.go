@@ -8,8 +8,9 @@ type Cursor struct {
 	Leaf Leaf
 
 	tree *Tree
-	data []byte
-	next int
+	page page
+	// next is the place of the next key, and offset that of its suffix.
+	next, offset int
 }
 
 // Floor moves to the last key that is not above key. If there is none it returns false, and Next
@@ -21,54 +22,53 @@ func (c *Cursor) Below(t *Tree, key []byte) bool { return c.seek(t, key, false) 
 
 // Find moves to slot, and reports whether the leaf holds it.
 func (c *Cursor) Find(t *Tree, id Leaf, slot uint32) bool {
-	for c.enter(t, id); c.next < len(c.data); {
-		if c.step(); c.Slot == slot {
-			return true
-		}
+	c.enter(t, id)
+	at := c.page.find(slot)
+	if at >= 0 {
+		c.jump(at)
 	}
-	return false
+	return at >= 0
 }
 
 // Next moves to the next key, if there is one.
 func (c *Cursor) Next() bool {
-	if c.next == len(c.data) {
+	if c.next == len(c.page.headers) {
 		next := c.tree.leaf(c.Leaf).next
 		if next == 0 {
 			return false
 		}
 		c.enter(c.tree, next)
 	}
-	c.step()
+	h := c.page.headers[c.next]
+	end := c.offset + int(h.length)
+	c.Key, c.Slot = append(c.Key[:h.shared], c.page.suffixes[c.offset:end]...), h.slot
+	c.next, c.offset = c.next+1, end
 	return true
 }
 
 func (c *Cursor) seek(t *Tree, key []byte, inclusive bool) bool {
 	c.enter(t, t.descend(key))
-	at := search(c.data, key)
-	end := at.next
-	if at.exact && !inclusive {
-		end = at.floor
+	count, _, exact := c.page.search(key)
+	if exact && !inclusive {
+		count--
 	}
-	if end == 0 {
+	if count == 0 {
 		previous := t.leaf(c.Leaf).previous
 		if previous == 0 {
 			return false
 		}
 		c.enter(t, previous)
-		end = len(c.data)
+		count = len(c.page.headers)
 	}
-	for c.next < end {
-		c.step()
-	}
+	c.jump(count - 1)
 	return true
 }
 
 func (c *Cursor) enter(t *Tree, id Leaf) {
-	c.tree, c.Leaf, c.data, c.next = t, id, t.entries(id), 0
+	c.tree, c.Leaf, c.page, c.next, c.offset = t, id, t.page(id), 0, 0
 }
 
-func (c *Cursor) step() {
-	e := entryAt(c.data, c.next)
-	c.Key, c.Slot = append(c.Key[:e.shared], e.suffix...), e.slot
-	c.next += e.size()
+func (c *Cursor) jump(at int) {
+	c.Key, c.offset = c.page.key(c.Key, at)
+	c.Slot, c.next = c.page.headers[at].slot, at+1
 }

@@ -1,145 +1,90 @@
 package keytree
 
 import (
-	"encoding/binary"
 	"iter"
-	"math/bits"
 
 	"quarry.example/quarry/internal/slab"
 )
 
 const (
-	leafEntries = 32
-	// leafBytes splits a leaf of very long keys early, since using a leaf costs its length.
-	leafBytes   = 32 << 10
-	headerBytes = 8
+	leafKeys = 32
+	// leafBytes splits a leaf of very long keys early, since changing a leaf costs its length.
+	leafBytes = 32 << 10
+	cacheLine = 64
+	// warmBytes covers the whole of a leaf with ordinary keys.
+	warmBytes = 1024
 )
 
 type leaf struct {
 	link
-	entries        slab.Block
+	block          slab.Block
 	previous, next Leaf
 	count          uint32
 }
 
-// full reports whether a leaf holds more than limit entries, or too many bytes.
-func full(count, size, limit int) bool {
-	return count > limit || count >= 4 && size > leafBytes
+// reaches reports whether a page has limit keys, or too many bytes.
+func (p *page) reaches(limit int) bool {
+	return len(p.headers) >= limit || len(p.headers) >= 4 && p.size() > leafBytes
 }
 
-// entry is one key of a leaf: the length of the prefix it shares with the key before it, and the
-// rest. Keys are under 64 KiB.
-type entry struct {
-	slot   uint32
-	shared int
-	suffix []byte
+func (t *Tree) leaf(id Leaf) *leaf { return t.leaves.At(uint32(id)) }
+
+func (t *Tree) page(id Leaf) page {
+	l := t.leaf(id)
+	block := t.arena.Bytes(l.block)
+	warm(block)
+	return pageOf(block, int(l.count))
 }
 
-func (e entry) size() int { return headerBytes + len(e.suffix) }
-
-func entryAt(data []byte, offset int) entry {
-	header := binary.LittleEndian.Uint64(data[offset:])
-	return entry{slot: uint32(header), shared: int(uint16(header >> 32)), suffix: data[offset+headerBytes:][:header>>48]}
-}
-
-func appendHeader(dst []byte, slot uint32, shared, suffixLength int) []byte {
-	return binary.LittleEndian.AppendUint64(dst, uint64(slot)|uint64(shared)<<32|uint64(suffixLength)<<48)
-}
-
-func appendEntry(dst []byte, slot uint32, shared int, suffix []byte) []byte {
-	return append(appendHeader(dst, slot, shared, len(suffix)), suffix...)
-}
-
-func slotsOf(data []byte) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for offset := 0; offset < len(data); {
-			e := entryAt(data, offset)
-			if !yield(e.slot) {
-				return
-			}
-			offset += e.size()
-		}
+// warm loads a block's first cache lines together. The result only keeps the loads from being
+// optimised away.
+//
+//go:noinline
+func warm(block []byte) (loaded byte) {
+	for i := 0; i < min(len(block), warmBytes); i += cacheLine {
+		loaded += block[i]
 	}
+	return loaded
+}
+
+// store makes a draft the contents of a leaf.
+func (t *Tree) store(id Leaf, draft *page) {
+	l := t.leaf(id)
+	l.block, l.count = t.arena.Renew(l.block, draft.size()), uint32(len(draft.headers))
+	p := pageOf(t.arena.Bytes(l.block), len(draft.headers))
+	copy(p.headers, draft.headers)
+	copy(p.suffixes, draft.suffixes)
 }
 
 // Slots yields a leaf's slots in key order.
-func (t *Tree) Slots(id Leaf) iter.Seq[uint32] { return slotsOf(t.entries(id)) }
-
-// find returns the offset of slot's entry and the slot before it. If slot is absent, those are
-// the leaf's length and its last slot.
-func find(data []byte, slot uint32) (before uint32, offset int) {
-	for offset < len(data) {
-		e := entryAt(data, offset)
-		if e.slot == slot {
-			break
-		}
-		before, offset = e.slot, offset+e.size()
-	}
-	return before, offset
-}
-
-// place is where a key falls in a leaf.
-type place struct {
-	// floor and next are the offsets of the last entry not above the key, and of the one after.
-	// If every entry is above the key, next is 0.
-	floor, next int
-	// shared is the length of the prefix that the key shares with the floor.
-	shared int
-	exact  bool
-}
-
-// search places key without decoding the leaf: an entry that shares more with its predecessor
-// than the key does is still below the key, and one that shares less is above it.
-func search(data, key []byte) (p place) {
-	for p.next < len(data) && !p.exact {
-		e := entryAt(data, p.next)
-		if e.shared < p.shared {
-			break
-		}
-		if e.shared == p.shared {
-			rest := key[p.shared:]
-			n := SharedPrefix(e.suffix, rest)
-			if n < len(e.suffix) && (n == len(rest) || e.suffix[n] > rest[n]) {
-				break
+func (t *Tree) Slots(id Leaf) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for _, h := range t.page(id).headers {
+			if !yield(h.slot) {
+				return
 			}
-			p.shared += n
-			p.exact = n == len(rest)
-		}
-		p.floor, p.next = p.next, p.next+e.size()
-	}
-	return p
-}
-
-// SharedPrefix returns the length of the longest prefix of both a and b.
-func SharedPrefix(a, b []byte) int {
-	n, limit := 0, min(len(a), len(b))
-	for ; n+8 <= limit; n += 8 {
-		if differs := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differs != 0 {
-			return n + bits.TrailingZeros64(differs)/8
 		}
 	}
-	for n < limit && a[n] == b[n] {
-		n++
-	}
-	return n
 }
 
-// splitLeaf moves the upper half of a leaf into a new one.
-func (t *Tree) splitLeaf(id Leaf) {
-	l, c := t.leaf(id), &t.cursor
-	kept := l.count / 2
-	c.enter(t, id)
-	for range kept {
-		c.step()
-	}
-	cut := c.next
-	shared := entryAt(c.data, cut).shared
-	c.step()
-	t.patch = append(appendEntry(t.patch[:0], c.Slot, 0, c.Key), c.data[c.next:]...)
-	l.entries, l.count = t.arena.Splice(l.entries, cut, len(c.data), nil), kept
+func (t *Tree) lastSlot(id Leaf) uint32 {
+	headers := t.page(id).headers
+	return headers[len(headers)-1].slot
+}
 
-	right := t.addLeaf(id, c.Key[:shared+1])
-	t.Reweigh(id, Weight{}.Minus(t.fill(right, t.patch)))
+// split shares a draft that is too large between its leaf and a new one.
+func (t *Tree) split(id Leaf, whole *page) {
+	half, cut := &t.half, len(whole.headers)/2
+	half.reset()
+	half.addRun(whole, 0, cut)
+	t.store(id, half)
+
+	t.key, _ = whole.key(t.key, cut)
+	half.reset()
+	half.add(whole.headers[cut].slot, 0, t.key)
+	half.addRun(whole, cut+1, len(whole.headers))
+	right := t.addLeaf(id, t.key[:whole.headers[cut].shared+1])
+	t.Reweigh(id, Weight{}.Minus(t.fill(right, half)))
 }
 
 // addLeaf puts an empty leaf, for the keys from separator on, after the leaf left.
@@ -155,15 +100,13 @@ func (t *Tree) addLeaf(left Leaf, separator []byte) Leaf {
 	return id
 }
 
-// fill gives an empty leaf its entries, and returns their weight.
-func (t *Tree) fill(id Leaf, entries []byte) (sum Weight) {
-	l := t.leaf(id)
-	l.entries = t.arena.Put(entries)
-	for slot := range slotsOf(entries) {
-		t.owner.Place(slot, id)
-		sum = sum.Plus(t.owner.Weigh(slot))
-		l.count++
+// fill gives an empty leaf its keys, and returns their weight.
+func (t *Tree) fill(id Leaf, draft *page) Weight {
+	t.store(id, draft)
+	for _, h := range draft.headers {
+		t.owner.Place(h.slot, id)
 	}
+	sum := t.weigh(draft.headers)
 	t.Reweigh(id, sum)
 	return sum
 }

@@ -48,8 +48,8 @@ type Tree struct {
 	total    Weight
 
 	// Working space for changes.
-	patch  []byte
-	cursor Cursor
+	draft, half page
+	key         []byte
 }
 
 // link is a node's place in its parent. The root's parent is 0.
@@ -69,26 +69,18 @@ func New(pool *slab.Pool, owner Owner) *Tree {
 // returned; otherwise the result is 0.
 func (t *Tree) Insert(key []byte, slot uint32) (holder uint32) {
 	id := t.descend(key)
-	l := t.leaf(id)
-	data := t.arena.Bytes(l.entries)
-	at := search(data, key)
-	if at.exact {
-		return entryAt(data, at.floor).slot
+	p := t.page(id)
+	at, shared, exact := p.search(key)
+	if exact {
+		return p.headers[at-1].slot
 	}
-	t.patch = appendEntry(t.patch[:0], slot, at.shared, key[at.shared:])
-	end := at.next
-	if end < len(data) {
-		next := entryAt(data, end)
-		more := SharedPrefix(next.suffix, key[next.shared:])
-		t.patch = appendEntry(t.patch, next.slot, next.shared+more, next.suffix[more:])
-		end += next.size()
-	}
-	l.entries = t.arena.Splice(l.entries, at.next, end, t.patch)
-	l.count++
+	t.draft.insert(&p, at, shared, key, slot)
 	t.owner.Place(slot, id)
 	t.Reweigh(id, t.owner.Weigh(slot))
-	if full(int(l.count), l.entries.Len(), leafEntries) {
-		t.splitLeaf(id)
+	if t.draft.reaches(leafKeys + 1) {
+		t.split(id, &t.draft)
+	} else {
+		t.store(id, &t.draft)
 	}
 	return 0
 }
@@ -96,51 +88,39 @@ func (t *Tree) Insert(key []byte, slot uint32) (holder uint32) {
 // Remove takes slot, which must still have its weight, out of its leaf.
 func (t *Tree) Remove(id Leaf, slot uint32) {
 	t.Reweigh(id, Weight{}.Minus(t.owner.Weigh(slot)))
-	l := t.leaf(id)
-	data := t.arena.Bytes(l.entries)
-	_, from := find(data, slot)
-	gone := entryAt(data, from)
-	end := from + gone.size()
-	t.patch = t.patch[:0]
-	if end < len(data) {
-		// The next key inherits the part of the prefix that only the removed key spelled out.
-		if next := entryAt(data, end); next.shared > gone.shared {
-			inherited := gone.suffix[:next.shared-gone.shared]
-			t.patch = append(appendHeader(t.patch, next.slot, gone.shared, len(inherited)+len(next.suffix)), inherited...)
-			end += headerBytes
-		}
-	}
-	l.entries = t.arena.Splice(l.entries, from, end, t.patch)
-	l.count--
-	if l.count == 0 && (l.previous != 0 || l.next != 0) {
+	p := t.page(id)
+	t.draft.remove(&p, p.find(slot))
+	t.store(id, &t.draft)
+	if l := t.leaf(id); l.count == 0 && (l.previous != 0 || l.next != 0) {
 		t.dropLeaf(id)
 	}
 }
 
 // Neighbours returns the slots before and after slot in key order, or 0 where there is none.
 func (t *Tree) Neighbours(id Leaf, slot uint32) (before, after uint32) {
-	l := t.leaf(id)
-	data := t.arena.Bytes(l.entries)
-	before, at := find(data, slot)
-	if before == 0 && l.previous != 0 {
-		before, _ = find(t.entries(l.previous), 0)
+	l, p := t.leaf(id), t.page(id)
+	at := p.find(slot)
+	if at > 0 {
+		before = p.headers[at-1].slot
+	} else if l.previous != 0 {
+		before = t.lastSlot(l.previous)
 	}
-	if next := at + entryAt(data, at).size(); next < len(data) {
-		after = entryAt(data, next).slot
+	if at+1 < len(p.headers) {
+		after = p.headers[at+1].slot
 	} else if l.next != 0 {
-		after = entryAt(t.entries(l.next), 0).slot
+		after = t.page(l.next).headers[0].slot
 	}
 	return before, after
 }
 
-func (t *Tree) leaf(id Leaf) *leaf { return t.leaves.At(uint32(id)) }
-
-func (t *Tree) entries(id Leaf) []byte { return t.arena.Bytes(t.leaf(id).entries) }
-
 // descend returns the leaf where key belongs. Every key in that leaf may be greater.
 func (t *Tree) descend(key []byte) Leaf {
 	for b := t.branches.At(t.root); ; {
-		child := b.children[b.childFor(t.arena.Bytes(b.separators), key)]
+		separators := t.arena.Bytes(b.separators)
+		if b.bottom {
+			warm(separators)
+		}
+		child := b.children[b.childFor(separators, key)]
 		if b.bottom {
 			return Leaf(child)
 		}

@@ -41,13 +41,13 @@ func (t *Tree) Rank(key []byte) (slot uint32, before Weight, exact bool) {
 		b := t.branches.At(at.parent)
 		before, at = before.Plus(b.weightBefore(at.at)), b.link
 	}
-	data := t.arena.Bytes(l.entries)
-	at := search(data, key)
-	if at.next == 0 {
-		slot, _ = find(t.entries(l.previous), 0)
+	p := t.page(id)
+	count, _, exact := p.search(key)
+	if count == 0 {
+		slot = t.lastSlot(l.previous)
 		return slot, before.Minus(t.owner.Weigh(slot)), false
 	}
-	return entryAt(data, at.floor).slot, before.Plus(t.weigh(data[:at.floor])), at.exact
+	return p.headers[count-1].slot, before.Plus(t.weigh(p.headers[:count-1])), exact
 }
 
 // Select moves to the first slot at which the running total, as measured, passes target, and
@@ -76,7 +76,7 @@ func (c *Cursor) Select(t *Tree, measure func(Weight) uint64, target uint64) (be
 
 // AddsUp recomputes the sums from a leaf to the root, and reports whether they are as recorded.
 func (t *Tree) AddsUp(id Leaf) bool {
-	sum := t.weigh(t.entries(id))
+	sum := t.weigh(t.page(id).headers)
 	for at := t.leaf(id).link; at.parent != 0; {
 		b := t.branches.At(at.parent)
 		if b.weights[at.at] != sum {
@@ -87,9 +87,9 @@ func (t *Tree) AddsUp(id Leaf) bool {
 	return sum == t.total
 }
 
-func (t *Tree) weigh(entries []byte) (sum Weight) {
-	for slot := range slotsOf(entries) {
-		sum = sum.Plus(t.owner.Weigh(slot))
+func (t *Tree) weigh(headers []header) (sum Weight) {
+	for _, h := range headers {
+		sum = sum.Plus(t.owner.Weigh(h.slot))
 	}
 	return sum
 }

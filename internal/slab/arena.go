@@ -39,7 +39,7 @@ func NewArena(pool *Pool) *Arena {
 	return &Arena{pool: pool, pages: [][]byte{nil}}
 }
 
-// Bytes returns the block's contents, valid until it is spliced or released.
+// Bytes returns the block's contents, valid until it is exchanged or released.
 func (a *Arena) Bytes(b Block) []byte {
 	offset := b.address & (1<<offsetBits - 1) * unit
 	return a.pages[b.address>>offsetBits][offset : offset+b.length]
@@ -62,22 +62,22 @@ func (a *Arena) Release(b Block) {
 	a.released[class] = b.address
 }
 
-// Splice replaces bytes [from, to) of a block by data, which must lie outside it. The result takes
-// the block's place.
+// Renew exchanges a block for one of the given length, whose contents are arbitrary.
+func (a *Arena) Renew(b Block, length int) Block {
+	// The block released last is the first to be reused, so one that still fits stays where it is.
+	a.Release(b)
+	return a.alloc(length)
+}
+
+// Splice replaces bytes [from, to) of a block by data. The result takes the block's place.
 func (a *Arena) Splice(b Block, from, to int, data []byte) Block {
 	old := a.Bytes(b)
-	length := len(old) - (to - from) + len(data)
-	_, had := classOf(len(old))
-	_, needs := classOf(length)
-	result := Block{b.address, uint32(length)}
-	if had != needs {
-		result = a.alloc(length)
-		copy(a.Bytes(result), old[:from])
-		defer a.Release(b)
-	}
+	result := a.alloc(len(old) - (to - from) + len(data))
 	contents := a.Bytes(result)
-	copy(contents[from+len(data):], old[to:])
+	copy(contents, old[:from])
 	copy(contents[from:], data)
+	copy(contents[from+len(data):], old[to:])
+	a.Release(b)
 	return result
 }
 

@@ -1,0 +1,148 @@
+package keytree
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"unsafe"
+)
+
+// header describes one key of a leaf: the length of the prefix that it shares with the key before
+// it, and of the suffix that follows. Keys are under 64 KiB.
+type header struct {
+	slot           uint32
+	shared, length uint16
+}
+
+const headerBytes = int(unsafe.Sizeof(header{}))
+
+// page is a leaf's contents. With the headers kept together, passing over a key does not wait for
+// a load that depends on the key before it.
+type page struct {
+	headers  []header
+	suffixes []byte
+}
+
+func pageOf(block []byte, count int) page {
+	headers := unsafe.Slice((*header)(unsafe.Pointer(unsafe.SliceData(block))), count)
+	return page{headers: headers, suffixes: block[count*headerBytes:]}
+}
+
+func (p *page) size() int { return len(p.headers)*headerBytes + len(p.suffixes) }
+
+// offset returns where the suffix of key i starts.
+func (p *page) offset(i int) (offset int) {
+	for _, h := range p.headers[:i] {
+		offset += int(h.length)
+	}
+	return offset
+}
+
+// find returns the place of slot, or -1.
+func (p *page) find(slot uint32) int {
+	for i := range p.headers {
+		if p.headers[i].slot == slot {
+			return i
+		}
+	}
+	return -1
+}
+
+// key spells out key i into dst, and returns it with the offset at which its suffix ends. It works
+// backwards, so it copies only bytes that belong to this key.
+func (p *page) key(dst []byte, i int) (key []byte, end int) {
+	end = p.offset(i + 1)
+	missing := int(p.headers[i].shared) + int(p.headers[i].length)
+	key = slices.Grow(dst[:0], missing)[:missing]
+	for offset := end; missing > 0; i-- {
+		h := p.headers[i]
+		if offset -= int(h.length); int(h.shared) < missing {
+			copy(key[h.shared:missing], p.suffixes[offset:])
+			missing = int(h.shared)
+		}
+	}
+	return key, end
+}
+
+// search returns how many keys are not above key, how long a prefix the last of them shares with
+// it, and whether that one equals it. It spells out no key: one that shares more with its
+// predecessor than key does is still below key, and one that shares less is above it.
+func (p *page) search(key []byte) (count, shared int, exact bool) {
+	offset := 0
+	for i, h := range p.headers {
+		if int(h.shared) < shared {
+			return i, shared, false
+		}
+		if int(h.shared) == shared {
+			suffix, rest := p.suffixes[offset:offset+int(h.length)], key[shared:]
+			n := SharedPrefix(suffix, rest)
+			if n < len(suffix) && (n == len(rest) || suffix[n] > rest[n]) {
+				return i, shared, false
+			}
+			if shared += n; shared == len(key) {
+				return i + 1, shared, true
+			}
+		}
+		offset += int(h.length)
+	}
+	return len(p.headers), shared, false
+}
+
+// SharedPrefix returns the length of the longest prefix of both a and b.
+func SharedPrefix(a, b []byte) int {
+	n, limit := 0, min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if differs := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differs != 0 {
+			return n + bits.TrailingZeros64(differs)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// The methods below change a page, which must be a draft with memory of its own.
+
+func (p *page) reset() { p.headers, p.suffixes = p.headers[:0], p.suffixes[:0] }
+
+// add appends a key that shares a prefix with the last.
+func (p *page) add(slot uint32, shared int, suffix []byte) {
+	p.headers = append(p.headers, header{slot: slot, shared: uint16(shared), length: uint16(len(suffix))})
+	p.suffixes = append(p.suffixes, suffix...)
+}
+
+// addRun appends keys [from, to) of another page as they are.
+func (p *page) addRun(other *page, from, to int) {
+	p.headers = append(p.headers, other.headers[from:to]...)
+	p.suffixes = append(p.suffixes, other.suffixes[other.offset(from):other.offset(to)]...)
+}
+
+// insert makes p a copy of old with a key added at place i, as search found it.
+func (p *page) insert(old *page, i, shared int, key []byte, slot uint32) {
+	p.reset()
+	p.addRun(old, 0, i)
+	p.add(slot, shared, key[shared:])
+	if i < len(old.headers) {
+		next := old.headers[i]
+		suffix := old.suffixes[old.offset(i):][:next.length]
+		more := SharedPrefix(suffix, key[next.shared:])
+		p.add(next.slot, int(next.shared)+more, suffix[more:])
+		p.addRun(old, i+1, len(old.headers))
+	}
+}
+
+// remove makes p a copy of old without key i.
+func (p *page) remove(old *page, i int) {
+	p.reset()
+	p.addRun(old, 0, i)
+	if i+1 < len(old.headers) {
+		// The next key inherits the part of its prefix that only the removed key spelled out.
+		gone := old.headers[i]
+		inherited := max(old.headers[i+1].shared, gone.shared) - gone.shared
+		p.suffixes = append(p.suffixes, old.suffixes[old.offset(i):][:inherited]...)
+		p.addRun(old, i+1, len(old.headers))
+		p.headers[i].shared -= inherited
+		p.headers[i].length += inherited
+	}
+}
