@@ -36,15 +36,13 @@ func (t *Tree) page(id Leaf) page {
 	return pageOf(block, int(l.count))
 }
 
-// warm loads a block's first cache lines together. The result only keeps the loads from being
-// optimised away.
-//
-//go:noinline
-func warm(block []byte) (loaded byte) {
+// warm loads a block's first cache lines together.
+func warm(block []byte) {
+	var loaded uint64
 	for i := 0; i < min(len(block), warmBytes); i += cacheLine {
-		loaded += block[i]
+		loaded += uint64(block[i])
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // store makes a draft the contents of a leaf.

@@ -1,5 +1,7 @@
 package keytree
 
+import "quarry.example/quarry/internal/slab"
+
 // Total returns the weight of every slot together.
 func (t *Tree) Total() Weight { return t.total }
 
@@ -17,10 +19,8 @@ func (t *Tree) Reweigh(id Leaf, delta Weight) {
 }
 
 // Warm loads what Reweigh will change for each of the leaves, so that the cache misses overlap.
-// The result means nothing; it only keeps the loads from being optimised away.
-//
-//go:noinline
-func (t *Tree) Warm(leaves []Leaf) (loaded uint64) {
+func (t *Tree) Warm(leaves []Leaf) {
+	var loaded uint64
 	for _, id := range leaves {
 		loaded += uint64(t.leaf(id).count)
 	}
@@ -29,7 +29,7 @@ func (t *Tree) Warm(leaves []Leaf) (loaded uint64) {
 		b := t.branches.At(at.parent)
 		loaded += uint64(b.count) + b.weights[at.at].Bytes + b.weights[at.at].Gaps
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // Rank finds the last key that is not above key, which must exist. It returns that key's slot,

@@ -3,6 +3,7 @@ package regiontree
 import (
 	"slices"
 
+	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
@@ -28,9 +29,8 @@ func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 
 // guessSlots finds the likely slot of each report and loads its record. A heartbeat is two
 // dependent cache misses and little else; taking each step for the whole group overlaps them.
-//
-//go:noinline
-func (t *Tree) guessSlots(group []region.Report, guesses *[warmGroup]uint32) (loaded uint64) {
+func (t *Tree) guessSlots(group []region.Report, guesses *[warmGroup]uint32) {
+	var loaded uint64
 	var all [warmGroup]uint32
 	hashes := all[:len(group)]
 	for i := range hashes {
@@ -43,7 +43,7 @@ func (t *Tree) guessSlots(group []region.Report, guesses *[warmGroup]uint32) (lo
 	for _, slot := range guesses[:len(group)] {
 		loaded += t.records.At(slot).touch()
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // Pieces judges and applies the regions that result from one split or merge, and fills in their

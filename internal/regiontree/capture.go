@@ -89,9 +89,6 @@ func (c *Capture) Detach() {
 // Free releases the memory of a detached capture.
 func (c *Capture) Free() { c.pool.Free() }
 
-// Bytes returns how much memory the capture has needed.
-func (c *Capture) Bytes() int { return c.pool.Bytes() }
-
 // Step appends the next part of the snapshot to dst, and reports whether more follows. It counts
 // as a read. The parts together are the same on every replica.
 func (c *Capture) Step(dst []byte) (_ []byte, more bool) {

@@ -1,6 +1,9 @@
 package regiontree
 
-import "quarry.example/quarry/internal/keytree"
+import (
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/slab"
+)
 
 const (
 	// dirtListed says that the slot is in the dirty set.
@@ -89,13 +92,13 @@ func (t *Tree) TakeDirty(b *Batch, limit int) {
 	}
 }
 
-//go:noinline
-func (t *Tree) warmDirty() (loaded uint64) {
+func (t *Tree) warmDirty() {
+	var loaded uint64
 	end := t.dirty.Len()
 	for i := end - min(end, warmGroup); i < end; i++ {
 		loaded += t.records.At(*t.dirty.At(i)).touch()
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // LoadInOrder copies into b up to limit spans that start at from or after, in key order. If more

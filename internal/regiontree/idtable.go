@@ -51,13 +51,12 @@ func (t *idTable) segmentOf(hash uint32) uint32 { return t.directory[uint64(hash
 func (t *idTable) cellsOf(hash uint32) *[segmentCells]cell { return t.segments.At(t.segmentOf(hash)) }
 
 // warm loads the cells where the hashes belong, so that the cache misses overlap.
-//
-//go:noinline
-func (t *idTable) warm(hashes []uint32) (loaded uint32) {
+func (t *idTable) warm(hashes []uint32) {
+	var loaded uint64
 	for _, hash := range hashes {
-		loaded += t.cellsOf(hash)[hash%segmentCells].slot
+		loaded += uint64(t.cellsOf(hash)[hash%segmentCells].slot)
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // guess returns the first slot filed under hash, or 0, without reading any record.

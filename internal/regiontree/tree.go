@@ -90,13 +90,12 @@ func (t *Tree) Departed() int { return t.memory.current.count + t.memory.previou
 func (t *Tree) Bytes() int { return t.pool.Bytes() }
 
 // warm loads the records of a leaf, so that their cache misses overlap.
-//
-//go:noinline
-func (t *Tree) warm(leaf keytree.Leaf) (loaded uint64) {
+func (t *Tree) warm(leaf keytree.Leaf) {
+	var loaded uint64
 	for slot := range t.order.Slots(leaf) {
 		loaded += t.records.At(slot).touch()
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // next moves a cursor that is walking many spans.

@@ -90,9 +90,8 @@ func (s *sums) apply(extents []regiontree.Extent) {
 }
 
 // warmEntries makes room for the extents' slots and loads them, so that the cache misses overlap.
-//
-//go:noinline
-func (s *sums) warmEntries(extents []regiontree.Extent) (loaded uint64) {
+func (s *sums) warmEntries(extents []regiontree.Extent) {
+	var loaded uint64
 	var highest uint32
 	for i := range extents {
 		highest = max(highest, extents[i].Slot)
@@ -101,7 +100,7 @@ func (s *sums) warmEntries(extents []regiontree.Extent) (loaded uint64) {
 	for i := range extents {
 		loaded += s.entries.At(extents[i].Slot).bytes
 	}
-	return loaded
+	slab.Keep(loaded)
 }
 
 // update changes a slot that keeps its start key.

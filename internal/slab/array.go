@@ -77,3 +77,10 @@ func (t *Table[T]) Alloc() (uint32, *T) {
 
 // Release lets Alloc use an item again.
 func (t *Table[T]) Release(number uint32) { t.released.Push(number) }
+
+// Keep stops the compiler from dropping the loads that made up sum. Go has no prefetch instruction,
+// so code that is about to use many scattered items first adds up a word of each, in a tight loop
+// in which the cache misses overlap.
+//
+//go:noinline
+func Keep(sum uint64) { _ = sum }

@@ -1,0 +1,89 @@
+package slab
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newPool(t *testing.T) *Pool {
+	pool := &Pool{}
+	t.Cleanup(pool.Free)
+	return pool
+}
+
+func TestItemsKeepTheirPlaceAsAnArrayOutgrowsTheHeap(t *testing.T) {
+	pool := newPool(t)
+	array := NewArray[[5]uint64](pool)
+	array.Push([5]uint64{})
+	first := array.At(0)
+	for i := uint64(1); pool.Bytes() < 3*heapBytes; i++ {
+		array.Push([5]uint64{i, 4: i})
+	}
+	require.Same(t, first, array.At(0))
+	for i := uint64(array.Len()); i > 0; i-- {
+		if item := array.Pop(); item != [5]uint64{i - 1, 4: i - 1} {
+			t.Fatalf("item %d is %v", i-1, item)
+		}
+	}
+}
+
+func TestTableReusesNumbersButNeverZero(t *testing.T) {
+	table := NewTable[int](newPool(t))
+	first, _ := table.Alloc()
+	second, _ := table.Alloc()
+	table.Release(first)
+	again, _ := table.Alloc()
+	third, _ := table.Alloc()
+	require.Equal(t, []uint32{1, 2, 1, 3}, []uint32{first, second, again, third})
+}
+
+func TestEachSizeClassHasOneSizeAndWastesLittle(t *testing.T) {
+	sizes := map[int]int{}
+	for length := 1; length <= 1<<20; length++ {
+		class, size := classOf(length)
+		if known, seen := sizes[class]; seen && known != size || size < length || size > length+max(unit, length/8) {
+			t.Fatalf("%d bytes get class %d of %d bytes, known as %d", length, class, size, known)
+		}
+		sizes[class] = size
+	}
+}
+
+func TestBlocksKeepTheirBytesAndAreReused(t *testing.T) {
+	source, pool := rand.NewChaCha8([32]byte{}), newPool(t)
+	rng, arena := rand.New(source), NewArena(pool)
+	blocks, want := make([]Block, 50), make([][]byte, 50)
+	written := 0
+	for range 10_000 {
+		i, data := rng.IntN(len(blocks)), make([]byte, rng.IntN(1<<rng.IntN(18)))
+		_, _ = source.Read(data)
+		written += len(data)
+		require.True(t, bytes.Equal(want[i], arena.Bytes(blocks[i])))
+		if rng.IntN(2) == 0 {
+			from := rng.IntN(len(want[i]) + 1)
+			to := from + rng.IntN(len(want[i])-from+1)
+			blocks[i], want[i] = arena.Splice(blocks[i], from, to, data), slices.Replace(want[i], from, to, data...)
+		} else {
+			blocks[i], want[i] = arena.Renew(blocks[i], len(data)), data
+			copy(arena.Bytes(blocks[i]), data)
+		}
+	}
+	require.Less(t, pool.Bytes(), written/8)
+}
+
+func TestListsHoldAnyNumbers(t *testing.T) {
+	arena := NewArena(newPool(t))
+	for _, items := range [][]uint64{nil, {1}, {7, packedMask, 1}, {packedMask + 1}, {5, 0}, {1, 2, 3, 4}, {math.MaxUint64, 2}} {
+		list := arena.PutList(items)
+		require.Equal(t, items, arena.AppendList(nil, list))
+		require.Equal(t, -1, arena.IndexOf(list, 99))
+		for i, item := range items {
+			require.Equal(t, i, arena.IndexOf(list, item))
+		}
+		arena.ReleaseList(list)
+	}
+}
