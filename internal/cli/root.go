@@ -29,6 +29,8 @@ type commands struct {
 	Init initCmd `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Do this once."`
 	Feed feedCmd `cmd:"" group:"run" help:"Run a feed server."`
 
+	Put          putCmd          `cmd:"" group:"data" help:"Write a key to the simulated store that leads it."`
+	Delete       deleteCmd       `cmd:"" group:"data" help:"Delete a key from the simulated store that leads it."`
 	Watch        watchCmd        `cmd:"" group:"data" help:"Follow the changes to a range of keys, as JSON lines."`
 	Subscription subscriptionCmd `cmd:"" group:"data" help:"Create, list or drop named subscriptions, or set how long history is kept."`
 	Lag          lagCmd          `cmd:"" group:"data" help:"Say why a feed is behind."`
@@ -39,12 +41,13 @@ type commands struct {
 	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
 	Stores  storesCmd  `cmd:"" group:"map" help:"List the stores, what they hold and when they were last heard from."`
 
-	Status  statusCmd  `cmd:"" group:"operate" help:"Show the replicas, and who leads."`
-	Member  memberCmd  `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
-	Backup  backupCmd  `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
-	Restore restoreCmd `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
-	Recover recoverCmd `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
-	Certs   certsCmd   `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
+	Status    statusCmd    `cmd:"" group:"operate" help:"Show the replicas, and who leads."`
+	Member    memberCmd    `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
+	Rebalance rebalanceCmd `cmd:"" group:"operate" help:"Plan the moves that even out the stores or drain one, and carry them out."`
+	Backup    backupCmd    `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
+	Restore   restoreCmd   `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
+	Recover   recoverCmd   `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
+	Certs     certsCmd     `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the line that turns on tab completion in a shell."`

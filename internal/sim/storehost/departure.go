@@ -23,10 +23,6 @@ import (
 //  3. The sender saves that the region is gone, and only then lets the receiver forget its receipt.
 
 const (
-	// offerTimeout is how long a host may be silent before the work is drawn again.
-	offerTimeout = 500 * time.Millisecond
-	// callTimeout bounds one try of a call that waits for the receiver's disk.
-	callTimeout = 5 * time.Second
 	// resendPause is the wait before a frozen region is sent again.
 	resendPause = 20 * time.Millisecond
 	// copyBytes is about how much history goes in one message.
@@ -106,7 +102,7 @@ func (h *Host) resumeDeparture(d *departure) {
 
 // offerRegion finds a merge's destination in the map, and asks the destination if it is ready.
 func (h *Host) offerRegion(d *departure) error {
-	ctx, cancel := context.WithTimeout(h.ctx, offerTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, quickCall)
 	defer cancel()
 	request := &quarryv1.OfferRequest{Store: d.handover.GetStore()}
 	if d.handover.GetMerge() {
@@ -119,7 +115,7 @@ func (h *Host) offerRegion(d *departure) error {
 		}
 		d.handover.Store, request.Store, request.MergeAt = right.Leader, right.Leader, d.keys.End
 	}
-	_, err := call(ctx, h.peers, request.GetStore(), quarryv1.SimHostServiceClient.Offer, request)
+	_, err := call(h, request.GetStore(), quickCall, quarryv1.SimHostServiceClient.Offer, request)
 	return err
 }
 
@@ -127,10 +123,8 @@ func (h *Host) offerRegion(d *departure) error {
 func (h *Host) copyHistory(d *departure) error {
 	request, size := &quarryv1.CopyRequest{}, 0
 	send := func() error {
-		ctx, cancel := context.WithTimeout(h.ctx, callTimeout)
-		defer cancel()
 		request.Trimmed = h.feeds.trimmed.Load()
-		_, err := call(ctx, h.peers, d.handover.GetStore(), quarryv1.SimHostServiceClient.Copy, request)
+		_, err := call(h, d.handover.GetStore(), slowCall, quarryv1.SimHostServiceClient.Copy, request)
 		request, size = &quarryv1.CopyRequest{}, 0
 		return err
 	}
@@ -201,9 +195,7 @@ func (h *Host) handOver(d *departure) {
 	})
 	var response *quarryv1.AdoptResponse
 	arrived := h.insist(d, func() (err error) {
-		ctx, cancel := context.WithTimeout(h.ctx, callTimeout)
-		defer cancel()
-		response, err = call(ctx, h.peers, d.handover.GetStore(), quarryv1.SimHostServiceClient.Adopt, request)
+		response, err = call(h, d.handover.GetStore(), slowCall, quarryv1.SimHostServiceClient.Adopt, request)
 		return err
 	})
 	if arrived {
@@ -268,13 +260,11 @@ func (h *Host) departed(d *departure, response *quarryv1.AdoptResponse) {
 }
 
 func (h *Host) delegate(store uint64, tasks []*task) {
-	ctx, cancel := context.WithTimeout(h.ctx, callTimeout)
-	defer cancel()
 	request := &quarryv1.DelegateRequest{}
 	for _, t := range tasks {
 		request.Work = append(request.Work, &quarryv1.SimWork{Entry: uint32(t.index), Key: t.key})
 	}
-	if _, err := call(ctx, h.peers, store, quarryv1.SimHostServiceClient.Delegate, request); err != nil {
+	if _, err := call(h, store, slowCall, quarryv1.SimHostServiceClient.Delegate, request); err != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		for _, t := range tasks {

@@ -28,6 +28,7 @@ import (
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/storeclient"
 	"quarry.example/quarry/internal/sim/storehost/disk"
 	"quarry.example/quarry/internal/sim/storehost/table"
 	"quarry.example/quarry/internal/sim/workload"
@@ -68,7 +69,7 @@ type Host struct {
 	running sync.WaitGroup
 	alarm   *alarm.Alarm
 	disk    *disk.Disk
-	peers   *peers
+	peers   *storeclient.Client
 	stores  map[uint64]*store
 	// ordered holds the same stores by rising ID.
 	ordered []*store
@@ -98,7 +99,7 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 		return nil, errors.Join(err, cfg.Port.Close())
 	}
 	h := &Host{
-		cfg: cfg, life: record.GetLife(), disk: d, peers: newPeers(cfg.Client, cfg.TLS), table: table.New(),
+		cfg: cfg, life: record.GetLife(), disk: d, peers: storeclient.New(cfg.Client, cfg.TLS), table: table.New(),
 		rng: cfg.Workload.Rand("host", cfg.Index, int(record.GetLife())),
 	}
 	h.ctx, h.fail = context.WithCancelCause(context.WithoutCancel(ctx))
@@ -172,7 +173,7 @@ func (h *Host) Close() error {
 	for _, s := range h.ordered {
 		s.reporter.Close()
 	}
-	h.peers.close()
+	h.peers.Close()
 	return errors.Join(h.Wait(), h.disk.Close())
 }
 

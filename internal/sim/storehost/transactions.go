@@ -117,7 +117,7 @@ func (h *Host) runRound(r *round) {
 	ctx, cancel := context.WithTimeout(h.ctx, roundTimeout)
 	defer cancel()
 	shares := h.divide(ctx, r)
-	eachShare(shares, func(s *share) { h.openShare(ctx, s) })
+	eachShare(shares, h.openShare)
 	for _, s := range shares {
 		for i, txn := range s.parents {
 			txn.failed = txn.failed || i >= len(s.tickets) || s.tickets[i] == 0
@@ -178,11 +178,9 @@ func eachShare(shares map[int]*share, do func(*share)) {
 	calls.Wait()
 }
 
-func (h *Host) openShare(ctx context.Context, s *share) {
-	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
-	defer cancel()
+func (h *Host) openShare(s *share) {
 	// A failure leaves the share without tickets.
-	response, _ := call(ctx, h.peers, s.store, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
+	response, _ := call(h, s.store, quickCall, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
 	s.tickets = response.GetTickets()
 }
 
@@ -190,14 +188,12 @@ func (h *Host) stampShare(s *share) {
 	if len(s.tickets) != len(s.parents) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, ticketLife)
-	defer cancel()
 	request := &quarryv1.StampWritesRequest{Tickets: s.tickets}
 	for _, txn := range s.parents {
 		request.Timestamps = append(request.Timestamps, uint64(txn.timestamp))
 	}
 	// An owner that does not hear lets the tickets run out.
-	_, _ = call(ctx, h.peers, s.store, quarryv1.SimHostServiceClient.StampWrites, request)
+	_, _ = call(h, s.store, slowCall, quarryv1.SimHostServiceClient.StampWrites, request)
 }
 
 func (s hostService) OpenWrites(_ context.Context, request *quarryv1.OpenWritesRequest) (*quarryv1.OpenWritesResponse, error) {

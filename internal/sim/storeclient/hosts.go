@@ -1,0 +1,98 @@
+package storeclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/refusal"
+)
+
+// relistGap is the least time between two readings of the store registry.
+const relistGap = time.Second
+
+// Client finds stores through the addresses that they registered, and keeps one connection to each
+// address that has been called.
+type Client struct {
+	cluster *client.Client
+	tls     *tls.Config
+
+	mu        sync.Mutex
+	addresses map[uint64]string
+	conns     map[string]*grpc.ClientConn
+	listed    time.Time
+}
+
+// New returns a Client, which must be closed. With a nil tlsConfig, connections are plain TCP.
+func New(cluster *client.Client, tlsConfig *tls.Config) *Client {
+	return &Client{cluster: cluster, tls: tlsConfig, addresses: map[uint64]string{}, conns: map[string]*grpc.ClientConn{}}
+}
+
+// Close ends every call.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.conns {
+		_ = conn.Close()
+	}
+}
+
+// Call makes one call to a store's address. The error is a refusal.
+func (c *Client) Call(ctx context.Context, store uint64, call func(grpc.ClientConnInterface) error) error {
+	conn, err := c.connection(store)
+	if err != nil {
+		c.relist(ctx)
+		conn, err = c.connection(store)
+	}
+	if err == nil {
+		err = call(conn)
+	}
+	if err == nil {
+		return nil
+	}
+	// A store that cannot be reached may have a new address.
+	if err = refusal.From(err); errors.Is(err, refusal.Unavailable) {
+		c.relist(ctx)
+	}
+	return err
+}
+
+func (c *Client) connection(store uint64) (conn *grpc.ClientConn, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	address := c.addresses[store]
+	if address == "" {
+		return nil, refusal.Unavailable.Because("store %d has not registered", store)
+	}
+	if conn = c.conns[address]; conn == nil {
+		if conn, err = port.DialGRPC(address, c.tls); err == nil {
+			c.conns[address] = conn
+		}
+	}
+	return conn, err
+}
+
+// relist reads the registry, unless that was done lately. A failure leaves the old addresses.
+func (c *Client) relist(ctx context.Context) {
+	c.mu.Lock()
+	due := time.Since(c.listed) >= relistGap
+	if due {
+		c.listed = time.Now()
+	}
+	c.mu.Unlock()
+	if !due {
+		return
+	}
+	stores, _ := c.cluster.Stores(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range stores {
+		c.addresses[s.ID] = s.Address
+	}
+}

@@ -1,0 +1,92 @@
+// Package storeclient reaches simulated stores through the map, as a router would.
+//
+// Put, Delete and Move retry until their context ends, so the caller must give it a deadline. A
+// write that is retried may be committed more than once. A Client is safe for concurrent use.
+package storeclient
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// retryPause is about how long a handover takes to show in the map.
+const retryPause = 20 * time.Millisecond
+
+// Put writes a key, and returns its commit timestamp.
+func (c *Client) Put(ctx context.Context, key, value []byte) (committed region.Timestamp, err error) {
+	err = c.callLeader(ctx, key, func(store quarryv1.SimStoreServiceClient) error {
+		response, err := store.Put(ctx, &quarryv1.PutRequest{Key: key, Value: value})
+		committed = region.Timestamp(response.GetCommitTimestamp())
+		return err
+	})
+	return committed, err
+}
+
+// Delete deletes a key, and returns the commit timestamp.
+func (c *Client) Delete(ctx context.Context, key []byte) (committed region.Timestamp, err error) {
+	err = c.callLeader(ctx, key, func(store quarryv1.SimStoreServiceClient) error {
+		response, err := store.Delete(ctx, &quarryv1.DeleteRequest{Key: key})
+		committed = region.Timestamp(response.GetCommitTimestamp())
+		return err
+	})
+	return committed, err
+}
+
+// Move has a store lead the region with exactly these keys. If there is none any more, the error is
+// client.ErrNotFound.
+func (c *Client) Move(ctx context.Context, keys region.Range, to uint64) error {
+	return c.callLeader(ctx, keys.Start, func(store quarryv1.SimStoreServiceClient) error {
+		_, err := store.Move(ctx, &quarryv1.MoveRequest{Range: wire.RangeToProto(keys), Store: to})
+		return err
+	})
+}
+
+func (c *Client) callLeader(ctx context.Context, key []byte, call func(quarryv1.SimStoreServiceClient) error) error {
+	var last error
+	for {
+		err := c.tryLeader(ctx, key, call)
+		if err == nil || !refusal.Retryable(err) {
+			return err
+		}
+		// The try that the deadline cuts short says least about the cause.
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-ctx.Done():
+			return last
+		}
+	}
+}
+
+func (c *Client) tryLeader(ctx context.Context, key []byte, call func(quarryv1.SimStoreServiceClient) error) error {
+	span, err := c.cluster.Locate(ctx, key)
+	if err != nil {
+		return err
+	}
+	if span.IsGap() {
+		return refusal.Unavailable.Because("no store has reported a region that holds the key %.64q", key)
+	}
+	err = c.Call(ctx, span.Leader, func(conn grpc.ClientConnInterface) error {
+		err := call(quarryv1.NewSimStoreServiceClient(conn))
+		if status.Code(err) == codes.Unimplemented {
+			return refusal.Invalid.Because("it is not a simulated store")
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("store %d: %w", span.Leader, err)
+	}
+	return nil
+}

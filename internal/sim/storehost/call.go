@@ -1,0 +1,30 @@
+package storehost
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+const (
+	// quickCall is how long a host may be silent before work that needs it is drawn again.
+	quickCall = 500 * time.Millisecond
+	// slowCall bounds one try of a call that may wait for a disk, or that is costly to give up.
+	slowCall = 5 * time.Second
+)
+
+// call makes one call to a store's host.
+func call[Request, Response any](h *Host, store uint64, timeout time.Duration,
+	method func(quarryv1.SimHostServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
+	defer cancel()
+	err = h.peers.Call(ctx, store, func(conn grpc.ClientConnInterface) (err error) {
+		response, err = method(quarryv1.NewSimHostServiceClient(conn), ctx, request)
+		return err
+	})
+	return response, err
+}

@@ -1,0 +1,268 @@
+package storehost
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/capture"
+	"quarry.example/quarry/internal/meta/metatest"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+// patience bounds every wait. Nothing is expected to come near it.
+const patience = time.Minute
+
+// cluster is some hosts and one replica, all in the test's process.
+type cluster struct {
+	t         *testing.T
+	ctx       context.Context
+	client    *client.Client
+	configs   []Config
+	hosts     []*Host
+	witnesses []*witness
+	zero      time.Time
+}
+
+// startCluster reports the initial map of a workload, which is given without its outer braces.
+func startCluster(t *testing.T, fields string) *cluster {
+	w, err := workload.Parse([]byte("{" + fields + "}"))
+	require.NoError(t, err)
+	w.Duration = 0
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	c := &cluster{t: t, ctx: ctx, client: metatest.Start(t, 1).Client(), hosts: make([]*Host, w.Cluster.StoreHosts)}
+	first, err := c.client.AllocateIDs(ctx, uint64(w.Cluster.Regions))
+	require.NoError(t, err)
+	keys := keyspace.New(w, first)
+	for i := range c.hosts {
+		c.witnesses = append(c.witnesses, &witness{saving: map[uint64][]string{}, saved: map[string]bool{}})
+		c.configs = append(c.configs, Config{
+			Dir: t.TempDir(), Client: c.client, Workload: w, Keys: keys, Index: i, Feeds: true,
+			Reports: c.witnesses[i], Writes: c.witnesses[i], Logger: slog.New(slog.DiscardHandler),
+		})
+		c.open(i)
+	}
+	t.Cleanup(func() {
+		for _, h := range c.hosts {
+			require.NoError(t, h.Close())
+		}
+	})
+	for _, h := range c.hosts {
+		require.NoError(t, h.ReportAll(ctx))
+	}
+	return c
+}
+
+func (c *cluster) open(i int) {
+	cfg := &c.configs[i]
+	var err error
+	cfg.Port, err = port.Listen("127.0.0.1:0", nil)
+	require.NoError(c.t, err)
+	cfg.Address = cfg.Port.Address()
+	c.hosts[i], err = Open(c.ctx, *cfg)
+	require.NoError(c.t, err)
+}
+
+func (c *cluster) start() {
+	c.zero = time.Now()
+	for _, h := range c.hosts {
+		h.Start(c.zero)
+	}
+}
+
+// crash drops whatever a host has not saved, and starts it again at another address.
+func (c *cluster) crash(i int) {
+	require.NoError(c.t, c.hosts[i].Close())
+	c.open(i)
+	c.hosts[i].Start(c.zero)
+	require.NoError(c.t, c.hosts[i].ReportAll(c.ctx))
+}
+
+func (c *cluster) until(what string, happened func() bool) {
+	for !happened() {
+		for _, h := range c.hosts {
+			require.NoError(c.t, context.Cause(h.ctx))
+		}
+		require.NoError(c.t, c.ctx.Err(), "waiting until "+what)
+		time.Sleep(pollInterval)
+	}
+}
+
+func (c *cluster) work() []Work {
+	total := make([]Work, len(c.configs[0].Workload.Load))
+	for _, h := range c.hosts {
+		for i, w := range h.Work() {
+			total[i].Offered += w.Offered
+			total[i].Done += w.Done
+		}
+	}
+	return total
+}
+
+// workFor waits until each load entry has had so much more work done.
+func (c *cluster) workFor(more uint64) {
+	for i, before := range c.work() {
+		c.until(fmt.Sprint("load entry ", i, " is done more"), func() bool { return c.work()[i].Done >= before.Done+more })
+	}
+}
+
+func (c *cluster) quiesce() {
+	for _, h := range c.hosts {
+		h.Halt()
+	}
+	for atRest := false; !atRest; {
+		atRest = true
+		for _, h := range c.hosts {
+			quiet, err := h.Drain(c.ctx)
+			require.NoError(c.t, err)
+			atRest = atRest && quiet
+		}
+	}
+}
+
+func (c *cluster) regions() (all []region.Region) {
+	for _, h := range c.hosts {
+		h.Regions(func(r *region.Report) { all = append(all, r.Clone()) })
+	}
+	slices.SortFunc(all, func(a, b region.Region) int { return slices.Compare(a.Range.Start, b.Range.Start) })
+	return all
+}
+
+// requireSameMap holds the service's map, which has neither overlaps nor hidden gaps, against the hosts'.
+func (c *cluster) requireSameMap() {
+	var want, got []string
+	for _, r := range c.regions() {
+		want = append(want, fmt.Sprint(r))
+	}
+	for span, err := range c.client.Scan(c.ctx, region.Range{}, region.Filter{}) {
+		require.NoError(c.t, err)
+		got = append(got, fmt.Sprint(span.Region))
+	}
+	require.Equal(c.t, want, got)
+}
+
+func show(c *region.Change) string {
+	return fmt.Sprintf("%x@%d=%x %t", c.Key, c.Timestamp, c.Value, c.Deleted)
+}
+
+// follow captures every change from now on. The function that it returns waits for the last, and
+// requires that exactly the saved writes came, each key's in order, both live and as history.
+func (c *cluster) follow() (requireSameWrites func()) {
+	after, err := c.client.Timestamp(c.ctx)
+	require.NoError(c.t, err)
+	var mu sync.Mutex
+	var faults []string
+	var resolved region.Timestamp
+	live, last := map[string]bool{}, map[string]region.Timestamp{}
+	feed := capture.New(capture.Config{Cluster: c.client, Logger: c.configs[0].Logger, After: after, OnChanges: func(changes []region.Change) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, change := range changes {
+			if !live[show(&change)] && change.Timestamp <= max(last[string(change.Key)], resolved) {
+				faults = append(faults, show(&change))
+			}
+			live[show(&change)], last[string(change.Key)] = true, max(change.Timestamp, last[string(change.Key)])
+		}
+	}})
+	advance := func() region.Timestamp {
+		now := feed.Advance()
+		mu.Lock()
+		defer mu.Unlock()
+		resolved = max(resolved, now)
+		return now
+	}
+	var running sync.WaitGroup
+	c.t.Cleanup(running.Wait)
+	running.Go(func() { _ = feed.Run(c.ctx) })
+	running.Go(func() {
+		for ; c.ctx.Err() == nil; time.Sleep(pollInterval) {
+			advance()
+		}
+	})
+	return func() {
+		saved, end := map[string]bool{}, after
+		for i, h := range c.hosts {
+			h.locked(func() { maps.Copy(saved, c.witnesses[i].saved) })
+			end = max(end, h.LastCommit())
+		}
+		c.until("the feed is resolved past the last write", func() bool { return advance() >= end })
+		reader, history := capture.NewReader(c.client, nil), map[string]bool{}
+		defer reader.Close()
+		require.NoError(c.t, reader.History(c.ctx, region.Range{}, after, end, func(change *region.Change) error {
+			history[show(change)] = true
+			return nil
+		}))
+		mu.Lock()
+		defer mu.Unlock()
+		require.NotEmpty(c.t, saved)
+		require.Empty(c.t, faults, "changes out of order, or after their resolved timestamp")
+		require.Equal(c.t, slices.Sorted(maps.Keys(saved)), slices.Sorted(maps.Keys(live)))
+		require.Equal(c.t, slices.Sorted(maps.Keys(saved)), slices.Sorted(maps.Keys(history)))
+	}
+}
+
+// witness keeps what one host says, over all its lives.
+type witness struct {
+	nobody
+	saving     map[uint64][]string
+	saved      map[string]bool
+	leaderless int
+
+	mu       sync.Mutex
+	sent     []region.Report
+	verdicts [region.Superseded + 1]int
+}
+
+func (w *witness) Sending(pieces []region.Report, _ time.Time, _ bool) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sent = append(w.sent, pieces...)
+	return uint64(len(w.sent) - len(pieces))
+}
+
+func (w *witness) Answered(_ uint64, answers []client.Answer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, a := range answers {
+		w.verdicts[a.Verdict]++
+	}
+}
+
+func (w *witness) reports() ([]region.Report, [region.Superseded + 1]int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clip(w.sent), w.verdicts
+}
+
+func (w *witness) Saving(batch uint64, changes []region.Change) {
+	for i := range changes {
+		w.saving[batch] = append(w.saving[batch], show(&changes[i]))
+	}
+}
+
+func (w *witness) Saved(batch uint64, _ time.Time) {
+	for _, change := range w.saving[batch] {
+		w.saved[change] = true
+	}
+	delete(w.saving, batch)
+}
+
+func (w *witness) Recovered(batch uint64) {
+	w.Saved(batch, time.Time{})
+	clear(w.saving)
+}
+
+func (w *witness) Leaderless(region.Range, time.Time) { w.leaderless++ }
+func (w *witness) Led(region.Range, time.Time)        { w.leaderless-- }

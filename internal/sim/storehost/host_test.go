@@ -1,0 +1,180 @@
+package storehost
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/sim/storeclient"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+const (
+	smallCluster = `"cluster": {"stores": 9, "store_hosts": 3, "regions": 300, "region_bytes": {"min": 1000, "max": 9000}},
+		"heartbeats": {"interval_s": 0.3, "changed_fraction": 0.5}`
+	unreliable = `"delivery": {"late_fraction": 0.1, "duplicate_fraction": 0.1, "late_ms": {"min": 1, "max": 100}}`
+	storm      = `"load": [
+		{"kind": "split", "per_s": 60, "batch": {"min": 1, "max": 3}, "pick": "zipf", "skew": 0.5},
+		{"kind": "merge", "per_s": 100},
+		{"kind": "move", "per_s": 100, "pick": "zipf", "skew": 0.9},
+		{"kind": "write", "per_s": 500, "pick": "zipf", "skew": 0.9, "value_bytes": 4, "delete_fraction": 0.2, "hold_ms": {"min": 0, "max": 80}},
+		{"kind": "write", "per_s": 100, "batch": {"min": 2, "max": 5}, "value_bytes": 4, "hold_ms": 5}]`
+)
+
+func TestAllOfferedWorkIsDoneAndReachesTheMapAndTheFeed(t *testing.T) {
+	for _, where := range []string{
+		`"pick": "uniform", "span": [0.2, 0.6]`, `"pick": "zipf", "skew": 1.2`, `"pick": "tail", "points": 3`, `"pick": "sweep", "points": 2`,
+	} {
+		t.Run(where, func(t *testing.T) {
+			c := startCluster(t, fmt.Sprintf(`%s, %s, "load": [
+				{"kind": "split", "per_s": 60, "batch": {"min": 1, "max": 2}, %[3]s}, {"kind": "merge", "per_s": 60, %[3]s},
+				{"kind": "move", "per_s": 60, %[3]s}, {"kind": "write", "per_s": 300, "hold_ms": {"min": 0, "max": 60}, %[3]s},
+				{"kind": "write", "per_s": 60, "batch": 3, %[3]s}]`, smallCluster, unreliable, where))
+			requireSameWrites := c.follow()
+			c.start()
+			c.workFor(60)
+			c.quiesce()
+			for i, work := range c.work() {
+				require.InEpsilon(t, work.Offered, work.Done, 0.01, "load entry %d", i)
+			}
+			c.requireSameMap()
+			requireSameWrites()
+		})
+	}
+}
+
+func TestCrashesLoseNoRegionAndNoWrite(t *testing.T) {
+	c := startCluster(t, smallCluster+","+unreliable+","+storm)
+	requireSameWrites := c.follow()
+	c.start()
+	for round := range 6 {
+		c.workFor(10)
+		c.crash(round % len(c.hosts))
+	}
+	c.quiesce()
+	c.requireSameMap()
+	requireSameWrites()
+	requireOneMeaningForEachReport(t, c)
+}
+
+// requireOneMeaningForEachReport fails if a restart made a host use an epoch, term and counter twice.
+func requireOneMeaningForEachReport(t *testing.T, c *cluster) {
+	meanings := map[string]string{}
+	for _, w := range c.witnesses {
+		sent, _ := w.reports()
+		for _, r := range sent {
+			name := fmt.Sprint(r.ID, r.Epoch, r.Term, r.Counter)
+			if meanings[name] == "" {
+				meanings[name] = fmt.Sprint(r)
+			}
+			require.Equal(t, meanings[name], fmt.Sprint(r))
+		}
+	}
+}
+
+func TestStoppedStoresAreTakenOverAndReturnOutdated(t *testing.T) {
+	// Stores 1, 4 and 7 are a whole host, so their regions must go to other hosts.
+	for name, stopped := range map[string][]uint64{"some of a host": {1, 2}, "all of a host": {1, 4, 7}} {
+		for _, pause := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " pause=", pause), func(t *testing.T) {
+				c := startCluster(t, smallCluster+","+storm)
+				requireSameWrites := c.follow()
+				c.start()
+				c.workFor(10)
+				takeover := workload.Uniform(0, 100)
+				for _, h := range c.hosts {
+					h.StopStores(stopped, pause, &takeover)
+				}
+				c.until("the stopped stores lead nothing", func() bool {
+					return !slices.ContainsFunc(c.regions(), func(r region.Region) bool { return slices.Contains(stopped, r.Leader) })
+				})
+				c.workFor(10)
+				_, before := c.witnesses[0].reports()
+				for _, h := range c.hosts {
+					h.ReturnStores(stopped)
+				}
+				c.workFor(10)
+				c.quiesce()
+				_, after := c.witnesses[0].reports()
+				require.Greater(t, after[region.Outdated], before[region.Outdated]+10)
+				c.requireSameMap()
+				requireSameWrites()
+				requireOneMeaningForEachReport(t, c)
+				c.hosts[0].locked(func() { require.Zero(t, c.witnesses[0].leaderless) })
+			})
+		}
+	}
+}
+
+func TestAKilledStoreReturnsWithHigherTerms(t *testing.T) {
+	c := startCluster(t, smallCluster)
+	c.start()
+	c.hosts[0].StopStores([]uint64{1}, false, nil)
+	c.hosts[0].ReturnStores([]uint64{1})
+	c.quiesce()
+	c.requireSameMap()
+	for _, r := range c.regions() {
+		require.Equal(t, r.Leader == 1, r.Term == 2)
+	}
+}
+
+func TestResizeShowsAtTheNextHeartbeatUntilItIsUndone(t *testing.T) {
+	c := startCluster(t, `"cluster": {"stores": 2, "store_hosts": 1, "regions": 100, "region_bytes": 10},
+		"heartbeats": {"interval_s": 0.1, "phase": "per_store", "burst_ms": 5, "tick_ms": 20}`)
+	c.start()
+	sizeIs := func(bytes uint64) func() bool {
+		return func() bool {
+			size, err := c.client.Size(c.ctx, region.Range{})
+			return err == nil && size.Bytes == bytes
+		}
+	}
+	undo := c.hosts[0].Resize(workload.Span{0.5, 0.75}, workload.Fixed(0))
+	c.until("a quarter of the bytes are gone", sizeIs(750))
+	undo()
+	c.until("they are back", sizeIs(1000))
+}
+
+func TestUsersWriteAndMove(t *testing.T) {
+	c := startCluster(t, smallCluster)
+	c.start()
+	stores := storeclient.New(c.client, nil)
+	defer stores.Close()
+	key := []byte("key")
+	put, err := stores.Put(c.ctx, key, []byte("value"))
+	require.NoError(t, err)
+	span, err := c.client.Locate(c.ctx, key)
+	require.NoError(t, err)
+	to := span.Leader%9 + 1
+	require.NoError(t, stores.Move(c.ctx, span.Range, to))
+	deleted, err := stores.Delete(c.ctx, key)
+	require.NoError(t, err)
+
+	owner := c.configs[0].Keys.HostOf(to)
+	c.crash(owner)
+	contents := func(at region.Timestamp) (values []string, err error) {
+		err = history{c.hosts[owner]}.Contents(span.Range, at, func(change region.Change) error {
+			values = append(values, string(change.Value))
+			return nil
+		})
+		return values, err
+	}
+	values, err := contents(put)
+	require.NoError(t, err)
+	require.Equal(t, []string{"value"}, values, "the history moved with the region")
+	values, err = contents(deleted)
+	require.NoError(t, err)
+	require.Empty(t, values)
+	c.hosts[owner].locked(func() { c.hosts[owner].raiseTrimmed(uint64(deleted)) })
+	_, err = contents(put)
+	require.ErrorIs(t, err, storefeed.ErrExpired)
+
+	_, err = stores.Put(c.ctx, key, make([]byte, maxValueBytes+1))
+	require.ErrorIs(t, err, client.ErrInvalid)
+	require.ErrorIs(t, stores.Move(c.ctx, span.Range, 10), client.ErrInvalid)
+	require.ErrorIs(t, stores.Move(c.ctx, region.Range{Start: span.Range.Start, End: []byte("key\x00")}, 1), client.ErrNotFound)
+}
