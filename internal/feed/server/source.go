@@ -17,7 +17,9 @@ import (
 const (
 	// probeTimeout is how long a peer has to say how old it is.
 	probeTimeout = 500 * time.Millisecond
-	retryPause   = 50 * time.Millisecond
+	// elderLeeway is how far behind this server an elder may be, and still be worth relaying from.
+	elderLeeway = 100 * time.Millisecond
+	retryPause  = 50 * time.Millisecond
 	// followTries is how often in a row relaying may fail at once before the server turns to the stores
 	// for a while, and shunTime is how long that is.
 	followTries = 5
@@ -84,7 +86,9 @@ func (s *Server) runCapture(ctx context.Context, after region.Timestamp, atLeast
 	all.Go(func() error {
 		sleep(ctx, atLeast)
 		for sleep(ctx, refreshEvery) {
-			if s.findElder(ctx) != nil {
+			// An elder that has just thawed is far behind, and would stall the subscribers here.
+			bar := s.spans.resolved(s.spans.whole).Time().Add(-elderLeeway)
+			if elder := s.findElder(ctx); elder != nil && !region.Timestamp(elder.GetResolved()).Time().Before(bar) {
 				return errElderFound
 			}
 		}
