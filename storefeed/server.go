@@ -44,10 +44,23 @@ func (s *Server) Add(store *Store) {
 	}
 }
 
-// Listen opens address, and serves it in the background until ctx ends. It returns the address to
-// register the stores with. With a nil tlsConfig, connections are plain TCP.
-func (s *Server) Listen(ctx context.Context, address string, tlsConfig *tls.Config) (string, error) {
-	server, err := port.Listen(address, tlsConfig)
+// ListenConfig says where and how a Server listens.
+type ListenConfig struct {
+	// Address is a host and port. Port 0 picks a free one.
+	Address string
+	// TLS is nil for plain TCP. With it, only feed servers and administrators are served.
+	TLS *tls.Config
+	// Insecure allows plain TCP beyond loopback, where anyone who can connect can read every change.
+	Insecure bool
+}
+
+// Listen opens a port, and serves it in the background until ctx ends. It returns the address that
+// it listens on.
+func (s *Server) Listen(ctx context.Context, config ListenConfig) (string, error) {
+	if err := security.CheckListen(config.Address, config.TLS != nil, config.Insecure); err != nil {
+		return "", err
+	}
+	server, err := port.Listen(config.Address, config.TLS)
 	if err != nil {
 		return "", err
 	}

@@ -64,7 +64,7 @@ func (c *testCluster) start() {
 		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1)}))
 	}
 	ctx, stop := context.WithCancel(c.tb.Context())
-	address, err := c.server.Listen(ctx, "127.0.0.1:0", nil)
+	address, err := c.server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:0"})
 	require.NoError(c.tb, err)
 	c.address, c.stop = address, stop
 }
