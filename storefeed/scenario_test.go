@@ -1,6 +1,7 @@
 package storefeed
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -118,6 +119,38 @@ func TestDeposedStoreCannotKeepARange(t *testing.T) {
 	now := s.step()
 	require.Equal(t, written, s.feed.delivered[leftKey])
 	require.Equal(t, now, s.whole.Resolved())
+}
+
+func TestDeposedStoresOpenWriteHoldsNothing(t *testing.T) {
+	s := newScene(t)
+	s.split(leftKey)
+	held, lost := s.open(leftKey), s.regionOf(leftKey)
+	taken := s.feed.watch(lost.span)
+	s.step()
+	s.a.paused = true
+	s.depose(lost, true)
+	s.adopt(lost, s.c)
+	s.commit(held)
+	require.Equal(t, s.step(), taken.Resolved())
+}
+
+func TestRangeReleasedInMidScanSendsNoHalfDeletedHistory(t *testing.T) {
+	for _, padding := range []int{0, writeBytes} {
+		s := newScene(t)
+		s.feed.links[0].drop()
+		for range 4 {
+			wr := s.open(leftKey)
+			s.save(wr, padding)
+			s.finish(wr)
+		}
+		l := s.feed.connect(s.a, false)
+		l.serve(unlimited)
+		l.receive(unlimited)
+		s.meanwhile = sync.OnceFunc(func() { s.release(s.regionOf(leftKey)) })
+		s.feed.sync(s.a)
+		s.adopt(s.regionOf(leftKey), s.c)
+		require.Equal(t, s.step(), s.whole.Resolved())
+	}
 }
 
 func TestNothingResolvedIsReplayedAfterAMerge(t *testing.T) {

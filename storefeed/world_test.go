@@ -130,7 +130,10 @@ func (w *world) release(r *modelRegion) {
 
 func (n *node) drop(keys span) Handover {
 	handover := n.store.Release(keys.keys())
-	clear(n.disk[keys.lo:keys.hi])
+	// What is left of a released range is half deleted, so reading on would skip changes.
+	for key := keys.lo; key < keys.hi; key++ {
+		n.disk[key] = n.disk[key][min(1, len(n.disk[key])):]
+	}
 	return handover
 }
 
