@@ -64,7 +64,7 @@ func run(ctx context.Context) (err error) {
 	}
 	server := storefeed.NewServer(n.cluster.ClusterID())
 	server.Add(n.feed)
-	address, err := server.Listen(ctx, *listen, config.TLS)
+	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: *listen, TLS: config.TLS})
 	if err != nil {
 		return err
 	}
