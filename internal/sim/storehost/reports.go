@@ -151,9 +151,7 @@ func (h *Host) sendHeartbeats(now time.Time) {
 				h.deliver(outgoing{via: s.reporter, pieces: h.nextReport(row)}, at)
 			}
 		}
-		if h.cfg.Workload.Heartbeats.Tick > 0 {
-			s.reporter.Flush()
-		}
+		h.flush(s.reporter)
 		h.scheduleTurn(s)
 	}
 }
@@ -206,6 +204,15 @@ func (h *Host) releaseHeld(now time.Time, early bool) {
 			due = now
 		}
 		h.send(o, due)
+		h.flush(o.via)
+	}
+}
+
+// flush sends the heartbeats of a store that reports on a timer, since no more will come before its
+// next tick. Without a timer, the client chooses how long they wait for company.
+func (h *Host) flush(via *reporter) {
+	if h.cfg.Workload.Heartbeats.Tick > 0 {
+		via.Flush()
 	}
 }
 
