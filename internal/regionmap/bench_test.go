@@ -85,8 +85,6 @@ func BenchmarkMap(b *testing.B) {
 	b.Run("Locate", m.locate)
 	b.Run("ByID", m.byID)
 	b.Run("ScanAll", m.scanAll)
-	b.Run("ListSilent", m.listSilent)
-	b.Run("Largest", m.largest)
 	b.Run("SizeOfHalf/same", func(b *testing.B) { m.sizeOfHalf(b, 1) })
 	b.Run("SizeOfHalf/random", func(b *testing.B) { m.sizeOfHalf(b, 1<<18) })
 	b.Run("CutIn1000", m.cut)
@@ -165,20 +163,6 @@ func (m *bench) byID(b *testing.B) {
 func (m *bench) scanAll(b *testing.B) {
 	for b.Loop() {
 		m.Read(func(r *Reader) { r.Scan(everything, func(*region.Span) bool { return true }) })
-	}
-}
-
-func (m *bench) listSilent(b *testing.B) {
-	for b.Loop() {
-		_, err := m.List(b.Context(), Filter{HeardBeforeMillis: 1}, everything, 100)
-		require.NoError(b, err)
-	}
-}
-
-func (m *bench) largest(b *testing.B) {
-	for b.Loop() {
-		_, err := m.Largest(b.Context(), Filter{}, Rank{}, 100)
-		require.NoError(b, err)
 	}
 }
 

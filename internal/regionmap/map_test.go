@@ -3,8 +3,6 @@ package regionmap
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"context"
 	"errors"
 	"io"
 	"slices"
@@ -171,54 +169,4 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 			reader.Scan(keys, func(*region.Span) bool { return true })
 		}))
 	})
-}
-
-func TestListingsPageThroughWhatTheyChoose(t *testing.T) {
-	r, world := newReplica(t), regionmodel.NewWorld(2, 2000)
-	for range 3000 {
-		r.now++
-		r.deliver(world.Next())
-	}
-	require.Greater(t, r.Stats().Regions, uint64(sweepSlots))
-	keys, silentSince := region.Range{Start: []byte("pppc"), End: []byte("pppx")}, r.now-200
-	for filter, chosen := range map[Filter]func(region.Span) bool{
-		{}:                               func(s region.Span) bool { return s.ID != 0 },
-		{Gaps: true}:                     func(s region.Span) bool { return s.ID == 0 },
-		{Store: 3}:                       func(s region.Span) bool { return slices.Contains(s.Peers, 3) },
-		{Store: 3, Led: true}:            func(s region.Span) bool { return s.Leader == 3 },
-		{HeardBeforeMillis: silentSince}: func(s region.Span) bool { return s.ID != 0 && s.HeardMillis < silentSince },
-	} {
-		want := slices.DeleteFunc(r.spans(keys), func(s region.Span) bool { return !chosen(s) })
-		require.NotEmpty(t, want, "%+v", filter)
-		for _, limit := range []int{7, 5000} {
-			require.Equal(t, want, listAll(t, r, filter, keys, limit), "%+v", filter)
-		}
-		want = slices.DeleteFunc(r.spans(everything), func(s region.Span) bool { return !chosen(s) || s.IsGap() })
-		slices.SortFunc(want, func(a, b region.Span) int { return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), cmp.Compare(a.ID, b.ID)) })
-		var after Rank
-		for page := range slices.Chunk(want, 90) {
-			got, err := r.Largest(t.Context(), filter, after, 90)
-			require.NoError(t, err)
-			require.Equal(t, page, got)
-			after = rankOf(&got[len(got)-1])
-		}
-	}
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	_, err := r.List(ended, Filter{}, everything, 1)
-	require.ErrorIs(t, err, context.Canceled)
-}
-
-func listAll(t *testing.T, r *replica, filter Filter, keys region.Range, limit int) (all []region.Span) {
-	for {
-		page, err := r.List(t.Context(), filter, keys, limit)
-		require.NoError(t, err)
-		require.LessOrEqual(t, len(page), limit)
-		if all = append(all, page...); len(page) < limit {
-			return all
-		}
-		if keys.Start = page[limit-1].Range.End; keys.Start == nil || !keys.EndsAfter(keys.Start) {
-			return all
-		}
-	}
 }

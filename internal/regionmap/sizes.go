@@ -7,9 +7,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// MaxParts is the most parts that Cut makes.
-const MaxParts = sizeindex.MaxParts
-
 // ErrNotReady refuses a size query while the index is being built.
 var ErrNotReady = sizeindex.ErrNotReady
 

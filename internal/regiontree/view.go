@@ -67,7 +67,14 @@ func (v *View) bySlot(slot uint32, span *region.Span) {
 // read describes the span at the cursor, and moves to the next one if there is one.
 func (v *View) read(span *region.Span) (more bool) {
 	c := &v.cursor
-	v.describe(v.tree.records.At(c.Slot), span)
+	r := v.tree.records.At(c.Slot)
+	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
+	span.Bytes, span.Keys, span.HeardMillis = r.bytes, r.keys, r.heard.millis()
+	span.Range, span.Peers, span.Leader = region.Range{}, nil, 0
+	if r.kind() == Region {
+		span.Peers = v.tree.peers.AppendList(v.peers[:0], r.peers)
+		span.Leader = span.Peers[r.leader]
+	}
 	if len(c.Key) > 0 {
 		v.start = append(v.start[:0], c.Key...)
 		span.Range.Start = v.start
@@ -76,32 +83,4 @@ func (v *View) read(span *region.Span) (more bool) {
 		span.Range.End = c.Key
 	}
 	return more
-}
-
-// describe fills in all of a span but its range.
-func (v *View) describe(r *record, span *region.Span) {
-	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
-	span.Bytes, span.Keys, span.HeardMillis = r.bytes, r.keys, r.heard.millis()
-	span.Range, span.Peers, span.Leader = region.Range{}, nil, 0
-	if r.kind() == Region {
-		span.Peers = v.tree.peers.AppendList(v.peers[:0], r.peers)
-		span.Leader = span.Peers[r.leader]
-	}
-}
-
-// Sweep calls visit with the regions in up to n slots from the given one on, in no useful order
-// and without their ranges, which makes it far quicker than Scan. It returns the slot to go on
-// from, or 0 at the end; a sweep starts at 0.
-func (v *View) Sweep(from, n uint32, span *region.Span, visit func(*region.Span)) (next uint32) {
-	slots := v.tree.records.Len()
-	for slot := from; slot < min(from+n, slots); slot++ {
-		if r := v.tree.records.At(slot); r.kind() == Region {
-			v.describe(r, span)
-			visit(span)
-		}
-	}
-	if from+n >= slots {
-		return 0
-	}
-	return from + n
 }

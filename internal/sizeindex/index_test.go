@@ -269,7 +269,7 @@ func TestRunAuditsByItself(t *testing.T) {
 }
 
 func TestCutNamesItsLimit(t *testing.T) {
-	for _, n := range []int{0, MaxParts + 1} {
+	for _, n := range []int{0, region.MaxParts + 1} {
 		_, _, err := newRig(t).Cut(t.Context(), 0, everything, n)
 		require.ErrorContains(t, err, "1 to 4096 parts")
 	}

@@ -11,9 +11,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// MaxParts is the most parts that a range can be cut into.
-const MaxParts = 4096
-
 // Size totals the regions that touch the valid range r, at minPosition or later.
 func (x *Index) Size(ctx context.Context, minPosition uint64, r region.Range) (size region.Size, err error) {
 	position, err := x.read(ctx, minPosition, func(s *sums) { size = s.size(r) })
@@ -25,8 +22,8 @@ func (x *Index) Size(ctx context.Context, minPosition uint64, r region.Range) (s
 // minPosition or later. If r has fewer than n regions, each is a part; if it has none, it is one
 // part. Regions of no size are shared out by number.
 func (x *Index) Cut(ctx context.Context, minPosition uint64, r region.Range, n int) (parts []region.Part, position uint64, err error) {
-	if n < 1 || n > MaxParts {
-		return nil, 0, fmt.Errorf("a range can be cut into 1 to %d parts, not %d", MaxParts, n)
+	if n < 1 || n > region.MaxParts {
+		return nil, 0, fmt.Errorf("a range can be cut into 1 to %d parts, not %d", region.MaxParts, n)
 	}
 	position, err = x.read(ctx, minPosition, func(s *sums) { parts = s.cut(r.Clone(), uint64(n)) })
 	return parts, position, err
