@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/security"
@@ -60,9 +59,6 @@ type Server struct {
 	release func()
 }
 
-// A misspelt field is refused by name, which grpc-gateway would not do by default.
-var jsonFormat = &runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}
-
 func listen(config Config) (*Server, error) {
 	self, err := port.DialGRPC(config.Server, selfTLS(config.TLS))
 	if err != nil {
@@ -77,7 +73,7 @@ func listen(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, listener: listener, self: self, routes: http.NewServeMux(),
-		gateway: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonFormat)),
+		gateway: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonFormat), runtime.SetQueryParameterParser(&strictQuery{})),
 		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: func() {},
 	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
