@@ -84,6 +84,8 @@ func TestAClusterIsFoundedOnce(t *testing.T) {
 	other := startCluster(t, localcluster.Config{Replicas: 1})
 	fails(t, "cluster", c.aimed("member", "add", other.Replicas[0].Addr)...)
 	require.Len(t, c.memberAddresses(), 3)
+	_, table, _ := run(t, "status", "--endpoints", c.Replicas[0].Addr+","+other.Replicas[0].Addr)
+	require.Contains(t, table, "of another cluster")
 }
 
 func TestADataFolderInUseIsRefused(t *testing.T) {

@@ -104,7 +104,7 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 
 	status, _ := get(t, &tls.Config{RootCAs: c.TLS.RootCAs}, web+"/metrics")
 	require.Zero(t, status, "no certificate")
-	fails(t, "no replica answers", "status", "--endpoints", c.Replicas[0].Addr)
+	fails(t, "check --endpoints and --tls", "status", "--endpoints", c.Replicas[0].Addr)
 	fails(t, "needs the role replica", "meta", "--data", t.TempDir(), "--tls", c.holder(security.Reader).dir)
 }
 

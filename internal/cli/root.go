@@ -20,6 +20,8 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
+
+	"quarry.example/quarry/client"
 )
 
 type commands struct {
@@ -117,6 +119,9 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	}
 	if err != nil {
 		fmt.Fprintf(stderr, "quarry: %v\n", err)
+		if errors.Is(err, client.ErrUnavailable) {
+			fmt.Fprintln(stderr, `"quarry status", with the same --endpoints and --tls, says more.`)
+		}
 		return exitFailure
 	}
 	return 0

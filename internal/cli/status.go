@@ -94,9 +94,11 @@ func (s *statusResult) write(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", id, text(r.Address), r.State, progress)
 	}
+	gap := "\n"
 	for _, r := range s.Replicas {
 		if r.Trouble != "" {
-			fmt.Fprintf(w, "\n%s: %s\n", text(r.Address), r.Trouble)
+			fmt.Fprintf(w, "%s%s: %s\n", gap, text(r.Address), r.Trouble)
+			gap = ""
 		}
 	}
 }

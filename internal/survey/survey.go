@@ -5,7 +5,9 @@ package survey
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/refusal"
 )
 
 const (
@@ -40,6 +43,8 @@ func (r Replica) Leads() bool {
 // State says in a word or two what the replica is doing.
 func (r Replica) State() string {
 	switch {
+	case errors.Is(r.Err, client.ErrWrongCluster):
+		return "of another cluster"
 	case r.Status == nil:
 		return "unreachable"
 	case !r.Status.GetServing():
@@ -55,11 +60,17 @@ func (r Replica) State() string {
 
 // Trouble says why the replica does not serve. It is empty if it does.
 func (r Replica) Trouble() string {
-	if r.Err != nil {
-		return r.Err.Error()
+	switch {
+	case r.Err == nil:
+		return r.Status.GetReason()
+	case strings.Contains(r.Err.Error(), "reading server preface"):
+		return "it hung up at once, as a server with TLS does when --tls is missing or the certificate is not from its authority"
+	default:
+		return grpcWrapping.ReplaceAllString(r.Err.Error(), "$1")
 	}
-	return r.Status.GetReason()
 }
+
+var grpcWrapping = regexp.MustCompile(`^.*connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)
 
 // Replicas is the result of a survey, members first and in order of ID.
 type Replicas []Replica
@@ -71,8 +82,10 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 		asked[i].Address = endpoint
 	}
 	asked.ask(ctx, c)
+	newest := asked.Newest()
+	asked.disown(newest.GetClusterId())
 	var found Replicas
-	for _, member := range asked.Newest().GetMembers() {
+	for _, member := range newest.GetMembers() {
 		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner()}
 		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || r.Status.GetId() == replica.ID }); i >= 0 {
 			replica.Status, replica.Err = asked[i].Status, asked[i].Err
@@ -84,8 +97,18 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 		return asked
 	}
 	found.ask(ctx, c)
+	found.disown(newest.GetClusterId())
 	slices.SortFunc(found, func(a, b Replica) int { return cmp.Compare(a.ID, b.ID) })
-	return append(found, slices.DeleteFunc(asked, func(r Replica) bool { return r.Status == nil })...)
+	return append(found, slices.DeleteFunc(asked, func(r Replica) bool { return errors.Is(r.Err, client.ErrUnavailable) })...)
+}
+
+// disown keeps the replicas of another cluster from being taken for members of this one.
+func (rs Replicas) disown(cluster uint64) {
+	for i, r := range rs {
+		if other := r.Status.GetClusterId(); other != 0 && other != cluster {
+			rs[i].Status, rs[i].Err = nil, refusal.WrongCluster.Because("it belongs to cluster %d, not %d", other, cluster)
+		}
+	}
 }
 
 // ask fills in the replicas that have not been asked yet.
@@ -141,7 +164,7 @@ func (rs Replicas) Newest() *quarryv1.StatusResponse {
 // Leader returns the replica that leads in the highest term.
 func (rs Replicas) Leader() (leader Replica, found bool) {
 	for _, r := range rs {
-		if r.Leads() && r.Status.GetTerm() >= leader.Status.GetTerm() {
+		if r.ID != 0 && r.Leads() && r.Status.GetTerm() >= leader.Status.GetTerm() {
 			leader, found = r, true
 		}
 	}
@@ -158,7 +181,7 @@ func (rs Replicas) Member(id uint64) (member Replica, found bool) {
 
 // Answered reports whether every replica answered.
 func (rs Replicas) Answered() bool {
-	return !slices.ContainsFunc(rs, func(r Replica) bool { return r.Status == nil })
+	return !slices.ContainsFunc(rs, func(r Replica) bool { return errors.Is(r.Err, client.ErrUnavailable) })
 }
 
 // Healthy reports whether there is a leader, and every member answers lookups and size queries.
