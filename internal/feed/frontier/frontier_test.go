@@ -182,3 +182,26 @@ func BenchmarkEvents(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkWalk is what a tick would cost without zones: a visit to each piece of each watch.
+func BenchmarkWalk(b *testing.B) {
+	c := newCluster(b, 600, 2_000_000)
+	c.watchMany(3000, 20_000)
+	c.tick()
+	for name, watches := range map[string][]*Watch{"watches=0": c.watches[:1], "watches=3000": c.watches} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				for _, w := range watches {
+					keys, lowest := region.Range{Start: w.from.key}, never
+					if w.to != nil {
+						keys.End = w.to.key
+					}
+					for _, p := range c.pieces.Pieces(keys) {
+						lowest = min(lowest, c.sources.at(p.source).tick)
+					}
+					require.Equal(b, c.lowestBetween(w.from.index, c.endOf(w)), lowest)
+				}
+			}
+		})
+	}
+}
