@@ -35,6 +35,9 @@ func (s hostService) Offer(_ context.Context, request *quarryv1.OfferRequest) (*
 
 func (s hostService) Copy(ctx context.Context, request *quarryv1.CopyRequest) (*quarryv1.CopyResponse, error) {
 	h := s.host
+	if !h.cfg.Feeds {
+		return nil, errNoWrites
+	}
 	for versions := range slices.Chunk(request.GetVersions(), stepItems) {
 		h.locked(func() {
 			h.raiseTrimmed(request.GetTrimmed())

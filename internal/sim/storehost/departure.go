@@ -128,7 +128,7 @@ func (h *Host) copyHistory(d *departure) error {
 		request, size = &quarryv1.CopyRequest{}, 0
 		return err
 	}
-	if uint64(d.copied) >= h.saver.newest.Load() {
+	if !h.mayHave(d.keys, d.copied) {
 		return nil
 	}
 	err := h.disk.History(d.keys, d.copied, disk.Newest, func(change region.Change) error {

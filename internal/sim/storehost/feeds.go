@@ -1,35 +1,30 @@
 package storehost
 
 import (
-	"fmt"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"quarry.example/quarry/internal/sim/storehost/table"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
 
-const (
-	// trimInterval is the least time between two passes over the history.
-	trimInterval = 10 * time.Second
-	// trimRest is how many times longer than a pass the host waits before the next.
-	trimRest = 20
-)
-
 // feeds is the host's side of the change feeds.
 type feeds struct {
-	server *storefeed.Server
+	// server and recency are nil on a host without feeds.
+	server  *storefeed.Server
+	recency *recency
 	// trimmed is the timestamp up to which history may be gone. It is raised under the lock, and
 	// before anything is dropped.
 	trimmed atomic.Uint64
 }
 
-func (h *Host) openFeeds() {
+func (h *Host) openFeeds() (err error) {
 	h.feeds.trimmed.Store(h.saver.record.GetTrimmed())
 	if !h.cfg.Feeds {
-		return
+		return nil
+	}
+	if h.feeds.recency, err = loadRecency(h.cfg.Keys, h.disk); err != nil {
+		return err
 	}
 	h.feeds.server = storefeed.NewServer(h.cfg.Client.ClusterID())
 	h.cfg.Port.Handle(storefeed.Protocol, h.feeds.server.ServeConn)
@@ -38,6 +33,7 @@ func (h *Host) openFeeds() {
 	}
 	h.running.Go(h.keepStamping)
 	h.running.Go(h.keepTrimming)
+	return nil
 }
 
 // startFeed gives a store that has started a new feed state.
@@ -83,63 +79,4 @@ func (h *Host) tick(now region.Timestamp) {
 			s.feed.Tick(now)
 		}
 	}
-}
-
-func (h *Host) raiseTrimmed(point uint64) {
-	h.saver.record.Trimmed = max(h.saver.record.GetTrimmed(), point)
-	h.feeds.trimmed.Store(h.saver.record.GetTrimmed())
-}
-
-// keepTrimming drops the history that the retention point has passed.
-func (h *Host) keepTrimming() {
-	var last region.Timestamp
-	for rest := trimInterval; h.pause(rest); {
-		point, _, err := h.cfg.Client.Retention(h.ctx)
-		if err != nil || point <= last || h.saver.newest.Load() <= uint64(last) {
-			continue
-		}
-		began := time.Now()
-		last = point
-		if h.saving(h.ctx, func() error { h.raiseTrimmed(uint64(last)); return nil }) == nil {
-			h.must(h.disk.Trim(h.ctx, last))
-		}
-		rest = max(trimInterval, trimRest*time.Since(began))
-	}
-}
-
-// history is the host's disk as the feed library reads it.
-type history struct{ host *Host }
-
-func (r history) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
-	if uint64(after) >= r.host.saver.newest.Load() {
-		return nil
-	}
-	return r.retained(after, yield, func(yield visitor) error { return r.host.disk.History(keys, after, through, yield) })
-}
-
-func (r history) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
-	return r.retained(at, yield, func(yield visitor) error { return r.host.disk.Contents(keys, at, yield) })
-}
-
-type visitor = func(region.Change) error
-
-// retained refuses a read that starts before the trimmed point. A read sees the disk as it stood
-// at one moment, so the point is checked once, after that moment and before anything is yielded.
-func (r history) retained(from region.Timestamp, yield visitor, read func(visitor) error) error {
-	check := sync.OnceValue(func() error {
-		if trimmed := r.host.feeds.trimmed.Load(); uint64(from) < trimmed {
-			return fmt.Errorf("%w: the store keeps history only after timestamp %d", storefeed.ErrExpired, trimmed)
-		}
-		return nil
-	})
-	err := read(func(change region.Change) error {
-		if err := check(); err != nil {
-			return err
-		}
-		return yield(change)
-	})
-	if err != nil {
-		return err
-	}
-	return check()
 }

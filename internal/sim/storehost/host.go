@@ -143,7 +143,9 @@ func (h *Host) open(ctx context.Context, record *quarryv1.SimHostRecord) (err er
 	if err != nil {
 		return err
 	}
-	h.openFeeds()
+	if err := h.openFeeds(); err != nil {
+		return err
+	}
 	quarryv1.RegisterSimStoreServiceServer(h.cfg.Port.GRPC, storeService{host: h})
 	quarryv1.RegisterSimHostServiceServer(h.cfg.Port.GRPC, hostService{host: h})
 	h.running.Go(func() { h.cfg.Port.Serve(h.ctx) })

@@ -3,11 +3,13 @@ package storehost
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/storeclient"
 	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
@@ -177,4 +179,22 @@ func TestUsersWriteAndMove(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrInvalid)
 	require.ErrorIs(t, stores.Move(c.ctx, span.Range, 10), client.ErrInvalid)
 	require.ErrorIs(t, stores.Move(c.ctx, region.Range{Start: span.Range.Start, End: []byte("key\x00")}, 1), client.ErrNotFound)
+}
+
+// BenchmarkQuietHistory asks for the history of regions that have none, on a host that has some.
+func BenchmarkQuietHistory(b *testing.B) {
+	w := workload.Default()
+	w.Cluster.Regions, w.Keys.Groups = 2_000_000, 1000
+	keys := keyspace.New(w, 1)
+	h := &Host{feeds: feeds{recency: &recency{keys: keys, cells: make([]atomic.Uint64, keys.Regions())}}}
+	h.saver.newest.Store(2)
+	var ranges []region.Range
+	for slot := 0; slot < keys.Regions(); slot += 8 {
+		ranges = append(ranges, keys.Range(slot, slot+1))
+	}
+	for i := 0; b.Loop(); i++ {
+		if err := (history{h}).History(ranges[i%len(ranges)], 1, 2, nil); err != nil {
+			b.Fatal(err)
+		}
+	}
 }

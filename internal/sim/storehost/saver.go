@@ -129,7 +129,8 @@ func (h *Host) saveBatch() error {
 
 func (h *Host) saveVersion(change *region.Change) {
 	h.saver.batch.AddVersion(change)
-	h.saver.newest.Store(max(h.saver.newest.Load(), uint64(change.Timestamp)))
+	raise(&h.saver.newest, change.Timestamp)
+	raise(h.feeds.recency.cell(change.Key), change.Timestamp)
 }
 
 func (h *Host) saveRegion(row *table.Row, handover *quarryv1.SimHandover) {

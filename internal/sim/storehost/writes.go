@@ -18,6 +18,8 @@ const (
 	versionOverhead = 256
 )
 
+var errNoWrites = refusal.Invalid.Because("these simulated stores run a workload without writes")
+
 // write is one key of one transaction, from its registration until feeds have been told of it.
 type write struct {
 	// Timestamp is 0 until the write is stamped.
@@ -92,7 +94,7 @@ func (h *Host) newNumber() uint64 {
 func (h *Host) begin(w *write, row *table.Row) error {
 	switch {
 	case !h.cfg.Feeds:
-		return refusal.Invalid.Because("these simulated stores run a workload without writes")
+		return errNoWrites
 	case row == nil || row.State == table.Frozen || h.leaderOf(row).stop != nil:
 		return refusal.Unavailable.Because("no live store here leads the key")
 	case h.writes.openBytes+w.bytes() > maxOpenBytes:

@@ -125,3 +125,24 @@ func FuzzDecodeVersion(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkHistoryOfAQuietRegion is what a feed server asks for, region by region, when it connects.
+func BenchmarkHistoryOfAQuietRegion(b *testing.B) {
+	const regions, versions = 250_000, 1_000_000
+	key := func(n int) []byte { return fmt.Appendf(nil, "a table's prefix/%012d", n) }
+	d, host, err := Open(b.TempDir(), "host", discard)
+	require.NoError(b, err)
+	defer d.Close()
+	rng, batch := rand.New(rand.NewPCG(7, 8)), d.NewBatch()
+	for ts := range region.Timestamp(versions) {
+		batch.AddVersion(&region.Change{Key: key(rng.IntN(regions)), Value: make([]byte, 200), Timestamp: ts + 1})
+		if ts%10_000 == 9_999 {
+			require.NoError(b, batch.Commit(host))
+			batch = d.NewBatch()
+		}
+	}
+	for b.Loop() {
+		n := rng.IntN(regions)
+		require.NoError(b, d.History(region.Range{Start: key(n), End: key(n + 1)}, versions, Newest, nil))
+	}
+}
