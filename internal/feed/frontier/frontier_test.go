@@ -148,6 +148,7 @@ func BenchmarkTick(b *testing.B) {
 			for _, watches := range []int{0, 3000} {
 				b.Run(fmt.Sprint("watches=", watches), func(b *testing.B) {
 					c.watchMany(watches, 20_000)
+					c.tick()
 					b.ReportAllocs()
 					for b.Loop() {
 						c.tick()
