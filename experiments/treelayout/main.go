@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -159,7 +160,7 @@ func (t *trial) schedule() []time.Duration {
 		due := start.Add(time.Duration(i) * gap)
 		time.Sleep(time.Until(due))
 		// An entry arrives in a buffer, so the applying goroutine allocates too.
-		received = make([]byte, 24*entryReports)
+		allocate(24 * entryReports)
 		t.entry(entryReports)
 		waits[i] = time.Since(due)
 	}
@@ -167,7 +168,10 @@ func (t *trial) schedule() []time.Duration {
 	return waits
 }
 
-var received, littered []byte
+// lastAllocated makes allocations escape to the heap.
+var lastAllocated atomic.Pointer[byte]
+
+func allocate(bytes int) { lastAllocated.Store(&make([]byte, bytes)[0]) }
 
 func litter(until time.Time) {
 	for now := range time.Tick(time.Millisecond) {
@@ -175,7 +179,7 @@ func litter(until time.Time) {
 			return
 		}
 		for range *garbage {
-			littered = make([]byte, 1000)
+			allocate(1000)
 		}
 	}
 }
