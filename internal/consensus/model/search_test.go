@@ -1,0 +1,104 @@
+package model
+
+import (
+	"bytes"
+	"flag"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	replicasFlag = flag.Int("replicas", 3, "replicas in TestBound")
+	termsFlag    = flag.Uint("terms", 3, "highest term in TestBound")
+	crashesFlag  = flag.Uint("crashes", 2, "restarts in TestBound")
+	withoutFlag  = flag.String("without", "", "part of the rule that TestBound leaves out")
+)
+
+var weakerRules = map[string]rule{
+	"recovery": {noRecovery: true}, "fence": {noFence: true}, "floor": {noFloor: true},
+	"pre-vote": {noPreVote: true}, "levelling": {noLevelling: true}, "vouching": {anyAnswerers: true},
+}
+
+func raw[T any](v *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(v)), unsafe.Sizeof(*v)) }
+
+// fingerprint renumbers the replicas in order of their own fields, so that most
+// states which differ only in names are visited once.
+func (m model) fingerprint(s *state) uint64 {
+	own := func(i int) []byte { return raw(&s.replicas[i])[:unsafe.Offsetof(replica{}.tally)] }
+	// How the others count a replica breaks most ties.
+	var counted [maxReplicas]int
+	for _, r := range s.replicas[:m.size] {
+		for i := range m.size {
+			counted[i] += int(r.tally>>i&1)*int(r.term+1)<<12 + int(r.eligible>>i&1)<<8 + int(r.answered>>i&1)<<4 + int(r.vouched>>i&1)
+		}
+	}
+	order := [maxReplicas]int{0, 1, 2, 3, 4}
+	slices.SortFunc(order[:m.size], func(a, b int) int {
+		if c := bytes.Compare(own(a), own(b)); c != 0 {
+			return c
+		}
+		return counted[a] - counted[b]
+	})
+	rename := func(old set) (renamed set) {
+		for to, from := range order[:m.size] {
+			renamed |= old >> from & 1 << to
+		}
+		return renamed
+	}
+	n := *s
+	for to, from := range order[:m.size] {
+		r := s.replicas[from]
+		r.tally, r.eligible, r.answered, r.vouched = rename(r.tally), rename(r.eligible), rename(r.answered), rename(r.vouched)
+		n.replicas[to] = r
+	}
+	return xxhash.Sum64(raw(&n))
+}
+
+type result struct {
+	states    int
+	violation string
+	// recoveries counts states in which a replica has recovered past a fence.
+	recoveries int
+}
+
+// search visits every reachable state, or stops at the first violation.
+func (m model) search() (r result) {
+	seen := map[uint64]struct{}{}
+	stack := []state{{}}
+	var scratch state
+	visit := func(s state) {
+		scratch = s
+		key := m.fingerprint(&scratch)
+		if _, ok := seen[key]; !ok {
+			seen[key] = struct{}{}
+			stack = append(stack, s)
+		}
+	}
+	for len(stack) > 0 && r.violation == "" {
+		s := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		r.states++
+		r.violation = s.violation()
+		if slices.ContainsFunc(s.replicas[:], func(r replica) bool { return r.stage == recovered && r.level > 0 }) {
+			r.recoveries++
+		}
+		m.successors(s, visit)
+	}
+	return r
+}
+
+func (m model) requireSafe(t *testing.T) {
+	r := m.search()
+	t.Logf("%d replicas, %d terms, %d restarts: %d states", m.size, m.terms, m.crashes, r.states)
+	require.Empty(t, r.violation)
+	require.NotZero(t, r.recoveries, "the bound is too small for any replica to recover")
+}
+
+func TestBound(t *testing.T) {
+	t.Parallel()
+	model{rule: weakerRules[*withoutFlag], size: *replicasFlag, terms: uint8(*termsFlag), crashes: uint8(*crashesFlag)}.requireSafe(t)
+}

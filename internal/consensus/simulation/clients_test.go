@@ -1,0 +1,287 @@
+package simulation
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/regionmap"
+	"quarry.example/quarry/internal/state"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// keys is how many one-byte keys the regions are cut from.
+const keys = 16
+
+// oracle is what clients have been told, and what every replica must agree on.
+type oracle struct {
+	entries map[uint64]uint64 // index to hash of data
+	states  map[uint64]uint64 // index to hash of the state, where one was taken
+	leaders map[uint64]uint64 // term to replica
+	// index, versions and issued are the highest acknowledged or read so far.
+	index    uint64
+	versions [keys]uint64
+	issued   map[state.Kind]uint64
+
+	nextVersion uint64
+	acks, reads int
+	// lastAck and longestPause measure the times without an acknowledgement.
+	lastAck, longestPause time.Duration
+	lost                  int
+}
+
+func newOracle() oracle {
+	return oracle{entries: map[uint64]uint64{}, states: map[uint64]uint64{}, leaders: map[uint64]uint64{}, issued: map[state.Kind]uint64{}}
+}
+
+// agree requires everyone who names a key to give it the same value.
+func (w *world) agree(what string, m map[uint64]uint64, key, value uint64) {
+	if earlier, ok := m[key]; ok && earlier != value {
+		w.fail("replicas disagree on the %s %d", what, key)
+	}
+	m[key] = value
+}
+
+func (w *world) checkLeadership(p *process) {
+	if p.core.Gate() == core.Accept {
+		s := p.core.Status()
+		w.agree("leader of term", w.oracle.leaders, s.Term, s.ID)
+	}
+}
+
+// application is the real replicated state, checked as it is applied.
+type application struct {
+	process *process
+	machine *state.Machine
+	index   uint64
+	open    int // proposals that have no outcome yet
+}
+
+// request is one entry: a region that takes over some keys, an ID and a timestamp.
+type request struct {
+	first, last int
+	version     uint64
+	issued      [2]uint64 // what had been handed out when it was sent
+	answered    bool
+}
+
+var allocations = [2]state.Kind{state.AllocateIDs, state.AllocateTimestamps}
+
+func newApplication(p *process) *application {
+	return &application{process: p, machine: state.New(slog.New(slog.DiscardHandler))}
+}
+
+func (a *application) close() { a.machine.Map.Close() }
+
+func (a *application) Apply(index uint64, data []byte, waiter any) {
+	w := a.process.world
+	if index != a.index+1 {
+		w.fail("%s applies entry %d after %d", a.process.address, index, a.index)
+	}
+	a.index = index
+	w.agree("entry at", w.oracle.entries, index, xxhash.Sum64(data))
+	results, err := a.machine.Apply(index, data, waiter != nil)
+	w.must(err)
+	if waiter != nil {
+		w.acknowledge(a.settle(waiter), index, results)
+	}
+}
+
+func (a *application) Lost(waiter any, _ error) {
+	a.settle(waiter)
+	a.process.oracle.lost++
+}
+
+func (a *application) settle(waiter any) *request {
+	r := waiter.(*request)
+	if r.answered {
+		a.process.fail("a proposal was answered twice")
+	}
+	r.answered = true
+	a.open--
+	return r
+}
+
+func (a *application) Snapshot() core.Snapshot { return a.machine.Snapshot() }
+
+func (a *application) Restore(index uint64, r *bufio.Reader) error {
+	a.index = index
+	return a.machine.Restore(index, r)
+}
+
+func keyRange(first, last int) region.Range {
+	return region.Range{Start: []byte{byte(first)}, End: []byte{byte(last + 1)}}
+}
+
+// write proposes a request to a replica, unless it would have to wait.
+func (w *world) write(r *replica) {
+	p := r.process
+	if p == nil || w.now < p.pausedUntil || p.core.Gate() == core.Hold {
+		return
+	}
+	w.oracle.nextVersion++
+	req := &request{first: w.random.IntN(keys), version: w.oracle.nextVersion}
+	req.last = min(req.first+w.random.IntN(3), keys-1)
+	store, err := proto.Marshal(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}})
+	w.must(err)
+	var reports wire.ReportEncoder
+	reports.Add(&region.Report{Region: region.Region{
+		ID: req.version, Range: keyRange(req.first, req.last), Epoch: region.Epoch{Version: req.version},
+		Leader: 1, Peers: []uint64{1}, Bytes: w.random.Uint64N(1000),
+	}}, false)
+	entry := state.AppendCommand(state.AppendCommand(nil, state.RegisterStore, store), state.Reports, reports.Buf)
+	for i, kind := range allocations {
+		entry, req.issued[i] = state.AppendCommand(entry, kind, wire.AppendUints(nil, 1)), w.oracle.issued[kind]
+	}
+	state.Stamp(entry, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
+	p.app.open++
+	p.do(func() { p.core.Propose(entry, req) })
+}
+
+func (w *world) acknowledge(r *request, index uint64, results []state.Result) {
+	o := &w.oracle
+	for _, result := range results {
+		w.must(result.Err)
+	}
+	// Whether it was saved or outdated, the map now holds this version or a later
+	// one for some of the keys; if it was saved, for all.
+	_, exceptions, err := wire.DecodeVerdicts(results[1].Body, 1)
+	w.must(err)
+	for key := r.first; key <= r.last && len(exceptions) == 0; key++ {
+		o.versions[key] = max(o.versions[key], r.version)
+	}
+	for i, kind := range allocations {
+		got := new(wire.Decode(results[2+i].Body)).Uint()
+		if got <= r.issued[i] {
+			w.fail("an ID or timestamp went back from %d to %d", r.issued[i], got)
+		}
+		o.issued[kind] = max(o.issued[kind], got)
+	}
+	o.index = max(o.index, index)
+	o.acks++
+	o.longestPause, o.lastAck = max(o.longestPause, w.now-o.lastAck), w.now
+}
+
+// outcome is filled in when a read is answered.
+type outcome struct {
+	done bool
+	err  error
+}
+
+// read asks a replica for a linearizable read, and checks all it then holds.
+func (w *world) read(r *replica) *outcome {
+	result := &outcome{}
+	p := r.process
+	if p == nil {
+		return &outcome{done: true, err: core.ErrUnavailable}
+	}
+	index, versions := w.oracle.index, w.oracle.versions
+	p.whenRunning(func() {
+		p.do(func() {
+			p.core.Read(func(at uint64, err error) {
+				if *result = (outcome{done: true, err: err}); err != nil {
+					return
+				}
+				if at < index || p.app.index < at {
+					w.fail("stale read: %s answers at %d, having applied %d, after %d was acknowledged", r.address, at, p.app.index, index)
+				}
+				w.oracle.index = max(w.oracle.index, at)
+				w.oracle.reads++
+				p.app.checkMap(versions)
+			})
+		})
+	})
+	return result
+}
+
+// checkMap holds the tree against what was acknowledged, and the index against the tree.
+func (a *application) checkMap(versions [keys]uint64) {
+	w, m := a.process.world, a.machine.Map
+	var total uint64
+	m.Read(func(reader *regionmap.Reader) {
+		var span region.Span
+		for key, version := range versions {
+			if reader.Locate([]byte{byte(key)}, &span); !span.IsGap() && span.Epoch.Version < version {
+				w.fail("%s has version %d of key %d after %d was acknowledged", a.process.address, span.Epoch.Version, key, version)
+			}
+		}
+		reader.Scan(region.Range{}, func(span *region.Span) bool {
+			total += span.Bytes
+			return true
+		})
+	})
+	building := m.Step()
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	size, err := m.Size(ended, a.index, region.Range{})
+	if err == nil && size.Bytes != total || err != nil && !building {
+		w.fail("%s: the index says %d bytes (%v), the tree %d", a.process.address, size.Bytes, err, total)
+	}
+}
+
+// checkState compares a replica's whole state with the others' at its index.
+func (a *application) checkState() {
+	var encoded bytes.Buffer
+	snapshot := a.machine.Snapshot()
+	defer snapshot.Close()
+	_, err := snapshot.WriteTo(&encoded)
+	a.process.must(err)
+	a.process.agree("state at", a.process.oracle.states, a.index, xxhash.Sum64(encoded.Bytes()))
+}
+
+// load writes and reads on every replica until stop is called.
+func (w *world) load(mean time.Duration) (stop func()) {
+	running := true
+	w.every(mean, func() bool {
+		// A deposed leader gets its share, as it would from clients that lag.
+		for _, r := range w.replicas {
+			if running && (r.leads() || w.chance(0.02)) {
+				w.write(r)
+			}
+		}
+		if running && w.chance(0.5) {
+			w.read(pick(w, w.replicas))
+		}
+		return running
+	})
+	return func() { running = false }
+}
+
+// commit waits until several new writes have been acknowledged.
+func (w *world) commit() {
+	w.t.Helper()
+	defer w.load(2 * ms)()
+	wanted := w.oracle.acks + 20
+	w.await("writes to be acknowledged", func() bool { return w.oracle.acks >= wanted })
+}
+
+// converge requires the replicas to answer reads, all with the same state, and
+// to have answered every proposal.
+func (w *world) converge(replicas ...*replica) {
+	w.t.Helper()
+	w.awaitServing(replicas...)
+	w.commit()
+	w.run(time.Second)
+	for _, r := range replicas {
+		result := w.read(r)
+		w.await(r.address+" to answer a read", func() bool {
+			if result.done && result.err != nil && r.serving() {
+				w.run(10 * ms)
+				result = w.read(r)
+			}
+			return result.done && result.err == nil
+		})
+		if r.process.app.open != 0 {
+			w.fail("%s never answered %d proposals", r.address, r.process.app.open)
+		}
+		r.process.app.checkState()
+	}
+}

@@ -1,0 +1,306 @@
+package simulation
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/internal/disk/memdisk"
+)
+
+const electionTicks = 40
+
+// replica is a machine, which outlives the processes that run on it.
+type replica struct {
+	*world
+	address string
+	disk    *memdisk.Disk
+	process *process // nil while it is down
+	copies  []*memdisk.Disk
+	// damaged says that its disk has lost something that it has yet to regain.
+	damaged bool
+	retired bool
+	// clockOffset is how wrong its wall clock is, and tickStretch its timers.
+	clockOffset, tickStretch time.Duration
+	diskDelay                time.Duration
+	diskHangsUntil           time.Duration
+	// lastFailure is what last made a process stop by itself.
+	lastFailure error
+}
+
+// process is one life of a replica. It is the core's Host.
+type process struct {
+	*replica
+	core        *core.Core
+	app         *application
+	pausedUntil time.Duration
+	lanes       [core.Lanes][]job
+	peers       []core.Member
+}
+
+type job struct {
+	work func() error
+	done func()
+}
+
+func (r *replica) start() {
+	if r.process != nil {
+		return
+	}
+	p := &process{replica: r}
+	p.app = newApplication(p)
+	r.process = p
+	logger := slog.New(slog.DiscardHandler)
+	if *traceFlag {
+		logger = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	var err error
+	// Everything is tiny, so that segments, snapshots and the cache turn over.
+	p.core, err = core.Open(core.Config{
+		Folder: r.disk, Host: p, Machine: p.app, Logger: logger, Seed: r.random.Uint64(),
+		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
+		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: 12 << 10,
+	})
+	if err != nil {
+		p.stopped(err)
+		return
+	}
+	p.tick()
+	p.greetPeers()
+}
+
+func (w *world) at(address string) *replica {
+	return w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return r.address == address })]
+}
+
+// Write takes the core's log.
+func (p *process) Write(line []byte) (int, error) {
+	_, text, _ := strings.Cut(strings.TrimSpace(string(line)), "msg=")
+	p.trace("%s %s", p.address, text)
+	return len(line), nil
+}
+
+// kill ends the process. What it wrote stays readable, synced or not.
+func (r *replica) kill() {
+	p := r.process
+	if p == nil {
+		return
+	}
+	r.process = nil
+	p.app.close()
+	if p.core == nil {
+		return
+	}
+	id := p.core.View().ID
+	for _, other := range r.replicas {
+		r.transmit(r, other, func(q *process) { q.do(func() { q.core.Disconnected(id) }) })
+	}
+}
+
+func (r *replica) losePower() {
+	if p := r.process; p != nil {
+		r.process = nil
+		p.app.close()
+	}
+	r.disk.PowerLoss(r.random)
+}
+
+// replaceDisk stops the replica and gives it an old or empty disk.
+func (r *replica) replaceDisk(with *memdisk.Disk) {
+	r.kill()
+	r.disk, r.damaged = with, true
+}
+
+// stopped handles a process that gave up, which only a sick disk may cause.
+func (p *process) stopped(cause error) {
+	p.trace("%s stopped: %v", p.address, cause)
+	p.lastFailure = cause
+	p.disk.FailAfter(0, nil)
+	switch {
+	case errors.Is(cause, memdisk.ErrPowerLoss):
+		p.losePower()
+	case errors.Is(cause, syscall.ENOSPC), errors.Is(cause, syscall.EIO), p.damaged && errors.Is(cause, disk.ErrDamaged):
+		p.kill()
+	default:
+		p.fail("%s stopped: %v", p.address, cause)
+	}
+}
+
+func (r *replica) status() core.Status {
+	if r.process == nil || r.process.core == nil {
+		return core.Status{Reason: "down"}
+	}
+	return r.process.core.Status()
+}
+
+func (r *replica) serving() bool {
+	return r.process != nil && r.process.core.View().Phase == core.Serving
+}
+
+func (r *replica) leads() bool {
+	return r.process != nil && r.now >= r.process.pausedUntil && r.process.core.Gate() != core.Refuse
+}
+
+func (r *replica) pause(d time.Duration) {
+	if r.process != nil {
+		r.process.pausedUntil = r.now + d
+	}
+}
+
+// whenRunning runs f now, or after a pause, or never if the process dies first.
+func (p *process) whenRunning(f func()) {
+	switch {
+	case p.process != p:
+	case p.now < p.pausedUntil:
+		p.after(p.pausedUntil-p.now+p.upTo(ms), func() { p.whenRunning(f) })
+	default:
+		f()
+	}
+}
+
+func (p *process) later(d time.Duration, f func()) { p.after(d, func() { p.whenRunning(f) }) }
+
+func (p *process) do(event func()) {
+	if p.process != p {
+		return
+	}
+	p.must(p.core.Do(event))
+	if cause := p.core.Stopped(); cause != nil {
+		p.stopped(cause)
+		return
+	}
+	if p.damaged && p.serving() {
+		p.damaged = false
+	}
+}
+
+func (p *process) tick() {
+	p.later(core.TickInterval+p.tickStretch+p.upTo(ms/10), func() {
+		p.do(p.core.Tick)
+		if p.process == p {
+			p.checkLeadership(p)
+			p.tick()
+		}
+	})
+}
+
+// greetPeers stands for the connections that a replica keeps open to the others.
+func (p *process) greetPeers() {
+	p.later(p.upTo(200*ms), func() {
+		for _, m := range p.peers {
+			p.call(m.ID, func(*process) {})
+		}
+		p.greetPeers()
+	})
+}
+
+// call delivers something to a member that accepts this replica's greeting.
+func (p *process) call(id uint64, arrive func(*process)) bool {
+	i := slices.IndexFunc(p.peers, func(m core.Member) bool { return m.ID == id })
+	if i < 0 {
+		return false
+	}
+	to := p.at(p.peers[i].Address)
+	cluster, membership := p.core.View().ClusterID, p.core.Membership()
+	return p.transmit(p.replica, to, func(q *process) {
+		var refused error
+		if q.do(func() { refused = q.core.Greet(cluster, id, membership) }); refused == nil && q.process == q {
+			arrive(q)
+		}
+	})
+}
+
+func (p *process) Meet(m core.Membership) {
+	for _, member := range m.Members {
+		if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == member.ID }) {
+			p.peers = append(p.peers, member)
+		}
+	}
+}
+
+func (p *process) Send(m core.Message) {
+	deliver := func() { p.call(m.To, func(q *process) { q.do(func() { q.core.Receive(m) }) }) }
+	if hold := p.network.hold; hold != nil && hold(m, deliver) {
+		return
+	}
+	// The library readdresses a forwarded read in place, so those are sent once.
+	if deliver(); p.chance(p.network.repeats) && m.Raft.GetType() != pb.MsgReadIndex {
+		deliver()
+	}
+}
+
+func (p *process) SendSnapshot(m *pb.Message, file string) {
+	reported := false
+	report := func(err error) {
+		p.later(0, func() {
+			if !reported {
+				reported = true
+				p.do(func() { p.core.SnapshotSent(m, err) })
+			}
+		})
+	}
+	p.later(p.upTo(20*ms), func() {
+		var copied bytes.Buffer
+		index, err := core.CopySnapshot(p.disk, file, &copied)
+		if err != nil {
+			report(err)
+			return
+		}
+		p.after(300*ms, func() { report(errors.New("timed out")) })
+		p.call(m.GetTo(), func(q *process) {
+			saved, err := core.SaveSnapshot(q.disk, &copied, index, p.random.Uint64(), disk.Unpaced)
+			if err != nil {
+				q.stopped(err)
+				return
+			}
+			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m, saved)) }) })
+		})
+	})
+}
+
+func (p *process) Pace(int) error { return nil }
+
+func (p *process) Run(lane core.Lane, work func() error, done func()) {
+	if p.lanes[lane] = append(p.lanes[lane], job{work, done}); len(p.lanes[lane]) == 1 {
+		p.runLane(lane)
+	}
+}
+
+// runLane lets time pass before a job's work, and again before it is reported.
+func (p *process) runLane(lane core.Lane) {
+	delay := 100 * time.Microsecond
+	switch lane {
+	case core.LogLane:
+		delay = 500*time.Microsecond + p.diskDelay
+	case core.FileLane, core.PrepareLane:
+		delay = 30*ms + p.diskDelay
+	default:
+	}
+	hang := max(p.diskHangsUntil-p.now, 0)
+	if lane == core.ApplyLane {
+		hang = 0
+	}
+	p.later(hang+p.upTo(delay), func() {
+		j := p.lanes[lane][0]
+		if err := j.work(); err != nil {
+			p.do(func() { p.core.Stop(err) })
+			return
+		}
+		p.later(p.upTo(delay), func() {
+			if j.done != nil {
+				p.do(j.done)
+			}
+			if p.lanes[lane] = p.lanes[lane][1:]; len(p.lanes[lane]) > 0 {
+				p.runLane(lane)
+			}
+		})
+	})
+}
