@@ -19,7 +19,7 @@ const foundingTimeout = 5 * time.Minute
 // either nothing has happened or the founding completes by itself.
 func (n *Node) Init(ctx context.Context, addresses []string) error {
 	if len(addresses) == 0 || len(addresses) > core.MaxMembers {
-		return fmt.Errorf("%w: a cluster has 1 to %d replicas, not %d", ErrRefused, core.MaxMembers, len(addresses))
+		return core.Refused("a cluster has 1 to %d replicas, not %d", core.MaxMembers, len(addresses))
 	}
 	var replies []reply
 	for _, address := range addresses {
@@ -28,13 +28,13 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 			return err
 		}
 		if r.Cluster != 0 {
-			return fmt.Errorf("%w: %s is replica %d of cluster %016x", ErrAlreadyInitialised, address, r.ID, r.Cluster)
+			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, address, r.ID, r.Cluster)
 		}
 		if i := slices.IndexFunc(replies, func(other reply) bool { return other.Life == r.Life }); i >= 0 {
-			return fmt.Errorf("%w: %s and %s are the same replica", ErrRefused, addresses[i], address)
+			return core.Refused("%s and %s are the same replica", addresses[i], address)
 		}
 		if r.Seeded && slices.ContainsFunc(replies, seeded) {
-			return fmt.Errorf("%w: several replicas hold restored state; restore into one, and empty the folder of %s", ErrRefused, address)
+			return core.Refused("several replicas hold restored state; restore into one, and empty the folder of %s", address)
 		}
 		replies = append(replies, r)
 	}
@@ -62,7 +62,7 @@ func seeded(r reply) bool { return r.Seeded }
 func (n *Node) probe(ctx context.Context, address string) (reply, error) {
 	c, r, err := n.connect(ctx, address, hello{Purpose: forProbe}, helloTimeout)
 	if err != nil {
-		return r, fmt.Errorf("%w: no replica answers at %s (start it with `quarry meta`): %w", ErrRefused, address, err)
+		return r, core.Refused("no replica answers at %s (start it with `quarry meta`): %w", address, err)
 	}
 	c.close()
 	return r, nil
@@ -95,7 +95,7 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	}
 	known := func(m Member) bool { return r.Cluster == n.ClusterID() && m.ID == r.ID && m.Address == addr }
 	if r.Seeded || r.Cluster != 0 && !slices.ContainsFunc(n.Status().Members, known) {
-		return 0, fmt.Errorf("%w: the data folder of %s is not empty (replica %d of cluster %016x)", ErrRefused, addr, r.ID, r.Cluster)
+		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
 	}
 	var id uint64
 	err = n.command(ctx, func(done func(error)) {
@@ -132,5 +132,5 @@ func (n *Node) AcceptRisk(ctx context.Context) error {
 	if n.poll(window, func() bool { return n.Phase() != Recovering }) == nil {
 		return nil
 	}
-	return cmp.Or(ctx.Err(), fmt.Errorf("%w: fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup", ErrRefused))
+	return cmp.Or(ctx.Err(), core.Refused("fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup"))
 }

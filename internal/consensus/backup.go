@@ -12,8 +12,7 @@ import (
 )
 
 // Backup writes to w a checksummed snapshot that holds everything acknowledged
-// before the call, and returns its index. Any serving replica can do it. The
-// replica takes no other snapshot meanwhile, so w must not block for long.
+// before the call, and returns its index. Any serving replica can do it.
 func (n *Node) Backup(ctx context.Context, w io.Writer) (uint64, error) {
 	if _, err := n.Barrier(ctx); err != nil {
 		return 0, err
@@ -30,7 +29,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (uint64, error) {
 		return 0, err
 	}
 	index, err := core.CopySnapshot(n.folder, file, w)
-	n.notify(func() { n.core.Unpin(err) })
+	n.notify(func() { n.core.Unpin(file, err) })
 	return index, err
 }
 

@@ -18,13 +18,17 @@ import (
 	"quarry.example/quarry/internal/consensus/core"
 )
 
-// Types that package core defines and documents.
 type (
-	Snapshot     = core.Snapshot
+	// Snapshot is a captured state of the application.
+	Snapshot = core.Snapshot
+	// StateMachine is what the log is applied to.
 	StateMachine = core.StateMachine
-	Status       = core.Status
-	Member       = core.MemberStatus
-	Phase        = core.Phase
+	// Status describes a replica.
+	Status = core.Status
+	// Member is a replica of the cluster, as Status lists it.
+	Member = core.MemberStatus
+	// Phase is how far a replica has come since it started.
+	Phase = core.Phase
 )
 
 // The phases of a replica.
@@ -47,7 +51,7 @@ var (
 )
 
 // MaxEntryBytes is the most that Application.Next may return.
-const MaxEntryBytes = 32 << 20
+const MaxEntryBytes = maxFrameBytes - 1<<10
 
 // Application is the source of the log's entries and their destination. None of
 // its methods is called with a lock of the Node's held.
@@ -55,8 +59,7 @@ type Application interface {
 	// Next returns the next entry to propose, or nil if nothing waits. It is
 	// called on one goroutine, after Wake, whenever the pipeline has room, so
 	// whatever arrives meanwhile shares an entry. A replica that does not lead
-	// calls it too, and then Lost at once on the same goroutine. data is copied
-	// or no longer needed by the time waiter is answered.
+	// calls it too, and then Lost at once on the same goroutine. data is copied.
 	Next() (data []byte, waiter any)
 	StateMachine
 }

@@ -4,20 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/wire"
 )
 
 const (
 	// helloTimeout bounds connecting and being greeted.
 	helloTimeout = 2 * time.Second
-	// ioTimeout is how long a read or write may make no progress.
-	ioTimeout = 10 * time.Second
+	// A ping is sent each election timeout; pingsMissed of them end a connection.
+	pingsMissed = 5
 	// The wait between dials doubles from minRedial to maxRedial.
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
@@ -70,7 +70,7 @@ func (n *Node) runLink(l *link) {
 		c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(n.alive, c), minRedial
+			err, wait = l.stream(n.alive, c, pingsMissed*n.config.ElectionTimeout), minRedial
 		}
 		n.notify(func() {
 			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
@@ -100,13 +100,18 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 }
 
 // stream writes queued messages until the connection fails, and closes it.
-func (l *link) stream(ctx context.Context, c *peerConn) error {
-	// Nothing comes back, but reading notices at once when the peer is gone.
+func (l *link) stream(ctx context.Context, c *peerConn, silence time.Duration) error {
+	// Only pings come back. Without them a connection across a partition would
+	// sit out TCP's backoff long after the network had healed.
 	ctx, closed := context.WithCancelCause(ctx)
 	var reader sync.WaitGroup
 	reader.Go(func() {
-		_, err := c.frames.ReadByte()
-		closed(fmt.Errorf("the connection closed: %w", err))
+		var err error
+		for err == nil {
+			err = c.expect(opPing, &struct{}{}, silence)
+		}
+		closed(fmt.Errorf("the connection ended: %w", err))
+		c.close()
 	})
 	defer reader.Wait()
 	defer c.close()
@@ -124,84 +129,18 @@ func (l *link) stream(ctx context.Context, c *peerConn) error {
 		l.mu.Lock()
 		batch, l.queue = l.queue, batch[:0]
 		l.mu.Unlock()
-		b := buffer[:0]
+		buffer = wire.Recycle(buffer)
 		for _, m := range batch {
 			var err error
-			if b, err = appendMessage(b, m); err != nil {
+			if buffer, err = appendMessage(buffer, m); err != nil {
 				return err
 			}
 		}
-		if cap(b) <= maxKeptBuffer {
-			buffer = b
-		}
-		if _, err := c.Write(b); err != nil {
+		if _, err := c.Write(buffer); err != nil {
 			return err
 		}
 	}
 }
-
-// peerConn is a connection between replicas, whose writes time out.
-type peerConn struct {
-	conn    net.Conn
-	frames  *frameReader
-	unwatch func() bool
-	renewed time.Time
-}
-
-// newPeerConn wraps conn, and closes it when ctx ends.
-func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
-	return &peerConn{conn: conn, frames: newFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
-}
-
-func (c *peerConn) close() {
-	c.unwatch()
-	_ = c.conn.Close() // all that mattered has been answered, or will be sent again
-}
-
-func (c *peerConn) Write(p []byte) (int, error) {
-	if len(p) == 0 {
-		return 0, nil
-	}
-	if now := time.Now(); now.Sub(c.renewed) > time.Second {
-		c.renewed = now
-		if err := c.conn.SetWriteDeadline(now.Add(ioTimeout)); err != nil {
-			return 0, err
-		}
-	}
-	return c.conn.Write(p)
-}
-
-// Read times out too, unlike reading c.frames.
-func (c *peerConn) Read(p []byte) (int, error) {
-	if err := c.conn.SetReadDeadline(time.Now().Add(ioTimeout)); err != nil {
-		return 0, err
-	}
-	return c.frames.Read(p)
-}
-
-// expect reads one JSON frame within timeout.
-func (c *peerConn) expect(kind frameKind, into any, timeout time.Duration) error {
-	if err := c.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return err
-	}
-	if err := c.frames.expect(kind, into); err != nil {
-		return err
-	}
-	return c.conn.SetReadDeadline(time.Time{})
-}
-
-func (c *peerConn) awaitReply(timeout time.Duration) (r reply, err error) {
-	if err = c.expect(frameReply, &r, timeout); err == nil && r.Refusal != "" {
-		err = refusal(r.Refusal)
-	}
-	return r, err
-}
-
-// refusal is another replica's reason for saying no.
-type refusal string
-
-func (r refusal) Error() string { return string(r) }
-func (refusal) Unwrap() error   { return ErrRefused }
 
 // connect dials and greets a replica. The connection ends with ctx.
 func (n *Node) connect(ctx context.Context, address string, h hello, timeout time.Duration) (*peerConn, reply, error) {
@@ -214,7 +153,7 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	c := newPeerConn(ctx, conn)
 	h.Version = protocolVersion
 	var r reply
-	if err = writeFrame(c, frameHello, h); err == nil {
+	if err = c.say(opHello, h); err == nil {
 		r, err = c.awaitReply(timeout)
 	}
 	if err != nil {
@@ -231,14 +170,12 @@ func (n *Node) sendSnapshot(l *link, m *pb.Message, file string) error {
 	if !wanted {
 		return ErrStopped
 	}
+	h.Term, h.Index = m.GetTerm(), m.GetSnapshot().GetMetadata().GetIndex()
 	c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
 	if err != nil {
 		return err
 	}
 	defer c.close()
-	if err := writeFrame(c, frameRaft, m); err != nil {
-		return err
-	}
 	if _, err := core.CopySnapshot(n.folder, file, c); err != nil {
 		return err
 	}

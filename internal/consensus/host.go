@@ -23,7 +23,7 @@ func (h *host) SendSnapshot(m *pb.Message, file string) {
 	n, l := (*Node)(h), h.links[m.GetTo()]
 	n.tasks.Go(func() {
 		err := n.sendSnapshot(l, m, file)
-		n.notify(func() { n.core.SnapshotSent(m, err) })
+		n.notify(func() { n.core.SnapshotSent(m, file, err) })
 	})
 }
 

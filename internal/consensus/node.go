@@ -229,7 +229,7 @@ func (n *Node) runProposer() {
 
 func (n *Node) offer(data []byte, waiter any) (refusal error) {
 	if len(data) > MaxEntryBytes {
-		return fmt.Errorf("%w: an entry of %d bytes is over the limit of %d", ErrRefused, len(data), MaxEntryBytes)
+		return core.Refused("an entry of %d bytes is over the limit of %d", len(data), MaxEntryBytes)
 	}
 	err := n.do(func() {
 		if n.core.Gate() == core.Refuse {

@@ -1,10 +1,24 @@
 package consensus
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/internal/disk/memdisk"
+	"quarry.example/quarry/internal/wire"
 )
 
 func TestWritesReachEveryReplicaAndSurviveARestart(t *testing.T) {
@@ -42,4 +56,197 @@ func TestWipedReplicaIsRefilled(t *testing.T) {
 		require.Equal(t, total, r.start().read())
 		require.Equal(t, id, r.node.Status().ID)
 	}
+}
+
+func TestInitRefusesAllButWaitingReplicas(t *testing.T) {
+	t.Parallel()
+	c, spare, down := newCluster(t, 1), newReplica(t).start(), newReplica(t)
+	require.Contains(t, spare.node.Status().Reason, "quarry init")
+	_, err := spare.node.Barrier(t.Context())
+	require.ErrorIs(t, err, ErrNotReady)
+	require.ErrorIs(t, spare.write(1), ErrNotLeader)
+
+	require.ErrorIs(t, spare.node.Init(t.Context(), []string{spare.address, c[0].address}), ErrAlreadyInitialised)
+	require.ErrorContains(t, spare.node.Init(t.Context(), []string{spare.address, spare.address}), "the same replica")
+	require.ErrorContains(t, spare.node.Init(t.Context(), []string{spare.address, down.address}), "no replica answers at "+down.address)
+	require.ErrorIs(t, spare.node.Init(t.Context(), nil), ErrRefused)
+	require.Zero(t, spare.node.ClusterID())
+}
+
+func TestAFolderOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	ours, theirs := newCluster(t, 2), newCluster(t, 2)
+	for _, r := range append(theirs, ours...) {
+		require.NoError(t, r.stop())
+	}
+	ours[1].config.Dir = theirs[1].config.Dir
+	ours[1].start()
+	ours[0].start()
+	eventually(t, func() bool {
+		return strings.Contains(ours[0].node.Status().Reason, "its data folder belongs to cluster")
+	})
+	require.Equal(t, Recovering, ours[0].node.Phase())
+}
+
+func TestAFolderInUseOrOfANewerFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	r := newCluster(t, 1)[0]
+	_, err := Open(r.config, &counter{})
+	require.ErrorContains(t, err, "in use by another process")
+
+	require.NoError(t, r.stop())
+	path := filepath.Join(r.config.Dir, "identity")
+	identity, err := os.ReadFile(path)
+	require.NoError(t, err)
+	identity[8]++
+	require.NoError(t, os.WriteFile(path, identity, 0o600))
+	_, err = Open(r.config, &counter{})
+	require.ErrorIs(t, err, disk.ErrNewerFormat)
+}
+
+func TestAStoppingLeaderHandsOver(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	leader, followers := c.leader(), c.followers()
+	require.NoError(t, leader.stop())
+	successor, _, isSelf := leader.node.Leader()
+	require.False(t, isSelf)
+	require.NotZero(t, successor)
+	require.NoError(t, followers.leader().write(1))
+	_, err := leader.node.Barrier(t.Context())
+	require.ErrorIs(t, err, ErrUnavailable)
+}
+
+func TestLearnersReadAndAreNeverCounted(t *testing.T) {
+	t.Parallel()
+	c, learner := newCluster(t, 1), newReplica(t).start()
+	total, node := c.fill(), c[0].node
+	for range 2 {
+		id, err := node.AddMember(t.Context(), learner.address, true)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, id)
+		require.Equal(t, total, learner.read())
+	}
+	require.ErrorContains(t, node.Transfer(t.Context(), 2), "not a voting member")
+	require.ErrorContains(t, node.RemoveMember(t.Context(), 9), "no replica 9")
+	require.ErrorContains(t, node.RemoveMember(t.Context(), 1), "no other voter")
+	_, err := node.AddMember(t.Context(), newCluster(t, 1)[0].address, false)
+	require.ErrorContains(t, err, "not empty")
+
+	require.NoError(t, learner.stop())
+	require.NoError(t, c[0].write(1))
+	require.NoError(t, node.RemoveMember(t.Context(), 2))
+	learner.start()
+	eventually(t, func() bool { return learner.node.Phase() == Removed })
+}
+
+func TestANewClusterIsFoundedOnABackupOrASalvagedFolder(t *testing.T) {
+	t.Parallel()
+	old := newCluster(t, 3)
+	total, survivor := old.fill(), old.leader()
+	var backup bytes.Buffer
+	written, err := old.followers()[0].node.Backup(t.Context(), &backup)
+	require.NoError(t, err)
+	require.NoError(t, survivor.write(7))
+	require.NoError(t, survivor.stop())
+
+	_, err = ReadBackup(bytes.NewReader(backup.Bytes()[:backup.Len()-1]), &counter{})
+	require.ErrorIs(t, err, disk.ErrDamaged)
+	restored, salvaged := &counter{}, &counter{}
+	index, err := ReadBackup(&backup, restored)
+	require.NoError(t, err)
+	require.Equal(t, written, index)
+	require.Equal(t, total, restored.total)
+	index, err = Salvage(survivor.config.Dir, salvaged)
+	require.NoError(t, err)
+	require.ErrorIs(t, Seed(survivor.config.Dir, index, salvaged.Snapshot()), ErrAlreadyInitialised)
+
+	fresh := cluster{newReplica(t), newReplica(t), newReplica(t)}
+	require.NoError(t, Seed(fresh[1].config.Dir, index, salvaged.Snapshot()))
+	for _, r := range fresh {
+		r.start()
+	}
+	fresh.init()
+	for _, r := range fresh {
+		require.Equal(t, total+7, r.read())
+		require.NotEqual(t, survivor.node.ClusterID(), r.node.ClusterID())
+	}
+}
+
+func TestAFailedSyncEndsRunAndAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	r, app, folder := newReplica(t), &counter{}, memdisk.New()
+	node, err := open(r.config.withDefaults(), app, folder)
+	require.NoError(t, err)
+	r.run(node, app)
+	cluster{r}.init()
+	folder.FailAfter(1, syscall.EIO)
+	require.ErrorIs(t, r.write(1), ErrStopped)
+	require.ErrorIs(t, r.stop(), syscall.EIO)
+	r.stop = nil
+}
+
+func TestConcurrentReadsSeeEveryAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	leader := c.leader()
+	var acknowledged atomic.Uint64
+	var clients errgroup.Group
+	for i := range 30 {
+		clients.Go(func() error {
+			for range 50 {
+				if err := leader.write(100); err != nil {
+					return err
+				}
+				floor, r := acknowledged.Add(100), c[i%len(c)]
+				if _, err := r.node.Barrier(t.Context()); err != nil {
+					return err
+				}
+				if got := r.app.value(); got < floor {
+					return fmt.Errorf("read %d after %d was acknowledged", got, floor)
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, clients.Wait())
+	require.NotEmpty(t, leader.node.SyncTimes())
+}
+
+func TestTheLargestEntryReplicates(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 2)
+	require.ErrorIs(t, c.leader().write(MaxEntryBytes+1), ErrRefused)
+	require.NoError(t, c.leader().write(MaxEntryBytes))
+	require.EqualValues(t, MaxEntryBytes, c.followers()[0].read())
+}
+
+func FuzzPeerFrames(f *testing.F) {
+	for _, m := range []core.Message{
+		{Ask: &core.Ask{Nonce: 1, Term: 2}},
+		{Answer: &core.Answer{Life: 3, Pending: []core.Membership{{Version: 1}}}},
+		{Raft: &pb.Message{Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Data: []byte("data")}}}},
+	} {
+		encoded, err := appendMessage(nil, m)
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frames, _ := wire.NewFrameReader(bytes.NewReader(data)).Next()
+		for _, frame := range frames {
+			m, err := decodeMessage(frame)
+			if err != nil {
+				continue
+			}
+			encoded, err := appendMessage(nil, m)
+			require.NoError(t, err)
+			again, err := wire.NewFrameReader(bytes.NewReader(encoded)).Next()
+			require.NoError(t, err)
+			decoded, err := decodeMessage(again[0])
+			require.NoError(t, err)
+			require.True(t, proto.Equal(m.Raft, decoded.Raft))
+			require.Equal(t, m.Ask, decoded.Ask)
+			require.Equal(t, m.Answer, decoded.Answer)
+		}
+	})
 }

@@ -2,10 +2,10 @@ package consensus
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"time"
 
 	"quarry.example/quarry/internal/consensus/core"
 )
@@ -25,7 +25,7 @@ func (n *Node) ServePeer(conn net.Conn) {
 
 func (n *Node) serve(c *peerConn) error {
 	var h hello
-	if err := c.expect(frameHello, &h, helloTimeout); err != nil {
+	if err := c.expect(opHello, &h, helloTimeout); err != nil {
 		return err
 	}
 	var refused error
@@ -37,6 +37,7 @@ func (n *Node) serve(c *peerConn) error {
 	}
 	switch h.Purpose {
 	case forMessages:
+		n.spawn(func() { n.ping(c) })
 		defer n.notify(func() { n.core.Disconnected(h.From) })
 		return n.receiveMessages(c, h)
 	case forSnapshot:
@@ -73,12 +74,15 @@ func (n *Node) reply(c *peerConn, refused error) error {
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}
-	return writeFrame(c, frameReply, r)
+	return c.say(opReply, r)
 }
 
 // receiveMessages hands the core all that has arrived in one go, so that it
 // shares one write of the log.
 func (n *Node) receiveMessages(c *peerConn, h hello) error {
+	if err := c.conn.SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
 	var batch []core.Message
 	deliver := func() {
 		for _, m := range batch {
@@ -86,13 +90,17 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 		}
 	}
 	for {
-		m, err := c.frames.message()
+		frames, err := c.frames.Next()
 		if err != nil {
 			return err
 		}
-		m.From, m.To = h.From, h.To
-		if batch = append(batch, m); c.frames.frameWaits() {
-			continue
+		for _, frame := range frames {
+			m, err := decodeMessage(frame)
+			if err != nil {
+				return err
+			}
+			m.From, m.To = h.From, h.To
+			batch = append(batch, m)
 		}
 		if err := n.do(deliver); err != nil {
 			return err
@@ -102,18 +110,22 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 	}
 }
 
+// ping shows the dialler that the connection works, until it does not.
+func (n *Node) ping(c *peerConn) {
+	defer c.close()
+	for c.say(opPing, struct{}{}) == nil {
+		select {
+		case <-time.After(n.config.ElectionTimeout):
+		case <-n.alive.Done():
+		}
+	}
+}
+
 func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
-	m, err := c.frames.message()
+	file, err := core.SaveSnapshot(n.folder, c, h.Index, rand.Uint64(), (*host)(n).Pace)
 	if err != nil {
 		return err
 	}
-	if m.Raft.GetFrom() != h.From || m.Raft.GetSnapshot() == nil {
-		return errors.New("a snapshot must start with its message")
-	}
-	file, err := core.SaveSnapshot(n.folder, c, m.Raft.GetSnapshot().GetMetadata().GetIndex(), rand.Uint64(), (*host)(n).Pace)
-	if err != nil {
-		return err
-	}
-	stopped := n.do(func() { err = n.core.ReceiveSnapshot(m.Raft, file) })
+	stopped := n.do(func() { err = n.core.ReceiveSnapshot(h.From, h.Term, file) })
 	return cmp.Or(stopped, err)
 }

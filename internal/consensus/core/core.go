@@ -126,10 +126,10 @@ func (c *Core) boot() error {
 	if err != nil {
 		return err
 	}
-	c.election.heard = map[uint64]int{}
+	c.election.heard, c.snapshots.pinned = map[uint64]int{}, map[string]int{}
 	c.adoptSnapshot(stored.snapshot)
-	// Each start begins a segment, so restarts count towards the next snapshot.
-	c.snapshots.logBytes = int64(stored.Segments) * c.SegmentBytes
+	// Each start leaves a segment part empty, which only a snapshot reclaims.
+	c.snapshots.logBytes = max(int64(stored.Segments)*c.SegmentBytes-stored.log.Bytes(), 0)
 	if stored.snapshot.Index != 0 {
 		c.restore(stored.snapshot)
 	}
@@ -146,7 +146,7 @@ func (c *Core) Do(event func()) (stopped error) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
-		case readFailure:
+		case readError:
 			c.Stop(cause.error)
 		default:
 			panic(cause)
@@ -241,6 +241,8 @@ func (c *Core) receiveRaft(m *pb.Message) {
 		if c.drainReady(); m.GetCommit() > c.log.last.Index {
 			c.raiseTerm(m.GetTerm() + 1)
 		}
+	case pb.MsgTimeoutNow:
+		c.election.urged, c.election.urgedUntil = m, c.now+retryTicks
 	case pb.MsgReadIndex:
 		if !c.canConfirmReads() {
 			return

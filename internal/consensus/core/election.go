@@ -29,6 +29,9 @@ type election struct {
 	lastLeader      uint64
 	lastLeaderTerm  uint64
 	count           uint64 // terms in which this replica has seen a leader
+	// urged is the leader's call to take over, kept until urgedUntil.
+	urged      *pb.Message
+	urgedUntil int
 }
 
 // hear notes a sign of life.
@@ -140,6 +143,14 @@ func (c *Core) campaign() {
 		if err := c.raft.Campaign(); err != nil {
 			c.Logger.Warn("cannot campaign", "error", err)
 		}
+	}
+}
+
+// retryTakeover repeats a leader's call to take over, which the library ignores
+// while a committed change of membership waits to be applied.
+func (c *Core) retryTakeover() {
+	if e := &c.election; c.now < e.urgedUntil && e.urged.GetTerm() == c.state.Term {
+		c.step(e.urged)
 	}
 }
 

@@ -44,15 +44,15 @@ func (c *Core) checkSuccessor(id uint64) error {
 	case c.role != raft.StateLeader:
 		return ErrNotLeader
 	case c.handover != nil:
-		return fmt.Errorf("%w: a handover to replica %d is under way", ErrRefused, c.handover.to)
+		return Refused("a handover to replica %d is under way", c.handover.to)
 	case id == raft.None:
-		return fmt.Errorf("%w: no other voter is answering", ErrRefused)
+		return Refused("no other voter is answering")
 	case !c.members.current.votes(id):
-		return fmt.Errorf("%w: replica %d is not a voting member", ErrRefused, id)
+		return Refused("replica %d is not a voting member", id)
 	case !c.responsive(id):
-		return fmt.Errorf("%w: replica %d is not answering", ErrRefused, id)
+		return Refused("replica %d is not answering", id)
 	case c.matches()[id]+maxSuccessorLag < c.state.Commit:
-		return fmt.Errorf("%w: replica %d is still catching up", ErrRefused, id)
+		return Refused("replica %d is still catching up", id)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -29,6 +30,13 @@ type stoppedError struct{}
 
 func (stoppedError) Error() string { return "this replica is stopping" }
 func (stoppedError) Unwrap() error { return ErrUnavailable }
+
+// Refused returns an ErrRefused whose text is only the reason.
+func Refused(format string, args ...any) error { return refusedError{fmt.Errorf(format, args...)} }
+
+type refusedError struct{ error }
+
+func (e refusedError) Unwrap() []error { return []error{ErrRefused, e.error} }
 
 // StateMachine is what the log is applied to. All its methods are called on
 // ApplyLane.

@@ -76,17 +76,17 @@ func (c *Core) clearDamage(done func()) {
 func (c *Core) Greet(cluster, id uint64, m Membership) error {
 	switch own := c.identity; {
 	case cluster == 0 || id == 0:
-		return fmt.Errorf("%w: the greeting names no cluster or no replica", ErrRefused)
+		return Refused("the greeting names no cluster or no replica")
 	case own.ID == 0 && c.seeded:
-		return fmt.Errorf("%w: this replica holds restored state, and waits for `quarry init` to found a new cluster on it", ErrRefused)
+		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
 	case own.ID == 0:
 		if err := c.assume(identity{Cluster: cluster, ID: id}); err != nil {
 			return err
 		}
 	case own.Cluster != cluster:
-		return fmt.Errorf("%w: its data folder belongs to cluster %016x, not %016x", ErrRefused, own.Cluster, cluster)
+		return Refused("its data folder belongs to cluster %d, not %d", own.Cluster, cluster)
 	case own.ID != id:
-		return fmt.Errorf("%w: its data folder belongs to replica %d, not %d", ErrRefused, own.ID, id)
+		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
 	c.Learn(m)
 	return nil
@@ -102,7 +102,7 @@ func (c *Core) assume(id identity) error {
 		c.Stop(err)
 		return err
 	}
-	c.Logger.Info("joined a cluster", "cluster", fmt.Sprintf("%016x", id.Cluster), "replica", id.ID)
+	c.Logger.Info("joined a cluster", "cluster", id.Cluster, "replica", id.ID)
 	return nil
 }
 
@@ -114,7 +114,7 @@ func (c *Core) Found(id uint64, addresses []string) error {
 		return ErrAlreadyInitialised
 	}
 	if id == 0 || id > uint64(len(addresses)) || len(addresses) > MaxMembers {
-		return fmt.Errorf("%w: replica %d cannot found a cluster of %d", ErrRefused, id, len(addresses))
+		return Refused("replica %d cannot found a cluster of %d", id, len(addresses))
 	}
 	header := snapshotHeader{Position: wal.Position{Term: foundingTerm, Index: 1}, Cluster: c.random.Uint64() | 1, Blank: true}
 	for i, address := range addresses {

@@ -59,12 +59,12 @@ func (c *Core) AddMember(address string, learner bool, done func(id uint64, err 
 		i := slices.IndexFunc(m.Members, func(member Member) bool { return member.Address == address })
 		switch {
 		case i < 0 && len(m.Members) >= MaxMembers:
-			return m, 0, fmt.Errorf("%w: a cluster has at most %d members", ErrRefused, MaxMembers)
+			return m, 0, Refused("a cluster has at most %d members", MaxMembers)
 		case i < 0:
 		case m.Members[i].Learner:
 			wanted.ID = m.Members[i].ID
 		case learner:
-			return m, 0, fmt.Errorf("%w: %s is already the voting replica %d", ErrRefused, address, m.Members[i].ID)
+			return m, 0, Refused("%s is already the voting replica %d", address, m.Members[i].ID)
 		default:
 			return m, m.Members[i].ID, nil
 		}
@@ -88,13 +88,13 @@ func (c *Core) RemoveMember(id uint64, done func(error)) {
 		m := c.members.current
 		switch {
 		case id == raft.None || id >= m.NextID:
-			return m, id, fmt.Errorf("%w: there is no replica %d", ErrRefused, id)
+			return m, id, Refused("there is no replica %d", id)
 		case m.removed(id):
 			return m, id, nil
 		case id == c.identity.ID:
 			return m, id, ErrNotLeader
 		case !m.without(id).hasMajority(c.responsive):
-			return m, id, fmt.Errorf("%w: without replica %d too few voters are answering to form a majority", ErrRefused, id)
+			return m, id, Refused("without replica %d too few voters are answering to form a majority", id)
 		}
 		return m.without(id), id, nil
 	})
@@ -105,7 +105,7 @@ func (c *Core) beginChange(done func(uint64, error), plan func() (Membership, ui
 	case c.role != raft.StateLeader:
 		done(0, ErrNotLeader)
 	case c.members.change != nil:
-		done(0, fmt.Errorf("%w: another change of membership is under way", ErrRefused))
+		done(0, Refused("another change of membership is under way"))
 	default:
 		c.members.change = &change{plan: plan, done: done, deadline: c.now + changeTicks}
 	}

@@ -113,7 +113,7 @@ func decodeConfChange(e *pb.Entry) (*pb.ConfChange, Membership) {
 		err = json.Unmarshal(change.GetContext(), &m)
 	}
 	if err != nil {
-		panic(readFailure{fmt.Errorf("decode the change of membership at index %d: %w", e.GetIndex(), err)})
+		panic(readError{fmt.Errorf("decode the change of membership at index %d: %w", e.GetIndex(), err)})
 	}
 	return change, m
 }

@@ -12,6 +12,14 @@ import (
 // after which the proposals commit as if nothing had happened.
 const graceTicks = 15
 
+// The pipeline is kept shallow so that small proposals gather into large ones.
+// Holding back large ones would gain nothing and cap the throughput, so those
+// of largeProposalBytes or more are limited only by maxPipelineBytes.
+const (
+	largeProposalBytes = 32 << 10
+	maxPipelineBytes   = 4 << 20
+)
+
 // Gate says what would become of a proposal.
 type Gate int
 
@@ -25,6 +33,7 @@ const (
 type proposals struct {
 	held       []proposal // taken while the gate was closing
 	logged     []proposal // in the log, in order
+	lastBytes  int        // the size of the last one logged
 	graceUntil int
 }
 
@@ -51,12 +60,18 @@ func (c *Core) room() Gate {
 			return Hold
 		}
 		return Refuse
-	case c.handover != nil, c.writer.full(),
-		c.log.last.Index-c.state.Commit >= uint64(c.PipelineDepth),
-		c.log.last.Index-c.applied.Index >= 2*uint64(c.PipelineDepth):
+	case c.handover != nil, c.writer.full(), c.pipelineFull():
 		return Hold
 	}
 	return Accept
+}
+
+func (c *Core) pipelineFull() bool {
+	p, last, depth := &c.proposals, c.log.last.Index, uint64(c.PipelineDepth)
+	if p.lastBytes >= largeProposalBytes {
+		return (last-c.applied.Index)*uint64(p.lastBytes) >= maxPipelineBytes
+	}
+	return last-c.state.Commit >= depth || last-c.applied.Index >= 2*depth
 }
 
 // Propose offers data for the log, which keeps it. The caller must not offer
@@ -85,6 +100,7 @@ func (c *Core) settleProposals() {
 			continue
 		}
 		p.logged = append(p.logged, proposal{at: wal.Position{Term: c.state.Term, Index: c.log.last.Index + 1}, waiter: next.waiter})
+		p.lastBytes = len(next.data)
 		c.drainReady()
 	}
 }
@@ -159,5 +175,6 @@ func payload(e *pb.Entry) []byte {
 
 func (c *Core) noteApplied(last wal.Position) {
 	c.applied = last
+	c.retryTakeover()
 	c.maybeFinishRecovery()
 }

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -121,7 +119,7 @@ func (c *Core) answer(nonce uint64) *Answer {
 		Nonce: nonce, Life: c.life, Term: c.state.Term, Last: c.log.last,
 		Recovered: c.recovery.recovered,
 		Damaged:   c.identity.Damaged || c.log.last.Index == 0,
-		Founding:  snapshot.Term == foundingTerm && c.state.Commit == snapshot.Index,
+		Founding:  snapshot.Term == foundingTerm && c.state.Commit == snapshot.Index && !c.identity.Damaged,
 
 		Membership: c.members.newest, Pending: c.pendingMemberships(),
 	}
@@ -184,7 +182,7 @@ func (c *Core) maybeFinishRecovery() {
 // reached, here and on the other replicas that are recovering.
 func (c *Core) AcceptRisk() error {
 	if phase := c.phase(); phase != Recovering && phase != CatchingUp {
-		return fmt.Errorf("%w: this replica is not recovering: it is %s", ErrRefused, phase)
+		return Refused("this replica is not recovering: it is %s", phase)
 	}
 	r := &c.recovery
 	r.riskUntil, r.riskHere = c.now+RiskTicks, true

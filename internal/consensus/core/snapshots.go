@@ -18,15 +18,17 @@ type snapshots struct {
 	current SnapshotFile
 	// offered is the received snapshot that Raft is deciding about.
 	offered *SnapshotFile
-	// writing and readers exclude each other, so a file is never replaced
-	// while it is being sent.
+	// writing and sending exclude each other, so that the log which follows a
+	// snapshot is still there when its recipient needs it.
 	writing   bool
-	readers   int
+	sending   int
 	restoring int
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
 	pins            []pin
+	// pinned counts the readers of each file, which stays until they are done.
+	pinned map[string]int
 }
 
 // pin waits for a snapshot that reaches index.
@@ -38,7 +40,7 @@ type pin struct {
 // adoptSnapshot makes file the current snapshot, and disposes of the last.
 func (c *Core) adoptSnapshot(file SnapshotFile) {
 	s := &c.snapshots
-	c.discard(s.current)
+	c.discard(s.current.name)
 	s.current = file
 	// Replaying a log costs about as much as loading a snapshot of its size.
 	// The random part keeps replicas that share a disk from writing together.
@@ -47,20 +49,20 @@ func (c *Core) adoptSnapshot(file SnapshotFile) {
 }
 
 // discard removes a snapshot, after any restore from it that is queued.
-func (c *Core) discard(file SnapshotFile) {
-	if file.name == "" {
+func (c *Core) discard(name string) {
+	if name == "" || c.snapshots.pinned[name] > 0 {
 		return
 	}
 	c.Host.Run(ApplyLane, func() error {
-		c.Host.Run(FileLane, func() error { return disk.RemoveSlowly(c.Folder, file.name, c.Host.Pace) }, nil)
+		c.Host.Run(FileLane, func() error { return disk.RemoveSlowly(c.Folder, name, c.Host.Pace) }, nil)
 		return nil
 	}, nil)
 }
 
 func (c *Core) maybeSnapshot() {
 	s := &c.snapshots
-	due := s.logBytes >= s.dueAt && c.dispatched.Index > s.current.Index || len(s.pins) > 0 || s.dueAt == 0
-	if !due || s.writing || s.readers > 0 || s.restoring > 0 || c.dispatched.Index == 0 {
+	due := s.logBytes >= s.dueAt && c.dispatched.Index > s.current.Index && c.recovery.recovered || len(s.pins) > 0 || s.dueAt == 0
+	if !due || s.writing || s.sending > 0 || s.restoring > 0 || c.dispatched.Index == 0 {
 		return
 	}
 	s.writing, s.logBytes = true, 0
@@ -111,7 +113,7 @@ func (c *Core) answerPins(failure error) {
 		case failure != nil:
 			p.done("", failure)
 		case p.index <= s.current.Index:
-			s.readers++
+			s.pinned[s.current.name]++
 			p.done(s.current.name, nil)
 		default:
 			return false
@@ -120,13 +122,18 @@ func (c *Core) answerPins(failure error) {
 	})
 }
 
-// Unpin ends a reading of the snapshot, which had the given result. A snapshot
+// Unpin ends a reading of a snapshot, which had the given result. A snapshot
 // that was found damaged is replaced.
-func (c *Core) Unpin(result error) {
-	c.snapshots.readers--
-	if errors.Is(result, disk.ErrDamaged) {
+func (c *Core) Unpin(file string, result error) {
+	s := &c.snapshots
+	if s.pinned[file]--; s.pinned[file] == 0 {
+		delete(s.pinned, file)
+	}
+	if file != s.current.name {
+		c.discard(file)
+	} else if errors.Is(result, disk.ErrDamaged) {
 		c.Logger.Error("the snapshot is damaged; writing another", "error", result)
-		c.snapshots.dueAt = 0
+		s.dueAt = 0
 	}
 }
 
@@ -140,14 +147,16 @@ func (c *Core) offerSnapshot() (*pb.Snapshot, error) {
 }
 
 func (c *Core) sendSnapshot(m *pb.Message) {
-	c.snapshots.readers++
+	c.snapshots.sending++
+	c.snapshots.pinned[c.snapshots.current.name]++
 	c.Logger.Info("sending a snapshot", "to", m.GetTo(), "index", c.snapshots.current.Index)
 	c.Host.SendSnapshot(m, c.snapshots.current.name)
 }
 
 // SnapshotSent reports the result of Host.SendSnapshot.
-func (c *Core) SnapshotSent(m *pb.Message, result error) {
-	c.Unpin(result)
+func (c *Core) SnapshotSent(m *pb.Message, file string, result error) {
+	c.snapshots.sending--
+	c.Unpin(file, result)
 	status := raft.SnapshotFinish
 	if result != nil {
 		c.Logger.Warn("a snapshot was not delivered", "to", m.GetTo(), "error", result)
@@ -158,12 +167,12 @@ func (c *Core) SnapshotSent(m *pb.Message, result error) {
 	}
 }
 
-// ReceiveSnapshot takes a file from SaveSnapshot, which came with m.
-func (c *Core) ReceiveSnapshot(m *pb.Message, file SnapshotFile) error {
+// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term.
+func (c *Core) ReceiveSnapshot(leader, term uint64, file SnapshotFile) error {
 	s := &c.snapshots
 	c.drainReady()
-	if file.Cluster != c.identity.Cluster || m.GetType() != pb.MsgSnap || !c.recovery.admitted || s.writing || s.readers > 0 {
-		c.discard(file)
+	if file.Cluster != c.identity.Cluster || term == 0 || !c.recovery.admitted || s.writing {
+		c.discard(file.name)
 		return ErrNotReady
 	}
 	// The library takes only a snapshot that names its recipient, which one
@@ -174,12 +183,12 @@ func (c *Core) ReceiveSnapshot(m *pb.Message, file SnapshotFile) error {
 	}
 	s.offered = &file
 	c.receiveRaft(&pb.Message{
-		Type: m.Type, From: m.From, To: m.To, Term: m.Term,
+		Type: pb.MsgSnap.Enum(), From: new(leader), To: new(c.identity.ID), Term: new(term),
 		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(file.Index), Term: new(file.Term), ConfState: voters}},
 	})
 	if s.offered != nil {
 		s.offered = nil
-		c.discard(file)
+		c.discard(file.name)
 	}
 	return nil
 }

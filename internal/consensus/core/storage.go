@@ -32,9 +32,9 @@ type storage struct {
 	cacheBytes, cacheLimit int
 }
 
-// readFailure carries an error from the disk through the Raft library, which
+// readError carries an error from the disk through the Raft library, which
 // has no way to return one, to Core.Do.
-type readFailure struct{ error }
+type readError struct{ error }
 
 func newStorage(from stored, cacheLimit int, snapshot func() (*pb.Snapshot, error)) *storage {
 	return &storage{
@@ -72,7 +72,7 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	if lo < first {
 		entries, err := s.wal.Read(lo, min(hi, first), min(maxBytes, maxMessageBytes))
 		if err != nil {
-			panic(readFailure{fmt.Errorf("read the log (a restart repairs it from the other replicas): %w", err)})
+			panic(readError{fmt.Errorf("read the log (a restart repairs it from the other replicas): %w", err)})
 		}
 		return entries, nil
 	}

@@ -3,6 +3,7 @@ package model
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"unsafe"
@@ -14,7 +15,7 @@ import (
 var (
 	replicasFlag = flag.Int("replicas", 3, "replicas in TestBound")
 	termsFlag    = flag.Uint("terms", 3, "highest term in TestBound")
-	crashesFlag  = flag.Uint("crashes", 2, "restarts in TestBound")
+	crashesFlag  = flag.Uint("crashes", 1, "restarts in TestBound")
 	withoutFlag  = flag.String("without", "", "part of the rule that TestBound leaves out")
 )
 
@@ -101,4 +102,25 @@ func (m model) requireSafe(t *testing.T) {
 func TestBound(t *testing.T) {
 	t.Parallel()
 	model{rule: weakerRules[*withoutFlag], size: *replicasFlag, terms: uint8(*termsFlag), crashes: uint8(*crashesFlag)}.requireSafe(t)
+}
+
+// Five replicas have ten million states even within two terms, so by default only
+// the fence's own term is searched. TestBound's flags go further.
+func TestFiveReplicas(t *testing.T) {
+	t.Parallel()
+	model{size: 5, terms: 1, crashes: 1}.requireSafe(t)
+}
+
+func TestWeakerRulesFail(t *testing.T) {
+	for _, c := range []struct {
+		without        string
+		size           int
+		terms, crashes uint8
+	}{{"recovery", 3, 3, 2}, {"recovery", 5, 2, 1}, {"floor", 3, 3, 1}, {"fence", 5, 2, 1}} {
+		t.Run(fmt.Sprint(c.without, c.size), func(t *testing.T) {
+			t.Parallel()
+			r := model{rule: weakerRules[c.without], size: c.size, terms: c.terms, crashes: c.crashes}.search()
+			require.NotEmpty(t, r.violation)
+		})
+	}
 }

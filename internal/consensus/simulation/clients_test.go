@@ -151,8 +151,6 @@ func (w *world) acknowledge(r *request, index uint64, results []state.Result) {
 	for _, result := range results {
 		w.must(result.Err)
 	}
-	// Whether it was saved or outdated, the map now holds this version or a later
-	// one for some of the keys; if it was saved, for all.
 	_, exceptions, err := wire.DecodeVerdicts(results[1].Body, 1)
 	w.must(err)
 	for key := r.first; key <= r.last && len(exceptions) == 0; key++ {

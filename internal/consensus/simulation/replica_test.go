@@ -100,9 +100,12 @@ func (r *replica) kill() {
 		return
 	}
 	id := p.core.View().ID
-	for _, other := range r.replicas {
-		r.transmit(r, other, func(q *process) { q.do(func() { q.core.Disconnected(id) }) })
-	}
+	// A connection's end arrives after what was sent on it.
+	r.after(maxLatency, func() {
+		for _, other := range r.replicas {
+			r.transmit(r, other, func(q *process) { q.do(func() { q.core.Disconnected(id) }) })
+		}
+	})
 }
 
 func (r *replica) losePower() {
@@ -243,7 +246,7 @@ func (p *process) SendSnapshot(m *pb.Message, file string) {
 		p.later(0, func() {
 			if !reported {
 				reported = true
-				p.do(func() { p.core.SnapshotSent(m, err) })
+				p.do(func() { p.core.SnapshotSent(m, file, err) })
 			}
 		})
 	}
@@ -261,7 +264,7 @@ func (p *process) SendSnapshot(m *pb.Message, file string) {
 				q.stopped(err)
 				return
 			}
-			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m, saved)) }) })
+			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), saved)) }) })
 		})
 	})
 }

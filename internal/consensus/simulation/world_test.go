@@ -11,7 +11,11 @@ import (
 	"quarry.example/quarry/internal/disk/memdisk"
 )
 
-const ms = time.Millisecond
+const (
+	ms = time.Millisecond
+	// maxLatency is the longest that a message takes, unless it straggles.
+	maxLatency = 350 * time.Microsecond
+)
 
 // world is a cluster, its surroundings and its clients.
 type world struct {
@@ -206,7 +210,7 @@ func (w *world) transmit(from, to *replica, arrive func(*process)) bool {
 	if to == nil || n.cut[[2]*replica{from, to}] || w.chance(n.loss) {
 		return false
 	}
-	delay := 50*time.Microsecond + w.upTo(300*time.Microsecond)
+	delay := maxLatency - w.upTo(300*time.Microsecond)
 	if w.chance(n.stragglers) {
 		delay += w.upTo(n.lateness)
 	}

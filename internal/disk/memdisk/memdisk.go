@@ -19,7 +19,7 @@ import (
 
 const sectorBytes = 512
 
-// ErrPowerLoss, given to FailAfter, stops the disk in the middle of some work
+// ErrPowerLoss is for FailAfter. It stops the disk in the middle of some work
 // and leaves what is unsynced for PowerLoss to decide.
 var ErrPowerLoss = errors.New("the power failed")
 

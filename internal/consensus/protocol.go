@@ -1,0 +1,170 @@
+package consensus
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// A connection carries package wire's frames. Raft's messages are protocol
+// buffers; the rest are rare, and JSON. The dialler sends a hello, gets a reply,
+// and goes on according to its purpose.
+const (
+	protocolVersion = 1
+	maxFrameBytes   = region.MaxMessageBytes
+	// ioTimeout is how long a read or write may make no progress.
+	ioTimeout = 10 * time.Second
+)
+
+const (
+	opRaft wire.Op = iota + 1
+	opAsk
+	opAnswer
+	opHello
+	opReply
+	opPing
+)
+
+type purpose string
+
+const (
+	forMessages purpose = "messages" // messages one way, and pings the other
+	forSnapshot purpose = "snapshot" // the bytes of a file, then another reply
+	forProbe    purpose = "probe"    // only the reply
+	forFounding purpose = "founding" // only the reply, once Founders form a cluster
+)
+
+type hello struct {
+	Version           int
+	Purpose           purpose
+	Cluster, From, To uint64
+	Membership        core.Membership
+	Founders          []string
+	// Term is the sender's, and Index the snapshot's.
+	Term, Index uint64
+}
+
+type reply struct {
+	Refusal           string
+	Cluster, ID, Life uint64
+	Phase             Phase
+	Seeded            bool
+}
+
+func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {
+	encoded, err := json.Marshal(body)
+	return wire.AppendFrame(b, 0, op, encoded), err
+}
+
+func appendMessage(b []byte, m core.Message) ([]byte, error) {
+	switch {
+	case m.Ask != nil:
+		return appendJSON(b, opAsk, m.Ask)
+	case m.Answer != nil:
+		return appendJSON(b, opAnswer, m.Answer)
+	}
+	framed, err := proto.MarshalOptions{}.MarshalAppend(wire.BeginFrame(b, 0, opRaft), m.Raft)
+	if err != nil {
+		return nil, err
+	}
+	return wire.EndFrame(framed, len(b)), nil
+}
+
+func decodeMessage(frame wire.Frame) (m core.Message, err error) {
+	switch frame.Op {
+	case opRaft:
+		m.Raft = &pb.Message{}
+		err = proto.Unmarshal(frame.Body, m.Raft)
+	case opAsk:
+		m.Ask = &core.Ask{}
+		err = json.Unmarshal(frame.Body, m.Ask)
+	case opAnswer:
+		m.Answer = &core.Answer{}
+		err = json.Unmarshal(frame.Body, m.Answer)
+	default:
+		err = fmt.Errorf("got a frame of kind %d, not a message", frame.Op)
+	}
+	return m, err
+}
+
+// peerConn is a connection between replicas, whose writes time out.
+type peerConn struct {
+	conn    net.Conn
+	frames  *wire.FrameReader
+	unread  []wire.Frame // arrived along with one that expect returned
+	unwatch func() bool
+	renewed time.Time
+}
+
+// newPeerConn wraps conn, and closes it when ctx ends.
+func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
+	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+}
+
+func (c *peerConn) close() {
+	c.unwatch()
+	_ = c.conn.Close() // all that mattered has been answered, or will be sent again
+}
+
+func (c *peerConn) Write(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	if now := time.Now(); now.Sub(c.renewed) > time.Second {
+		c.renewed = now
+		if err := c.conn.SetWriteDeadline(now.Add(ioTimeout)); err != nil {
+			return 0, err
+		}
+	}
+	return c.conn.Write(p)
+}
+
+// Read reads bytes that are not framed. None arrive before the reply is sent, so
+// c.frames cannot have taken any.
+func (c *peerConn) Read(p []byte) (int, error) {
+	if err := c.conn.SetReadDeadline(time.Now().Add(ioTimeout)); err != nil {
+		return 0, err
+	}
+	return c.conn.Read(p)
+}
+
+func (c *peerConn) say(op wire.Op, body any) error {
+	b, err := appendJSON(nil, op, body)
+	if err == nil {
+		_, err = c.Write(b)
+	}
+	return err
+}
+
+// expect reads one JSON frame within timeout.
+func (c *peerConn) expect(op wire.Op, into any, timeout time.Duration) (err error) {
+	if len(c.unread) == 0 {
+		if err := c.conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+			return err
+		}
+		if c.unread, err = c.frames.Next(); err != nil {
+			return err
+		}
+	}
+	frame := c.unread[0]
+	if c.unread = c.unread[1:]; frame.Op != op {
+		return fmt.Errorf("got a frame of kind %d, not %d", frame.Op, op)
+	}
+	return json.Unmarshal(frame.Body, into)
+}
+
+func (c *peerConn) awaitReply(timeout time.Duration) (r reply, err error) {
+	if err = c.expect(opReply, &r, timeout); err == nil && r.Refusal != "" {
+		err = core.Refused("%s", r.Refusal)
+	}
+	return r, err
+}

@@ -1,0 +1,390 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/disk/memdisk"
+	"quarry.example/quarry/internal/wal"
+)
+
+// scenario runs a story on serving clusters of a size, with several seeds.
+func scenario(t *testing.T, size int, story func(t *testing.T, w *world)) {
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprintf("%d replicas, seed %d", size, seed), func(t *testing.T) {
+			t.Parallel()
+			story(t, newServingWorld(t, seed, size))
+		})
+	}
+}
+
+// requireNoService puts load on the cluster, and requires that none is answered.
+func (w *world) requireNoService() {
+	w.t.Helper()
+	acks, reads := w.oracle.acks, w.oracle.reads
+	defer w.load(10 * ms)()
+	w.run(5 * time.Second)
+	if w.oracle.acks != acks || w.oracle.reads != reads {
+		w.fail("%d writes and %d reads were answered", w.oracle.acks-acks, w.oracle.reads-reads)
+	}
+}
+
+// pauseAfter returns the longest simulated time without an acknowledgement.
+func (w *world) pauseAfter(fault func()) time.Duration {
+	defer w.load(2 * ms)()
+	w.run(100 * ms)
+	w.oracle.longestPause = 0
+	fault()
+	w.run(2 * time.Second)
+	return max(w.oracle.longestPause, w.now-w.oracle.lastAck)
+}
+
+func TestALaggingFollowerNeverServesTheOldEpoch(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		leader, followers := w.leader()
+		w.isolate(followers[0])
+		w.commit()
+		leader.kill()
+		w.reconnect()
+		w.read(followers[0])
+		w.converge(followers...)
+	})
+}
+
+func TestARestoredDiskCatchesUpTwiceUnderOneLeader(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		old := followers[0].disk.Copy()
+		for range 2 {
+			w.commit()
+			followers[0].replaceDisk(old.Copy())
+			followers[0].start()
+			w.converge(w.replicas...)
+			require.True(t, leader.leads())
+		}
+	})
+}
+
+func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
+	for _, empty := range []bool{true, false} {
+		scenario(t, 3, func(t *testing.T, w *world) {
+			b, followers := w.leader()
+			a, c := followers[0], followers[1]
+			old := a.disk.Copy()
+			if empty {
+				old = memdisk.New()
+			}
+			w.isolate(c)
+			w.commit()
+			w.run(50 * ms)
+			b.pause(8 * time.Second)
+			w.reconnect()
+			a.replaceDisk(old)
+			a.start()
+			w.requireNoService()
+			require.Contains(t, a.status().Reason, "quarry member force-recover")
+			w.converge(w.replicas...)
+		})
+	}
+}
+
+// A replica that has been admitted, but has fetched nothing yet, must not elect
+// a log that lacks what it once acknowledged.
+func TestAVoterThatIsCatchingUpKeepsToItsFloor(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		b, followers := w.leader()
+		a, c := followers[0], followers[1]
+		old := a.disk.Copy()
+		w.isolate(c)
+		w.commit()
+		w.run(50 * ms)
+		w.network.hold = func(m core.Message, _ func()) bool { return m.Raft != nil }
+		w.reconnect()
+		a.replaceDisk(old)
+		a.start()
+		w.await("admission", func() bool { return a.status().Phase == core.CatchingUp })
+		b.kill()
+		w.network.hold = nil
+		w.requireNoService()
+		b.start()
+		w.converge(w.replicas...)
+	})
+}
+
+// With five replicas, one can recover without hearing from the leader, which
+// still counts what its earlier life acknowledged.
+func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {
+	scenario(t, 5, func(t *testing.T, w *world) {
+		leader, f := w.leader()
+		w.run(50 * ms)
+		for _, r := range f[1:] {
+			w.network.cut[[2]*replica{leader, r}] = true
+		}
+		acks := w.oracle.acks
+		w.write(leader)
+		w.run(10 * ms)
+		w.isolate(leader)
+		f[0].replaceDisk(memdisk.New())
+		f[0].start()
+		w.await("admission", func() bool { return f[0].status().Phase == core.CatchingUp })
+		w.isolate(f[1])
+		delete(w.network.cut, [2]*replica{leader, f[1]})
+		delete(w.network.cut, [2]*replica{f[1], leader})
+		w.run(time.Second)
+		require.Equal(t, acks, w.oracle.acks)
+		w.reconnect()
+		w.converge(w.replicas...)
+	})
+}
+
+func TestAThawedLeaderAnswersFreshOrNotAtAll(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, _ := w.leader()
+		var late []func()
+		w.network.hold = func(m core.Message, deliver func()) bool {
+			held := m.Raft.GetType() == pb.MsgHeartbeatResp
+			if held {
+				late = append(late, deliver)
+			}
+			return held
+		}
+		w.read(leader)
+		w.run(5 * ms)
+		require.NotEmpty(t, late)
+		w.network.hold = nil
+		w.isolate(leader)
+		leader.pause(2 * time.Second)
+		w.commit()
+		w.await("the thaw", leader.leads)
+		result := w.read(leader)
+		w.reconnect()
+		for _, deliver := range late {
+			deliver()
+		}
+		w.isolate(leader)
+		w.await("an answer", func() bool { return result.done })
+		require.ErrorIs(t, result.err, core.ErrUnavailable)
+	})
+}
+
+func TestNothingIsAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		w.run(50 * ms)
+		for _, r := range followers {
+			r.diskHangsUntil = w.now + time.Second
+		}
+		acks := w.oracle.acks
+		w.write(leader)
+		w.run(900 * ms)
+		require.Equal(t, acks, w.oracle.acks)
+		w.await("the acknowledgement", func() bool { return w.oracle.acks > acks })
+		for _, r := range w.replicas {
+			r.losePower()
+			r.start()
+		}
+		w.converge(w.replicas...)
+	})
+}
+
+func TestALeaderWithAHungDiskHandsOverWithoutAPause(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, _ := w.leader()
+		require.Less(t, w.pauseAfter(func() { leader.diskHangsUntil = w.now + time.Hour }), 100*ms)
+		require.False(t, leader.leads())
+	})
+}
+
+func TestALeaderWhoseDiskFailsStops(t *testing.T) {
+	for _, failure := range []error{syscall.ENOSPC, syscall.EIO} {
+		scenario(t, 3, func(t *testing.T, w *world) {
+			leader, _ := w.leader()
+			require.Less(t, w.pauseAfter(func() { leader.disk.FailAfter(1, failure) }), 200*ms)
+			require.ErrorIs(t, leader.lastFailure, failure)
+			leader.start()
+			w.converge(w.replicas...)
+		})
+	}
+}
+
+func TestFailoverInSimulatedTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit time.Duration
+		fault func(w *world, leader, follower *replica)
+	}{
+		"killed":           {200 * ms, func(_ *world, r, _ *replica) { r.kill() }},
+		"frozen":           {600 * ms, func(_ *world, r, _ *replica) { r.pause(time.Hour) }},
+		"cut off":          {600 * ms, func(w *world, r, _ *replica) { w.isolate(r) }},
+		"handover":         {30 * ms, func(_ *world, r, _ *replica) { r.command(func(c *core.Core) { c.Transfer(0, func(error) {}) }) }},
+		"follower restart": {50 * ms, func(_ *world, _, r *replica) { r.kill(); r.start() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, size := range []int{3, 5} {
+				scenario(t, size, func(t *testing.T, w *world) {
+					leader, followers := w.leader()
+					require.Less(t, w.pauseAfter(func() { c.fault(w, leader, followers[0]) }), c.limit)
+				})
+			}
+		})
+	}
+}
+
+func TestAFollowersRestartLosesNoProposal(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		w.run(50 * ms)
+		lost := w.oracle.lost
+		w.every(ms, func() bool { w.write(leader); return true })
+		followers[0].replaceDisk(memdisk.New())
+		followers[0].start()
+		w.awaitServing(followers[0])
+		require.Equal(t, lost, w.oracle.lost)
+	})
+}
+
+func TestShortStallsCauseNoElection(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, _ := w.leader()
+		term := leader.status().Term
+		defer w.load(10 * ms)()
+		for range 40 {
+			for _, r := range w.replicas {
+				if w.chance(0.5) {
+					r.pause(w.upTo(200 * ms))
+				}
+				if w.chance(0.3) {
+					r.diskHangsUntil = w.now + w.upTo(200*ms)
+				}
+			}
+			w.run(300 * ms)
+		}
+		require.Equal(t, term, leader.status().Term)
+	})
+}
+
+func TestAMinorityRefusesPromptly(t *testing.T) {
+	scenario(t, 5, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		w.run(50 * ms)
+		for _, r := range followers[1:] {
+			r.losePower()
+		}
+		w.write(leader)
+		results := []*outcome{w.read(leader), w.read(followers[0])}
+		w.run(700 * ms)
+		require.Zero(t, leader.process.app.open)
+		for _, result := range results {
+			require.ErrorIs(t, result.err, core.ErrUnavailable)
+		}
+		w.requireNoService()
+	})
+}
+
+func TestTheOperatorCanAcceptTheRisk(t *testing.T) {
+	for name, disaster := range map[string]func(leader *replica, followers []*replica) (left []*replica){
+		"one dead for good, the others restarted": func(leader *replica, followers []*replica) []*replica {
+			followers[0].kill()
+			followers[1].kill()
+			leader.kill()
+			return []*replica{leader, followers[1]}
+		},
+		"two wiped": func(leader *replica, followers []*replica) []*replica {
+			followers[0].replaceDisk(memdisk.New())
+			followers[1].replaceDisk(memdisk.New())
+			return append(followers, leader)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(t *testing.T, w *world) {
+				w.run(50 * ms)
+				left := disaster(w.leader())
+				for _, r := range left {
+					r.start()
+				}
+				w.run(time.Second)
+				w.requireNoService()
+				require.Contains(t, left[0].status().Reason, "quarry member force-recover")
+				left[0].command(func(c *core.Core) { require.NoError(t, c.AcceptRisk()) })
+				w.converge(left...)
+			})
+		})
+	}
+}
+
+func TestDamageIsRepairedFromPeers(t *testing.T) {
+	for _, prefix := range []string{"snapshot-", wal.FilePrefix} {
+		scenario(t, 3, func(t *testing.T, w *world) {
+			victim := w.replicas[0]
+			w.run(50 * ms)
+			victim.replaceDisk(victim.disk)
+			rot(t, victim, prefix)
+			victim.start()
+			w.converge(w.replicas...)
+		})
+	}
+}
+
+func TestALoneReplicaDoesNotServeFromADamagedLog(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, w *world) {
+		r := w.replicas[0]
+		r.kill()
+		rot(t, r, wal.FilePrefix)
+		for range 2 {
+			r.start()
+			w.requireNoService()
+			require.Contains(t, r.status().Reason, "lost data")
+			r.kill()
+		}
+	})
+}
+
+func rot(t *testing.T, r *replica, prefix string) {
+	names, err := r.disk.List()
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			r.disk.Rot(name, 90)
+		}
+	}
+}
+
+func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		stop := w.load(5 * ms)
+		// ask repeats a command at the leader until it is carried out.
+		ask := func(command func(*core.Core, func(error))) {
+			for range 5 {
+				var result outcome
+				leader, _ := w.leader()
+				leader.command(func(c *core.Core) { command(c, func(err error) { result = outcome{true, err} }) })
+				if w.await("an answer", func() bool { return result.done }); result.err == nil {
+					return
+				}
+				require.ErrorIs(t, result.err, core.ErrNotLeader)
+				w.run(20 * ms)
+			}
+			w.fail("a command was never carried out")
+		}
+		w.run(50 * ms)
+		w.oracle.longestPause = 0
+		for i := range 3 {
+			added := w.addReplica()
+			ask(func(c *core.Core, done func(error)) {
+				c.AddMember(added.address, false, func(_ uint64, err error) { done(err) })
+			})
+			w.await("promotion", func() bool { return added.serving() && !added.status().Members[3].Learner })
+			ask(func(c *core.Core, done func(error)) { c.RemoveMember(uint64(i+1), done) })
+			w.await("word of the removal", func() bool { return w.replicas[i].status().Phase == core.Removed })
+		}
+		require.Less(t, w.oracle.longestPause, 100*ms)
+		stop()
+		w.converge(w.replicas[3:]...)
+	})
+}
