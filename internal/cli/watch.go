@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -42,11 +43,12 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	if cmd.Until != 0 && cmd.Until < cmd.After {
-		return errors.New("--until is before --after")
-	}
 	if cmd.Until != 0 && cmd.Name != "" {
 		return errors.New("--until cannot be used with --name, whose checkpoint would pass the changes left out")
+	}
+	start := cmp.Or(cmd.After, moment(region.TimestampAt(time.Now())))
+	if cmd.Until != 0 && cmd.Until <= start && !cmd.Contents {
+		return errors.New("--until is not later than --after, which is now unless given; a duration means that long ago")
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
 		feed, err := c.Subscribe(ctx, client.SubscribeOptions{
