@@ -17,6 +17,10 @@ const FilePrefix = "log-"
 // worth preparing the next one for.
 const quietShare = 64
 
+// zeroBytes is the size of Prepare's writes. Linux sizes its cache pages by the
+// write that creates them, and counts a whole one dirty at each later write.
+const zeroBytes = 16 << 10
+
 type segment struct {
 	name   string
 	file   disk.File
@@ -102,7 +106,7 @@ func (l *Log) Prepare(pace disk.Pace) error {
 	if err != nil {
 		return err
 	}
-	zeros := make([]byte, min(disk.TrickleBytes, l.options.SegmentBytes))
+	zeros := make([]byte, min(zeroBytes, l.options.SegmentBytes))
 	w := disk.Trickle{File: s.file, Pace: pace}
 	for done := int64(0); err == nil && done < l.options.SegmentBytes; done += int64(len(zeros)) {
 		_, err = w.Write(zeros)
