@@ -1,10 +1,6 @@
 package keytree
 
-import (
-	"bytes"
-
-	"quarry.example/quarry/internal/slab"
-)
+import "quarry.example/quarry/internal/slab"
 
 const fanout = 32
 
@@ -21,14 +17,22 @@ type branch struct {
 	weights    [fanout]Weight
 }
 
-func (b *branch) childFor(separators, key []byte) uint32 {
+// bounds is how long a prefix a key shares with the nearest separators seen below and above it.
+// Every separator between those two shares the shorter, which need not be compared again.
+type bounds struct {
+	below, above int
+}
+
+func (b *branch) childFor(separators, key []byte, known *bounds) uint32 {
 	low, high := uint32(1), b.count
 	for low < high {
 		middle := (low + high) / 2
-		if bytes.Compare(separators[b.ends[middle-1]:b.ends[middle]], key) <= 0 {
-			low = middle + 1
+		separator, n := separators[b.ends[middle-1]:b.ends[middle]], min(known.below, known.above)
+		n += SharedPrefix(separator[n:], key[n:])
+		if n == len(separator) || n < len(key) && separator[n] < key[n] {
+			low, known.below = middle+1, n
 		} else {
-			high = middle
+			high, known.above = middle, n
 		}
 	}
 	return low - 1

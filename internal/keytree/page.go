@@ -1,6 +1,7 @@
 package keytree
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -88,9 +89,15 @@ func (p *page) search(key []byte) (count, shared int, exact bool) {
 	return len(p.headers), shared, false
 }
 
+// longRun is the length from which a vectorised comparison is worth its call.
+const longRun = 256
+
 // SharedPrefix returns the length of the longest prefix of both a and b.
 func SharedPrefix(a, b []byte) int {
 	n, limit := 0, min(len(a), len(b))
+	for n+longRun <= limit && bytes.Equal(a[n:n+longRun], b[n:n+longRun]) {
+		n += longRun
+	}
 	for ; n+8 <= limit; n += 8 {
 		if differs := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differs != 0 {
 			return n + bits.TrailingZeros64(differs)/8

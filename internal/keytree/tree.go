@@ -115,12 +115,13 @@ func (t *Tree) Neighbours(id Leaf, slot uint32) (before, after uint32) {
 
 // descend returns the leaf where key belongs. Every key in that leaf may be greater.
 func (t *Tree) descend(key []byte) Leaf {
+	var known bounds
 	for b := t.branches.At(t.root); ; {
 		separators := t.arena.Bytes(b.separators)
 		if b.bottom {
 			warm(separators)
 		}
-		child := b.children[b.childFor(separators, key)]
+		child := b.children[b.childFor(separators, key, &known)]
 		if b.bottom {
 			return Leaf(child)
 		}
