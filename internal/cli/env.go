@@ -27,11 +27,13 @@ type Env struct {
 	JSON bool
 	// TLS is for listening and for dialling. It is nil without --tls.
 	TLS *tls.Config
+	// TLSDir is the folder that TLS was read from, for passing on to child processes.
+	TLSDir string
 }
 
 func (f *globalFlags) env(stdout, stderr io.Writer) (*Env, error) {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
-	env := &Env{Stdout: stdout, Stderr: stderr, JSON: f.JSON, Logger: slog.New(slog.NewTextHandler(stderr, options))}
+	env := &Env{Stdout: stdout, Stderr: stderr, JSON: f.JSON, TLSDir: f.TLS, Logger: slog.New(slog.NewTextHandler(stderr, options))}
 	if f.JSON {
 		env.Logger = slog.New(slog.NewJSONHandler(stderr, options))
 	}

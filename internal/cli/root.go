@@ -29,6 +29,7 @@ type commands struct {
 
 	Meta metaCmd `cmd:"" group:"run" help:"Run one metadata replica."`
 	Init initCmd `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Do this once."`
+	Sim  simCmd  `cmd:"" group:"run" help:"Run a workload on a simulated cluster, and check every answer."`
 	Feed feedCmd `cmd:"" group:"run" help:"Run a feed server."`
 
 	Put          putCmd          `cmd:"" group:"data" help:"Write a key to the simulated store that leads it."`

@@ -70,6 +70,8 @@ type Config struct {
 	// OnStopped, if set, is told of a replica or feed server that someone else killed or stopped,
 	// which then does not count as a failure.
 	OnStopped func(*Process)
+	// Unpinned lets replicas run on any core, as they must where other clusters share the machine.
+	Unpinned bool
 	// PeerVia, if set, returns the address through which replica from dials replica to, whose own
 	// address is given. Replica IDs start at 1.
 	PeerVia func(from, to uint64, address string) (string, error)
@@ -233,7 +235,7 @@ func (c *Cluster) newProcess(role string) (p *Process, err error) {
 	if role == RoleMeta {
 		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(replicaCores, runtime.GOMAXPROCS(0))))
 		// Where there are enough, each founding replica has cores that no other replica uses.
-		if cpus := usableCPUs(); index < c.config.Replicas && len(cpus) >= c.config.Replicas*replicaCores {
+		if cpus := usableCPUs(); !c.config.Unpinned && index < c.config.Replicas && len(cpus) >= c.config.Replicas*replicaCores {
 			p.cpus = cpus[index*replicaCores:][:replicaCores]
 		}
 	}

@@ -172,19 +172,24 @@ func (p *Process) Usage() Usage {
 }
 
 func (p *Process) usage() Usage {
-	usage := p.past
 	if p.life == nil {
-		return usage
+		return p.past
 	}
-	proc, err := procfs.NewProc(p.life.os.Pid)
+	now := UsageOf(p.life.os.Pid)
+	return Usage{CPU: p.past.CPU + now.CPU, PeakRSSBytes: max(p.past.PeakRSSBytes, now.PeakRSSBytes)}
+}
+
+// UsageOf returns what any running process has consumed. It is known on Linux only.
+func UsageOf(pid int) (usage Usage) {
+	proc, err := procfs.NewProc(pid)
 	if err != nil {
 		return usage
 	}
 	if stat, err := proc.Stat(); err == nil {
-		usage.CPU += time.Duration(stat.CPUTime() * float64(time.Second))
+		usage.CPU = time.Duration(stat.CPUTime() * float64(time.Second))
 	}
 	if status, err := proc.NewStatus(); err == nil {
-		usage.PeakRSSBytes = max(usage.PeakRSSBytes, status.VmHWM)
+		usage.PeakRSSBytes = status.VmHWM
 	}
 	return usage
 }

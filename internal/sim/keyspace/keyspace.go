@@ -28,7 +28,7 @@ const (
 type Map struct {
 	workload *workload.Workload
 	seed     uint64
-	firstID  uint64
+	origin   Origin
 	alphabet alphabet
 	groups   []group
 	// groupStarts and storeStarts each end with the number of regions.
@@ -38,11 +38,21 @@ type Map struct {
 	byStore shuffle
 }
 
-// New returns the initial map of w. Its regions have consecutive IDs from firstID, in key order,
-// and its stores have IDs from 1.
-func New(w *workload.Workload, firstID uint64) *Map {
+// Origin fits an initial map into a cluster that may have been used before.
+type Origin struct {
+	// FirstID is the first of the regions' IDs, which are consecutive in key order.
+	FirstID uint64
+	// Version is that of every initial region.
+	Version uint64
+}
+
+// New returns the initial map of w, for a cluster that has never held a region.
+func New(w *workload.Workload, firstID uint64) *Map { return NewAt(w, Origin{firstID, 1}) }
+
+// NewAt returns the initial map of w. Its stores have IDs from 1.
+func NewAt(w *workload.Workload, origin Origin) *Map {
 	rng := w.Rand("keyspace")
-	m := &Map{workload: w, seed: rng.Uint64(), firstID: firstID, alphabet: anyBytes}
+	m := &Map{workload: w, seed: rng.Uint64(), origin: origin, alphabet: anyBytes}
 	if w.Keys.Suffix == workload.SuffixText {
 		m.alphabet = printable
 	}
@@ -110,22 +120,20 @@ func unit(hash uint64) float64 { return float64(hash>>11) / (1 << 53) }
 func (m *Map) Regions() int { return m.workload.Cluster.Regions }
 
 // ID returns the ID of a slot's initial region.
-func (m *Map) ID(slot int) uint64 { return m.firstID + uint64(slot) }
+func (m *Map) ID(slot int) uint64 { return m.origin.FirstID + uint64(slot) }
 
-// InitialEpoch is the epoch of every initial region.
-var InitialEpoch = region.Epoch{Version: 1, ConfVer: 1}
+const initialTerm = 1
 
-// InitialTerm is the term of every initial region.
-const InitialTerm = 1
+func (m *Map) initialEpoch() region.Epoch { return region.Epoch{Version: m.origin.Version, ConfVer: 1} }
 
 // InitialSlot returns r's slot, if r has the ID, epoch and term of an initial region.
 func (m *Map) InitialSlot(r *region.Region) (slot int, ok bool) {
-	return int(r.ID - m.firstID), r.ID-m.firstID < uint64(m.Regions()) && r.Epoch == InitialEpoch && r.Term == InitialTerm
+	return int(r.ID - m.origin.FirstID), r.ID-m.origin.FirstID < uint64(m.Regions()) && r.Epoch == m.initialEpoch() && r.Term == initialTerm
 }
 
 // Fill makes r a slot's initial region, reusing r's slices.
 func (m *Map) Fill(r *region.Region, slot int) {
-	r.ID, r.Epoch, r.Term = m.ID(slot), InitialEpoch, InitialTerm
+	r.ID, r.Epoch, r.Term = m.ID(slot), m.initialEpoch(), initialTerm
 	r.Range.Start = m.AppendStart(r.Range.Start[:0], slot)
 	r.Range.End = m.AppendStart(r.Range.End[:0], slot+1)
 	r.Peers = m.AppendPeers(r.Peers[:0], slot)

@@ -96,7 +96,9 @@ func (l *Ledger) settle(b *Briefing) {
 		r := &l.Reports[i]
 		if r.Answered < b.Horizon && !r.Judged {
 			r.Judged = true
-			judged++
+			if l.schedule != nil && r.Due >= l.schedule.Load.From {
+				judged++
+			}
 			l.judge(r, b.Cutoffs)
 			l.takeSize(r)
 		}
@@ -109,9 +111,7 @@ func (l *Ledger) settle(b *Briefing) {
 	if l.Reports = kept; len(kept) < cap(kept)/8 {
 		l.Reports = slices.Clone(kept)
 	}
-	if l.schedule != nil {
-		l.sheet.Counts[measure.CheckedReports] += judged
-	}
+	l.sheet.Counts[measure.CheckedReports] += judged
 	for i := range l.ending {
 		if _, untold := l.changed[i]; !untold && l.Lives[i].Reports == 0 && l.Stories[i].End.Acked < b.Horizon {
 			delete(l.index, l.Lives[i].NameHash)

@@ -53,6 +53,8 @@ const (
 	Deliveries         Counter = "deliveries"
 	RepeatedDeliveries Counter = "repeated_deliveries"
 	Reconnects         Counter = "reconnects"
+	// Subscribers only has examples, of any of the feeds' faults.
+	Subscribers Counter = "subscribers"
 	// FailedCalls counts the reads that ended in an error.
 	FailedCalls Counter = "failed_calls"
 )

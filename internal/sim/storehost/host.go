@@ -35,6 +35,9 @@ import (
 	"quarry.example/quarry/region"
 )
 
+// Label marks a store in the registry as a simulated one. Its value is the index of the store's host.
+const Label = "simulated_on_host"
+
 // Config is what one host needs.
 type Config struct {
 	// Dir is the host's data folder.

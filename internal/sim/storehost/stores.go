@@ -54,7 +54,7 @@ func (h *Host) openStores(ctx context.Context) error {
 		s := &store{id: id, rota: rota.New(timingOf(h.cfg.Workload, id)), reporter: h.newReporter(id)}
 		h.stores[id], h.ordered = s, append(h.ordered, s)
 		registering.Go(func() error {
-			labels := map[string]string{"host": strconv.Itoa(h.cfg.Index)}
+			labels := map[string]string{Label: strconv.Itoa(h.cfg.Index)}
 			if err := h.cfg.Client.RegisterStore(ctx, client.Store{ID: id, Address: h.cfg.Address, Labels: labels}); err != nil {
 				return fmt.Errorf("register store %d: %w", id, err)
 			}

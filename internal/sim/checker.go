@@ -1,0 +1,382 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/sim/ledger"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/internal/sim/routers"
+	"quarry.example/quarry/internal/sim/truth"
+	"quarry.example/quarry/internal/sim/worker"
+)
+
+const (
+	roundPeriod = 200 * time.Millisecond
+	// A worker that takes longer than lateAfter over a round is named in the report, and one that
+	// takes longer than lostAfter is given up.
+	lateAfter, lostAfter = 3 * time.Second, 90 * time.Second
+	// longestSample is the slowest size answer that can still be sampled. Ledgers keep their reports that long.
+	longestSample = 300 * time.Millisecond
+	// A fleet's clocks are set every clockPeriod, and may drift by clockDrift in between.
+	clockPeriod = 4 * time.Second
+	clockDrift  = clockPeriod / 20_000
+	// shortestSilence is the shortest time without an acknowledgement that is worth keeping.
+	shortestSilence = 2 * truth.MarkStep
+)
+
+// checker goes round the workers a few times a second. It collects the lives that the store hosts
+// have reported, works out which replace which, and passes that on to all who check answers.
+type checker struct {
+	*run
+
+	// mu is held for a whole round.
+	mu      sync.Mutex
+	history *truth.History
+	sheet   *measure.Sheet
+	// hosts are those whose ledgers can be asked, and frozen how many more will be again.
+	hosts  []*process
+	frozen int
+	// ghosts are the ledgers of killed hosts, by their indexes.
+	ghosts  map[int][]*ledger.Ledger
+	ends    map[int][]truth.News // yet to be told, by host
+	started bool
+	late    map[*process]time.Duration
+
+	// complete is a time up to which all reports are known, and horizon the last one given to the hosts.
+	complete, horizon time.Duration
+	clocksSet         time.Duration
+	clockError        time.Duration
+	samples           []ledger.Sample
+	gaps              []truth.Gap
+	// marks are not yet known to be complete; lastMark is the last one that is.
+	marks    []truth.Mark
+	lastMark truth.Mark
+	silences []measure.Period
+	quiets   []*quiet
+}
+
+// quiet is a quiesce from its last acknowledgement on.
+type quiet struct {
+	truth.Mark
+	until time.Duration
+	// lastRight and lastWrong are when the latest of each kind of sampled size answer arrived.
+	lastRight, lastWrong time.Duration
+}
+
+func newChecker(r *run) *checker {
+	return &checker{
+		run: r, history: truth.NewHistory(r.keys), sheet: measure.NewSheet(),
+		ghosts: map[int][]*ledger.Ledger{}, ends: map[int][]truth.News{}, late: map[*process]time.Duration{},
+	}
+}
+
+func (c *checker) locked(do func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	do()
+}
+
+// admit adds a host that has its assignment, and has reported nothing yet.
+func (c *checker) admit(h *process) { c.locked(func() { c.hosts = append(c.hosts, h) }) }
+
+// start adds the load workers.
+func (c *checker) start() { c.locked(func() { c.started = true }) }
+
+func (c *checker) keepChecking() {
+	for c.sleepUntil(c.ctx, c.clock.Now()+roundPeriod) {
+		c.rounds(1)
+	}
+}
+
+// settleRounds is how many rounds it takes for all that has happened to be checked: one for the
+// hosts to tell of it, one for them to hear how it ended others' lives and for the samples to come
+// in, and one to sum those.
+const settleRounds = 3
+
+func (c *checker) rounds(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for range n {
+		if c.sheet == nil {
+			return
+		}
+		if err := c.round(); err != nil {
+			c.fail(err)
+			return
+		}
+	}
+}
+
+func (c *checker) round() error {
+	ctx, cancel := context.WithTimeoutCause(c.ctx, lostAfter, fmt.Errorf("no answer for %v", lostAfter))
+	defer cancel()
+	if err := c.setClocks(ctx); err != nil {
+		return err
+	}
+	marks, err := c.syncHosts(ctx)
+	if err != nil {
+		return err
+	}
+	news := c.history.TakeNews()
+	for _, n := range news {
+		if n.End != truth.Unborn {
+			host := c.keys.HostOf(n.Store)
+			n.Start = nil
+			c.ends[host] = append(c.ends[host], n)
+		}
+	}
+	if c.started {
+		err = c.syncLoads(ctx, &routers.Briefing{News: news, Marks: marks, Complete: c.complete, Slack: c.slack()})
+	}
+	c.gaps = slices.DeleteFunc(c.gaps, func(gap truth.Gap) bool {
+		ready := gap.Answered+c.slack() < c.complete
+		if ready && c.crew.whole() {
+			c.history.CheckGap(gap, c.slack(), c.sheet)
+		}
+		return ready
+	})
+	c.history.Forget(c.horizon)
+	c.findSilences()
+	return err
+}
+
+func (c *checker) loads() []*process {
+	if !c.started {
+		return nil
+	}
+	return c.crew.loads
+}
+
+// setClocks keeps a fleet's clocks together. Those on one machine cannot drift apart.
+func (c *checker) setClocks(ctx context.Context) (err error) {
+	workers, drift := slices.Concat(c.hosts, c.loads()), time.Duration(0)
+	if c.Listen != "" {
+		drift = clockDrift
+		if now := c.clock.Now(); now > c.clocksSet+clockPeriod {
+			c.clocksSet = now
+			err = c.crew.tolerate(workers, func(p *process) error { return p.setClock(ctx, c.clock, laterPings) })
+		}
+	}
+	for _, p := range workers {
+		c.clockError = max(c.clockError, time.Duration(p.clockError.Load())+drift)
+	}
+	return err
+}
+
+// slack is how far any two workers' clocks may differ.
+func (c *checker) slack() time.Duration { return 2 * c.clockError }
+
+// ask calls all of some workers at once, and gives their replies to take, one at a time.
+func ask[Reply any](ctx context.Context, c *checker, workers []*process, method string, args func(*process) any, take func(*Reply)) error {
+	var taking sync.Mutex
+	return c.crew.tolerate(workers, func(p *process) error {
+		var reply Reply
+		began := time.Now()
+		if err := p.call(ctx, method, args(p), &reply); err != nil {
+			return err
+		}
+		took := time.Since(began)
+		taking.Lock()
+		defer taking.Unlock()
+		if method == "Sync" && c.started && took > lateAfter {
+			c.late[p] = max(c.late[p], took)
+		}
+		take(&reply)
+		return nil
+	})
+}
+
+func (c *checker) syncHosts(ctx context.Context) (marks []truth.Mark, err error) {
+	briefing := c.nextBriefing()
+	briefingFor := func(host int) *ledger.Briefing {
+		b := briefing
+		b.Ends = c.ends[host]
+		return &b
+	}
+	shares := make([]ledger.Share, len(briefing.Samples))
+	addShares := func(part []ledger.Share) {
+		for i := range part {
+			shares[i].Add(part[i])
+		}
+	}
+	complete := c.clock.Now()
+	err = ask(ctx, c, c.hosts, "Sync", func(h *process) any { return briefingFor(h.index) }, func(s *worker.Synced) {
+		addShares(s.Shares)
+		c.takeHarvest(&s.Harvest)
+		marks, complete = append(marks, s.Marks...), min(complete, s.Complete)
+	})
+	for host, ghosts := range c.ghosts {
+		for _, ghost := range ghosts {
+			addShares(ghost.Brief(briefingFor(host)))
+			c.sheet.Merge(ghost.Harvest().Sheet)
+		}
+	}
+	for host := range c.ends {
+		if c.frozen == 0 || slices.ContainsFunc(c.hosts, func(h *process) bool { return h.index == host }) {
+			delete(c.ends, host)
+		}
+	}
+	c.complete = max(c.complete, complete)
+	for i := 0; i < len(shares) && c.crew.whole(); i++ {
+		c.judgeSample(&briefing.Samples[i], &shares[i])
+	}
+	return truth.MergeMarks(marks), err
+}
+
+// nextBriefing takes the samples whose turn has come, and moves the horizon up to those that are left.
+func (c *checker) nextBriefing() ledger.Briefing {
+	b := ledger.Briefing{Cutoffs: c.director.allCutoffs(), Slack: c.slack(), SteadyFor: c.Workload.Limits.SizeExactWithin.Duration()}
+	horizon := c.complete - longestSample
+	c.samples = slices.DeleteFunc(c.samples, func(s ledger.Sample) bool {
+		switch {
+		case s.Sent-b.Slack < c.horizon || c.frozen > 0:
+		case s.Answered+2*b.Slack < c.complete:
+			b.Samples = append(b.Samples, s)
+		default:
+			horizon = min(horizon, s.Sent)
+			return false
+		}
+		return true
+	})
+	c.horizon = max(c.horizon, horizon-2*b.Slack)
+	b.Horizon = c.horizon
+	return b
+}
+
+func (c *checker) takeHarvest(h *ledger.Harvest) {
+	c.sheet.Merge(h.Sheet)
+	c.marks = append(c.marks, h.Marks...)
+	for i := range h.Records {
+		c.history.Add(&h.Records[i])
+	}
+}
+
+func (c *checker) judgeSample(s *ledger.Sample, share *ledger.Share) {
+	right := share.Check(s, c.sheet)
+	for _, q := range c.quiets {
+		switch {
+		case s.Sent < q.At+c.slack() || s.Answered > q.until:
+		case right && s.Answer.Position >= q.Position && !s.Answer.HasGaps:
+			q.lastRight = max(q.lastRight, s.Answered)
+		default:
+			q.lastWrong = max(q.lastWrong, s.Answered)
+		}
+	}
+}
+
+// endQuiets says that reports may be sent again.
+func (c *checker) endQuiets() {
+	c.locked(func() {
+		for _, q := range c.quiets {
+			q.until = min(q.until, c.clock.Now())
+		}
+	})
+}
+
+// exactAfter returns how long size answers stayed wrong.
+func (q *quiet) exactAfter() time.Duration {
+	if q.lastRight <= q.lastWrong {
+		return measure.Never
+	}
+	return max(q.lastWrong-q.At, 0)
+}
+
+func (c *checker) syncLoads(ctx context.Context, b *routers.Briefing) error {
+	return ask(ctx, c, c.crew.loads, "Sync", func(p *process) any {
+		if p.routers.Of == 0 {
+			return &routers.Briefing{}
+		}
+		return b
+	}, func(f *routers.Findings) {
+		c.sheet.Merge(f.Sheet)
+		c.samples, c.gaps = append(c.samples, f.Samples...), append(c.gaps, f.Gaps...)
+	})
+}
+
+// findSilences goes through the marks that no other can come between any more.
+func (c *checker) findSilences() {
+	c.marks = truth.MergeMarks(c.marks)
+	for len(c.marks) > 0 && c.marks[0].At < c.complete-c.slack() {
+		if mark := c.marks[0]; mark.At-c.lastMark.At >= shortestSilence {
+			c.silences = append(c.silences, measure.Period{From: c.lastMark.At, To: mark.At})
+		}
+		c.lastMark, c.marks = truth.Mark{At: c.marks[0].At, Position: max(c.marks[0].Position, c.lastMark.Position)}, c.marks[1:]
+	}
+}
+
+// forgetBefore drops the measurements of earlier steps, in a run that will never be reported.
+func (c *checker) forgetBefore(step int) {
+	for _, series := range c.sheet.Waits {
+		maps.DeleteFunc(series, func(other int, _ *measure.Slice) bool { return other < step })
+	}
+	c.silences = nil
+}
+
+// newestMark returns the latest acknowledgement that any host has told of.
+func (c *checker) newestMark() truth.Mark {
+	return slices.MaxFunc(append([]truth.Mark{c.lastMark}, c.marks...), func(a, b truth.Mark) int { return int(a.At - b.At) })
+}
+
+// hold takes a store host's last word and then has it killed or frozen. The ledger of a killed one
+// lives on here, since the map still holds its reports.
+func (c *checker) hold(h *process, kill bool, stop func() error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var held worker.Held
+	if err := h.call(c.ctx, "Hold", kill, &held); err != nil {
+		return err
+	}
+	if err := stop(); err != nil {
+		return err
+	}
+	c.hosts = slices.DeleteFunc(slices.Clone(c.hosts), func(other *process) bool { return other == h })
+	c.takeHarvest(&held.Harvest)
+	if !kill {
+		c.frozen++
+		return nil
+	}
+	ghost := ledger.Adopt(c.keys, held.State)
+	ghost.Start(c.result.Schedule)
+	c.ghosts[h.index] = append(c.ghosts[h.index], ghost)
+	return nil
+}
+
+// release lets a thawed host report again.
+func (c *checker) release(h *process, comeback worker.Comeback) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.frozen--
+	c.hosts = append(c.hosts, h)
+	return h.call(c.ctx, "Release", comeback, nil)
+}
+
+var errIncomplete = errors.New("a store host is frozen, or a worker is lost")
+
+// finish makes the last rounds and hands over the results.
+func (c *checker) finish() {
+	c.rounds(settleRounds)
+	c.sleepUntil(c.ctx, c.clock.Now()+longestSample+3*c.slack())
+	c.rounds(2)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.record(func(result *report.Run) {
+		result.Sheet, result.ClockError = c.sheet, c.clockError
+		result.Silences = append(c.silences, measure.Period{From: c.lastMark.At, To: measure.Never})
+		for _, q := range c.quiets {
+			result.SizeExactAfter = max(result.SizeExactAfter, q.exactAfter())
+		}
+		for _, p := range c.crew.workers() {
+			if took, late := c.late[p]; late {
+				result.LateHosts = append(result.LateHosts, fmt.Sprintf("%s kept the coordinator waiting for %.1f s", p.name, took.Seconds()))
+			}
+		}
+	})
+	c.sheet = nil
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/internal/sim/ledger"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/internal/sim/workload"
+)
+
+// director brings on a workload's events, and undoes them.
+type director struct {
+	*run
+
+	// faultsMu guards the faults of processes.
+	faultsMu sync.Mutex
+	faults   map[*process]*faults
+	cutoffs  []ledger.Cutoff
+	// linksMu is held while the links between replicas are cut or mended.
+	linksMu sync.Mutex
+
+	// workersMu is held while workers are told of events, and while a store host stops or returns.
+	workersMu sync.Mutex
+	active    []worker.Active
+	away      map[*process]bool
+}
+
+func newDirector(r *run) *director {
+	d := &director{run: r, faults: map[*process]*faults{}, away: map[*process]bool{}}
+	for _, p := range r.crew.all {
+		d.faults[p] = new(faults)
+	}
+	return d
+}
+
+// checkEvents refuses the events that need processes which this run does not start.
+func (r *run) checkEvents() error {
+	for i, e := range r.Workload.Events {
+		if len(r.Endpoints) > 0 && slices.Contains([]string{workload.TargetLeader, workload.TargetFollower, workload.TargetReplicas}, e.Target) {
+			return fmt.Errorf("events[%d]: the target %q needs replicas that the run starts, so it cannot be used with --endpoints", i, e.Target)
+		}
+	}
+	return nil
+}
+
+// bringOnEvents returns when the load has ended, with the stores quiesced and every event undone
+// that would be in the way of the final checks.
+func (d *director) bringOnEvents() error {
+	load := d.result.Schedule.Load
+	events, ctx := errgroup.WithContext(d.ctx)
+	ended := make(chan struct{})
+	events.Go(func() error {
+		defer close(ended)
+		if !d.sleepUntil(ctx, load.To) {
+			return nil
+		}
+		return d.setActive(worker.Active{Index: worker.FinalQuiesce}, true)
+	})
+	for i := range d.Workload.Events {
+		if at := load.From + d.Workload.Events[i].At.Duration(); at >= load.To {
+			d.notef("events[%d] was left out: the load ends before it", i)
+		} else {
+			events.Go(func() error {
+				if err := d.play(ctx, i, at, ended); err != nil {
+					return fmt.Errorf("events[%d]: %w", i, err)
+				}
+				return nil
+			})
+		}
+	}
+	err := events.Wait()
+	if err != nil {
+		d.fail(d.explain(err))
+	}
+	return err
+}
+
+// happening is an event that has begun.
+type happening struct {
+	// hit names what the target turned out to be.
+	hit  string
+	undo func() error
+	// blocksChecks says whether the final checks need the event undone. It may be nil.
+	blocksChecks func() bool
+}
+
+func (d *director) play(ctx context.Context, index int, at time.Duration, loadEnded <-chan struct{}) error {
+	event := &d.Workload.Events[index]
+	if !d.sleepUntil(ctx, at) {
+		return nil
+	}
+	h, err := d.begin(ctx, index, at)
+	if err != nil {
+		return err
+	}
+	d.progressf("%4.0f s  %s %s", float64(event.At), event.Do, h.hit)
+	d.record(func(result *report.Run) {
+		result.Events = append(result.Events, report.Event{Do: event.Do, Target: event.Target, AtS: float64(event.At), Hit: h.hit})
+	})
+	var over <-chan time.Time
+	if event.For != nil {
+		over = time.After(at + event.For.Duration() - d.clock.Now())
+	}
+	select {
+	case <-over:
+	case <-loadEnded:
+		if event.For == nil && (h.blocksChecks == nil || !h.blocksChecks()) {
+			return nil
+		}
+		d.notef("events[%d] was undone when the load ended, for the final checks", index)
+	}
+	return h.undo()
+}
+
+func (d *director) begin(ctx context.Context, index int, at time.Duration) (happening, error) {
+	event, rng := &d.Workload.Events[index], d.Workload.Rand("event", index)
+	active := worker.Active{Index: index}
+	h := happening{hit: "every store", undo: func() error { return d.setActive(active, false) }}
+	switch {
+	case event.Do == workload.Quiesce:
+		return d.quiesce(ctx, active, at)
+	case event.Do == workload.Resize:
+	case event.Target == workload.TargetStores:
+		stores := d.Workload.Cluster.Stores
+		for _, i := range rng.Perm(stores)[:int(math.Ceil(event.Fraction*float64(stores)-1e-9))] {
+			active.Stores = append(active.Stores, uint64(i+1))
+		}
+		h.hit = fmt.Sprintf("%d stores", len(active.Stores))
+		// Without a takeover, nothing would ever resolve their regions for the subscribers.
+		h.blocksChecks = func() bool { return event.TakeoverMillis == nil || len(active.Stores) == stores }
+	case event.Target == workload.TargetSubscribers:
+		h.hit = fmt.Sprintf("%.3g%% of the subscribers", 100*event.Fraction)
+		if event.Cohort != nil {
+			h.hit += fmt.Sprintf(" of cohort %d", *event.Cohort)
+		}
+	default:
+		victims, err := d.resolve(ctx, event.Target, rng)
+		if err != nil {
+			return h, err
+		}
+		return d.afflict(event.Do, victims)
+	}
+	return h, d.setActive(active, true)
+}
+
+// setActive begins or ends an event that the workers carry out.
+func (d *director) setActive(a worker.Active, active bool) error {
+	return d.withRunningHosts(func(hosts []*process) error {
+		d.active = slices.DeleteFunc(slices.Clone(d.active), func(other worker.Active) bool { return other.Index == a.Index })
+		if active {
+			d.active = append(d.active, a)
+		}
+		return d.crew.tolerate(slices.Concat(hosts, d.crew.loads), func(p *process) error { return p.call(d.ctx, "SetEvents", d.active, nil) })
+	})
+}
+
+// withRunningHosts keeps store hosts from stopping or returning while it does something with the others.
+func (d *director) withRunningHosts(do func([]*process) error) error {
+	d.workersMu.Lock()
+	defer d.workersMu.Unlock()
+	return do(slices.DeleteFunc(slices.Clone(d.crew.hosts), func(h *process) bool { return d.away[h] }))
+}
+
+// quiesce stops the stores and checks the map. It lasts until that is done, if that is later than its end.
+func (d *director) quiesce(ctx context.Context, active worker.Active, at time.Duration) (happening, error) {
+	var index int
+	d.record(func(result *report.Run) {
+		index, result.Quiesces = len(result.Quiesces), append(result.Quiesces, measure.Period{From: at, To: measure.Never})
+	})
+	if err := d.setActive(active, true); err != nil {
+		return happening{}, err
+	}
+	checked := make(chan struct{})
+	go func() {
+		defer close(checked)
+		if _, err := d.drainStores(ctx); err != nil {
+			d.skip(err, string(measure.AckedLost), report.SizeExactWithin)
+			return
+		}
+		d.checkQuiesce(ctx)
+	}()
+	return happening{hit: "every store", blocksChecks: func() bool { <-checked; return false }, undo: func() error {
+		due := d.clock.Now()
+		<-checked
+		if longer := d.clock.Now() - due; longer > roundPeriod {
+			d.notef("events[%d] lasted %.1f s longer, to finish its checks", active.Index, longer.Seconds())
+		}
+		d.checker.endQuiets()
+		d.record(func(result *report.Run) { result.Quiesces[index].To = d.clock.Now() })
+		return d.setActive(active, false)
+	}}, nil
+}
+
+// afflict gives each of some processes a fault.
+func (d *director) afflict(fault string, victims []*process) (happening, error) {
+	var names []string
+	for _, p := range victims {
+		names = append(names, p.name)
+	}
+	change := func(by int) error {
+		return d.crew.tolerate(victims, func(p *process) error { return d.changeFault(p, fault, by) })
+	}
+	if len(victims) == 0 {
+		return happening{}, errors.New("no such process is running")
+	}
+	return happening{
+		hit: strings.Join(names, ", "), undo: func() error { return change(-1) },
+		blocksChecks: func() bool { return d.tooFewRun(victims[0].role) },
+	}, change(+1)
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+// waitForFeeds waits until the feed servers are listed, and have heard from every store.
+func (r *run) waitForFeeds() error {
+	if len(r.Workload.Subscribers) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(r.ctx, readyWait, errors.New("gave up waiting for the feed servers"))
+	defer cancel()
+	// A server that lags by more than this at the start would spoil the first window.
+	const current = 500 * time.Millisecond
+	for {
+		listed, err := r.client.FeedServers(ctx)
+		now, timeErr := r.client.Timestamp(ctx)
+		ready := err == nil && timeErr == nil && len(listed) >= max(len(r.crew.feeds), 1)
+		for i := 0; ready && i < len(listed); i++ {
+			var resolved region.Timestamp
+			resolved, err = r.resolvedAt(ctx, listed[i])
+			ready = now.Time().Sub(resolved.Time()) < current
+		}
+		if ready {
+			return nil
+		}
+		if !r.sleepUntil(ctx, r.clock.Now()+probePause) {
+			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
+
+func (r *run) resolvedAt(ctx context.Context, feedServer string) (region.Timestamp, error) {
+	conn, err := port.DialGRPC(feedServer, r.TLS)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	status, err := quarryv1.NewFeedServiceClient(conn).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
+	return region.Timestamp(status.GetResolved()), err
+}
+
+// checkFeeds drains the subscribers, and has each load worker check its own.
+func (r *run) checkFeeds(lastCommit region.Timestamp) {
+	if len(r.Workload.Subscribers) == 0 {
+		return
+	}
+	c, end := r.checker, r.result.Schedule.Load.To
+	order := worker.DrainOrder{LastCommit: lastCommit, Patience: drainWait}
+	if limit := r.Workload.Limits.Drain; limit != nil {
+		order.Patience = max(drainWait, 2*workload.Seconds(*limit).Duration())
+	}
+	drained := end
+	if err := ask(r.ctx, c, r.crew.loads, "Drain", func(*process) any { return order }, func(at *time.Duration) { drained = max(drained, *at) }); err != nil {
+		r.notef("%v", err)
+		drained = measure.Never
+	}
+	r.record(func(result *report.Run) {
+		if result.Drain = drained; drained != measure.Never {
+			result.Drain -= end
+		}
+	})
+	err := ask(r.ctx, c, r.crew.loads, "CheckFeeds", func(p *process) any {
+		var journals []worker.Journal
+		for _, h := range r.crew.hosts {
+			journals = append(journals, worker.Journal{Address: h.address, Ahead: time.Duration(h.wallAhead.Load() - p.wallAhead.Load())})
+		}
+		return journals
+	}, func(sheet *measure.Sheet) { c.locked(func() { c.sheet.Merge(sheet) }) })
+	if err != nil {
+		r.skip(err, string(measure.FeedMissing), string(measure.FeedOutOfOrder), string(measure.FeedAfterResolved))
+	}
+}

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/sim/keeper"
+	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/survey"
+)
+
+// What one load worker takes on, unless told otherwise.
+const (
+	callsPerWorker       = 100_000
+	subscribersPerWorker = 1000
+)
+
+func (r *run) isolates() bool {
+	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate })
+}
+
+// gatherHere starts every process on this machine.
+func (r *run) gatherHere() (err error) {
+	proxies := map[uint64]map[uint64]*keeper.Proxy{}
+	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure}
+	if r.isolates() {
+		config.PeerVia = func(from, to uint64, address string) (string, error) {
+			proxy, err := keeper.NewProxy(r.ctx, address)
+			if err != nil {
+				return "", err
+			}
+			if proxies[from] == nil {
+				proxies[from] = map[uint64]*keeper.Proxy{}
+			}
+			proxies[from][to] = proxy
+			return proxy.Address(), nil
+		}
+	}
+	start := localcluster.New
+	if len(r.Endpoints) == 0 {
+		r.progressf("Starting %d replicas.", config.Replicas)
+		start = localcluster.Start
+	}
+	if r.crew.cluster, err = start(r.ctx, config); err != nil {
+		return err
+	}
+	cluster := r.crew.cluster
+	if len(r.Endpoints) == 0 {
+		r.TLS = cluster.TLS
+	}
+	for i, replica := range cluster.Replicas {
+		r.progressf("%s listens at %s, and serves HTTP at %s.", replica.Name, replica.Addr, replica.HTTPAddr)
+		if err := r.keepHere(r.crew.add(replica.Role, replica.Name, replica.Addr), &keeper.Keeper{Process: replica, Proxies: proxies[uint64(i+1)]}); err != nil {
+			return err
+		}
+	}
+	return r.spawnHere(cluster)
+}
+
+// spawnHere starts the workers and feed servers beside running replicas.
+func (r *run) spawnHere(cluster *localcluster.Cluster) error {
+	context.AfterFunc(cluster.Context(), func() { r.fail(context.Cause(cluster.Context())) })
+	endpoints := r.Endpoints
+	if len(endpoints) == 0 {
+		// The cluster gives each process a certificate of its own.
+		endpoints, r.TLS, r.TLSDir = cluster.Endpoints(), cluster.TLS, ""
+	}
+	if err := errors.Join(r.connect(endpoints), r.crew.listen("127.0.0.1:0")); err != nil {
+		return err
+	}
+	wanted, err := r.wanted()
+	if err != nil {
+		return err
+	}
+	for _, role := range []string{localcluster.RoleFeed, localcluster.RoleStoreHost, localcluster.RoleLoad} {
+		for index := range wanted[role] {
+			p := r.crew.add(role, fmt.Sprintf("%s-%d", role, index+1), "")
+			child, err := cluster.Spawn(localcluster.Spec{Role: role, Args: func(child *localcluster.Process) []string {
+				place := keeper.Place{Role: role, Coordinator: r.crew.port.Address(), Listen: child.Addr, TLSDir: r.TLSDir}
+				return place.Args(child, keeper.Launch{Index: index, Endpoints: endpoints})
+			}})
+			if err != nil {
+				return err
+			}
+			p.address = child.Addr
+			if err := r.keepHere(p, &keeper.Keeper{Process: child}); err != nil {
+				return err
+			}
+		}
+	}
+	r.shareLoad()
+	return nil
+}
+
+// keepHere gives a process a keeper inside the coordinator, reached as a fleet's would be.
+func (r *run) keepHere(p *process, k *keeper.Keeper) error {
+	k.TLS = r.TLS
+	near, far := net.Pipe()
+	p.keeper = newLink(near)
+	return worker.ServeConn(far, k)
+}
+
+// wanted returns how many processes of each role the run must start. A running cluster's own feed
+// servers are used, if it has any.
+func (r *run) wanted() (map[string]int, error) {
+	w := r.Workload
+	routers, subscribers := r.loadWorkers()
+	wanted := map[string]int{localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: max(routers+subscribers, 1)}
+	if r.LoadWorkers > 0 {
+		wanted[localcluster.RoleLoad] = r.LoadWorkers
+	}
+	if len(w.Subscribers) > 0 || r.targets(workload.TargetFeedServer) {
+		wanted[localcluster.RoleFeed] = w.Cluster.FeedServers
+	}
+	if len(r.Endpoints) == 0 {
+		wanted[localcluster.RoleMeta] = w.Cluster.Replicas
+		return wanted, nil
+	}
+	listed, err := r.client.FeedServers(r.ctx)
+	if len(listed) > 0 {
+		if r.targets(workload.TargetFeedServer) {
+			return nil, errors.New(`events: the target "feed_server" needs feed servers that the run starts, but the cluster at --endpoints has its own`)
+		}
+		delete(wanted, localcluster.RoleFeed)
+	}
+	return wanted, err
+}
+
+func (r *run) targets(target string) bool {
+	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Target == target })
+}
+
+// loadWorkers returns how many processes suit the routers, and how many the subscribers.
+func (r *run) loadWorkers() (routers, subscribers int) {
+	var calls float64
+	for i := range r.Workload.Load {
+		if l := &r.Workload.Load[i]; l.IsRead() {
+			calls += max(l.PerSecond, 1)
+		}
+	}
+	for _, cohort := range r.Workload.Subscribers {
+		subscribers += cohort.Count
+	}
+	return int(math.Ceil(calls / callsPerWorker)), (subscribers + subscribersPerWorker - 1) / subscribersPerWorker
+}
+
+// shareLoad keeps routers and subscribers in separate processes, if there is more than one.
+func (r *run) shareLoad() {
+	loads := r.crew.loads
+	routers, subscribers := r.loadWorkers()
+	withRouters, withSubscribers := loads, loads
+	if routers > 0 && subscribers > 0 && len(loads) > 1 {
+		split := min(max(len(loads)*routers/(routers+subscribers), 1), len(loads)-1)
+		withRouters, withSubscribers = loads[:split], loads[split:]
+	}
+	for i := 0; routers > 0 && i < len(withRouters); i++ {
+		withRouters[i].routers = worker.Share{Index: i, Of: len(withRouters)}
+	}
+	for i := 0; subscribers > 0 && i < len(withSubscribers); i++ {
+		withSubscribers[i].subscribers = worker.Share{Index: i, Of: len(withSubscribers)}
+	}
+}
+
+// gatherFleet waits for a fleet's keepers, and has each start its process.
+func (r *run) gatherFleet() error {
+	if len(r.Endpoints) > 0 {
+		if err := r.connect(r.Endpoints); err != nil {
+			return err
+		}
+	}
+	wanted, err := r.wanted()
+	if err != nil {
+		return err
+	}
+	if err := r.crew.listen(r.Listen); err != nil {
+		return err
+	}
+	if err := r.awaitKeepers(wanted); err != nil {
+		return err
+	}
+	r.shareLoad()
+	launch := func(p *process) error {
+		return p.tell(r.ctx, "Launch", keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.isolates()}, nil)
+	}
+	if len(r.Endpoints) == 0 {
+		if err := r.foundFleet(launch); err != nil {
+			return err
+		}
+	}
+	return each(slices.Concat(r.crew.feeds, r.crew.workers()), launch)
+}
+
+func (r *run) awaitKeepers(wanted map[string]int) error {
+	missing := func() string {
+		var parts []string
+		for _, role := range []string{localcluster.RoleMeta, localcluster.RoleFeed, localcluster.RoleStoreHost, localcluster.RoleLoad} {
+			if n := wanted[role] - len(*r.crew.ofRole(role)); n > 0 {
+				parts = append(parts, fmt.Sprintf("%d %s", n, role))
+			}
+		}
+		return strings.Join(parts, ", ")
+	}
+	r.progressf("Waiting at %s for workers: %s.", r.crew.port.Address(), missing())
+	for giveUp := time.After(r.FleetWait); missing() != ""; {
+		select {
+		case l := <-r.crew.keepers:
+			r.takeOn(l, wanted)
+		case <-giveUp:
+			var came []string
+			for _, p := range r.crew.all {
+				came = append(came, p.name)
+			}
+			return fmt.Errorf("after %v these workers are still missing: %s. These came: %s", r.FleetWait, missing(), strings.Join(came, ", "))
+		case <-r.ctx.Done():
+			return context.Cause(r.ctx)
+		}
+	}
+	go func() {
+		for {
+			select {
+			case l := <-r.crew.keepers:
+				r.takeOn(l, nil)
+			case <-r.ctx.Done():
+				return
+			}
+		}
+	}()
+	return nil
+}
+
+// takeOn enrols a keeper's process, or sends it home if no more of its role are wanted.
+func (r *run) takeOn(l *link, wanted map[string]int) {
+	if wanted[l.Role] == 0 || len(*r.crew.ofRole(l.Role)) == wanted[l.Role] {
+		r.progressf("No %s is needed from %q.", l.Role, l.Name)
+		l.hangUp()
+		return
+	}
+	name := fmt.Sprintf("%s-%d on %s", l.Role, len(*r.crew.ofRole(l.Role))+1, l.Name)
+	r.crew.add(l.Role, name, l.Address).keeper = l
+}
+
+func (r *run) foundFleet(launch func(*process) error) error {
+	var endpoints []string
+	for _, replica := range r.crew.replicas {
+		endpoints = append(endpoints, replica.address)
+	}
+	if err := r.connect(endpoints); err != nil {
+		return err
+	}
+	if err := each(r.crew.replicas, launch); err != nil {
+		return err
+	}
+	if _, err := r.waitUntil(survey.Replicas.Answered); err != nil {
+		return err
+	}
+	if _, err := r.client.Init(r.ctx); err != nil {
+		return fmt.Errorf("founding the cluster: %w", err)
+	}
+	_, err := r.waitUntil(survey.Replicas.Healthy)
+	return err
+}

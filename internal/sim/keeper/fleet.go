@@ -1,0 +1,101 @@
+package keeper
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/sim/worker"
+)
+
+// Place is what a process's own machine decides about it.
+type Place struct {
+	// Role is one of localcluster's.
+	Role        string
+	Coordinator string
+	// Listen is where the process listens, and others reach it.
+	Listen   string
+	Insecure bool
+	// TLSDir is the folder of its credentials, if it has none in its environment.
+	TLSDir string
+}
+
+// Launch is what the coordinator decides about a process.
+type Launch struct {
+	// Index is the process's among those of its role.
+	Index     int
+	Endpoints []string
+	// Proxied says that a replica must be ready to be isolated.
+	Proxied bool
+}
+
+// Args returns the command line of a process.
+func (place *Place) Args(p *localcluster.Process, launch Launch) []string {
+	var args []string
+	switch place.Role {
+	case localcluster.RoleMeta:
+		args = []string{"meta", "--http=" + p.HTTPAddr}
+	case localcluster.RoleFeed:
+		args = []string{"feed", "--http=" + p.HTTPAddr, "--endpoints=" + strings.Join(launch.Endpoints, ",")}
+	default:
+		args = []string{"sim", "child", "--role=" + place.Role, "--index=" + strconv.Itoa(launch.Index), "--coordinator=" + place.Coordinator}
+	}
+	args = append(args, "--data="+p.DataDir, "--listen="+place.Listen, "--insecure="+strconv.FormatBool(place.Insecure))
+	if place.TLSDir != "" {
+		args = append(args, "--tls="+place.TLSDir)
+	}
+	return args
+}
+
+// Machine is the keeper on one machine of a fleet.
+type Machine struct {
+	Keeper
+	place   Place
+	name    string
+	cluster *localcluster.Cluster
+}
+
+// Serve offers the coordinator one process, with its data and log in dir, and looks after it until
+// the run is over. It fails if the process crashes.
+func Serve(ctx context.Context, place Place, name, dir string, tlsConfig *tls.Config) error {
+	cluster, err := localcluster.New(ctx, localcluster.Config{Dir: dir, Unpinned: true})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return worker.Serve(cluster.Context(), place.Coordinator, tlsConfig, &Machine{Keeper: Keeper{TLS: tlsConfig}, place: place, name: name, cluster: cluster})
+}
+
+// Identify introduces the machine.
+func (m *Machine) Identify(_ worker.None, id *worker.Identity) error {
+	*id = worker.Identity{Role: m.place.Role, Keeper: true, Name: m.name, Address: m.place.Listen}
+	return nil
+}
+
+// Launch starts the process.
+func (m *Machine) Launch(launch Launch, _ *worker.None) (err error) {
+	if m.Process != nil {
+		return errors.New("the process has been started already")
+	}
+	var detours []string
+	m.Proxies = map[uint64]*Proxy{}
+	for i, peer := range launch.Endpoints {
+		if !launch.Proxied || m.place.Role != localcluster.RoleMeta || i == launch.Index {
+			continue
+		}
+		proxy, err := NewProxy(m.cluster.Context(), peer)
+		if err != nil {
+			return err
+		}
+		m.Proxies[uint64(i+1)] = proxy
+		detours = append(detours, fmt.Sprintf("--peer-via=%d=%s", i+1, proxy.Address()))
+	}
+	m.Process, err = m.cluster.Spawn(localcluster.Spec{Role: m.place.Role, Args: func(p *localcluster.Process) []string {
+		return append(m.place.Args(p, launch), detours...)
+	}})
+	return err
+}

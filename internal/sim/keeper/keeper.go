@@ -1,0 +1,109 @@
+// Package keeper does a workload's events to one process: it kills, freezes, wipes, rolls back and
+// isolates it. On one machine the coordinator has a Keeper for each process. In a fleet each machine
+// runs its own, which the coordinator reaches by net/rpc; so the methods have that package's form.
+// A Keeper runs only this program, in the role that its own command line gave it.
+package keeper
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/localcluster"
+)
+
+// Keeper looks after one process.
+type Keeper struct {
+	Process *localcluster.Process
+	// Proxies carry a replica's connections to its peers, by their IDs.
+	Proxies map[uint64]*Proxy
+	// TLS is an administrator's, for taking profiles.
+	TLS *tls.Config
+}
+
+// Order is something to do to the process.
+type Order int
+
+// The orders.
+const (
+	Kill Order = iota
+	Start
+	Pause
+	Resume
+	// Wipe kills the process and empties its disk.
+	Wipe
+	// CopyDisk keeps a copy of the disk, and RollBack kills the process and puts that in its place.
+	CopyDisk
+	RollBack
+)
+
+// Do carries out an order.
+func (k *Keeper) Do(order Order, _ *struct{}) error {
+	p := k.Process
+	earlier := p.DataDir + ".earlier"
+	switch order {
+	case Kill:
+		p.Kill()
+	case Start:
+		return p.Start()
+	case Pause:
+		p.Pause()
+	case Resume:
+		p.Resume()
+	case Wipe:
+		return p.Wipe()
+	case CopyDisk:
+		p.Pause()
+		defer p.Resume()
+		return os.CopyFS(earlier, os.DirFS(p.DataDir))
+	case RollBack:
+		if err := p.Wipe(); err != nil {
+			return err
+		}
+		return os.CopyFS(p.DataDir, os.DirFS(earlier))
+	}
+	return nil
+}
+
+// CutOff stops the replica's connections to these peers, and lets those to all others go on.
+func (k *Keeper) CutOff(peers []uint64, _ *struct{}) error {
+	for id, proxy := range k.Proxies {
+		proxy.SetCut(slices.Contains(peers, id))
+	}
+	return nil
+}
+
+// Usage says what the process has used so far.
+func (k *Keeper) Usage(_ struct{}, usage *localcluster.Usage) error {
+	*usage = k.Process.Usage()
+	return nil
+}
+
+// Profile takes a server's CPU profile, through its HTTP port.
+func (k *Keeper) Profile(length time.Duration, profile *[]byte) error {
+	scheme := "http"
+	if k.TLS != nil {
+		scheme = "https"
+	}
+	url := fmt.Sprintf("%s://%s/debug/pprof/profile?seconds=%d", scheme, k.Process.HTTPAddr, max(int(length.Seconds()), 1))
+	request, err := http.NewRequestWithContext(context.Background(), http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{TLSClientConfig: k.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return errors.New(response.Status)
+	}
+	*profile, err = io.ReadAll(response.Body)
+	return err
+}

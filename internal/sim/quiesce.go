@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/sim/ledger"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/internal/sim/truth"
+	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+const (
+	// drainWait is how long a quiesce waits for the last reports, and drainStep how long for one reply.
+	drainWait, drainStep = time.Minute, 500 * time.Millisecond
+	// censusTries is how often the map is compared anew because a report disturbed the comparison.
+	censusTries = 5
+	// detailedAtOnce bounds the districts whose regions pass through the coordinator together.
+	detailedAtOnce = 16
+	probePause     = 50 * time.Millisecond
+)
+
+// drainStores waits until the quiesced stores have finished their work, and returns the last commit's timestamp.
+func (r *run) drainStores(ctx context.Context) (lastCommit region.Timestamp, err error) {
+	for giveUp := r.clock.Now() + drainWait; r.clock.Now() < giveUp && ctx.Err() == nil; {
+		quiet := true
+		// Events wait meanwhile, so that no host is frozen in the middle of its reply.
+		err = r.director.withRunningHosts(func(hosts []*process) error {
+			return ask(ctx, r.checker, hosts, "Drain", func(*process) any { return drainStep }, func(d *worker.Drained) {
+				quiet, lastCommit = quiet && d.Quiet, max(lastCommit, d.LastCommit)
+			})
+		})
+		if quiet || err != nil {
+			return lastCommit, err
+		}
+	}
+	return lastCommit, fmt.Errorf("the stores' last reports and handovers were not finished within %v", drainWait)
+}
+
+// checkQuiesce holds the map and the size index against the ledgers, once the stores are drained.
+func (r *run) checkQuiesce(ctx context.Context) {
+	var err error
+	for range censusTries {
+		var disturbed bool
+		if disturbed, err = r.tryQuiesce(ctx); !disturbed {
+			break
+		}
+		if _, err = r.drainStores(ctx); err != nil {
+			break
+		}
+		err = errors.New("reports kept coming")
+	}
+	if err != nil {
+		r.skip(err, string(measure.AckedLost), report.SizeExactWithin)
+	}
+}
+
+// tryQuiesce records nothing if another event made a store report meanwhile.
+func (r *run) tryQuiesce(ctx context.Context) (disturbed bool, err error) {
+	c := r.checker
+	c.rounds(1)
+	q := &quiet{until: measure.Never}
+	c.locked(func() { q.Mark, c.quiets = c.newestMark(), append(c.quiets, q) })
+	var probing sync.WaitGroup
+	probing.Go(func() { r.probeSizes(ctx, q) })
+	c.rounds(1)
+	findings, err := r.takeCensus(ctx)
+	probing.Wait()
+	c.rounds(1)
+	var newest truth.Mark
+	c.locked(func() {
+		if newest = c.newestMark(); newest.At == q.At && err == nil {
+			c.sheet.Merge(findings)
+		} else {
+			c.quiets = slices.DeleteFunc(c.quiets, func(other *quiet) bool { return other == q })
+		}
+	})
+	return newest.At != q.At, err
+}
+
+// probeSizes asks every replica for sizes until the answers are right, or the limit has long passed.
+func (r *run) probeSizes(ctx context.Context, q *quiet) {
+	var clients []*client.Client
+	for _, endpoint := range r.watcher.addresses() {
+		if c, err := client.New(client.Config{Endpoints: []string{endpoint}, OnlyEndpoints: true, TLS: r.TLS}); err == nil {
+			defer c.Close()
+			clients = append(clients, c)
+		}
+	}
+	width := workload.Uniform(1, float64(r.keys.Regions()))
+	picker, rng := r.keys.NewPicker(&workload.Where{Span: workload.Everything, Width: &width}), r.Workload.Rand("probes")
+	giveUp := r.clock.Now() + r.Workload.Limits.SizeExactWithin.Duration() + readyWait/4
+	for right := false; !right && r.clock.Now() < giveUp && r.crew.whole() && r.sleepUntil(ctx, r.clock.Now()+probePause); {
+		began := r.clock.Now()
+		var asking sync.WaitGroup
+		for _, c := range clients {
+			for _, keys := range []region.Range{{}, picker.NextRange(rng, 0)} {
+				asking.Go(func() { r.probe(ctx, c, keys) })
+			}
+		}
+		asking.Wait()
+		r.sleepUntil(ctx, r.clock.Now()+probePause)
+		r.checker.rounds(2)
+		r.checker.locked(func() { right = q.lastRight > began && q.lastWrong < began })
+	}
+}
+
+// probe has one answer checked. A refusal is no answer, so it is not a wrong one.
+func (r *run) probe(ctx context.Context, c *client.Client, keys region.Range) {
+	ctx, cancel := context.WithTimeout(ctx, longestSample)
+	defer cancel()
+	sample := ledger.Sample{Range: keys, Sent: r.clock.Now()}
+	var err error
+	if sample.Answer, err = c.Size(ctx, keys); err == nil {
+		sample.Answered = r.clock.Now()
+		r.checker.locked(func() { r.checker.samples = append(r.checker.samples, sample) })
+	}
+}
+
+// takeCensus has the load workers scan the map, and compares that with what the ledgers expect.
+func (r *run) takeCensus(ctx context.Context) (*measure.Sheet, error) {
+	c := r.checker
+	var districts []int
+	for district := range ledger.Districts {
+		if _, ok := ledger.DistrictRange(r.keys, district); ok {
+			districts = append(districts, district)
+		}
+	}
+	counts, err := r.scanDistricts(ctx, districts, nil)
+	if err != nil {
+		return nil, err
+	}
+	expected := make([]ledger.Digest, ledger.Districts)
+	err = askLedgers(ctx, c, "Digests", none, (*ledger.Ledger).Digests, func(digests []ledger.Digest) {
+		for i := range digests {
+			expected[i].Add(digests[i])
+		}
+	})
+	findings, differing := measure.NewSheet(), []int(nil)
+	for _, count := range counts {
+		findings.Counts[measure.CheckedMapRegions] += count.Digest.Regions
+		if count.Digest == expected[count.District] {
+			findings.Merge(count.Sheet)
+		} else {
+			differing = append(differing, count.District)
+		}
+	}
+	for some := range slices.Chunk(differing, detailedAtOnce) {
+		if err == nil {
+			err = r.compareInDetail(ctx, some, findings)
+		}
+	}
+	return findings, err
+}
+
+func (r *run) compareInDetail(ctx context.Context, districts []int, findings *measure.Sheet) error {
+	all := map[int][]ledger.Expected{}
+	ofGhost := func(l *ledger.Ledger) map[int][]ledger.Expected { return l.Expected(districts) }
+	if err := askLedgers(ctx, r.checker, "Expected", districts, ofGhost, func(part map[int][]ledger.Expected) {
+		for district, expected := range part {
+			all[district] = append(all[district], expected...)
+		}
+	}); err != nil {
+		return err
+	}
+	counts, err := r.scanDistricts(ctx, districts, all)
+	for _, count := range counts {
+		findings.Merge(count.Sheet)
+	}
+	return err
+}
+
+// askLedgers puts one question to every ledger, those of killed hosts too.
+func askLedgers[Reply any](ctx context.Context, c *checker, method string, args any, ofGhost func(*ledger.Ledger) Reply, take func(Reply)) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, ghosts := range c.ghosts {
+		for _, ghost := range ghosts {
+			take(ofGhost(ghost))
+		}
+	}
+	err := ask(ctx, c, c.hosts, method, func(*process) any { return args }, func(reply *Reply) { take(*reply) })
+	if err == nil && (c.frozen > 0 || !c.crew.whole()) {
+		return errIncomplete
+	}
+	return err
+}
+
+func (r *run) scanDistricts(ctx context.Context, districts []int, expected map[int][]ledger.Expected) (counts []worker.Count, err error) {
+	loads := r.crew.loads
+	err = ask(ctx, r.checker, loads, "Census", func(p *process) any {
+		order := &worker.CensusOrder{Detailed: expected != nil, Expected: map[int][]ledger.Expected{}}
+		for i := p.index; i < len(districts); i += len(loads) {
+			order.Districts, order.Expected[districts[i]] = append(order.Districts, districts[i]), expected[districts[i]]
+		}
+		return order
+	}, func(part *[]worker.Count) { counts = append(counts, *part...) })
+	return counts, err
+}

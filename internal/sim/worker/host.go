@@ -1,0 +1,276 @@
+package worker
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/sim/ledger"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/storehost"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/sim/writetruth"
+	"quarry.example/quarry/region"
+)
+
+// journalProtocol asks a store host for its journal of writes.
+const journalProtocol port.Protocol = "QSJ1"
+
+// Host is a worker that runs simulated stores, and keeps the ledger of their reports.
+type Host struct {
+	base
+	inbox   *ledger.Inbox
+	journal *writetruth.Journal // nil without subscribers
+
+	mu     sync.Mutex
+	stores *storehost.Host
+	ledger *ledger.Ledger
+	spare  *ledger.Notes
+	work   []storehost.Work // as last told
+	events inForce
+}
+
+// witness passes what the stores send and hear to the inbox.
+type witness struct{ *ledger.Inbox }
+
+func (w witness) Answered(_ uint64, answers []client.Answer) {
+	w.Inbox.Answered(len(answers), func(i int) ledger.Answer {
+		a := &answers[i]
+		return ledger.Answer{Tag: a.Tag, Verdict: a.Verdict, Position: a.Position, Replica: a.Replica, Retried: a.Retried}
+	})
+}
+
+// Assign makes the ledger. From then on the host can Sync.
+func (h *Host) Assign(a *Assignment, _ *None) error {
+	if err := h.assign(a); err != nil {
+		return err
+	}
+	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
+	if a.Zero > 0 {
+		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
+	}
+	return nil
+}
+
+// Open loads and registers the stores.
+func (h *Host) Open(None, *None) error {
+	server, err := port.Listen(h.config.Listen, h.config.TLS)
+	if err != nil {
+		return err
+	}
+	config := storehost.Config{
+		Dir: filepath.Join(h.config.Dir, "stores"), Port: server, Address: h.config.Listen, TLS: h.config.TLS, Client: h.client,
+		Workload: h.workload, Keys: h.keys, Index: h.config.Index, Feeds: h.assigned.Feeds, Reports: witness{h.inbox}, Logger: h.config.Logger,
+	}
+	if len(h.workload.Subscribers) > 0 {
+		if h.journal, err = writetruth.Open(h.config.Dir); err != nil {
+			return err
+		}
+		config.Writes = h.journal
+		server.Handle(journalProtocol, h.exportJournal)
+	}
+	stores, err := storehost.Open(h.ctx, config)
+	if err != nil {
+		return err
+	}
+	go func() { h.fail(stores.Wait()) }()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stores = stores
+	return nil
+}
+
+func (h *Host) exportJournal(_ context.Context, conn net.Conn) {
+	err := security.PeerOfConn(conn).May("read a store host's journal")
+	if err == nil {
+		err = h.journal.Export(conn)
+	}
+	if err != nil {
+		h.config.Logger.Error("exporting the journal of writes", "error", err)
+	}
+}
+
+// ReportAll reports the initial map, and returns once it is acknowledged.
+func (h *Host) ReportAll(None, *None) error { return h.stores.ReportAll(h.ctx) }
+
+// Start begins the load at a time of the run's clock.
+func (h *Host) Start(zero time.Duration, _ *None) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.enter()
+	h.ledger.Start(measure.NewSchedule(h.workload, zero))
+	h.stores.Start(h.clock.Local(zero))
+	return nil
+}
+
+// Comeback tells a store host what happened while it was killed or frozen.
+type Comeback struct {
+	Since  time.Duration
+	Events []Active
+}
+
+// Rejoin is ReportAll and Start for a host that was killed and has been opened again.
+func (h *Host) Rejoin(c Comeback, _ *None) error {
+	h.excuseLag(c.Since)
+	if err := h.SetEvents(c.Events, nil); err != nil {
+		return err
+	}
+	h.stores.Start(h.clock.Local(h.assigned.Zero))
+	go func() {
+		if err := h.stores.ReportAll(h.ctx); err != nil {
+			h.fail(err)
+		}
+	}()
+	return nil
+}
+
+// excuseLag journals that the host's regions have had no leader until now.
+func (h *Host) excuseLag(since time.Duration) {
+	if h.journal == nil {
+		return
+	}
+	from, now := h.clock.Local(since), time.Now()
+	h.stores.Regions(func(r *region.Report) {
+		h.journal.Leaderless(r.Range, from)
+		h.journal.Led(r.Range, now)
+	})
+}
+
+// SetEvents begins and ends events, so that just these are in force.
+func (h *Host) SetEvents(active []Active, _ *None) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.events.set(active, func(a Active) (undo func()) {
+		if a.Index == FinalQuiesce || h.workload.Events[a.Index].Do == workload.Quiesce {
+			h.stores.Halt()
+			return h.stores.Continue
+		}
+		switch event := &h.workload.Events[a.Index]; {
+		case event.Do == workload.Resize:
+			return h.stores.Resize(event.Span, *event.RegionBytes)
+		case event.Target == workload.TargetStores:
+			h.stores.StopStores(a.Stores, event.Do == workload.Pause, event.TakeoverMillis)
+			return func() { h.stores.ReturnStores(a.Stores) }
+		}
+		return func() {}
+	})
+	return nil
+}
+
+// Drained is the state of a host whose work is finished.
+type Drained struct {
+	// Quiet says that it has done nothing since its last Drain.
+	Quiet      bool
+	LastCommit region.Timestamp
+}
+
+// Drain waits until a quiesced host's work is finished, for no longer than patience.
+func (h *Host) Drain(patience time.Duration, d *Drained) (err error) {
+	ctx, cancel := context.WithTimeout(h.ctx, patience)
+	defer cancel()
+	d.Quiet, err = h.stores.Drain(ctx)
+	d.Quiet, d.LastCommit = d.Quiet && err == nil, h.stores.LastCommit()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// Synced is a host's reply to a briefing.
+type Synced struct {
+	ledger.Harvest
+	Shares []ledger.Share
+}
+
+// Sync brings the ledger and the coordinator up to date with each other.
+func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.enter()
+	s.Shares = h.ledger.Brief(b)
+	s.Harvest = h.ledger.Harvest()
+	s.Sheet.Merge(h.newWork())
+	return nil
+}
+
+func (h *Host) enter() {
+	h.spare = h.inbox.Take(h.spare)
+	h.ledger.Enter(h.spare)
+}
+
+func (h *Host) newWork() *measure.Sheet {
+	if h.stores == nil {
+		return nil
+	}
+	sheet, work := measure.NewSheet(), h.stores.Work()
+	h.work = append(h.work, make([]storehost.Work, len(work)-len(h.work))...)
+	for i := range work {
+		sheet.Counts[measure.Offered(i)], sheet.Counts[measure.Done(i)] = work[i].Offered-h.work[i].Offered, work[i].Done-h.work[i].Done
+	}
+	h.work = work
+	return sheet
+}
+
+// Held is a host's last word before it is killed or frozen.
+type Held struct {
+	ledger.Harvest
+	// State is the whole ledger, if the host is to be killed.
+	State ledger.State
+}
+
+// Hold blocks the host's reports, so that it can be killed or frozen with none left untold. The
+// stores get no warning, and finish nothing.
+func (h *Host) Hold(kill bool, held *Held) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	work := h.newWork()
+	if !kill {
+		h.stores.Halt()
+	}
+	h.ledger.Enter(h.inbox.Hold(nil))
+	h.ledger.AbandonAll()
+	held.Harvest = h.ledger.Harvest()
+	held.Sheet.Merge(work)
+	if kill {
+		held.State = h.ledger.State
+	}
+	return nil
+}
+
+// Release ends the Hold of a host that has been thawed.
+func (h *Host) Release(c Comeback, _ *None) error {
+	h.inbox.Release()
+	h.excuseLag(c.Since)
+	defer h.stores.Continue()
+	return h.SetEvents(c.Events, nil)
+}
+
+// Digests returns the digests of the regions that the map must hold for this host, by district.
+func (h *Host) Digests(_ None, digests *[]ledger.Digest) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	*digests = h.ledger.Digests()
+	return nil
+}
+
+// Expected returns those regions themselves, for some districts.
+func (h *Host) Expected(districts []int, expected *map[int][]ledger.Expected) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	*expected = h.ledger.Expected(districts)
+	return nil
+}
+
+// GiveUp counts the reports that are still open as never answered.
+func (h *Host) GiveUp(None, *None) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.enter()
+	h.ledger.GiveUp()
+	return nil
+}

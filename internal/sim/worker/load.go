@@ -1,0 +1,233 @@
+package worker
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/ledger"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/routers"
+	"quarry.example/quarry/internal/sim/subscribers"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+// Load is a worker that runs routers or subscribers, and scans the map at a quiesce.
+type Load struct {
+	base
+	routers *routers.Group // nil if it has none
+
+	mu          sync.Mutex
+	schedule    *measure.Schedule
+	subscribers *subscribers.Group // nil if it has none
+	deliveries  uint64             // as last told
+	events      inForce
+}
+
+// Assign connects the routers.
+func (l *Load) Assign(a *Assignment, _ *None) (err error) {
+	if err := l.assign(a); err != nil || a.Routers.Of == 0 {
+		return err
+	}
+	l.routers, err = routers.Connect(l.ctx, routers.Config{
+		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.clientConfig(), Index: a.Routers.Index, Workers: a.Routers.Of,
+	})
+	return err
+}
+
+// Start begins the load at a time of the run's clock.
+func (l *Load) Start(zero time.Duration, _ *None) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.schedule = measure.NewSchedule(l.workload, zero)
+	if share := l.assigned.Subscribers; share.Of > 0 {
+		l.subscribers = subscribers.Start(l.ctx, subscribers.Config{
+			Client: l.client, Epoch: l.clock.Local(zero), Seed: l.workload.Rand("subscribers", share.Index).Uint64(), Cohorts: l.cohorts(share),
+		})
+	}
+	if l.routers == nil {
+		return nil
+	}
+	return l.routers.Start(l.schedule)
+}
+
+// cohorts draws every subscriber's range, so that they do not depend on the number of workers, and
+// keeps this worker's.
+func (l *Load) cohorts(share Share) (cohorts []subscribers.Cohort) {
+	turn := 0
+	for i := range l.workload.Subscribers {
+		c := &l.workload.Subscribers[i]
+		cohort := subscribers.Cohort{Index: i, From: c.From.Duration(), Rewind: c.Rewind.Duration(), ReadPerSecond: c.ReadPerSecond}
+		if c.From >= l.workload.Duration {
+			continue
+		}
+		if c.To < l.workload.Duration {
+			cohort.To = c.To.Duration()
+		}
+		picker, rng := l.keys.NewPicker(&c.Where), l.workload.Rand("cohort", i)
+		for range c.Count {
+			if keys := picker.NextRange(rng, cohort.From); turn%share.Of == share.Index {
+				cohort.Ranges = append(cohort.Ranges, keys)
+			}
+			turn++
+		}
+		cohorts = append(cohorts, cohort)
+	}
+	return cohorts
+}
+
+// Sync checks the answers that the news allows, and returns what is new.
+func (l *Load) Sync(b *routers.Briefing, f *routers.Findings) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if f.Sheet = measure.NewSheet(); l.routers != nil {
+		*f = l.routers.Check(b)
+	}
+	if l.subscribers != nil {
+		deliveries, _ := l.subscribers.Progress()
+		f.Sheet.Counts[measure.Deliveries], l.deliveries = deliveries-l.deliveries, deliveries
+	}
+	return nil
+}
+
+// SetEvents begins and ends events, so that just these are in force.
+func (l *Load) SetEvents(active []Active, _ *None) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.events.set(active, func(a Active) (undo func()) {
+		if l.subscribers == nil || a.Index == FinalQuiesce || l.workload.Events[a.Index].Target != workload.TargetSubscribers {
+			return func() {}
+		}
+		event, cohort := &l.workload.Events[a.Index], -1
+		if event.Cohort != nil {
+			cohort = *event.Cohort
+		}
+		if event.Do == workload.Kill {
+			return l.subscribers.Kill(cohort, event.Fraction)
+		}
+		return l.subscribers.Pause(cohort, event.Fraction)
+	})
+	return nil
+}
+
+// WaitForRouters returns once the load is over and the routers' last calls have ended.
+func (l *Load) WaitForRouters(None, *None) error {
+	if l.routers != nil {
+		l.routers.Wait()
+	}
+	return nil
+}
+
+// CensusOrder names districts to scan.
+type CensusOrder struct {
+	Districts []int
+	// Detailed has them compared with Expected, region by region.
+	Detailed bool
+	Expected map[int][]ledger.Expected
+}
+
+// Count is what the scan of one district found.
+type Count struct {
+	District int
+	Digest   ledger.Digest
+	Sheet    *measure.Sheet
+}
+
+// Census scans some districts of the map.
+func (l *Load) Census(order *CensusOrder, counts *[]Count) error {
+	const mostScans = 6
+	*counts = make([]Count, len(order.Districts))
+	scans, ctx := errgroup.WithContext(l.ctx)
+	scans.SetLimit(min(runtime.GOMAXPROCS(0), mostScans))
+	for i, district := range order.Districts {
+		scans.Go(func() error {
+			c, err := l.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			keys, _ := ledger.DistrictRange(l.keys, district)
+			census := ledger.NewCensus(keys)
+			if order.Detailed {
+				census.Expect(order.Expected[district])
+			}
+			for span, err := range c.Scan(ctx, keys, region.Filter{}) {
+				if err != nil {
+					return err
+				}
+				census.See(span)
+			}
+			census.Finish()
+			(*counts)[i] = Count{district, census.Digest, census.Sheet}
+			return nil
+		})
+	}
+	return scans.Wait()
+}
+
+// DrainOrder has the subscribers drain.
+type DrainOrder struct {
+	LastCommit region.Timestamp
+	Patience   time.Duration
+}
+
+// Drain lifts the subscribers' caps and faults, and returns when they had all resolved past the last write.
+func (l *Load) Drain(order DrainOrder, at *time.Duration) error {
+	if l.subscribers == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, order.Patience)
+	defer cancel()
+	_, err := l.subscribers.Drain(ctx, order.LastCommit)
+	*at = l.clock.Now()
+	return err
+}
+
+// Journal says where a store host's journal is.
+type Journal struct {
+	Address string
+	// Ahead is how far the host's wall clock is ahead of this worker's.
+	Ahead time.Duration
+}
+
+// CheckFeeds stops the subscribers, and holds what they got against the hosts' journals.
+func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
+	if *sheet = *measure.NewSheet(); l.subscribers == nil {
+		return nil
+	}
+	var sources []func(context.Context) (io.ReadCloser, error)
+	for _, j := range journals {
+		sources = append(sources, func(ctx context.Context) (io.ReadCloser, error) {
+			return port.Dial(ctx, j.Address, l.config.TLS, journalProtocol)
+		})
+	}
+	result, err := l.subscribers.Check(l.ctx, sources, feedRecorder{l, sheet})
+	sheet.Counts = map[measure.Counter]uint64{
+		measure.CheckedChanges: result.Checked, measure.FeedMissing: result.Missing, measure.FeedOutOfOrder: result.OutOfOrder,
+		measure.FeedAfterResolved: result.AfterResolved, measure.RepeatedDeliveries: result.Repeats, measure.Reconnects: result.Reconnects,
+	}
+	sheet.Examples[measure.Subscribers] = result.Examples
+	return err
+}
+
+type feedRecorder struct {
+	*Load
+	sheet *measure.Sheet
+}
+
+func (r feedRecorder) Delivery(committed time.Time, wait time.Duration, weight int) {
+	due := r.clock.Of(committed)
+	r.sheet.Series(measure.Delivery).Record(r.schedule, due, due+wait, uint64(weight))
+}
+
+func (r feedRecorder) Lag(at time.Time, lag time.Duration) {
+	if now := r.clock.Of(at); now < r.schedule.Load.To {
+		r.sheet.Series(measure.ResolvedLag).RecordSample(r.schedule, now, lag)
+	}
+}

@@ -1,0 +1,241 @@
+// Package worker is the simulator's store host and load processes. A worker dials the coordinator
+// and then serves it net/rpc on that connection, so the exported methods of Host and Load have that
+// package's form. The coordinator calls Assign before any of them but the clock's.
+package worker
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/rpc"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/workload"
+)
+
+const (
+	// Protocol opens a connection to the coordinator.
+	Protocol port.Protocol = "QSW1"
+	// Service is the name under which workers and keepers serve their methods.
+	Service = "Sim"
+	// ballastBytes is never touched. It keeps a small heap from being collected many times a second.
+	ballastBytes = 192 << 20
+)
+
+// None is the arguments or the reply of a method that has none.
+type None = struct{}
+
+// Identity is how a process introduces itself.
+type Identity struct {
+	// Role is one of localcluster's.
+	Role string
+	// Keeper says that this is not the process itself, but a fleet machine's keeper of it.
+	Keeper bool
+	// Index is the process's among those of its role.
+	Index int
+	// Name tells a keeper's machine from the others.
+	Name string
+	// Address is where the process listens.
+	Address string
+}
+
+// Config is a worker's command line.
+type Config struct {
+	Coordinator string
+	Role        string
+	Index       int
+	// Dir and Listen are a store host's.
+	Dir, Listen string
+	TLS         *tls.Config
+	Logger      *slog.Logger
+}
+
+// Run works for the coordinator until it hangs up, or ctx ends.
+func Run(ctx context.Context, config Config) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	b := base{config: config, ctx: ctx, fail: fail, clock: measure.NewClock()}
+	var service any = &Load{base: b}
+	if config.Role == localcluster.RoleStoreHost {
+		service = &Host{base: b}
+	}
+	return Serve(ctx, config.Coordinator, config.TLS, service)
+}
+
+// coordinatorWait is how long a worker keeps dialling a coordinator that has yet to start.
+const coordinatorWait = 10 * time.Minute
+
+// Serve dials the coordinator and serves it service's methods until it hangs up. If ctx ends
+// first, with a cause of its own, Serve returns that.
+func Serve(ctx context.Context, coordinator string, tlsConfig *tls.Config, service any) error {
+	conn, err := backoff.Retry(ctx, func() (net.Conn, error) { return port.Dial(ctx, coordinator, tlsConfig, Protocol) },
+		backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)), backoff.WithMaxElapsedTime(coordinatorWait))
+	if err != nil {
+		return fmt.Errorf("reaching the coordinator at %s: %w", coordinator, err)
+	}
+	defer conn.Close()
+	watched := &watchedConn{Conn: conn, hungUp: make(chan struct{})}
+	if err := ServeConn(watched, service); err != nil {
+		return err
+	}
+	select {
+	case <-watched.hungUp:
+	case <-ctx.Done():
+		if cause := context.Cause(ctx); cause != ctx.Err() { //nolint:errorlint // Only the very same error means that there is no cause.
+			return cause
+		}
+	}
+	return nil
+}
+
+// ServeConn serves service's methods on conn, in the background.
+func ServeConn(conn net.Conn, service any) error {
+	server := rpc.NewServer()
+	if err := server.RegisterName(Service, service); err != nil {
+		return err
+	}
+	go server.ServeConn(conn)
+	return nil
+}
+
+// watchedConn tells when the other side hangs up, which net/rpc keeps to itself until every open
+// call has returned.
+type watchedConn struct {
+	net.Conn
+	hungUp chan struct{}
+	told   bool
+}
+
+func (c *watchedConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	if err != nil && !c.told {
+		c.told = true
+		close(c.hungUp)
+	}
+	return n, err
+}
+
+// base is what both kinds of worker have.
+type base struct {
+	config   Config
+	ctx      context.Context
+	fail     context.CancelCauseFunc
+	clock    *measure.Clock
+	assigned Assignment
+	workload *workload.Workload
+	keys     *keyspace.Map
+	client   *client.Client
+}
+
+// Share is a worker's place among those that share some work. With Of 0 it has none of it.
+type Share struct {
+	Index, Of int
+}
+
+// Assignment tells a worker of the run.
+type Assignment struct {
+	// Workload is in JSON.
+	Workload  []byte
+	Origin    keyspace.Origin
+	Endpoints []string
+	// Feeds has the stores take writes whatever the workload says.
+	Feeds bool
+	// Zero is when the load began, for a store host that is restarted during it.
+	Zero                 time.Duration
+	Routers, Subscribers Share
+}
+
+func (b *base) assign(a *Assignment) (err error) {
+	b.assigned, b.workload = *a, new(workload.Workload)
+	if err := json.Unmarshal(a.Workload, b.workload); err != nil {
+		return err
+	}
+	b.keys = keyspace.NewAt(b.workload, a.Origin)
+	b.client, err = b.connect()
+	return err
+}
+
+func (b *base) connect() (*client.Client, error) { return client.New(b.clientConfig()) }
+
+func (b *base) clientConfig() client.Config {
+	return client.Config{Endpoints: b.assigned.Endpoints, TLS: b.config.TLS}
+}
+
+// Identify introduces the worker.
+func (b *base) Identify(_ None, id *Identity) error {
+	*id = Identity{Role: b.config.Role, Index: b.config.Index}
+	return nil
+}
+
+// Reading is a worker's two clocks at one moment.
+type Reading struct {
+	Run  time.Duration
+	Wall time.Time
+}
+
+// ReadClock reads the worker's clocks.
+func (b *base) ReadClock(_ None, r *Reading) error {
+	now := time.Now()
+	*r = Reading{b.clock.Of(now), now}
+	return nil
+}
+
+// AdvanceClock corrects the run's clock.
+func (b *base) AdvanceClock(by time.Duration, _ *None) error {
+	b.clock.Advance(by)
+	return nil
+}
+
+// Profile takes the worker's CPU profile.
+func (b *base) Profile(length time.Duration, profile *[]byte) error {
+	var taken bytes.Buffer
+	if err := pprof.StartCPUProfile(&taken); err != nil {
+		return err
+	}
+	time.Sleep(length)
+	pprof.StopCPUProfile()
+	*profile = taken.Bytes()
+	return nil
+}
+
+// FinalQuiesce is the index of the event that ends every run.
+const FinalQuiesce = -1
+
+// Active is an event of the workload that is in force.
+type Active struct {
+	Index int
+	// Stores are those that it stops.
+	Stores []uint64
+}
+
+// inForce keeps a worker in step with the events in force, whichever changes it has missed.
+type inForce map[int]func()
+
+func (undos *inForce) set(active []Active, begin func(Active) (undo func())) {
+	next := inForce{}
+	for _, a := range active {
+		undo, begun := (*undos)[a.Index]
+		if delete(*undos, a.Index); !begun {
+			undo = begin(a)
+		}
+		next[a.Index] = undo
+	}
+	for _, undo := range *undos {
+		undo()
+	}
+	*undos = next
+}
