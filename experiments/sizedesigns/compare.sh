@@ -31,9 +31,9 @@ for clients in $CLIENTS; do
   for design in $DESIGNS; do
     binary=others
     if [ "$design" = index ]; then binary=shipped; fi
-    rm -f "$work/report.json"
+    rm -rf "$work/report.json" "$work"/quarry-sim-*
     # Most designs are expected to miss the workload's limits.
-    SIZE_DESIGN=$design "$work/$binary" sim run "$work/workload.json" --report "$work/report.json" >&2 || true
+    TMPDIR=$work SIZE_DESIGN=$design "$work/$binary" sim run "$work/workload.json" --report "$work/report.json" >&2 || true
     if [ ! -s "$work/report.json" ]; then
       echo "$design,$clients,,,,,,,,"
       continue
