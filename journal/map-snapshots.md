@@ -1,0 +1,44 @@
+# Snapshots of the map without a pause
+
+## The problem
+
+A snapshot must be the map at one log position, written slowly so that it does not disturb the log's
+syncs, while every region changes once in ten seconds. Encoding 2 million regions takes 263 ms, far
+too long for one hold of the lock.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Copy-on-write pages | Not built. Heartbeats land at random, so nearly every page would be copied in the first few milliseconds: twice the memory, at the worst moment |
+| A fuzzy snapshot, repaired by replaying the log | Not built. Verdicts depend on the state, and replaying onto a mixture of states need not give the same ones |
+| Write old states at once, out of order | Not built. It needs the least memory, but a restore becomes random inserts (2.2 µs a region against 0.3), and replicas' snapshots differ |
+| Walk in key order, and set aside the old state of what changes ahead of the walk | Ships |
+
+A state is set aside encoded, without its key, at most once, and is freed when the walk passes. So a
+writer that stalls for good holds less than one snapshot. A span that is dropped ahead of the walk
+goes into a small second tree, which the walk merges in. Equal maps give equal bytes, which made
+"a restored replica stays identical" a one-line check.
+
+## What went wrong
+
+The first version kept each slot's state (unchanged, written, set aside) in an array made for the
+snapshot and left to be faulted in lazily. That looked like constant time, until loading showed that
+one fault of a huge page takes up to 5 ms on this machine; the first entry after a snapshot began
+would have touched them all, 40 at 20 million regions. The mark now lives in the record, in room made
+by cutting the time to 47 bits. Each snapshot counts from above the last one's marks, so starting
+touches nothing. A heartbeat during a snapshot went from 224 to 173 ns, against 125 without one.
+
+## Figures
+
+One run each on a shared 32-core machine, in memory, keys of 23 to 41 bytes:
+
+| | 2 million | 20 million |
+|---|---|---|
+| Bytes a region | 47 | 47 |
+| Encoding, in holds of 512 spans | 0.26 s | 2.7 s |
+| Restoring the tree | 0.60 s | 6.0 s |
+| That and building the index | 0.90 s | 9.0 s |
+
+A restore keeps the old tree until the new one has been read, so that a damaged snapshot changes
+nothing. It frees the index first, to make room.
