@@ -28,8 +28,7 @@ func newAtlas(regions, stores int) *atlas {
 	a := &atlas{regions: regions, stores: stores, keys: make([]byte, (regions+1)*keyBytes)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(a.keys) // It cannot fail.
 	for i := range regions + 1 {
-		key := append(a.key(i)[:0], "t_g"...)
-		key = binary.BigEndian.AppendUint64(key, uint64(i*keyGroups/regions))
+		key := binary.BigEndian.AppendUint64(append(a.key(i)[:0], "t_g"...), uint64(i*keyGroups/regions))
 		binary.BigEndian.AppendUint32(key, uint32(i))
 	}
 	for i := range stores + peersPerRegion {

@@ -30,6 +30,9 @@ type etcd struct {
 	shared  []etcdConns
 	clients int
 
+	// idle takes a call for any goroutine that is waiting for one.
+	idle chan func()
+
 	electing sync.Mutex
 	reign    atomic.Pointer[reign]
 	// applied has each member's applied index.
@@ -48,7 +51,7 @@ type reign struct {
 }
 
 func openEtcd(ctx context.Context, o *options, a *atlas) (service, error) {
-	e := &etcd{options: o, life: ctx, atlas: a, applied: make([]atomic.Uint64, len(o.Endpoints))}
+	e := &etcd{options: o, life: ctx, atlas: a, idle: make(chan func()), applied: make([]atomic.Uint64, len(o.Endpoints))}
 	probes, err := e.dial()
 	if err != nil {
 		return nil, err
@@ -128,6 +131,21 @@ func (e *etcd) leader(ctx context.Context) (int, error) {
 		}
 	}
 	return 0, errors.New("etcd has no leader that every member has caught up with")
+}
+
+// background runs call on an idle goroutine, or else a new one. A gRPC call needs a deep stack, and
+// growing one for each lookup would cost the driver more than it can spare.
+func (e *etcd) background(call func()) {
+	select {
+	case e.idle <- call:
+	default:
+		go func() {
+			for call != nil {
+				call()
+				call = <-e.idle
+			}
+		}()
+	}
 }
 
 // commit saves some puts in one transaction, retrying until it is acknowledged.

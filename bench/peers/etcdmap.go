@@ -135,7 +135,7 @@ func (r etcdRouter) follower() etcdserverpb.KVClient {
 // lookup asks for the region's exact start key. A router would need a range with a limit of 1, but
 // etcd answers that by counting every key in the range.
 func (r etcdRouter) lookup(ctx context.Context, i int, done func(*region.Region, error)) {
-	go func() {
+	r.etcd.background(func() {
 		var found region.Region
 		response, err := etcdserverpb.NewKVClient(r.conns[r.turn%len(r.conns)]).Range(ctx, &etcdserverpb.RangeRequest{Key: r.etcd.atlas.key(i)})
 		switch {
@@ -146,7 +146,7 @@ func (r etcdRouter) lookup(ctx context.Context, i int, done func(*region.Region,
 			err = decodeRecord(&found, response.GetKvs()[0])
 		}
 		done(&found, err)
-	}()
+	})
 }
 
 // size only counts, which is the least that etcd can do with a range. A sum needs a scan.
