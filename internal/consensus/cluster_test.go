@@ -24,6 +24,7 @@ type counter struct {
 	mu           sync.Mutex
 	queue        []*write
 	index, total uint64
+	padding      int64 // added to each snapshot
 }
 
 type write struct {
@@ -64,14 +65,22 @@ func (c *counter) Lost(waiter any, err error) {
 	}
 }
 
-type counterSnapshot uint64
+type counterSnapshot struct {
+	total   uint64
+	padding int64
+}
 
 func (s counterSnapshot) WriteTo(w io.Writer) (int64, error) {
-	return 8, binary.Write(w, binary.LittleEndian, uint64(s))
+	err := binary.Write(w, binary.LittleEndian, s.total)
+	chunk := make([]byte, min(s.padding, 1<<16))
+	for left := s.padding; left > 0 && err == nil; left -= int64(len(chunk)) {
+		_, err = w.Write(chunk)
+	}
+	return 8 + s.padding, err
 }
 func (counterSnapshot) Close() {}
 
-func (c *counter) Snapshot() Snapshot { return counterSnapshot(c.value()) }
+func (c *counter) Snapshot() Snapshot { return counterSnapshot{c.value(), c.padding} }
 
 func (c *counter) Restore(index uint64, r *bufio.Reader) error {
 	c.mu.Lock()
@@ -91,6 +100,7 @@ type replica struct {
 	t       testing.TB
 	config  Config
 	address string
+	padding int64
 
 	mu   sync.Mutex
 	node *Node
@@ -139,7 +149,7 @@ func (r *replica) running() (*Node, *counter) {
 }
 
 func (r *replica) start() *replica {
-	app := &counter{}
+	app := &counter{padding: r.padding}
 	node, err := Open(r.config, app)
 	require.NoError(r.t, err)
 	r.run(node, app)
