@@ -72,6 +72,25 @@ func TestSaveIsAllOrNothing(t *testing.T) {
 	}
 }
 
+func TestARetiredFileIsTakenOver(t *testing.T) {
+	folder := memdisk.New()
+	save := func(name string, size int) {
+		_, err := SaveLarge(folder, name, disk.Unpaced, func(w io.Writer) error { return Write(w, name, bytes.NewReader(make([]byte, size))) })
+		require.NoError(t, err)
+	}
+	save("first", 5<<20)
+	save("second", 5<<20)
+	require.NoError(t, Retire(folder, "first", disk.Unpaced))
+	require.NoError(t, Retire(folder, "second", disk.Unpaced))
+	save("third", 10)
+	names, err := folder.List()
+	require.NoError(t, err)
+	require.Equal(t, []string{"third"}, names)
+	size, err := Check(folder, "third", new(string))
+	require.NoError(t, err)
+	require.Less(t, size, int64(100))
+}
+
 func FuzzReader(f *testing.F) {
 	f.Add(encode(f, []byte("payload")))
 	f.Fuzz(func(t *testing.T, file []byte) {

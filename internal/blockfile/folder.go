@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
+	"slices"
 
 	"quarry.example/quarry/internal/disk"
 )
@@ -13,25 +15,62 @@ import (
 // crash such files are rubbish.
 const PartialSuffix = ".partial"
 
+// spareFile is a retired file whose space the next large one takes over. Freeing
+// and allocating that much space would stall the log's syncs.
+const spareFile = "spare"
+
+// Retire disposes of a large file that is no longer read. Calls must not overlap.
+func Retire(folder disk.Folder, name string, pace disk.Pace) error {
+	names, err := folder.List()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, spareFile) {
+		return disk.RemoveSlowly(folder, name, pace)
+	}
+	return folder.Rename(name, spareFile)
+}
+
 // Save makes what write produces durable under name, whole or not at all, and
 // returns its size.
 func Save(folder disk.Folder, name string, pace disk.Pace, write func(io.Writer) error) (int64, error) {
-	partial := name + PartialSuffix
-	f, err := folder.Create(partial)
+	f, err := folder.Create(name + PartialSuffix)
 	if err != nil {
 		return 0, err
 	}
-	if err = write(&disk.Trickle{File: f, Pace: pace}); err == nil {
-		err = f.Sync()
+	return fill(folder, f, name, pace, write)
+}
+
+// SaveLarge is Save into the space of a retired file, if there is one.
+func SaveLarge(folder disk.Folder, name string, pace disk.Pace, write func(io.Writer) error) (int64, error) {
+	err := folder.Rename(spareFile, name+PartialSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Save(folder, name, pace, write)
 	}
-	size, sizeErr := f.Size()
-	if err = errors.Join(err, sizeErr, f.Close()); err != nil {
-		return 0, errors.Join(err, folder.Remove(partial))
-	}
-	if err := folder.Rename(partial, name); err != nil {
+	// Its old name must be gone for good before its contents change.
+	if err := errors.Join(err, folder.Sync()); err != nil {
 		return 0, err
 	}
-	return size, folder.Sync()
+	f, err := folder.Open(name + PartialSuffix)
+	if err != nil {
+		return 0, err
+	}
+	return fill(folder, f, name, pace, write)
+}
+
+func fill(folder disk.Folder, f disk.File, name string, pace disk.Pace, write func(io.Writer) error) (int64, error) {
+	w := &disk.Trickle{File: f, Pace: pace}
+	err := write(w)
+	if err == nil {
+		err = errors.Join(f.Truncate(w.Written), f.Sync())
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return 0, errors.Join(err, disk.RemoveSlowly(folder, name+PartialSuffix, disk.Unpaced))
+	}
+	if err := folder.Rename(name+PartialSuffix, name); err != nil {
+		return 0, err
+	}
+	return w.Written, folder.Sync()
 }
 
 // Load gives read the bytes of the named file, and returns its size.

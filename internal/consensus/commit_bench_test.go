@@ -53,6 +53,11 @@ func benchmarkCommit(b *testing.B, config Config, background func(context.Contex
 	}
 	c.init()
 	leader := c.leader()
+	// The first two snapshots have no retired file to take over.
+	for i := 0; background != nil && i < 2*len(c); i++ {
+		require.NoError(b, leader.write(1))
+		require.NoError(b, background(b.Context(), c[i%len(c)]))
+	}
 	ctx, cancel := context.WithCancel(b.Context())
 	var tasks, writes sync.WaitGroup
 	defer tasks.Wait()

@@ -7,7 +7,7 @@ const (
 	// the log may have to wait for that much of somebody else's data.
 	TrickleBytes = 512 << 10
 	// shrinkBytes is how much of a large file is freed in one step.
-	shrinkBytes = 8 << 20
+	shrinkBytes = 2 << 20
 )
 
 // Pace is told of each step of background work, in bytes, and may sleep to
@@ -22,25 +22,22 @@ func Unpaced(int) error { return nil }
 type Trickle struct {
 	File File
 	Pace Pace
-
-	written  int64
-	unsynced int
+	// Written counts the bytes so far.
+	Written int64
 }
 
 // Write implements io.Writer.
-func (t *Trickle) Write(p []byte) (int, error) {
-	n, err := t.File.WriteAt(p, t.written)
-	t.written += int64(n)
-	t.unsynced += n
-	if err != nil || t.unsynced < TrickleBytes {
-		return n, err
+func (t *Trickle) Write(p []byte) (done int, err error) {
+	for done < len(p) && err == nil {
+		room := TrickleBytes - int(t.Written%TrickleBytes)
+		var n int
+		n, err = t.File.WriteAt(p[done:min(done+room, len(p))], t.Written)
+		done, t.Written = done+n, t.Written+int64(n)
+		if err == nil && n == room {
+			err = errors.Join(t.File.Sync(), t.Pace(TrickleBytes))
+		}
 	}
-	step := t.unsynced
-	t.unsynced = 0
-	if err := t.File.Sync(); err != nil {
-		return n, err
-	}
-	return n, t.Pace(step)
+	return done, err
 }
 
 // RemoveSlowly frees a large file a piece at a time, because freeing it at once

@@ -44,7 +44,7 @@ func snapshotName(index, nonce uint64) string {
 // It needs no Core, and may block. nonce must be random.
 func SaveSnapshot(folder disk.Folder, r io.Reader, index, nonce uint64, pace disk.Pace) (file SnapshotFile, err error) {
 	file.name = snapshotName(index, nonce)
-	file.bytes, err = blockfile.Save(folder, file.name, pace, func(w io.Writer) error {
+	file.bytes, err = blockfile.SaveLarge(folder, file.name, pace, func(w io.Writer) error {
 		return blockfile.Copy(w, r, &file.snapshotHeader)
 	})
 	return file, err

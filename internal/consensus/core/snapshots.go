@@ -48,13 +48,13 @@ func (c *Core) adoptSnapshot(file SnapshotFile) {
 	s.dueAt = due + c.random.Int64N(due/2+1)
 }
 
-// discard removes a snapshot, after any restore from it that is queued.
+// discard retires a snapshot, after any restore from it that is queued.
 func (c *Core) discard(name string) {
 	if name == "" || c.snapshots.pinned[name] > 0 {
 		return
 	}
 	c.Host.Run(ApplyLane, func() error {
-		c.Host.Run(FileLane, func() error { return disk.RemoveSlowly(c.Folder, name, c.Host.Pace) }, nil)
+		c.Host.Run(FileLane, func() error { return blockfile.Retire(c.Folder, name, c.Host.Pace) }, nil)
 		return nil
 	}, nil)
 }
@@ -72,7 +72,7 @@ func (c *Core) maybeSnapshot() {
 		captured := c.Machine.Snapshot()
 		c.Host.Run(FileLane, func() (err error) {
 			defer captured.Close()
-			file.bytes, err = blockfile.Save(c.Folder, file.name, c.Host.Pace, func(w io.Writer) error {
+			file.bytes, err = blockfile.SaveLarge(c.Folder, file.name, c.Host.Pace, func(w io.Writer) error {
 				return blockfile.Write(w, header, captured)
 			})
 			if err != nil {
