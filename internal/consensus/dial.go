@@ -21,9 +21,10 @@ const (
 	// The wait between dials doubles from minRedial to maxRedial.
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
-	// maxQueuedMessages bounds a link's queue. Raft bounds the bytes in it, and
-	// sends again what is dropped.
+	// A link drops messages while its queue is past either limit. Raft sends
+	// again what matters.
 	maxQueuedMessages = 4096
+	maxQueuedBytes    = 8 << 20
 )
 
 // link is the connection on which this replica sends to another. It is kept
@@ -39,12 +40,16 @@ type link struct {
 	mu        sync.Mutex
 	connected bool
 	queue     []core.Message
+	bytes     int // of the entries in queue
 }
 
 func (l *link) enqueue(m core.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.connected && len(l.queue) < maxQueuedMessages {
+	if l.connected && len(l.queue) < maxQueuedMessages && l.bytes < maxQueuedBytes {
+		for _, e := range m.Raft.GetEntries() {
+			l.bytes += len(e.GetData())
+		}
 		l.queue = append(l.queue, m)
 		l.wake.send()
 	}
@@ -53,7 +58,7 @@ func (l *link) enqueue(m core.Message) {
 func (l *link) setConnected(connected bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.connected, l.queue = connected, nil
+	l.connected, l.queue, l.bytes = connected, nil, 0
 }
 
 func (n *Node) runLink(l *link) {
@@ -127,7 +132,7 @@ func (l *link) stream(ctx context.Context, c *peerConn, silence time.Duration) e
 		}
 		clear(batch)
 		l.mu.Lock()
-		batch, l.queue = l.queue, batch[:0]
+		batch, l.queue, l.bytes = l.queue, batch[:0], 0
 		l.mu.Unlock()
 		buffer = wire.Recycle(buffer)
 		for _, m := range batch {

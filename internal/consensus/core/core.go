@@ -17,6 +17,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"quarry.example/quarry/internal/disk"
 	"quarry.example/quarry/internal/wal"
@@ -76,6 +77,8 @@ type Core struct {
 	leader   uint64
 	// dispatched is the last entry queued on ApplyLane, applied the last one done.
 	dispatched, applied wal.Position
+	// nextProbe is when each follower may be probed again.
+	nextProbe map[uint64]int
 
 	writer    writer
 	election  election
@@ -126,7 +129,7 @@ func (c *Core) boot() error {
 	if err != nil {
 		return err
 	}
-	c.election.heard, c.snapshots.pinned = map[uint64]int{}, map[string]int{}
+	c.nextProbe, c.election.heard, c.snapshots.pinned = map[uint64]int{}, map[uint64]int{}, map[string]int{}
 	c.adoptSnapshot(stored.snapshot)
 	// Each start leaves a segment part empty, which only a snapshot reclaims.
 	c.snapshots.logBytes = max(int64(stored.Segments)*c.SegmentBytes-stored.log.Bytes(), 0)
@@ -241,6 +244,11 @@ func (c *Core) receiveRaft(m *pb.Message) {
 		if c.drainReady(); m.GetCommit() > c.log.last.Index {
 			c.raiseTerm(m.GetTerm() + 1)
 		}
+	case pb.MsgHeartbeatResp:
+		if c.probedLately(m.GetFrom()) {
+			c.hear(m)
+			return
+		}
 	case pb.MsgTimeoutNow:
 		c.election.urged, c.election.urgedUntil = m, c.now+retryTicks
 	case pb.MsgReadIndex:
@@ -251,6 +259,20 @@ func (c *Core) receiveRaft(m *pb.Message) {
 	}
 	c.step(m)
 	c.hear(m)
+}
+
+// probedLately paces the probing of a follower whose place in the log is not
+// known. The library sends it a whole batch for each heartbeat that it answers,
+// and reads cause thousands of heartbeats a second.
+func (c *Core) probedLately(id uint64) (lately bool) {
+	c.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
+		if member == id && p.State == tracker.StateProbe && c.role == raft.StateLeader {
+			if lately = c.now < c.nextProbe[id]; !lately {
+				c.nextProbe[id] = c.now + heartbeatTicks - 1
+			}
+		}
+	})
+	return lately
 }
 
 // step ignores what the library refuses: messages from strangers.

@@ -388,3 +388,30 @@ func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 		w.converge(w.replicas[3:]...)
 	})
 }
+
+// Each read costs a round of heartbeats, and the library answers each heartbeat
+// from a follower that it is probing with another batch of entries.
+func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		slow, id := followers[0], followers[0].status().ID
+		w.isolate(slow)
+		w.commit()
+		leader.command(func(c *core.Core) { c.Unreachable(id) })
+		slow.diskHangsUntil = w.now + time.Hour
+		w.reconnect()
+		batches := 0
+		w.network.hold = func(m core.Message, _ func()) bool {
+			if m.To == id && m.Raft.GetType() == pb.MsgApp && len(m.Raft.GetEntries()) > 0 {
+				batches++
+			}
+			return false
+		}
+		reads := w.oracle.reads
+		w.every(ms, func() bool { w.read(leader); return true })
+		w.run(400 * ms)
+		require.Greater(t, w.oracle.reads, reads+300)
+		require.NotZero(t, batches)
+		require.Less(t, batches, 15)
+	})
+}
