@@ -21,9 +21,9 @@ const (
 	maxLabelBytes  = 256
 
 	// A write to a socket costs far more than the changes in it. So each subscriber adds flushShare to
-	// the time between flushes, which holds a server to 20,000 flushes a second until that time has
+	// the time between flushes, which holds a server to 10,000 flushes a second until that time has
 	// reached longestFlush.
-	flushShare    = 50 * time.Microsecond
+	flushShare    = 100 * time.Microsecond
 	shortestFlush = 10 * time.Millisecond
 	longestFlush  = 75 * time.Millisecond
 )

@@ -157,10 +157,10 @@ func TestRecentAgainstAMap(t *testing.T) {
 		}
 		key := rng.Uint64N(500) * 0x9e3779b97f4a7c15
 		if want := newest[key]; want > resolved {
-			require.Equal(t, want, r.newest(key))
-		} else {
-			require.LessOrEqual(t, r.newest(key), resolved)
+			require.Equal(t, want, r.notBefore(key, want).timestamp)
+			require.NotNil(t, r.notBefore(key, resolved+1))
 		}
+		require.Nil(t, r.notBefore(key, max(newest[key], resolved)+1))
 		r.add(key, now, 0)
 		newest[key] = now
 	}

@@ -37,15 +37,18 @@ func (s *stream) take(c *region.Change) (fingerprint uint64, first bool) {
 		return 0, false
 	}
 	key, fingerprint := writetruth.Fingerprint(c)
-	if newest := s.recent.newest(key); c.Timestamp <= newest {
-		if earlier, repeated := s.recent.find(key, c.Timestamp); repeated && earlier == fingerprint {
-			s.repeats++
-			return 0, false
-		} else if s.outOfOrder++; repeated {
-			s.blame(c, "differs from its first delivery at", c.Timestamp)
-			return 0, false
-		}
-		s.blame(c, "first arrived after that key's change at", newest)
+	switch earlier := s.recent.notBefore(key, c.Timestamp); {
+	case earlier == nil:
+	case earlier.timestamp != c.Timestamp:
+		s.outOfOrder++
+		s.blame(c, "first arrived after that key's change at", earlier.timestamp)
+	case earlier.fingerprint != fingerprint:
+		s.outOfOrder++
+		s.blame(c, "differs from its first delivery at", c.Timestamp)
+		return 0, false
+	default:
+		s.repeats++
+		return 0, false
 	}
 	s.recent.add(key, c.Timestamp, fingerprint)
 	if c.Timestamp > s.end {
@@ -71,7 +74,7 @@ func (s *stream) blame(c *region.Change, what string, other region.Timestamp) {
 // it costs nothing and never allocates.
 type recent struct {
 	ring  []arrival
-	heads []uint64 // for each hash bucket, the number of its last arrival
+	heads []link // for each hash bucket, its last arrival
 	// Arrivals are numbered from 1. Those after tail, up to last, are remembered.
 	tail, last uint64
 }
@@ -79,33 +82,33 @@ type recent struct {
 type arrival struct {
 	key, fingerprint uint64
 	timestamp        region.Timestamp
-	previous         uint64 // in the same bucket
+	previous         link // in the same bucket
+}
+
+// link leads to a chain of arrivals. Its ceiling, the latest timestamp among them, ends almost every
+// search before it reaches a part of the ring that has left the cache.
+type link struct {
+	number  uint64
+	ceiling region.Timestamp
 }
 
 func (r *recent) at(number uint64) *arrival { return &r.ring[number&uint64(len(r.ring)-1)] }
 
-func (r *recent) head(key uint64) *uint64 { return &r.heads[key&uint64(len(r.heads)-1)] }
+func (r *recent) head(key uint64) *link { return &r.heads[key&uint64(len(r.heads)-1)] }
 
-// newest returns the timestamp of key's last arrival, or 0.
-func (r *recent) newest(key uint64) region.Timestamp {
+// notBefore returns key's arrival at ts, or else one that is later, or else nil.
+func (r *recent) notBefore(key uint64, ts region.Timestamp) (found *arrival) {
 	if r.last == r.tail {
-		return 0
+		return nil
 	}
-	for n := *r.head(key); n > r.tail; n = r.at(n).previous {
-		if a := r.at(n); a.key == key {
-			return a.timestamp
+	for l := r.head(key); l.ceiling >= ts && l.number > r.tail; l = &r.at(l.number).previous {
+		if a := r.at(l.number); a.key == key && a.timestamp >= ts {
+			if found = a; a.timestamp == ts {
+				break
+			}
 		}
 	}
-	return 0
-}
-
-func (r *recent) find(key uint64, ts region.Timestamp) (fingerprint uint64, found bool) {
-	for n := *r.head(key); n > r.tail; n = r.at(n).previous {
-		if a := r.at(n); a.key == key && a.timestamp == ts {
-			return a.fingerprint, true
-		}
-	}
-	return 0, false
+	return found
 }
 
 func (r *recent) add(key uint64, ts region.Timestamp, fingerprint uint64) {
@@ -115,14 +118,14 @@ func (r *recent) add(key uint64, ts region.Timestamp, fingerprint uint64) {
 	r.last++
 	head := r.head(key)
 	*r.at(r.last) = arrival{key: key, fingerprint: fingerprint, timestamp: ts, previous: *head}
-	*head = r.last
+	*head = link{number: r.last, ceiling: max(head.ceiling, ts)}
 }
 
 const smallestRing = 64
 
 func (r *recent) resize(size int) {
 	old := *r
-	*r = recent{ring: make([]arrival, size), heads: make([]uint64, size)}
+	*r = recent{ring: make([]arrival, size), heads: make([]link, size/8)}
 	for n := old.tail + 1; n <= old.last; n++ {
 		a := old.at(n)
 		r.add(a.key, a.timestamp, a.fingerprint)
