@@ -42,7 +42,15 @@ func (n *Node) Barrier(ctx context.Context) (index uint64, err error) {
 	}
 }
 
+// quietAfter is how long the log must stand still before rounds follow each
+// other without a pause: there are then no writes for them to slow down.
+const quietAfter = 20 * time.Millisecond
+
 func (n *Node) runReads() {
+	pause := time.NewTimer(0)
+	defer pause.Stop()
+	var index uint64
+	var moved time.Time
 	for {
 		select {
 		case <-n.read:
@@ -54,6 +62,16 @@ func (n *Node) runReads() {
 		if err := n.do(func() { n.core.Read(r.finish) }); err != nil {
 			r.finish(0, err)
 		}
-		time.Sleep(n.config.ReadInterval)
+		pause.Reset(n.config.ReadInterval)
+		select {
+		case <-pause.C:
+		case <-r.done:
+			if r.err != nil || r.index != index {
+				index, moved = r.index, time.Now()
+			}
+			if time.Since(moved) < quietAfter {
+				<-pause.C
+			}
+		}
 	}
 }

@@ -75,7 +75,7 @@ type Config struct {
 
 	// ElectionTimeout is how long a leader may be silent before it is replaced.
 	ElectionTimeout time.Duration
-	// ReadInterval is the least time between rounds of Barrier.
+	// ReadInterval is the least time between rounds of Barrier while writes go on.
 	ReadInterval time.Duration
 	// PipelineDepth is how many entries may await their commit.
 	PipelineDepth int

@@ -385,7 +385,10 @@ func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 		}
 		require.Less(t, w.oracle.longestPause, 100*ms)
 		stop()
+		w.replicas[0].replaceDisk(memdisk.New())
+		w.replicas[0].start()
 		w.converge(w.replicas[3:]...)
+		require.Equal(t, core.WaitingForInit, w.replicas[0].status().Phase)
 	})
 }
 
@@ -400,10 +403,10 @@ func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 		leader.command(func(c *core.Core) { c.Unreachable(id) })
 		slow.diskHangsUntil = w.now + time.Hour
 		w.reconnect()
-		batches := 0
+		sends := map[uint64]int{} // by where the batch starts
 		w.network.hold = func(m core.Message, _ func()) bool {
 			if m.To == id && m.Raft.GetType() == pb.MsgApp && len(m.Raft.GetEntries()) > 0 {
-				batches++
+				sends[m.Raft.GetIndex()]++
 			}
 			return false
 		}
@@ -411,7 +414,9 @@ func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 		w.every(ms, func() bool { w.read(leader); return true })
 		w.run(400 * ms)
 		require.Greater(t, w.oracle.reads, reads+300)
-		require.NotZero(t, batches)
-		require.Less(t, batches, 15)
+		require.NotEmpty(t, sends)
+		for _, count := range sends {
+			require.LessOrEqual(t, count, 12)
+		}
 	})
 }
