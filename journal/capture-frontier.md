@@ -36,7 +36,7 @@ ranges each visit 3,000 subscribers. Treating all healthy stores as one gives a 
 ## Starting
 
 A new capture must insert every range. With the stores' ranges inserted one store after another,
-that took 3.4 s for 2 million, half of it cache misses in key comparisons, and a bulk loader looked
+that took 3.4 s for 2 million, much of it in key comparisons, and a bulk loader looked
 necessary. Over real sockets (`BenchmarkStart` in `capture`) it takes 2.4 s in all. The likely reason
 is that 600 streams move through the keyspace side by side, so the leaves in use stay in cache. No
 loader was built.
