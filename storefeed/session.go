@@ -135,7 +135,7 @@ func (c *session) handle(request *storewire.Message) error {
 	case storewire.History, storewire.Contents:
 		return c.read(request)
 	case storewire.Ping:
-		return c.send(storewire.Done, region.Range{})
+		return c.send(storewire.Ping, region.Range{})
 	default:
 		return refusal.Invalid.Because("message %d is not a request", request.Op)
 	}
@@ -160,7 +160,8 @@ func (c *session) follow() error {
 }
 
 // eachOwned calls visit for each stretch of keys that the store owns, at a point in the stream
-// where it does. If visit is disturbed, it is called again for what is left of its stretch.
+// where it does, and then sends Done. If visit is disturbed, it is called again for what is left
+// of its stretch.
 func (c *session) eachOwned(keys region.Range, visit func(region.Range) error) error {
 	for {
 		c.store.mu.Lock()
@@ -168,13 +169,18 @@ func (c *session) eachOwned(keys region.Range, visit func(region.Range) error) e
 		c.reading, c.disturbed = owned, false
 		err := c.takeBacklog()
 		c.store.mu.Unlock()
-		if err != nil || !some {
+		if err != nil {
 			return err
+		}
+		if !some {
+			return c.send(storewire.Done, region.Range{})
 		}
 		switch err := visit(owned); {
 		case errors.Is(err, errDisturbed):
-		case err != nil || len(owned.End) == 0 || !keys.EndsAfter(owned.End):
+		case err != nil:
 			return err
+		case len(owned.End) == 0 || !keys.EndsAfter(owned.End):
+			return c.send(storewire.Done, region.Range{})
 		default:
 			keys.Start = owned.End
 		}

@@ -61,8 +61,7 @@ func New(after region.Timestamp, deliver func(*region.Change)) *Frontier {
 func (f *Frontier) Apply(s *Source, event *storewire.Message) error {
 	switch event.Op {
 	case storewire.Commit:
-		// A change to a key that is not attached yet will be replayed when it is.
-		if p := f.pieces.At(event.Change.Key); p.source == s.slot && event.Change.Timestamp > p.floor {
+		if f.continues(s, &event.Change) {
 			f.deliver(&event.Change)
 		}
 	case storewire.Replay:
@@ -82,10 +81,23 @@ func (f *Frontier) Apply(s *Source, event *storewire.Message) error {
 	case storewire.Leave:
 		f.leave(s, event.Keys)
 	case storewire.Done:
+		s.unanswered--
+	case storewire.Ping:
 	default:
 		return fmt.Errorf("message %d is not a live event", event.Op)
 	}
 	return nil
+}
+
+// continues reports whether a live change is the next one for its key. A change to a key that is
+// not attached yet is not, and will be replayed when the key is.
+func (f *Frontier) continues(s *Source, change *region.Change) bool {
+	// Nearly always the answer is known without looking the key up, which would be most of the cost.
+	if s.allAttached() && change.Timestamp > s.highestFloor {
+		return true
+	}
+	p := f.pieces.At(change.Key)
+	return p.source == s.slot && change.Timestamp > p.floor
 }
 
 func (f *Frontier) isResolved(change *region.Change) bool {
@@ -113,9 +125,9 @@ func (f *Frontier) askForAll(s *Source) {
 	f.Advance()
 	lowest := f.whole.Resolved()
 	if s.exact = s.exact || f.newest.Time().Sub(lowest.Time()) > shortReplay; s.exact {
-		s.request(&storewire.Message{Op: storewire.List})
+		s.ask(&storewire.Message{Op: storewire.List})
 	} else {
-		s.request(&storewire.Message{Op: storewire.Attach, After: lowest})
+		s.ask(&storewire.Message{Op: storewire.Attach, After: lowest})
 	}
 }
 
@@ -125,7 +137,7 @@ func (f *Frontier) askFor(s *Source, keys region.Range) {
 	for part, p := range f.pieces.Pieces(keys) {
 		lowest = min(lowest, max(p.floor, f.sources.at(p.source).resolved(part)))
 	}
-	s.request(&storewire.Message{Op: storewire.Attach, Keys: keys, After: lowest})
+	s.ask(&storewire.Message{Op: storewire.Attach, Keys: keys, After: lowest})
 }
 
 // attach makes s the source of keys. Each key's floor becomes exactly where it stood: any higher
@@ -134,6 +146,7 @@ func (f *Frontier) attach(s *Source, keys region.Range) {
 	var holding []*Source
 	take := func(p piece, stood region.Timestamp) piece {
 		f.sources.at(p.source).contest(keys)
+		s.highestFloor = max(s.highestFloor, p.floor, stood)
 		return piece{source: s.slot, zone: p.zone, floor: max(p.floor, stood)}
 	}
 	f.pieces.Update(keys, func(p piece) piece {

@@ -59,6 +59,9 @@ func newCluster(tb testing.TB, stores, regions int) *cluster {
 		}
 	}
 	c.tick()
+	for _, s := range c.stores {
+		c.apply(s, storewire.Message{Op: storewire.Done})
+	}
 	return c
 }
 
@@ -84,6 +87,7 @@ func (c *cluster) move(i, to int) {
 	c.apply(c.stores[to], storewire.Message{Op: storewire.Offer, Keys: keys})
 	c.stores[to].TakeRequests()
 	c.apply(c.stores[to], storewire.Message{Op: storewire.Attached, Keys: keys})
+	c.apply(c.stores[to], storewire.Message{Op: storewire.Done})
 	c.leaders[i] = uint16(to)
 }
 

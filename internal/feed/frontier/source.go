@@ -24,11 +24,15 @@ type Source struct {
 	holds map[uint64]hold
 	// lowest is the least of tick and holds, as of the last Advance.
 	lowest region.Timestamp
+	// highestFloor is the highest floor of any piece ever attached to the source.
+	highestFloor region.Timestamp
 
 	greeted, exact bool
 	// contested lists the ranges in which other sources took keys from this one since its last tick.
 	contested []region.Range
 	requests  []byte
+	// unanswered counts the requests for which Done has yet to come.
+	unanswered int
 }
 
 // hold is an open write that keeps its key behind the source's tick.
@@ -43,7 +47,7 @@ type hold struct {
 func (f *Frontier) Connect(store uint64, exact bool) *Source {
 	s := f.addSource(store, Ticking, 0)
 	s.exact = exact
-	s.request(&storewire.Message{Op: storewire.Follow})
+	s.requests = storewire.Append(nil, &storewire.Message{Op: storewire.Follow})
 	return s
 }
 
@@ -69,7 +73,14 @@ func (s *Source) TakeRequests() []byte {
 	return requests
 }
 
-func (s *Source) request(m *storewire.Message) { s.requests = storewire.Append(s.requests, m) }
+func (s *Source) ask(request *storewire.Message) {
+	s.requests = storewire.Append(s.requests, request)
+	s.unanswered++
+}
+
+// allAttached reports whether every key that the store owns, at this point in its stream, is
+// attached to it: all that it had or offered was asked for and answered, and none was taken since.
+func (s *Source) allAttached() bool { return s.greeted && s.unanswered == 0 && len(s.contested) == 0 }
 
 func (s *Source) contest(keys region.Range) {
 	if n := len(s.contested); s.state == Ticking && (n == 0 || !s.contested[n-1].Equal(keys)) {

@@ -19,17 +19,17 @@ const (
 	Hello wire.Op = iota + 1
 	// Follow starts the live events: Commit, Hold, Unhold, Tick, Offer and Leave.
 	Follow
-	// List asks for an Offer of each range of Keys that the store owns.
+	// List asks for an Offer of each range of Keys that the store owns, and then Done.
 	List
 	// Attach asks, for each range of Keys that the store owns, for a Replay of every change
-	// later than After, and then Attached.
+	// later than After, and Attached; and then Done.
 	Attach
 	// History asks for a Replay of each change to Keys later than After and no later than
 	// Timestamp, and then Done; or else Missed.
 	History
 	// Contents is like History, for the values that Keys held at Timestamp.
 	Contents
-	// Ping asks for a Done.
+	// Ping asks for a Ping in return.
 	Ping
 )
 
