@@ -49,9 +49,6 @@ type Config struct {
 	OnChanges func([]region.Change)
 }
 
-// Watch is the resolved timestamp of one range. Reading it is one atomic load.
-type Watch = frontier.Watch
-
 // Holder is something that holds a range back.
 type Holder = frontier.Holder
 
@@ -64,6 +61,10 @@ type Capture struct {
 	batch    []region.Change
 	// moved says that the frontier has had an event since the last Advance.
 	moved bool
+
+	// waiting are the watches that have begun or ended since the frontier was last told.
+	waitingMu sync.Mutex
+	waiting   []watchChange
 
 	stores, connected     atomic.Int64
 	changes, disconnected atomic.Uint64
@@ -86,27 +87,12 @@ func New(config Config) *Capture {
 	return c
 }
 
-// Watch starts to track the resolved timestamp of keys, which must be a valid range.
-func (c *Capture) Watch(keys region.Range) *Watch {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.moved = true
-	return c.frontier.Watch(keys)
-}
-
-// Unwatch ends a Watch. It must be called at most once for each.
-func (c *Capture) Unwatch(w *Watch) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.frontier.Unwatch(w)
-}
-
 // Advance brings every Watch up to date, and returns the whole keyspace's resolved timestamp. It
 // must be called regularly, watches or not, since it also frees what the frontier no longer needs.
 func (c *Capture) Advance() region.Timestamp {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.moved {
+	if c.admitWatches() || c.moved {
 		c.moved = false
 		c.frontier.Advance()
 	}
