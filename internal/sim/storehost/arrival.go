@@ -38,16 +38,15 @@ func (s hostService) Copy(ctx context.Context, request *quarryv1.CopyRequest) (*
 	if !h.cfg.Feeds {
 		return nil, errNoWrites
 	}
-	for versions := range slices.Chunk(request.GetVersions(), stepItems) {
-		h.locked(func() {
-			h.raiseTrimmed(request.GetTrimmed())
-			for _, version := range versions {
-				change := versionFromProto(version)
-				h.saveVersion(&change)
-			}
-		})
-	}
-	return &quarryv1.CopyResponse{}, h.saving(ctx, func() error { return nil })
+	return &quarryv1.CopyResponse{}, h.saving(ctx, func() error {
+		h.raiseTrimmed(request.GetTrimmed())
+		for i, version := range request.GetVersions() {
+			change := versionFromProto(version)
+			h.saveVersion(&change)
+			h.giveWay(i)
+		}
+		return nil
+	})
 }
 
 func (s hostService) Adopt(ctx context.Context, request *quarryv1.AdoptRequest) (*quarryv1.AdoptResponse, error) {

@@ -14,6 +14,8 @@ const (
 	longestSleep = 4 * time.Millisecond
 	// stepItems is the most items of one kind that are handled in one hold of the lock.
 	stepItems = 256
+	// holdItems is the same for the costlier items of other goroutines, which delay the clock.
+	holdItems = 32
 )
 
 // clock is the host's sense of the run's time.
@@ -107,8 +109,11 @@ func (h *Host) after(delay time.Duration, do func()) { h.clock.later.add(time.No
 func (h *Host) keepTime() {
 	for {
 		began := time.Now()
-		var next time.Time
-		h.locked(func() { next = h.step(time.Now()) })
+		h.turnstile.Lock()
+		h.mu.Lock()
+		h.turnstile.Unlock()
+		next := h.step(time.Now())
+		h.mu.Unlock()
 		if next.After(began) && !h.alarm.WaitUntil(began.Add(max(next.Sub(began), shortestSleep))) || h.ctx.Err() != nil {
 			return
 		}

@@ -27,6 +27,13 @@ const (
 	resendPause = 20 * time.Millisecond
 	// copyBytes is about how much history goes in one message.
 	copyBytes = 1 << 20
+	// copyPause follows each such message while the region still takes writes, to spare the disk.
+	copyPause = 40 * time.Millisecond
+	// maxCopyPasses is how often the copy chases the writes before the region is frozen regardless.
+	maxCopyPasses = 4
+	// dwellBatches is how many syncs a region stays where it has arrived. Without a stay, the
+	// writes that follow a much-moved region would never catch up with it.
+	dwellBatches = 3
 	// lifeShift makes a host's numbers rise across restarts.
 	lifeShift = 44
 )
@@ -75,14 +82,16 @@ func (h *Host) conclude(d *departure, err error) {
 func (h *Host) depart(row *table.Row, d *departure) {
 	d.row, d.keys, row.State = row, h.table.Range(row), table.Offered
 	h.handovers.leaving[row.Slot()] = d
-	settled := h.settledUpTo(d.keys)
+	justCame := row.SavedBy+dwellBatches > h.saver.saved
 	h.background(func() {
+		if justCame {
+			h.pause(dwellBatches * syncGap)
+		}
 		err := h.offerRegion(d)
 		if err == nil {
-			err = h.copyHistory(d)
+			err = h.copyAhead(d)
 		}
 		if err == nil {
-			d.copied = settled
 			err = h.freeze(d)
 		}
 		if err != nil {
@@ -119,8 +128,24 @@ func (h *Host) offerRegion(d *departure) error {
 	return err
 }
 
-// copyHistory sends the region's versions that are later than d.copied.
-func (h *Host) copyHistory(d *departure) error {
+// copyAhead sends the history of a region that still takes writes, until little is left.
+func (h *Host) copyAhead(d *departure) error {
+	long := true
+	for pass := 0; long && pass < maxCopyPasses; pass++ {
+		var settled region.Timestamp
+		h.locked(func() { settled = h.settledUpTo(d.keys) })
+		long = false
+		if err := h.copyHistory(d, func() { long = h.pause(copyPause) }); err != nil {
+			return err
+		}
+		d.copied = settled
+	}
+	return nil
+}
+
+// copyHistory sends the region's versions that are later than d.copied, and calls rest after each
+// full message.
+func (h *Host) copyHistory(d *departure, rest func()) error {
 	request, size := &quarryv1.CopyRequest{}, 0
 	send := func() error {
 		request.Trimmed = h.feeds.trimmed.Load()
@@ -137,6 +162,7 @@ func (h *Host) copyHistory(d *departure) error {
 		if size += len(change.Key) + len(change.Value) + versionOverhead; size < copyBytes {
 			return nil
 		}
+		defer rest()
 		return send()
 	})
 	if err != nil || size == 0 {
@@ -184,7 +210,7 @@ func (h *Host) stay(d *departure, cause error) {
 
 // handOver sends a frozen region until it has arrived, or the host closes.
 func (h *Host) handOver(d *departure) {
-	if !h.insist(d, func() error { return h.copyHistory(d) }) {
+	if !h.insist(d, func() error { return h.copyHistory(d, func() {}) }) {
 		return
 	}
 	request := &quarryv1.AdoptRequest{FromHost: uint32(h.cfg.Index), Handover: d.handover}

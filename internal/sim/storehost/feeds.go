@@ -74,9 +74,10 @@ func (h *Host) adopt(s *store, handover storefeed.Handover) {
 
 // tick lets every live store promise a timestamp. The table is the proof of what each one owns.
 func (h *Host) tick(now region.Timestamp) {
-	for _, s := range h.ordered {
+	for i, s := range h.ordered {
 		if s.stop == nil {
 			s.feed.Tick(now)
 		}
+		h.giveWay(i)
 	}
 }

@@ -77,6 +77,8 @@ type Host struct {
 	// ordered holds the same stores by rising ID.
 	ordered []*store
 
+	// turnstile is held by the clock while it waits for mu, so that giveWay can let it go first.
+	turnstile sync.Mutex
 	// mu guards all that follows, and the stores. Holds are short, since heartbeats wait for it.
 	mu        sync.Mutex
 	rng       *rand.Rand
@@ -198,6 +200,17 @@ func (h *Host) locked(do func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	do()
+}
+
+// giveWay is called under the lock with the index of each item of a long job. Every so often it
+// lets the clock have the lock. A plain unlock would not, since the job would win it straight back.
+func (h *Host) giveWay(item int) {
+	if item%holdItems == holdItems-1 {
+		h.mu.Unlock()
+		h.turnstile.Lock()
+		h.mu.Lock()
+		h.turnstile.Unlock()
+	}
 }
 
 // must stops the host on an error that only a bug can cause. Carrying on would blame the metadata

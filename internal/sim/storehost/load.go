@@ -15,7 +15,7 @@ const (
 	// loadGrain is the least time between two looks at the streams of work.
 	loadGrain = time.Millisecond
 	// stepDraws is the most draws from one stream in one hold of the lock.
-	stepDraws = 1024
+	stepDraws = 512
 )
 
 // Work counts one load entry's splits, merges, moves or transactions since the host was opened.

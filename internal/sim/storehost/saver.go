@@ -118,12 +118,14 @@ func (h *Host) saveBatch() error {
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if s.saved = record.GetBatch(); hasCommits {
-		h.cfg.Writes.Saved(s.saved, time.Now())
+	if hasCommits {
+		h.cfg.Writes.Saved(record.GetBatch(), time.Now())
 	}
-	for _, do := range then {
+	for i, do := range then {
 		do()
+		h.giveWay(i)
 	}
+	s.saved = record.GetBatch()
 	return nil
 }
 

@@ -45,22 +45,17 @@ func (h *Host) stampWaiting(ticking bool) {
 	if err != nil {
 		return // The next tick tries again.
 	}
-	next := first
-	for done := 0; done < count; done += stepItems {
-		h.locked(func() {
-			now, some := time.Now(), min(stepItems, count-done)
-			for _, w := range h.writes.unstamped[:some] {
-				h.stamp(w, next, now)
-				next++
-			}
-			h.writes.unstamped = slices.Delete(h.writes.unstamped, 0, some)
-		})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	for i := range count {
+		h.stamp(h.writes.unstamped[i], first+region.Timestamp(i), now)
+		h.giveWay(i)
 	}
-	if ticking {
-		h.locked(func() {
-			h.writes.newest = max(h.writes.newest, next)
-			h.tick(next)
-		})
+	h.writes.unstamped = slices.Delete(h.writes.unstamped, 0, count)
+	if last := first + region.Timestamp(count); ticking {
+		h.writes.newest = max(h.writes.newest, last)
+		h.tick(last)
 	}
 }
 

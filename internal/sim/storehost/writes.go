@@ -167,7 +167,7 @@ func (h *Host) abort(w *write) {
 }
 
 func (h *Host) ripenWrites(now time.Time) {
-	for range stepDraws {
+	for range stepItems {
 		q, _, ok := h.writes.ripening.take(now)
 		if !ok {
 			return
