@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,10 +100,10 @@ func TestForcingAStuckReplicaToRecover(t *testing.T) {
 	c.Replicas[2].Kill()
 	c.Replicas[1].Kill()
 	require.NoError(t, c.Replicas[1].Start())
-	require.NoError(t, c.Replicas[1].WaitListening(t.Context()))
-	code, table, _ := run(t, c.aimed("status", "--wait=2s")...)
-	require.NotZero(t, code)
-	require.Contains(t, table, "quarry member force-recover")
+	require.Eventually(t, func() bool {
+		code, table, _ := run(t, c.aimed("status")...)
+		return code != 0 && strings.Contains(table, "quarry member force-recover")
+	}, patience, 10*time.Millisecond)
 
 	fails(t, "--accept-data-loss", "member", "force-recover", c.Replicas[1].Addr)
 	succeeds(t, "member", "force-recover", c.Replicas[1].Addr, "--accept-data-loss")

@@ -1,9 +1,7 @@
 package test
 
 import (
-	"encoding/binary"
 	"flag"
-	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
@@ -96,24 +94,28 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 	}
 }
 
-func TestANewerFormatIsRefused(t *testing.T) {
-	// Every file starts with eight bytes of magic, and then its version. In a log, a checksum covers it.
-	const versionOffset, logChecksumOffset = 8, 76
-	sample := os.DirFS(filepath.Join(formatsDir, "v1", "data"))
-	for _, pattern := range []string{"identity", "snapshot-*", "log-*"} {
-		dir := t.TempDir()
-		require.NoError(t, os.CopyFS(dir, sample))
-		names, err := filepath.Glob(filepath.Join(dir, pattern))
+func TestANewerFormatIsRefusedAndLeftAlone(t *testing.T) {
+	// Every file starts with eight bytes of magic, and then its version.
+	const versionOffset = 8
+	dir := t.TempDir()
+	newer := map[string][]byte{}
+	require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Join(formatsDir, "v1"))))
+	for _, pattern := range []string{"backup", "data/identity", "data/snapshot-*", "data/log-*"} {
+		paths, err := filepath.Glob(filepath.Join(dir, pattern))
 		require.NoError(t, err)
-		newer, err := os.ReadFile(names[0])
+		content, err := os.ReadFile(paths[0])
 		require.NoError(t, err)
-		newer[versionOffset] = 99
-		if pattern == "log-*" {
-			binary.LittleEndian.PutUint32(newer[logChecksumOffset:], crc32.Checksum(newer[:logChecksumOffset], crc32.MakeTable(crc32.Castagnoli)))
-		}
-		require.NoError(t, os.WriteFile(names[0], newer, 0o600))
+		content[versionOffset] = 99
+		require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+		newer[paths[0]] = content
+	}
 
-		fails(t, "newer format", "meta", "--listen=127.0.0.1:0", "--data", dir)
-		require.FileExists(t, names[0])
+	fails(t, "newer format", "meta", "--listen=127.0.0.1:0", "--data", filepath.Join(dir, "data"))
+	fails(t, "newer format", "recover", filepath.Join(dir, "data"), "--yes", "--data", t.TempDir())
+	fails(t, "newer format", "restore", filepath.Join(dir, "backup"), "--yes", "--data", t.TempDir())
+	for path, want := range newer {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, want, content, path)
 	}
 }
