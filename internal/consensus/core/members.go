@@ -30,6 +30,9 @@ type change struct {
 	index    uint64 // of its entry, once proposed
 	term     uint64
 	deadline int
+	// sealed says that an entry follows the committed change. Commit indexes are
+	// saved only with entries, and a restart must not need a removed replica.
+	committed, sealed bool
 }
 
 // changeTicks is how long a change of membership may take.
@@ -118,8 +121,20 @@ func (c *Core) endChange(result error) {
 	}
 }
 
+// commitByHearsay puts into effect a change that is in this log and that another
+// replica knows to be committed. With no leader to say so, an election might
+// otherwise wait for the vote of a replica that has been removed.
+func (c *Core) commitByHearsay() {
+	entry := c.members.newest.Entry
+	if term, err := c.log.Term(entry.Index); err == nil && term == entry.Term && entry.Index > c.state.Commit && c.leader == raft.None {
+		c.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), Term: new(c.state.Term), Commit: new(entry.Index)})
+		c.drainReady()
+	}
+}
+
 func (c *Core) tickMembers() {
 	c.drainReady()
+	c.commitByHearsay()
 	ms := &c.members
 	switch ch := ms.change; {
 	case ch != nil && c.leader != c.identity.ID && c.now >= c.proposals.graceUntil:
@@ -129,6 +144,12 @@ func (c *Core) tickMembers() {
 	case !c.mayChangeMembership():
 	case ch == nil:
 		c.promoteLearner()
+	case ch.sealed:
+		c.endChange(nil)
+	case ch.committed:
+		ch.sealed = c.raft.Propose(nil) == nil
+		c.drainReady()
+		ms.settledAt = c.log.last.Index
 	default:
 		c.proposePlan(ch)
 	}
@@ -180,12 +201,13 @@ func (c *Core) proposeMembership(next Membership, changed uint64) error {
 // commitChange puts a committed change of membership into effect.
 func (c *Core) commitChange(e *pb.Entry) {
 	confChange, m := decodeConfChange(e)
+	m.Entry = position(e)
 	c.raft.ApplyConfChange(confChange)
 	c.setMembership(m)
 	c.log.confChanges = slices.DeleteFunc(c.log.confChanges, func(other *pb.Entry) bool { return other.GetIndex() <= e.GetIndex() })
 	c.Logger.Info("membership changed", "change", confChange.GetType().String(), "replica", confChange.GetNodeId())
 	if ch := c.members.change; ch != nil && ch.index == e.GetIndex() && ch.term == e.GetTerm() {
-		c.endChange(nil)
+		ch.committed = true
 	}
 }
 

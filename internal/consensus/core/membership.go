@@ -7,6 +7,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/wal"
 )
 
 // MaxMembers bounds the voters and learners of a cluster together.
@@ -26,6 +28,8 @@ type Member struct {
 type Membership struct {
 	// Version rises by one with each change.
 	Version uint64
+	// Entry is where the log holds it. It is set once that entry is committed.
+	Entry wal.Position
 	// NextID is above every ID ever given out.
 	NextID  uint64
 	Members []Member // by ID

@@ -420,3 +420,33 @@ func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLastVoterRestartsWithoutTheOneItRemoved(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, w *world) {
+		leader, others := w.leader()
+		w.run(50 * ms)
+		var result outcome
+		leader.command(func(c *core.Core) {
+			c.RemoveMember(others[0].status().ID, func(err error) { result = outcome{true, err} })
+		})
+		w.await("the removal", func() bool { return result.done })
+		require.NoError(t, result.err)
+		others[0].kill()
+		leader.losePower()
+		leader.start()
+		w.converge(leader)
+	})
+}
+
+func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
+	scenario(t, 2, func(_ *testing.T, w *world) {
+		leader, others := w.leader()
+		w.run(50 * ms)
+		leader.command(func(c *core.Core) { c.RemoveMember(others[0].status().ID, func(error) {}) })
+		w.await("the commit", func() bool { return len(leader.status().Members) == 1 })
+		others[0].command(func(c *core.Core) { c.Learn(leader.process.core.Membership()) })
+		leader.losePower()
+		leader.start()
+		w.converge(leader)
+	})
+}
