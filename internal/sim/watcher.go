@@ -129,7 +129,7 @@ func (r *run) showProgress(period time.Duration) {
 			for i, metric := range []measure.Metric{measure.Heartbeat, measure.Lookup, measure.Size} {
 				if waits := sheet.Series(metric).Sum(first, first+steps).All(); waits.Count() > 0 {
 					line = append(line, fmt.Sprintf("%s %s/s, p99 %s ms", report.Figure(float64(waits.Count())/span.Seconds()),
-						[]string{"reports", "lookups", "sizes"}[i], report.Figure(report.Millis(waits.Quantile(0.99)))))
+						[]string{"heartbeats", "lookups", "sizes"}[i], report.Figure(report.Millis(waits.Quantile(0.99)))))
 				}
 			}
 			if total := sheet.Counts[measure.Deliveries]; total > 0 {
