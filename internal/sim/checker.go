@@ -24,9 +24,6 @@ const (
 	lateAfter, lostAfter = 3 * time.Second, 90 * time.Second
 	// longestSample is the slowest size answer that can still be sampled. Ledgers keep their reports that long.
 	longestSample = 300 * time.Millisecond
-	// A fleet's clocks are set every clockPeriod, and may drift by clockDrift in between.
-	clockPeriod = 4 * time.Second
-	clockDrift  = clockPeriod / 20_000
 	// shortestSilence is the shortest time without an acknowledgement that is worth keeping.
 	shortestSilence = 2 * truth.MarkStep
 )
@@ -153,25 +150,6 @@ func (c *checker) loads() []*process {
 	}
 	return c.crew.loads
 }
-
-// setClocks keeps a fleet's clocks together. Those on one machine cannot drift apart.
-func (c *checker) setClocks(ctx context.Context) (err error) {
-	workers, drift := slices.Concat(c.hosts, c.loads()), time.Duration(0)
-	if c.Listen != "" {
-		drift = clockDrift
-		if now := c.clock.Now(); now > c.clocksSet+clockPeriod {
-			c.clocksSet = now
-			err = c.crew.tolerate(workers, func(p *process) error { return p.setClock(ctx, c.clock, laterPings) })
-		}
-	}
-	for _, p := range workers {
-		c.clockError = max(c.clockError, time.Duration(p.clockError.Load())+drift)
-	}
-	return err
-}
-
-// slack is how far any two workers' clocks may differ.
-func (c *checker) slack() time.Duration { return 2 * c.clockError }
 
 // ask calls all of some workers at once, and gives their replies to take, one at a time.
 func ask[Reply any](ctx context.Context, c *checker, workers []*process, method string, args func(*process) any, take func(*Reply)) error {

@@ -14,7 +14,6 @@ import (
 	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/report"
 	"quarry.example/quarry/internal/sim/worker"
 )
@@ -22,8 +21,6 @@ import (
 const (
 	// connectWait is how long a worker that has been started may take to connect.
 	connectWait = time.Minute
-	// firstPings and laterPings are how many readings of a worker's clock are taken to find a quick one.
-	firstPings, laterPings = 32, 6
 )
 
 var none worker.None
@@ -91,33 +88,6 @@ func (p *process) tell(ctx context.Context, method string, args, reply any) erro
 	return nil
 }
 
-// setClock reads a worker's clock a few times. The quickest reading bounds the error: the worker
-// made it at some time during that round trip.
-func (p *process) setClock(ctx context.Context, clock *measure.Clock, pings int) error {
-	margin := measure.Never
-	var behind, wallAhead time.Duration
-	for range pings {
-		var reading worker.Reading
-		sent := time.Now()
-		if err := p.call(ctx, "ReadClock", none, &reading); err != nil {
-			return err
-		}
-		if half := time.Since(sent) / 2; half < margin {
-			margin, behind, wallAhead = half, clock.Of(sent)+half-reading.Run, reading.Wall.Sub(sent.Add(half))
-		}
-	}
-	if wallAhead.Abs() <= margin {
-		wallAhead = 0
-	}
-	p.wallAhead.Store(int64(wallAhead))
-	if behind.Abs() <= margin {
-		p.clockError.Store(int64(min(time.Duration(p.clockError.Load())+clockDrift, margin+behind.Abs())))
-		return nil
-	}
-	p.clockError.Store(int64(margin))
-	return p.call(ctx, "AdvanceClock", behind, nil)
-}
-
 // each does something for all of processes at once. It returns the first error.
 func each(processes []*process, do func(*process) error) error {
 	errs := make(chan error, len(processes))
@@ -139,6 +109,8 @@ type crew struct {
 	port                          *port.Server
 	cluster                       *localcluster.Cluster // nil in a fleet
 	keepers                       chan *link            // those of a fleet, as they connect
+
+	lostWorker atomic.Bool
 
 	mu  sync.Mutex
 	all []*process
@@ -244,6 +216,7 @@ func (c *crew) lose(p *process, cause error) {
 		return
 	}
 	if l := p.worker.Load(); l != nil {
+		c.lostWorker.Store(true)
 		l.hangUp()
 	}
 	c.run.progressf("Lost %v", cause)
@@ -251,9 +224,7 @@ func (c *crew) lose(p *process, cause error) {
 }
 
 // whole reports whether no worker is lost.
-func (c *crew) whole() bool {
-	return !slices.ContainsFunc(c.workers(), func(p *process) bool { return p.lost.Load() })
-}
+func (c *crew) whole() bool { return !c.lostWorker.Load() }
 
 // finish adds the processes' peak memory to the result, which the final checks may have raised.
 func (c *crew) finish() {

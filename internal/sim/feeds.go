@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -24,15 +25,9 @@ func (r *run) waitForFeeds() error {
 	// A server that lags by more than this at the start would spoil the first window.
 	const current = 500 * time.Millisecond
 	for {
-		listed, err := r.client.FeedServers(ctx)
+		resolved, err := r.feedServers(ctx)
 		now, timeErr := r.client.Timestamp(ctx)
-		ready := err == nil && timeErr == nil && len(listed) >= max(len(r.crew.feeds), 1)
-		for i := 0; ready && i < len(listed); i++ {
-			var resolved region.Timestamp
-			resolved, err = r.resolvedAt(ctx, listed[i])
-			ready = now.Time().Sub(resolved.Time()) < current
-		}
-		if ready {
+		if timeErr == nil && len(resolved) >= max(len(r.crew.feeds), 1) && now.Time().Sub(slices.Min(resolved).Time()) < current {
 			return nil
 		}
 		if !r.sleepUntil(ctx, r.clock.Now()+probePause) {
@@ -41,12 +36,26 @@ func (r *run) waitForFeeds() error {
 	}
 }
 
+// feedServers returns the resolved timestamp of each feed server that answers. Those of an earlier
+// run stay listed for a while.
+func (r *run) feedServers(ctx context.Context) (resolved []region.Timestamp, err error) {
+	listed, err := r.client.FeedServers(ctx)
+	for _, address := range listed {
+		if at, err := r.resolvedAt(ctx, address); err == nil {
+			resolved = append(resolved, at)
+		}
+	}
+	return resolved, err
+}
+
 func (r *run) resolvedAt(ctx context.Context, feedServer string) (region.Timestamp, error) {
 	conn, err := port.DialGRPC(feedServer, r.TLS)
 	if err != nil {
 		return 0, err
 	}
 	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, lateAfter)
+	defer cancel()
 	status, err := quarryv1.NewFeedServiceClient(conn).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
 	return region.Timestamp(status.GetResolved()), err
 }

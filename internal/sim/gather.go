@@ -19,7 +19,7 @@ import (
 
 // What one load worker takes on, unless told otherwise.
 const (
-	callsPerWorker       = 100_000
+	callsPerWorker       = 45_000
 	subscribersPerWorker = 1000
 )
 
@@ -124,7 +124,7 @@ func (r *run) wanted() (map[string]int, error) {
 		wanted[localcluster.RoleMeta] = w.Cluster.Replicas
 		return wanted, nil
 	}
-	listed, err := r.client.FeedServers(r.ctx)
+	listed, err := r.feedServers(r.ctx)
 	if len(listed) > 0 {
 		if r.targets(workload.TargetFeedServer) {
 			return nil, errors.New(`events: the target "feed_server" needs feed servers that the run starts, but the cluster at --endpoints has its own`)

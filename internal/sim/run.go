@@ -68,6 +68,8 @@ type run struct {
 	clock  *measure.Clock
 	client *client.Client
 	crew   *crew
+	// pinging limits how many clocks are read at once.
+	pinging chan struct{}
 
 	assignment worker.Assignment
 	keys       *keyspace.Map
@@ -81,7 +83,7 @@ type run struct {
 }
 
 func newRun(ctx context.Context, config Config) *run {
-	r := &run{Config: config, clock: measure.NewClock()}
+	r := &run{Config: config, clock: measure.NewClock(), pinging: make(chan struct{}, pingedAtOnce)}
 	r.ctx, r.fail = context.WithCancelCause(ctx)
 	r.result = report.Run{Workload: config.Workload, Skipped: map[string]string{}}
 	r.crew = newCrew(r)
@@ -97,7 +99,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.Listen != "" {
 		gather = r.gatherFleet
 	}
-	if err := r.take(r.checkEvents, gather, r.claimMap, r.loadMap, r.startLoad, r.runLoad, r.finish); err != nil {
+	if err := r.take(r.checkEvents, gather, r.claimMap, r.loadMap, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
 		return nil, err
 	}
 	return r.result.Report(), nil
@@ -239,7 +241,7 @@ func (r *run) enlist(p *process) error {
 	if err := r.crew.await(p); err != nil {
 		return err
 	}
-	if err := p.setClock(r.ctx, r.clock, firstPings); err != nil {
+	if err := r.setClock(r.ctx, p, firstPings); err != nil {
 		return err
 	}
 	assignment := r.assignment
@@ -290,6 +292,9 @@ func (r *run) finish() error {
 		r.checkQuiesce(r.ctx)
 	}
 	err = errors.Join(checks.Wait(), r.crew.tolerate(r.crew.hosts, func(p *process) error { return p.call(r.ctx, "GiveUp", none, nil) }))
+	if !r.crew.whole() {
+		r.skip(errIncomplete, string(measure.StaleEpochLookups), string(measure.PartialSizeAnswers), string(measure.InexactSizeAnswers), string(measure.WrongAnswers))
+	}
 	r.checker.finish()
 	r.watcher.finish()
 	r.crew.finish()

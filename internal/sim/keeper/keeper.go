@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/sim/worker"
 )
 
 // Keeper looks after one process.
@@ -82,6 +83,12 @@ func (k *Keeper) CutOff(peers []uint64, _ *struct{}) error {
 // Usage says what the process has used so far.
 func (k *Keeper) Usage(_ struct{}, usage *localcluster.Usage) error {
 	*usage = k.Process.Usage()
+	return nil
+}
+
+// ReadClock reads the machine's wall clock.
+func (k *Keeper) ReadClock(_ struct{}, reading *worker.Reading) error {
+	reading.Wall = time.Now()
 	return nil
 }
 

@@ -26,7 +26,8 @@ func NewSchedule(w *workload.Workload, start time.Duration) *Schedule {
 	if w.Duration > 0 {
 		s.Load.To = start + w.Duration.Duration()
 	}
-	s.Step = w.Limits.Window.Duration() / time.Duration(s.StepsPerWindow)
+	// Rounding down would leave a sliver of a window at the end.
+	s.Step = (w.Limits.Window.Duration()-1)/time.Duration(s.StepsPerWindow) + 1
 	for _, event := range w.Events {
 		if at := start + event.At.Duration(); event.Grace > 0 {
 			s.Graces = append(s.Graces, Period{at, at + event.Grace.Duration()})

@@ -33,12 +33,12 @@ type Run struct {
 	// Spoilt lists what made the run void, apart from its figures.
 	Spoilt []string
 
-	ClockError           time.Duration
-	Elections            uint64
-	Events               []Event
-	Processes            []Process
-	LostHosts, LateHosts []string
-	Notes                []string
+	ClockError, WallClockSpread time.Duration
+	Elections                   uint64
+	Events                      []Event
+	Processes                   []Process
+	LostHosts, LateHosts        []string
+	Notes                       []string
 }
 
 // Report judges the run.
@@ -57,7 +57,8 @@ func (r *Run) Report() *Report {
 			StoresP99MS:  Millis(r.whole(measure.StoreLateness).Judged.Quantile(0.99)),
 			RoutersP99MS: Millis(r.whole(measure.RouterLateness).Judged.Quantile(0.99)),
 		},
-		Checked: map[measure.Counter]uint64{}, Examples: r.Sheet.Examples, ClockErrorMS: Millis(r.ClockError), Elections: r.Elections,
+		Checked: map[measure.Counter]uint64{}, Examples: r.Sheet.Examples, ClockErrorMS: Millis(r.ClockError),
+		WallClockSpreadMS: Millis(r.WallClockSpread), Elections: r.Elections,
 		AckPauseMS: Millis(r.longestSilence(r.Schedule.Load)), Windows: r.windows(), Series: r.series(), Events: r.events(),
 		Limits: r.limits(), Load: []Load{}, Processes: list(r.Processes),
 		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: list(r.Spoilt),

@@ -35,8 +35,10 @@ type Report struct {
 
 	Lateness     Lateness `json:"lateness"`
 	ClockErrorMS float64  `json:"clock_error_ms"`
-	SetupS       float64  `json:"setup_s"`
-	Elections    uint64   `json:"elections"`
+	// WallClockSpreadMS is how far the machines' dates differ, and so the error of resolved lag.
+	WallClockSpreadMS float64 `json:"wall_clock_spread_ms"`
+	SetupS            float64 `json:"setup_s"`
+	Elections         uint64  `json:"elections"`
 	// AckPauseMS is the longest time without an acknowledgement, outside quiesces.
 	AckPauseMS float64  `json:"ack_pause_ms"`
 	LostHosts  []string `json:"lost_hosts"`

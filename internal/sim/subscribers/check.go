@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -38,17 +39,25 @@ type Result struct {
 	Examples []string
 }
 
-// Check stops the subscribers and holds them against the journals of all store hosts, each as
-// writetruth's Export wrote it.
-func (g *Group) Check(ctx context.Context, journals []func(context.Context) (io.ReadCloser, error), recorder Recorder) (Result, error) {
+// Journal is one store host's record of its writes.
+type Journal struct {
+	// Open returns what writetruth's Export wrote.
+	Open func(context.Context) (io.ReadCloser, error)
+	// Ahead is how far the host's wall clock is ahead of this machine's.
+	Ahead time.Duration
+}
+
+// Check stops the subscribers and holds them against the journals of all store hosts.
+func (g *Group) Check(ctx context.Context, journals []Journal, recorder Recorder) (Result, error) {
 	g.stop()
 	g.running.Wait()
 	if len(g.subscribers) == 0 {
 		return Result{}, nil
 	}
 	a := newAudit(g)
-	for host, open := range journals {
-		journal, err := open(ctx)
+	for host, source := range journals {
+		a.aheadMicros = source.Ahead.Microseconds()
+		journal, err := source.Open(ctx)
 		if err == nil {
 			err = errors.Join(writetruth.Read(journal, a), journal.Close())
 		}
@@ -72,6 +81,8 @@ type audit struct {
 	cohorts  []*expectation
 	// committed has the commit time of each sampled change, by fingerprint.
 	committed map[uint64]int64
+	// aheadMicros is the lead of the clock whose journal is being read.
+	aheadMicros int64
 }
 
 // expectation is the writes in one cohort's time, by cell.
@@ -121,6 +132,7 @@ func (a *audit) cellsOf(keys region.Range) cells {
 
 // Write implements writetruth.Visitor.
 func (a *audit) Write(w writetruth.Write) {
+	w.CommittedMicros -= a.aheadMicros
 	cell := a.cellOf(w.Key)
 	for _, e := range a.cohorts {
 		if e.after < w.Timestamp && w.Timestamp <= e.end {
@@ -135,7 +147,10 @@ func (a *audit) Write(w writetruth.Write) {
 
 // Outage implements writetruth.Visitor.
 func (a *audit) Outage(o writetruth.Outage) {
-	a.hold(a.cellsOf(o.Range), region.TimestampAt(time.UnixMicro(o.FromMicros)), o.ToMicros)
+	if o.ToMicros != math.MaxInt64 {
+		o.ToMicros -= a.aheadMicros
+	}
+	a.hold(a.cellsOf(o.Range), region.TimestampAt(time.UnixMicro(o.FromMicros-a.aheadMicros)), o.ToMicros)
 }
 
 // hold notes that in some cells nothing later than highest was safe until the given time.

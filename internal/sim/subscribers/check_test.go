@@ -78,8 +78,8 @@ func (b *bench) judge(t *testing.T) (Result, timings) {
 	var exported bytes.Buffer
 	require.NoError(t, b.journal.Export(&exported))
 	var recorded timings
-	result, err := b.group.Check(t.Context(), []func(context.Context) (io.ReadCloser, error){
-		func(context.Context) (io.ReadCloser, error) { return io.NopCloser(&exported), nil },
+	result, err := b.group.Check(t.Context(), []Journal{
+		{Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(&exported), nil }},
 	}, &recorded)
 	require.NoError(t, err)
 	return result, recorded

@@ -141,10 +141,9 @@ type Count struct {
 
 // Census scans some districts of the map.
 func (l *Load) Census(order *CensusOrder, counts *[]Count) error {
-	const mostScans = 6
 	*counts = make([]Count, len(order.Districts))
 	scans, ctx := errgroup.WithContext(l.ctx)
-	scans.SetLimit(min(runtime.GOMAXPROCS(0), mostScans))
+	scans.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for i, district := range order.Districts {
 		scans.Go(func() error {
 			c, err := l.connect()
@@ -201,11 +200,11 @@ func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
 	if *sheet = *measure.NewSheet(); l.subscribers == nil {
 		return nil
 	}
-	var sources []func(context.Context) (io.ReadCloser, error)
+	var sources []subscribers.Journal
 	for _, j := range journals {
-		sources = append(sources, func(ctx context.Context) (io.ReadCloser, error) {
+		sources = append(sources, subscribers.Journal{Ahead: j.Ahead, Open: func(ctx context.Context) (io.ReadCloser, error) {
 			return port.Dial(ctx, j.Address, l.config.TLS, journalProtocol)
-		})
+		}})
 	}
 	result, err := l.subscribers.Check(l.ctx, sources, feedRecorder{l, sheet})
 	sheet.Counts = map[measure.Counter]uint64{

@@ -164,6 +164,12 @@ func (b *base) assign(a *Assignment) (err error) {
 	if err := json.Unmarshal(a.Workload, b.workload); err != nil {
 		return err
 	}
+	// With many idle processors, Go spends more on waking them for each message than on the message.
+	processors := 8
+	if b.config.Role == localcluster.RoleLoad && a.Subscribers.Of == 0 {
+		processors = 4
+	}
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processors))
 	b.keys = keyspace.NewAt(b.workload, a.Origin)
 	b.client, err = b.connect()
 	return err

@@ -1,0 +1,116 @@
+package report_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/internal/sim/workload"
+)
+
+const second = time.Second
+
+// goodRun has a thousand waits of a millisecond, of every kind, in each second.
+func goodRun(t *testing.T) *report.Run {
+	w, err := workload.Parse([]byte(`{"duration_s":100,
+		"load":[{"kind":"split","per_s":10},{"kind":"lookup","per_s":1000},{"kind":"size"},{"kind":"write","per_s":10}],
+		"subscribers":[{"count":1}], "events":[{"at_s":50,"do":"kill","target":"leader","grace_s":2}],
+		"limits":{"heartbeat_p99_ms":20,"lookup_p99_ms":20,"size_p99_ms":20,"delivery_p99_ms":20,"resolved_lag_p99_ms":20,
+			"unanswered_fraction":0,"drain_s":3}}`))
+	require.NoError(t, err)
+	r := &report.Run{Workload: w, Schedule: measure.NewSchedule(w, 0), Sheet: measure.NewSheet(), Skipped: map[string]string{}}
+	for at := range 100 {
+		for _, metric := range []measure.Metric{measure.Heartbeat, measure.Lookup, measure.Size, measure.Delivery, measure.ResolvedLag, measure.StoreLateness} {
+			record(r, metric, time.Duration(at)*second, time.Millisecond, 1000)
+		}
+	}
+	for _, counter := range []measure.Counter{
+		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedSizeSums, measure.CheckedChanges,
+		measure.CheckedMapRegions, measure.Offered(0), measure.Done(0),
+	} {
+		r.Sheet.Counts[counter] = 1000
+	}
+	return r
+}
+
+func record(r *report.Run, metric measure.Metric, due, wait time.Duration, weight uint64) {
+	r.Sheet.Series(metric).Record(r.Schedule, due, due+wait, weight)
+}
+
+func missed(outcome *report.Report) string {
+	var names []string
+	for _, limit := range outcome.Limits {
+		if !limit.Held {
+			names = append(names, limit.Name)
+		}
+	}
+	return strings.Join(names, " ")
+}
+
+func TestEachLimitCanBeMissed(t *testing.T) {
+	for _, c := range []struct {
+		name, missed string
+		spoil        func(*report.Run)
+	}{
+		{"nothing wrong", "", func(*report.Run) {}},
+		{"slow in a grace period", "", func(r *report.Run) { record(r, measure.Heartbeat, 51*second, second, 1e6) }},
+		{"one bad window", "heartbeat_p99_ms", func(r *report.Run) { record(r, measure.Heartbeat, 31*second, 21*time.Millisecond, 150) }},
+		{"late deliveries", "delivery_p99_ms", func(r *report.Run) { record(r, measure.Delivery, 0, second, 150) }},
+		{"one refusal", "unanswered_fraction", func(r *report.Run) { r.Sheet.Series(measure.Size).RecordFailure(r.Schedule, 0, 1, 1) }},
+		{"one slow answer", "unanswered_fraction", func(r *report.Run) { record(r, measure.Lookup, 0, second+1, 1) }},
+		{"a window without lookups", "lookup_p99_ms", func(r *report.Run) {
+			for step := 20; step < 30; step++ {
+				delete(r.Sheet.Series(measure.Lookup), step)
+			}
+		}},
+		{"never drained", "drain_s", func(r *report.Run) { r.Drain = measure.Never }},
+		{"sizes stay wrong", "size_exact_within_s", func(r *report.Run) { r.SizeExactAfter = 6 * second }},
+		{"one fault", "minority_acks", func(r *report.Run) { r.Sheet.Fault(measure.MinorityAcks, "once") }},
+		{"a skipped check", "acked_lost", func(r *report.Run) { r.Skipped["acked_lost"] = "not checked" }},
+		{"no lookup checked", "stale_epoch_lookups", func(r *report.Run) { r.Sheet.Counts[measure.CheckedLookups] = 0 }},
+		{"no change checked", "feed_missing feed_out_of_order feed_after_resolved", func(r *report.Run) { r.Sheet.Counts[measure.CheckedChanges] = 0 }},
+	} {
+		r := goodRun(t)
+		c.spoil(r)
+		outcome := r.Report()
+		require.Equal(t, c.missed, missed(outcome), c.name)
+		require.Equal(t, c.missed == "", outcome.Passed, c.name)
+		require.False(t, outcome.Void, c.name)
+		_, err := json.Marshal(outcome)
+		require.NoError(t, err, c.name)
+	}
+}
+
+func TestASloppyRunIsVoid(t *testing.T) {
+	for reason, spoil := range map[string]func(*report.Run){
+		"lateness":           func(r *report.Run) { record(r, measure.StoreLateness, 0, 3*time.Millisecond, 2000) },
+		"989 of the 1000":    func(r *report.Run) { r.Sheet.Counts[measure.Done(0)] = 989 },
+		"lost store_host-17": func(r *report.Run) { r.LostHosts = []string{"store_host-17"} },
+	} {
+		r := goodRun(t)
+		spoil(r)
+		outcome := r.Report()
+		require.True(t, outcome.Void && !outcome.Passed, reason)
+		var text strings.Builder
+		outcome.WriteText(&text)
+		require.Contains(t, text.String(), reason)
+	}
+}
+
+func TestEachEventGetsItsOwnAckPause(t *testing.T) {
+	r := goodRun(t)
+	r.Events = []report.Event{{AtS: 10}, {AtS: 20}, {AtS: 30}}
+	r.Quiesces = []measure.Period{{From: 30 * second, To: 40 * second}}
+	r.Silences = []measure.Period{
+		{From: 10*second - time.Millisecond, To: 11 * second}, {From: 20*second - time.Millisecond, To: 23 * second},
+		{From: 30*second + 5*time.Millisecond, To: 40*second + 7*time.Millisecond},
+	}
+	outcome := r.Report()
+	require.Equal(t, []report.Event{{AtS: 10, AckPauseMS: 1001}, {AtS: 20, AckPauseMS: 3001}, {AtS: 30, AckPauseMS: 7}}, outcome.Events)
+	require.InDelta(t, 3001, outcome.AckPauseMS, 0)
+}

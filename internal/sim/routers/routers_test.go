@@ -1,0 +1,84 @@
+package routers_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/meta/metatest"
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/routers"
+	"quarry.example/quarry/internal/sim/truth"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
+)
+
+const regions, spoilt = 20, 7
+
+// read runs one load entry against a replica that holds the initial map, with one region passed
+// through spoil, while the routers are told news.
+func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), news func(*region.Region) []truth.News) routers.Findings {
+	w, err := workload.Parse(fmt.Appendf(nil, `{"duration_s":0.3,"cluster":{"regions":%d,"stores":1},"load":[%s]}`, regions, entry))
+	require.NoError(t, err)
+	keys, cluster := keyspace.New(w, 1), metatest.Start(t, 1)
+	c := cluster.Client()
+	require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}))
+	answers := make(chan []client.Answer, regions)
+	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answers <- nil }})
+	defer reporter.Close()
+	briefing := routers.Briefing{Complete: measure.Never}
+	for slot := range regions {
+		var r region.Report
+		keys.Fill(&r.Region, slot)
+		if slot == spoilt && news != nil {
+			briefing.News = news(&r.Region)
+		}
+		if slot != spoilt || spoil == nil || spoil(&r) {
+			require.NoError(t, reporter.Announce([]region.Report{r}, 0))
+			<-answers
+		}
+	}
+	clock := measure.NewClock()
+	group, err := routers.Connect(t.Context(), routers.Config{Workload: w, Keys: keys, Clock: clock, Client: client.Config{Endpoints: cluster.Endpoints}, Workers: 1})
+	require.NoError(t, err)
+	defer group.Close()
+	require.NoError(t, group.Start(measure.NewSchedule(w, clock.Now())))
+	group.Wait()
+	return group.Check(&briefing)
+}
+
+func TestEveryAnswerIsChecked(t *testing.T) {
+	replaced := func(r *region.Region) []truth.News {
+		return []truth.News{{Print: truth.Print(r), Slot: spoilt, End: truth.Fate{Acked: -time.Second}}}
+	}
+	for _, entry := range []string{
+		`{"kind":"lookup","per_s":2000,"clients":3}`,
+		`{"kind":"lookup","per_s":300,"batch":20,"pick":"sweep"}`,
+		`{"kind":"scan","per_s":100}`,
+	} {
+		t.Run(entry, func(t *testing.T) {
+			right := read(t, entry, nil, nil)
+			require.Empty(t, right.Sheet.Examples)
+			require.Empty(t, right.Gaps)
+			counts := right.Sheet.Counts
+			require.NotZero(t, counts[measure.Done(0)])
+			require.Equal(t, counts[measure.Offered(0)], counts[measure.Done(0)])
+			require.GreaterOrEqual(t, counts[measure.CheckedLookups]+counts[measure.CheckedScanned], counts[measure.Done(0)])
+
+			require.NotZero(t, read(t, entry, nil, replaced).Sheet.Counts[measure.StaleEpochLookups])
+			require.NotZero(t, read(t, entry, func(r *region.Report) bool { r.Term++; return true }, nil).Sheet.Counts[measure.WrongAnswers])
+			require.NotEmpty(t, read(t, entry, func(*region.Report) bool { return false }, nil).Gaps)
+		})
+	}
+}
+
+func TestSizeAnswersAreSampled(t *testing.T) {
+	findings := read(t, `{"kind":"size","per_s":100,"span":[0.25,0.5]}`, nil, nil)
+	require.NotEmpty(t, findings.Samples)
+	require.EqualValues(t, regions/4, findings.Samples[0].Answer.Regions)
+	require.Equal(t, findings.Sheet.Counts[measure.Done(0)], findings.Sheet.Counts[measure.CheckedSizes])
+}

@@ -1,0 +1,178 @@
+package sim_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/cli"
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/meta/metatest"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/report"
+)
+
+func TestMain(m *testing.M) {
+	if localcluster.IsChild() {
+		os.Exit(cli.Main(os.Args[1:]))
+	}
+	os.Exit(m.Run())
+}
+
+// small is the start of a workload file with a little of every kind of load.
+const small = `{
+	"cluster": {"stores": 6, "store_hosts": 2, "feed_servers": 2, "regions": 600, "region_bytes": {"min": 0, "max": 1000000}},
+	"keys": {"groups": 5, "suffix": "text"},
+	"heartbeats": {"interval_s": 1, "tick_ms": 50, "changed_fraction": 0.5},
+	"delivery": {"late_fraction": 0.1, "duplicate_fraction": 0.05, "late_ms": {"min": 1, "max": 1500}},
+	"load": [
+		{"kind": "split", "per_s": 20, "batch": {"min": 1, "max": 3}}, {"kind": "merge", "per_s": 30}, {"kind": "move", "per_s": 20},
+		{"kind": "write", "per_s": 50, "hold_ms": 5}, {"kind": "lookup", "per_s": 200, "clients": 3, "batch": 5},
+		{"kind": "size", "per_s": 50, "width": {"min": 1, "max": 600}}, {"kind": "scan", "per_s": 10}
+	],
+	"subscribers": [{"count": 3}, {"count": 3, "width": 100}],
+`
+
+// simRun runs the command, and returns its report and what it said.
+func simRun(ctx context.Context, t *testing.T, workload string, flags ...string) (outcome report.Report, said string) {
+	dir := t.TempDir()
+	file, reportFile := filepath.Join(dir, "workload.json"), filepath.Join(dir, "report.json")
+	require.NoError(t, os.WriteFile(file, []byte(workload), 0o600))
+	var output bytes.Buffer
+	writer := &lockedWriter{to: &output}
+	code := cli.Run(ctx, append([]string{"sim", "run", file, "--report", reportFile, "--scratch", dir}, flags...), writer, writer)
+	text, err := os.ReadFile(reportFile)
+	require.NoError(t, err, &output)
+	require.NoError(t, json.Unmarshal(text, &outcome))
+	require.Equal(t, outcome.Passed, code == 0, &output)
+	return outcome, output.String()
+}
+
+type lockedWriter struct {
+	mu sync.Mutex
+	to *bytes.Buffer
+}
+
+func (w *lockedWriter) Write(text []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.to.Write(text)
+}
+
+// requireRight asks for right answers only. A busy test machine may well make the run void.
+func requireRight(t *testing.T, outcome report.Report, said string) {
+	t.Helper()
+	require.NotEmpty(t, outcome.Limits, said)
+	for _, limit := range outcome.Limits {
+		require.True(t, limit.Held, "%s:\n%s", limit.Name, said)
+	}
+	for _, counter := range []measure.Counter{measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges} {
+		require.NotZero(t, outcome.Checked[counter], said)
+	}
+	require.Empty(t, outcome.LostHosts, said)
+}
+
+func TestEveryEventOnOneMachine(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, small+`"duration_s": 11, "events": [
+		{"at_s": 0.5, "do": "resize", "span": [0, 0.5], "region_bytes": 0, "for_s": 2},
+		{"at_s": 0.5, "do": "kill", "target": "subscribers", "fraction": 0.5, "for_s": 1},
+		{"at_s": 1, "do": "isolate", "target": "leader", "for_s": 1},
+		{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.3, "takeover_ms": 100, "for_s": 1},
+		{"at_s": 3, "do": "quiesce", "for_s": 1},
+		{"at_s": 5, "do": "wipe", "target": "follower", "for_s": 0.1},
+		{"at_s": 5, "do": "kill", "target": "store_host", "for_s": 0.2},
+		{"at_s": 6, "do": "kill", "target": "feed_server", "for_s": 0.2},
+		{"at_s": 7, "do": "pause", "target": "store_host", "for_s": 0.5},
+		{"at_s": 8, "do": "rollback", "target": "follower", "for_s": 0.1},
+		{"at_s": 9, "do": "pause", "target": "subscribers", "cohort": 1},
+		{"at_s": 10, "do": "kill", "target": "replicas"}
+	]}`)
+	requireRight(t, outcome, said)
+	require.Len(t, outcome.Events, 12)
+	require.NotZero(t, outcome.Elections)
+	require.Greater(t, outcome.Events[11].AckPauseMS, 100.0)
+}
+
+func freeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+// startFleet starts a worker for each role, and returns the coordinator's address and ways to end them.
+func startFleet(t *testing.T, roles ...string) (coordinator string, stops []context.CancelFunc) {
+	coordinator = freeAddress(t)
+	scratch := t.TempDir()
+	var workers sync.WaitGroup
+	t.Cleanup(workers.Wait)
+	for _, role := range roles {
+		ctx, stop := context.WithCancel(t.Context())
+		args := []string{"sim", "worker", "--coordinator", coordinator, "--role", role, "--listen", freeAddress(t), "--scratch", scratch}
+		workers.Go(func() { cli.Run(ctx, args, t.Output(), t.Output()) })
+		stops = append(stops, stop)
+	}
+	return coordinator, stops
+}
+
+func TestAFleetRunsEventsOnItsOwnMachines(t *testing.T) {
+	coordinator, _ := startFleet(t, "meta", "meta", "meta", "feed", "feed", "store_host", "store_host", "load", "load", "load")
+	outcome, said := simRun(t.Context(), t, small+`"duration_s": 4, "events": [
+		{"at_s": 1, "do": "isolate", "target": "leader", "for_s": 1},
+		{"at_s": 2, "do": "kill", "target": "store_host", "for_s": 0.1}
+	]}`, "--fleet", coordinator, "--load-workers", "3")
+	requireRight(t, outcome, said)
+	require.Len(t, outcome.Processes, 11)
+}
+
+func TestAMissingWorkerIsNamed(t *testing.T) {
+	coordinator, _ := startFleet(t, "load")
+	outcome, said := simRun(t.Context(), t, `{"cluster": {"store_hosts": 2}}`, "--fleet", coordinator, "--fleet-wait", "1s")
+	require.True(t, outcome.Void)
+	require.Contains(t, said, "missing: 3 meta, 2 store_host")
+}
+
+func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
+	cluster := metatest.Start(t, 1)
+	coordinator, stops := startFleet(t, "store_host", "store_host", "load")
+	// The first split shows that the load has begun.
+	go func() {
+		_ = cluster.Client().WatchMap(t.Context(), client.MapWatch{}, func(update client.MapUpdate) error {
+			for _, r := range update.Regions {
+				if r.Epoch.Version > 1 {
+					stops[0]()
+				}
+			}
+			return nil
+		})
+	}()
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 3, "cluster": {"stores": 2, "regions": 100}, "heartbeats": {"interval_s": 1},
+		"load": [{"kind": "split", "per_s": 20, "from_s": 0.5}]}`, "--fleet", coordinator, "--endpoints", cluster.Endpoints[0])
+	require.True(t, outcome.Void, said)
+	require.Len(t, outcome.LostHosts, 1, said)
+	require.Contains(t, outcome.LostHosts[0], "store_host")
+	require.NotZero(t, outcome.Heartbeat.AnsweredPerS, said)
+}
+
+func TestARunningClusterCanBeUsedAgainUnlessItHasRealStores(t *testing.T) {
+	cluster := metatest.Start(t, 1)
+	flags := []string{"--endpoints", strings.Join(cluster.Endpoints, ","), "--duration", "1.5"}
+	for _, seed := range []string{"1", "2"} {
+		outcome, said := simRun(t.Context(), t, small+`"name": "again"}`, append(flags, "--seed", seed)...)
+		requireRight(t, outcome, said)
+	}
+	require.NoError(t, cluster.Client().RegisterStore(t.Context(), client.Store{ID: 99, Address: "127.0.0.1:1"}))
+	_, said := simRun(t.Context(), t, `{}`, flags...)
+	require.Contains(t, said, "store 99")
+	_, said = simRun(t.Context(), t, `{"events": [{"do": "kill", "target": "leader"}]}`, flags...)
+	require.Contains(t, said, "events[0]")
+}
