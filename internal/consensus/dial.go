@@ -25,6 +25,8 @@ const (
 	// again what matters.
 	maxQueuedMessages = 4096
 	maxQueuedBytes    = 8 << 20
+	// writeBytes ends a write, so that a burst fits the buffer that is kept.
+	writeBytes = 64 << 10
 )
 
 // link is the connection on which this replica sends to another. It is kept
@@ -134,15 +136,18 @@ func (l *link) stream(ctx context.Context, c *peerConn, silence time.Duration) e
 		l.mu.Lock()
 		batch, l.queue, l.bytes = l.queue, batch[:0], 0
 		l.mu.Unlock()
-		buffer = wire.Recycle(buffer)
-		for _, m := range batch {
+		for i, m := range batch {
 			var err error
 			if buffer, err = appendMessage(buffer, m); err != nil {
 				return err
 			}
-		}
-		if _, err := c.Write(buffer); err != nil {
-			return err
+			if len(buffer) < writeBytes && i+1 < len(batch) {
+				continue
+			}
+			if _, err := c.Write(buffer); err != nil {
+				return err
+			}
+			buffer = wire.Recycle(buffer)
 		}
 	}
 }

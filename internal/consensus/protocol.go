@@ -116,9 +116,6 @@ func (c *peerConn) close() {
 }
 
 func (c *peerConn) Write(p []byte) (int, error) {
-	if len(p) == 0 {
-		return 0, nil
-	}
 	if now := time.Now(); now.Sub(c.renewed) > time.Second {
 		c.renewed = now
 		if err := c.conn.SetWriteDeadline(now.Add(ioTimeout)); err != nil {

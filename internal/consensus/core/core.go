@@ -30,7 +30,7 @@ const TickInterval = 10 * time.Millisecond
 const (
 	heartbeatTicks = 5
 	// maxMessageBytes bounds an append, unless one entry is larger.
-	maxMessageBytes = 512 << 10
+	maxMessageBytes = 96 << 10
 	// maxInflightBytes and maxInflightMessages bound what a follower has been
 	// sent and has not acknowledged.
 	maxInflightBytes    = 4 << 20

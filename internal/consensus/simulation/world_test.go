@@ -59,6 +59,7 @@ func newWorld(t testing.TB, seed uint64, size int) *world {
 		for _, r := range w.replicas {
 			r.kill()
 		}
+		*w = world{} // package testing keeps this closure until every seed has run
 	})
 	var addresses []string
 	for range size {
