@@ -91,3 +91,36 @@ func TestTheOperationsManual(t *testing.T) {
 	own := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 	runScript(t, strings.ReplaceAll(script(t, operationsPage), "127.0.0.1", own))
 }
+
+func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
+	d := startUp(t, "quarry", "--demo")
+	d.until("reports/s")
+	aim := strings.NewReplacer("127.0.0.1:7400", d.Endpoints[0], "127.0.0.1:7500", d.Feeds[0], "http://127.0.0.1:7480", d.Dashboard)
+	pages, err := filepath.Glob("../docs/*.md")
+	require.NoError(t, err)
+	for _, page := range append(pages, "../README.md") {
+		if blocks := script(t, page); blocks != "" && page != operationsPage {
+			t.Run(filepath.Base(page), func(t *testing.T) {
+				runScript(t, aim.Replace(blocks), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
+			})
+		}
+	}
+}
+
+var link = regexp.MustCompile(`\]\(([^)#:]+)(?:#[^)]*)?\)`)
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	for _, pattern := range []string{"../*.md", "../docs/*.md"} {
+		pages, err := filepath.Glob(pattern)
+		require.NoError(t, err)
+		for _, page := range pages {
+			text, err := os.ReadFile(page)
+			require.NoError(t, err)
+			for _, match := range link.FindAllStringSubmatch(string(text), -1) {
+				if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {
+					t.Errorf("%s: %v", page, err)
+				}
+			}
+		}
+	}
+}

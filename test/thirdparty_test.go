@@ -136,3 +136,19 @@ func TestThirdPartyBrowser(t *testing.T) {
 	require.NoError(t, err)
 	output(t, command(t, "browser", "node", "dashboard.js", chromium, "http://"+c.Replicas[0].HTTPAddr))
 }
+
+func TestThirdPartyInstallRunsOutsideTheCheckout(t *testing.T) {
+	root, err := filepath.Abs("..")
+	require.NoError(t, err)
+	clone, bin := t.TempDir(), t.TempDir()
+	output(t, command(t, "", "git", "clone", "--quiet", "file://"+root, clone))
+	install := command(t, clone, "go", "install", "-trimpath", "./cmd/quarry")
+	install.Env = append(install.Env, "GOBIN="+bin)
+	output(t, install)
+	require.NoError(t, os.RemoveAll(clone))
+
+	d := startUp(t, filepath.Join(bin, "quarry"), "--demo")
+	d.until("reports/s")
+	_, page := get(t, nil, d.Dashboard)
+	require.Contains(t, page, "<title>Quarry</title>")
+}

@@ -59,9 +59,12 @@ func prefixRange(prefix []byte) region.Range {
 	return region.Range{Start: prefix}
 }
 
+// usualEndpoints are where "quarry up" puts its replicas if the ports are free.
+const usualEndpoints = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
 // clusterFlags are for commands that talk to a running cluster.
 type clusterFlags struct {
-	Endpoints []string      `placeholder:"HOST:PORT" default:"127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+	Endpoints []string      `placeholder:"HOST:PORT" default:"${usual_endpoints}" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
 	Timeout   time.Duration `default:"10s" help:"How long to keep trying each call."`
 }
 

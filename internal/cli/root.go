@@ -27,6 +27,7 @@ import (
 type commands struct {
 	globalFlags
 
+	Up   upCmd   `cmd:"" group:"run" help:"Run a whole cluster on this machine, with simulated stores, until Ctrl-C."`
 	Meta metaCmd `cmd:"" group:"run" help:"Run one metadata replica."`
 	Init initCmd `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Do this once."`
 	Sim  simCmd  `cmd:"" group:"run" help:"Run a workload on a simulated cluster, and check every answer."`
@@ -100,6 +101,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		kong.DefaultEnvars(envPrefix),
 		kong.ExplicitGroups(groups),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}),
+		kong.Vars{"usual_endpoints": usualEndpoints},
 		kong.BindFor(ctx),
 	)
 	if kongplete.Complete(parser); helped {
