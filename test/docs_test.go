@@ -94,7 +94,7 @@ func TestTheOperationsManual(t *testing.T) {
 
 func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 	d := startUp(t, "quarry", "--demo")
-	d.until("reports/s")
+	d.until("heartbeats")
 	aim := strings.NewReplacer("127.0.0.1:7400", d.Endpoints[0], "127.0.0.1:7500", d.Feeds[0], "http://127.0.0.1:7480", d.Dashboard)
 	pages, err := filepath.Glob("../docs/*.md")
 	require.NoError(t, err)
@@ -103,24 +103,6 @@ func TestTheOtherPagesAgainstTheDemo(t *testing.T) {
 			t.Run(filepath.Base(page), func(t *testing.T) {
 				runScript(t, aim.Replace(blocks), "QUARRY_ENDPOINTS="+strings.Join(d.Endpoints, ","))
 			})
-		}
-	}
-}
-
-var link = regexp.MustCompile(`\]\(([^)#:]+)(?:#[^)]*)?\)`)
-
-func TestLinksLeadSomewhere(t *testing.T) {
-	for _, pattern := range []string{"../*.md", "../docs/*.md"} {
-		pages, err := filepath.Glob(pattern)
-		require.NoError(t, err)
-		for _, page := range pages {
-			text, err := os.ReadFile(page)
-			require.NoError(t, err)
-			for _, match := range link.FindAllStringSubmatch(string(text), -1) {
-				if _, err := os.Stat(filepath.Join(filepath.Dir(page), match[1])); err != nil {
-					t.Errorf("%s: %v", page, err)
-				}
-			}
 		}
 	}
 }

@@ -25,7 +25,7 @@ func command(t *testing.T, dir, program string, args ...string) *exec.Cmd {
 	if program == "quarry" {
 		program = filepath.Join(bin, program)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), 3*patience)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
@@ -99,7 +99,6 @@ func (d *demo) interrupt() int {
 	return d.cmd.ProcessState.ExitCode()
 }
 
-func (d *demo) quarry(t *testing.T, args ...string) string {
-	t.Helper()
-	return succeeds(t, append(args, "--tls="+d.TLS, "--endpoints="+strings.Join(d.Endpoints, ","))...)
+func (d *demo) aimed(args ...string) []string {
+	return append(args, "--tls="+d.TLS, "--endpoints="+strings.Join(d.Endpoints, ","))
 }

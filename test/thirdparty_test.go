@@ -148,7 +148,7 @@ func TestThirdPartyInstallRunsOutsideTheCheckout(t *testing.T) {
 	require.NoError(t, os.RemoveAll(clone))
 
 	d := startUp(t, filepath.Join(bin, "quarry"), "--demo")
-	d.until("reports/s")
+	d.until("heartbeats")
 	_, page := get(t, nil, d.Dashboard)
 	require.Contains(t, page, "<title>Quarry</title>")
 }

@@ -18,10 +18,15 @@ func (d *demo) listening() bool {
 	})
 }
 
+func (d *demo) sees(t *testing.T, key, value string) {
+	watch := command(t, "", "quarry", d.aimed("watch", "--contents", "--prefix", key)...)
+	require.Contains(t, follow(t, watch)(key), value)
+}
+
 func TestUpServesWritesAndFeedsUntilInterrupted(t *testing.T) {
 	d := startUp(t, "quarry", "--secure")
-	d.quarry(t, "put", "greeting", "hello")
-	require.Contains(t, d.quarry(t, "watch", "--prefix=greeting", "--contents", "--until=now"), `"hello"`)
+	succeeds(t, d.aimed("put", "greeting", "hello")...)
+	d.sees(t, "greeting", "hello")
 
 	require.Zero(t, d.interrupt())
 	left, err := os.ReadDir(d.tmp)
@@ -32,11 +37,11 @@ func TestUpServesWritesAndFeedsUntilInterrupted(t *testing.T) {
 func TestUpKeepsItsData(t *testing.T) {
 	dir := t.TempDir()
 	first := startUp(t, "quarry", "--keep", dir)
-	first.quarry(t, "put", "greeting", "hello")
+	succeeds(t, first.aimed("put", "greeting", "hello")...)
 	require.Zero(t, first.interrupt())
 
 	second := startUp(t, "quarry", "--keep", dir)
-	require.Contains(t, second.quarry(t, "watch", "--prefix=greeting", "--contents", "--until=now"), `"hello"`)
+	second.sees(t, "greeting", "hello")
 }
 
 func TestChildrenDieWithTheirParent(t *testing.T) {

@@ -19,7 +19,7 @@ export function refreshBalance() {
     const sizes = totals.map((total) => Number(total.leaderBytes));
     const all = sizes.reduce((a, b) => a + b, 0);
     show("bytes", format.bytes(all));
-    show("keys", `${format.compact(totals.reduce((keys, total) => keys + Number(total.leaderKeys), 0))} keys`);
+    show("keys", `${format.count(totals.reduce((keys, total) => keys + Number(total.leaderKeys), 0))} keys`);
 
     chart = new Chart("balance-chart", { max: Math.max(2, sizes[0] ?? 0), label: format.bytes, base: 1024 });
     chart.bars(sizes.map((value, i) => ({ from: i / sizes.length, to: (i + 1) / sizes.length, value })));
