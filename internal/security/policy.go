@@ -11,8 +11,6 @@ import (
 const (
 	// OpRaft is the traffic between replicas.
 	OpRaft = "replicate"
-	// OpReport is saving heartbeats, splits and merges.
-	OpReport = "report"
 	// OpRead is any read of the map, its sizes or the cluster's state.
 	OpRead = "read"
 	// OpCapture is taking changes from a store, or from another feed server.
@@ -28,7 +26,6 @@ const (
 // administrators alone.
 var policy = map[string][]Role{
 	OpRaft:      {Replica},
-	OpReport:    {Store},
 	OpRead:      Roles,
 	OpCapture:   {Feed},
 	OpSubscribe: {Subscriber, Feed},
