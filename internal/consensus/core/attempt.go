@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"quarry.example/quarry/internal/wal"
@@ -61,20 +62,28 @@ func (a *attempt) record(from uint64, answer Answer) bool {
 	return true
 }
 
-// highest returns the highest term and the most advanced log in this round.
-func (a *attempt) highest() (term uint64, last wal.Position) {
+func (a *attempt) highestTerm() (term uint64) {
 	for _, answer := range a.answers {
 		term = max(term, answer.Term)
-		if answer.Last.Compare(last) > 0 {
-			last = answer.Last
+	}
+	return term
+}
+
+// floor is the most advanced log among the voters. A learner cannot campaign, so
+// its log might never be reached. Nor is it needed: no entry is committed with a
+// new voter's help that does not also tell it of its promotion.
+func (a *attempt) floor(committed Membership) (last wal.Position) {
+	for _, id := range committed.voters(a.answered) {
+		if log := a.answers[id].Last; log.Compare(last) > 0 {
+			last = log
 		}
 	}
-	return term, last
+	return last
 }
 
 // nextRound follows a round that had enough answers and was not the fence.
 func (a *attempt) nextRound(nonce uint64, now int) {
-	term, _ := a.highest()
+	term := a.highestTerm()
 	if a.previous != nil && term <= a.ask.Term {
 		a.fencing, term = true, a.ask.Term+1
 	}
@@ -85,7 +94,7 @@ func (a *attempt) nextRound(nonce uint64, now int) {
 // memberships lists every membership that a majority may now be counted in.
 func (a *attempt) memberships(committed Membership) []Membership {
 	all := []Membership{committed}
-	for _, id := range sortedKeys(a.answers) {
+	for _, id := range slices.Sorted(maps.Keys(a.answers)) {
 		for _, m := range a.answers[id].Pending {
 			if m.Version > committed.Version {
 				all = append(all, m)
@@ -137,13 +146,4 @@ func (a *attempt) enoughAtRisk(self uint64, committed Membership, now int) bool 
 		return now-a.began >= gatherTicks
 	}
 	return len(a.answers) == len(a.previous)
-}
-
-func sortedKeys[V any](m map[uint64]V) []uint64 {
-	keys := make([]uint64, 0, len(m))
-	for key := range m {
-		keys = append(keys, key)
-	}
-	slices.Sort(keys)
-	return keys
 }

@@ -62,6 +62,9 @@ func (c *Core) room() Gate {
 		return Refuse
 	case c.handover != nil, c.writer.full(), c.pipelineFull():
 		return Hold
+	case len(c.log.confChanges) > 0:
+		// Whoever holds an entry after a change then knows that it is committed.
+		return Hold
 	}
 	return Accept
 }

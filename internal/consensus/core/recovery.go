@@ -1,6 +1,9 @@
 package core
 
 import (
+	"maps"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -90,7 +93,7 @@ func (c *Core) askAll() {
 	}
 	delete(asked, c.identity.ID)
 	// Its own answer comes last, because it may complete the round.
-	for _, id := range append(sortedKeys(asked), c.identity.ID) {
+	for _, id := range append(slices.Sorted(maps.Keys(asked)), c.identity.ID) {
 		c.send(Message{To: id, Ask: &ask})
 	}
 }
@@ -150,7 +153,7 @@ func (c *Core) receiveAnswer(from uint64, answer Answer) {
 
 func (c *Core) admit(proved bool) {
 	r := &c.recovery
-	term, floor := r.attempt.highest()
+	term, floor := r.attempt.highestTerm(), r.attempt.floor(c.members.newest)
 	r.fence, r.floor = r.attempt.ask.Term, floor
 	r.attempt, r.admitted, r.admittedAt = nil, true, c.now
 	c.raiseTerm(term)
