@@ -16,6 +16,7 @@ const (
 	loadGrain = time.Millisecond
 	// stepDraws is the most draws from one stream in one hold of the lock.
 	stepDraws = 512
+	maxHints  = 1 << 21
 )
 
 // Work counts one load entry's splits, merges, moves or transactions since the host was opened.
@@ -32,11 +33,15 @@ type load struct {
 	counts []Work
 	// everLed holds the slots in which the host has led a key. Most of the other hosts' work is
 	// passed over on this alone.
-	everLed  bitset
+	everLed bitset
+	// hints holds, by slot, the row in which such a key was last found. Slots may share a hint.
+	hints    []table.Slot
 	ids      idPool
 	attempts uint64
 	key      []byte
 }
+
+func (l *load) hint(slot int) *table.Slot { return &l.hints[slot%len(l.hints)] }
 
 // stream is one load entry that stores carry out.
 type stream struct {
@@ -54,7 +59,7 @@ type stream struct {
 
 func (h *Host) openLoad() {
 	w, keys := h.cfg.Workload, h.cfg.Keys
-	h.load = load{counts: make([]Work, len(w.Load)), everLed: make(bitset, keys.Regions()/64+1)}
+	h.load = load{counts: make([]Work, len(w.Load)), everLed: make(bitset, keys.Regions()/64+1), hints: make([]table.Slot, min(keys.Regions(), maxHints))}
 	censuses := map[workload.Span]*census{}
 	for i := range w.Load {
 		entry := &w.Load[i]
@@ -119,7 +124,7 @@ func (h *Host) draw(s *stream) {
 	}
 	if wanted && h.load.everLed.has(pick.Slot) {
 		h.load.key = s.picker.AppendKey(h.load.key[:0], pick)
-		if row := h.table.Find(h.load.key); row != nil {
+		if row := h.table.FindNear(h.load.key, h.load.hint(pick.Slot)); row != nil {
 			h.offer(&task{stream: s, due: s.next, key: bytes.Clone(h.load.key)}, row)
 		}
 	}

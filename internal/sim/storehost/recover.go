@@ -1,6 +1,7 @@
 package storehost
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -22,7 +23,7 @@ func (h *Host) recover() ([]*departure, error) {
 	if err != nil {
 		return nil, err
 	}
-	slots := h.recoverInitial(records)
+	h.recoverInitial(records)
 	var departures []*departure
 	for _, record := range records {
 		if record.GetRegion() == nil {
@@ -30,38 +31,41 @@ func (h *Host) recover() ([]*departure, error) {
 		}
 		r := wire.RegionFromProto(record.GetRegion())
 		r.Term += h.life - record.GetLife()
-		row := h.table.Add(rowOf(&r), r.Range)
+		row := h.addRegion(rowOf(&r), r.Range)
 		h.noteLed(r.Range)
-		slots = append(slots, row.Slot())
 		if record.GetHandover() != nil {
 			row.State = table.Frozen
 			departures = append(departures, &departure{row: row, keys: r.Range, handover: record.GetHandover()})
 		}
 	}
-	// Heartbeats in key order would flatter the map's caches.
-	h.rng.Shuffle(len(slots), func(i, j int) { slots[i], slots[j] = slots[j], slots[i] })
-	for _, slot := range slots {
-		row := h.table.Row(slot)
-		row.Turn = h.leaderOf(row).rota.Add(uint32(slot))
-	}
 	return departures, nil
 }
 
-// recoverInitial adds the host's initial regions that have no record.
-func (h *Host) recoverInitial(records map[uint64]*quarryv1.SimRegionRecord) (added []table.Slot) {
-	var initial []int
-	for _, s := range h.ordered {
-		initial = slices.AppendSeq(initial, h.cfg.Keys.LedBy(s.id))
+// recoverInitial adds the host's initial regions that have no record. They lie in memory in the
+// order of their heartbeats, which is no order of their keys.
+func (h *Host) recoverInitial(records map[uint64]*quarryv1.SimRegionRecord) {
+	type placed struct {
+		slot int32
+		row  table.Slot
 	}
-	slices.Sort(initial)
+	var all []placed
 	var r region.Region
-	for _, slot := range initial {
-		if records[h.cfg.Keys.ID(slot)] == nil {
+	for _, s := range h.ordered {
+		for slot := range h.cfg.Keys.LedBy(s.id) {
+			if records[h.cfg.Keys.ID(slot)] != nil {
+				continue
+			}
 			h.cfg.Keys.Fill(&r, slot)
 			r.Term += h.life
-			added = append(added, h.table.Add(rowOf(&r), r.Range).Slot())
-			h.load.everLed.add(slot)
+			row := h.table.Place(rowOf(&r), r.Range)
+			row.Turn = s.rota.Add(uint32(row.Slot()))
+			all = append(all, placed{int32(slot), row.Slot()})
 		}
 	}
-	return added
+	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.slot, b.slot) })
+	for _, p := range all {
+		h.table.Index(p.row)
+		h.load.everLed.add(int(p.slot))
+		*h.load.hint(int(p.slot)) = p.row
+	}
 }

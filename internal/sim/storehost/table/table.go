@@ -101,14 +101,26 @@ func (t *Table) Range(r *Row) region.Range { return t.keys.get(r.keys) }
 // Changes counts the additions and removals so far.
 func (t *Table) Changes() uint64 { return t.changes }
 
-// Add copies a region into the table. It is quickest in key order.
+// Add copies a region into the table.
 func (t *Table) Add(row Row, keys region.Range) *Row {
+	added := t.Place(row, keys)
+	t.Index(added.slot)
+	return added
+}
+
+// Place is the first half of Add, for loading many regions. They lie in memory in the order in which
+// they are placed, and cannot be found by key until they are indexed.
+func (t *Table) Place(row Row, keys region.Range) *Row {
 	row.slot, row.keys = t.takeSlot(), t.keys.put(keys)
 	added := t.Row(row.slot)
 	*added = row
-	t.ordered.Load(row.slot)
-	t.changes++
 	return added
+}
+
+// Index is the second half of Add. It is quickest in key order.
+func (t *Table) Index(slot Slot) {
+	t.ordered.Load(slot)
+	t.changes++
 }
 
 func (t *Table) takeSlot() Slot {
@@ -143,6 +155,21 @@ func (t *Table) Find(key []byte) (found *Row) {
 		return false
 	})
 	return found
+}
+
+// FindNear is Find for a caller that remembers where it found such a key before. It tries that
+// slot first, and updates it.
+func (t *Table) FindNear(key []byte, hint *Slot) *Row {
+	if *hint < t.slots {
+		if r := t.Row(*hint); r.ID != 0 && t.Range(r).Contains(key) {
+			return r
+		}
+	}
+	r := t.Find(key)
+	if r != nil {
+		*hint = r.slot
+	}
+	return r
 }
 
 // From yields, in key order, the regions that start at or after key. The table must not change

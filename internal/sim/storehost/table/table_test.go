@@ -28,6 +28,7 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	table := New()
 	var model [cells]*Row
+	var hints [cells]Slot
 	for id := range uint64(3000) {
 		if n := rng.IntN(cells); model[n] == nil {
 			model[n] = table.Add(Row{ID: id + 1}, cell(n))
@@ -40,6 +41,7 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 		high := low + rng.IntN(cells-low)
 		inside := slices.Concat(cell(low).Start, []byte{0})
 		require.Same(t, model[low], table.Find(inside))
+		require.Same(t, model[low], table.FindNear(inside, &hints[low]))
 
 		held := func(rows []*Row) []*Row {
 			return slices.DeleteFunc(slices.Clone(rows), func(r *Row) bool { return r == nil })
