@@ -1,0 +1,93 @@
+# The shape of replication
+
+Latencies here were taken on a shared 32-core machine with a load average of 8 to 60. They rank
+designs; they are not the product's figures.
+
+## A core that anyone may run
+
+`internal/consensus/core` has no goroutine, clock or socket. Work that blocks is handed out as
+closures on four lanes (log, apply, snapshot files, spare segments), so a simulation decides when
+each runs and when it is reported. The server puts one mutex around the core, and whichever
+goroutine has an event runs it. A central Raft goroutine would add a wake-up at every step. In a
+profile of three replicas committing 4,000 writes a second the core took 14% of the CPU, syncs 21%
+and Go's scheduler 25%.
+
+The library's election jitter comes from `crypto/rand`, so followers are never ticked: the core
+keeps its own timer and calls `Campaign`. That also lets followers campaign in turn, 30 ms apart,
+and at once when the leader's connection closes. Timeouts count ticks, so a replica that was frozen
+does not conclude that the others were silent.
+
+| Fault | Longest gap between acknowledgements (real processes, 50,000 regions, two runs) |
+|---|---|
+| Leader killed | 54 and 28 ms |
+| Leader frozen | 442 and 403 ms |
+| Leader cut off | 2.9 s (a 3 s stall of the shared disk fell in it) and 409 ms |
+
+With 2 million regions, all three replicas were serving 3.0 to 3.1 s after one restart and 2.7 to
+3.8 s after another, mostly loading the snapshot and replaying the log.
+
+## Committing
+
+- The library applies only what the local disk holds. The core tells it at once that an entry is
+  stored, and holds back only votes and acknowledgements, so a commit waits for the two fastest
+  disks of three. A leader whose disk hangs keeps committing until it hands over half a second later.
+- A follower answers a notice of commit with a repeat of its last acknowledgement. Those are
+  limited to one a tick.
+- Pipeline depth, from `BenchmarkCommit` (1 KB every 250 µs, loopback, two runs):
+
+  | Depth | p50 ms | p99 ms | Cores, all three and the load |
+  |---|---|---|---|
+  | 1 | 0.64, 0.59 | 1.4, 1.2 | 1.7 |
+  | 2 | 0.57, 0.49 | 2.1, 4.8 | 2.1 |
+  | 4 | 0.49, 0.52 | 2.6, 1.4 | 2.2 |
+  | 8 | 0.47, 0.49 | 1.3, 1.4 | 2.2 |
+
+  On loopback the differences are near the noise. Four was chosen to cover a sync plus a round trip
+  on a real network, which this benchmark lacks.
+- Counting entries alone was wrong: with entries ending at 64 KiB it capped throughput at 256 KiB a
+  commit, with no goroutine busy. Large entries are now limited by bytes (4 MiB).
+
+## Reads
+
+All waiters share one round, a channel that is closed. Rounds are 1 ms apart while writes go on,
+since each costs the leader a heartbeat to every follower. At first they were always paced, and a
+lone client of an idle cluster paid 1.6 ms a query for it.
+
+Reads also caused the worst bug seen with real processes: a leader at 4.7 GiB. While the library is
+probing a follower, each answered heartbeat sends it another batch, and reads make thousands of
+heartbeats a second. The link's queue was bounded in messages, on the wrong belief that Raft bounds
+the bytes. Probes are now paced and the queue is bounded in bytes. The same run peaks at 171 MiB.
+
+## Founding
+
+Writing a first state on every replica needs a protocol for being interrupted halfway. Instead one
+replica writes it, in one rename, and the others are filled as if they had been wiped. A restored
+backup founds a cluster the same way. `init` refuses if any address already belongs to a cluster.
+
+## The seeded simulation
+
+`internal/consensus/simulation` runs the core with the real state, tree and index for eight
+simulated seconds of faults on one to five voters: delay, loss, repeats, one-way cuts, pauses,
+clock jumps, kills, power loss in mid-write, failing, hung and slow disks, flipped bits, old and
+empty disks, handovers and changes of membership. It then heals a bare majority of recovered
+replicas, or all, and requires progress. The feeds' frontier is not in it.
+
+The first 10,000 seeds found two stalls (see `recovery.md`) and no wrong answer. After the fixes
+seeds 0 to 19,999 pass; the first 10,000 acknowledge 4.2 million writes and 2.2 million reads under
+88,594 leaderships. A scripted scenario found that a successor ignores the call to take over while
+a change of membership is unapplied, which held writes for 400 ms; it now retries.
+
+To see whether the checks can fail, bugs were planted, and the default 60 seeds run:
+
+| Planted bug | Seeds that failed |
+|---|---|
+| Acknowledging before the sync | 5 |
+| Reading without a read index | 44 |
+| Voting from an old disk | 4 |
+| No floor | 6 |
+| No fence | 1 |
+| Trusting the page cache after a failed sync | 3 |
+
+The first three are kept in `test/planted/`. Two mistakes were the tests' own: the simulated end of
+a connection could overtake the messages sent on it, and the probing test counted ordinary batches
+as repeats.
