@@ -84,7 +84,8 @@ func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
 		p.Kill()
 	}
 
-	succeeds(t, "recover", survivor.DataDir, "--yes", "--data", firstReplica(dir))
+	// Any of the new replicas may be the one that holds the state.
+	succeeds(t, "recover", survivor.DataDir, "--yes", "--data", filepath.Join(dir, "meta-3"))
 	recovered := startCluster(t, localcluster.Config{Dir: dir})
 	load.finish(recovered, recovered.Endpoints()...)
 	id, timestamp := recovered.issue()

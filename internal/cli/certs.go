@@ -16,7 +16,7 @@ import (
 type certsCmd struct {
 	Role   security.Role   `arg:"" enum:"replica,store,feed,reader,subscriber,admin" help:"replica, store, feed, reader, subscriber or admin."`
 	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate there is replaced."`
-	CA     string          `name:"ca" default:"certs/ca" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
+	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
 	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers and stores that serve feeds."`
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
@@ -68,6 +69,22 @@ func TestMistakesAreNamed(t *testing.T) {
 	code, output := run(t, "version")
 	require.Zero(t, code)
 	require.Contains(t, output, `ignoring the environment variable "QUARRY_ENDPOINT"`)
+}
+
+func TestPaths(t *testing.T) {
+	_, output := run(t, "version", "--config", writeConfig(t, `tls = "~/no such folder"`))
+	require.Contains(t, output, kong.ExpandPath("~/no such folder")+" is not a usable TLS folder")
+	_, output = run(t, "meta", "--data=")
+	require.Contains(t, output, "--data: the path is empty")
+}
+
+func TestTheShippedConfigFilesAreUnderstood(t *testing.T) {
+	for _, server := range []string{"meta", "feed"} {
+		// The credentials are the first thing used once the settings have been accepted.
+		code, output := run(t, server, "--config", "../../deploy/"+server+".toml", "--tls", t.TempDir())
+		require.Equal(t, exitFailure, code)
+		require.Contains(t, output, "not a usable TLS folder")
+	}
 }
 
 func TestCompletion(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 )
 
 type globalFlags struct {
-	Config   configFile `placeholder:"FILE" help:"TOML file of settings, named as the flags are. Flags and the environment override it."`
-	TLS      string     `name:"tls" placeholder:"FOLDER" help:"Folder with ca.crt, tls.crt and tls.key, as \"quarry certs\" makes. Turns on mutual TLS."`
+	Config   configFile `type:"path" placeholder:"FILE" help:"TOML file of settings, named as the flags are. Flags and the environment override it."`
+	TLS      string     `name:"tls" type:"path" placeholder:"FOLDER" help:"Folder with ca.crt, tls.crt and tls.key, as \"quarry certs\" makes. Turns on mutual TLS."`
 	JSON     bool       `name:"json" help:"Write results and logs as JSON."`
 	LogLevel slog.Level `default:"info" help:"Least level to log: debug, info, warn or error."`
 }

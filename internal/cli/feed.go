@@ -20,7 +20,7 @@ type feedCmd struct {
 	clusterFlags
 	listenFlags
 	httpFlags
-	Data      string   `required:"" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
+	Data      string   `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
 	Listen    string   `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
 	Advertise string   `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
 	LogMemory byteSize `default:"256MiB" placeholder:"SIZE" help:"Most recent changes to keep in memory. Default: ${default}."`

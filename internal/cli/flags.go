@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -31,6 +33,24 @@ func (k *Key) Decode(ctx *kong.DecodeContext) error {
 
 // MarshalText writes the key as it would be typed.
 func (k Key) MarshalText() ([]byte, error) { return []byte(keytext.Format(k)), nil }
+
+// decodePath expands ~/, which no shell does in a config file. Unlike kong's own decoder, it does
+// not take an empty path for the current folder.
+func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("path")
+	if err != nil {
+		return err
+	}
+	path := token.String()
+	if strings.HasPrefix(path, "~/") {
+		path = kong.ExpandPath(path)
+	}
+	if path == "" && ctx.Value.Required {
+		return errors.New("the path is empty")
+	}
+	target.SetString(path)
+	return nil
+}
 
 // rangeFlags are for commands that take a range of keys.
 type rangeFlags struct {

@@ -56,7 +56,7 @@ func (cmd *recoverCmd) Run(env *Env) error {
 
 // seedFlags are for the commands that start a new cluster from an old one's state.
 type seedFlags struct {
-	Data      string    `required:"" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
+	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
 	IDFloor   uint64    `name:"id-floor" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
 	TimeFloor time.Time `placeholder:"TIME" help:"Later than every timestamp that the old cluster handed out, written as 2027-01-31T12:00:00Z."`
 	Yes       bool      `env:"-" help:"Accept the suggested floors where none are given."`

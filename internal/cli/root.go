@@ -102,6 +102,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		kong.ExplicitGroups(groups),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}),
 		kong.Vars{"usual_endpoints": usualEndpoints},
+		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
 		kong.BindFor(ctx),
 	)
 	if kongplete.Complete(parser); helped {

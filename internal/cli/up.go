@@ -20,7 +20,7 @@ const restartPause = 5 * time.Second
 
 type upCmd struct {
 	Demo        bool   `help:"Put the cluster under a simulated load sized to this machine, and print live figures."`
-	Keep        string `placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
+	Keep        string `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
 	Replicas    uint8  `default:"3" help:"Metadata replicas."`
 	FeedServers uint8  `default:"2" help:"Feed servers."`
 	Secure      bool   `help:"Use mutual TLS, with certificates made on the spot."`
