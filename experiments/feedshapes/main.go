@@ -43,6 +43,7 @@ func feed(shape string, args []string) error {
 	flags.StringVar(&config.Dir, "data", "", "")
 	flags.StringVar(&config.Listen, "listen", "", "")
 	flags.String("http", "", "ignored")
+	flags.Bool("insecure", false, "ignored")
 	endpoints := flags.String("endpoints", "", "")
 	_ = flags.Parse(args)
 
