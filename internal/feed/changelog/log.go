@@ -7,7 +7,7 @@
 //
 // The caller appends every change later than the log's base, with each key's first appearances in
 // commit order. It calls Seal often, since changes cannot be read before that, and Trim from one
-// goroutine. The disk holds nothing that outlives the process.
+// goroutine whenever Full signals. The disk holds nothing that outlives the process.
 package changelog
 
 import (
@@ -44,6 +44,7 @@ type Limits struct {
 type Log struct {
 	limits Limits
 	disk   *disk
+	full   chan struct{}
 
 	appending sync.Mutex // guards open; taken before mu
 	open      Builder
@@ -71,7 +72,7 @@ type entry struct {
 
 // New returns an empty log of the changes later than base, which spills into dir.
 func New(dir string, base region.Timestamp, limits Limits) *Log {
-	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), base: base, cursors: map[*Cursor]struct{}{}}
+	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), full: make(chan struct{}, 1), base: base, cursors: map[*Cursor]struct{}{}}
 	l.openOldest.Store(uint64(Never))
 	return l
 }
@@ -122,6 +123,12 @@ func (l *Log) seal() {
 	l.entries = append(l.entries, added)
 	l.memory += int64(block.Size())
 	l.openOldest.Store(uint64(Never))
+	if l.memory > l.limits.MemoryBytes {
+		select {
+		case l.full <- struct{}{}:
+		default:
+		}
+	}
 	// Appending never waits for the disk: that would let a slow subscriber stall the others.
 	for len(l.entries) > 1 && (l.memory > l.limits.MemoryBytes*3/2 || len(l.entries) > maxBlocks) {
 		l.dropFront(1)
@@ -154,6 +161,9 @@ func (l *Log) Skip(base region.Timestamp) {
 	l.first++
 	l.base = max(l.base, base)
 }
+
+// Full signals that Trim should be called.
+func (l *Log) Full() <-chan struct{} { return l.full }
 
 // Trim brings the log back within its limits, by moving blocks to disk or dropping them. If the
 // disk fails it drops them, and returns the error.

@@ -37,7 +37,6 @@ const (
 const (
 	// sealEvery is how long a change may wait for others to share its block.
 	sealEvery = 10 * time.Millisecond
-	trimEvery = 50 * time.Millisecond
 	// refreshEvery is how often the list of peers and the retention point are read.
 	refreshEvery  = time.Second
 	registerEvery = 5 * time.Second
@@ -147,9 +146,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { s.fill(ctx, base) })
-	running.Go(func() {
-		s.repeat(ctx, trimEvery, "spilling the log to disk", func(context.Context) error { return s.log.Trim() })
-	})
+	running.Go(func() { s.repeat(ctx, 0, "spilling the log to disk", s.trim) })
 	running.Go(func() { s.repeat(ctx, refreshEvery, "reading the feed registry", s.refresh) })
 	running.Go(func() { s.repeat(ctx, registerEvery, "registering", s.register) })
 	s.config.Logger.Info("serving feeds", "address", s.Address())
@@ -171,6 +168,15 @@ func (s *Server) join(ctx context.Context) error {
 		}
 		s.config.Logger.Warn("waiting for the metadata service", "error", err)
 		sleep(ctx, retryPause)
+	}
+}
+
+func (s *Server) trim(ctx context.Context) error {
+	select {
+	case <-s.log.Full():
+		return s.log.Trim()
+	case <-ctx.Done():
+		return nil
 	}
 }
 

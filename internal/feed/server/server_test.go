@@ -164,6 +164,11 @@ func TestHistoryIsNotReadPastAnOpenWrite(t *testing.T) {
 	held, free := w.follow(client.SubscribeOptions{}), w.follow(client.SubscribeOptions{Range: keys(0, 100)})
 	held.expect(before)
 	free.expect(last)
+
+	// A server whose log begins after the open write must not take that beginning for resolved.
+	late := w.serve(tiny)
+	late.await("relaying", func(s *quarryv1.FeedStatusResponse) bool { return s.GetChanges() > 1 })
+	require.LessOrEqual(t, late.status().GetResolved(), uint64(before))
 	commit()
 	held.expect(last)
 }
