@@ -837,6 +837,9 @@ type RelayResponse struct {
 	// The ranges that are further on than that, and their resolved timestamps.
 	RangeIds      []uint64 `protobuf:"varint,3,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	RangeResolved []uint64 `protobuf:"fixed64,4,rep,packed,name=range_resolved,json=rangeResolved,proto3" json:"range_resolved,omitempty"`
+	// If not 0: this server's log no longer holds what comes next, so from this message on only the
+	// changes later than this are sent. A resolved timestamp that is no later promises nothing.
+	SkippedTo     uint64 `protobuf:"varint,5,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +900,13 @@ func (x *RelayResponse) GetRangeResolved() []uint64 {
 		return x.RangeResolved
 	}
 	return nil
+}
+
+func (x *RelayResponse) GetSkippedTo() uint64 {
+	if x != nil {
+		return x.SkippedTo
+	}
+	return 0
 }
 
 var File_quarry_v1_feed_proto protoreflect.FileDescriptor
@@ -968,12 +978,14 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\fRelayRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12'\n" +
 	"\x03add\x18\x02 \x03(\v2\x15.quarry.v1.RelayRangeR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\x04R\x06remove\"\x89\x01\n" +
+	"\x06remove\x18\x03 \x03(\x04R\x06remove\"\xa8\x01\n" +
 	"\rRelayResponse\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x1b\n" +
 	"\trange_ids\x18\x03 \x03(\x04R\brangeIds\x12%\n" +
-	"\x0erange_resolved\x18\x04 \x03(\x06R\rrangeResolved2\x98\x02\n" +
+	"\x0erange_resolved\x18\x04 \x03(\x06R\rrangeResolved\x12\x1d\n" +
+	"\n" +
+	"skipped_to\x18\x05 \x01(\x04R\tskippedTo2\x98\x02\n" +
 	"\vFeedService\x12H\n" +
 	"\tSubscribe\x12\x1b.quarry.v1.SubscribeRequest\x1a\x1c.quarry.v1.SubscribeResponse0\x01\x12I\n" +
 	"\n" +

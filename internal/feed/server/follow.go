@@ -51,7 +51,7 @@ func (s *Server) follow(ctx context.Context, address string, after region.Timest
 	if f.stream, err = quarryv1.NewFeedServiceClient(conn).Relay(bothCtx); err != nil {
 		return err
 	}
-	both.Go(func() error { return f.sendRanges(bothCtx) })
+	both.Go(func() error { return f.sendRanges(bothCtx, after) })
 	both.Go(func() error { return f.receive(watchdog) })
 	if err = both.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -60,10 +60,10 @@ func (s *Server) follow(ctx context.Context, address string, after region.Timest
 }
 
 // sendRanges keeps the upstream told of the ranges subscribed to here.
-func (f *follower) sendRanges(ctx context.Context) error {
+func (f *follower) sendRanges(ctx context.Context, after region.Timestamp) error {
 	var known mirror[uint64]
 	var lastID uint64
-	for request := (&quarryv1.RelayRequest{After: uint64(f.after)}); ctx.Err() == nil; request = new(quarryv1.RelayRequest) {
+	for request := (&quarryv1.RelayRequest{After: uint64(after)}); ctx.Err() == nil; request = new(quarryv1.RelayRequest) {
 		f.mu.Lock()
 		known.sync(f.server.spans, func(sp *span) uint64 {
 			lastID++
@@ -110,6 +110,10 @@ func (f *follower) receive(watchdog *time.Timer) error {
 		ids, resolved := response.GetRangeIds(), response.GetRangeResolved()
 		if changes, err = feedwire.ReadChanges(changes[:0], response.GetChanges()); err != nil || len(ids) != len(resolved) {
 			return wire.ErrMalformed
+		}
+		if skippedTo := region.Timestamp(response.GetSkippedTo()); skippedTo != 0 {
+			f.server.skip(skippedTo)
+			f.after = skippedTo
 		}
 		f.server.append(changes)
 		f.server.log.Seal()

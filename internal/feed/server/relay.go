@@ -119,8 +119,14 @@ func (d *downstream) nextResponse(ctx context.Context) (response *quarryv1.Relay
 	for _, r := range d.ranges {
 		r.next = region.Timestamp(r.span.resolved.Load())
 	}
+	// History waits for every open write, and would hold up all the relay's subscribers. Those that
+	// need it can read their own ranges of it.
+	var skippedTo region.Timestamp
+	if d.floor < d.logAfter {
+		d.floor, skippedTo = d.logAfter, d.logAfter
+	}
 	changes, progress, err := d.next(ctx, nil)
-	response = &quarryv1.RelayResponse{Changes: changes, Resolved: uint64(d.floor)}
+	response = &quarryv1.RelayResponse{Changes: changes, Resolved: uint64(d.floor), SkippedTo: uint64(skippedTo)}
 	for id, r := range d.ranges {
 		if resolved := min(r.next, progress.complete); resolved > max(r.told, d.floor) {
 			r.told = resolved

@@ -79,6 +79,8 @@ type Server struct {
 	stores  Stores
 	port    *port.Server
 	started region.Timestamp
+	// after is where the log began, or last skipped to. Only its source uses it.
+	after region.Timestamp
 
 	log           *changelog.Log
 	spans         *spans
@@ -135,17 +137,14 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		return fmt.Errorf("joining the cluster: %w", err)
 	}
-	base := max(region.TimestampAt(s.started.Time().Add(-warmStart)), region.Timestamp(s.retention.Load()), 1)
-	if elder := s.findElder(ctx); elder != nil {
-		base = max(base, region.Timestamp(elder.GetLogAfter()))
-	}
-	s.log = changelog.New(s.config.Dir, base, s.config.Limits)
+	s.after = max(region.TimestampAt(s.started.Time().Add(-warmStart)), region.Timestamp(s.retention.Load()), 1)
+	s.log = changelog.New(s.config.Dir, s.after, s.config.Limits)
 	defer s.log.Close()
 	defer s.history.running.Wait()
 
 	var running sync.WaitGroup
 	defer running.Wait()
-	running.Go(func() { s.fill(ctx, base) })
+	running.Go(func() { s.fill(ctx) })
 	running.Go(func() { s.repeat(ctx, 0, "spilling the log to disk", s.trim) })
 	running.Go(func() { s.repeat(ctx, refreshEvery, "reading the feed registry", s.refresh) })
 	running.Go(func() { s.repeat(ctx, registerEvery, "registering", s.register) })

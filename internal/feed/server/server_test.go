@@ -167,8 +167,16 @@ func TestHistoryIsNotReadPastAnOpenWrite(t *testing.T) {
 
 	// A server whose log begins after the open write must not take that beginning for resolved.
 	late := w.serve(tiny)
-	late.await("relaying", func(s *quarryv1.FeedStatusResponse) bool { return s.GetChanges() > 1 })
+	for late.status().GetChanges() < 2 {
+		last = w.write(1, 1, 1)
+	}
 	require.LessOrEqual(t, late.status().GetResolved(), uint64(before))
+	stream, err := late.Subscribe(w.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys(0, 100)), After: uint64(w.start)})
+	require.NoError(t, err)
+	for response := new(quarryv1.SubscribeResponse); response.GetResolved() < uint64(last); {
+		response, err = stream.Recv()
+		require.NoError(t, err)
+	}
 	commit()
 	held.expect(last)
 }

@@ -30,9 +30,9 @@ var errElderFound = errors.New("an older feed server is running")
 
 // fill keeps the log filled until ctx ends, from whichever source is right. Each source starts where
 // the whole keyspace was resolved by the one before, so the log may repeat changes but has no gap.
-func (s *Server) fill(ctx context.Context, after region.Timestamp) {
+func (s *Server) fill(ctx context.Context) {
 	for failures := 0; ctx.Err() == nil; sleep(ctx, retryPause) {
-		after = max(after, s.spans.resolved(s.spans.whole))
+		after := max(s.after, s.spans.resolved(s.spans.whole))
 		var err error
 		if elder := s.findElder(ctx); elder != nil && failures < followTries {
 			s.config.Logger.Info("relaying", "from", elder.GetAddress())
@@ -54,21 +54,25 @@ func (s *Server) fill(ctx context.Context, after region.Timestamp) {
 		}
 		s.config.Logger.Info("changing source", "because", err)
 		if refusal.From(err).Reason == refusal.Expired {
-			after = s.skipAhead(ctx, after)
+			s.skipAhead(ctx, after)
 		}
 	}
 }
 
 // skipAhead gives up on changes that the stores have discarded. Subscribers that need them are
 // refused when they turn to the stores' history.
-func (s *Server) skipAhead(ctx context.Context, after region.Timestamp) region.Timestamp {
+func (s *Server) skipAhead(ctx context.Context, after region.Timestamp) {
 	now, err := s.cluster.Timestamp(ctx)
 	if err != nil {
-		return after
+		return
 	}
 	s.config.Logger.Warn("the stores have discarded changes that were not captured; going on from now", "lost_after", after)
-	s.log.Skip(now)
-	return now
+	s.skip(now)
+}
+
+func (s *Server) skip(to region.Timestamp) {
+	s.log.Skip(to)
+	s.after = to
 }
 
 func (s *Server) setSource(capture Capture, upstream string) {
