@@ -1,0 +1,98 @@
+# Serving thousands of subscribers from one log
+
+Every figure here was taken on one 32-core machine that was busy with other work (load average 30
+to 65, unless stated), one run each. They compare options; they are not the product's figures.
+
+## The problem
+
+3,000 subscribers that each take 5,000 writes a second are 15 million deliveries and about 2 GB a
+second, on a machine whose first duty is heartbeats. A queue for each subscriber copies and encodes
+everything 3,000 times, and lets a stalled one use up memory.
+
+## What was built
+
+- **Blocks sorted by key.** The changes of 10 ms, or 512 KiB, are encoded once and sorted by key,
+  each key keeping its order. Any range's share is then one run of bytes, found by two binary
+  searches. Narrow and whole-keyspace subscribers take the same path.
+- **The encoding is protobuf.** A run of changes is a valid `SubscribeResponse`, so gRPC, the framed
+  protocol, relays and the disk share it.
+- **One floor for each subscriber keeps P8.** Nothing at or before it is sent, whatever the log
+  repeats. That one rule covers resuming on a server that is behind, a change of upstream, and
+  falling back to history.
+- **Resolved timestamps for a reader that is behind** need no record of past frontiers. Each block
+  knows the oldest timestamp in itself and all later blocks, and a reader is resolved to just before
+  that, or to its range's present timestamp if lower. So a slow reader records progress as it goes.
+- **Only what a connected cursor needs goes to disk.** `firehose` would otherwise write tens of
+  megabytes a second for each server to the disk that the replicas sync. This was reasoned, not
+  measured. The cost is that a subscriber that was disconnected turns to the stores sooner.
+- **History is read in shared rounds** of bounded size, sorted by time. A reader's place is only a
+  timestamp, so one that stalls holds no turn.
+
+## gRPC against frames
+
+`go test ./internal/feed/server -run '^$' -bench Transports -benchtime 300x -count 3`: 750
+subscribers, 2,000 writes a second, a flush every 37 ms, CPU of both ends, load average about 4.
+
+| | CPU for each delivery |
+|---|---|
+| gRPC, with the generated client | 2,786, 2,871, 2,997 ns |
+| Frames, with the Go client | 620, 621, 639 ns |
+
+The Go client uses frames. Decoding takes 16 ns a change and allocates nothing, so nearly all the
+rest is the cost of a message.
+
+## How often to flush
+
+750 subscribers, 5,000 writes a second, one server:
+
+| | Server | Load processes | Delivery p99 | Resolved lag p99 |
+|---|---|---|---|---|
+| Every 37 ms | 0.58 cores | 1.99 | 63 ms | 145 ms |
+| Every 75 ms, and the cheaper order check of [feed-checks.md](feed-checks.md) | 0.50 | 1.28 | 98 ms | 173 ms |
+| The same, every process with `GOMAXPROCS=3` | 0.33 | 0.72 | 98 ms | 177 ms |
+
+The first guess was that copying would dominate. In the first row it was 6% of the server's CPU; the
+`write` call was 45% and Go's scheduler 30%. The period now grows with the number of subscribers,
+from 10 to 75 ms.
+
+One server with 1,500 such subscribers (`experiments/feedshapes/one-server.json`) made 7.5 million
+deliveries a second, about 1 GB/s, on 0.74 cores, with delivery p99 98 ms and lag p99 182 ms.
+
+## Slow subscribers
+
+`slow-none.json` and `slow.json` in the same folder: 100 subscribers at 5 MB/s each for 80 s. The
+second adds ten that read 100 changes a second, and ten that read nothing for a minute.
+
+| | Others' delivery p99 | Server's peak memory | Drain | Missing |
+|---|---|---|---|---|
+| Without | 38.4 ms | 466 MiB | 0.09 s | 0 |
+| With | 39.9 ms | 441 MiB | 0.51 s | 0 |
+
+## What failed
+
+- The log was first spilled on a 50 ms timer. A fast writer reached the hard memory limit in between,
+  and blocks were dropped that should have gone to disk. No change was lost, since history stood in.
+  A test failed on it now and then. Sealing now wakes the spiller.
+- A relay that asked for more than its upstream's log held was first served from history. History
+  waits for open writes, so one held transaction stalled all that relay's subscribers. The upstream
+  now says where it skipped to, and each subscriber reads its own range of history.
+
+## Known costs
+
+- On `firehose`, the binary searches are a third of a relay's 0.76 cores, nearly all cache misses.
+- A subscriber that needs history, and whose range covers an open write older than the log, gets no
+  changes later than that write until it ends.
+- A relay leaves an upstream that is silent, but not one that answers while cut off from the stores.
+
+## The serving cases from other systems' bug reports
+
+| Case | Test in `internal/feed/server` |
+|---|---|
+| A watermark overtakes a stalled scan | `TestResolvedTimestampsWaitForAStalledHistoryRead` |
+| An initial scan loses rows over restarts | `TestContentsSurviveTwoRestarts` |
+| A slow reader starves others; memory grows behind a stalled sink | `TestStalledSubscribersHoldUpNobodyAndMissNothing` |
+| Progress overtakes a backlog, or goes back | `TestPromisesHoldWhileServersComeAndGo` |
+| A silent gap after compaction | `TestFallingBehindWhatStoresKeepIsAnError`, `TestACaptureThatLostChangesLeavesNoGap` |
+
+Four bugs were planted, and these tests caught each: resolving past unread blocks, not filtering by
+the floor, relaying a range's timestamp ahead of its changes, and reading history past an open write.
