@@ -1,6 +1,6 @@
 # Simulated stores with no process in charge
 
-All figures here were taken on a 32-core machine that was shared with other builds and tests (load average 15 to 22). They chose between designs; they are not results.
+All figures here were taken on a 32-core machine that was shared with other builds and tests (load average 15 to 60). They chose between designs; they are not results.
 
 ## Who does which work
 
@@ -24,6 +24,16 @@ Three cases turned up while reasoning about it:
 - A region can come back before its sender has heard that it left. The receiver says "not yet" to anything that overlaps what it holds.
 - That rule protects the records on disk only if two regions with one ID always overlap. So an ID stays with its end key: the last piece of a split keeps it, and the right side of a merge.
 - A host keeps its copy of a region that left, because deleting it could race with a feed's read. If deletes were dropped at the retention point, that copy would bring a deleted key back when the region returned. So a key's last version always stays, even a delete.
+
+### What hot regions broke
+
+The first version passed its own tests, and failed on workloads with everything in one place.
+
+| Workload | Seen | Cause | Change | Then |
+|---|---|---|---|---|
+| 1,000 regions; Zipf 1.3 for both 1,000 moves and 5,000 writes a second; one host killed | 34,598 of 47,201 writes done | A region was moved again on arrival, so its waiting writes seem to have chased it from host to host, until the kill took them. | A region stays 30 ms where it arrives. | All done, in a run without the kill |
+| 2,000 splits and 300 moves a second on two tails | 2,235 and 331 offered | A crowded change was drawn again at once, while the receiver drew it too. | Once a region is sent, its work waits for the answer. | 1,991 and 295 |
+| Transactions of 4 keys, with half the stores dead | 1,541 of 1,588 done | Each try drew every key afresh. | A try keeps the keys that it could register. | All done |
 
 ## Storage
 
@@ -50,6 +60,8 @@ One host against one replica, 12 s each:
 | the same | 1 | 0.81 | 1,031 MB | 0.20 ms | 9.0 ms |
 | 75 stores, 250,000 regions, 25,000 writes a second | 32 | 0.82 | 317 MB | 0.09 ms | 0.48 ms |
 
-In the first row 39% of the profile is the Go scheduler waking and parking threads.
+Of the first row's profile, 39% is the Go scheduler waking and parking threads.
 
-That profile also showed the client's batching timer sending frames, although every store flushed at each tick. They were the late and repeated heartbeats, each waiting 6 ms alone. At 1.5% of all reports they would have set the p99 by themselves, so they are now flushed on release.
+Under `quarry sim run`, which also checks every report, the first row's host was 3.7 ms late at p99, and its clock's goroutine was busy 51% of the time. Regions lay in memory in key order, so each heartbeat missed the cache for its row and again for its keys. Laid out in the order of their heartbeats, they take 37% and 1.75 ms. The same host was 2.96 ms late on two threads and 1.44 ms on four: the checking occupies a thread for milliseconds at a time.
+
+The first row's profile also showed the client's batching timer sending frames, although every store flushed at each tick. They were the late and repeated heartbeats, each waiting 6 ms alone. At 1.5% of all reports they would have set the p99 by themselves, so they are now flushed on release.

@@ -27,6 +27,8 @@ type task struct {
 	// key is nil if any region of the stream's span will do.
 	key   []byte
 	tries int
+	// further holds the keys, after a transaction's first, that its last try could register.
+	further [][]byte
 }
 
 func (h *Host) done(t *task) { h.load.counts[t.index].Done++ }
@@ -73,7 +75,8 @@ func (h *Host) perform(t *task, row *table.Row) {
 // waitFor makes a task wait until its region has left, and then follow it. A region can leave
 // only so often, so a crowd of changes looks for other regions if there are any.
 func (h *Host) waitFor(d *departure, t *task) {
-	crowded := t.Kind != workload.Write && (t.key == nil || d.queuedChanges >= maxQueuedChanges)
+	// Once the region is sent, its receiver may draw the same task, so that must wait to be sorted out.
+	crowded := t.Kind != workload.Write && (t.key == nil || d.queuedChanges >= maxQueuedChanges && !d.released)
 	switch {
 	case crowded && t.tries < maxQueuedChanges && t.census.own(h.table) > 1:
 		h.redraw(t)

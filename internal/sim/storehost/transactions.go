@@ -16,7 +16,8 @@ import (
 
 // A transaction of several keys is run by the host of its first. It registers every key with its
 // owner, takes one timestamp, and gives that to each owner, which then holds and commits its keys by
-// itself. A key that cannot be registered aborts the rest, so nobody waits while holding anything.
+// itself. A key that cannot be registered aborts the rest, so nobody waits while holding anything,
+// and the next try draws another key in its place.
 // Only a host that fails between those steps can leave a transaction partly committed.
 
 const (
@@ -90,8 +91,11 @@ func (h *Host) gather(t *task, first *write, count int) {
 	first.txn = h.newNumber()
 	txn := &transaction{task: t, writes: []*quarryv1.SimOpenWrite{writeToProto(first)}}
 	seen, size := map[string]bool{string(first.Key): true}, first.bytes()
-	for range count - 1 {
-		key := t.extra.AppendKey(nil, t.extra.Next(h.rng, time.Since(h.clock.zero)))
+	keys := t.further
+	for t.further = nil; len(keys) < count-1; {
+		keys = append(keys, t.extra.AppendKey(nil, t.extra.Next(h.rng, time.Since(h.clock.zero))))
+	}
+	for _, key := range keys[:count-1] {
 		if seen[string(key)] || size > maxRoundBytes {
 			continue
 		}
@@ -120,7 +124,11 @@ func (h *Host) runRound(r *round) {
 	eachShare(shares, h.openShare)
 	for _, s := range shares {
 		for i, txn := range s.parents {
-			txn.failed = txn.failed || i >= len(s.tickets) || s.tickets[i] == 0
+			if i >= len(s.tickets) || s.tickets[i] == 0 {
+				txn.failed = true
+			} else if s.writes[i] != txn.writes[0] {
+				txn.task.further = append(txn.task.further, s.writes[i].GetVersion().GetKey())
+			}
 		}
 	}
 	first, err := h.cfg.Client.Timestamps(ctx, uint64(len(r.transactions)))
