@@ -2,7 +2,6 @@ package subscribers
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +10,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/keytext"
+	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -60,7 +60,7 @@ func (s *subscriber) run(ctx context.Context) {
 				disconnect()
 			}
 		})
-		if err := s.live(life); life.Err() == nil && !errors.Is(err, client.ErrUnavailable) {
+		if err := s.live(life); err != nil && life.Err() == nil && !refusal.Retryable(err) {
 			s.failure = err
 		}
 		disconnect()
