@@ -9,7 +9,7 @@ import (
 
 const (
 	// A message ends at either of these, except that it always holds one whole split or merge.
-	frameReports, frameBytes = 2048, 1 << 20
+	frameReports, frameBytes = 512, 256 << 10
 	// keptReports is the largest buffer that is kept for reuse. A process may run many Reporters.
 	keptReports = 256
 	// maxSuperseded is how many replaced reports of one region wait for the answer to the newest.
@@ -29,17 +29,30 @@ type queued struct {
 // backlog is the reports that wait to be sent. They go in the order given, unless they have to be
 // retried: then only each region's newest heartbeat is kept.
 type backlog struct {
+	// again holds the reports of failed messages, which go before the queue.
+	again [][]queued
 	queue []queued
 	// superseded holds, by region ID, the reports that a newer one in the queue stands for.
 	superseded map[uint64][]queued
 	// released holds the tags of superseded reports that no longer wait.
 	released []uint64
-	// coalesced is the queue's length after it was last coalesced.
-	coalesced int
+	// coalesced is how many reports were left by the last coalescing, and added how many came since.
+	coalesced, added int
 }
+
+func (b *backlog) add(q *queued) {
+	b.queue = append(b.queue, *q)
+	b.added++
+}
+
+func (b *backlog) empty() bool { return len(b.queue) == 0 && len(b.again) == 0 }
 
 // take moves one message's worth from the front of the queue into an empty buffer.
 func (b *backlog) take(buffer []queued) []queued {
+	if len(b.again) > 0 {
+		buffer, b.again = b.again[0], slices.Delete(b.again, 0, 1)
+		return buffer
+	}
 	n, size := 0, 0
 	for n < len(b.queue) {
 		end, more := n, 0
@@ -52,7 +65,7 @@ func (b *backlog) take(buffer []queued) []queued {
 		n, size = end, size+more
 	}
 	if n == len(b.queue) {
-		buffer, b.queue, b.coalesced = b.queue, buffer, 0
+		buffer, b.queue = b.queue, buffer
 		return buffer
 	}
 	buffer = append(buffer, b.queue[:n]...)
@@ -65,16 +78,17 @@ func (b *backlog) putBack(reports []queued, maybeSaved bool) {
 	for i := range reports {
 		reports[i].retried = reports[i].retried || maybeSaved
 	}
-	b.queue = slices.Concat(reports, b.queue)
+	b.again = append(b.again, reports)
 }
 
 // coalesce sets aside each lone report that has a newer one in the queue, and returns how many.
-// The pieces of a split or merge stay together. It does the work only when the queue has grown by
-// half, or by a little if pressed, so that a long outage costs linear time.
+// The pieces of a split or merge stay together. It does the work only when half as many reports
+// have come as it left last time, or a few if pressed, so that retrying costs linear time.
 func (b *backlog) coalesce(pressed bool) int {
-	if grown := len(b.queue) - b.coalesced; grown <= b.coalesced/2 && (!pressed || grown <= b.coalesced/64) {
+	if b.added <= b.coalesced/2 && (!pressed || b.added <= b.coalesced/16) {
 		return 0
 	}
+	b.queue, b.again = slices.Concat(append(b.again, b.queue)...), nil
 	newest := make(map[uint64]*region.Report, len(b.queue))
 	for i := range b.queue {
 		if r := &b.queue[i].Report; newest[r.ID] == nil || r.Compare(newest[r.ID]) > 0 {
@@ -90,7 +104,7 @@ func (b *backlog) coalesce(pressed bool) int {
 		}
 	}
 	dropped := len(b.queue) - len(kept)
-	b.queue, b.coalesced = kept, len(kept)
+	b.queue, b.coalesced, b.added = kept, len(kept), 0
 	return dropped
 }
 

@@ -67,8 +67,8 @@ type Reporter struct {
 	pending, frames int
 	// due says that the backlog should go as soon as there is room.
 	due bool
-	// recovering holds the backlog back until a leader is found; failures counts the failed
-	// messages since the last answer.
+	// recovering holds the backlog back until a leader is found; failures rises with each
+	// failed message and halves with each answer, and sets the pause before a retry.
 	recovering bool
 	failures   int
 	timer      *time.Timer
@@ -109,7 +109,7 @@ func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
 	if err := r.admit(1); err != nil {
 		return err
 	}
-	r.backlog.queue = append(r.backlog.queue, entry)
+	r.backlog.add(&entry)
 	if !r.timing && !r.due {
 		r.timing = true
 		r.timer.Reset(r.config.MaxDelay)
@@ -136,7 +136,7 @@ func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
 	err := r.admit(len(pieces))
 	if err == nil {
 		for i := range pieces {
-			r.backlog.queue = append(r.backlog.queue, queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
+			r.backlog.add(&queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
 		}
 	}
 	r.mu.Unlock()
@@ -191,7 +191,7 @@ func (r *Reporter) pump() {
 func (r *Reporter) nextFrame() *frame {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.due = r.due && len(r.backlog.queue) > 0
+	r.due = r.due && !r.backlog.empty()
 	// After a failure one message tests the way, so that a leaderless cluster is not flooded.
 	if !r.due || r.recovering || r.frames >= maxFrames || r.failures > 0 && r.frames > 0 {
 		return nil
@@ -254,14 +254,14 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 		a := Answer{Tag: q.tag, Piece: int(q.piece), Retried: q.retried}
 		if judge(i, &a); a.Verdict == region.SendInFull {
 			q.Short, r.due = false, true
-			r.backlog.queue = append(r.backlog.queue, *q)
+			r.backlog.add(q)
 			continue
 		}
 		r.pending--
 		answers = r.backlog.appendSuperseded(append(answers, a), &q.Report)
 	}
 	r.frames--
-	r.failures = 0
+	r.failures /= 2
 	if f.recycle() {
 		r.spare = append(r.spare, f)
 	}

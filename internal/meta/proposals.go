@@ -3,6 +3,7 @@ package meta
 import (
 	"bufio"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/consensus"
@@ -36,10 +37,11 @@ type proposals struct {
 	fatal func(error)
 	// broken is set once an entry could not be applied. Nothing after it may be.
 	broken bool
+	// bytes is the cost of the commands accepted and not yet answered.
+	bytes atomic.Int64
 
 	mu      sync.Mutex
 	waiting []*batch
-	bytes   int
 	// lastBytes and lastCommands size the next batch, which is usually much like the last.
 	lastBytes, lastCommands int
 }
@@ -57,19 +59,22 @@ type asker struct {
 	arrived time.Time
 }
 
-// submit queues a command, copying its payload. Unless it returns an error, the replier gets
-// exactly one reply.
-func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) error {
-	limit, cost, arrived := reportQueueBytes, len(payload)+commandOverhead, time.Now()
-	if kind != state.Reports {
-		limit *= 2
-	}
-	p.mu.Lock()
-	if p.bytes > limit {
-		p.mu.Unlock()
+var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
+
+// admit refuses a command if too much is waiting.
+func (p *proposals) admit(kind state.Kind) error {
+	if waiting := p.bytes.Load(); waiting > 2*reportQueueBytes || waiting > reportQueueBytes && kind == state.Reports {
 		p.metrics.overloads.Add(1)
-		return refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", limit>>20)
+		return errOverloaded
 	}
+	return nil
+}
+
+// submit queues an admitted command, copying its payload. The replier gets exactly one reply.
+func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) {
+	cost, arrived := len(payload)+commandOverhead, time.Now()
+	p.bytes.Add(int64(cost))
+	p.mu.Lock()
 	idle := len(p.waiting) == 0
 	if idle || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
 		p.waiting = append(p.waiting, &batch{
@@ -80,12 +85,10 @@ func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket u
 	b.entry = state.AppendCommand(b.entry, kind, payload)
 	b.askers = append(b.askers, asker{replier: to, ticket: ticket, arrived: arrived})
 	b.cost += cost
-	p.bytes += cost
 	p.mu.Unlock()
 	if idle {
 		p.wake()
 	}
-	return nil
 }
 
 // Next hands the oldest batch to the consensus node.
@@ -120,7 +123,7 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) {
 		p.Lost(b, refusal.Unavailable.Because("the replica is stopping"))
 		return
 	}
-	p.release(b)
+	p.bytes.Add(int64(-b.cost))
 	now := time.Now()
 	for i, a := range b.askers {
 		a.replier.reply(a.ticket, results[i].Body, results[i].Err)
@@ -131,16 +134,10 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) {
 // Lost tells a batch's askers that its fate is unknown.
 func (p *proposals) Lost(waiter any, err error) {
 	b, _ := waiter.(*batch)
-	p.release(b)
+	p.bytes.Add(int64(-b.cost))
 	for _, a := range b.askers {
 		a.replier.reply(a.ticket, nil, err)
 	}
-}
-
-func (p *proposals) release(b *batch) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.bytes -= b.cost
 }
 
 // Snapshot captures the state.

@@ -15,9 +15,19 @@ import (
 
 // propose sends a command to the log, if this replica leads.
 func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uint32) error {
+	err := s.admit(kind)
+	if err == nil {
+		s.proposals.submit(kind, payload, to, ticket)
+	}
+	return err
+}
+
+// admit says why a command cannot be taken now, if it cannot. It costs next to nothing, so that a
+// flood of retries takes no time from the commands that were accepted.
+func (s *Server) admit(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
 	case self:
-		return s.proposals.submit(kind, payload, to, ticket)
+		return s.proposals.admit(kind)
 	case id == 0:
 		return refusal.Unavailable.Because("this replica knows of no leader")
 	default:
@@ -30,6 +40,9 @@ var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
 // proposeReports is propose for a batch of reports, each of which must be the caller's own. They
 // are judged when they are applied.
 func (s *Server) proposeReports(caller security.Identity, payload []byte, to replier, ticket uint32) error {
+	if err := s.admit(state.Reports); err != nil {
+		return err
+	}
 	batch, _ := reportBatches.Get().(*wire.ReportBatch)
 	defer reportBatches.Put(batch)
 	if err := batch.Decode(payload); err != nil {
@@ -44,7 +57,8 @@ func (s *Server) proposeReports(caller security.Identity, payload []byte, to rep
 			allowed = leader
 		}
 	}
-	return s.propose(state.Reports, payload, to, ticket)
+	s.proposals.submit(state.Reports, payload, to, ticket)
+	return nil
 }
 
 // future is a replier for a caller that waits.
