@@ -50,7 +50,8 @@ func (b *backlog) empty() bool { return len(b.queue) == 0 && len(b.again) == 0 }
 // take moves one message's worth from the front of the queue into an empty buffer.
 func (b *backlog) take(buffer []queued) []queued {
 	if len(b.again) > 0 {
-		buffer, b.again = b.again[0], slices.Delete(b.again, 0, 1)
+		buffer = b.again[0]
+		b.again = slices.Delete(b.again, 0, 1)
 		return buffer
 	}
 	n, size := 0, 0
