@@ -101,7 +101,7 @@ func (f *feed) firstOwed(key int) region.Timestamp {
 }
 
 func (f *feed) connect(n *node, exact bool) *link {
-	l := &link{feed: f, node: n, source: f.frontier.Connect(n.id, exact)}
+	l := &link{feed: f, node: n, source: f.frontier.Connect(n.id, exact, func() {})}
 	l.session = n.store.connect(l)
 	f.links[n.id-1] = l
 	return l

@@ -172,14 +172,10 @@ func (s *storm) settle() {
 	for _, wr := range s.writes {
 		s.stamp(wr)
 	}
-	// The first tick has deposed stores let go, and the second has the owners ask for their keys back.
-	var now region.Timestamp
-	for range 2 {
-		for _, f := range s.feeds {
-			f.sync()
-		}
-		now = s.tick()
+	for _, f := range s.feeds {
+		f.sync()
 	}
+	now := s.tick()
 	for _, f := range s.feeds {
 		f.sync()
 		for _, w := range f.watches {

@@ -107,6 +107,21 @@ func TestNewOwnerHeardBeforeTheOldOne(t *testing.T) {
 	require.Zero(t, s.feed.repeats, "the old owner's late words are dropped")
 }
 
+func TestLateWordOfAFormerOwnerCostsNoTick(t *testing.T) {
+	s := newScene(t)
+	s.move(s.regionOf(leftKey), s.b)
+	late := s.feed.links[1]
+	late.serve(unlimited)
+	late.receive(unlimited)
+	late.serve(unlimited) // b has attached the range, and its word of that is still on the wire
+	s.move(s.regionOf(leftKey), s.c)
+	s.feed.sync(s.a, s.c)
+	s.feed.sync()
+	written := s.put(leftKey)
+	s.feed.sync()
+	require.Equal(t, written, s.feed.delivered[leftKey])
+}
+
 func TestDeposedStoreCannotKeepARange(t *testing.T) {
 	s := newScene(t)
 	s.feed.links[0].drop()

@@ -89,9 +89,11 @@ func (l *link) connect(ctx context.Context, exact bool) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
+	s := &stream{capture: c, conn: conn, requests: make(chan struct{}, 1)}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return &stream{capture: c, conn: conn, source: c.frontier.Connect(l.store, exact), requests: make(chan struct{}, 1)}, nil
+	s.source = c.frontier.Connect(l.store, exact, func() { signal(s.requests) })
+	return s, nil
 }
 
 func (s *stream) run(ctx context.Context) error {
@@ -146,11 +148,8 @@ func (s *stream) apply(frames []wire.Frame, event *storewire.Message) error {
 			return err
 		}
 	}
-	switch waiting := s.source.Waiting(); {
-	case waiting > maxRequestBytes:
+	if waiting := s.source.Waiting(); waiting > maxRequestBytes {
 		return fmt.Errorf("the store has left %d bytes of requests unread", waiting)
-	case waiting > 0:
-		signal(s.requests)
 	}
 	return nil
 }

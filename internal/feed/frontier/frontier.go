@@ -114,6 +114,11 @@ func (f *Frontier) tick(s *Source, now region.Timestamp) {
 	}
 	// A store that ticks still owns what it has not left, so it may ask for its keys back. One that
 	// was deposed cannot tick, and so cannot take them from their new owner twice.
+	f.askAgain(s)
+}
+
+// askAgain asks a source for the keys that others have taken from it.
+func (f *Frontier) askAgain(s *Source) {
 	for _, keys := range s.contested {
 		f.askFor(s, keys)
 	}
@@ -192,6 +197,12 @@ func (f *Frontier) leave(s *Source, keys region.Range) {
 		}
 		return p
 	})
+	// If s was heard late, it may have taken the keys from the store that they have moved on to.
+	for _, other := range f.sources.all {
+		if other != nil && other != s && slices.ContainsFunc(other.contested, keys.Overlaps) {
+			f.askAgain(other)
+		}
+	}
 }
 
 // sweepPieces is how many pieces one Advance tidies. A move leaves about two to tidy.

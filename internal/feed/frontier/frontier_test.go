@@ -53,7 +53,7 @@ func newCluster(tb testing.TB, stores, regions int) *cluster {
 		c.leaders, led[leader] = append(c.leaders, uint16(leader)), append(led[leader], i)
 	}
 	for store := range stores {
-		c.stores = append(c.stores, c.Connect(uint64(store+1), false))
+		c.stores = append(c.stores, c.Connect(uint64(store+1), false, func() {}))
 		for _, i := range led[store] {
 			c.apply(c.stores[store], storewire.Message{Op: storewire.Attached, Keys: c.regions(i, i+1)})
 		}

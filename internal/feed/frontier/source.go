@@ -31,6 +31,8 @@ type Source struct {
 	// contested lists the ranges in which other sources took keys from this one since its last tick.
 	contested []region.Range
 	requests  []byte
+	// asked is called when there is a request to take.
+	asked func()
 	// unanswered counts the requests for which Done has yet to come.
 	unanswered int
 }
@@ -43,10 +45,11 @@ type hold struct {
 }
 
 // Connect starts a source for a new connection to a store. If exact is set, the store is asked for
-// no history older than its own keys need.
-func (f *Frontier) Connect(store uint64, exact bool) *Source {
+// no history older than its own keys need. The source begins with a request, and asked is called
+// for each later one, which any source's event may cause.
+func (f *Frontier) Connect(store uint64, exact bool, asked func()) *Source {
 	s := f.addSource(store, Ticking, 0)
-	s.exact = exact
+	s.exact, s.asked = exact, asked
 	s.requests = storewire.Append(nil, &storewire.Message{Op: storewire.Follow})
 	return s
 }
@@ -76,6 +79,7 @@ func (s *Source) TakeRequests() []byte {
 func (s *Source) ask(request *storewire.Message) {
 	s.requests = storewire.Append(s.requests, request)
 	s.unanswered++
+	s.asked()
 }
 
 // allAttached reports whether every key that the store owns, at this point in its stream, is
