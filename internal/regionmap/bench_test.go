@@ -92,6 +92,8 @@ func BenchmarkMap(b *testing.B) {
 	b.Run("Snapshot", m.snapshot)
 	b.Run("Restore", m.restoreAndBuild)
 	b.Run("SplitAndMerge", m.splitAndMerge)
+	m.run()
+	b.Run("Publish", m.publishing)
 }
 
 // heartbeats times the tree and the index's worker apart, for each heartbeat.
@@ -179,6 +181,27 @@ func (m *bench) sizeOfHalf(b *testing.B, different int) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// publishing times a query that waits for the entry just applied.
+func (m *bench) publishing(b *testing.B) {
+	reports, verdicts := make([]region.Report, entryReports), make([]region.Verdict, entryReports)
+	var waits []time.Duration
+	for b.Loop() {
+		m.counter++
+		m.position++
+		for j := range reports {
+			reports[j] = m.grid.Heartbeat(m.rng.IntN(m.grid.Regions), m.counter)
+		}
+		m.Apply(m.position, m.now, func(w *Writer) { w.Heartbeats(reports, verdicts) })
+		start := time.Now()
+		_, err := m.Size(b.Context(), m.position, everything)
+		waits = append(waits, time.Since(start))
+		require.NoError(b, err)
+	}
+	slices.Sort(waits)
+	b.ReportMetric(float64(waits[len(waits)/2].Microseconds()), "p50-µs")
+	b.ReportMetric(float64(waits[len(waits)*99/100].Microseconds()), "p99-µs")
 }
 
 func (m *bench) cut(b *testing.B) {
