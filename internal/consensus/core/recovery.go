@@ -16,7 +16,7 @@ const (
 	// attemptTicks is how long a round may take, and how long an admitted
 	// replica waits for a leader, before recovery starts over.
 	attemptTicks = 200
-	// gatherTicks is how long force-recover waits for all who can answer.
+	// gatherTicks is how long it may take all who can answer to do so.
 	gatherTicks = 30
 	// RiskTicks is how long the operator's force-recover stays in effect.
 	RiskTicks = 500
@@ -27,6 +27,7 @@ const (
 // admitted to Raft with its votes restricted; recovered once it has caught up.
 type recovery struct {
 	attempt    *attempt
+	obstacle   string // what the last round to go unanswered for long lacked
 	admitted   bool
 	admittedAt int
 	// fence is the term that earlier lives cannot have passed. This life neither
@@ -71,6 +72,9 @@ func (c *Core) tickRecovery() {
 	// The floor may be an entry that was never committed and has since been
 	// lost with its only holder. Then no log reaches it until it is asked anew.
 	stuck := r.attempt == nil && c.leader == raft.None && c.now-max(r.admittedAt, c.election.leaderlessSince) >= attemptTicks
+	if r.attempt != nil && c.now-r.attempt.began >= gatherTicks {
+		r.obstacle = r.attempt.lacks(c.identity.ID, c.members.newest)
+	}
 	if stuck || r.attempt != nil && c.now-r.attempt.began >= attemptTicks {
 		c.beginAttempt()
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -118,7 +119,7 @@ func (c *Core) reason() string {
 	case Removed:
 		return "it was removed from the cluster: to use it again, empty its data folder and run `quarry member add`"
 	case Recovering:
-		return c.recovery.attempt.lacks(c.identity.ID, c.members.newest)
+		return cmp.Or(c.recovery.obstacle, "it is asking the other replicas what it must catch up to")
 	case CatchingUp:
 		return fmt.Sprintf("it has applied the log up to %d, and must reach at least %d", c.applied.Index, max(c.recovery.floor.Index+1, c.state.Commit))
 	case Serving:

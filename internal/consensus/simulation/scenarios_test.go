@@ -310,7 +310,8 @@ func TestTheOperatorCanAcceptTheRisk(t *testing.T) {
 				}
 				w.run(time.Second)
 				w.requireNoService()
-				require.Contains(t, left[0].status().Reason, "quarry member force-recover")
+				unexplained := func() bool { return !strings.Contains(left[0].status().Reason, "quarry member force-recover") }
+				require.False(t, w.runUntil(3*time.Second, unexplained))
 				left[0].command(func(c *core.Core) { require.NoError(t, c.AcceptRisk()) })
 				w.converge(left...)
 			})
