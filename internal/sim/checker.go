@@ -346,7 +346,8 @@ func (c *checker) finish() {
 	defer c.mu.Unlock()
 	c.record(func(result *report.Run) {
 		result.Sheet, result.ClockError = c.sheet, c.clockError
-		result.Silences = append(c.silences, measure.Period{From: c.lastMark.At, To: measure.Never})
+		c.silences = append(c.silences, measure.Period{From: c.lastMark.At, To: measure.Never})
+		result.Silences = c.silences
 		for _, q := range c.quiets {
 			result.SizeExactAfter = max(result.SizeExactAfter, q.exactAfter())
 		}

@@ -23,6 +23,9 @@ const (
 	subscribersPerWorker = 1000
 )
 
+// The processors of a store host, and of a load worker with such a share.
+const hostProcessors, loadProcessors = 8, 4
+
 func (r *run) isolates() bool {
 	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate })
 }
@@ -167,6 +170,16 @@ func (r *run) shareLoad() {
 	for i := 0; subscribers > 0 && i < len(withSubscribers); i++ {
 		withSubscribers[i].subscribers = worker.Share{Index: i, Of: len(withSubscribers)}
 	}
+}
+
+// processors returns how many threads a worker needs for its share.
+func (r *run) processors(p *process) int {
+	if p.role == localcluster.RoleStoreHost {
+		return hostProcessors
+	}
+	routers, subscribers := r.loadWorkers()
+	shares := func(suited, actual int) int { return min(actual, 1) * (suited + actual - 1) / max(actual, 1) }
+	return loadProcessors * max(shares(routers, p.routers.Of)+shares(subscribers, p.subscribers.Of), 1)
 }
 
 // gatherFleet waits for a fleet's keepers, and has each start its process.

@@ -245,7 +245,7 @@ func (r *run) enlist(p *process) error {
 		return err
 	}
 	assignment := r.assignment
-	assignment.Routers, assignment.Subscribers = p.routers, p.subscribers
+	assignment.Routers, assignment.Subscribers, assignment.Processors = p.routers, p.subscribers, r.processors(p)
 	return p.call(r.ctx, "Assign", &assignment, nil)
 }
 

@@ -168,7 +168,10 @@ func (m *Map) LedCount(store uint64) int { return m.storeStarts[store] - m.store
 // LedBy yields the slots whose initial regions a store leads, in no order.
 func (m *Map) LedBy(store uint64) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i := m.storeStarts[store-1]; i < m.storeStarts[store] && yield(m.byStore.forward(i)); i++ {
+		for i := m.storeStarts[store-1]; i < m.storeStarts[store]; i++ {
+			if !yield(m.byStore.forward(i)) {
+				return
+			}
 		}
 	}
 }

@@ -32,8 +32,8 @@ type Digest struct {
 // Add adds another set.
 func (d *Digest) Add(other Digest) { *d = Digest{d.Regions + other.Regions, d.Sum + other.Sum} }
 
-func digestOf(print, bytes, keys uint64) Digest {
-	return Digest{1, workload.Mix(workload.Mix(print+bytes) + keys)}
+func digestOf(shape, bytes, keys uint64) Digest {
+	return Digest{1, workload.Mix(workload.Mix(shape+bytes) + keys)}
 }
 
 // Expected is a region that the map must, or may, hold.
@@ -121,17 +121,17 @@ func (c *Census) See(s *region.Span) {
 	case s.IsGap():
 		c.Sheet.Fault(measure.AckedLost, "the map has a gap at %.64q", s.Range)
 	default:
-		print := truth.Print(&s.Region)
-		c.Digest.Add(digestOf(print, s.Bytes, s.Keys))
+		shape := truth.Print(&s.Region)
+		c.Digest.Add(digestOf(shape, s.Bytes, s.Keys))
 		if c.expected != nil {
-			c.compare(print, &s.Region)
+			c.compare(shape, &s.Region)
 		}
 	}
 }
 
-func (c *Census) compare(print uint64, r *region.Region) {
-	e, ok := c.expected[print]
-	delete(c.expected, print)
+func (c *Census) compare(shape uint64, r *region.Region) {
+	e, ok := c.expected[shape]
+	delete(c.expected, shape)
 	switch p := e.Presence; {
 	case !ok:
 		c.Sheet.Fault(measure.AckedLost, "the map holds %v at %.64q, which was replaced or never saved", truth.NameOf(r), r.Range)

@@ -136,7 +136,6 @@ type world struct {
 	cutoffs  []ledger.Cutoff
 	samples  []ledger.Sample
 	lookups  []lookup
-	complete time.Duration
 }
 
 func newWorld(t *testing.T, seed uint64, b bug) *world {

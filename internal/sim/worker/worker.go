@@ -157,6 +157,9 @@ type Assignment struct {
 	// Zero is when the load began, for a store host that is restarted during it.
 	Zero                 time.Duration
 	Routers, Subscribers Share
+	// Processors is the most threads to run at once. With many idle ones, Go spends more on waking
+	// them for each message than on the message.
+	Processors int
 }
 
 func (b *base) assign(a *Assignment) (err error) {
@@ -164,12 +167,7 @@ func (b *base) assign(a *Assignment) (err error) {
 	if err := json.Unmarshal(a.Workload, b.workload); err != nil {
 		return err
 	}
-	// With many idle processors, Go spends more on waking them for each message than on the message.
-	processors := 8
-	if b.config.Role == localcluster.RoleLoad && a.Subscribers.Of == 0 {
-		processors = 4
-	}
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), processors))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), a.Processors))
 	b.keys = keyspace.NewAt(b.workload, a.Origin)
 	b.client, err = b.connect()
 	return err

@@ -41,7 +41,7 @@ func (p problems) oneOf(field, value string, allowed ...string) {
 }
 
 func between[T ~int | ~float64](p problems, field string, value, low, high T) {
-	p.refuse(!(value >= low && value <= high), field, "want %.10g to %.10g, not %.10g", float64(low), float64(high), float64(value))
+	p.refuse(value < low || value > high, field, "want %.10g to %.10g, not %.10g", float64(low), float64(high), float64(value))
 }
 
 // Validate says what is wrong with w, naming each field at fault.
