@@ -268,7 +268,7 @@ func (q *quiet) exactAfter() time.Duration {
 
 func (c *checker) syncLoads(ctx context.Context, b *routers.Briefing) error {
 	return ask(ctx, c, c.crew.loads, "Sync", func(p *process) any {
-		if p.routers.Of == 0 {
+		if !p.shares.HasRouters() {
 			return &routers.Briefing{}
 		}
 		return b

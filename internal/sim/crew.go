@@ -62,8 +62,9 @@ type process struct {
 	role, name, address string
 	index               int
 	keeper              *link
-	// routers and subscribers are a load worker's shares.
-	routers, subscribers worker.Share
+	// shares is a load worker's part of the work, and processors what it needs for that.
+	shares     worker.Shares
+	processors int
 
 	// arrivals delivers the connection of each life of a worker, and worker is the current one.
 	arrivals chan *link

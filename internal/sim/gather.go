@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"slices"
 	"strings"
@@ -16,15 +15,6 @@ import (
 	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/internal/survey"
 )
-
-// What one load worker takes on, unless told otherwise.
-const (
-	callsPerWorker       = 45_000
-	subscribersPerWorker = 1000
-)
-
-// The processors of a store host, and of a load worker with such a share.
-const hostProcessors, loadProcessors = 8, 4
 
 func (r *run) isolates() bool {
 	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate })
@@ -99,7 +89,7 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 			}
 		}
 	}
-	r.shareLoad()
+	shareLoad(r.Workload, r.crew.loads)
 	return nil
 }
 
@@ -115,8 +105,7 @@ func (r *run) keepHere(p *process, k *keeper.Keeper) error {
 // servers are used, if it has any.
 func (r *run) wanted() (map[string]int, error) {
 	w := r.Workload
-	routers, subscribers := r.loadWorkers()
-	wanted := map[string]int{localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: max(routers+subscribers, 1)}
+	wanted := map[string]int{localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: suitedWorkers(w)}
 	if r.LoadWorkers > 0 {
 		wanted[localcluster.RoleLoad] = r.LoadWorkers
 	}
@@ -141,47 +130,6 @@ func (r *run) targets(target string) bool {
 	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Target == target })
 }
 
-// loadWorkers returns how many processes suit the routers, and how many the subscribers.
-func (r *run) loadWorkers() (routers, subscribers int) {
-	var calls float64
-	for i := range r.Workload.Load {
-		if l := &r.Workload.Load[i]; l.IsRead() {
-			calls += max(l.PerSecond, 1)
-		}
-	}
-	for _, cohort := range r.Workload.Subscribers {
-		subscribers += cohort.Count
-	}
-	return int(math.Ceil(calls / callsPerWorker)), (subscribers + subscribersPerWorker - 1) / subscribersPerWorker
-}
-
-// shareLoad keeps routers and subscribers in separate processes, if there is more than one.
-func (r *run) shareLoad() {
-	loads := r.crew.loads
-	routers, subscribers := r.loadWorkers()
-	withRouters, withSubscribers := loads, loads
-	if routers > 0 && subscribers > 0 && len(loads) > 1 {
-		split := min(max(len(loads)*routers/(routers+subscribers), 1), len(loads)-1)
-		withRouters, withSubscribers = loads[:split], loads[split:]
-	}
-	for i := 0; routers > 0 && i < len(withRouters); i++ {
-		withRouters[i].routers = worker.Share{Index: i, Of: len(withRouters)}
-	}
-	for i := 0; subscribers > 0 && i < len(withSubscribers); i++ {
-		withSubscribers[i].subscribers = worker.Share{Index: i, Of: len(withSubscribers)}
-	}
-}
-
-// processors returns how many threads a worker needs for its share.
-func (r *run) processors(p *process) int {
-	if p.role == localcluster.RoleStoreHost {
-		return hostProcessors
-	}
-	routers, subscribers := r.loadWorkers()
-	shares := func(suited, actual int) int { return min(actual, 1) * (suited + actual - 1) / max(actual, 1) }
-	return loadProcessors * max(shares(routers, p.routers.Of)+shares(subscribers, p.subscribers.Of), 1)
-}
-
 // gatherFleet waits for a fleet's keepers, and has each start its process.
 func (r *run) gatherFleet() error {
 	if len(r.Endpoints) > 0 {
@@ -199,7 +147,7 @@ func (r *run) gatherFleet() error {
 	if err := r.awaitKeepers(wanted); err != nil {
 		return err
 	}
-	r.shareLoad()
+	shareLoad(r.Workload, r.crew.loads)
 	launch := func(p *process) error {
 		return p.tell(r.ctx, "Launch", keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.isolates()}, nil)
 	}

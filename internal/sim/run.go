@@ -245,7 +245,7 @@ func (r *run) enlist(p *process) error {
 		return err
 	}
 	assignment := r.assignment
-	assignment.Routers, assignment.Subscribers, assignment.Processors = p.routers, p.subscribers, r.processors(p)
+	assignment.Shares, assignment.Processors = p.shares, cmp.Or(p.processors, plainProcessors)
 	return p.call(r.ctx, "Assign", &assignment, nil)
 }
 

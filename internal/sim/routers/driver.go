@@ -16,9 +16,9 @@ import (
 
 const (
 	// driverRate is the most keys a second for one goroutine, so that it is rarely busy when a call falls due.
-	driverRate = 25_000
+	driverRate = 16_000
 	// shortestSleep saves wake-ups at high rates. It is counted in the latencies and the lateness.
-	shortestSleep = 150 * time.Microsecond
+	shortestSleep = 300 * time.Microsecond
 	// failurePause keeps a back-to-back client from spinning on refusals.
 	failurePause = 10 * time.Millisecond
 	// maxOpenScans is the most scans that one driver has running. Any more fail at once.
@@ -52,11 +52,11 @@ func (g *Group) startDrivers(e *entry) error {
 	for i := range drivers {
 		d := &driver{
 			Group: g, entry: e, routers: e.routers[i*len(e.routers)/drivers : (i+1)*len(e.routers)/drivers], period: period,
-			rng: g.Workload.Rand("routers", e.index, g.Index, i), picker: g.Keys.NewPicker(&e.Where), scans: make(chan struct{}, maxOpenScans),
+			rng: g.Workload.Rand("routers", e.index, e.share.Index, i), picker: g.Keys.NewPicker(&e.Where), scans: make(chan struct{}, maxOpenScans),
 		}
 		// Drivers take turns along a sweep, so that together they go region after region.
 		d.sweep.stride = max(e.Clients/len(d.routers), 1)
-		d.sweep.skip = (i*g.Workers + g.Index) % d.sweep.stride
+		d.sweep.skip = (i*e.share.Of + e.share.Index) % d.sweep.stride
 		timer, err := alarm.New()
 		if err != nil {
 			return err

@@ -34,8 +34,8 @@ type Config struct {
 	Keys     *keyspace.Map
 	Clock    *measure.Clock
 	Client   client.Config
-	// Index is this worker's among the Workers that share the reads.
-	Index, Workers int
+	// Paced and Eager are this worker's shares of the two kinds of read.
+	Paced, Eager workload.Share
 }
 
 // Group is the routers of one worker.
@@ -55,6 +55,7 @@ type Group struct {
 type entry struct {
 	*workload.Load
 	index   int
+	share   workload.Share
 	routers []*router
 	sampler sampler
 }
@@ -65,14 +66,17 @@ func Connect(ctx context.Context, config Config) (*Group, error) {
 	g.ctx, g.stop = context.WithCancel(context.Background())
 	connecting, ctx := errgroup.WithContext(ctx)
 	connecting.SetLimit(connectAtOnce)
-	turn := 0
+	turns := map[bool]int{}
 	for i := range config.Workload.Load {
 		e := &entry{Load: &config.Workload.Load[i], index: i}
 		if !e.IsRead() {
 			continue
 		}
+		if e.share = config.Paced; e.IsEager() {
+			e.share = config.Eager
+		}
 		for range e.Clients {
-			if turn++; turn%config.Workers != config.Index {
+			if turns[e.IsEager()]++; !e.share.Has(turns[e.IsEager()]) {
 				continue
 			}
 			c, err := client.New(config.Client)

@@ -42,8 +42,8 @@ func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), ne
 			<-answers
 		}
 	}
-	clock := measure.NewClock()
-	group, err := routers.Connect(t.Context(), routers.Config{Workload: w, Keys: keys, Clock: clock, Client: client.Config{Endpoints: cluster.Endpoints}, Workers: 1})
+	clock, all := measure.NewClock(), workload.Share{Of: 1}
+	group, err := routers.Connect(t.Context(), routers.Config{Workload: w, Keys: keys, Clock: clock, Client: client.Config{Endpoints: cluster.Endpoints}, Paced: all, Eager: all})
 	require.NoError(t, err)
 	defer group.Close()
 	require.NoError(t, group.Start(measure.NewSchedule(w, clock.Now())))

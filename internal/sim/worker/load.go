@@ -32,11 +32,11 @@ type Load struct {
 
 // Assign connects the routers.
 func (l *Load) Assign(a *Assignment, _ *None) (err error) {
-	if err := l.assign(a); err != nil || a.Routers.Of == 0 {
+	if err := l.assign(a); err != nil || !a.HasRouters() {
 		return err
 	}
 	l.routers, err = routers.Connect(l.ctx, routers.Config{
-		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.clientConfig(), Index: a.Routers.Index, Workers: a.Routers.Of,
+		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.clientConfig(), Paced: a.Paced, Eager: a.Eager,
 	})
 	return err
 }
@@ -59,7 +59,7 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 
 // cohorts draws every subscriber's range, so that they do not depend on the number of workers, and
 // keeps this worker's.
-func (l *Load) cohorts(share Share) (cohorts []subscribers.Cohort) {
+func (l *Load) cohorts(share workload.Share) (cohorts []subscribers.Cohort) {
 	turn := 0
 	for i := range l.workload.Subscribers {
 		c := &l.workload.Subscribers[i]
@@ -72,7 +72,7 @@ func (l *Load) cohorts(share Share) (cohorts []subscribers.Cohort) {
 		}
 		picker, rng := l.keys.NewPicker(&c.Where), l.workload.Rand("cohort", i)
 		for range c.Count {
-			if keys := picker.NextRange(rng, cohort.From); turn%share.Of == share.Index {
+			if keys := picker.NextRange(rng, cohort.From); share.Has(turn) {
 				cohort.Ranges = append(cohort.Ranges, keys)
 			}
 			turn++
@@ -143,7 +143,7 @@ type Count struct {
 func (l *Load) Census(order *CensusOrder, counts *[]Count) error {
 	*counts = make([]Count, len(order.Districts))
 	scans, ctx := errgroup.WithContext(l.ctx)
-	scans.SetLimit(2 * runtime.GOMAXPROCS(0))
+	scans.SetLimit(runtime.GOMAXPROCS(0))
 	for i, district := range order.Districts {
 		scans.Go(func() error {
 			c, err := l.connect()

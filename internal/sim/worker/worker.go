@@ -32,7 +32,7 @@ const (
 	// Service is the name under which workers and keepers serve their methods.
 	Service = "Sim"
 	// ballastBytes is never touched. It keeps a small heap from being collected many times a second.
-	ballastBytes = 192 << 20
+	ballastBytes = 64 << 20
 )
 
 // None is the arguments or the reply of a method that has none.
@@ -141,10 +141,13 @@ type base struct {
 	client   *client.Client
 }
 
-// Share is a worker's place among those that share some work. With Of 0 it has none of it.
-type Share struct {
-	Index, Of int
+// Shares is a load worker's part of each kind of work.
+type Shares struct {
+	Paced, Eager, Subscribers workload.Share
 }
+
+// HasRouters reports whether the worker issues any reads.
+func (s Shares) HasRouters() bool { return s.Paced.Of+s.Eager.Of > 0 }
 
 // Assignment tells a worker of the run.
 type Assignment struct {
@@ -155,8 +158,8 @@ type Assignment struct {
 	// Feeds has the stores take writes whatever the workload says.
 	Feeds bool
 	// Zero is when the load began, for a store host that is restarted during it.
-	Zero                 time.Duration
-	Routers, Subscribers Share
+	Zero time.Duration
+	Shares
 	// Processors is the most threads to run at once. With many idle ones, Go spends more on waking
 	// them for each message than on the message.
 	Processors int

@@ -162,6 +162,18 @@ type Load struct {
 // IsRead reports whether routers issue the entry's work. Stores do the rest.
 func (l *Load) IsRead() bool { return l.Kind == Lookup || l.Kind == Size || l.Kind == Scan }
 
+// IsEager reports whether a read keeps a processor busy for long: it is a scan, or runs back to
+// back. The other reads are paced, and must each begin on time.
+func (l *Load) IsEager() bool { return l.Kind == Scan || l.PerSecond == BackToBack }
+
+// Share is a worker's place among those that take clients or subscribers in turn. With Of 0 it has none.
+type Share struct {
+	Index, Of int
+}
+
+// Has reports whether a turn is this worker's.
+func (s Share) Has(turn int) bool { return s.Of > 0 && turn%s.Of == s.Index }
+
 // Cohort is a number of like subscribers.
 type Cohort struct {
 	Where

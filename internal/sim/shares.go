@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"math"
+
+	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/internal/sim/workload"
+)
+
+// Workers are kept small, and each does one kind of work. In a big Go process most of the time goes
+// into waking idle processors, and a scan or a burst of deliveries makes the paced reads late.
+const (
+	pacedCallsPerWorker   = 15_000
+	eagerClientsPerWorker = 25
+	subscribersPerWorker  = 1000
+	// keysPerCall is how many more keys in a batch cost as much as one more call.
+	keysPerCall = 20
+
+	// plainProcessors is for every worker but one of paced reads.
+	plainProcessors, pacedProcessors = 4, 2
+)
+
+// demand is one kind of work for load workers.
+type demand struct {
+	// size is in workers. It cannot be spread over more than its clients.
+	size       float64
+	clients    int
+	processors int
+	share      func(*worker.Shares) *workload.Share
+}
+
+func (d *demand) workers() int { return min(max(int(math.Ceil(d.size)), 1), d.clients) }
+
+func demandsOf(w *workload.Workload) (demands []demand) {
+	paced := demand{processors: pacedProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Paced }}
+	eager := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Eager }}
+	subscribers := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Subscribers }}
+	for i := range w.Load {
+		switch l := &w.Load[i]; {
+		case !l.IsRead():
+		case l.IsEager():
+			eager.size += float64(l.Clients) / eagerClientsPerWorker
+			eager.clients += l.Clients
+		default:
+			paced.size = max(paced.size, pacedCallsAt(w, l.From)/pacedCallsPerWorker)
+			paced.clients += l.Clients
+		}
+	}
+	for _, cohort := range w.Subscribers {
+		subscribers.size += float64(cohort.Count) / subscribersPerWorker
+		subscribers.clients += cohort.Count
+	}
+	for _, d := range []demand{paced, eager, subscribers} {
+		if d.clients > 0 {
+			demands = append(demands, d)
+		}
+	}
+	return demands
+}
+
+func pacedCallsAt(w *workload.Workload, at workload.Seconds) (perSecond float64) {
+	for i := range w.Load {
+		if l := &w.Load[i]; l.IsRead() && !l.IsEager() && l.From <= at && (l.To == 0 || at < l.To) {
+			perSecond += l.PerSecond * (1 + float64(l.Batch.IntAt(0.5)-1)/keysPerCall)
+		}
+	}
+	return perSecond
+}
+
+// suitedWorkers returns how many load workers a workload needs. There is always one, to scan the map.
+func suitedWorkers(w *workload.Workload) (workers int) {
+	for _, d := range demandsOf(w) {
+		workers += d.workers()
+	}
+	return max(workers, 1)
+}
+
+// shareLoad gives each kind of work its own workers, in proportion, if there are enough for that.
+func shareLoad(w *workload.Workload, loads []*process) {
+	demands, free, unmet := demandsOf(w), loads, suitedWorkers(w)
+	for i, d := range demands {
+		own := loads
+		if len(loads) >= len(demands) {
+			count := min(max(len(free)*d.workers()/unmet, 1), len(free)-(len(demands)-1-i))
+			own, free, unmet = free[:count], free[count:], unmet-d.workers()
+		}
+		for index, p := range own {
+			*d.share(&p.shares) = workload.Share{Index: index, Of: len(own)}
+			p.processors += d.processors * max(int(math.Ceil(d.size/float64(min(len(own), d.clients)))), 1)
+		}
+	}
+}
