@@ -14,6 +14,7 @@ import (
 
 const (
 	sizeClients = 4
+	lookupGrain = time.Millisecond
 	// maxWaitingLookups ends a trial before Quarry's client, which holds 65,536, refuses any.
 	maxWaitingLookups = 50_000
 )
@@ -51,7 +52,7 @@ func (b *bench) lookups(ctx context.Context) (string, error) {
 	}
 	at := func(rate float64) load {
 		period := time.Duration(float64(b.Routers) / rate * float64(time.Second))
-		return load{meter: m, clients: b.Routers, period: period, rate: rate, issue: issue, maxBacklog: maxWaitingLookups}
+		return load{meter: m, clients: b.Routers, period: period, rate: rate, issue: issue, grain: lookupGrain, maxBacklog: maxWaitingLookups}
 	}
 	// Connections open on first use, which should not count against the first rate.
 	if _, err := b.trial(at(b.Lookups/2), b.Trial/10); err != nil {

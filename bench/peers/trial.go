@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// shortestSleep bounds the driver's own wake-ups. It counts in the latencies.
-	shortestSleep = 100 * time.Microsecond
 	// longestLateness is the p99 of the driver's lateness above which it was itself the limit.
 	longestLateness = 2 * time.Millisecond
 	// longestBacklog is how much work may be waiting before a trial of a search is cut short.
@@ -34,6 +32,9 @@ type load struct {
 	// rate is the items a second, over all clients, and issue starts one tick's items.
 	rate  float64
 	issue func(client, count int, due time.Duration)
+	// grain is a pacer's shortest sleep, which counts in the latencies. Wake-ups cost the driver
+	// more than calls do.
+	grain time.Duration
 	// maxBacklog ends the trial once this many items are waiting. With 0 it runs to its end.
 	maxBacklog int
 }
@@ -110,7 +111,7 @@ func (l *load) pace(first, step int, during measure.Period, cut *atomic.Bool, la
 				continue
 			}
 			if now := clock.Now(); due > now {
-				timer.WaitUntil(clock.Local(max(due, now+shortestSleep)))
+				timer.WaitUntil(clock.Local(max(due, now+l.grain)))
 			}
 			lateness.Add(clock.Now()-due, 1)
 			l.meter.offer(client, count)
