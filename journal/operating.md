@@ -1,6 +1,6 @@
 # Operating without touching the heartbeats
 
-Figures here were taken on a 32-core machine that other builds and runs kept at a load average of 30
+Figures here were taken on a 32-core machine that other builds and runs kept at a load average of 15
 to 40. CPU and request times are a fair guide; the tail latencies are not.
 
 ## The HTTP port is a client of its own server
@@ -30,7 +30,7 @@ An index by size or by time last heard would change with every heartbeat. A filt
 heartbeats only short holds of the tree. On the same 20 million regions, one run each: `largest`,
 `scan --gaps` and `scan --silent` took 2.1 s, the first page of one store's regions 30 ms, a backup
 of 811 MiB 6.5 s and its restore 8.7 s. `largest` raises the filter's least size after each page, so
-few regions cross the network. Two seconds is cheap enough for a command, and too dear for the
+few regions cross the network; in this run all regions had one size, which is its best case. Two seconds is cheap enough for a command, and too dear for the
 dashboard, which shows none of these.
 
 ## What TLS and watching cost
