@@ -70,6 +70,7 @@ func TestALearnerAnswersReads(t *testing.T) {
 	load.finish(c, learner.Addr)
 
 	fails(t, "no member 9", c.aimed("member", "replace", "9", learner.Addr)...)
+	fails(t, "already a member", c.aimed("member", "replace", "1", c.Replicas[1].Addr)...)
 	c.quarry("member", "remove", "4")
 	require.False(t, slices.Contains(c.memberAddresses(), learner.Addr))
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -46,19 +45,20 @@ func (cmd *memberAddCmd) Run(ctx context.Context, env *Env) error {
 
 // add takes up where an interrupted run left off, if the address is already a member's.
 func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (uint64, error) {
-	status, err := c.Status(ctx, cmd.Address)
+	starting, started := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica answers there: start "quarry meta" first`))
+	defer started()
+	_, err := survey.Until(starting, c, []string{cmd.Address}, func(found survey.Replicas) bool { return found.Newest() != nil })
 	if err != nil {
-		return 0, fmt.Errorf(`no replica answers at %s; start "quarry meta" there first: %w`, cmd.Address, err)
+		return 0, err
 	}
-	id := status.GetId()
-	replicas := survey.Take(ctx, c, cmd.Endpoints)
-	if !slices.ContainsFunc(replicas, func(r survey.Replica) bool { return r.ID != 0 && r.ID == id && r.Address == cmd.Address }) {
+	id := survey.Take(ctx, c, cmd.Endpoints).IDAt(cmd.Address)
+	if id == 0 {
 		if id, err = c.AddMember(ctx, cmd.Address, cmd.Learner); err != nil {
 			return 0, err
 		}
 	}
 	fmt.Fprintf(env.Stderr, "%s is member %d. Waiting for it to catch up.\n", cmd.Address, id)
-	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("gave up waiting; the same command waits again"))
+	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("gave up waiting; \"quarry member add\" waits again"))
 	defer cancel()
 	_, err = survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) bool {
 		member, _ := replicas.Member(id)
@@ -98,6 +98,8 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 			return fmt.Errorf(`there is no member %d: see "quarry status"`, cmd.ID)
 		case old.Address == cmd.Address:
 			return fmt.Errorf("%s is member %d's own address: a replica started there with an empty disk is refilled by itself", cmd.Address, cmd.ID)
+		case replicas.IDAt(cmd.Address) != 0:
+			return fmt.Errorf(`%s is already a member, so this would only shrink the cluster: "quarry member remove" does that`, cmd.Address)
 		}
 		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner}
 		id, err := adding.add(ctx, env, c)

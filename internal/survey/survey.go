@@ -179,6 +179,14 @@ func (rs Replicas) Member(id uint64) (member Replica, found bool) {
 	return Replica{}, false
 }
 
+// IDAt returns the ID of the member at address, or 0.
+func (rs Replicas) IDAt(address string) uint64 {
+	if i := slices.IndexFunc(rs, func(r Replica) bool { return r.Address == address }); i >= 0 {
+		return rs[i].ID
+	}
+	return 0
+}
+
 // Answered reports whether every replica answered.
 func (rs Replicas) Answered() bool {
 	return !slices.ContainsFunc(rs, func(r Replica) bool { return errors.Is(r.Err, client.ErrUnavailable) })
