@@ -132,16 +132,25 @@ func (c *checker) round() error {
 	if c.started {
 		err = c.syncLoads(ctx, &routers.Briefing{News: news, Marks: marks, Complete: c.complete, Slack: c.slack()})
 	}
-	c.gaps = slices.DeleteFunc(c.gaps, func(gap truth.Gap) bool {
-		ready := gap.Answered+c.slack() < c.complete
-		if ready && c.crew.whole() {
-			c.history.CheckGap(gap, c.slack(), c.sheet)
-		}
-		return ready
-	})
+	c.checkGaps()
 	c.history.Forget(c.horizon)
 	c.findSilences()
 	return err
+}
+
+// checkGaps checks those whose turn has come.
+func (c *checker) checkGaps() {
+	var ready []truth.Gap
+	c.gaps = slices.DeleteFunc(c.gaps, func(gap truth.Gap) bool {
+		if gap.Answered+c.slack() >= c.complete {
+			return false
+		}
+		ready = append(ready, gap)
+		return true
+	})
+	if c.crew.whole() {
+		c.history.CheckGaps(ready, c.slack(), c.sheet)
+	}
 }
 
 func (c *checker) loads() []*process {

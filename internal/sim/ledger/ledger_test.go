@@ -284,7 +284,7 @@ func (w *world) round() {
 		shares[i].Check(&w.samples[i], w.sheet)
 		w.view.CheckPosition(w.samples[i].Answer.Position, l.at, w.sheet)
 		if l.span.IsGap() {
-			w.history.CheckGap(truth.Gap{Key: l.key, Floor: l.span.Epoch.Version, Sent: l.at, Answered: l.at}, 0, w.sheet)
+			w.history.CheckGaps([]truth.Gap{{Key: l.key, Floor: l.span.Epoch.Version, Sent: l.at, Answered: l.at}}, 0, w.sheet)
 		} else {
 			w.view.CheckRegion(truth.Sight(w.keys, &l.span.Region), l.at, l.at, w.sheet)
 		}

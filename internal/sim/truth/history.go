@@ -1,6 +1,9 @@
 package truth
 
 import (
+	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,19 +15,20 @@ import (
 )
 
 // History finds each life's end, from records that may arrive in any order. It keeps the lives
-// whose end may still change and the newest life of each key, and only for the slots that have
-// seen a change.
+// whose fate or end may still change, and the newest settled life of each key, and those only for
+// the slots that have seen a change.
 type History struct {
 	keys *keyspace.Map
-	// stretches cuts the keyspace at the ends of all kept lives, and lists those that cover the
-	// keys from each cut to the next.
-	stretches btree.Map[string, []*life]
-	byID      map[uint64][]*life
-	// entered marks the slots whose initial regions have been put into stretches.
-	entered bitset
-	changed []*life
-	// acked holds the acknowledged lives that have yet to clear away those they replace.
-	acked []*life
+	// open holds the unsettled lives, and the settled ones that share a key or an ID with them.
+	open map[Name]*life
+	// newest cuts the keyspace into stretches, and gives the newest settled life of each by its start.
+	// That is nil for a slot that has not been entered.
+	newest btree.Map[string, *life]
+	// newestByID holds the last life of each ID that is in newest.
+	newestByID map[uint64]*life
+	entered    bitset
+	// added says that a record has come since the ends were last worked out.
+	added bool
 }
 
 type life struct {
@@ -33,35 +37,61 @@ type life struct {
 	slot         int
 	start, limit string // an empty limit is the end of the keyspace
 	fate, end    Fate
-	// stretches counts those that list the life.
-	stretches int
-	changed   bool
+	// stretches counts those of which the life is the newest.
+	stretches        int
+	changed, settled bool
+}
+
+func (l *life) endsAfter(key string) bool { return l.limit == "" || key < l.limit }
+
+// byAge orders lives so that, of two that share a key or an ID, the later replaces the earlier.
+func byAge(a, b *life) int {
+	return cmp.Or(cmp.Compare(a.name.Epoch.Version, b.name.Epoch.Version),
+		cmp.Compare(a.name.Epoch.ConfVer, b.name.Epoch.ConfVer), cmp.Compare(a.name.Term, b.name.Term))
 }
 
 // NewHistory returns the history of a map whose initial regions are all saved.
 func NewHistory(keys *keyspace.Map) *History {
-	h := &History{keys: keys, byID: map[uint64][]*life{}, entered: newBitset(keys.Regions())}
-	h.stretches.Set("", nil)
+	h := &History{keys: keys, open: map[Name]*life{}, newestByID: map[uint64]*life{}, entered: newBitset(keys.Regions())}
+	h.newest.Set("", nil)
 	return h
 }
 
 // Add takes in a record.
 func (h *History) Add(record *Record) {
-	h.enterSlots(h.keys.Touched(record.Region.Range))
-	name := NameOf(&record.Region)
-	var l *life
-	if i := slices.IndexFunc(h.byID[name.ID], func(l *life) bool { return l.name == name }); i >= 0 {
-		l = h.byID[name.ID][i]
-	} else {
-		l = h.enter(&record.Region, Unborn)
+	r, name := &record.Region, NameOf(&record.Region)
+	if h.open[name] == nil {
+		h.enterSlots(h.keys.Touched(r.Range))
+		if slot, _ := h.keys.InitialSlot(r); slot >= 0 && slot < h.keys.Regions() {
+			h.enterSlots(slot, slot)
+		}
+		l := h.newLife(r, Unborn)
+		h.open[name] = l
+		h.newest.Ascend(h.stretchAt(l.start), func(start string, settled *life) bool {
+			inside := l.endsAfter(start)
+			if inside {
+				h.open[settled.name] = settled
+			}
+			return inside
+		})
+		if settled := h.newestByID[name.ID]; settled != nil {
+			h.open[settled.name] = settled
+		}
 	}
-	if l.fate.Acked == measure.Never && record.Fate.Acked != measure.Never {
-		h.acked = append(h.acked, l)
-	}
+	l := h.open[name]
 	l.fate.Merge(record.Fate)
-	h.touch(l)
-	h.eachStretch(l, func(_ string, lives []*life) { h.meet(l, lives) })
-	h.meet(l, h.byID[name.ID])
+	l.changed, h.added = true, true
+}
+
+func (h *History) newLife(r *region.Region, fate Fate) *life {
+	l := &life{
+		name: NameOf(r), print: Print(r), store: r.Leader, slot: NoSlot,
+		start: string(r.Range.Start), limit: string(r.Range.End), fate: fate, end: Unborn,
+	}
+	if slot, ok := h.keys.InitialSlot(r); ok {
+		l.slot = slot
+	}
+	return l
 }
 
 func (h *History) enterSlots(first, last int) {
@@ -70,163 +100,159 @@ func (h *History) enterSlots(first, last int) {
 		if !h.entered.has(slot) {
 			h.entered.add(slot)
 			h.keys.Fill(&initial, slot)
-			h.enter(&initial, Fate{})
+			h.settle(h.newLife(&initial, Fate{}))
 		}
 	}
 }
 
-func (h *History) enter(r *region.Region, fate Fate) *life {
-	l := &life{
-		name: NameOf(r), print: Print(r), store: r.Leader, slot: NoSlot,
-		start: string(r.Range.Start), limit: string(r.Range.End), fate: fate, end: Unborn,
-	}
-	if slot, ok := h.keys.InitialSlot(r); ok {
-		l.slot = slot
-	}
-	h.byID[r.ID] = append(h.byID[r.ID], l)
-	h.cut(l.start)
-	h.cut(l.limit)
-	h.eachStretch(l, func(start string, lives []*life) {
-		h.stretches.Set(start, append(lives, l))
-		l.stretches++
-	})
-	return l
-}
-
-func (h *History) stretchAt(key string) (start string, lives []*life) {
-	h.stretches.Descend(key, func(foundStart string, found []*life) bool {
-		start, lives = foundStart, found
+// stretchAt returns the start of the stretch that holds key.
+func (h *History) stretchAt(key string) (start string) {
+	h.newest.Descend(key, func(found string, _ *life) bool {
+		start = found
 		return false
 	})
-	return start, lives
+	return start
 }
 
 func (h *History) cut(key string) {
-	if start, lives := h.stretchAt(key); start != key {
-		h.stretches.Set(key, slices.Clone(lives))
-		for _, l := range lives {
-			l.stretches++
-		}
+	if start := h.stretchAt(key); start != key {
+		l, _ := h.newest.Get(start)
+		h.newest.Set(key, l)
+		h.count(l, +1)
 	}
 }
 
-// eachStretch visits the stretches that start inside l's range. The visitor may change the one it is given.
-func (h *History) eachStretch(l *life, visit func(start string, lives []*life)) {
-	type stretch struct {
-		start string
-		lives []*life
+// count notes that a life has gained or lost a stretch.
+func (h *History) count(l *life, change int) {
+	if l == nil {
+		return
 	}
-	found := make([]stretch, 0, 4)
-	h.stretches.Ascend(l.start, func(start string, lives []*life) bool {
-		inside := l.limit == "" || start < l.limit
-		if inside {
-			found = append(found, stretch{start, lives})
-		}
-		return inside
+	l.stretches += change
+	switch last := h.newestByID[l.name.ID]; {
+	case l.stretches == 0 && last == l:
+		delete(h.newestByID, l.name.ID)
+	case change > 0 && (last == nil || byAge(l, last) > 0):
+		h.newestByID[l.name.ID] = l
+	}
+}
+
+// settle makes l the newest life of those of its keys that have no newer one.
+func (h *History) settle(l *life) {
+	l.settled = true
+	h.cut(l.start)
+	h.cut(l.limit)
+	var starts []string
+	h.newest.Ascend(l.start, func(start string, _ *life) bool {
+		starts = append(starts, start)
+		return l.endsAfter(start)
 	})
-	for _, s := range found {
-		visit(s.start, s.lives)
-	}
-}
-
-// meet lets l end those of others that it replaces, and be ended by those that replace it.
-func (h *History) meet(l *life, others []*life) {
-	for _, other := range others {
+	continues := false
+	for _, start := range starts {
+		held, _ := h.newest.Get(start)
 		switch {
-		case l.name.replaces(other.name):
-			if other.end.Merge(l.fate) {
-				h.touch(other)
-			}
-		case other.name.replaces(l.name):
-			l.end.Merge(other.fate)
+		case !l.endsAfter(start) || held != nil && byAge(l, held) <= 0:
+			continues = false
+			continue
+		case continues:
+			h.newest.Delete(start)
+		default:
+			h.newest.Set(start, l)
+			h.count(l, +1)
 		}
+		h.count(held, -1)
+		continues = true
 	}
 }
 
-func (h *History) touch(l *life) {
-	if !l.changed {
-		l.changed = true
-		h.changed = append(h.changed, l)
+// TakeNews works out the ends, and returns what was learnt since the last call. It goes from the
+// newest life to the oldest, so each one's end is the earliest fate seen so far on its keys or ID.
+func (h *History) TakeNews() (news []News) {
+	if !h.added {
+		return nil
 	}
-}
-
-// TakeNews returns what was learnt since the last call.
-func (h *History) TakeNews() []News {
-	news := make([]News, len(h.changed))
-	for i, l := range h.changed {
+	h.added = false
+	lives := slices.SortedFunc(maps.Values(h.open), byAge)
+	onKeys, onID := newFateLine(lives), make(map[uint64]Fate, len(lives))
+	for _, l := range slices.Backward(lives) {
+		ofID, seen := onID[l.name.ID]
+		if !seen {
+			ofID = Unborn
+		}
+		end := onKeys.exchange(l)
+		end.Merge(ofID)
+		ofID.Merge(l.fate)
+		onID[l.name.ID] = ofID
+		if l.end.Merge(end) || l.changed {
+			news = append(news, News{Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.fate.Sent, End: l.end})
+		}
 		l.changed = false
-		news[i] = News{Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.fate.Sent, End: l.end}
 	}
-	h.changed = nil
 	return news
 }
 
-// Forget drops the lives that were replaced before the horizon. The fate of every report sent
-// before then must have been added, so that no later record can make their ends any earlier.
+// Forget settles the lives that were acknowledged before the horizon, and drops those that were
+// replaced by then. The fate of every report sent before then must have been added and its news
+// taken, so that no later record can make their ends any earlier.
 func (h *History) Forget(horizon time.Duration) {
-	h.acked = slices.DeleteFunc(h.acked, func(l *life) bool {
-		if l.fate.Acked >= horizon {
-			return false
+	var settling []*life
+	for name, l := range h.open {
+		acked := l.fate.Acked < horizon
+		if acked && !l.settled {
+			settling = append(settling, l)
 		}
-		h.clearReplaced(l)
-		return true
-	})
+		if l.end.Acked < horizon || acked && l.end.Sent == measure.Never {
+			delete(h.open, name)
+		}
+	}
+	// Oldest first, each one's stretches are soon swept into one by the next.
+	slices.SortFunc(settling, byAge)
+	for _, l := range settling {
+		h.settle(l)
+	}
 }
 
-func (h *History) clearReplaced(l *life) {
-	var previous []*life
-	h.eachStretch(l, func(start string, lives []*life) {
-		lives = slices.DeleteFunc(lives, func(other *life) bool {
-			replaced := l.name.replaces(other.name)
-			if replaced {
-				h.release(other)
-			}
-			return replaced
-		})
-		if previous == nil || !slices.Equal(previous, lives) {
-			h.stretches.Set(start, lives)
-			previous = lives
-			return
-		}
-		h.stretches.Delete(start)
-		for _, other := range lives {
-			h.release(other)
-		}
-	})
-}
-
-func (h *History) release(l *life) {
-	if l.stretches--; l.stretches > 0 {
+// CheckGaps counts a fault for each gap that the map cannot have had. All news must have been
+// taken. Slack is how far two clocks may differ.
+func (h *History) CheckGaps(gaps []Gap, slack time.Duration, sheet *measure.Sheet) {
+	if len(gaps) == 0 {
 		return
 	}
-	id := l.name.ID
-	if h.byID[id] = slices.DeleteFunc(h.byID[id], func(other *life) bool { return other == l }); len(h.byID[id]) == 0 {
-		delete(h.byID, id)
+	slices.SortFunc(gaps, func(a, b Gap) int { return bytes.Compare(a.Key, b.Key) })
+	highest, blamed := make([]uint64, len(gaps)), make([]bool, len(gaps))
+	hold := func(i int, l *life) {
+		highest[i] = max(highest[i], l.name.Epoch.Version)
+		blamed[i] = blamed[i] || contradicts(l, &gaps[i], slack, sheet)
+	}
+	for _, l := range h.open {
+		i, _ := slices.BinarySearchFunc(gaps, []byte(l.start), func(gap Gap, key []byte) int { return bytes.Compare(gap.Key, key) })
+		for ; i < len(gaps) && l.endsAfter(string(gaps[i].Key)); i++ {
+			hold(i, l)
+		}
+	}
+	for i, gap := range gaps {
+		slot := h.keys.SlotOf(gap.Key)
+		h.enterSlots(slot, slot)
+		settled, _ := h.newest.Get(h.stretchAt(string(gap.Key)))
+		if hold(i, settled); !blamed[i] && gap.Floor > highest[i] {
+			sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap of version %d, which it never had", gap.Sent, gap.Key, gap.Floor)
+		}
 	}
 }
 
-// CheckGap counts a fault if the map cannot have had that gap. Slack is how far two clocks may differ.
-func (h *History) CheckGap(gap Gap, slack time.Duration, sheet *measure.Sheet) {
-	slot := h.keys.SlotOf(gap.Key)
-	h.enterSlots(slot, slot)
-	_, lives := h.stretchAt(string(gap.Key))
-	var highest uint64
-	for _, l := range lives {
-		highest = max(highest, l.name.Epoch.Version)
-		switch {
-		case l.fate.Acked >= gap.Sent-slack:
-		case l.name.Epoch.Version > gap.Floor:
-			sheet.Fault(measure.StaleEpochLookups, "at %v, key %.64q was in a gap of version %d, but %v was acknowledged at %v",
-				gap.Sent, gap.Key, gap.Floor, l.name, l.fate.Acked)
-			return
-		case l.end.Sent > gap.Answered+slack:
-			sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap, but nothing had replaced %v", gap.Sent, gap.Key, l.name)
-			return
-		}
+// contradicts counts a fault if a life that covers a gap's key shows the gap to be wrong.
+func contradicts(l *life, gap *Gap, slack time.Duration, sheet *measure.Sheet) bool {
+	switch {
+	case l.fate.Acked >= gap.Sent-slack:
+		return false
+	case l.name.Epoch.Version > gap.Floor:
+		sheet.Fault(measure.StaleEpochLookups, "at %v, key %.64q was in a gap of version %d, but %v was acknowledged at %v",
+			gap.Sent, gap.Key, gap.Floor, l.name, l.fate.Acked)
+	case l.end.Sent > gap.Answered+slack:
+		sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap, but nothing had replaced %v", gap.Sent, gap.Key, l.name)
+	default:
+		return false
 	}
-	if gap.Floor > highest {
-		sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap of version %d, which it never had", gap.Sent, gap.Key, gap.Floor)
-	}
+	return true
 }
 
 type bitset []uint64

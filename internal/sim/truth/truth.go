@@ -11,7 +11,6 @@
 package truth
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -41,15 +40,6 @@ func (n Name) String() string {
 // Hash returns a number that stands for the name.
 func (n Name) Hash() uint64 {
 	return workload.Mix(workload.Mix(workload.Mix(workload.Mix(n.ID)+n.Epoch.Version)+n.Epoch.ConfVer) + n.Term)
-}
-
-// replaces reports whether n is the later of two lives that share an ID or a key.
-func (n Name) replaces(other Name) bool {
-	if n.ID != other.ID {
-		return n.Epoch.Version > other.Epoch.Version
-	}
-	return cmp.Or(cmp.Compare(n.Epoch.Version, other.Epoch.Version),
-		cmp.Compare(n.Epoch.ConfVer, other.Epoch.ConfVer), cmp.Compare(n.Term, other.Term)) > 0
 }
 
 // Print returns a fingerprint of everything about r but its size. The order of peers does not count.
