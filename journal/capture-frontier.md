@@ -44,5 +44,34 @@ loader was built.
 That run held 114 bytes a region with 32-byte keys, the stores' socket buffers included. Idle, with
 600 connections ticking ten times a second, stores and capture together used 0.13 of a core.
 
-Looking up a live change's key costs 1.5 µs at 2 million regions, or 0.3 of a core at 200,000 writes
-a second.
+In the simulator, at 2 million regions with 1,500 subscribers and a load average near 30, a killed
+feed server was current about 4 s after its restart, which misses the aim of 3 s. Inserting the
+ranges is serial, and 70% of it is finding the leaf and the entry. A killed store host's ranges were
+current within 2 s of its restart.
+
+## What `firehose` showed
+
+Runs of 16 to 20 s at 200,000 writes a second, at load averages of 35 to 65.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The capture's lock was held 73% of the time | Looking up each live change's key, 2 µs | A store whose every request is answered, and from which nothing was taken, has all its keys attached, so no lookup is needed. Time applying events fell from 64% to 27% of a core |
+| Resolved lag of 4.9 s in the first window | 3,000 new watches, each queueing for the lock behind 600 streams | Watches are admitted during `Advance`, 5 ms at a time, and show the whole keyspace's timestamp until then. The first 2 s then had 0.43 s |
+| Lag grew to 7.8 s in one run (with 50 ms ticks), while the machine was so short of CPU that heartbeats took 150 ms | Not established, and not reproduced. The suspect is that each stream applied only 4 KiB a turn, which starves a hot store when all are behind | Read buffers grow to 64 KiB under a backlog |
+
+The last change is thinly supported. After a 2 s pause of the feed server, buffers of up to 256 KiB
+moved delivery p99 only from 2.5 s to 2.3 s, and cost 220 MB more; hence the lower limit.
+
+## Idling
+
+The real server idled at 0.28 to 0.35 of a core, well above the benchmark's figure. Three quarters
+of it was Go's scheduler: a host's 75 ticks arrive together and wake every one of 32 threads. With
+`GOMAXPROCS` 8 it is 0.13 and with 4 it is 0.10 (600 stores, 100,000 regions), so `quarry feed`
+uses 8 cores unless told otherwise.
+
+| Tick | Idle, 32 threads | Resolved lag p99, idle | In `firehose`'s calm windows |
+|---|---|---|---|
+| 100 ms | 0.35 core | 121 ms | 233 to 272 ms |
+| 50 ms | 0.46 core | 77 ms | 208 to 215 ms |
+
+100 ms ships: the 40 ms would cost twice the messages, on machines that also carry heartbeats.

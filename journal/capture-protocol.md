@@ -41,6 +41,11 @@ That left one liveness hole. A deposed store that thaws can attach a range it ha
 from the real owner, who does not know. The fix needs no epoch either: a store that had keys taken is
 asked for them again at its next tick, which a deposed store cannot send.
 
+Waiting for that tick was not enough. On two cores, a socket test with quick successive moves and no
+further tick hung in 11 runs of 60: a former owner, heard late, took the range from the current one
+and then left it. The model had hidden this by settling with two ticks. The store is now also asked
+when the taker leaves; the model settles with one tick, and the socket test passed 60 runs of 60.
+
 The map is therefore used to find stores, to cut short a reconnection's backoff, and to route reads
 of older history. It is not used to say which store speaks for a key: the map's watch is not ordered
 with a store's changes, and the store's own stream is.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
+	"runtime"
 
 	"github.com/dustin/go-humanize"
 
@@ -15,6 +17,10 @@ import (
 	"quarry.example/quarry/internal/feed/server"
 	"quarry.example/quarry/internal/security"
 )
+
+// feedCores is how many cores a feed server uses unless GOMAXPROCS is set. Each burst of stores'
+// ticks wakes every idle thread, which on a large machine costs more than the ticks.
+const feedCores = 8
 
 type feedCmd struct {
 	clusterFlags
@@ -40,6 +46,9 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		}
 	} else if host, _, _ := net.SplitHostPort(cmd.Listen); host == "" || net.ParseIP(host).IsUnspecified() {
 		return errors.New("--listen names no one host, so --advertise must say where subscribers reach this server")
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), feedCores))
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
 		stores := server.ConnectStores(c, env.TLS, env.Logger)

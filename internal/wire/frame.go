@@ -89,10 +89,16 @@ func (f Frame) Err() error {
 
 // FrameReader splits a connection's bytes into frames.
 type FrameReader struct {
+	// BacklogBytes is how far the buffer grows for a backlog of small frames, so that a busy
+	// connection gets more done in a turn. By default it grows only for a large frame.
+	BacklogBytes int
+
 	from   io.Reader
 	buf    []byte
 	unread []byte
 	frames []Frame
+	// filled says that the last read used all the room it had, so more is probably waiting.
+	filled bool
 }
 
 // NewFrameReader returns a reader of the frames in from.
@@ -140,6 +146,8 @@ func (r *FrameReader) fill(need int) error {
 	switch {
 	case len(r.unread) == len(r.buf):
 		r.buf = make([]byte, min(need+idleBufferBytes, 8*len(r.buf)))
+	case r.filled && len(r.buf) < r.BacklogBytes:
+		r.buf = make([]byte, min(4*len(r.buf), r.BacklogBytes))
 	case len(r.buf) > keptBufferBytes && len(r.unread) == 0:
 		r.buf = make([]byte, idleBufferBytes)
 	}
@@ -148,7 +156,7 @@ func (r *FrameReader) fill(need int) error {
 		copy(r.buf, r.unread)
 	}
 	n, err := r.from.Read(r.buf[have:])
-	r.unread = r.buf[:have+n]
+	r.unread, r.filled = r.buf[:have+n], have+n == len(r.buf)
 	if n > 0 {
 		return nil
 	}

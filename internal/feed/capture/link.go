@@ -25,6 +25,9 @@ const (
 	maxSilentPings = 15
 	// maxRequestBytes is the most that may wait to be sent to one store. Past it, the link reconnects.
 	maxRequestBytes = 256 << 20
+	// turnBytes is about the most that one stream applies in a hold of the lock. Streams take turns,
+	// so it bounds a hot store's share when all are behind.
+	turnBytes = 64 << 10
 
 	firstRetry, slowestRetry = 20 * time.Millisecond, 500 * time.Millisecond
 )
@@ -116,6 +119,7 @@ func (s *stream) run(ctx context.Context) error {
 
 func (s *stream) read() error {
 	reader := wire.NewFrameReader(s.conn)
+	reader.BacklogBytes = turnBytes
 	var event storewire.Message
 	for {
 		frames, err := reader.Next()
