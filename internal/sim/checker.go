@@ -349,7 +349,9 @@ var errIncomplete = errors.New("a store host is frozen, or a worker is lost")
 // finish makes the last rounds and hands over the results.
 func (c *checker) finish() {
 	c.rounds(settleRounds)
-	c.sleepUntil(c.ctx, c.clock.Now()+longestSample+3*c.slack())
+	var settled time.Duration
+	c.locked(func() { settled = c.clock.Now() + longestSample + 3*c.slack() })
+	c.sleepUntil(c.ctx, settled)
 	c.rounds(2)
 	c.mu.Lock()
 	defer c.mu.Unlock()
