@@ -105,6 +105,18 @@ Answers carry the committed membership and any later ones in the log. A round mu
 all of them. The floor comes from committed voters only, which is safe because a leader takes no
 proposal while a change is pending: whoever holds a later entry knows the change is committed.
 
+That left a hole, found by reading, since the storms never remove below their first size. Of A, B
+and C, a removal of C commits on A and C while B lags. A loses its disk, hears from C that the voters
+are now A and B, and takes its floor from B, which lacks acknowledged writes. One lost disk of three
+erased them, silently; so did two of five. `TestARemovalAndALostDiskCannotEraseACommit` showed it.
+
+Now a round is incomplete while the floor is short of the entry that holds the committed membership.
+Everything before that entry is then covered, and every write after it was committed among the new
+voters. In the story above the cluster stops and names `quarry recover`, since C's folder has it all.
+Refusing when half the disks are damaged would have missed an old copy. Committing a removal only
+with a majority of the remaining voters would avoid the stop too, but changes the library's counting.
+The window closes before `member remove` answers, as the entry after the change commits without C.
+
 ## What the simulation found
 
 | Found by | Bug | Fix |

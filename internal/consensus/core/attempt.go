@@ -128,6 +128,11 @@ func (a *attempt) lacks(self uint64, committed Membership) string {
 				"`quarry member force-recover` accepts the risk and carries on with what is left", m.voters(damaged))
 		}
 	}
+	// A removal may have been committed with the help of the replica that it removed.
+	if a.floor(committed).Compare(committed.Entry) < 0 {
+		return "no voter still holds the last change of membership, or perhaps the writes before it; " +
+			"`quarry recover` founds a cluster on the folder of the replica that was removed, which does"
+	}
 	return ""
 }
 
