@@ -279,8 +279,12 @@ type StatusResponse struct {
 	// On the leader, from each report's arrival to its answer. Sent with slowest_syncs.
 	ReportLatency          []*LatencyBucket `protobuf:"bytes,24,rep,name=report_latency,json=reportLatency,proto3" json:"report_latency,omitempty"`
 	ReportLatencySumMicros uint64           `protobuf:"varint,25,opt,name=report_latency_sum_micros,json=reportLatencySumMicros,proto3" json:"report_latency_sum_micros,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// IDs remembered as having left the map. They accumulate while some key stays unreported.
+	DepartedIds uint64 `protobuf:"varint,26,opt,name=departed_ids,json=departedIds,proto3" json:"departed_ids,omitempty"`
+	// What the region tree and the size index take, most of it outside the Go heap.
+	MapMemoryBytes uint64 `protobuf:"varint,27,opt,name=map_memory_bytes,json=mapMemoryBytes,proto3" json:"map_memory_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -484,6 +488,20 @@ func (x *StatusResponse) GetReportLatency() []*LatencyBucket {
 func (x *StatusResponse) GetReportLatencySumMicros() uint64 {
 	if x != nil {
 		return x.ReportLatencySumMicros
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetDepartedIds() uint64 {
+	if x != nil {
+		return x.DepartedIds
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetMapMemoryBytes() uint64 {
+	if x != nil {
+		return x.MapMemoryBytes
 	}
 	return 0
 }
@@ -1005,7 +1023,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xcb\x06\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x98\a\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1034,7 +1052,9 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\alookups\x18\x16 \x01(\x04R\alookups\x12!\n" +
 	"\fsize_queries\x18\x17 \x01(\x04R\vsizeQueries\x12?\n" +
 	"\x0ereport_latency\x18\x18 \x03(\v2\x18.quarry.v1.LatencyBucketR\rreportLatency\x129\n" +
-	"\x19report_latency_sum_micros\x18\x19 \x01(\x04R\x16reportLatencySumMicros\"+\n" +
+	"\x19report_latency_sum_micros\x18\x19 \x01(\x04R\x16reportLatencySumMicros\x12!\n" +
+	"\fdeparted_ids\x18\x1a \x01(\x04R\vdepartedIds\x12(\n" +
+	"\x10map_memory_bytes\x18\x1b \x01(\x04R\x0emapMemoryBytes\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +

@@ -45,6 +45,7 @@ func TestRoutes(t *testing.T) {
 		{"GET", "/", "", 200, "<title>Quarry</title>"},
 		{"GET", "/overview", "", 200, `"state":"leader"`},
 		{"GET", "/metrics", "", 200, `quarry_report_duration_seconds_bucket{le="0.02"} 0`},
+		{"GET", "/metrics", "", 200, "quarry_departed_ids 0"},
 		{"GET", "/v1/scan?filter.gaps=true", "", 200, `"floor"`},
 		{"POST", "/v1/lookup", `{"queries": [{"key": "YQ=="}]}`, 200, `"gap"`},
 		{"POST", "/v1/lookup", "\ufeff{\"queries\":\r\n[{\"key\": \"YQ==\"}]}", 200, `"gap"`},
@@ -59,6 +60,13 @@ func TestRoutes(t *testing.T) {
 		require.Equal(t, test.status, response.StatusCode, "%s: %s", test.path, body)
 		require.Contains(t, string(body), test.want, test.path)
 	}
+}
+
+func TestMetricsGiveTheMapsMemory(t *testing.T) {
+	response := open(t, "GET", serve(t)+"/metrics", "")
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	require.Regexp(t, `(?m)^quarry_map_memory_bytes [1-9]`, string(body))
 }
 
 func TestTooManyRequestsAreRefusedAndMetricsAreNot(t *testing.T) {

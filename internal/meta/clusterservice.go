@@ -42,6 +42,7 @@ func (s *Server) role() *quarryv1.StatusResponse {
 func (s clusterService) Status(_ context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
 	status, stats := s.role(), s.state.Map.Stats()
 	status.Regions, status.Gaps, status.Stores = stats.Regions, stats.Gaps, uint64(s.state.StoreCount())
+	status.DepartedIds, status.MapMemoryBytes = uint64(stats.DepartedIDs), uint64(stats.MemoryBytes)
 	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)
 	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
 	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.metrics.overloads.Load(), s.metrics.lookups.Load(), s.metrics.sizes.Load()
