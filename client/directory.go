@@ -131,10 +131,15 @@ func (d *directory) suspect(replica target, err error) {
 // pause waits before a retry, longer after more attempts, and then for fresh probes.
 func (d *directory) pause(attempt int) {
 	if attempt > 0 {
-		wait := min(firstPause<<min(attempt, 8), longestPause)
-		time.Sleep(wait/2 + rand.N(wait/2))
+		backOff(attempt, firstPause, longestPause)
 	}
 	<-d.refresh()
+}
+
+// backOff sleeps for half to all of a time that doubles with each attempt.
+func backOff(attempt int, first, longest time.Duration) {
+	wait := min(first<<min(attempt, 8), longest)
+	time.Sleep(wait/2 + rand.N(wait/2))
 }
 
 // refresh starts a round of probes unless one is under way, and returns its end.

@@ -19,6 +19,9 @@ const (
 	// maxFrames is the most messages that a Reporter has unanswered. Later reports wait, and so
 	// share larger messages.
 	maxFrames = 8
+	// A leader that refuses has a quarter of a second's work waiting, or more. Thousands of stores
+	// that came back sooner would only keep it busy refusing.
+	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
 )
 
 // Answer is the outcome of one heartbeat, or of one piece of a split or merge.
@@ -226,12 +229,16 @@ func (r *Reporter) failed(f *frame, err error, sent bool) {
 	r.due = true
 	if !r.recovering {
 		r.recovering = true
-		go r.recover(r.failures - 1)
+		go r.recover(r.failures-1, errors.Is(err, ErrOverloaded))
 	}
 }
 
-func (r *Reporter) recover(attempt int) {
-	for ; r.route.life.Err() == nil; attempt++ {
+// recover waits until sending is worth another try.
+func (r *Reporter) recover(attempt int, overloaded bool) {
+	if overloaded {
+		backOff(attempt, firstOverloadPause, longestOverloadPause)
+	}
+	for ; !overloaded && r.route.life.Err() == nil; attempt++ {
 		r.route.directory.pause(attempt)
 		if _, err := r.route.conn(); err == nil || !retryable(err) {
 			break
