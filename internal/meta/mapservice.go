@@ -47,7 +47,7 @@ func (s mapService) Lookup(ctx context.Context, request *quarryv1.LookupRequest)
 		queries[i] = wire.QueryFromProto(q)
 	}
 	response := new(quarryv1.LookupResponse)
-	return response, s.lookup(queries, new(region.Span), func(span *region.Span) {
+	return response, s.lookup(queries, func(span *region.Span) {
 		found := new(quarryv1.Span)
 		if span != nil {
 			found = wire.SpanToProto(owned(span))

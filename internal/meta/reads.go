@@ -17,7 +17,7 @@ import (
 
 const (
 	// Applying waits for readers, so a hold of the tree's lock covers at most this many.
-	lookupsPerHold, spansPerHold = 32, 128
+	lookupsPerHold, spansPerHold = 64, 128
 	defaultPageSpans             = 1024
 	// A page ends early after this many bytes of keys, or this many spans that a filter dropped.
 	pageBytes, pageSkips = 1 << 20, 1 << 15
@@ -30,7 +30,7 @@ func (s *Server) barrier(ctx context.Context) (position uint64, err error) {
 }
 
 // lookup calls emit for each query in order, with nil if it found nothing.
-func (s *Server) lookup(queries []region.Query, span *region.Span, emit func(*region.Span)) error {
+func (s *Server) lookup(queries []region.Query, emit func(*region.Span)) error {
 	if len(queries) > region.MaxBatch {
 		return refusal.Invalid.Because("%d queries are past the limit of %d", len(queries), region.MaxBatch)
 	}
@@ -43,14 +43,11 @@ func (s *Server) lookup(queries []region.Query, span *region.Span, emit func(*re
 	size := 0
 	for chunk := range slices.Chunk(queries, lookupsPerHold) {
 		s.state.Map.Read(func(r *regionmap.Reader) {
-			for _, q := range chunk {
-				if find(r, q, span) {
+			r.Lookup(chunk, func(span *region.Span) {
+				if emit(span); span != nil {
 					size += spanBytes(span)
-					emit(span)
-				} else {
-					emit(nil)
 				}
-			}
+			})
 		})
 		if size > region.MaxMessageBytes {
 			return refusal.Invalid.Because("the answer is past the limit of %d bytes: send fewer queries at once", region.MaxMessageBytes)
@@ -62,18 +59,6 @@ func (s *Server) lookup(queries []region.Query, span *region.Span, emit func(*re
 // spanBytes is an upper bound on a span's encoded size.
 func spanBytes(span *region.Span) int {
 	return wire.MaxReportBytes(&region.Report{Region: span.Region})
-}
-
-func find(r *regionmap.Reader, q region.Query, span *region.Span) bool {
-	switch q.By {
-	case region.ByID:
-		return r.ByID(q.ID, span)
-	case region.BeforeKey:
-		return r.Previous(q.Key, span)
-	default:
-		r.Locate(q.Key, span)
-		return true
-	}
 }
 
 // scan calls emit for one page of spans, and returns where the next page starts.

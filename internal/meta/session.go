@@ -35,7 +35,6 @@ type session struct {
 
 	out     []byte
 	queries []region.Query
-	span    region.Span
 	page    []byte
 }
 
@@ -163,7 +162,7 @@ func (c *session) lookup(body []byte) (err error) {
 	if c.queries, err = wire.DecodeQueries(c.queries[:0], body); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	return c.server.lookup(c.queries, &c.span, func(span *region.Span) {
+	return c.server.lookup(c.queries, func(span *region.Span) {
 		if span == nil {
 			span = new(region.Span)
 		}

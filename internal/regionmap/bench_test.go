@@ -82,7 +82,8 @@ func BenchmarkMap(b *testing.B) {
 		defer m.Snapshot().Close()
 		m.heartbeats(b, true)
 	})
-	b.Run("Locate", m.locate)
+	b.Run("Locate/1", func(b *testing.B) { m.locate(b, 1) })
+	b.Run("Locate/50", func(b *testing.B) { m.locate(b, 50) })
 	b.Run("ByID", m.byID)
 	b.Run("ScanAll", m.scanAll)
 	b.Run("SizeOfHalf/same", func(b *testing.B) { m.sizeOfHalf(b, 1) })
@@ -142,16 +143,17 @@ func (m *bench) splitAndMerge(b *testing.B) {
 	b.ReportMetric(float64(tree)/float64(b.N), "tree-ns/pair")
 }
 
-func (m *bench) locate(b *testing.B) {
-	keys := make([][]byte, 1<<18)
-	for i := range keys {
-		keys[i] = append(m.grid.Key(m.rng.IntN(m.grid.Regions)), 1)
+func (m *bench) locate(b *testing.B, batch int) {
+	queries := make([]region.Query, 1<<18)
+	for i := range queries {
+		queries[i].Key = append(m.grid.Key(m.rng.IntN(m.grid.Regions)), 1)
 	}
-	var span region.Span
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		m.Read(func(r *Reader) { r.Locate(keys[i%len(keys)], &span) })
+		at := i * batch % (len(queries) - batch)
+		m.Read(func(r *Reader) { r.Lookup(queries[at:at+batch], func(*region.Span) {}) })
 	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batch), "ns/key")
 }
 
 func (m *bench) byID(b *testing.B) {

@@ -36,11 +36,12 @@ type Map struct {
 	changed signal
 	writer  Writer
 	readers sync.Pool
+	turns   chan struct{}
 }
 
 // New returns an empty map at position 0.
 func New(options Options) *Map {
-	m := &Map{tree: regiontree.New()}
+	m := &Map{turns: make(chan struct{}, maxReaders), tree: regiontree.New()}
 	m.index = sizeindex.New(m.hold, cmp.Or(options.Logger, slog.Default()))
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m

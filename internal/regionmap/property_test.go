@@ -52,6 +52,16 @@ func (t *trial) checkLookups() {
 	want, held := t.model.ByID(id)
 	t.real.Read(func(r *Reader) {
 		var span region.Span
+		var queries []region.Query
+		for _, at := range all {
+			queries = append(queries, region.Query{Key: at.Range.Start})
+		}
+		answered := 0
+		r.Lookup(queries, func(found *region.Span) {
+			require.Equal(t, all[answered], *found)
+			answered++
+		})
+		require.Len(t, all, answered)
 		r.Locate(keys.Start, &span)
 		require.Equal(t, all[i], span)
 		if require.Equal(t, i > 0, r.Previous(keys.Start, &span)); i > 0 {

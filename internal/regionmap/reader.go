@@ -14,11 +14,17 @@ type Reader struct {
 	ids  []uint64
 }
 
+// maxReaders is how many calls of Read may hold or await the tree's lock. Applying an entry waits
+// for every reader that was queued behind the one before, so hundreds would starve it.
+const maxReaders = 4
+
 // Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
 // must be divided into holds of a few hundred spans.
 func (m *Map) Read(read func(*Reader)) {
 	r := m.readers.Get().(*Reader)
 	defer m.readers.Put(r)
+	m.turns <- struct{}{}
+	defer func() { <-m.turns }()
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	r.view.Of(m.tree)
@@ -33,6 +39,12 @@ func (r *Reader) Count() uint64 { return r.m.tree.Total().Regions }
 
 // Locate finds the region or gap that holds key.
 func (r *Reader) Locate(key []byte, span *region.Span) { r.view.Locate(key, span) }
+
+// Lookup calls visit with the answer to each query in order, or with nil where there is none. It
+// is faster than asking one by one. visit must not look up other spans.
+func (r *Reader) Lookup(queries []region.Query, visit func(*region.Span)) {
+	r.view.Lookup(queries, &r.span, visit)
+}
 
 // Previous finds the region or gap before the one that holds key, if there is one.
 func (r *Reader) Previous(key []byte, span *region.Span) bool { return r.view.Previous(key, span) }

@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
@@ -19,8 +20,50 @@ func (v *View) Of(t *Tree) { v.tree = t }
 
 // Locate finds the region or gap that holds key.
 func (v *View) Locate(key []byte, span *region.Span) {
-	v.cursor.Floor(v.tree.order, key)
-	v.read(span)
+	v.locateRun([]region.Query{{Key: key}}, span, func(*region.Span) {})
+}
+
+// Lookup calls visit with the answer to each query in order, or with nil where there is none.
+// visit must not use the View.
+func (v *View) Lookup(queries []region.Query, span *region.Span, visit func(*region.Span)) {
+	for len(queries) > 0 {
+		var found bool
+		switch q := queries[0]; q.By {
+		case region.ByID:
+			found = v.ByID(q.ID, span)
+		case region.BeforeKey:
+			found = v.Previous(q.Key, span)
+		default:
+			queries = queries[v.locateRun(queries, span, visit):]
+			continue
+		}
+		if queries = queries[1:]; found {
+			visit(span)
+		} else {
+			visit(nil)
+		}
+	}
+}
+
+// locateRun answers the leading queries by key together, and returns how many those were.
+func (v *View) locateRun(queries []region.Query, span *region.Span, visit func(*region.Span)) (count int) {
+	var keys [keytree.MaxFloors][]byte
+	var spots [keytree.MaxFloors]keytree.Spot
+	for ; count < min(len(queries), len(keys)) && queries[count].By == region.ByKey; count++ {
+		keys[count] = queries[count].Key
+	}
+	v.tree.order.Floors(keys[:count], spots[:count])
+	var loaded uint64
+	for _, spot := range spots[:count] {
+		loaded += v.tree.records.At(spot.Slot).touch()
+	}
+	slab.Keep(loaded)
+	for _, spot := range spots[:count] {
+		v.cursor.Go(v.tree.order, spot)
+		v.read(span)
+		visit(span)
+	}
+	return count
 }
 
 // Previous finds the span before the one that holds key, if there is one.
