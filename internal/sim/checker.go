@@ -22,7 +22,7 @@ const (
 	// A worker that takes longer than lateAfter over a round is named in the report, and one that
 	// takes longer than lostAfter is given up.
 	lateAfter, lostAfter = 3 * time.Second, 90 * time.Second
-	// longestSample is the slowest size answer that can still be sampled. Ledgers keep their reports that long.
+	// longestSample is how old a state a sampled size answer may describe. Ledgers keep their reports that long.
 	longestSample = 300 * time.Millisecond
 	// shortestSilence is the shortest time without an acknowledgement that is worth keeping.
 	shortestSilence = 2 * truth.MarkStep
@@ -52,7 +52,7 @@ type checker struct {
 	clockError        time.Duration
 	samples           []ledger.Sample
 	gaps              []truth.Gap
-	// marks are not yet known to be complete; lastMark is the last one that is.
+	// marks are those past the horizon, and lastMark is the last one before it.
 	marks    []truth.Mark
 	lastMark truth.Mark
 	silences []measure.Period
@@ -223,7 +223,9 @@ func (c *checker) nextBriefing() ledger.Briefing {
 	horizon := c.complete - longestSample
 	c.samples = slices.DeleteFunc(c.samples, func(s ledger.Sample) bool {
 		switch {
-		case s.Sent-b.Slack < c.horizon || c.frozen > 0:
+		case c.frozen > 0:
+		case s.Sent-b.Slack < c.horizon && s.Answer.Position < c.lastMark.Position:
+			// The ledgers have settled reports that this answer may rightly lack.
 		case s.Answered+2*b.Slack < c.complete:
 			b.Samples = append(b.Samples, s)
 		default:
@@ -287,10 +289,10 @@ func (c *checker) syncLoads(ctx context.Context, b *routers.Briefing) error {
 	})
 }
 
-// findSilences goes through the marks that no other can come between any more.
+// findSilences goes through the marks up to the horizon, between which no other can come any more.
 func (c *checker) findSilences() {
 	c.marks = truth.MergeMarks(c.marks)
-	for len(c.marks) > 0 && c.marks[0].At < c.complete-c.slack() {
+	for len(c.marks) > 0 && c.marks[0].At <= c.horizon+truth.MarkStep {
 		if mark := c.marks[0]; mark.At-c.lastMark.At >= shortestSilence {
 			c.silences = append(c.silences, measure.Period{From: c.lastMark.At, To: mark.At})
 		}

@@ -21,8 +21,9 @@ type router struct {
 	entry  *entry
 	client *client.Client
 
-	mu    sync.Mutex
-	fresh notes
+	mu          sync.Mutex
+	fresh       notes
+	lastRegions uint64 // of the last size answer
 	// unchecked holds the calls that have been timed, and wait for the news to catch up with them.
 	unchecked notes
 	spare     notes
@@ -90,12 +91,21 @@ func (r *router) size(keys region.Range, due time.Duration, ended func(error)) {
 			if size.InsideBytes > size.Bytes || size.Regions == 0 && !size.HasGaps {
 				n.wrong = append(n.wrong, fmt.Sprintf("the size of %.64q contradicts itself: %+v", keys, size))
 			}
-			if r.entry.sampler.take(c.ended) {
+			if r.surprising(c, size) && r.entry.surprises.take(c.ended) || r.entry.sampler.take(c.ended) {
 				n.samples = append(n.samples, ledger.Sample{Range: keys, Answer: size, Sent: c.sent, Answered: c.ended})
 			}
 		})
 		ended(err)
 	})
+}
+
+// surprising picks out the size answers most likely to be wrong, which chance would seldom sample:
+// the first after an outage, and one that jumps.
+func (r *router) surprising(c *call, size region.Size) bool {
+	const outage = 100 * time.Millisecond
+	last := r.lastRegions
+	r.lastRegions = size.Regions
+	return c.ended-c.sent > outage || r.entry.Width == nil && max(last, size.Regions)-min(last, size.Regions) > last/100
 }
 
 // scanStretch is how many spans of a scan are noted together.

@@ -57,7 +57,8 @@ type entry struct {
 	index   int
 	share   workload.Share
 	routers []*router
-	sampler sampler
+	// surprises has a budget of its own, so that routine samples cannot crowd them out.
+	sampler, surprises sampler
 }
 
 // Connect makes the routers and opens their connections.
@@ -89,6 +90,7 @@ func Connect(ctx context.Context, config Config) (*Group, error) {
 		}
 		if len(e.routers) > 0 {
 			e.sampler.period = samplePeriod(config.Workload, e)
+			e.surprises.period = e.sampler.period
 			g.entries = append(g.entries, e)
 		}
 	}

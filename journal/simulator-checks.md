@@ -1,0 +1,46 @@
+# Checking every answer without a second map
+
+## The problem
+
+The simulator must say whether each of millions of answers a second was right, with the truth spread over store hosts that may be on 1,000 machines and may be killed. It must not reuse the tree's logic, and it must not cost the replicas their cores. Tenfold is 240 million heartbeats, so nothing may be kept for each one, and nothing may send them all to one place.
+
+## Options
+
+Only the last was built. The others fell to arithmetic, not to measurement.
+
+| Option | Why not |
+|---|---|
+| Log everything, and replay it in position order through a naive map after the run | About 10 GB and minutes at tenfold, through one process. It would also be a second implementation of the rules, likely to repeat a misreading of them. |
+| Check sizes only at a quiesce | An index that is wrong only while it is being updated is the bug most likely to exist. |
+| Each host adds up its own regions at the sample's position | Wrong as it stands: a host cannot know when another host's merge evicted its region. |
+| **Lives and their ends** | Chosen. |
+
+## Lives
+
+A *life* is a region ID at one epoch and term. It has one range and one store, and its heartbeats only change its size. The map holds it from its first saved report until the first saved report of any newer life that shares a key or its ID. That one sentence is the whole model. It has no floors and no evictions, so it has little in common with the tree.
+
+Hosts tell the coordinator only of new lives and when they were first sent and saved: about 1,500 a second at the rated load, against 200,000 heartbeats. The coordinator works out the ends and passes them on. Then
+
+- a lookup is stale if its life's end was acknowledged before it was sent, which needs a fingerprint and two times, and no key;
+- a host can add up its own share of a size at any recent position, from the sizes of settled lives and the last second of reports;
+- an `outdated` verdict is right if a newer report of the life, or its end, had been sent.
+
+A retried or unanswered report may have been saved at a position that nobody was told, so it widens a sum into bounds. In the model test every sum is exact when nothing is retried. The report gives `size_sums_without_doubt`, so that a run whose checks were all loose can be seen.
+
+The stores only append a note for each report and answer. A background pass does the bookkeeping five times a second, so no lock that an acknowledgement needs is held during a scan of the ledger.
+
+## Killing a host without losing its truth
+
+A memory-mapped ledger would survive a kill, but would have to be consistent at every instruction. Instead the coordinator has the ledger block its callers, takes its contents, and only then kills the process. The stores get no warning and finish nothing. The ledger lives on inside the coordinator, and goes on contributing its sizes until the restarted host's higher terms have ended every life in it. A host that dies unannounced cannot be checked, so the run is void and names it.
+
+## What went wrong
+
+**The first way of finding ends was cubic.** It kept, for each stretch of keys, the list of unsettled lives that cover it, and compared each new record with all it met. I had worked through hot merges and guessed that a few hundred overlapping lives were the worst case. A workload of 3,000 ordered splits a second proved otherwise: every life of the tail overlaps all later ones, a slow round makes the next one longer, and the coordinator was still in one round 15 minutes later. It is in commit `cc19164`. Now each round sorts the open lives by age and sweeps from newest to oldest over a segment tree. The same workload passes, and the package's tests, one of which has 30,000 such splits in a single round, take 0.4 s.
+
+**The model test missed forgotten floors at first.** Its held-back reports were released too soon for one to be replaced twice and land in a gap. The check was right and the traffic too mild; holding at least 25 back catches it.
+
+**Feed servers of an earlier run stay listed for 30 s**, so a second run against the same cluster started none and waited for ever. It now asks each whether it is there.
+
+## That the checks can fail
+
+`internal/sim/ledger` runs the ledgers, the history and the view around a naive service, with late, repeated, reordered and retried reports and killed hosts. Sixty seeds of a right service give no fault. Each of ten planted bugs is caught by the count meant for it.
