@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ import (
 const (
 	// readyWait is how long the replicas may take to elect a leader, or to index the initial map.
 	readyWait = 2 * time.Minute
+	// coordinatorProcessors keeps the garbage collector from taking a quarter of a big machine at
+	// once. It must be no fewer than a replica gets, since that is limited by its parent's.
+	coordinatorProcessors = 8
 	// headStart lets every worker hear of the load's start before it comes.
 	headStart = 300 * time.Millisecond
 )
@@ -93,6 +97,7 @@ func newRun(ctx context.Context, config Config) *run {
 // Run runs a workload. An error means that there is no verdict: the run could not be set up, one
 // of its processes crashed, or ctx ended.
 func Run(ctx context.Context, config Config) (*report.Report, error) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), coordinatorProcessors)))
 	r := newRun(ctx, config)
 	defer r.close()
 	gather := r.gatherHere

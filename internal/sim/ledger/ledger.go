@@ -255,6 +255,7 @@ func (l *Ledger) AbandonAll() { l.abandon(func(*report) bool { return true }) }
 
 // Harvest is what a ledger has to tell the coordinator.
 type Harvest struct {
+	// Records are in key order, in which the coordinator takes them in fastest.
 	Records []truth.Record
 	Marks   []truth.Mark
 	Sheet   *measure.Sheet
@@ -278,7 +279,8 @@ func (l *Ledger) Harvest() Harvest {
 	for i := range l.changed {
 		h.Records = append(h.Records, truth.Record{Region: l.Stories[i].Region, Fate: l.Stories[i].Fate})
 	}
-	clear(l.changed)
+	slices.SortFunc(h.Records, func(a, b truth.Record) int { return bytes.Compare(a.Region.Range.Start, b.Region.Range.Start) })
+	l.changed = map[int32]struct{}{}
 	l.marks, h.Sheet = nil, l.sheet.Take()
 	return h
 }

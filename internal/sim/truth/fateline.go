@@ -1,33 +1,58 @@
 package truth
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+)
 
 // fateLine lays fates over ranges of keys, and finds the earliest on any range, each in logarithmic
 // time. It is a segment tree whose leaves are the stretches between the ends of some lives.
 type fateLine struct {
-	cuts []string
+	// ranks holds the leaves at which life i starts and ends, at 2i and 2i+1.
+	ranks  []int32
+	leaves int
 	// over holds the fates laid over all of a node's keys, and within those laid on any of them.
 	over, within []Fate
 }
 
 func newFateLine(lives []*life) *fateLine {
-	cuts := make([]string, 0, 2*len(lives))
-	for _, l := range lives {
-		cuts = append(cuts, l.start, l.limit)
+	// Slots decide most comparisons without a look at the keys, which lie all over memory.
+	type cut struct {
+		slot, index int32
+		key         string
 	}
-	slices.Sort(cuts)
-	cuts = slices.Compact(cuts)
-	nodes := slices.Repeat([]Fate{Unborn}, 2*len(cuts))
-	return &fateLine{cuts: cuts, over: nodes, within: slices.Clone(nodes)}
+	cuts := make([]cut, 0, 2*len(lives))
+	for i, l := range lives {
+		end := cut{l.limitSlot, int32(2*i + 1), l.limit}
+		if l.limit == "" {
+			end.slot = math.MaxInt32
+		}
+		cuts = append(cuts, cut{l.startSlot, int32(2 * i), l.start}, end)
+	}
+	compare := func(a, b cut) int {
+		if a.slot != b.slot {
+			return cmp.Compare(a.slot, b.slot)
+		}
+		return strings.Compare(a.key, b.key)
+	}
+	slices.SortFunc(cuts, compare)
+	f := &fateLine{ranks: make([]int32, len(cuts))}
+	for i, c := range cuts {
+		if i > 0 && compare(cuts[i-1], c) != 0 {
+			f.leaves++
+		}
+		f.ranks[c.index] = int32(f.leaves)
+	}
+	f.over = slices.Repeat([]Fate{Unborn}, 2*f.leaves)
+	f.within = slices.Clone(f.over)
+	return f
 }
 
-// exchange returns the earliest of the fates on a life's keys, and then lays the life's own there.
-func (f *fateLine) exchange(l *life) Fate {
-	first, _ := slices.BinarySearch(f.cuts, l.start)
-	past := len(f.cuts)
-	if l.limit != "" {
-		past, _ = slices.BinarySearch(f.cuts, l.limit)
-	}
+// exchange returns the earliest of the fates on the keys of life i, and then lays another there.
+func (f *fateLine) exchange(i int, fate Fate) Fate {
+	first, past := int(f.ranks[2*i]), int(f.ranks[2*i+1])
 	earliest := Unborn
 	// A node's left child follows it, and its right child follows all that is under the left one.
 	var visit func(node, low, high int)
@@ -37,14 +62,14 @@ func (f *fateLine) exchange(l *life) Fate {
 			return
 		case first <= low && high <= past:
 			earliest.Merge(f.within[node])
-			f.over[node].Merge(l.fate)
+			f.over[node].Merge(fate)
 		default:
 			earliest.Merge(f.over[node])
 			visit(node+1, low, middle)
 			visit(node+2*(middle-low), middle, high)
 		}
-		f.within[node].Merge(l.fate)
+		f.within[node].Merge(fate)
 	}
-	visit(0, 0, len(f.cuts))
+	visit(0, 0, f.leaves)
 	return earliest
 }

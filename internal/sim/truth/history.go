@@ -28,7 +28,8 @@ type History struct {
 	newestByID map[uint64]*life
 	entered    bitset
 	// added says that a record has come since the ends were last worked out.
-	added bool
+	added   bool
+	scratch []byte
 }
 
 type life struct {
@@ -36,7 +37,9 @@ type life struct {
 	print, store uint64
 	slot         int
 	start, limit string // an empty limit is the end of the keyspace
-	fate, end    Fate
+	// startSlot and limitSlot hold those two keys.
+	startSlot, limitSlot int32
+	fate, end            Fate
 	// stretches counts those of which the life is the newest.
 	stretches        int
 	changed, settled bool
@@ -50,6 +53,11 @@ func byAge(a, b *life) int {
 		cmp.Compare(a.name.Epoch.ConfVer, b.name.Epoch.ConfVer), cmp.Compare(a.name.Term, b.name.Term))
 }
 
+// byAgeThenPlace also keeps neighbours together, for the sake of the processor's caches.
+func byAgeThenPlace(a, b *life) int {
+	return cmp.Or(byAge(a, b), cmp.Compare(a.startSlot, b.startSlot))
+}
+
 // NewHistory returns the history of a map whose initial regions are all saved.
 func NewHistory(keys *keyspace.Map) *History {
 	h := &History{keys: keys, open: map[Name]*life{}, newestByID: map[uint64]*life{}, entered: newBitset(keys.Regions())}
@@ -61,11 +69,15 @@ func NewHistory(keys *keyspace.Map) *History {
 func (h *History) Add(record *Record) {
 	r, name := &record.Region, NameOf(&record.Region)
 	if h.open[name] == nil {
-		h.enterSlots(h.keys.Touched(r.Range))
+		first, last := h.keys.Touched(r.Range)
+		l := h.newLife(r, Unborn, first, last)
+		if h.scratch = h.keys.AppendStart(h.scratch[:0], last+1); string(h.scratch) == l.limit {
+			l.limitSlot++
+		}
+		h.enterSlots(first, last)
 		if slot, _ := h.keys.InitialSlot(r); slot >= 0 && slot < h.keys.Regions() {
 			h.enterSlots(slot, slot)
 		}
-		l := h.newLife(r, Unborn)
 		h.open[name] = l
 		h.newest.Ascend(h.stretchAt(l.start), func(start string, settled *life) bool {
 			inside := l.endsAfter(start)
@@ -83,10 +95,11 @@ func (h *History) Add(record *Record) {
 	l.changed, h.added = true, true
 }
 
-func (h *History) newLife(r *region.Region, fate Fate) *life {
+func (h *History) newLife(r *region.Region, fate Fate, startSlot, limitSlot int) *life {
 	l := &life{
 		name: NameOf(r), print: Print(r), store: r.Leader, slot: NoSlot,
-		start: string(r.Range.Start), limit: string(r.Range.End), fate: fate, end: Unborn,
+		start: string(r.Range.Start), limit: string(r.Range.End), startSlot: int32(startSlot), limitSlot: int32(limitSlot),
+		fate: fate, end: Unborn,
 	}
 	if slot, ok := h.keys.InitialSlot(r); ok {
 		l.slot = slot
@@ -100,7 +113,7 @@ func (h *History) enterSlots(first, last int) {
 		if !h.entered.has(slot) {
 			h.entered.add(slot)
 			h.keys.Fill(&initial, slot)
-			h.settle(h.newLife(&initial, Fate{}))
+			h.settle(h.newLife(&initial, Fate{}, slot, slot+1))
 		}
 	}
 }
@@ -171,14 +184,14 @@ func (h *History) TakeNews() (news []News) {
 		return nil
 	}
 	h.added = false
-	lives := slices.SortedFunc(maps.Values(h.open), byAge)
+	lives := slices.SortedFunc(maps.Values(h.open), byAgeThenPlace)
 	onKeys, onID := newFateLine(lives), make(map[uint64]Fate, len(lives))
-	for _, l := range slices.Backward(lives) {
+	for i, l := range slices.Backward(lives) {
 		ofID, seen := onID[l.name.ID]
 		if !seen {
 			ofID = Unborn
 		}
-		end := onKeys.exchange(l)
+		end := onKeys.exchange(i, l.fate)
 		end.Merge(ofID)
 		ofID.Merge(l.fate)
 		onID[l.name.ID] = ofID
@@ -205,7 +218,7 @@ func (h *History) Forget(horizon time.Duration) {
 		}
 	}
 	// Oldest first, each one's stretches are soon swept into one by the next.
-	slices.SortFunc(settling, byAge)
+	slices.SortFunc(settling, byAgeThenPlace)
 	for _, l := range settling {
 		h.settle(l)
 	}
