@@ -80,6 +80,10 @@ kinder than a real engine; it now leaves it half deleted. The last bug only dela
 deposed store stays frozen, which the model's settled states never have. All three now have scenario
 tests.
 
+Its seeds did not replay exactly, as a checksum of every frame showed: a store sent its holds in the
+order of a Go map. They are sorted now, and 1,000 seeds each gave the same bytes twice. Seeds 0 to
+9,999 then passed. It has no clock to skew, and leaves out the capture's sockets and the fan-out.
+
 ## Other systems' bugs
 
 | Reported | Here |

@@ -2,6 +2,7 @@ package storefeed
 
 import (
 	"bytes"
+	"hash/crc32"
 	"slices"
 
 	"quarry.example/quarry/internal/feed/frontier"
@@ -115,6 +116,7 @@ func (l *link) drop() {
 }
 
 func (w *world) decode(frames []byte) (messages []storewire.Message) {
+	w.said = crc32.Update(w.said, crc32.IEEETable, frames)
 	for reader := wire.NewFrameReader(bytes.NewReader(frames)); ; {
 		batch, err := reader.Next()
 		if err != nil {

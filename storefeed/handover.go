@@ -74,12 +74,14 @@ func (s *Store) Release(keys region.Range) Handover {
 	for name, write := range s.open {
 		if keys.Contains([]byte(name.key)) {
 			handover.Open = append(handover.Open, OpenWrite{Txn: name.txn, Key: []byte(name.key), After: write.after})
-			s.forget(name.txn, []byte(name.key))
 		}
 	}
 	slices.SortFunc(handover.Open, func(a, b OpenWrite) int {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.After, b.After), cmp.Compare(a.Txn, b.Txn))
 	})
+	for _, write := range handover.Open {
+		s.forget(write.Txn, write.Key)
+	}
 	for _, session := range s.sessions {
 		session.disturbed = session.disturbed || session.reading.Overlaps(keys)
 	}

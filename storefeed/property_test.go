@@ -13,25 +13,40 @@ import (
 	"quarry.example/quarry/region"
 )
 
-var seeds = flag.Uint64("seeds", 300, "how many seeds TestAnyInterleaving runs")
+var (
+	first = flag.Uint64("first", 0, "the first seed of TestAnyInterleaving")
+	seeds = flag.Uint64("seeds", 300, "how many seeds TestAnyInterleaving runs")
+)
 
 // TestAnyInterleaving takes random steps, and checks every delivery and resolved timestamp against
 // the truth. Now and then it lets the cluster settle, and requires each watch to be exactly as far
 // as its own range allows.
 func TestAnyInterleaving(t *testing.T) {
-	for seed := range *seeds {
+	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newStorm(t, seed)
-			for range 4 {
-				for range 1000 {
-					s.step()
-				}
-				s.settle()
-			}
-			require.NotZero(t, s.lastTxn)
+			runSeed(t, seed)
 		})
 	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(40) {
+		require.Equal(t, runSeed(t, seed), runSeed(t, seed), "seed %d", seed)
+	}
+}
+
+// runSeed returns a checksum of all that stores and feed servers said to each other.
+func runSeed(t *testing.T, seed uint64) uint32 {
+	s := newStorm(t, seed)
+	for range 4 {
+		for range 1000 {
+			s.step()
+		}
+		s.settle()
+	}
+	require.NotZero(t, s.lastTxn)
+	return s.said
 }
 
 type storm struct {

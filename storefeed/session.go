@@ -150,10 +150,8 @@ func (c *session) follow() error {
 		return err
 	}
 	c.following = true
-	for name, write := range s.open {
-		if write.hold != 0 {
-			c.out = storewire.Append(c.out, holdMessage(name, write))
-		}
+	for _, name := range s.openWhere(func(write openWrite) bool { return write.hold != 0 }) {
+		c.out = storewire.Append(c.out, holdMessage(name, s.open[name]))
 	}
 	c.out = storewire.Append(c.out, &storewire.Message{Op: storewire.Tick, Timestamp: s.tick})
 	return nil

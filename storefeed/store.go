@@ -1,8 +1,10 @@
 package storefeed
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -125,12 +127,21 @@ func (s *Store) Tick(now region.Timestamp) {
 		return
 	}
 	s.tick, s.floor = now, max(s.floor, now)
-	for name, write := range s.open {
-		if write.hold == 0 {
-			s.keep(name, write)
-		}
+	for _, name := range s.openWhere(func(write openWrite) bool { return write.hold == 0 }) {
+		s.keep(name, s.open[name])
 	}
 	s.publish(&storewire.Message{Op: storewire.Tick, Timestamp: now})
+}
+
+// openWhere lists some open writes in a fixed order, so that the same calls give the same stream.
+func (s *Store) openWhere(wanted func(openWrite) bool) (names []writeName) {
+	for name, write := range s.open {
+		if wanted(write) {
+			names = append(names, name)
+		}
+	}
+	slices.SortFunc(names, func(a, b writeName) int { return cmp.Or(cmp.Compare(a.txn, b.txn), cmp.Compare(a.key, b.key)) })
+	return names
 }
 
 // Resolved returns a timestamp at or before which nothing more will be committed to keys, such as

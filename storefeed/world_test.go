@@ -40,6 +40,8 @@ type world struct {
 	writes    []*write
 	feeds     []*feed
 	lastTxn   uint64
+	// said is a checksum of every frame sent so far.
+	said uint32
 	// meanwhile runs in the middle of history scans and socket writes.
 	meanwhile func()
 }
