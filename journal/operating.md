@@ -72,3 +72,17 @@ which keeps clusters that run side by side from picking a port whose process is 
   so a lone file with another version is a flipped bit. The test now raises them all, as a newer
   version would, and checks that nothing is changed. It follows that any change of format must raise
   the identity file's version.
+
+## A second look at two corrected tests
+
+Both were changed in af52148, and checked afterwards, apart from that work.
+
+- **A newer format: justified, stricter in two ways and weaker in one.** It now covers `recover` and
+  `restore`, and compares the files' bytes. It no longer requires refusing a folder in which only a
+  snapshot or a log is newer: such a snapshot is taken for damage, dropped, and refilled from peers,
+  as a flipped bit in its version must be. That is safe only while every change of format also raises
+  the identity file's version, a rule that `CONTRIBUTING.md` states and no test enforces.
+- **Waiting for the reason that names `force-recover`: less strict, and restored.** The reason
+  flickered to "waiting for its own disk" at the start of each round, and polling until the right one
+  showed would pass with that. The flicker was fixed in ca1ead8, so after waiting for the reason
+  to appear the test again requires it in a single look, two seconds later.

@@ -70,7 +70,8 @@ backup founds a cluster the same way. `init` refuses if any address already belo
 simulated seconds of faults on one to five voters: delay, loss, repeats, one-way cuts, pauses,
 clock jumps, kills, power loss in mid-write, failing, hung and slow disks, flipped bits, old and
 empty disks, handovers and changes of membership. It then heals a bare majority of recovered
-replicas, or all, and requires progress. The feeds' frontier is not in it.
+replicas, or all, and requires progress. The feeds' frontier has a simulation of its own: see
+`capture-protocol.md`.
 
 The first 10,000 seeds found two stalls (see `recovery.md`) and no wrong answer. After the fixes
 seeds 0 to 19,999 pass; the first 10,000 acknowledge 4.2 million writes and 2.2 million reads under
@@ -91,3 +92,18 @@ To see whether the checks can fail, bugs were planted, and the default 60 seeds 
 The first three are kept in `test/planted/`. Two mistakes were the tests' own: the simulated end of
 a connection could overtake the messages sent on it, and the probing test counted ordinary batches
 as repeats.
+
+### A second look at those two corrections
+
+Each was checked afterwards, apart from the work that made it, by undoing it or the fix it guards.
+
+- **The end of a connection: justified.** The server reports a close from the goroutine that reads
+  that connection, after its last message, so the old order cannot happen on one connection. With
+  the old order only `TestALeaderWhoseDiskFailsStops` fails, on time (320 to 433 ms against 200) and
+  not on an answer: a late message revives the dead leader until the timeout. No limit was changed,
+  and the storms' stragglers still arrive after a close.
+- **The probing test: justified, but it had become less strict.** One seed sends 12 probes and 3
+  ordinary batches, which missed "fewer than 15 in all" with the pacing working. Without the pacing
+  one batch is sent 390 to 409 times, so 12 for each catches it as surely. But nothing bounded the
+  number of different batches any more. It is now at most 4, so the total is bounded again. The later
+  change to the file (200ae67) only added tests after this one, and dropped no assertion.

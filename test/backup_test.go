@@ -105,6 +105,10 @@ func TestForcingAStuckReplicaToRecover(t *testing.T) {
 		code, table, _ := run(t, c.aimed("status")...)
 		return code != 0 && strings.Contains(table, "quarry member force-recover")
 	}, patience, 10*time.Millisecond)
+	// The reason must still stand after recovery has started over.
+	code, table, _ := run(t, c.aimed("status", "--wait=2s")...)
+	require.NotZero(t, code)
+	require.Contains(t, table, "quarry member force-recover")
 
 	fails(t, "--accept-data-loss", "member", "force-recover", c.Replicas[1].Addr)
 	succeeds(t, "member", "force-recover", c.Replicas[1].Addr, "--accept-data-loss")

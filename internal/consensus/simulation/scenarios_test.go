@@ -416,6 +416,7 @@ func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 		w.run(400 * ms)
 		require.Greater(t, w.oracle.reads, reads+300)
 		require.NotEmpty(t, sends)
+		require.LessOrEqual(t, len(sends), 4, "distinct batches")
 		for _, count := range sends {
 			require.LessOrEqual(t, count, 12)
 		}
