@@ -1,0 +1,100 @@
+package independent
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// soundMapRecord is a short history, worked out by hand: a region splits, only its left half is
+// heard of, and its late heartbeat is refused.
+func soundMapRecord() mapRecord {
+	whole := piece{id: 1, to: cells, version: 1, counter: 1, bytes: 10}
+	left := piece{id: 2, to: 3, version: 2, counter: 1, bytes: 4}
+	calls := []call{
+		0:  {kind: reportCall, report: []piece{whole}, saved: []bool{true}, position: 5},
+		1:  {kind: reportCall, report: []piece{left}, saved: []bool{true}, position: 7},
+		2:  {kind: reportCall, report: []piece{whole}, saved: []bool{false}, position: 8},
+		3:  {kind: keyLookup, from: 1, found: left.shown()},
+		4:  {kind: keyLookup, from: 5, found: piece{version: 1}},
+		5:  {kind: idLookup, id: 1},
+		6:  {kind: laneSize, from: 1, to: 5, size: total{bytes: 4, regions: 1, gaps: true}, position: 8},
+		7:  {kind: wideSize, size: total{bytes: 4}, position: 8},
+		8:  {kind: ballastSize, size: total{bytes: 9}, want: total{bytes: 9}},
+		9:  {kind: idCall, first: 1, count: 10},
+		10: {kind: idCall, first: 11, count: 1},
+		11: {kind: stampCall, first: 100, count: 1},
+		12: {kind: stampCall, first: 200, count: 1},
+	}
+	for i := range calls {
+		c := &calls[i]
+		c.lane, c.replica, c.sent, c.back = firstSolo, 1, time.Duration(10*i+1), time.Duration(10*i+5)
+	}
+	return mapRecord{calls: calls, watched: map[uint64]string{2: "left"}, scanned: map[uint64]string{2: "left"}}
+}
+
+func TestDoctoredMapHistoriesAreCaught(t *testing.T) {
+	require.Empty(t, soundMapRecord().check())
+	for _, test := range []struct {
+		name, check string
+		doctor      func(r *mapRecord)
+	}{
+		{"an older epoch", "epoch", func(r *mapRecord) { r.calls[3].found = r.calls[0].report[0].shown() }},
+		{"a lost report", "linearizable", func(r *mapRecord) { r.calls[3].found = piece{} }},
+		{"a late report saved", "linearizable", func(r *mapRecord) { r.calls[2].saved[0] = true }},
+		{"a forgotten floor", "linearizable", func(r *mapRecord) { r.calls[4].found = piece{} }},
+		{"an evicted region found", "linearizable", func(r *mapRecord) { r.calls[5].found = r.calls[0].report[0].shown() }},
+		{"an evicted region counted", "linearizable", func(r *mapRecord) { r.calls[6].size.bytes += 10 }},
+		{"a half-built index", "linearizable", func(r *mapRecord) { r.calls[6].size = total{gaps: true} }},
+		{"an ID given twice", "linearizable", func(r *mapRecord) { r.calls[10].first = 10 }},
+		{"a timestamp that goes back", "linearizable", func(r *mapRecord) { r.calls[12].first = 99 }},
+		{"a size older than its query", "position", func(r *mapRecord) { r.calls[6].position = 7 }},
+		{"a size from another position", "wide size", func(r *mapRecord) { r.calls[7].size.bytes = 10 }},
+		{"a lost heartbeat", "ballast", func(r *mapRecord) { r.calls[8].size.bytes-- }},
+		{"a write to a minority", "minority", func(r *mapRecord) { r.minorities = []minority{{1, 10, 20}} }},
+		{"a missed removal", "watch", func(r *mapRecord) { r.watched[1] = "whole" }},
+	} {
+		record := soundMapRecord()
+		test.doctor(&record)
+		require.Contains(t, record.check(), test.check, test.name)
+	}
+}
+
+func soundFeedRecord() feedRecord {
+	a1, b, a2, late := change{"a", 10, 1}, change{"b", 20, 2}, change{"a", 30, 0}, change{"b", 35, 3}
+	return feedRecord{
+		end:    40,
+		writes: []write{{a1, 1, 2}, {b, 3, 4}, {a2, 5, 6}, {change{"b", 0, 3}, 7, 8}},
+		feeds: []feed{
+			{after: 5, deliveries: []delivery{{[]change{b, a1, a2, a1}, 20}, {[]change{a2, late}, 40}}},
+			{after: 20, contents: true, deliveries: []delivery{{[]change{a1, b}, 20}, {[]change{a2, late}, 40}}},
+		},
+	}
+}
+
+func TestDoctoredFeedHistoriesAreCaught(t *testing.T) {
+	require.Empty(t, soundFeedRecord().check())
+	for _, test := range []struct {
+		name, check string
+		doctor      func(r *feedRecord, first []delivery)
+	}{
+		{"a lost write", "complete", func(_ *feedRecord, d []delivery) { d[0].changes = d[0].changes[1:] }},
+		{"a write that only another got", "complete", func(_ *feedRecord, d []delivery) { d[1].changes = nil }},
+		{"a key out of order", "key order", func(_ *feedRecord, d []delivery) { d[0].changes = d[0].changes[2:] }},
+		{"a repeat after resolved", "resolved", func(_ *feedRecord, d []delivery) { d[0].resolved = 30 }},
+		{"resolved goes back", "resolved", func(_ *feedRecord, d []delivery) { d[1].resolved = 15 }},
+		{"a change at the start", "resolved", func(r *feedRecord, _ []delivery) { r.feeds[0].after = 10 }},
+		{"a changed repeat", "invented", func(_ *feedRecord, d []delivery) { d[0].changes[3].value = 9 }},
+		{"a key outside", "range", func(r *feedRecord, _ []delivery) { r.feeds[0].keys.Start = []byte("b") }},
+		{"a repeat not dropped", "repeat", func(r *feedRecord, _ []delivery) { r.feeds[0].deduplicate = true }},
+		{"a feed held up", "stalled", func(r *feedRecord, _ []delivery) { r.end++ }},
+		{"contents out of order", "contents", func(r *feedRecord, _ []delivery) { slices.Reverse(r.feeds[1].deliveries[0].changes) }},
+		{"a commit in the past", "commit order", func(r *feedRecord, _ []delivery) { r.writes[0].sent, r.writes[0].back = 9, 10 }},
+	} {
+		record := soundFeedRecord()
+		test.doctor(&record, record.feeds[0].deliveries)
+		require.Contains(t, record.check(), test.check, test.name)
+	}
+}
