@@ -262,6 +262,7 @@ func (d *directory) publish() {
 	v := &view{clusterID: d.clusterID, trouble: d.mixed}
 	var troubles []error
 	var term uint64
+	var prompt []target
 	for _, m := range d.members {
 		replica := target{address: m.address, id: m.status.GetId(), clusterID: d.clusterID}
 		switch {
@@ -269,11 +270,18 @@ func (d *directory) publish() {
 			troubles = append(troubles, m.trouble)
 		case d.mixed != nil || slices.ContainsFunc(v.readers, func(t target) bool { return t.id == replica.id }):
 		default:
-			v.readers = append(v.readers, replica)
+			if v.readers = append(v.readers, replica); !m.status.GetBehind() {
+				prompt = append(prompt, replica)
+			}
 			if m.status.GetLeader() == replica.id && m.status.GetTerm() >= term {
 				v.leaders, term = []target{replica}, m.status.GetTerm()
 			}
 		}
+	}
+	someBehind := len(prompt) < len(v.readers)
+	// If most are slow the cause is load, and crowding onto the rest would only spread it.
+	if 2*len(prompt) >= len(v.readers) {
+		v.readers = prompt
 	}
 	// The leader's cores are for heartbeats, as long as two others can share the reads.
 	if len(v.leaders) > 0 && len(v.readers) > 2 {
@@ -283,7 +291,7 @@ func (d *directory) publish() {
 		v.trouble = summarize(troubles, len(v.readers) > 0)
 	}
 	v.expires = time.Now().Add(healthyViewLife)
-	if len(troubles) > 0 {
+	if len(troubles) > 0 || someBehind {
 		v.expires = time.Now().Add(troubledViewLife)
 	}
 	d.view.Store(v)

@@ -255,7 +255,9 @@ type StatusResponse struct {
 	// What the replica is doing, in a word or two.
 	Phase string `protobuf:"bytes,6,opt,name=phase,proto3" json:"phase,omitempty"`
 	// If it is not serving: why, and what an operator can do.
-	Reason  string    `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Reads here are slow for now, as while it catches up. Prefer a replica that is not behind.
+	Behind  bool      `protobuf:"varint,28,opt,name=behind,proto3" json:"behind,omitempty"`
 	Members []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	Commit  uint64    `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	Applied uint64    `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -364,6 +366,13 @@ func (x *StatusResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 func (x *StatusResponse) GetMembers() []*Member {
@@ -1023,7 +1032,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\x98\a\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xb0\a\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1032,7 +1041,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
 	"\aserving\x18\x05 \x01(\bR\aserving\x12\x14\n" +
 	"\x05phase\x18\x06 \x01(\tR\x05phase\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\x12+\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
+	"\x06behind\x18\x1c \x01(\bR\x06behind\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +

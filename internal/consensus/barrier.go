@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// round is one request for a read index, shared by all who were waiting when
+// Round is one request for a read index, shared by all who were waiting when
 // it began.
-type round struct {
+type Round struct {
 	wanted atomic.Bool
 	done   chan struct{}
 	index  uint64
 	err    error
 }
 
-func newRound() *round { return &round{done: make(chan struct{})} }
+func newRound() *Round { return &Round{done: make(chan struct{})} }
 
-func (r *round) finish(index uint64, err error) {
+func (r *Round) finish(index uint64, err error) {
 	r.index, r.err = index, err
 	close(r.done)
 }
@@ -27,13 +27,31 @@ func (r *round) finish(index uint64, err error) {
 // allocates nothing. It fails with ErrNotReady or ErrUnavailable in well under
 // a second, so ctx needs no deadline.
 func (n *Node) Barrier(ctx context.Context) (index uint64, err error) {
+	return n.NextRound().Wait(ctx)
+}
+
+// notReady is the round of a replica that does not serve.
+var notReady = func() *Round {
+	r := newRound()
+	r.finish(0, ErrNotReady)
+	return r
+}()
+
+// NextRound is the first half of Barrier, and never blocks. Callers that get
+// the same Round may share one Wait.
+func (n *Node) NextRound() *Round {
 	if n.Phase() != Serving {
-		return 0, ErrNotReady
+		return notReady
 	}
 	r := n.nextRound.Load()
 	if !r.wanted.Load() && !r.wanted.Swap(true) {
 		n.read.send()
 	}
+	return r
+}
+
+// Wait is the second half of Barrier.
+func (r *Round) Wait(ctx context.Context) (index uint64, err error) {
 	select {
 	case <-r.done:
 		return r.index, r.err

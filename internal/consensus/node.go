@@ -46,7 +46,7 @@ type Node struct {
 	gate      atomic.Int32 // the core.Gate
 	waiting   atomic.Bool  // the application may have something to propose
 	propose   signal
-	nextRound atomic.Pointer[round]
+	nextRound atomic.Pointer[Round]
 	read      signal
 }
 

@@ -8,14 +8,14 @@ import (
 	"quarry.example/quarry/internal/wire"
 )
 
-// maxUnanswered is how many of a connection's writes may await their answer, or the client's
+// maxUnanswered is how many of a connection's writes and small lookups may await their answer, or the client's
 // reading it. Past that the connection is not read.
 const maxUnanswered = 64
 
-// outbox writes the answers to one connection's writes, so that a slow client never holds up the
-// applying goroutine.
+// outbox writes answers to one connection, so that a slow client never holds up the goroutine that
+// made them.
 type outbox struct {
-	// slots holds a token for each write whose answer has not been written to the socket.
+	// slots holds a token for each request whose answer has not been written to the socket.
 	slots chan struct{}
 	wake  chan struct{}
 

@@ -12,10 +12,8 @@ import (
 	"net"
 	"strconv"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -51,12 +49,15 @@ type Server struct {
 	state     *state.Machine
 	proposals *proposals
 	metrics   metrics
+	lookups   lookupRounds
+	pulse     pulse
 }
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger)}
 	s.proposals = &proposals{state: s.state, metrics: &s.metrics}
+	s.lookups.server = s
 	var err error
 	s.port, err = port.Listen(config.Listen, config.TLS,
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -116,7 +117,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stopServing()
 	running.Go(func() { s.port.Serve(serving) })
 	running.Go(func() { s.state.Map.Run(serving) })
-	running.Go(func() { s.reportHealth(serving) })
+	running.Go(func() { s.takePulse(serving) })
 
 	var fatal error
 	ctx, stop := context.WithCancel(ctx)
@@ -127,22 +128,6 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	err := s.node.Run(ctx)
 	return errors.Join(fatal, err)
-}
-
-func (s *Server) reportHealth(ctx context.Context) {
-	const every = 100 * time.Millisecond
-	for tick := time.Tick(every); ; {
-		health := healthpb.HealthCheckResponse_NOT_SERVING
-		if leader, _, _ := s.node.Leader(); leader != 0 && s.node.Phase() == consensus.Serving {
-			health = healthpb.HealthCheckResponse_SERVING
-		}
-		s.port.Health.SetServingStatus("", health)
-		select {
-		case <-tick:
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 // checkCaller refuses a gRPC call that names another cluster.

@@ -17,8 +17,8 @@ import (
 // flushBytes is how many bytes of answers to reads are gathered before they are written.
 const flushBytes = 64 << 10
 
-// session serves one framed connection. Reads are answered by the goroutine that reads the
-// socket; the answers to writes come from the applying goroutine, by way of the outbox.
+// session serves one framed connection. Writes and small lookups are answered from other
+// goroutines, by way of the outbox, and the rest by the goroutine that reads the socket.
 type session struct {
 	server    *Server
 	conn      net.Conn
@@ -88,6 +88,7 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) {
 	case err != nil:
 	case frame.Op == wire.OpReport || frame.Op == wire.OpIDs || frame.Op == wire.OpTimestamps:
 		err = c.write(ctx, frame)
+	case frame.Op == wire.OpLookup && c.joinRound(ctx, frame):
 	default:
 		start := len(c.out)
 		c.out = wire.BeginFrame(c.out, frame.ID, wire.OpDone)
@@ -112,12 +113,35 @@ func (c *session) admit(op wire.Op) error {
 	return c.server.checkCluster(c.clusterID)
 }
 
-func (c *session) write(ctx context.Context, frame wire.Frame) error {
+// slots returns the outbox's tokens, starting it on first use.
+func (c *session) slots(ctx context.Context) chan<- struct{} {
 	if c.outbox == nil {
 		c.outbox = newOutbox(ctx, c.conn)
 	}
+	return c.outbox.slots
+}
+
+// joinRound leaves a small lookup to the next round, and reports whether it did. A client with many
+// under way is better served here, where all that it has sent share one barrier and one write.
+func (c *session) joinRound(ctx context.Context, frame wire.Frame) (joined bool) {
+	if c.passed {
+		return false
+	}
+	if c.queries, joined = smallLookup(c.queries[:0], frame.Body); !joined {
+		return false
+	}
 	select {
-	case c.outbox.slots <- struct{}{}:
+	case c.slots(ctx) <- struct{}{}:
+		c.server.lookups.add(c.queries, c.outbox, frame.ID)
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *session) write(ctx context.Context, frame wire.Frame) error {
+	select {
+	case c.slots(ctx) <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -162,12 +186,7 @@ func (c *session) lookup(body []byte) (err error) {
 	if c.queries, err = wire.DecodeQueries(c.queries[:0], body); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	return c.server.lookup(c.queries, func(span *region.Span) {
-		if span == nil {
-			span = new(region.Span)
-		}
-		c.out = wire.AppendSpan(c.out, span)
-	})
+	return c.server.lookup(c.queries, func(span *region.Span) { c.out = appendFound(c.out, span) })
 }
 
 func (c *session) scan(body []byte) error {

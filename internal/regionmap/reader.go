@@ -16,7 +16,7 @@ type Reader struct {
 
 // maxReaders is how many calls of Read may hold or await the tree's lock. Applying an entry waits
 // for every reader that was queued behind the one before, so hundreds would starve it.
-const maxReaders = 4
+const maxReaders = 6
 
 // Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
 // must be divided into holds of a few hundred spans.

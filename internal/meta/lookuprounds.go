@@ -1,0 +1,116 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"quarry.example/quarry/internal/consensus"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// A lookup joins a round only if it is this small. Its connection handles a larger one, so that it
+// keeps no other client waiting.
+const roundQueries, roundBytes = 128, 16 << 10
+
+// lookupRounds answers small lookups together, with one goroutine for each round of the barrier.
+// Their connections go on reading meanwhile, so a lookup never waits for the round before its own.
+type lookupRounds struct {
+	server *Server
+
+	mu   sync.Mutex
+	open *lookupRound
+}
+
+type lookupRound struct {
+	barrier *consensus.Round
+	// queries holds the queries of every request, in order.
+	queries  []region.Query
+	requests []lookupRequest
+	// answers holds encoded spans, and ends where each stops.
+	answers []byte
+	ends    []int
+}
+
+type lookupRequest struct {
+	replier replier
+	ticket  uint32
+	queries int
+}
+
+// smallLookup returns the queries of a valid lookup that may join a round, in memory of their own.
+func smallLookup(buffer []region.Query, body []byte) (queries []region.Query, ok bool) {
+	if len(body) > roundBytes {
+		return buffer, false
+	}
+	queries, err := wire.DecodeQueries(buffer, bytes.Clone(body))
+	return queries, err == nil && len(queries) <= roundQueries && validateQueries(queries) == nil
+}
+
+// add answers a lookup once the barrier's next round has passed. It keeps the queries' keys.
+func (l *lookupRounds) add(queries []region.Query, to replier, ticket uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if barrier := l.server.node.NextRound(); l.open == nil || l.open.barrier != barrier {
+		l.open = lookupRoundPool.Get().(*lookupRound)
+		l.open.barrier = barrier
+		go l.answer(l.open)
+	}
+	l.open.queries = append(l.open.queries, queries...)
+	l.open.requests = append(l.open.requests, lookupRequest{replier: to, ticket: ticket, queries: len(queries)})
+}
+
+var lookupRoundPool = sync.Pool{New: func() any { return new(lookupRound) }}
+
+func (l *lookupRounds) answer(round *lookupRound) {
+	_, err := round.barrier.Wait(context.Background())
+	l.mu.Lock()
+	if l.open == round {
+		l.open = nil
+	}
+	l.mu.Unlock()
+
+	queries, requests := round.queries, round.requests
+	for err == nil && len(requests) > 0 {
+		count, size := 0, 0
+		for ; count < len(requests) && size < lookupsPerHold; count++ {
+			size += requests[count].queries
+		}
+		l.answerSome(round, queries[:size], requests[:count])
+		queries, requests = queries[size:], requests[count:]
+	}
+	for _, request := range requests {
+		request.replier.reply(request.ticket, nil, err)
+	}
+	clear(round.queries)
+	clear(round.requests)
+	round.queries, round.requests, round.answers = round.queries[:0], round.requests[:0], wire.Recycle(round.answers)
+	lookupRoundPool.Put(round)
+}
+
+// answerSome looks up several requests' queries in one go, and replies once the tree is unlocked.
+func (l *lookupRounds) answerSome(round *lookupRound, queries []region.Query, requests []lookupRequest) {
+	round.answers, round.ends = round.answers[:0], append(round.ends[:0], 0)
+	err := l.server.lookup(queries, func(span *region.Span) {
+		round.answers = appendFound(round.answers, span)
+		round.ends = append(round.ends, len(round.answers))
+	})
+	ends := round.ends
+	for _, request := range requests {
+		if err != nil {
+			request.replier.reply(request.ticket, nil, err)
+			continue
+		}
+		request.replier.reply(request.ticket, round.answers[ends[0]:ends[request.queries]], nil)
+		ends = ends[request.queries:]
+	}
+}
+
+// appendFound appends one answer of a framed lookup.
+func appendFound(buf []byte, span *region.Span) []byte {
+	if span == nil {
+		span = new(region.Span)
+	}
+	return wire.AppendSpan(buf, span)
+}

@@ -1,0 +1,56 @@
+package meta
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"quarry.example/quarry/region"
+)
+
+const (
+	pulseEvery = 50 * time.Millisecond
+	// A replica is prompt once promptPulses trial reads in a row have each taken under promptRead,
+	// and for promptFor after the last of them began.
+	promptPulses          = 4
+	promptRead, promptFor = 40 * time.Millisecond, 200 * time.Millisecond
+)
+
+// pulse knows whether reads here are quick. A replica that was frozen or cut off serves again at
+// once, but keeps each read waiting until it has caught up, so clients prefer the others meanwhile.
+type pulse struct {
+	promptUntil atomic.Pointer[time.Time]
+}
+
+func (p *pulse) behind() bool {
+	until := p.promptUntil.Load()
+	return until == nil || time.Until(*until) < 0
+}
+
+// takePulse makes trial reads until ctx ends, and answers gRPC health checks from them too.
+func (s *Server) takePulse(ctx context.Context) {
+	prompt := 0
+	for tick := time.Tick(pulseEvery); ; {
+		began := time.Now()
+		position, err := s.barrier(ctx)
+		health := healthpb.HealthCheckResponse_NOT_SERVING
+		if err == nil {
+			health = healthpb.HealthCheckResponse_SERVING
+			_, err = s.state.Map.Size(ctx, position, region.Range{})
+		}
+		s.port.Health.SetServingStatus("", health)
+		if prompt++; err != nil || time.Since(began) > promptRead || s.pulse.behind() && prompt > promptPulses {
+			prompt = 0
+		}
+		if prompt >= promptPulses {
+			s.pulse.promptUntil.Store(new(began.Add(promptFor)))
+		}
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
