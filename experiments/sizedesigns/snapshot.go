@@ -55,6 +55,9 @@ func (s *snapshotScan) load(fill func(*regiontree.Tree)) {
 		fill(t)
 		s.position = t.Position()
 	})
+	for _, x := range s.batch.Sizes {
+		s.spans.Set(s.starts[x.Slot], sized{x.Slot, regiontree.Region, x.Bytes, x.Keys})
+	}
 	for _, x := range s.batch.Extents {
 		for int(x.Slot) >= len(s.starts) {
 			s.starts = append(s.starts, "")

@@ -1,6 +1,6 @@
 package keytree
 
-import "quarry.example/quarry/internal/slab"
+import "slices"
 
 // Total returns the weight of every slot together.
 func (t *Tree) Total() Weight { return t.total }
@@ -18,18 +18,38 @@ func (t *Tree) Reweigh(id Leaf, delta Weight) {
 	t.total = t.total.Plus(delta)
 }
 
-// Warm loads what Reweigh will change for each of the leaves, so that the cache misses overlap.
-func (t *Tree) Warm(leaves []Leaf) {
-	var loaded uint64
-	for _, id := range leaves {
-		loaded += uint64(t.leaf(id).count)
+// Growth is a change in the bytes and keys of a leaf's slots.
+type Growth struct {
+	Bytes, Keys uint64
+	Leaf        Leaf
+}
+
+// growGroup is how many growths climb the tree together.
+const growGroup = 128
+
+// Grow is Reweigh for many leaves. It takes a level at a time, so that the cache misses overlap.
+func (t *Tree) Grow(growths []Growth) {
+	for group := range slices.Chunk(growths, growGroup) {
+		var all [growGroup]link
+		links := all[:len(group)]
+		for i := range links {
+			links[i] = t.leaf(group[i].Leaf).link
+		}
+		// Every leaf is at the same depth.
+		for links[0].parent != 0 {
+			for i, at := range links {
+				b := t.branches.At(at.parent)
+				weight := &b.weights[at.at]
+				weight.Bytes += group[i].Bytes
+				weight.Keys += group[i].Keys
+				links[i] = b.link
+			}
+		}
+		for i := range group {
+			t.total.Bytes += group[i].Bytes
+			t.total.Keys += group[i].Keys
+		}
 	}
-	for _, id := range leaves {
-		at := t.leaf(id).link
-		b := t.branches.At(at.parent)
-		loaded += uint64(b.count) + b.weights[at.at].Bytes + b.weights[at.at].Gaps
-	}
-	slab.Keep(loaded)
 }
 
 // Rank finds the last key that is not above key, which must exist. It returns that key's slot,

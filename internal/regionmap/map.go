@@ -65,6 +65,12 @@ func (w *Writer) Heartbeats(reports []region.Report, verdicts []region.Verdict) 
 	w.tree.Heartbeats(reports, verdicts)
 }
 
+// Hinted is Heartbeats, with less to do under the lock: hints are what Reader.Guess gave for the
+// reports, at any earlier position.
+func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
+	w.tree.Hinted(reports, hints, verdicts)
+}
+
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.
 func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 	w.tree.Pieces(pieces, verdicts)

@@ -57,3 +57,8 @@ func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id
 func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
 	r.view.Scan(keys, &r.span, visit)
 }
+
+// Guess fills in a hint for each report, for Writer.Hinted.
+func (r *Reader) Guess(reports []region.Report, hints []regiontree.Hint) {
+	r.m.tree.Guess(reports, hints)
+}

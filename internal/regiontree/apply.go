@@ -3,47 +3,58 @@ package regiontree
 import (
 	"slices"
 
-	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
 // warmGroup is how many heartbeats have their memory fetched together.
 const warmGroup = 64
 
+// Hint is a guess at the slot of a report's region. A wrong one costs only time.
+type Hint = uint32
+
 // Heartbeats judges and applies independent reports in order, and fills in their verdicts.
 func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
-	var guesses [warmGroup]uint32
-	for len(reports) > 0 {
-		group := reports[:min(len(reports), warmGroup)]
-		t.guessSlots(group, &guesses)
-		for i := range group {
-			own := guesses[i]
-			if t.records.At(own).id != group[i].ID {
-				own = t.ids.find(group[i].ID)
-			}
-			verdicts[i] = t.apply(&group[i], own)
-		}
-		reports, verdicts = reports[len(group):], verdicts[len(group):]
+	var hints [warmGroup]Hint
+	for group := range slices.Chunk(reports, warmGroup) {
+		t.Guess(group, hints[:])
+		t.Hinted(group, hints[:], verdicts)
+		verdicts = verdicts[len(group):]
 	}
 }
 
-// guessSlots finds the likely slot of each report and loads its record. A heartbeat is two
-// dependent cache misses and little else; taking each step for the whole group overlaps them.
-func (t *Tree) guessSlots(group []region.Report, guesses *[warmGroup]uint32) {
-	var loaded uint64
-	var all [warmGroup]uint32
-	hashes := all[:len(group)]
-	for i := range hashes {
-		hashes[i] = t.ids.hash(group[i].ID)
+// Guess fills in a hint for each report. It counts as a read. A heartbeat is two dependent cache
+// misses and little else, and this is the first; taking each for a whole group overlaps them.
+func (t *Tree) Guess(reports []region.Report, hints []Hint) {
+	for group := range slices.Chunk(reports, warmGroup) {
+		var all [warmGroup]uint32
+		hashes := all[:len(group)]
+		for i := range hashes {
+			hashes[i] = t.ids.hash(group[i].ID)
+		}
+		t.ids.warm(hashes)
+		for i, hash := range hashes {
+			hints[i] = t.ids.guess(hash)
+		}
+		hints = hints[len(group):]
 	}
-	t.ids.warm(hashes)
-	for i, hash := range hashes {
-		guesses[i] = t.ids.guess(hash)
+}
+
+// Hinted is Heartbeats with a hint for each report, which it may overwrite.
+func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
+	for start := 0; start < len(reports); start += warmGroup {
+		slots := hints[start:min(start+warmGroup, len(reports))]
+		for i := range slots {
+			slots[i] = min(slots[i], t.records.Len()-1)
+		}
+		t.warmSlots(slots)
+		for i, own := range slots {
+			r := &reports[start+i]
+			if t.records.At(own).id != r.ID {
+				own = t.ids.find(r.ID)
+			}
+			verdicts[start+i] = t.apply(r, own)
+		}
 	}
-	for _, slot := range guesses[:len(group)] {
-		loaded += t.records.At(slot).touch()
-	}
-	slab.Keep(loaded)
 }
 
 // Pieces judges and applies the regions that result from one split or merge, and fills in their
@@ -95,7 +106,7 @@ func (t *Tree) route(r *region.Report, slot uint32, held *record) {
 	}
 	held.version, held.confVer, held.term = r.Epoch.Version, r.Epoch.ConfVer, r.Term
 	held.leader = uint8(t.peers.IndexOf(held.peers, r.Leader))
-	t.markDirty(slot, held, dirtListed)
+	t.markDirty(slot, held, dirtRouted)
 	t.rerouted = append(t.rerouted, r.ID)
 }
 
@@ -104,7 +115,7 @@ func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
 		t.total.Bytes += bytes - held.bytes
 		t.total.Keys += keys - held.keys
 		held.bytes, held.keys = bytes, keys
-		t.markDirty(slot, held, dirtListed)
+		t.markDirty(slot, held, dirtResized)
 	}
 }
 
@@ -112,7 +123,7 @@ func (t *Tree) hear(r *region.Report, held *record) {
 	if !t.isFresh(held) {
 		t.memory.reported++
 	}
-	held.counter, held.heard = r.Counter, heardAt(t.now, t.memory.round)
+	held.counter, held.heard = r.Counter, t.stamp
 }
 
 // isFresh reports whether a span's keys have been reported in this round.
@@ -173,7 +184,7 @@ func (t *Tree) vacate(slot uint32) {
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
 	*held = record{version: held.version, heard: heardAt(0, held.heard.round()), leaf: held.leaf, fate: held.fate, dirt: held.dirt}
-	t.markDirty(slot, held, dirtListed)
+	t.markDirty(slot, held, dirtRouted)
 }
 
 // addGap starts a gap at a key where no span starts.
@@ -182,7 +193,7 @@ func (t *Tree) addGap(start []byte, floor uint64, round bool) uint32 {
 	*gap = record{version: floor, heard: heardAt(0, round), dirt: gap.dirt}
 	t.count(gap)
 	t.order.Insert(start, slot)
-	t.markDirty(slot, gap, dirtListed|dirtMoved)
+	t.markDirty(slot, gap, dirtMoved)
 	if t.capture != nil {
 		gap.fate = t.capture.done
 	}
@@ -209,7 +220,7 @@ func (t *Tree) dropGap(slot uint32) {
 	}
 	t.order.Remove(gap.leaf, slot)
 	*gap = record{dirt: gap.dirt}
-	t.markDirty(slot, gap, dirtListed|dirtMoved)
+	t.markDirty(slot, gap, dirtMoved)
 	t.records.Release(slot)
 }
 

@@ -1,19 +1,29 @@
 package regiontree
 
-import (
-	"quarry.example/quarry/internal/keytree"
-	"quarry.example/quarry/internal/slab"
-)
+import "quarry.example/quarry/internal/keytree"
 
+// A slot is in the dirty set while it has any of these marks.
 const (
-	// dirtListed says that the slot is in the dirty set.
-	dirtListed = 1 << iota
-	// dirtMoved says that the slot has been given or relieved of a start key.
+	// dirtResized says that the slot's bytes or keys have changed.
+	dirtResized = 1 << iota
+	// dirtRouted says that its kind, peers or leader may have.
+	dirtRouted
+	// dirtMoved says that it has been given or relieved of a start key.
 	dirtMoved
 )
 
-// keyBytesPerSlot makes long keys count against a batch's limit, since copying them takes time.
-const keyBytesPerSlot = 512
+// A batch's limit counts sizes. Whatever takes longer to copy counts as several.
+const (
+	// findCost is for finding the key of a slot.
+	findCost        = 8
+	keyBytesPerSlot = 512
+)
+
+// Size is the current size of a slot in which nothing else has changed since it was last taken.
+type Size struct {
+	Slot        uint32
+	Bytes, Keys uint64
+}
 
 // Extent is the current state of one slot, as far as sizes go.
 type Extent struct {
@@ -33,13 +43,17 @@ type Extent struct {
 // with it through the dirty set. Each call that fills a Batch replaces its contents.
 type Batch struct {
 	Extents []Extent
+	// Sizes is filled only by TakeDirty, which puts no slot into both lists.
+	Sizes []Size
 
 	cursor keytree.Cursor
 	keys   []byte
 	peers  []uint64
 }
 
-func (b *Batch) reset() { b.Extents, b.keys, b.peers = b.Extents[:0], b.keys[:0], b.peers[:0] }
+func (b *Batch) reset() {
+	b.Extents, b.Sizes, b.keys, b.peers = b.Extents[:0], b.Sizes[:0], b.keys[:0], b.peers[:0]
+}
 
 func (b *Batch) hasRoom(limit int) bool { return len(b.Extents)+len(b.keys)/keyBytesPerSlot < limit }
 
@@ -77,28 +91,34 @@ func (t *Tree) Backlog() int { return int(t.dirty.Len()) }
 // has applied every batch in order matches the tree at its current position.
 func (t *Tree) TakeDirty(b *Batch, limit int) {
 	b.reset()
-	for t.dirty.Len() > 0 && b.hasRoom(limit) {
-		if len(b.Extents)%warmGroup == 0 {
-			t.warmDirty()
+	for t.dirty.Len() > 0 && limit > 0 {
+		var all [warmGroup]uint32
+		slots := all[:min(warmGroup, t.Backlog(), limit)]
+		for i := range slots {
+			slots[i] = t.dirty.Pop()
 		}
-		slot := t.dirty.Pop()
-		r := t.records.At(slot)
-		if r.dirt&dirtMoved != 0 {
-			b.addWithKey(t, slot)
-		} else {
-			b.add(t, slot, false)
+		t.warmSlots(slots)
+		for _, slot := range slots {
+			limit -= b.take(t, slot)
 		}
-		r.dirt = 0
 	}
 }
 
-func (t *Tree) warmDirty() {
-	var loaded uint64
-	end := t.dirty.Len()
-	for i := end - min(end, warmGroup); i < end; i++ {
-		loaded += t.records.At(*t.dirty.At(i)).touch()
+// take copies as much of a dirty slot as has changed, and returns the cost.
+func (b *Batch) take(t *Tree, slot uint32) (cost int) {
+	r, keys := t.records.At(slot), len(b.keys)
+	dirt := r.dirt
+	r.dirt = 0
+	switch {
+	case dirt == dirtResized:
+		b.Sizes = append(b.Sizes, Size{Slot: slot, Bytes: r.bytes, Keys: r.keys})
+	case dirt&dirtMoved == 0:
+		b.add(t, slot, false)
+	default:
+		b.addWithKey(t, slot)
+		return findCost + (len(b.keys)-keys)/keyBytesPerSlot
 	}
-	slab.Keep(loaded)
+	return 1
 }
 
 // LoadInOrder copies into b up to limit spans that start at from or after, in key order. If more

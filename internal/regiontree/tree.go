@@ -26,6 +26,8 @@ type Tree struct {
 
 	position uint64
 	now      int64
+	// stamp is what a region reported in this entry is given.
+	stamp heard
 
 	dirty    slab.Array[uint32]
 	rerouted []uint64
@@ -63,6 +65,7 @@ func (t *Tree) Free() { t.pool.Free() }
 // without a stamp passes 0, and must hold no reports.
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, t.rerouted[:0]
+	t.stamp = heardAt(nowMillis, t.memory.round)
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
 	}
@@ -93,6 +96,15 @@ func (t *Tree) Bytes() int { return t.pool.Bytes() }
 func (t *Tree) warm(leaf keytree.Leaf) {
 	var loaded uint64
 	for slot := range t.order.Slots(leaf) {
+		loaded += t.records.At(slot).touch()
+	}
+	slab.Keep(loaded)
+}
+
+// warmSlots does the same for any slots.
+func (t *Tree) warmSlots(slots []uint32) {
+	var loaded uint64
+	for _, slot := range slots {
 		loaded += t.records.At(slot).touch()
 	}
 	slab.Keep(loaded)

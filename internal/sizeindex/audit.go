@@ -52,7 +52,8 @@ func (s *sums) check(sample *sample) error {
 			return fmt.Errorf("the span that starts at %.64q: %w", want.Start, err)
 		}
 		for place, peer := range want.Peers {
-			add(&s.store(peer).recount, want.Kind.Weight(want.Bytes, want.Keys), place == int(want.Leader))
+			number := s.number(peer)
+			add(&s.stores[number].recount, want.Kind.Weight(want.Bytes, want.Keys), place == int(want.Leader))
 		}
 		s.audited++
 	}
@@ -60,11 +61,12 @@ func (s *sums) check(sample *sample) error {
 		return nil
 	}
 	s.audited = 0
-	for id, st := range s.stores {
+	for i := range s.stores {
+		st := &s.stores[i]
 		if st.total != st.recount {
 			return fmt.Errorf("a store's total is %+v, but its regions add up to %+v", st.total, st.recount)
 		}
-		st.recount = region.StoreTotal{Store: id}
+		st.recount = region.StoreTotal{Store: st.total.Store}
 	}
 	return nil
 }

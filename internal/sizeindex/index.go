@@ -70,7 +70,7 @@ type Stats struct {
 
 // New returns an index that is not yet built.
 func New(source Source, logger *slog.Logger) *Index {
-	x := &Index{source: source, logger: logger, wake: make(chan struct{}, 1)}
+	x := &Index{source: source, logger: logger, wake: make(chan struct{}, 1), worker: worker{usualHold: reloadSlots}}
 	x.published.Store(&publication{replaced: make(chan struct{})})
 	return x
 }
@@ -86,7 +86,7 @@ func (x *Index) Stats() Stats {
 
 // Applied tells the index that the tree has taken an entry, and now has backlog dirty slots. It
 // never blocks. Waking the worker costs more than a few heartbeats do, so it does that only for a
-// waiting query or a full hold's worth of work.
+// waiting query or a few hundred slots.
 func (x *Index) Applied(backlog int) {
 	x.backlog.Store(int64(backlog))
 	if backlog >= holdSlots || x.wanted.Load() {

@@ -37,6 +37,7 @@ func newRig(t *testing.T) *rig {
 		defer r.lock.RUnlock()
 		read(r.tree)
 	}, slog.New(slog.DiscardHandler))
+	r.worker.usualHold = holdSlots
 	t.Cleanup(func() { r.Rebuild(r.tree.Free) })
 	return r
 }

@@ -1,16 +1,11 @@
 package sizeindex
 
 import (
-	"slices"
-
 	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
-
-// warmGroup is how many extents have their memory fetched together.
-const warmGroup = 64
 
 // sums is the index's data: a copy of every span's start key, size and stores, by the tree's slots.
 type sums struct {
@@ -19,9 +14,15 @@ type sums struct {
 	entries  entries
 	peers    *slab.Arena
 	order    *keytree.Tree
-	stores   map[uint64]*store
+	// stores is indexed by the numbers that entries know their peers by. Number 0 is not used.
+	stores  []store
+	numbers map[uint64]uint64
 	// audited is the first slot that the audit's current pass has not reached.
 	audited uint32
+
+	// Working space for resize.
+	growths []keytree.Growth
+	owners  []owners
 }
 
 type entry struct {
@@ -48,7 +49,7 @@ type store struct {
 }
 
 func newSums() *sums {
-	s := &sums{stores: map[uint64]*store{}}
+	s := &sums{stores: make([]store, 1), numbers: map[uint64]uint64{}}
 	s.entries.Array = slab.NewArray[entry](&s.pool)
 	s.peers = slab.NewArena(&s.pool)
 	s.order = keytree.New(&s.pool, &s.entries)
@@ -67,24 +68,18 @@ func (s *sums) extend(builder *keytree.Builder, extents []regiontree.Extent) {
 	}
 }
 
-// apply makes each slot as its extent says.
-func (s *sums) apply(extents []regiontree.Extent) {
-	for group := range slices.Chunk(extents, warmGroup) {
-		s.warmEntries(group)
-		var leaves [warmGroup]keytree.Leaf
-		for i := range group {
-			leaves[i] = s.entries.At(group[i].Slot).leaf
-		}
-		s.order.Warm(leaves[:len(group)])
-		for i := range group {
-			switch x := &group[i]; {
-			case x.Kind == regiontree.Unused:
-				s.remove(x.Slot)
-			case x.Keyed:
-				s.move(x)
-			default:
-				s.update(x)
-			}
+// apply makes each slot as the batch says.
+func (s *sums) apply(batch *regiontree.Batch) {
+	s.resize(batch.Sizes)
+	s.warmEntries(batch.Extents)
+	for i := range batch.Extents {
+		switch x := &batch.Extents[i]; {
+		case x.Kind == regiontree.Unused:
+			s.remove(x.Slot)
+		case x.Keyed:
+			s.move(x)
+		default:
+			s.update(x)
 		}
 	}
 }
@@ -111,13 +106,8 @@ func (s *sums) update(x *regiontree.Extent) {
 		return
 	}
 	before := e.weight()
-	if e.leader == x.Leader && s.hasPeers(e, x.Peers) {
-		e.bytes, e.keys = x.Bytes, x.Keys
-		s.credit(x.Slot, e.weight().Minus(before))
-	} else {
-		s.unset(x.Slot)
-		s.set(x)
-	}
+	s.unset(x.Slot)
+	s.set(x)
 	s.order.Reweigh(e.leaf, e.weight().Minus(before))
 }
 
@@ -141,14 +131,18 @@ func (s *sums) remove(slot uint32) {
 
 // set fills an unused entry, and counts it for its stores.
 func (s *sums) set(x *regiontree.Extent) {
+	var numbers [region.MaxPeers]uint64
+	for i, peer := range x.Peers {
+		numbers[i] = s.number(peer)
+	}
 	e := s.entries.At(x.Slot)
-	*e = entry{bytes: x.Bytes, keys: x.Keys, peers: s.peers.PutList(x.Peers), leaf: e.leaf, kind: x.Kind, leader: x.Leader}
-	s.credit(x.Slot, e.weight())
+	*e = entry{bytes: x.Bytes, keys: x.Keys, peers: s.peers.PutList(numbers[:len(x.Peers)]), leaf: e.leaf, kind: x.Kind, leader: x.Leader}
+	s.credit(s.ownersOf(x.Slot, e), e.weight())
 }
 
 func (s *sums) unset(slot uint32) {
 	e := s.entries.At(slot)
-	s.credit(slot, keytree.Weight{}.Minus(e.weight()))
+	s.credit(s.ownersOf(slot, e), keytree.Weight{}.Minus(e.weight()))
 	s.peers.ReleaseList(e.peers)
 	*e = entry{leaf: e.leaf}
 }
@@ -158,32 +152,37 @@ func (s *sums) hasPeers(e *entry, peers []uint64) bool {
 		return false
 	}
 	for i, peer := range peers {
-		if s.peers.Item(e.peers, i) != peer {
+		if s.stores[s.peers.Item(e.peers, i)].total.Store != peer {
 			return false
 		}
 	}
 	return true
 }
 
+func (s *sums) ownersOf(slot uint32, e *entry) owners {
+	return owners{peers: e.peers, leader: e.leader, audited: slot < s.audited}
+}
+
 // credit adds delta to the totals of a slot's stores.
-func (s *sums) credit(slot uint32, delta keytree.Weight) {
-	e := s.entries.At(slot)
-	for i := range e.peers.Len() {
-		st, leads := s.store(s.peers.Item(e.peers, i)), i == int(e.leader)
+func (s *sums) credit(o owners, delta keytree.Weight) {
+	for i := range o.peers.Len() {
+		st, leads := &s.stores[s.peers.Item(o.peers, i)], i == int(o.leader)
 		add(&st.total, delta, leads)
-		if slot < s.audited {
+		if o.audited {
 			add(&st.recount, delta, leads)
 		}
 	}
 }
 
-func (s *sums) store(id uint64) *store {
-	st := s.stores[id]
-	if st == nil {
-		st = &store{total: region.StoreTotal{Store: id}, recount: region.StoreTotal{Store: id}}
-		s.stores[id] = st
+// number returns a store's place in s.stores, which it adds if need be.
+func (s *sums) number(id uint64) uint64 {
+	number := s.numbers[id]
+	if number == 0 {
+		number = uint64(len(s.stores))
+		s.numbers[id] = number
+		s.stores = append(s.stores, store{total: region.StoreTotal{Store: id}, recount: region.StoreTotal{Store: id}})
 	}
-	return st
+	return number
 }
 
 func add(total *region.StoreTotal, delta keytree.Weight, leads bool) {

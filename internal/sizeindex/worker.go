@@ -9,10 +9,14 @@ import (
 )
 
 const (
-	// holdSlots is how many slots the worker reloads in one hold of the tree.
+	// holdSlots is how many spans a build copies in one hold of the tree, and how many dirty slots
+	// are worth waking the worker for.
 	holdSlots = 512
-	// maxHoldSlots bounds the longer holds that it takes when the dirty set stops shrinking.
-	maxHoldSlots = 32 * holdSlots
+	// reloadSlots is how many dirty slots it reloads in one hold, in about a third of a millisecond.
+	// It gets only one hold for each log entry, so this is more than an entry can make dirty.
+	reloadSlots = 8192
+	// maxReloadSlots bounds the longer holds that it takes when the dirty set stops shrinking.
+	maxReloadSlots = 4 * reloadSlots
 	// tick is how often the index catches up unasked, and audits a few slots.
 	tick = 20 * time.Millisecond
 )
@@ -20,6 +24,8 @@ const (
 // worker is the state of whoever holds Index.working.
 type worker struct {
 	batch regiontree.Batch
+	// usualHold is reloadSlots, except in tests of what takes many holds.
+	usualHold int
 	// draft is the index being built, and from the key that the build has reached.
 	draft   *sums
 	builder *keytree.Builder
@@ -101,7 +107,7 @@ func (x *Index) build() (building bool) {
 		return true
 	}
 	w.builder.Flush()
-	x.catchUp(w.draft, nil)
+	x.catchUp(w.draft, nil, func() {})
 	x.mu.Lock()
 	x.sums, w.draft, w.builder = w.draft, nil, nil
 	x.mu.Unlock()
@@ -110,16 +116,18 @@ func (x *Index) build() (building bool) {
 }
 
 func (x *Index) refresh(atPosition func(*regiontree.Tree)) {
-	x.mu.Lock()
-	x.catchUp(x.sums, atPosition)
+	// The queries that the last publication woke get their turn while the worker waits for the tree.
+	x.catchUp(x.sums, atPosition, x.mu.Lock)
 	x.mu.Unlock()
 	x.publish(true, x.sums.position)
 }
 
 // catchUp makes s equal to the tree at some position. Separate holds see different states, so
 // only the hold that empties the dirty set yields one; atPosition, if given, is called in it.
-func (x *Index) catchUp(s *sums, atPosition func(*regiontree.Tree)) {
-	batch, limit, backlog := &x.worker.batch, holdSlots, -1
+// beforeChange is called once, after the first hold.
+func (x *Index) catchUp(s *sums, atPosition func(*regiontree.Tree), beforeChange func()) {
+	var position uint64
+	batch, limit, backlog := &x.worker.batch, x.worker.usualHold, -1
 	for backlog != 0 {
 		before := backlog
 		x.source(func(t *regiontree.Tree) {
@@ -127,18 +135,22 @@ func (x *Index) catchUp(s *sums, atPosition func(*regiontree.Tree)) {
 			backlog = t.Backlog()
 			x.backlog.Store(int64(backlog))
 			if backlog == 0 {
-				s.position = t.Position()
+				position = t.Position()
 				if atPosition != nil {
 					atPosition(t)
 				}
 			}
 		})
-		s.apply(batch.Extents)
+		if before < 0 {
+			beforeChange()
+		}
+		s.apply(batch)
 		if before >= 0 && backlog >= before {
-			limit = min(2*limit, maxHoldSlots)
+			limit = min(2*limit, maxReloadSlots)
 		} else {
-			limit = max(limit*7/8, holdSlots)
+			limit = max(limit*7/8, x.worker.usualHold)
 		}
 	}
+	s.position = position
 	x.bytes.Store(int64(s.pool.Bytes()))
 }

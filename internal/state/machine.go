@@ -32,6 +32,8 @@ type Machine struct {
 	tables
 
 	reportCount atomic.Uint64
+	commands    []command
+	shares      [maxShares]share
 	judge       judge
 	results     []Result
 	replies     []byte
@@ -71,13 +73,14 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	now, commands, err := openEntry(entry)
 	m.results, m.replies = m.results[:0], wire.Recycle(m.replies)
 	if err == nil {
-		m.Map.Apply(position, now, func(w *regionmap.Writer) {
-			err = m.runAll(step{position: position, now: now, writer: w, explain: explain}, &commands)
-		})
+		err = m.prepare(&commands)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
+	m.Map.Apply(position, now, func(w *regionmap.Writer) {
+		m.runAll(step{position: position, now: now, writer: w, explain: explain})
+	})
 	return m.results, nil
 }
 
@@ -91,40 +94,32 @@ type step struct {
 	timestamp region.Timestamp
 }
 
-func (m *Machine) runAll(s step, commands *wire.Decoder) error {
+func (m *Machine) runAll(s step) {
 	if m.feeds.sweepDue(s.now) {
 		m.mu.Lock()
 		m.feeds.sweep(s.now)
 		m.mu.Unlock()
 	}
-	for commands.More() {
-		kind, payload := commands.Uint(), commands.Bytes()
-		if err := commands.Err(); err != nil {
-			return err
-		}
-		if kind < uint64(Reports) || kind > uint64(SetRetention) {
-			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know", kind)
-		}
+	for i := range m.commands {
 		start := len(m.replies)
-		result := m.run(s, Kind(kind), payload)
+		result := m.run(s, &m.commands[i])
 		if s.explain {
 			result.Body = m.replies[start:]
 			m.results = append(m.results, result)
 		}
 	}
-	return nil
 }
 
 // run appends the command's reply to m.replies.
-func (m *Machine) run(s step, kind Kind, payload []byte) Result {
-	if kind == Reports {
-		count, err := m.applyReports(s, payload)
+func (m *Machine) run(s step, c *command) Result {
+	if c.kind == Reports {
+		count, err := m.applyReports(s, c)
 		return Result{Reports: count, Err: err}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var err error
-	switch kind {
+	switch payload := c.payload; c.kind {
 	case AllocateIDs:
 		err = m.allocate(payload, region.MaxIDs, &m.lastID)
 	case AllocateTimestamps:

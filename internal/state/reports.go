@@ -15,7 +15,7 @@ const explainedBytes = 1 << 20
 
 // judge is the scratch space for one batch of reports.
 type judge struct {
-	batch    wire.ReportBatch
+	batch    *command
 	verdicts []region.Verdict
 	// heard is the last leader whose store was looked up and marked as heard from.
 	heard      uint64
@@ -24,19 +24,20 @@ type judge struct {
 
 // applyReports judges a batch in order. Good heartbeats go to the tree in runs, which lets it
 // overlap their cache misses.
-func (m *Machine) applyReports(s step, payload []byte) (count int, err error) {
+func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 	j := &m.judge
-	if err := j.batch.Decode(payload); err != nil {
-		return 0, refusal.Invalid.If(err)
+	if c.malformed != nil {
+		return 0, refusal.Invalid.If(c.malformed)
 	}
-	reports := j.batch.Reports
+	reports := c.reports
+	j.batch = c
 	j.verdicts = slices.Grow(j.verdicts[:0], len(reports))[:len(reports)]
 	j.heard, j.replyStart = 0, len(m.replies)
 	m.replies = wire.AppendUints(m.replies, s.position)
 
 	run := 0
 	for start, end := 0, 1; start < len(reports); start, end = end, end+1 {
-		for end < len(reports) && j.batch.Joined[end] {
+		for end < len(reports) && c.joined[end] {
 			end++
 		}
 		cause := m.check(s, reports[start:end])
@@ -58,8 +59,8 @@ func (m *Machine) applyReports(s step, payload []byte) (count int, err error) {
 }
 
 func (m *Machine) saveHeartbeats(s step, start, end int) {
-	if start < end {
-		s.writer.Heartbeats(m.judge.batch.Reports[start:end], m.judge.verdicts[start:end])
+	if j := &m.judge; start < end {
+		s.writer.Hinted(j.batch.reports[start:end], j.batch.hints[start:end], j.verdicts[start:end])
 		m.explain(s, start, end)
 	}
 }
@@ -109,7 +110,7 @@ func (m *Machine) explain(s step, start, end int) {
 		}
 		e := wire.Exception{Index: i, Verdict: verdict}
 		if verdict != region.SendInFull {
-			held, cause := s.writer.Explain(&m.judge.batch.Reports[i], verdict)
+			held, cause := s.writer.Explain(&m.judge.batch.reports[i], verdict)
 			if e.Held = held; cause != nil {
 				e.Cause = cause.Error()
 			}

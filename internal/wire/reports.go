@@ -67,20 +67,31 @@ type ReportBatch struct {
 
 // Decode replaces the batch with the reports in body.
 func (b *ReportBatch) Decode(body []byte) error {
+	b.Reset()
+	return b.Append(body)
+}
+
+// Reset empties the batch.
+func (b *ReportBatch) Reset() {
 	b.Reports, b.Joined, b.peers = b.Reports[:0], b.Joined[:0], b.peers[:0]
-	d := Decode(body)
+}
+
+// Append adds the reports in body. After an error, those that it added mean nothing.
+func (b *ReportBatch) Append(body []byte) error {
+	d, first := Decode(body), len(b.Reports)
 	var leader uint64
 	for d.More() {
-		if len(b.Reports) == region.MaxBatch {
+		if len(b.Reports)-first == region.MaxBatch {
 			return fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
 		}
 		flags := d.Uint()
-		if flags >= flagsEnd || flags&flagJoined != 0 && len(b.Reports) == 0 {
+		if flags >= flagsEnd || flags&flagJoined != 0 && len(b.Reports) == first {
 			d.Fail()
 		}
 		b.Reports, b.Joined = slices.Grow(b.Reports, 1)[:len(b.Reports)+1], append(b.Joined, flags&flagJoined != 0)
 		r := &b.Reports[len(b.Reports)-1]
-		*r = region.Report{Short: flags&flagShort != 0, Unmeasured: flags&flagUnmeasured != 0}
+		*r = region.Report{}
+		r.Short, r.Unmeasured = flags&flagShort != 0, flags&flagUnmeasured != 0
 		r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter = d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint()
 		if flags&flagNewLeader != 0 {
 			leader = d.Uint()
