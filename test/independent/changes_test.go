@@ -38,6 +38,9 @@ type feed struct {
 
 // feedRecord is all that the writers and subscribers saw.
 type feedRecord struct {
+	// keys are those that only writes change. The stores' own transactions change others, of which
+	// all that is known is that every subscriber must get the same.
+	keys   []string
 	writes []write
 	feeds  []feed
 	// end is later than every acknowledged write. Each feed must be resolved that far.
@@ -65,7 +68,7 @@ func (r feedRecord) check() findings {
 	return f
 }
 
-// committed is the acknowledged writes, and those unanswered ones that some subscriber was sent.
+// committed is the acknowledged writes, and those others that some subscriber was sent.
 func (r feedRecord) committed(f findings) map[change]bool {
 	committed, unanswered := map[change]bool{}, map[change]int{}
 	for _, w := range r.writes {
@@ -79,7 +82,8 @@ func (r feedRecord) committed(f findings) map[change]bool {
 		for _, d := range feed.deliveries {
 			for _, c := range d.changes {
 				switch try := (change{key: c.key, value: c.value}); {
-				case committed[c]:
+				case committed[c] || !slices.Contains(r.keys, c.key):
+					committed[c] = true
 				case unanswered[try] > 0:
 					unanswered[try]--
 					committed[c] = true

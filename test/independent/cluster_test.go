@@ -63,7 +63,7 @@ func startCluster(t *testing.T, replicas int) *cluster {
 	local, err := localcluster.New(context.Background(), localcluster.Config{Dir: dir, Unpinned: true})
 	require.NoError(t, err)
 	c := &cluster{
-		Cluster: local, t: t, ctx: local.Context(), rng: random(replicas), mostIDs: uint64(replicas + max(*rounds, 1)),
+		Cluster: local, t: t, ctx: local.Context(), rng: random(replicas), mostIDs: uint64(replicas + 1 + *rounds*addsPerRound),
 		network: &network{addresses: map[uint64]string{}, cut: map[route]bool{}},
 	}
 	t.Cleanup(func() {

@@ -66,6 +66,7 @@ func soundFeedRecord() feedRecord {
 	a1, b, a2, late := change{"a", 10, 1}, change{"b", 20, 2}, change{"a", 30, 0}, change{"b", 35, 3}
 	return feedRecord{
 		end:    40,
+		keys:   []string{"a", "b"},
 		writes: []write{{a1, 1, 2}, {b, 3, 4}, {a2, 5, 6}, {change{"b", 0, 3}, 7, 8}},
 		feeds: []feed{
 			{after: 5, deliveries: []delivery{{[]change{b, a1, a2, a1}, 20}, {[]change{a2, late}, 40}}},

@@ -1,9 +1,16 @@
 package independent
 
 import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/cli"
 )
 
 // fault breaks the cluster and mends it. It gets the members, the leader first.
@@ -83,6 +90,16 @@ var replicaFaults = []fault{
 		c.rollBack(few...)
 		c.start(m...)
 	}},
+	{"damage a minority's files", false, func(c *cluster, m []*replica) {
+		for range 3 {
+			for _, r := range c.anyMinority(m) {
+				c.damage(r)
+			}
+			c.start(m...)
+			m = c.settle()
+			c.progress()
+		}
+	}},
 	{"kill all", true, func(c *cluster, m []*replica) {
 		c.kill(m...)
 		c.start(m...)
@@ -118,19 +135,88 @@ var replicaFaults = []fault{
 		}
 	}},
 	{"replace a member", true, func(c *cluster, m []*replica) {
-		added, gone := c.spawnReplica(), c.rng.IntN(2)
-		c.setMembers(append(slices.Clone(m), added))
-		id, err := c.client.AddMember(c.ctx, added.Addr, false)
-		require.NoError(c.t, err)
-		require.Equal(c.t, added.id, id)
-		c.settle()
-		require.NoError(c.t, c.client.RemoveMember(c.ctx, m[gone].id))
-		// The removed replica is still asked, and must not answer from its stale map.
+		c.addMember(false)
+		c.removeMember(m[c.rng.IntN(2)], func() {})
+	}},
+	{"roll back to before a replacement", false, func(c *cluster, m []*replica) {
+		c.copyDisks(m[2])
+		c.addMember(false)
+		gone := m[c.rng.IntN(2)]
+		// The old disk and the removed replica still agree on the earlier members.
+		c.kill(gone)
+		c.removeMember(gone, func() {
+			c.rollBack(m[2])
+			c.start(m...)
+		})
+	}},
+	{"a learner through failures", false, func(c *cluster, m []*replica) {
+		learner := c.addMember(true)
+		heal := c.isolate(append(slices.Clone(m[:spare(m)]), learner), m[spare(m):])
 		c.progress()
 		c.hold()
-		c.kill(m[gone])
-		c.setMembers(slices.Delete(c.members(), gone, gone+1))
+		heal()
+		c.kill(m...)
+		c.wipe(learner)
+		c.start(c.members()...)
+		c.settle()
+		c.removeMember(learner, func() {})
 	}},
+}
+
+// addsPerRound is how many members one round of replicaFaults adds.
+const addsPerRound = 3
+
+func (c *cluster) addMember(learner bool) *replica {
+	added := c.spawnReplica()
+	c.setMembers(append(c.members(), added))
+	id, err := c.client.AddMember(c.ctx, added.Addr, learner)
+	require.NoError(c.t, err)
+	require.Equal(c.t, added.id, id)
+	c.await("the new member serves", func() bool { return c.status(added).GetServing() })
+	return added
+}
+
+// removeMember goes on asking the removed replica for a while, since it must not answer from its stale map.
+func (c *cluster) removeMember(gone *replica, then func()) {
+	require.NoError(c.t, c.client.RemoveMember(c.ctx, gone.id))
+	then()
+	c.progress()
+	c.hold()
+	c.kill(gone)
+	c.setMembers(slices.DeleteFunc(c.members(), func(r *replica) bool { return r == gone }))
+}
+
+// damage kills a replica, and then removes, cuts short or flips a bit in one of its files.
+func (c *cluster) damage(r *replica) {
+	c.kill(r)
+	entries, err := os.ReadDir(r.DataDir)
+	require.NoError(c.t, err)
+	// Two draws are made whatever the files are, so that the rest of the schedule stays the same.
+	rng := rand.New(rand.NewPCG(c.rng.Uint64(), c.rng.Uint64()))
+	path := filepath.Join(r.DataDir, oneOf(rng, entries).Name())
+	data, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	used := len(bytes.TrimRight(data, "\x00"))
+	at, how := rng.IntN(max(used, 1))>>oneOf(rng, []int{0, 0, 10, 20}), oneOf(rng, []string{"remove", "cut", "flip", "flip"})
+	c.t.Logf("%s %s, at byte %d of %d", how, path, at, used)
+	switch {
+	case how == "remove" || used == 0:
+		require.NoError(c.t, os.Remove(path))
+	case how == "cut":
+		require.NoError(c.t, os.Truncate(path, int64(at)))
+	default:
+		data[at] ^= 1 << rng.IntN(8)
+		require.NoError(c.t, os.WriteFile(path, data, 0o600))
+	}
+	if filepath.Base(path) == "identity" {
+		// The documents say that the replica must then refuse to start, and say what to do.
+		ctx, cancel := context.WithTimeout(c.ctx, patience)
+		defer cancel()
+		var output bytes.Buffer
+		require.Equal(c.t, 1, cli.Run(ctx, []string{"meta", "--data", r.DataDir, "--listen", r.Addr}, &output, &output))
+		require.Contains(c.t, output.String(), "empty the folder")
+		c.wipe(r)
+	}
 }
 
 // forgetfulMajority has a bare majority save writes, and all of it but one lose them. That one is

@@ -27,28 +27,29 @@ type feedClients struct {
 	stores         map[string]quarryv1.SimStoreServiceClient
 	addresses      map[uint64]string
 	// keys are few and sorted, so that each is written often and by several writers at once.
-	keys        []string
-	writes      tape[write]
-	committed   atomic.Int64
+	keys      []string
+	writes    tape[write]
+	committed atomic.Int64
+	// first is before every write.
+	first       region.Timestamp
 	readers     *crowd
 	subscribers []*subscriber
 }
 
 func TestFeeds(t *testing.T) {
 	f := startFeeds(t)
-	first := f.timestamp()
-	f.subscribe(first)
+	f.subscribe()
 	writers := newCrowd(f.ctx, t)
 	for i := range 12 {
 		rng := random(500 + i)
 		writers.repeat(2*pace(), func() { f.write(rng) })
 	}
 	f.suffer(f.faults())
-	f.subscribe(first)
+	f.subscribe()
 
 	// P9: on every server one subscriber reads nothing, while the others must reach the end.
 	prompt, wake := slices.Clone(f.subscribers), make(chan struct{})
-	f.stall(first, wake)
+	f.stall(wake)
 	for range 10 {
 		f.progress()
 	}
@@ -59,7 +60,7 @@ func TestFeeds(t *testing.T) {
 	f.awaitResolved(f.subscribers, end)
 	f.readers.stop()
 
-	record := feedRecord{writes: f.writes.all(), end: end}
+	record := feedRecord{keys: f.keys, writes: f.writes.all(), end: end}
 	for _, s := range f.subscribers {
 		record.feeds = append(record.feeds, s.feed)
 	}
@@ -70,7 +71,7 @@ func TestFeeds(t *testing.T) {
 func startFeeds(t *testing.T) *feedClients {
 	f := &feedClients{cluster: startCluster(t, 3), stores: map[string]quarryv1.SimStoreServiceClient{}, addresses: map[uint64]string{}}
 	f.acknowledged = func() int { return int(f.committed.Load()) }
-	f.readers = newCrowd(f.ctx, t)
+	f.first, f.readers = f.timestamp(), newCrowd(f.ctx, t)
 	var replicas []string
 	for _, r := range f.members() {
 		replicas = append(replicas, r.Addr)
@@ -147,7 +148,8 @@ func (f *feedClients) someKeys() region.Range {
 }
 
 // subscribe starts one subscriber of each kind.
-func (f *feedClients) subscribe(after region.Timestamp) {
+func (f *feedClients) subscribe() {
+	after := f.first
 	f.follow(feed{name: "whole", after: after}, 0)
 	f.follow(feed{name: "deduplicating", after: after, keys: f.someKeys(), deduplicate: true}, 0)
 	f.follow(feed{name: "slow", after: after, keys: f.someKeys()}, 2*pace())
@@ -167,9 +169,9 @@ func (f *feedClients) follow(options feed, dawdle time.Duration) {
 }
 
 // stall gives every server a subscriber with all history to read, which reads nothing until wake.
-func (f *feedClients) stall(after region.Timestamp, wake <-chan struct{}) {
+func (f *feedClients) stall(wake <-chan struct{}) {
 	for _, p := range f.servers {
-		s, server := f.newSubscriber(feed{name: "stalled", after: after}), quarryv1.NewFeedServiceClient(dial(f.t, p.Addr))
+		s, server := f.newSubscriber(feed{name: "stalled", after: f.first}), quarryv1.NewFeedServiceClient(dial(f.t, p.Addr))
 		f.readers.repeat(pace(), func() {
 			s.stream(f.readers.ctx, server, func() {
 				select {

@@ -93,7 +93,7 @@ func (m *mapClients) startWriters(writers *crowd) (world []*lane) {
 // startReaders gives each member readers of its own, so that one that hangs takes none from the rest.
 func (m *mapClients) startReaders(readers *crowd, world []*lane) {
 	const readersEach = 3
-	for i := range readersEach * (len(m.members()) + 1) {
+	for i := range readersEach * (len(m.members()) + 2) {
 		rng := random(400 + i)
 		readers.repeat(2*pace(), func() {
 			members := m.members()

@@ -22,8 +22,8 @@ const (
 	feedRegions      = 60
 )
 
-// storesWorkload has the stores split, merge and move their few regions all the time. They write
-// nothing by themselves, so every change is one of this package's.
+// storesWorkload has the stores split, merge and move their few regions all the time. They also run
+// transactions of their own, since a put cannot be kept open while its region moves.
 func storesWorkload(seed uint64) *workload.Workload {
 	w := workload.Default()
 	w.Seed, w.Duration = seed, 0
@@ -35,6 +35,9 @@ func storesWorkload(seed uint64) *workload.Workload {
 		load.PerSecond = 10
 		w.Load = append(w.Load, load)
 	}
+	open := workload.NewLoad(workload.Write)
+	open.PerSecond, open.ValueBytes, open.HoldMillis = 100, workload.Fixed(16), workload.LogNormal(20, 200)
+	w.Load = append(w.Load, open)
 	return w
 }
 

@@ -167,13 +167,14 @@ func (m *mapClients) allocate(rng *rand.Rand, what kind) {
 
 // runBallast is the bulk of the load: rounds of heartbeats for many regions, each followed by their
 // size. Some rounds raise the versions, whose long keys fill the log and bring on snapshots.
+// Its keys come before the lanes, so an index that is being built reaches those last.
 func (m *mapClients) runBallast(until context.Context) {
 	const roundsPerVersion, keyPadding = 8, 300
-	regions := uint64(500)
+	regions := uint64(2000)
 	if long() {
 		regions = 10_000
 	}
-	key := func(i uint64) []byte { return fmt.Appendf(nil, "z%06d%s", i, bytes.Repeat([]byte{'.'}, keyPadding)) }
+	key := func(i uint64) []byte { return fmt.Appendf(nil, "b%06d%s", i, bytes.Repeat([]byte{'.'}, keyPadding)) }
 	reporter, answers := m.newReporter(int(regions))
 	defer reporter.Close()
 	for round := uint64(1); rest(until, 100*time.Millisecond); round++ {
