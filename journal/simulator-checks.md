@@ -44,3 +44,20 @@ A memory-mapped ledger would survive a kill, but would have to be consistent at 
 ## That the checks can fail
 
 `internal/sim/ledger` runs the ledgers, the history and the view around a naive service, with late, repeated, reordered and retried reports and killed hosts. Sixty seeds of a right service give no fault. Each of ten planted bugs is caught by the count meant for it.
+
+Six of the patches in `test/planted` were also built into the real binary, and run on small workloads.
+
+| Planted bug | Workload | Counted |
+|---|---|---|
+| A gap forgets its floor | a fifth of the reports late; leader isolated, then frozen; all replicas killed | 257 `stale_epoch_lookups` |
+| Reads skip ReadIndex | the same | 1 `stale_epoch_lookups`, 43 `wrong_answers` |
+| The index replays payloads | the same | 30 `inexact_size_answers` |
+| Resolving past an open write | the same | 1,571 `feed_missing` |
+| A range in transit is dropped | 300 moves a second, store hosts frozen, subscribers one region wide | 64 `feed_missing`; none without the patch |
+| A half-built index answers | all replicas killed after 16 s of 400,000 heartbeats a second | 1,728 `partial_size_answers`, 2,114 `inexact_size_answers` |
+
+The last two went unseen on the first workload, and on a second try each. A handover on loopback is over long before the next tick, and a replica with no snapshot yet builds its index on an empty map. So a small run that passes says little about those two. The search did expose a blind spot: the first size answers after an outage were dropped from the sample, for having been sent before the ledgers' horizon. They are now kept if their position is recent, and slow or jumping answers have a sampling budget of their own.
+
+## What it still costs
+
+A restarted store host gives the coordinator 500,000 lives at once on the rated map. In a full `faults` run that held the checks, though not the load, about 15 s behind, and the unchecked scans piled up to 1.6 GB in one worker. Taking the records in key order and comparing slots before keys brought one such round from 6.2 s to 3.3 s, both on a busy machine. At tenfold it would be ten times that, which has not been tried.
