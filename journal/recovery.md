@@ -116,6 +116,7 @@ voters. In the story above the cluster stops and names `quarry recover`, since C
 Refusing when half the disks are damaged would have missed an old copy. Committing a removal only
 with a majority of the remaining voters would avoid the stop too, but changes the library's counting.
 The window closes before `member remove` answers, as the entry after the change commits without C.
+Seeds 0 to 9,999 pass with the new rule.
 
 ## What the simulation found
 
