@@ -17,6 +17,18 @@ type Cursor struct {
 // then moves to the first key.
 func (c *Cursor) Floor(t *Tree, key []byte) bool { return c.seek(t, key, true) }
 
+// FloorNear is Floor, and saves the descent if the answer is plainly in the given leaf, or 0 for none.
+func (c *Cursor) FloorNear(t *Tree, key []byte, near Leaf) bool {
+	if near != 0 {
+		c.enter(t, near)
+		if count, _, exact := c.page.search(key); exact || count > 0 && count < len(c.page.headers) {
+			c.jump(count - 1)
+			return true
+		}
+	}
+	return c.Floor(t, key)
+}
+
 // Below is like Floor, but passes over key itself.
 func (c *Cursor) Below(t *Tree, key []byte) bool { return c.seek(t, key, false) }
 

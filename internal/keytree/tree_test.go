@@ -82,6 +82,9 @@ func (f *fixture) check() {
 			last, total = slot, total.Plus(f.weights[slot])
 		}
 		must(c.Floor(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "Floor", slot)
+		for _, near := range []Leaf{0, f.leaves[last], walk.Leaf} {
+			must(c.FloorNear(f.tree, key, near) == (last != 0) && (last == 0 || on(&c, last)), "FloorNear", slot)
+		}
 		if last != 0 {
 			floor, before, exact := f.tree.Rank(key)
 			must(floor == last && before == total.Minus(f.weights[last]) && exact == present, "Rank", slot)

@@ -18,10 +18,15 @@ func (t *Tree) Reweigh(id Leaf, delta Weight) {
 	t.total = t.total.Plus(delta)
 }
 
-// Growth is a change in the bytes and keys of a leaf's slots.
+// Growth is a change in the bytes and keys of a leaf's slots. The zero Growth changes nothing.
 type Growth struct {
 	Bytes, Keys uint64
-	Leaf        Leaf
+	at          link
+}
+
+// Growth describes a change for Grow, which must be the tree's next change. It counts as a read.
+func (t *Tree) Growth(id Leaf, bytes, keys uint64) Growth {
+	return Growth{Bytes: bytes, Keys: keys, at: t.leaf(id).link}
 }
 
 // growGroup is how many growths climb the tree together.
@@ -32,22 +37,22 @@ func (t *Tree) Grow(growths []Growth) {
 	for group := range slices.Chunk(growths, growGroup) {
 		var all [growGroup]link
 		links := all[:len(group)]
-		for i := range links {
-			links[i] = t.leaf(group[i].Leaf).link
-		}
-		// Every leaf is at the same depth.
-		for links[0].parent != 0 {
-			for i, at := range links {
-				b := t.branches.At(at.parent)
-				weight := &b.weights[at.at]
-				weight.Bytes += group[i].Bytes
-				weight.Keys += group[i].Keys
-				links[i] = b.link
-			}
-		}
 		for i := range group {
+			links[i] = group[i].at
 			t.total.Bytes += group[i].Bytes
 			t.total.Keys += group[i].Keys
+		}
+		for climbing := true; climbing; {
+			climbing = false
+			for i, at := range links {
+				if at.parent != 0 {
+					b := t.branches.At(at.parent)
+					weight := &b.weights[at.at]
+					weight.Bytes += group[i].Bytes
+					weight.Keys += group[i].Keys
+					links[i], climbing = b.link, true
+				}
+			}
 		}
 	}
 }

@@ -15,8 +15,8 @@ const maxHelpers = 2
 // For calls do with each number below parts, and returns when all the calls have. Waking a core can
 // take longer than the job, so the caller works too, and waits for no helper that has yet to begin.
 func For(parts int, do func(part int)) {
-	if parts == 1 {
-		do(0)
+	if parts <= 1 {
+		InTurn(parts, do)
 		return
 	}
 	var (
@@ -35,4 +35,11 @@ func For(parts int, do func(part int)) {
 	}
 	work()
 	left.Wait()
+}
+
+// InTurn is For without helpers, for a job that is too short to share.
+func InTurn(parts int, do func(part int)) {
+	for part := range parts {
+		do(part)
+	}
 }

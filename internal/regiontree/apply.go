@@ -76,9 +76,9 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
 	ruling := t.judge(r, own)
 	switch {
-	case ruling.inPlace:
+	case ruling.effect == inPlace:
 		t.update(r, own)
-	case ruling.reshapes:
+	case ruling.effect == reshapes:
 		t.reshape(r, own)
 	case ruling.cause != nil:
 		t.invalid[nameOf(r)] = ruling.cause

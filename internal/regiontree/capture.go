@@ -10,8 +10,8 @@ import (
 
 const (
 	// stepSpans and stepBytes bound the work of one Capture.Step.
-	stepSpans = 512
-	stepBytes = 128 << 10
+	stepSpans = 128
+	stepBytes = 32 << 10
 )
 
 // Capture encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
@@ -38,6 +38,7 @@ type Capture struct {
 
 	live, gone    keytree.Cursor
 	state, fields []byte
+	blocks        []slab.Block
 }
 
 // fate says what the capture needs of a record. Below the capture's done, the record is as it was
@@ -116,6 +117,7 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 	c.live.Below(t.order, c.from)
 	c.gone.Below(c.dropped, c.from)
 	hasLive, hasGone := c.live.Next(), c.gone.Next()
+	var warmed keytree.Leaf
 	for visits := 0; hasLive || hasGone; visits++ {
 		next := &c.live
 		if hasGone && (!hasLive || bytes.Compare(c.gone.Key, c.live.Key) <= 0) {
@@ -129,11 +131,31 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 			dst = c.appendAside(dst, next.Key, next.Slot)
 			hasGone = next.Next()
 		} else {
+			if next.Leaf != warmed {
+				warmed = next.Leaf
+				t.warm(warmed)
+				c.warmAside(warmed)
+			}
 			dst = c.appendLive(dst, next.Key, next.Slot)
-			hasLive = t.next(next)
+			hasLive = next.Next()
 		}
 	}
 	return dst
+}
+
+// warmAside loads the states set aside for a leaf's spans, so that their cache misses overlap.
+func (c *Capture) warmAside(leaf keytree.Leaf) {
+	var loaded uint64
+	c.blocks = c.blocks[:0]
+	for slot := range c.tree.order.Slots(leaf) {
+		if r := c.tree.records.At(slot); r.fate > c.done {
+			c.blocks = append(c.blocks, *c.states.At(uint32(r.fate - c.done)))
+		}
+	}
+	for _, block := range c.blocks {
+		loaded += uint64(c.aside.Bytes(block)[0])
+	}
+	slab.Keep(loaded)
 }
 
 func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {

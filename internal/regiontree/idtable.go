@@ -9,6 +9,7 @@ import (
 const (
 	segmentCells = 1024
 	segmentLimit = segmentCells * 13 / 16
+	usualProbe   = 6
 )
 
 // idTable finds a region's slot by its ID. It is an extendible hash table: a hash's top bits choose
@@ -54,7 +55,9 @@ func (t *idTable) cellsOf(hash uint32) *[segmentCells]cell { return t.segments.A
 func (t *idTable) warm(hashes []uint32) {
 	var loaded uint64
 	for _, hash := range hashes {
-		loaded += uint64(t.cellsOf(hash)[hash%segmentCells].slot)
+		// A probe often runs on into the next cache line.
+		cells := t.cellsOf(hash)
+		loaded += uint64(cells[hash%segmentCells].slot + cells[(hash+usualProbe)%segmentCells].slot)
 	}
 	slab.Keep(loaded)
 }

@@ -11,16 +11,24 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// ruling is a verdict with its grounds.
+// ruling is a verdict with its grounds. With more than four fields the compiler would keep it in
+// memory, which costs a heartbeat more than judging it does.
 type ruling struct {
 	verdict region.Verdict
 	// obstacle is the span that makes a report Outdated, if there is one.
 	obstacle uint32
 	// cause is what makes a report Invalid.
-	cause error
-	// inPlace and reshapes say how a Saved report changes the map. A repeat has neither.
-	inPlace, reshapes bool
+	cause  error
+	effect effect
 }
+
+// effect is how a report changes the map. A repeat is Saved and has none.
+type effect uint8
+
+const (
+	inPlace effect = iota + 1
+	reshapes
+)
 
 // overlap is the spans that a report's range touches, in key order.
 type overlap struct {
@@ -72,7 +80,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys):
 		return invalid(errOverflow)
 	default:
-		return ruling{verdict: region.Saved, inPlace: true}
+		return ruling{verdict: region.Saved, effect: inPlace}
 	}
 }
 
@@ -81,7 +89,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 // which its ID last left the map. It leaves the spans concerned in t.overlap.
 func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	c, o := &t.cursor, &t.overlap
-	c.Floor(t.order, r.Range.Start)
+	c.FloorNear(t.order, r.Range.Start, t.records.At(own).leaf)
 	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
 	rest := t.total.Minus(t.records.At(own).weight())
 	for {
@@ -108,7 +116,7 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	case overflows(r, rest.Bytes, rest.Keys):
 		return invalid(errOverflow)
 	default:
-		return ruling{verdict: region.Saved, reshapes: true}
+		return ruling{verdict: region.Saved, effect: reshapes}
 	}
 }
 

@@ -210,6 +210,23 @@ func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {
 	r.requireExact()
 }
 
+func TestManySizesAtOnceAreSharedBetweenCores(t *testing.T) {
+	r := newRig(t)
+	r.worker.usualHold = reloadSlots
+	grid := r.load(3 * parallelSlots)
+	r.build()
+	for round := range uint64(3) {
+		for i := range grid.Regions {
+			r.apply(grid.Heartbeat(i, round+2))
+		}
+		// All but the first of these land in the middle of an audit's pass.
+		r.Audit()
+		r.requireExact()
+	}
+	r.auditPass()
+	require.Zero(t, r.Stats().Mismatches)
+}
+
 func TestAuditFindsAPlantedMismatchAndRebuilds(t *testing.T) {
 	const slot = 700
 	extent := func(r *rig) *regiontree.Extent {

@@ -3,9 +3,9 @@ package state
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -19,10 +19,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-var (
-	benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmark loads")
-	benchFrames  = flag.Int("frames", 16, "how many stores' frames share a log entry")
-)
+var benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmark loads")
 
 const (
 	benchStores  = 6000
@@ -36,6 +33,8 @@ type traffic struct {
 	grid    regionmodel.Grid
 	rng     *rand.Rand
 	counter uint64
+	// frames is how many stores' frames share a log entry.
+	frames int
 	// halved holds the regions that have split, as they will be when merged again.
 	halved []region.Report
 }
@@ -100,11 +99,12 @@ func (t *traffic) load(l *log) {
 func BenchmarkContended(b *testing.B) {
 	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1}
 	t.load(l)
-	for _, snapshots := range []bool{false, true} {
-		for _, millions := range []int{2, 4, 100} {
-			b.Run("snapshots="+strconv.FormatBool(snapshots)+"/offered="+strconv.Itoa(millions)+"M", func(b *testing.B) {
-				contend(b, l, t, millions, snapshots)
-			})
+	for _, t.frames = range []int{6, 16, 44} {
+		for _, snapshots := range []bool{false, true} {
+			for _, millions := range []int{2, 4, 100} {
+				name := fmt.Sprintf("entry=%d/snapshots=%t/offered=%dM", t.frames*frameReports, snapshots, millions)
+				b.Run(name, func(b *testing.B) { contend(b, l, t, millions, snapshots) })
+			}
 		}
 	}
 }
@@ -134,7 +134,7 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 		repeat(0, func() { snapshot.take(ctx, l.Map) })
 	}
 
-	reports := *benchFrames * frameReports
+	reports := t.frames * frameReports
 	due := time.Now()
 	for b.Loop() {
 		due = due.Add(time.Duration(reports) * time.Microsecond / time.Duration(millions))
@@ -155,8 +155,8 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 }
 
 func (t *traffic) offer(ctx context.Context, entries chan<- []byte, now int64) {
-	entry := make([]byte, 0, *benchFrames*frameReports*24)
-	for range *benchFrames {
+	entry := make([]byte, 0, t.frames*frameReports*24)
+	for range t.frames {
 		entry = AppendCommand(entry, Reports, t.frame())
 	}
 	Stamp(entry, now)

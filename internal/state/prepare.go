@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// shareBytes is the least part of an entry, about 300 heartbeats, that is worth waking a core for.
-	shareBytes = 6 << 10
-	// maxShares is how many parts an entry is prepared in, at most.
-	maxShares = 8
+	// parallelBytes is the least entry, about 2,000 heartbeats, that is worth waking cores for.
+	parallelBytes = 40 << 10
+	// maxShares is how many parts such an entry is prepared in.
+	maxShares = 16
 )
 
 // command is one command of the entry being applied.
@@ -53,8 +53,10 @@ func (m *Machine) prepare(entry *wire.Decoder) error {
 		}
 		m.commands, size = append(m.commands, command{kind: Kind(kind), payload: payload}), size+len(payload)
 	}
-	count := len(m.commands)
-	shares := m.shares[:max(min(size/shareBytes, count, maxShares), 1)]
+	count, shares := len(m.commands), m.shares[:1]
+	if size >= parallelBytes {
+		shares = m.shares[:min(count, maxShares)]
+	}
 	for i := range shares {
 		shares[i].commands = m.commands[i*count/len(shares) : (i+1)*count/len(shares)]
 	}
