@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -23,25 +22,6 @@ const (
 	// that came back sooner would only keep it busy refusing.
 	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
 )
-
-// Answer is the outcome of one heartbeat, or of one piece of a split or merge.
-type Answer struct {
-	// Tag is the value given with the report, and Piece the index among its pieces.
-	Tag   uint64
-	Piece int
-	// Verdict is Saved, Outdated, Invalid or Superseded. A superseded report is answered together
-	// with the one that took its place.
-	Verdict region.Verdict
-	// Position is the log position at which the report was judged, and Replica who said so.
-	Position, Replica uint64
-	// Retried says that an earlier try had no answer, and may have been saved before Position.
-	Retried bool
-	// Held is what the map holds instead of an Outdated report.
-	Held *region.Span
-	// Err is set for an Outdated report (ErrOutdated) and an Invalid one (ErrInvalid, ErrDenied
-	// or ErrWrongCluster).
-	Err error
-}
 
 // ReporterConfig sets up a Reporter.
 type ReporterConfig struct {
@@ -108,14 +88,19 @@ func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
 	entry.Short = true
 
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	if err := r.admit(1); err != nil {
+		r.mu.Unlock()
 		return err
 	}
 	r.backlog.add(&entry)
+	full := !r.due && len(r.backlog.queue) >= frameReports
 	if !r.timing && !r.due {
 		r.timing = true
 		r.timer.Reset(r.config.MaxDelay)
+	}
+	r.mu.Unlock()
+	if full {
+		r.Flush()
 	}
 	return nil
 }
@@ -166,6 +151,8 @@ func (r *Reporter) expire() {
 	r.pump()
 }
 
+var errBacklogFull = refusal.Overloaded.Because("the reporter has its limit of reports waiting for answers")
+
 func (r *Reporter) admit(count int) error {
 	if r.route.life.Err() != nil {
 		return ErrClosed
@@ -174,7 +161,7 @@ func (r *Reporter) admit(count int) error {
 		r.pending -= r.backlog.coalesce(r.pending+count > r.config.MaxPending)
 	}
 	if r.pending+count > r.config.MaxPending {
-		return refusal.Overloaded.Because("%d reports are already waiting for answers", r.pending)
+		return errBacklogFull
 	}
 	r.pending += count
 	return nil
@@ -324,27 +311,4 @@ func (f *frame) answered(from *conn, body []byte, err error) {
 		}
 	})
 	r.pump()
-}
-
-func (a *Answer) except(e *wire.Exception) {
-	switch a.Verdict = e.Verdict; e.Verdict {
-	case region.Outdated:
-		a.Held = &region.Span{Region: e.Held.Clone(), HeardMillis: e.Held.HeardMillis}
-		a.Err = outdatedError{a.Held}
-	case region.Invalid:
-		a.Err = refusal.Invalid.Because("%s", e.Cause)
-	default:
-	}
-}
-
-type outdatedError struct{ held *region.Span }
-
-func (e outdatedError) Unwrap() error { return ErrOutdated }
-
-func (e outdatedError) Error() string {
-	if e.held.IsGap() {
-		return fmt.Sprintf("outdated: the map has seen version %d", e.held.Epoch.Version)
-	}
-	return fmt.Sprintf("outdated: the map holds region %d at version %d, conf_ver %d, term %d",
-		e.held.ID, e.held.Epoch.Version, e.held.Epoch.ConfVer, e.held.Term)
 }
