@@ -15,15 +15,15 @@ const (
 )
 
 // Capture encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
-// changing. A span that changes before its turn has its old state set aside, encoded, until then.
-// That happens once to a span at most, so even a capture that stalls holds less than one snapshot.
+// changing. A span that changes before its turn has its record copied aside until then. That
+// happens once to a span at most, so even a capture that stalls holds less memory than the tree.
 type Capture struct {
 	tree *Tree
 	pool slab.Pool
 	done fate
-	// aside holds the encoded states that have been set aside.
-	aside  *slab.Arena
+	// states holds the records that have been set aside, and peers their long lists of peers.
 	states states
+	peers  *slab.Arena
 	// dropped orders the states of the spans that have lost their slots.
 	dropped *keytree.Tree
 
@@ -38,7 +38,6 @@ type Capture struct {
 
 	live, gone    keytree.Cursor
 	state, fields []byte
-	blocks        []slab.Block
 }
 
 // fate says what the capture needs of a record. Below the capture's done, the record is as it was
@@ -51,7 +50,7 @@ type fate uint32
 const maxLastFate = 1 << 31
 
 type states struct {
-	slab.Table[slab.Block]
+	slab.Table[record]
 }
 
 func (*states) Place(uint32, keytree.Leaf) {}
@@ -72,8 +71,8 @@ func (t *Tree) Capture() *Capture {
 		t.lastFate = 0
 	}
 	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, spans: t.total.Regions + t.total.Gaps}
-	c.aside = slab.NewArena(&c.pool)
-	c.states.Table = slab.NewTable[slab.Block](&c.pool)
+	c.peers = slab.NewArena(&c.pool)
+	c.states.Table = slab.NewTable[record](&c.pool)
 	c.dropped = keytree.New(&c.pool, &c.states)
 	t.capture = c
 	return c
@@ -146,14 +145,9 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 // warmAside loads the states set aside for a leaf's spans, so that their cache misses overlap.
 func (c *Capture) warmAside(leaf keytree.Leaf) {
 	var loaded uint64
-	c.blocks = c.blocks[:0]
 	for slot := range c.tree.order.Slots(leaf) {
-		if r := c.tree.records.At(slot); r.fate > c.done {
-			c.blocks = append(c.blocks, *c.states.At(uint32(r.fate - c.done)))
-		}
-	}
-	for _, block := range c.blocks {
-		loaded += uint64(c.aside.Bytes(block)[0])
+		// State 0 stands in for those that have none, which spares a branch.
+		loaded += c.states.At(uint32(max(c.tree.records.At(slot).fate, c.done) - c.done)).touch()
 	}
 	slab.Keep(loaded)
 }
@@ -161,7 +155,7 @@ func (c *Capture) warmAside(leaf keytree.Leaf) {
 func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
 	r := c.tree.records.At(slot)
 	if r.fate < c.done {
-		dst = c.appendSpan(dst, key, c.encode(r))
+		dst = c.appendSpan(dst, key, c.encode(r, c.tree.peers))
 	} else if number := uint32(r.fate - c.done); number != 0 {
 		dst = c.appendAside(dst, key, number)
 		c.states.Release(number)
@@ -171,10 +165,7 @@ func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
 }
 
 func (c *Capture) appendAside(dst, key []byte, number uint32) []byte {
-	block := *c.states.At(number)
-	dst = c.appendSpan(dst, key, c.aside.Bytes(block))
-	c.aside.Release(block)
-	return dst
+	return c.appendSpan(dst, key, c.encode(c.states.At(number), c.peers))
 }
 
 func (c *Capture) appendSpan(dst, key, state []byte) []byte {
@@ -186,16 +177,17 @@ func (c *Capture) appendSpan(dst, key, state []byte) []byte {
 	return append(append(append(dst, c.fields...), key[shared:]...), state...)
 }
 
-func (c *Capture) encode(r *record) []byte {
-	c.state = c.tree.appendState(c.state[:0], r, c.memory.began)
+func (c *Capture) encode(r *record, peers *slab.Arena) []byte {
+	c.state = appendState(c.state[:0], r, peers, c.memory.began)
 	return c.state
 }
 
 // preserve sets aside the state of a span that is about to change.
 func (c *Capture) preserve(r *record) {
 	if r.fate < c.done {
-		number, block := c.states.Alloc()
-		*block, r.fate = c.aside.Put(c.encode(r)), c.done+fate(number)
+		number, state := c.states.Alloc()
+		*state = *r
+		state.peers, r.fate = c.peers.CopyList(c.tree.peers, r.peers), c.done+fate(number)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
@@ -40,7 +41,7 @@ func appendSnapshotHeader(dst []byte, m *memory, spans uint64) []byte {
 
 func appendDeparture(dst []byte, d *departure) []byte { return appendNumbers(dst, d.id, d.version) }
 
-func (t *Tree) appendState(dst []byte, r *record, began int64) []byte {
+func appendState(dst []byte, r *record, lists *slab.Arena, began int64) []byte {
 	peers := r.peers.Len()
 	dst = appendNumbers(dst, bit(r.heard.round())+2*uint64(peers), r.version)
 	if r.kind() == Gap {
@@ -49,7 +50,7 @@ func (t *Tree) appendState(dst []byte, r *record, began int64) []byte {
 	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys)
 	dst = append(binary.AppendVarint(dst, r.heard.millis()-began), r.leader)
 	for i := range peers {
-		dst = binary.AppendUvarint(dst, t.peers.Item(r.peers, i))
+		dst = binary.AppendUvarint(dst, lists.Item(r.peers, i))
 	}
 	return dst
 }

@@ -19,6 +19,8 @@ const (
 // The zero List is empty.
 type List uint64
 
+func listIn(b Block) List { return spilled | List(b.length)<<32 | List(b.address) }
+
 func (l List) block() Block { return Block{address: uint32(l), length: uint32(l &^ spilled >> 32)} }
 
 // Len returns the number of items.
@@ -42,7 +44,15 @@ func (a *Arena) PutList(items []uint64) List {
 	for i, item := range items {
 		binary.LittleEndian.PutUint64(a.Bytes(b)[i*itemBytes:], item)
 	}
-	return spilled | List(b.length)<<32 | List(b.address)
+	return listIn(b)
+}
+
+// CopyList stores a copy of another arena's list.
+func (a *Arena) CopyList(from *Arena, l List) List {
+	if l&spilled == 0 {
+		return l
+	}
+	return listIn(a.Put(from.Bytes(l.block())))
 }
 
 // ReleaseList frees a list.
