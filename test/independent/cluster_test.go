@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/BurntSushi/toml"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
@@ -42,9 +43,15 @@ type cluster struct {
 	// acknowledged counts the writes that clients have seen succeed.
 	acknowledged func() int
 	minorities   []minority
+	settingsPath string
 
 	mu      sync.Mutex
 	current []*replica
+}
+
+// settings is the file that tells feed servers and stores, as they start, where the members now are.
+type settings struct {
+	Endpoints []string `toml:"endpoints"`
 }
 
 // minority says that a replica could not reach a majority for the whole of a period.
@@ -64,7 +71,8 @@ func startCluster(t *testing.T, replicas int) *cluster {
 	require.NoError(t, err)
 	c := &cluster{
 		Cluster: local, t: t, ctx: local.Context(), rng: random(replicas), mostIDs: uint64(replicas + 1 + *rounds*addsPerRound),
-		network: &network{addresses: map[uint64]string{}, cut: map[route]bool{}},
+		settingsPath: filepath.Join(dir, "settings.toml"),
+		network:      &network{addresses: map[uint64]string{}, cut: map[route]bool{}},
 	}
 	t.Cleanup(func() {
 		if err := context.Cause(local.Context()); err != nil {
@@ -74,8 +82,9 @@ func startCluster(t *testing.T, replicas int) *cluster {
 	})
 	var endpoints []string
 	for range replicas {
-		c.current = append(c.current, c.spawnReplica())
-		endpoints = append(endpoints, c.current[len(c.current)-1].Addr)
+		founder := c.spawnReplica()
+		c.setMembers(append(c.members(), founder))
+		endpoints = append(endpoints, founder.Addr)
 	}
 	c.client, err = client.New(client.Config{Endpoints: endpoints, Timeout: patience})
 	require.NoError(t, err)
@@ -128,6 +137,14 @@ func (c *cluster) setMembers(members []*replica) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.current = members
+	var file settings
+	for _, r := range members {
+		file.Endpoints = append(file.Endpoints, r.Addr)
+	}
+	text, err := toml.Marshal(file)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(c.settingsPath+".new", text, 0o600))
+	require.NoError(c.t, os.Rename(c.settingsPath+".new", c.settingsPath))
 }
 
 // status is nil for a replica that does not answer.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,16 +71,11 @@ func startFeeds(t *testing.T) *feedClients {
 	f := &feedClients{cluster: startCluster(t, 3), stores: map[string]quarryv1.SimStoreServiceClient{}, addresses: map[uint64]string{}}
 	f.acknowledged = func() int { return int(f.committed.Load()) }
 	f.first, f.readers = f.timestamp(), newCrowd(f.ctx, t)
-	var replicas []string
-	for _, r := range f.members() {
-		replicas = append(replicas, r.Addr)
-	}
-	endpoints := strings.Join(replicas, ",")
 	firstID, err := f.client.AllocateIDs(f.ctx, feedRegions)
 	require.NoError(t, err)
 	for i := range storeHosts {
 		host := f.spawn(localcluster.RoleStoreHost, func(p *localcluster.Process) []string {
-			return []string{storeHostCommand, p.DataDir, p.Addr, endpoints, fmt.Sprint(i), fmt.Sprint(*seed), fmt.Sprint(firstID)}
+			return []string{storeHostCommand, p.DataDir, p.Addr, f.settingsPath, fmt.Sprint(i), fmt.Sprint(*seed), fmt.Sprint(firstID)}
 		})
 		f.hosts, f.stores[host.Addr] = append(f.hosts, host), quarryv1.NewSimStoreServiceClient(dial(t, host.Addr))
 	}
@@ -95,7 +89,7 @@ func startFeeds(t *testing.T) *feedClients {
 	// Logs this small send a subscriber that falls behind to the disk, and then to the stores.
 	for range 3 {
 		server := f.spawn(localcluster.RoleFeed, func(p *localcluster.Process) []string {
-			return []string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--endpoints", endpoints, "--log-memory=1MiB", "--log-disk=2MiB"}
+			return []string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--config", f.settingsPath, "--log-memory=1MiB", "--log-disk=2MiB"}
 		})
 		f.servers, f.feeds = append(f.servers, server), append(f.feeds, quarryv1.NewFeedServiceClient(dial(t, server.Addr)))
 	}

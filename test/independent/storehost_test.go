@@ -5,8 +5,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strconv"
-	"strings"
 	"time"
+
+	"github.com/BurntSushi/toml"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/port"
@@ -44,7 +45,11 @@ func storesWorkload(seed uint64) *workload.Workload {
 // runStoreHost is a child process: simulated stores with none of the simulator's witnesses. Now and
 // then it kills or freezes one of them, whose regions the others take over.
 func runStoreHost(args []string) error {
-	dir, address, endpoints := args[0], args[1], strings.Split(args[2], ",")
+	dir, address := args[0], args[1]
+	var file settings
+	if _, err := toml.DecodeFile(args[2], &file); err != nil {
+		return err
+	}
 	var numbers [3]uint64
 	for i := range numbers {
 		var err error
@@ -53,7 +58,7 @@ func runStoreHost(args []string) error {
 		}
 	}
 	index, seed, firstID := numbers[0], numbers[1], numbers[2]
-	cluster, err := client.New(client.Config{Endpoints: endpoints, Timeout: patience})
+	cluster, err := client.New(client.Config{Endpoints: file.Endpoints, Timeout: patience})
 	if err != nil {
 		return err
 	}
