@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 )
@@ -17,6 +18,11 @@ const (
 	etcdProbeEvery = 20 * time.Millisecond
 	// etcdWindow is a fixed flow-control window, which spares gRPC the pings that would size one.
 	etcdWindow = 16 << 20
+	// maxPuts is the most puts under way. With more, etcd's queue outlasts its request timeout, and
+	// the retries keep it full.
+	maxPuts = 1 << 17
+	// maxIdlers keeps the goroutines of an overloaded trial from slowing the collector in later ones.
+	maxIdlers = 1024
 )
 
 // etcd drives an etcd cluster through its gRPC API. etcd's Go client would spread writes over the
@@ -31,7 +37,10 @@ type etcd struct {
 	clients int
 
 	// idle takes a call for any goroutine that is waiting for one.
-	idle chan func()
+	idle   chan func()
+	idlers atomic.Int32
+
+	puts *semaphore.Weighted
 
 	electing sync.Mutex
 	reign    atomic.Pointer[reign]
@@ -51,7 +60,8 @@ type reign struct {
 }
 
 func openEtcd(ctx context.Context, o *options, a *atlas) (service, error) {
-	e := &etcd{options: o, life: ctx, atlas: a, idle: make(chan func()), applied: make([]atomic.Uint64, len(o.Endpoints))}
+	e := &etcd{options: o, life: ctx, atlas: a, idle: make(chan func()), puts: semaphore.NewWeighted(maxPuts)}
+	e.applied = make([]atomic.Uint64, len(o.Endpoints))
 	probes, err := e.dial()
 	if err != nil {
 		return nil, err
@@ -140,9 +150,10 @@ func (e *etcd) background(call func()) {
 	case e.idle <- call:
 	default:
 		go func() {
-			for call != nil {
-				call()
+			defer e.idlers.Add(-1)
+			for call(); e.idlers.Add(1) <= maxIdlers; call() {
 				call = <-e.idle
+				e.idlers.Add(-1)
 			}
 		}()
 	}
@@ -154,6 +165,11 @@ func (e *etcd) commit(conns etcdConns, puts []*etcdserverpb.PutRequest) error {
 	for i, put := range puts {
 		request.Success[i] = &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}}
 	}
+	weight := int64(min(len(puts), maxPuts))
+	if err := e.puts.Acquire(e.life, weight); err != nil {
+		return err
+	}
+	defer e.puts.Release(weight)
 	for deadline := time.Now().Add(settleTimeout); ; {
 		r := e.reign.Load()
 		_, err := etcdserverpb.NewKVClient(conns[r.member]).Txn(r.ctx, request)
