@@ -33,11 +33,11 @@ type Inbox struct {
 
 // Notes is what an Inbox took down.
 type Notes struct {
-	sent []sentNote
+	sent pages[sentNote]
 	// keys and peers hold those of the sent reports, in order, except for initial regions'.
 	keys      []byte
 	peers     []uint64
-	answers   []answerNote
+	answers   pages[answerNote]
 	abandoned []abandonNote
 	// until is a time before which everything is in these notes or in earlier ones.
 	until time.Duration
@@ -87,7 +87,7 @@ func (in *Inbox) Sending(reports []region.Report, due time.Time, notice bool) (f
 			n.keys = append(append(n.keys, r.Range.Start...), r.Range.End...)
 			n.peers = append(n.peers, r.Peers...)
 		}
-		n.sent = append(n.sent, note)
+		n.sent.add(note)
 	}
 	return in.lastTag + 1 - uint64(len(reports))
 }
@@ -98,7 +98,7 @@ func (in *Inbox) Answered(count int, answer func(i int) Answer) {
 	defer in.mu.Unlock()
 	now := in.clock.Now()
 	for i := range count {
-		in.notes.answers = append(in.notes.answers, answerNote{answer(i), now})
+		in.notes.answers.add(answerNote{answer(i), now})
 	}
 }
 
@@ -120,9 +120,12 @@ func (in *Inbox) Take(spare *Notes) *Notes {
 // frozen with nothing sent that its ledger does not know of.
 func (in *Inbox) Hold(spare *Notes) *Notes {
 	fresh := new(Notes)
-	// Buffers that grew for a burst are let go.
-	if spare != nil && len(spare.sent) >= cap(spare.sent)/8 {
-		*fresh = Notes{sent: spare.sent[:0], keys: spare.keys[:0], peers: spare.peers[:0], answers: spare.answers[:0]}
+	if spare != nil {
+		*fresh = Notes{sent: spare.sent.emptied(), answers: spare.answers.emptied()}
+		// Buffers that grew for a burst are let go.
+		if len(spare.keys) >= cap(spare.keys)/8 {
+			fresh.keys, fresh.peers = spare.keys[:0], spare.peers[:0]
+		}
 	}
 	in.mu.Lock()
 	notes := in.notes

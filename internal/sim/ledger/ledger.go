@@ -123,15 +123,15 @@ func (l *Ledger) Start(schedule *measure.Schedule) { l.schedule = schedule }
 func (l *Ledger) Enter(n *Notes) {
 	keys, peers := n.keys, n.peers
 	lateness := l.sheet.Series(measure.StoreLateness)
-	for i := range n.sent {
-		note := &n.sent[i]
+	for i := range n.sent.count {
+		note := n.sent.at(i)
 		r := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
 		keys, peers = keys[note.startLen+note.endLen:], peers[note.peerCount:]
 		l.enterSent(note, &r)
 		lateness.Record(l.schedule, note.due, note.at, 1)
 	}
-	for i := range n.answers {
-		l.enterAnswer(&n.answers[i])
+	for i := range n.answers.count {
+		l.enterAnswer(n.answers.at(i))
 	}
 	if len(n.abandoned) > 0 {
 		lastTags := map[uint32]uint64{}
