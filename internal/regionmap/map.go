@@ -28,7 +28,7 @@ type Options struct {
 // Map is the region map at the last position applied.
 type Map struct {
 	// mu guards the tree and the changes.
-	mu      sync.RWMutex
+	mu      treeLock
 	tree    *regiontree.Tree
 	changes changeLog
 

@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	// stepSpans and stepBytes bound the work of one Capture.Step.
-	stepSpans = 128
-	stepBytes = 32 << 10
+	// stepSpans is the usual work of one Capture.Step. However seldom it is called, it does a span
+	// for every editsPerSpan changes since the last, up to maxStepSpans and stepBytes. Otherwise a
+	// busy tree could hold off the snapshot, and with it the truncation of the log.
+	stepSpans    = 128
+	editsPerSpan = 8
+	maxStepSpans = 2048
+	stepBytes    = 128 << 10
 )
 
 // Capture encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
@@ -33,6 +37,8 @@ type Capture struct {
 	departures int
 	written    uint64
 	started    bool
+	// edits counts the changes to spans since the last step.
+	edits int
 	// from is the least key not yet passed, and last the last key written.
 	from, last []byte
 
@@ -97,7 +103,7 @@ func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
 		return appendSnapshotHeader(dst, &c.memory, c.spans), true
 	}
 	previous, current := &c.memory.previous, &c.memory.current
-	if end := min(c.departures+stepSpans, previous.count+current.count); c.departures < end {
+	if end := min(c.departures+maxStepSpans, previous.count+current.count); c.departures < end {
 		for ; c.departures < end; c.departures++ {
 			if c.departures < previous.count {
 				dst = appendDeparture(dst, previous.at(c.departures))
@@ -113,6 +119,8 @@ func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
 // appendSpans merges the spans still in the tree with those dropped from it.
 func (c *Capture) appendSpans(dst []byte) []byte {
 	t, limit := c.tree, len(dst)+stepBytes
+	spans := min(max(c.edits/editsPerSpan, stepSpans), maxStepSpans)
+	c.edits = 0
 	c.live.Below(t.order, c.from)
 	c.gone.Below(c.dropped, c.from)
 	hasLive, hasGone := c.live.Next(), c.gone.Next()
@@ -122,7 +130,7 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 		if hasGone && (!hasLive || bytes.Compare(c.gone.Key, c.live.Key) <= 0) {
 			next = &c.gone
 		}
-		if visits >= stepSpans || len(dst) >= limit {
+		if visits >= spans || len(dst) >= limit {
 			c.from = append(c.from[:0], next.Key...)
 			break
 		}
@@ -184,6 +192,7 @@ func (c *Capture) encode(r *record, peers *slab.Arena) []byte {
 
 // preserve sets aside the state of a span that is about to change.
 func (c *Capture) preserve(r *record) {
+	c.edits++
 	if r.fate < c.done {
 		number, state := c.states.Alloc()
 		*state = *r

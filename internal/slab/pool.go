@@ -21,7 +21,9 @@ const (
 	// hugePage is the unit of mapped memory, and more than any one request.
 	hugePage = 2 << 20
 	// growthShare makes each mapping this fraction of the pool, so that they stay few.
-	growthShare = 64
+	growthShare = 192
+	// spares is how many mappings are made ahead of need.
+	spares = 3
 	// chunkBytes is the usual size of one request to the pool.
 	chunkBytes = 64 << 10
 	cacheLine  = 64
@@ -33,8 +35,8 @@ const (
 type Pool struct {
 	mappings [][]byte
 	unused   []byte
-	// spare delivers the next mapping. The first touch of a huge page can take milliseconds, so a
-	// goroutine makes it ahead of need.
+	// spare delivers the next mappings. The first touch of a huge page can take milliseconds, so
+	// goroutines make them ahead of need.
 	spare chan mapping
 	taken int
 }
@@ -49,7 +51,7 @@ func (p *Pool) Bytes() int { return p.taken }
 
 // Free returns the pool's memory to the system.
 func (p *Pool) Free() {
-	if p.spare != nil {
+	for range cap(p.spare) {
 		p.mappings = append(p.mappings, (<-p.spare).whole)
 	}
 	for _, whole := range p.mappings {
@@ -64,8 +66,10 @@ func (p *Pool) take(size int) []byte {
 	size = (size + cacheLine - 1) &^ (cacheLine - 1)
 	p.taken += size
 	if p.spare == nil && p.taken > heapBytes/2 {
-		p.spare = make(chan mapping, 1)
-		go prepare(hugePage, p.spare)
+		p.spare = make(chan mapping, spares)
+		for range spares {
+			go prepare(hugePage, p.spare)
+		}
 	}
 	if p.taken <= heapBytes {
 		return make([]byte, size)

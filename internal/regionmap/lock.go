@@ -1,0 +1,55 @@
+package regionmap
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// writerSpin is how long the writer waits for readers before it sleeps. Their holds are
+	// shorter than that, and shorter than being woken takes on a virtual machine.
+	writerSpin = 200 * time.Microsecond
+	// readerPatience is how many log entries a reader lets pass before it insists on its turn.
+	readerPatience = 2
+)
+
+// treeLock is a read-write lock that favours its one frequent writer. A sync.RWMutex hands itself
+// to every sleeping reader when the writer leaves, so the next log entry waits until the last of
+// them has been given a core. Here they are only woken, and take the lock if it is still free.
+type treeLock struct {
+	rw sync.RWMutex
+	// writers counts those that hold the lock or wait for it.
+	writers  atomic.Int32
+	released signal
+}
+
+func (l *treeLock) Lock() {
+	l.writers.Add(1)
+	if l.rw.TryLock() {
+		return
+	}
+	for start := time.Now(); time.Since(start) < writerSpin; {
+		if l.rw.TryLock() {
+			return
+		}
+	}
+	l.rw.Lock()
+}
+
+func (l *treeLock) Unlock() {
+	l.rw.Unlock()
+	l.writers.Add(-1)
+	l.released.raise()
+}
+
+func (l *treeLock) RLock() {
+	for passed := 0; passed < readerPatience && l.writers.Load() > 0; passed++ {
+		if released := l.released.next(); l.writers.Load() > 0 {
+			<-released
+		}
+	}
+	l.rw.RLock()
+}
+
+func (l *treeLock) RUnlock() { l.rw.RUnlock() }
