@@ -20,6 +20,9 @@ writer that stalls for good holds less than one snapshot. A span that is dropped
 goes into a small second tree, which the walk merges in. Equal maps give equal bytes, which made
 "a restored replica stays identical" a one-line check.
 
+States have since come to be set aside unencoded, which takes more memory and less of applying's
+time, and the steps to be shorter: see [tenfold.md](tenfold.md).
+
 ## What went wrong
 
 The first version kept each slot's state (unchanged, written, set aside) in an array made for the

@@ -1,0 +1,80 @@
+# Two million heartbeats a second at 20 million regions
+
+**The target is missed.** `tenfold` keeps its limits until the replicas begin a snapshot, and falls
+behind until they have written it. No answer was wrong in any run.
+
+All figures are from one 32-core virtual machine that other work was sharing, with a load average
+from 12 to 66. The same code was up to twice as slow at the top of that range, so only pairs that
+ran side by side are fair comparisons. Every simulator run was void, because its stores were late.
+
+    go test ./internal/state -run '^$' -bench Contended -regions 20000000
+
+applies entries on a schedule, while the index's worker, size queries, a scanner, lookups and
+snapshots share the tree's lock. It has no sockets or disk.
+
+## Bottlenecks, in the order met
+
+1. **The index's worker never published.** Go's read-write lock gives a reader one hold for each
+   write, so the worker got 512 slots for each entry of thousands. It now takes up to 8,192.
+2. **The index cost 570 ns a report**: three map lookups for the stores' totals, and a climb of the
+   tree with one cache miss after another. A slot that changed only in size is now reloaded as 24
+   bytes, stores have dense numbers, and 128 changes climb a level at a time: about 240 ns.
+3. **Decoding and finding IDs were inside the lock.** They now come before it, where readers overlap
+   with them. The slot found is only a hint, checked again under the lock.
+
+   | 20 million regions, 1,280 reports an entry | Before | After 1 to 3 |
+   |---|---|---|
+   | Most heartbeats a second | 2.4 M | 3.1 M |
+   | The same during a snapshot | 1.6 M | 2.2 M |
+   | Size p99 at 2 M/s | 117 ms | 1.2 ms |
+   | The same during a snapshot | 138 ms | 3.2 ms |
+
+4. **Two small structs cost 85 ns a report** in the profiles, by being built in memory and read back
+   at another width: the ruling, which had five fields, and the time a region was heard. Fixed
+   together with shorter snapshot steps and a reshape that starts from the region's own leaf, and
+   not measured apart.
+5. **Setting a state aside for a snapshot encoded it**, while reports waited. It is now copied as it
+   is. Side by side at 6 million regions, with entries of 480, 1,280 and 3,520 reports: from 2.2, 3.3
+   and 3.7 M/s to 2.5, 3.4 and 4.4. A state now takes 80 bytes, and with this among the changes the
+   largest replica's peak went from 5.0 to 5.8 GiB.
+6. **Applying waited for readers that were asleep.** The lock was handed to all of them, and waking a
+   core takes long here. Now they are only woken, and insist after two entries; the writer spins for
+   200 µs before it sleeps. With three mappings of memory made ahead in place of one, side by side at
+   4 million regions during a snapshot: from 2.8, 3.7 and 5.1 M/s to 3.9, 4.3 and 5.2.
+7. **Shorter steps starved the snapshot**: under a saturating first load, 480 MB took a minute, and
+   the log cannot be cut meanwhile. A step now does at least one span for eight changes.
+8. **The simulator's stores** grew slices of a second's notes while holding up their own clock: 3%
+   of a host's profile. The notes are now kept in pages.
+
+At the end, at 20 million regions during a snapshot, with entries of 1,280 reports and 4 M/s offered,
+it applied 3.87 M/s with a size p99 of 1.6 ms (one run). The aim of 4 M/s is **missed by 3%** there;
+larger entries were not measured at that size.
+
+## The simulator, 30 seconds a run
+
+| After | Heartbeat p50; worst p99 | Size, worst p99 | Other load |
+|---|---|---|---|
+| 1 to 3 | 6.6 s; 28 s | never answered | heavy: load average 55 to 65 |
+| 4 and 5 | 354 ms; 4.7 s | 627 ms | a fault test |
+| 6 to 8 | 299 ms; 2.3 s | 253 ms | one core, in the second half |
+
+The last run shows what is left:
+
+| Seconds | Heartbeat p99 of each second | Size p99 |
+|---|---|---|
+| 0 to 6, no snapshot | 8 to 15 ms | 9 to 13 ms |
+| 7 to 26, all three replicas writing one | 96 to 3,310 ms | 54 to 358 ms |
+| 27 to 29, catching up | 16 to 20 ms | 13 to 20 ms |
+
+## What failed, and what is not known
+
+- **Sharing a large entry between cores works in the benchmark and hardly in a server.** Helpers did
+  4% of the preparing on the leader and 14% on a follower. I suppose that they queue behind the
+  goroutines that write answers, or wait for a core. The index's helpers did little more.
+- **Why a snapshot tips it over is not proved.** The leader's applying goroutine used 21 of 30
+  seconds, 350 ns a report, so it also waited while it was behind. Its spinning for the lock was 1.2 s.
+  The snapshot's walk took 9.8 s (490 ns a span), and first touches of memory for what was set aside
+  1.6 s. Syncs rose from 7 ms to between 10 and 30, with three snapshots on one disk. An execution
+  trace of the leader, or replicas on machines of their own, would tell these apart.
+- **At this load a snapshot is being written most of the time.** It takes about 22 s, and the next is
+  due after one to one and a half times its size in log, which is 25 to 40 s.
