@@ -47,6 +47,9 @@ func (b *backlog) add(q *queued) {
 
 func (b *backlog) empty() bool { return len(b.queue) == 0 && len(b.again) == 0 }
 
+// fillsMessage reports whether the next message would gain nothing from waiting.
+func (b *backlog) fillsMessage() bool { return len(b.queue) >= frameReports || len(b.again) > 0 }
+
 // take moves one message's worth from the front of the queue into an empty buffer.
 func (b *backlog) take(buffer []queued) []queued {
 	if len(b.again) > 0 {

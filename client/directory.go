@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// probeWait is how long a round of probes waits before it counts a replica as silent.
-	probeWait = 40 * time.Millisecond
+	// A round of probes waits twice as long as the slowest replica last took, within these bounds,
+	// before it counts one as silent.
+	shortestProbeWait, longestProbeWait = 40 * time.Millisecond, 400 * time.Millisecond
 	// A view is trusted this long: briefly while a replica is missing, longer otherwise.
 	troubledViewLife, healthyViewLife = time.Second, 10 * time.Second
 	// Retries back off from the first pause to the longest.
@@ -61,6 +62,9 @@ type directory struct {
 	members   []*member
 	// round is closed when the probes under way have been answered or have run out of time.
 	round chan struct{}
+	// booked says that the round still waits for the pacer.
+	booked bool
+	pacer  probePacer
 	// mixed is set for good if the endpoints turn out to name different clusters.
 	mixed error
 }
@@ -72,6 +76,9 @@ type member struct {
 	probe     *conn
 	// probing says that a probe is unanswered, and awaited that the current round waits for it.
 	probing, awaited bool
+	// asked is when the last probe was sent, and trip how long the last answer took.
+	asked time.Time
+	trip  time.Duration
 	// status is the last answer, which may be stale; trouble is nil only while it can be used.
 	status  *quarryv1.StatusResponse
 	trouble error
@@ -150,13 +157,22 @@ func (d *directory) refresh() <-chan struct{} {
 		return d.round
 	}
 	round := make(chan struct{})
-	d.round = round
+	d.round, d.booked = round, true
+	time.AfterFunc(d.pacer.wait(time.Now()), d.probeAll)
+	return round
+}
+
+func (d *directory) probeAll() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	round, patience := d.round, shortestProbeWait
+	d.booked = false
 	for _, m := range d.members {
 		d.probe(m)
+		patience = max(patience, 2*m.trip)
 	}
-	time.AfterFunc(probeWait, func() { d.giveUp(round) })
+	time.AfterFunc(min(patience, longestProbeWait), func() { d.giveUp(round) })
 	d.settle()
-	return round
 }
 
 // probe asks m for its status. A replica that still owes an answer is not waited for again.
@@ -167,7 +183,7 @@ func (d *directory) probe(m *member) {
 	if m.probe == nil || m.probe.failed() {
 		m.probe = dial(d.life, target{address: m.address}, d.config.TLS, nil)
 	}
-	m.probing, m.awaited = true, true
+	m.probing, m.awaited, m.asked = true, true, time.Now()
 	go m.probe.send(wire.OpStatus, nil, m)
 }
 
@@ -193,9 +209,9 @@ func (m *member) answered(_ *conn, body []byte, err error) {
 	d := m.directory
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	m.probing, m.awaited, m.trouble = false, false, err
+	m.probing, m.awaited, m.trouble, m.trip = false, false, err, 0
 	if err == nil {
-		m.trouble = d.admit(m, status)
+		m.trouble, m.trip = d.admit(m, status), time.Since(m.asked)
 	}
 	d.settle()
 }
@@ -252,7 +268,7 @@ func (m *member) is(listed *quarryv1.Member) bool {
 // settle publishes what is known, and ends the round if nothing more is awaited.
 func (d *directory) settle() {
 	d.publish()
-	if d.round != nil && !slices.ContainsFunc(d.members, func(m *member) bool { return m.awaited }) {
+	if d.round != nil && !d.booked && !slices.ContainsFunc(d.members, func(m *member) bool { return m.awaited }) {
 		close(d.round)
 		d.round = nil
 	}

@@ -35,7 +35,8 @@ type ReporterConfig struct {
 }
 
 // Reporter sends one store's reports, on a connection of its own, and retries each until it is
-// answered. None of its methods wait for the network.
+// answered. None of its methods wait for the network. While answers keep taking over 10 ms it sends
+// fewer and larger messages, even if asked to send at once.
 //
 // It keeps the keys and peers of each report without copying them, so they must not change until
 // the report is answered.
@@ -57,6 +58,7 @@ type Reporter struct {
 	timer      *time.Timer
 	timing     bool
 	spare      []*frame
+	pacer      reportPacer
 
 	delivering sync.Mutex
 	answers    []Answer
@@ -186,11 +188,18 @@ func (r *Reporter) nextFrame() *frame {
 	if !r.due || r.recovering || r.frames >= maxFrames || r.failures > 0 && r.frames > 0 {
 		return nil
 	}
+	now := time.Now()
+	if wait := r.pacer.wait(now); wait > 0 && !r.backlog.fillsMessage() {
+		r.timing = true
+		r.timer.Reset(wait)
+		return nil
+	}
 	f := &frame{reporter: r}
 	if last := len(r.spare) - 1; last >= 0 {
 		f, r.spare = r.spare[last], r.spare[:last]
 	}
 	f.reports = r.backlog.take(f.reports)
+	f.sent, r.pacer.lastSent = now, now
 	r.frames++
 	return f
 }
@@ -256,6 +265,7 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	}
 	r.frames--
 	r.failures /= 2
+	r.pacer.answered(time.Since(f.sent))
 	if f.recycle() {
 		r.spare = append(r.spare, f)
 	}
@@ -274,6 +284,7 @@ type frame struct {
 	reporter *Reporter
 	reports  []queued
 	body     []byte
+	sent     time.Time
 }
 
 func (f *frame) encode() []byte {

@@ -1,0 +1,56 @@
+package client
+
+import "time"
+
+// Hundreds of clients share the replicas, and all notice trouble at the same moment. If each then
+// sent more, a network that was briefly full would stay full. So both kinds of message that a
+// client may time for itself become rarer as trouble lasts.
+
+const (
+	// A spell of trouble is over when no probes have been wanted for calmAfter.
+	calmAfter = 500 * time.Millisecond
+	// Rounds of probes are apart by this share of the spell so far, which is then the most that
+	// they add to an outage, up to longestProbeGap.
+	probeGapShare   = 4
+	longestProbeGap = 250 * time.Millisecond
+)
+
+// probePacer spaces a client's rounds of probes.
+type probePacer struct{ since, last time.Time }
+
+// wait books a round that is wanted now, and returns how long it must wait.
+func (p *probePacer) wait(now time.Time) time.Duration {
+	if now.Sub(p.last) > calmAfter {
+		p.since, p.last = now, now
+	}
+	wait := max(p.last.Add(min(p.last.Sub(p.since)/probeGapShare, longestProbeGap)).Sub(now), 0)
+	p.last = now.Add(wait)
+	return wait
+}
+
+const (
+	// promptTrip is the longest usual round trip at which reports are never held back.
+	promptTrip = 10 * time.Millisecond
+	// Past it, messages are apart by gapPerDelay times the excess. Most of the waiting then happens
+	// at the store, where reports join up, and not in the network, where they delay all others.
+	gapPerDelay = 3
+	// No round trip counts for more than slowestTrip, and each for one part in tripSmoothing, so
+	// that one stall is not taken for congestion.
+	slowestTrip   = 80 * time.Millisecond
+	tripSmoothing = 8
+)
+
+// reportPacer spaces a Reporter's messages while their answers are slow.
+type reportPacer struct {
+	trip     time.Duration
+	lastSent time.Time
+}
+
+func (p *reportPacer) answered(took time.Duration) {
+	p.trip += (min(took, slowestTrip) - p.trip) / tripSmoothing
+}
+
+// wait returns how long the next message should be held, if that is above 0.
+func (p *reportPacer) wait(now time.Time) time.Duration {
+	return p.lastSent.Add(gapPerDelay * (p.trip - promptTrip)).Sub(now)
+}

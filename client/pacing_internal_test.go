@@ -1,0 +1,45 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProbesThinOutWhileTroubleLasts(t *testing.T) {
+	var pacer probePacer
+	start := time.Unix(1000, 0)
+	require.Zero(t, pacer.wait(start), "the first round is at once")
+
+	now, inLastSecond := start, 0
+	for now.Sub(start) < 5*time.Second {
+		now = now.Add(time.Millisecond)
+		wait := pacer.wait(now)
+		require.LessOrEqual(t, wait, min(now.Sub(start)/probeGapShare, longestProbeGap))
+		if now = now.Add(wait); now.Sub(start) > 4*time.Second {
+			inLastSecond++
+		}
+	}
+	require.LessOrEqual(t, inLastSecond, 5)
+
+	now = now.Add(time.Second)
+	require.Zero(t, pacer.wait(now), "new trouble after a calm")
+	require.Zero(t, pacer.wait(now.Add(time.Millisecond)))
+}
+
+func TestReportsAreHeldOnlyWhileAnswersStaySlow(t *testing.T) {
+	now := time.Unix(1000, 0)
+	pacer := reportPacer{lastSent: now}
+	answer := func(times int, took time.Duration) time.Duration {
+		for range times {
+			pacer.answered(took)
+		}
+		return pacer.wait(now)
+	}
+	require.LessOrEqual(t, answer(1, time.Minute), time.Duration(0), "one stall")
+	require.LessOrEqual(t, answer(100, 9*time.Millisecond), time.Duration(0))
+	require.Greater(t, answer(100, 30*time.Millisecond), 30*time.Millisecond)
+	require.Less(t, answer(100, time.Minute), 250*time.Millisecond)
+	require.LessOrEqual(t, answer(20, time.Millisecond), time.Duration(0))
+}
