@@ -18,6 +18,8 @@ const (
 
 // keepStamping gets the timestamps of transactions of one key, and of the feeds' ticks.
 func (h *Host) keepStamping() {
+	// A run opens all its hosts at once, but real stores' timers are not in step.
+	h.pause(storefeed.TickInterval * time.Duration(h.cfg.Index) / time.Duration(h.cfg.Workload.Cluster.StoreHosts))
 	ticker := time.NewTicker(storefeed.TickInterval)
 	defer ticker.Stop()
 	for {
