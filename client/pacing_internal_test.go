@@ -43,3 +43,15 @@ func TestReportsAreHeldOnlyWhileAnswersStaySlow(t *testing.T) {
 	require.Less(t, answer(100, time.Minute), 250*time.Millisecond)
 	require.LessOrEqual(t, answer(20, time.Millisecond), time.Duration(0))
 }
+
+func TestARouteReturnsToItsOwnReplica(t *testing.T) {
+	now := time.Unix(1000, 0)
+	clock := func() time.Time { return now }
+	r := newRoute(t.Context(), nil, anyReplica)
+	home := r.turn(clock)
+	r.detour(now)
+	now = now.Add(detourLife)
+	require.Equal(t, home+1, r.turn(clock))
+	now = now.Add(time.Millisecond)
+	require.Equal(t, home, r.turn(clock))
+}

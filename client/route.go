@@ -15,27 +15,44 @@ import (
 // is tried. It doubles each time that no answer comes in between.
 const slowReadAfter = 250 * time.Millisecond
 
+// detourLife is how long a route stays away from its own replica after a failure. If it stayed away
+// for good, one bad moment would leave that replica idle and the others with all of its readers.
+const detourLife = 5 * time.Second
+
 // route keeps one user's connections, and leads its requests away from replicas that fail.
 type route struct {
 	life      context.Context
 	directory *directory
 	audience  audience
-	turn      atomic.Uint32
-	slowReads atomic.Uint32
+	// home picks the route's own replica, and detours counts the steps taken away from it.
+	home       uint32
+	detours    atomic.Uint32
+	detouredAt atomic.Pointer[time.Time]
+	slowReads  atomic.Uint32
 
 	mu    sync.Mutex
 	conns map[target]*conn
 }
 
 func newRoute(life context.Context, d *directory, who audience) *route {
-	r := &route{life: life, directory: d, audience: who, conns: map[target]*conn{}}
-	r.turn.Store(rand.Uint32())
-	return r
+	return &route{life: life, directory: d, audience: who, home: rand.Uint32(), conns: map[target]*conn{}}
+}
+
+func (r *route) turn(now func() time.Time) uint32 {
+	if r.detours.Load() > 0 && now().Sub(*r.detouredAt.Load()) > detourLife {
+		r.detours.Store(0)
+	}
+	return r.home + r.detours.Load()
+}
+
+func (r *route) detour(now time.Time) {
+	r.detouredAt.Store(&now)
+	r.detours.Add(1)
 }
 
 // conn returns the connection to send on now.
 func (r *route) conn() (*conn, error) {
-	replica, err := r.directory.pick(r.audience, r.turn.Load())
+	replica, err := r.directory.pick(r.audience, r.turn(time.Now))
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +72,7 @@ func (r *route) heard(c *conn, err error) {
 		r.slowReads.Store(0)
 	} else if retryable(err) && r.life.Err() == nil {
 		r.directory.suspect(c.replica, err)
-		r.turn.Add(1)
+		r.detour(time.Now())
 	}
 }
 
