@@ -34,20 +34,29 @@ const (
 	// Past it, messages are apart by gapPerDelay times the excess. Most of the waiting then happens
 	// at the store, where reports join up, and not in the network, where they delay all others.
 	gapPerDelay = 3
-	// No round trip counts for more than slowestTrip, and each for one part in tripSmoothing, so
-	// that one stall is not taken for congestion.
-	slowestTrip   = 80 * time.Millisecond
-	tripSmoothing = 8
+	// No round trip counts for more than slowestTrip, and the estimate rises more slowly than it
+	// falls, so that one stall is not taken for congestion.
+	slowestTrip          = 80 * time.Millisecond
+	riseShare, fallShare = 8, 2
 )
 
 // reportPacer spaces a Reporter's messages while their answers are slow.
 type reportPacer struct {
-	trip     time.Duration
-	lastSent time.Time
+	trip              time.Duration
+	lastSent, sampled time.Time
 }
 
-func (p *reportPacer) answered(took time.Duration) {
-	p.trip += (min(took, slowestTrip) - p.trip) / tripSmoothing
+// answered takes a message's round trip. Of those that were under way together, the first counts.
+func (p *reportPacer) answered(sent, now time.Time) {
+	if sent.Before(p.sampled) {
+		return
+	}
+	p.sampled = now
+	if change := min(now.Sub(sent), slowestTrip) - p.trip; change > 0 {
+		p.trip += change / riseShare
+	} else {
+		p.trip += change / fallShare
+	}
 }
 
 // wait returns how long the next message should be held, if that is above 0.

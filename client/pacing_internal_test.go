@@ -30,18 +30,22 @@ func TestProbesThinOutWhileTroubleLasts(t *testing.T) {
 
 func TestReportsAreHeldOnlyWhileAnswersStaySlow(t *testing.T) {
 	now := time.Unix(1000, 0)
-	pacer := reportPacer{lastSent: now}
+	var pacer reportPacer
 	answer := func(times int, took time.Duration) time.Duration {
 		for range times {
-			pacer.answered(took)
+			for range maxFrames {
+				pacer.answered(now, now.Add(took))
+			}
+			now = now.Add(took)
 		}
+		pacer.lastSent = now
 		return pacer.wait(now)
 	}
 	require.LessOrEqual(t, answer(1, time.Minute), time.Duration(0), "one stall")
 	require.LessOrEqual(t, answer(100, 9*time.Millisecond), time.Duration(0))
 	require.Greater(t, answer(100, 30*time.Millisecond), 30*time.Millisecond)
 	require.Less(t, answer(100, time.Minute), 250*time.Millisecond)
-	require.LessOrEqual(t, answer(20, time.Millisecond), time.Duration(0))
+	require.LessOrEqual(t, answer(4, time.Millisecond), time.Duration(0))
 }
 
 func TestARouteReturnsToItsOwnReplica(t *testing.T) {

@@ -265,7 +265,7 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	}
 	r.frames--
 	r.failures /= 2
-	r.pacer.answered(time.Since(f.sent))
+	r.pacer.answered(f.sent, time.Now())
 	if f.recycle() {
 		r.spare = append(r.spare, f)
 	}
