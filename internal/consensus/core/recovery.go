@@ -107,7 +107,7 @@ func (c *Core) receiveAsk(from uint64, ask Ask) {
 		r.riskUntil, r.riskHere = c.now+RiskTicks, false
 	}
 	c.drainReady()
-	fenced := c.role == raft.StateLeader && ask.Term > c.state.Term
+	fenced := c.role == raft.StateLeader && ask.Term > c.state.Term || c.deposedBy(ask.Term)
 	c.raiseTerm(ask.Term)
 	if fenced && c.handover == nil {
 		// The leader takes up the new term at once, and keeps its proposals.
@@ -118,6 +118,14 @@ func (c *Core) receiveAsk(from uint64, ask Ask) {
 		answer := c.answer(ask.Nonce)
 		c.afterSync(func() { c.send(Message{To: from, Answer: answer}) })
 	}
+}
+
+// deposedBy reports whether this replica led until the fence's term reached it by way of a
+// follower that was asked first, and nobody has stood for that term since.
+func (c *Core) deposedBy(fence uint64) bool {
+	e := &c.election
+	return e.lastLeader == c.identity.ID && e.lastLeaderTerm < fence && fence == c.state.Term &&
+		c.role == raft.StateFollower && c.state.Vote == raft.None && c.writer.stalledFor(c.now) <= 1
 }
 
 func (c *Core) answer(nonce uint64) *Answer {

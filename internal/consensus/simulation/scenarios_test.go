@@ -452,3 +452,19 @@ func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
 		w.converge(leader)
 	})
 }
+
+func TestALeaderThatHearsOfAFenceSecondHandLeadsAgainAtOnce(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		leaderID := leader.process.core.View().Leader
+		w.network.hold = func(m core.Message, deliver func()) bool {
+			late := m.Ask != nil && m.To == leaderID
+			if late {
+				w.after(15*ms, deliver)
+			}
+			return late
+		}
+		require.Less(t, w.pauseAfter(func() { followers[0].kill(); followers[0].start() }), 100*ms)
+		require.True(t, leader.leads())
+	})
+}
