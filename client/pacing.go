@@ -31,7 +31,9 @@ func (p *probePacer) wait(now time.Time) time.Duration {
 const (
 	// promptTrip is the longest usual round trip at which reports are never held back.
 	promptTrip = 10 * time.Millisecond
-	// Past it, messages are apart by gapPerDelay times the excess. Most of the waiting then happens
+	// clearTrip is a round trip that cannot have waited in any queue.
+	clearTrip = 3 * time.Millisecond
+	// Past promptTrip, messages are apart by gapPerDelay times the excess. Most of the waiting then happens
 	// at the store, where reports join up, and not in the network, where they delay all others.
 	gapPerDelay = 3
 	// No round trip counts for more than slowestTrip, and the estimate rises more slowly than it
@@ -50,6 +52,10 @@ type reportPacer struct {
 func (p *reportPacer) answered(sent, now time.Time) {
 	if sent.Before(p.sampled) {
 		return
+	}
+	// Without this, one spell of slow answers would hold back the first reports long after it.
+	if sent.Sub(p.sampled) > calmAfter || now.Sub(sent) < clearTrip {
+		p.trip = min(p.trip, promptTrip)
 	}
 	p.sampled = now
 	if change := min(now.Sub(sent), slowestTrip) - p.trip; change > 0 {

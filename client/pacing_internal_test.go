@@ -45,7 +45,12 @@ func TestReportsAreHeldOnlyWhileAnswersStaySlow(t *testing.T) {
 	require.LessOrEqual(t, answer(100, 9*time.Millisecond), time.Duration(0))
 	require.Greater(t, answer(100, 30*time.Millisecond), 30*time.Millisecond)
 	require.Less(t, answer(100, time.Minute), 250*time.Millisecond)
-	require.LessOrEqual(t, answer(4, time.Millisecond), time.Duration(0))
+	require.LessOrEqual(t, answer(4, 5*time.Millisecond), time.Duration(0))
+	answer(100, time.Minute)
+	require.LessOrEqual(t, answer(1, time.Millisecond), time.Duration(0), "the way is clear")
+	answer(100, time.Minute)
+	now = now.Add(time.Second)
+	require.LessOrEqual(t, answer(1, 9*time.Millisecond), time.Duration(0), "the slow answers are old")
 }
 
 func TestARouteReturnsToItsOwnReplica(t *testing.T) {

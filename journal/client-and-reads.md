@@ -62,3 +62,10 @@ client with 64 under way, are still answered by their connection, which shares o
 PD hands out timestamps from memory, inside a window that it saves ahead, which needs a lease on a
 clock. Here each batch is a command in the log. It rides in an entry that heartbeats were going to
 sync anyway, costs one commit, and cannot go back under any clock. Nothing else was built.
+
+## Pacing remembered too much
+
+[fleet.md](fleet.md) explains why a `Reporter` spaces its messages while answers are slow. On one
+machine that made `rated-ticked` fail three times out of three, with a heartbeat p99 of 87 ms in the
+first window and 2 to 7 ms in the rest: the estimate still held the slow answers of the first load
+of the map. It is now dropped after half a second without a sample, or at an answer within 3 ms.
