@@ -17,7 +17,7 @@ bulky=$([[ $1 == overload ]] && echo true || echo false)
 finish() {
   set +e
   mountpoint -q "$dir/1" && fsfreeze -u "$dir/1" 2>/dev/null
-  kill -9 $(jobs -p) 2>/dev/null
+  jobs -p | xargs -r kill -9 2>/dev/null
   wait 2>/dev/null
   grep -hE 'WARN|ERROR|quarry:' "$dir"/*.log | head -20
   mountpoint -q "$dir/1" && umount "$dir/1"
@@ -32,7 +32,7 @@ replica() {
     --http 127.0.0.1:$((port + 5 + $1)) 2>>"$dir/$1.log" &
   pid[$1]=$!
 }
-load() { taskset -c "${LOAD_CPUS:-1-3}" strain -endpoints "$QUARRY_ENDPOINTS" -rate "$1" -for "$2" -bulky=$bulky 2>&1 & load=$!; }
+load() { taskset -c "${LOAD_CPUS:-1-3}" strain -endpoints "$QUARRY_ENDPOINTS" -rate "$1" -for "$2" -bulky="$bulky" 2>&1 & load=$!; }
 say() { echo "$(date +%T) $*"; }
 figures() {
   say "$(curl -s 127.0.0.1:$((port + 6))/metrics | grep -E '^quarry_(leader|term|overload_refusals_total) ' | xargs)" \
