@@ -2,7 +2,7 @@
 
 The product's own checkers were written beside the code, and could share its misreadings.
 [`test/independent`](../test/independent) was written afterwards, against the documents and the public
-API. Its author also read the tree's `judge.go` and the journals, so its model is separate but not blind.
+API, but with the tree's `judge.go` and the journal in view. So its model is separate but not blind.
 
 ## Design
 

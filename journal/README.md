@@ -1,0 +1,44 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. Each
+says where its figures were taken. The product's own are in [performance.md](../docs/performance.md).
+
+| The map | |
+|---|---|
+| [tree-layout.md](tree-layout.md) | Why the region tree is flat slabs, and not a B-tree of pointers |
+| [tree-rules.md](tree-rules.md) | What the tree remembers of gaps and departed IDs, and when it forgets |
+| [size-index.md](size-index.md) | Five designs for size queries, and what the separate index buys |
+| [map-snapshots.md](map-snapshots.md) | Snapshots of the map without a pause |
+| [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions, and where that falls short |
+
+| Replicas and clients | |
+|---|---|
+| [replication.md](replication.md) | The deterministic core around Raft, and how entries commit |
+| [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
+| [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
+| [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
+| [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |
+| [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
+| [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
+
+| Feeds | |
+|---|---|
+| [capture-protocol.md](capture-protocol.md) | The protocol between stores and feed servers: keys, not regions |
+| [capture-frontier.md](capture-frontier.md) | A frontier whose tick costs the same for any number of regions |
+| [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
+| [feed-shapes.md](feed-shapes.md) | Changes on arrival or sorted, and one tier of servers or two |
+
+| Checking | |
+|---|---|
+| [simulated-stores.md](simulated-stores.md) | Simulated stores with no process in charge |
+| [simulator-checks.md](simulator-checks.md) | Checking every answer without a second map |
+| [feed-checks.md](feed-checks.md) | Checking 15 million deliveries a second |
+| [simulator-lateness.md](simulator-lateness.md) | Keeping the simulator on time |
+| [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
+
+| Measuring | |
+|---|---|
+| [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
+| [runs.md](runs.md) | The runs behind the published figures, failures included |
+| [fleet.md](fleet.md) | Runs on many machines, and what they changed |
+| [peers.md](peers.md) | Quarry beside etcd |
