@@ -34,9 +34,9 @@ func (x *Index) Cut(ctx context.Context, minPosition uint64, r region.Range, n i
 func (x *Index) StoreTotals(ctx context.Context, minPosition uint64) (totals []region.StoreTotal, position uint64, err error) {
 	position, err = x.read(ctx, minPosition, func(s *sums) {
 		totals = make([]region.StoreTotal, 0, len(s.stores))
-		for _, st := range s.stores {
-			if st.total.PeerRegions > 0 {
-				totals = append(totals, st.total)
+		for i := range s.stores {
+			if total := s.stores[i].total; total.PeerRegions > 0 {
+				totals = append(totals, total)
 			}
 		}
 	})
