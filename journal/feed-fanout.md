@@ -96,3 +96,12 @@ second adds ten that read 100 changes a second, and ten that read nothing for a 
 
 Four bugs were planted, and these tests caught each: resolving past unread blocks, not filtering by
 the floor, relaying a range's timestamp ahead of its changes, and reading history past an open write.
+
+## A relay that had skipped stopped resolving
+
+`TestPromisesHoldWhileServersComeAndGo` hung about once in 200 runs under the race detector. A relay
+that had fallen off its upstream's log skipped to the log's base, and ignored every resolved
+timestamp up to that base, because the upstream sent its own cursor's floor, which no store had
+promised. With a write open below the base, the relay stayed at whatever it had known before. The
+upstream now sends only promised timestamps and the relay takes them all, and a relay that turns to
+the stores starts from its resolved timestamp, not from the base. The test is unchanged.

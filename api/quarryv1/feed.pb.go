@@ -838,7 +838,7 @@ type RelayResponse struct {
 	RangeIds      []uint64 `protobuf:"varint,3,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
 	RangeResolved []uint64 `protobuf:"fixed64,4,rep,packed,name=range_resolved,json=rangeResolved,proto3" json:"range_resolved,omitempty"`
 	// If not 0: this server's log no longer holds what comes next, so from this message on only the
-	// changes later than this are sent. A resolved timestamp that is no later promises nothing.
+	// changes later than this are sent. Earlier ones must be read from the stores.
 	SkippedTo     uint64 `protobuf:"varint,5,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

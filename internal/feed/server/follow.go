@@ -29,7 +29,6 @@ var errSilent = errors.New("it has gone silent")
 type follower struct {
 	server *Server
 	stream quarryv1.FeedService_RelayClient
-	after  region.Timestamp
 
 	mu   sync.Mutex
 	byID map[uint64]*span
@@ -47,7 +46,7 @@ func (s *Server) follow(ctx context.Context, address string, after region.Timest
 	watchdog := time.AfterFunc(upstreamSilence, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 	both, bothCtx := errgroup.WithContext(ctx)
-	f := &follower{server: s, after: after, byID: map[uint64]*span{}}
+	f := &follower{server: s, byID: map[uint64]*span{}}
 	if f.stream, err = quarryv1.NewFeedServiceClient(conn).Relay(bothCtx); err != nil {
 		return err
 	}
@@ -112,16 +111,15 @@ func (f *follower) receive(watchdog *time.Timer) error {
 			return wire.ErrMalformed
 		}
 		if skippedTo := region.Timestamp(response.GetSkippedTo()); skippedTo != 0 {
-			f.server.skip(skippedTo)
-			f.after = skippedTo
+			f.server.log.Skip(skippedTo)
 		}
 		f.server.append(changes)
 		f.server.log.Seal()
-		f.server.spans.whole.raise(region.Timestamp(response.GetResolved()), f.after)
+		f.server.spans.whole.raise(region.Timestamp(response.GetResolved()), 0)
 		f.mu.Lock()
 		for i, id := range ids {
 			if sp := f.byID[id]; sp != nil {
-				sp.raise(region.Timestamp(resolved[i]), f.after)
+				sp.raise(region.Timestamp(resolved[i]), 0)
 			}
 		}
 		f.mu.Unlock()

@@ -18,6 +18,9 @@ const relayKeepAlive = 100 * time.Millisecond
 // ranges of its subscribers.
 type downstream struct {
 	*session
+	// told is the last resolved timestamp of the whole keyspace sent. The floor can be ahead of it,
+	// since it starts from, and skips to, timestamps that no store has promised yet.
+	told region.Timestamp
 
 	mu     sync.Mutex
 	ranges map[uint64]*relayedRange // nil once closed
@@ -52,12 +55,13 @@ func (s *Server) Relay(stream quarryv1.FeedService_RelayServer) error {
 
 	var lastSent time.Time
 	for ctx.Err() == nil {
-		told := d.floor
+		told := d.told
 		response, more, err := d.nextResponse(ctx)
 		if err != nil {
 			return refusal.From(err)
 		}
-		if len(response.GetChanges())+len(response.GetRangeIds()) > 0 || d.floor > told || time.Since(lastSent) >= relayKeepAlive {
+		if len(response.GetChanges())+len(response.GetRangeIds()) > 0 || d.told > told || response.GetSkippedTo() != 0 ||
+			time.Since(lastSent) >= relayKeepAlive {
 			if err := stream.Send(response); err != nil {
 				return err
 			}
@@ -116,6 +120,7 @@ func (d *downstream) close() {
 func (d *downstream) nextResponse(ctx context.Context) (response *quarryv1.RelayResponse, more bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	whole := d.server.spans.resolved(d.span)
 	for _, r := range d.ranges {
 		r.next = region.Timestamp(r.span.resolved.Load())
 	}
@@ -126,9 +131,10 @@ func (d *downstream) nextResponse(ctx context.Context) (response *quarryv1.Relay
 		d.floor, skippedTo = d.logAfter, d.logAfter
 	}
 	changes, progress, err := d.next(ctx, nil)
-	response = &quarryv1.RelayResponse{Changes: changes, Resolved: uint64(d.floor), SkippedTo: uint64(skippedTo)}
+	d.told = max(d.told, min(whole, d.floor))
+	response = &quarryv1.RelayResponse{Changes: changes, Resolved: uint64(d.told), SkippedTo: uint64(skippedTo)}
 	for id, r := range d.ranges {
-		if resolved := min(r.next, progress.complete); resolved > max(r.told, d.floor) {
+		if resolved := min(r.next, max(progress.complete, d.floor)); resolved > max(r.told, d.told) {
 			r.told = resolved
 			response.RangeIds, response.RangeResolved = append(response.RangeIds, id), append(response.RangeResolved, uint64(resolved))
 		}

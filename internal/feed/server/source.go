@@ -67,12 +67,8 @@ func (s *Server) skipAhead(ctx context.Context, after region.Timestamp) {
 		return
 	}
 	s.config.Logger.Warn("the stores have discarded changes that were not captured; going on from now", "lost_after", after)
-	s.skip(now)
-}
-
-func (s *Server) skip(to region.Timestamp) {
-	s.log.Skip(to)
-	s.after = to
+	s.log.Skip(now)
+	s.after = now
 }
 
 func (s *Server) setSource(capture Capture, upstream string) {

@@ -64,8 +64,8 @@ func (s *spans) resolved(sp *span) region.Timestamp {
 	return region.Timestamp(max(sp.resolved.Load(), s.whole.resolved.Load()))
 }
 
-// raise takes a source's word for sp. A source that was started after some timestamp reports it
-// before any store has promised it, so only later ones count.
+// raise takes a source's word for sp. A capture that was started after some timestamp reports it
+// before any store has promised it, so only later ones count. A relay sends only promised ones.
 func (sp *span) raise(resolved, sourceAfter region.Timestamp) {
 	if resolved > sourceAfter && uint64(resolved) > sp.resolved.Load() {
 		sp.resolved.Store(uint64(resolved))
