@@ -1,0 +1,3 @@
+# Every run
+
+Each run behind [performance.md](../docs/performance.md), by machine.
