@@ -17,7 +17,10 @@ trap 'rm -rf "$work"' EXIT
 # The other designs take the index's place by way of one changed import, in a copy of one file.
 sed 's|"quarry.example/quarry/internal/sizeindex"|sizeindex "quarry.example/quarry/experiments/sizedesigns"|' \
   internal/regionmap/map.go >"$work/map.go"
-jq -n --arg from "$PWD/internal/regionmap/map.go" --arg to "$work/map.go" '{Replace: {($from): $to}}' >"$work/overlay.json"
+# A replica's trial reads ask for the whole keyspace, which to a scanning design is one more client.
+sed 's|position, region.Range{})|position, region.Range{End: []byte{0}})|' internal/meta/pulse.go >"$work/pulse.go"
+jq -n --arg from "$PWD/internal" --arg to "$work" \
+  '{Replace: {"\($from)/regionmap/map.go": "\($to)/map.go", "\($from)/meta/pulse.go": "\($to)/pulse.go"}}' >"$work/overlay.json"
 go build -o "$work/shipped" ./cmd/quarry
 go build -overlay "$work/overlay.json" -o "$work/others" ./cmd/quarry
 
