@@ -42,3 +42,23 @@ func TestFloodOfReportsDrainsUnderOneLeader(t *testing.T) {
 	t.Logf("%d refusals", status.GetOverloadRefusals())
 	require.Equal(t, status.GetId(), status.GetLeader())
 }
+
+func TestAFullReporterRefusesAndLosesNothing(t *testing.T) {
+	s := newStore(t, 1)
+	s.cluster.Stop(0)
+	verdicts := make(chan region.Verdict, 3)
+	reporter := s.NewReporter(client.ReporterConfig{MaxPending: 3, OnAnswers: func(answers []client.Answer) {
+		for _, a := range answers {
+			verdicts <- a.Verdict
+		}
+	}})
+	pieces := tiles(4)
+	for i := range 3 {
+		require.NoError(t, reporter.Heartbeat(&pieces[i], 0))
+	}
+	require.ErrorIs(t, reporter.Heartbeat(&pieces[3], 0), client.ErrOverloaded)
+	s.cluster.Restart(0)
+	for range 3 {
+		require.Equal(t, region.Saved, <-verdicts)
+	}
+}
