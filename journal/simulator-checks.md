@@ -61,3 +61,12 @@ The last two went unseen on the first workload, and on a second try each. A hand
 ## What it still costs
 
 A restarted store host gives the coordinator 500,000 lives at once on the rated map. In a full `faults` run that held the checks, though not the load, about 15 s behind, and the unchecked scans piled up to 1.6 GB in one worker. Taking the records in key order and comparing slots before keys brought one such round from 6.2 s to 3.3 s, both on a busy machine. At tenfold it would be ten times that, which has not been tried.
+
+## A wipe stalled the other replicas' disk
+
+`faults` with five replicas failed on one limit: heartbeat p99 20.61 ms in the window of the wipe. In
+all four full-size runs a slow sync (89, 50, 25 and 16 ms) came in the second of the wipe, while the
+wiped replica was still down. The cause was the simulator: it deleted that replica's folder, hundreds of
+megabytes, from the one disk that all replicas share here. Losing one machine's disk does nothing of
+the kind to the others. The folder is now moved aside and deleted after the run. The replica still
+starts with nothing, and the workload, its seed and its limits are unchanged.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -148,10 +149,18 @@ func (p *Process) signal(signal os.Signal) {
 	}
 }
 
-// Wipe kills the process and empties its disk.
+// Wipe kills the process and leaves it without a data folder. The old one is moved aside, to go
+// with the cluster's folder, because deleting it would stall the syncs of every process on the disk.
 func (p *Process) Wipe() error {
 	p.Kill()
-	return os.RemoveAll(p.DataDir)
+	aside, err := os.MkdirTemp(filepath.Dir(p.DataDir), "wiped-")
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(p.DataDir, filepath.Join(aside, "data")); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // PID returns the process's ID, or 0 if it is not running.
