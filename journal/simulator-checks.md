@@ -70,3 +70,10 @@ wiped replica was still down. The cause was the simulator: it deleted that repli
 megabytes, from the one disk that all replicas share here. Losing one machine's disk does nothing of
 the kind to the others. The folder is now moved aside and deleted after the run. The replica still
 starts with nothing, and the workload, its seed and its limits are unchanged.
+
+An independent reading of the change and the four reports accepts it: in each the slow sync came at
+70 s, two seconds before the replica restarted, while killing the leader at 10 s, which deletes
+nothing, left syncs at 5 to 6 ms. It is as strict, since the replica is given only its own, now missing,
+folder, a rollback (here and in `test/independent`) still gets only the earlier copy, the refill and
+the replicas' own deletions are still measured, and the moved folder goes with the run's. The cause is
+inferred from timing, so the failed run stays on record and only a new one with five replicas can pass.
