@@ -17,3 +17,15 @@ with them can show that nothing was lost since, and little else. The gains are i
 
 `rated-ticked` failed three times at 81c0d39, just before, with 87 ms in its first window. The client's new
 pacing remembered the slow round trips of the first load. 63ac6ef is the fix.
+
+## Against the final version
+
+`bench/run "map --duration 10"` on machine B, alternately. Heartbeat p99 in milliseconds:
+
+| | First | Second | Third |
+|---|---|---|---|
+| `baseline` | 5.12 | 4.86 | 4.64 (void) |
+| cb11f3c | 4.86 | 4.99 (void) | 5.41 (void) |
+
+No difference shows beyond the noise. `baseline-feeds` was not run alternately. On machine A, 079fdaf gave
+3.54 and 3.26 ms on `rated-ticked`, against its 2.77.

@@ -1,3 +1,144 @@
 # Every run
 
-Each run behind [performance.md](../docs/performance.md), by machine.
+The runs behind [performance.md](../docs/performance.md), in order on each machine, the failed and void ones
+too. Runs on a fleet are in [fleet.md](fleet.md), and those beside etcd in [peers.md](peers.md). Trials on a
+machine that was doing other work are in each topic's own file.
+
+A line is what `bench/run` prints for the words that begin it. `hb`, `lookup` and `size` are the p50 and the
+worst window's p99, and `feed` the p99 of delivery and of resolved lag. `sync` is the slowest disk sync (5 s
+when a replica was frozen in one), and `late` the simulator's own p99 lateness. All are in milliseconds. `cpu`
+and `MiB` are the busiest and the largest replica's, and `!` marks a limit that was missed. `wait` is the seconds
+that the virtual cores, together, waited for their host. No count of the product's wrong or lost answers was above 0.
+
+## Machine A: 32 Intel Xeon cores
+
+The floor was taken before these runs: p99 1.25, 1.08 and 1.04 ms.
+
+At 7d9c180:
+
+```text
+map pass hb=0.86/1.56 lookup=1.29/2.11 size=1.07/1.94 sync=7 late=0.37 cpu=2.4 MiB=628
+faults pass hb=1.18/13.89 lookup=1.69/9.09 size=1.29/6.05 feed=101/257 sync=4999 late=0.53 cpu=1.88 MiB=635 elections=7 pauses=43,411,412,49,16,9,9,12,2049
+routers VOID hb=1.18/6.5 lookup=2.27/10.75 size=1.22/4.51 sync=25 late=2.06 cpu=3.4 MiB=687 !lookup_p99_ms=10.75
+map pass hb=0.97/1.83 lookup=1.34/2.24 size=1.08/2 sync=7 late=0.39 cpu=2.45 MiB=625
+map pass hb=1/7.2 lookup=1.38/6.98 size=1.1/5.09 sync=9 late=0.73 cpu=2.36 MiB=629
+```
+
+At 81c0d39, whose client remembered the first load's slow round trips, and so held back the first second's
+reports. A run of `rated` was stopped after 50 s and has no figures.
+
+```text
+rated-ticked FAIL hb=1.08/87.04 lookup=1.42/3.73 size=1.1/2.83 feed=95/206 sync=8 late=0.46 cpu=2.32 MiB=628 !heartbeat_p99_ms=87.04
+rated-ticked FAIL hb=1.07/86.53 lookup=1.43/7.39 size=1.11/4.64 feed=96/207 sync=15 late=0.73 cpu=2.34 MiB=632 !heartbeat_p99_ms=86.53
+rated-ticked FAIL hb=1.02/86.53 lookup=1.4/2.86 size=1.1/2.35 feed=95/208 sync=8 late=0.43 cpu=2.28 MiB=631 !heartbeat_p99_ms=86.53
+```
+
+At 63ac6ef, which fixes that:
+
+```text
+rated-ticked pass hb=1.06/2.77 lookup=1.42/3.26 size=1.11/2.42 feed=95/206 sync=8 late=0.45 cpu=2.3 MiB=630
+rated pass hb=4.86/9.09 lookup=1.52/4.05 size=1.18/2.85 feed=95/208 sync=11 late=0.72 cpu=2.89 MiB=630
+faults --seed 1007 pass hb=1.25/4.58 lookup=1.73/4.45 size=1.37/3.41 feed=100/259 sync=4999 late=0.5 cpu=1.95 MiB=639 elections=7 pauses=56,457,420,13,12,11,7,13,2368
+```
+
+At 079fdaf. The five replicas missed in the window of the wipe ([simulator-checks.md](simulator-checks.md)).
+
+```text
+faults --seed 2007 pass hb=1.26/10.18 lookup=1.74/7.97 size=1.38/5.63 feed=102/255 sync=5004 late=0.58 cpu=1.92 MiB=633 elections=7 pauses=47,482,402,26,17,9,7,9,2085
+faults replicas=5 FAIL hb=1.48/20.61 lookup=1.94/6.08 size=1.89/4.51 feed=100/258 sync=4999 late=0.74 cpu=2.02 MiB=622 elections=7 pauses=54,487,405,88,29,7,13,17,3883 !heartbeat_p99_ms=20.61
+rated-ticked pass hb=1.06/3.54 lookup=1.44/3.44 size=1.12/2.61 feed=96/208 sync=15 late=0.48 cpu=2.28 MiB=632
+rated-ticked pass hb=1.06/3.26 lookup=1.42/3.02 size=1.12/2.53 feed=95/205 sync=14 late=0.46 cpu=2.31 MiB=634
+rated pass hb=4.96/10.18 lookup=1.56/4.7 size=1.21/3.12 feed=95/205 sync=11 late=0.79 cpu=2.92 MiB=628
+```
+
+## Machine B: 32 AMD EPYC cores
+
+Each set had a fresh virtual machine, on a host shared with other tenants. The floor was taken after a set
+only where it says so.
+
+**cc19164 and 30c74b7**, floor p99 2.91, 2.56, 2.38. All six runs were void, with the routers 12 to 19 ms late.
+`map` at the first had heartbeat p99s of 5.89, 5.02 and 6.46, and lookup p99s of 28.5, 27.8 and 26.4.
+`rated-ticked` at the second had heartbeat p99s of 6.37, 5.76 and 9.79.
+
+**a656038**, with profiling, floor p99 2.26, 2.10, 2.25. System calls were 33 to 58% of the busiest replica's time.
+
+```text
+map --duration 20 VOID hb=1.74/5.89 lookup=1.96/7.3 size=1.7/6.14 sync=8 late=2.32 cpu=2.64 MiB=607 wait=11
+rated --duration 20 VOID hb=11.78/31.23 lookup=4.42/22.14 size=3.46/15.42 feed=124/221 sync=28 late=7.01 cpu=3.03 MiB=607 wait=112 !heartbeat !lookup
+routers --duration 40 VOID hb=7.97/134.14 lookup=135.17/905.22 size=5.47/444.42 sync=53 late=182.27 cpu=3.27 MiB=868 wait=129 !heartbeat !lookup !size !unanswered
+fanout --duration 20 VOID hb=1.92/6.75 lookup=2.13/8.51 size=1.88/6.21 feed=105/206 sync=12 late=3.1 cpu=2.48 MiB=619 wait=2
+firehose --duration 20 VOID hb=2.9/15.3 lookup=2.5/11.14 size=2.02/8.26 feed=152/403 sync=15 late=9.6 cpu=2.31 MiB=609 wait=1
+```
+
+**7d9c180**, 10 s each, no floor, trying other sizes of router process (calls a second by processors). The host
+was overloaded, so the set says nothing of those. It does show that `routers` collapses when starved: 69,000
+keys a second were answered, of 300,000.
+
+```text
+15000x2 (shipped) map VOID hb=7.07/21.38 lookup=4.93/22.53 size=3.9/18.18 sync=31 late=7.74 cpu=2.2 MiB=617 wait=154 !heartbeat !lookup
+7500x2 map VOID hb=18.69/63.74 lookup=12.61/81.92 size=10.43/63.49 sync=37 late=28.54 cpu=1.77 MiB=624 wait=208 !heartbeat !lookup !size
+7500x1 map VOID hb=100.35/370.69 lookup=78.34/389.12 size=75.26/407.55 sync=143 late=251.9 cpu=1.48 MiB=666 wait=275 !heartbeat !lookup !size
+15000x1 map VOID hb=24.19/70.14 lookup=17.66/93.7 size=12.03/78.85 sync=43 late=51.46 cpu=1.66 MiB=614 wait=308 !heartbeat !lookup !size
+7500x1 firehose --store-hosts 16 VOID hb=335.87/790.53 lookup=288.77/1409.02 size=193.54/1163.26 feed=14221/9306 sync=147 late=733.18 cpu=1.18 MiB=699 wait=523 !heartbeat !lookup !size !delivery !lag !unanswered=0.03
+15000x1 routers VOID hb=638.98/1122.3 lookup=inf/inf size=385.02/3997.7 sync=37 late=1343.49 cpu=2.66 MiB=791 wait=169 !heartbeat !lookup !size !unanswered=0.9
+```
+
+**81c0d39**, full length, floor p99 2.20, 2.37, 2.26 before and 1.97, 2.03, 2.00 after. Each worst heartbeat
+window is the first, from that commit's bug; the worst of the others were 27, 6.3 and 23 ms. `tenfold` was void
+with no figures: a store host was killed from outside, perhaps for lack of memory.
+
+```text
+routers VOID hb=3.17/101.38 lookup=24.45/481.28 size=2.98/188.42 sync=47 late=116.74 cpu=3.74 MiB=752 wait=9 !heartbeat !lookup !size
+fanout VOID hb=2/91.14 lookup=2.16/8.77 size=1.94/6.27 feed=109/219 sync=20 late=2.83 cpu=2.59 MiB=627 wait=9 !heartbeat
+firehose VOID hb=3.65/93.18 lookup=2.66/23.3 size=2.1/10.3 feed=354/954 sync=20 late=14.66 cpu=2.23 MiB=628 wait=4 !heartbeat !lookup !delivery !lag
+```
+
+**63ac6ef**, 10 s each, floor p99 2.21, 2.21, 2.41. The designs of the wire, on `rated`:
+
+```text
+product VOID hb=7.46/16.13 lookup=2.45/8.38 size=2.18/7.04 feed=96/203 sync=14 late=3.09 cpu=3.52 MiB=614
+whole VOID hb=8.51/20.74 lookup=2.78/11.46 size=2.43/9.47 feed=96/206 sync=20 late=3.36 cpu=3.7 MiB=625 !heartbeat_p99_ms=20.74
+grpc VOID hb=22.27/56.32 lookup=8.51/32.13 size=8.58/34.56 feed=101/268 sync=24 late=7.84 cpu=5.22 MiB=670 !heartbeat_p99_ms=56.32 !lookup_p99_ms=32.13 !size_p99_ms=34.56
+gather VOID hb=7.36/15.74 lookup=2.51/10.37 size=2.18/7.9 feed=96/202 sync=15 late=3.02 cpu=3.39 MiB=697
+```
+
+The rows for `index` and `inline-sums` in [`sizes.csv`](../bench/results/sizes.csv) are from this set too. Its
+scanning designs are below, in the same columns. They were run again in the next set, since each replica's trial
+reads asked for the whole keyspace, which kept them scanning even with no client.
+
+```text
+snapshot-scan,0,397.31,239.62,0,0,0,3.28,1122,true
+chunked-scan,0,6.3,1.98,0,0,0,3.58,488,true
+locked-scan,0,692.22,475.14,0,0,0,2.72,545,true
+snapshot-scan,4,471.04,305.15,851.97,19.7,0,3.68,1126,true
+chunked-scan,4,7.52,1.87,1012.04,5.3,45,5.12,478,true
+locked-scan,4,884.74,495.62,2647.68,3.7,0,3.23,509,true
+snapshot-scan,50,1327.1,962.56,4145.15,51.3,0,3.62,1086,true
+chunked-scan,50,630.78,7.17,11140.29,10.5,22,5.25,529,true
+locked-scan,50,3342.34,1466.37,inf,10.3,0,5.06,526,true
+```
+
+**cb11f3c**, `map` for 10 s each, floor p99 2.44, 2.46, 2.32: the scanning designs of `sizes.csv`, during which the
+cores waited 74 s for their host, then these. The first three are `bench/secured`, and `baseline` is 7d9c180.
+
+```text
+plain VOID hb=1.67/5.15 lookup=1.92/6.59 size=1.71/5.15 sync=7 late=2.14 cpu=2.71 MiB=633
+tls VOID hb=2.08/6.21 lookup=2.1/6.85 size=1.9/5.34 sync=10 late=2.22 cpu=3.04 MiB=682
+watched VOID hb=1.65/5.09 lookup=1.91/7.2 size=1.66/4.96 sync=11 late=2.53 cpu=2.87 MiB=680 http_answers=90
+map size_clients=0 VOID hb=1.66/4.7 lookup=1.91/6.5 size=0/0 sync=7 late=2.24 cpu=2.63 MiB=620
+map size_clients=50 VOID hb=1.62/4.74 lookup=1.9/5.92 size=1.7/3.63 sync=7 late=2.05 cpu=2.98 MiB=615
+map size_clients=0 pass hb=1.5/4.19 lookup=1.85/5.92 size=0/0 sync=6 late=1.98 cpu=2.56 MiB=623
+map size_clients=50 pass hb=1.66/4.9 lookup=1.92/6.27 size=1.7/3.6 sync=8 late=1.83 cpu=3.03 MiB=619
+map size_clients=0 pass hb=1.57/3.81 lookup=1.87/5.57 size=0/0 sync=7 late=1.69 cpu=2.5 MiB=612
+map size_clients=50 VOID hb=1.62/4.64 lookup=1.9/6.34 size=1.67/3.6 sync=9 late=2.02 cpu=3.03 MiB=605
+baseline map pass hb=1.62/5.12 lookup=1.88/6.14 size=1.62/4.54 sync=6 late=1.98 cpu=2.69 MiB=620
+map pass hb=1.58/4.86 lookup=1.86/6.18 size=1.56/4.29 sync=7 late=1.72 cpu=2.62 MiB=618
+baseline map pass hb=1.65/4.86 lookup=1.9/6.34 size=1.65/4.22 sync=7 late=1.89 cpu=2.73 MiB=611
+map VOID hb=1.72/4.99 lookup=1.94/7.3 size=1.73/4.8 sync=7 late=2.83 cpu=2.8 MiB=613
+baseline map VOID hb=1.65/4.64 lookup=1.91/7.39 size=1.68/4.51 sync=7 late=3.3 cpu=2.64 MiB=616
+map VOID hb=1.7/5.41 lookup=1.94/7.17 size=1.7/4.93 sync=7 late=2.88 cpu=2.73 MiB=617
+```
+
+## Not run
+
+`faults` with `tick_ms` 0, `baseline-feeds` alternately with the final version, and the designs of the wire on `map`.
