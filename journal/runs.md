@@ -49,6 +49,19 @@ faults replicas=5 FAIL hb=1.48/20.61 lookup=1.94/6.08 size=1.89/4.51 feed=100/25
 rated-ticked pass hb=1.06/3.54 lookup=1.44/3.44 size=1.12/2.61 feed=96/208 sync=15 late=0.48 cpu=2.28 MiB=632
 rated-ticked pass hb=1.06/3.26 lookup=1.42/3.02 size=1.12/2.53 feed=95/205 sync=14 late=0.46 cpu=2.31 MiB=634
 rated pass hb=4.96/10.18 lookup=1.56/4.7 size=1.21/3.12 feed=95/205 sync=11 late=0.79 cpu=2.92 MiB=628
+fanout pass hb=1.11/3.52 lookup=1.47/3.78 size=1.14/2.83 feed=99/215 sync=12 late=0.6 cpu=2.3 MiB=630
+firehose VOID hb=1.3/5.89 lookup=1.56/5.6 size=1.22/4.19 feed=100/250 sync=9 late=2.02 cpu=1.95 MiB=630
+```
+
+At 5c022b1, where a wipe no longer deletes files during the run. The three after `map` are `bench/secured 1 map --duration 10`.
+A 10-second run with 2 million quiet regions, one write a second and one subscriber also passed; its one feed server used 0.20 cores.
+
+```text
+faults replicas=5 pass hb=1.48/7.94 lookup=1.94/6.43 size=1.87/4.61 feed=104/261 sync=5000 late=0.76 cpu=2.03 MiB=629 elections=7 pauses=39,479,421,11,14,6,8,20,3355
+map (binary outside the checkout) pass hb=0.97/1.93 lookup=1.35/2.32 size=1.09/2.03 sync=8 late=0.39 cpu=2.37 MiB=624
+plain pass hb=1.02/2.38 lookup=1.38/2.4 size=1.1/2.11 sync=7 late=0.4 cpu=2.48 MiB=627 http_answers=0
+tls pass hb=1.1/2.18 lookup=1.43/2.59 size=1.11/2.29 sync=9 late=0.41 cpu=2.67 MiB=676 http_answers=0
+watched pass hb=1.07/2.04 lookup=1.42/2.45 size=1.14/2.32 sync=6 late=0.41 cpu=2.66 MiB=676 http_answers=76
 ```
 
 ## Machine B: 32 AMD EPYC cores
