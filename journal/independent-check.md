@@ -33,6 +33,8 @@ are the lanes'; each map run also had 2.7 to 4.6 million checked heartbeats as b
 | 343d248 | 302 | | | 60 | 29,583 | 579,239 | passed |
 | 343d248 | 401 | 80 | 87,778 | 30 | 15,132 | 239,425 | passed |
 | b2574e9 | 402 | 80 | 99,856 | 30 | 12,495 | 192,724 | passed |
+| 079fdaf | 7001 | | | | | | passed; run by one of the authors |
+| 0aaaa18 | 8001 | 80 | 84,810 | 30 | 13,449 | 218,081 | passed; run once, by someone who wrote none of the service |
 
 The first two commits are the product's; the check was not yet committed in that form. A one-round
 trial of the map, seed 101, passed before these. No run showed a wrong answer or a lost write.
