@@ -30,7 +30,7 @@ type Answer struct {
 func (a *Answer) except(e *wire.Exception) {
 	switch a.Verdict = e.Verdict; e.Verdict {
 	case region.Outdated:
-		a.Held = &region.Span{Region: e.Held.Clone(), HeardMillis: e.Held.HeardMillis}
+		a.Held = new(e.Held.CloneSpan())
 		a.Err = outdatedError{a.Held}
 	case region.Invalid:
 		a.Err = refusal.Invalid.Because("%s", e.Cause)

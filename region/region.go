@@ -2,7 +2,7 @@
 // key ranges, regions, reports, sizes and timestamps. It does no I/O.
 //
 // Keys are arbitrary bytes, compared bytewise. Nothing in this package copies or changes the
-// slices it is given, except the methods named Clone.
+// slices it is given, except the methods whose names start with Clone.
 package region
 
 import (
@@ -86,3 +86,6 @@ type Span struct {
 
 // IsGap reports whether no region covers the span.
 func (s *Span) IsGap() bool { return s.ID == 0 }
+
+// CloneSpan returns a copy of s that shares no memory with it. Clone copies only its Region.
+func (s *Span) CloneSpan() Span { return Span{Region: s.Clone(), HeardMillis: s.HeardMillis} }

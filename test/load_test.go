@@ -168,7 +168,7 @@ func wholeMap(t *testing.T, c *client.Client) (spans []region.Span) {
 	t.Helper()
 	for span, err := range c.Scan(t.Context(), region.Range{}, region.Filter{}) {
 		require.NoError(t, err)
-		spans = append(spans, region.Span{Region: span.Clone(), HeardMillis: span.HeardMillis})
+		spans = append(spans, span.CloneSpan())
 	}
 	return spans
 }

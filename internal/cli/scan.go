@@ -56,7 +56,7 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 				}
 				rows = rows[:0]
 			}
-			rows = append(rows, region.Span{Region: span.Clone(), HeardMillis: span.HeardMillis})
+			rows = append(rows, span.CloneSpan())
 		}
 		return printSpans(env, rows)
 	})

@@ -112,5 +112,5 @@ func (s *Server) size(ctx context.Context, position uint64, keys region.Range) (
 
 // owned returns a copy of a lent span.
 func owned(span *region.Span) *region.Span {
-	return &region.Span{Region: span.Clone(), HeardMillis: span.HeardMillis}
+	return new(span.CloneSpan())
 }

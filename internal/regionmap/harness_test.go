@@ -91,7 +91,7 @@ func shuffled(n int) []int { return rand.New(rand.NewPCG(1, 2)).Perm(n) }
 func (r *replica) spans(keys region.Range) (spans []region.Span) {
 	r.Read(func(reader *Reader) {
 		reader.Scan(keys, func(span *region.Span) bool {
-			spans = append(spans, region.Span{Region: span.Clone(), HeardMillis: span.HeardMillis})
+			spans = append(spans, span.CloneSpan())
 			return true
 		})
 	})
