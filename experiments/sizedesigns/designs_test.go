@@ -17,8 +17,11 @@ func TestEachDesignMatchesTheModelAtRest(t *testing.T) {
 			t.Setenv("SIZE_DESIGN", name)
 			world, model, tree := regionmodel.NewWorld(1, 40), regionmodel.New(), regiontree.New()
 			index := New(func(read func(*regiontree.Tree)) { read(tree) }, slog.Default())
-			if s, ok := index.design.(*scan); ok {
+			switch s := index.design.(type) {
+			case *scan:
 				s.holdSpans = min(s.holdSpans, 3)
+			case *snapshotScan:
+				s.pageSpans = 3
 			}
 			for position := uint64(1); position < 400; position++ {
 				reports := world.Next().Reports
