@@ -1,6 +1,7 @@
 // Command feedshapes is quarry with feed servers of another shape, to run the same workloads on the
 // designs that did not ship. FEED_SHAPE chooses:
 //
+//	product   the shipped shape, but started as the others are, without the tuning of "quarry feed"
 //	sorted    changes wait for the whole keyspace's resolved timestamp, and go out in timestamp order
 //	one-tier  every server captures from the stores, and none relays
 //
@@ -56,12 +57,13 @@ func feed(shape string, args []string) error {
 	defer stores.Close()
 	config.Cluster, config.Stores = c, stores
 	switch shape {
+	case "product":
 	case "sorted":
 		config.Stores = sortedStores{stores}
 	case "one-tier":
 		config.Cluster = alone{c}
 	default:
-		return fmt.Errorf("FEED_SHAPE is sorted or one-tier, not %q", shape)
+		return fmt.Errorf("FEED_SHAPE is product, sorted or one-tier, not %q", shape)
 	}
 	s, err := server.Listen(config)
 	if err != nil {

@@ -5,8 +5,12 @@
 #   run.sh handover        five transfers and five SIGTERMs of the leader, under load
 #   run.sh full | hung     fills or freezes the leader's file system, under load
 #
-# REPLICA_CPUS and LOAD_CPUS are lists for taskset.
+# REPLICA_CPUS and LOAD_CPUS are lists for taskset. The replicas listen on eight ports above PORT.
 set -euo pipefail
+case ${1:-}/$# in
+overload/2 | handover/1 | full/1 | hung/1) ;;
+*) echo "usage: $0 overload RATE | handover | full | hung" >&2 && exit 2 ;;
+esac
 cd "$(dirname "$0")/../.."
 dir=$(mktemp -d)
 port=${PORT:-7430}
