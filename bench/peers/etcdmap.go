@@ -126,7 +126,7 @@ func (e *etcd) newRouter() (router, error) {
 	return etcdRouter{e, conns, turn}, err
 }
 
-// follower is where range queries go, so that they do not hold up the leader's writes.
+// follower is where size queries go, so that they do not hold up the leader's writes.
 func (r etcdRouter) follower() etcdserverpb.KVClient {
 	skip := 1 + r.turn%max(len(r.conns)-1, 1)
 	return etcdserverpb.NewKVClient(r.conns[(r.etcd.reign.Load().member+skip)%len(r.conns)])

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -38,13 +37,9 @@ type audience struct {
 	seen    []atomic.Uint64
 }
 
-// watch searches for the highest rate of deliveries. Quarry's changes come from stores and not from
-// its replicas, so "quarry sim run" measures those.
+// watch searches for etcd's highest rate of deliveries.
 func (b *bench) watch(ctx context.Context) (string, error) {
-	e, ok := b.service.(*etcd)
-	if !ok {
-		return "", errors.New(`measure Quarry's deliveries with "quarry sim run"`)
-	}
+	e := b.service.(*etcd)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &audience{seen: make([]atomic.Uint64, b.Watchers)}

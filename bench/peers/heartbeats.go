@@ -95,9 +95,6 @@ func (b *bench) kill(ctx context.Context) (string, error) { return b.failover(ct
 // acknowledgement. A frozen leader is woken only after the last answer.
 func (b *bench) failover(ctx context.Context, signal syscall.Signal) (string, error) {
 	const before, length = time.Second, 4 * time.Second
-	if len(b.members) == 0 {
-		return "", errNoPIDs
-	}
 	leader, err := b.service.leader(ctx)
 	if err != nil {
 		return "", err

@@ -44,6 +44,12 @@ func (o *options) Validate() error {
 	switch {
 	case len(o.PIDs) != 0 && len(o.PIDs) != len(o.Endpoints):
 		return errors.New("--pids needs one process for each endpoint")
+	case len(o.PIDs) == 0 && o.hasStep("memory", "freeze", "kill"):
+		return errors.New("the steps memory, freeze and kill need --pids")
+	case o.hasStep("kill") && slices.Index(o.Steps, "kill") != len(o.Steps)-1:
+		return errors.New("kill must be the last step, since it leaves a member dead")
+	case o.hasStep("watch") && o.System != "etcd":
+		return errors.New("watch is for etcd: Quarry's changes come from stores, and the script deliveries measures them")
 	case o.Stores < peersPerRegion || o.Regions < 2*o.Stores:
 		return fmt.Errorf("there must be at least %d stores, and two regions for each", peersPerRegion)
 	case len(o.Steady) == 0 || len(o.WriteBatch) == 0:
@@ -53,6 +59,10 @@ func (o *options) Validate() error {
 		return errors.New("counts, times and rates must be above 0")
 	}
 	return nil
+}
+
+func (o *options) hasStep(names ...string) bool {
+	return slices.ContainsFunc(o.Steps, func(step string) bool { return slices.Contains(names, step) })
 }
 
 // bench is one run of the driver.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/prometheus/procfs"
 )
-
-var errNoPIDs = errors.New("this step needs --pids")
 
 // members are the cluster's processes, in the order of its endpoints, or none if it runs elsewhere.
 type members []procfs.Proc
@@ -58,9 +55,6 @@ func cpuSeconds(pid int) float64 {
 
 // memory gives each member's peak resident memory so far, and how much is mapped files now.
 func (b *bench) memory(context.Context) (string, error) {
-	if len(b.members) == 0 {
-		return "", errNoPIDs
-	}
 	var each []string
 	for _, p := range b.members {
 		status, err := p.NewStatus()

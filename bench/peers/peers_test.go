@@ -2,9 +2,11 @@ package main
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
@@ -57,6 +59,19 @@ func TestScanNoticesALostReport(t *testing.T) {
 	b.fleet.turns[1]++
 	if _, err := b.verify(ctx); err == nil {
 		t.Fatal("a report that was never sent counts as saved")
+	}
+}
+
+func TestStepsThatCannotRunAreRefusedBeforeTheLoad(t *testing.T) {
+	for args, cause := range map[string]string{
+		"etcd --steps steady,freeze":        "--pids",
+		"etcd --pids 1 --steps kill,freeze": "last step",
+		"quarry --steps watch":              "deliveries",
+	} {
+		_, err := kong.Must(new(options)).Parse(strings.Fields(args + " --endpoints 127.0.0.1:1"))
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: got %v, want a refusal that names %q", args, err, cause)
+		}
 	}
 }
 
