@@ -1,0 +1,155 @@
+// Package calls times each call of the Go client, of gRPC and of HTTP/JSON, and each command, one
+// at a time on an otherwise idle cluster of three replicas. Every answer is checked.
+//
+//	go test ./bench/calls -run '^$' -benchtime 100ms -bench .
+//	go test ./bench/calls -run '^$' -benchtime 100ms -bench 'Calls/2000000/quarry/scan'
+package calls
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/cli"
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/storehost"
+	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/region"
+)
+
+// Given a command in place of flags, the test binary stands in for quarry.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(cli.Main(os.Args[1:]))
+	}
+	os.Exit(m.Run())
+}
+
+type shape struct{ regions, stores, subscriptions int }
+
+var small, large = shape{1000, 10, 10}, shape{2_000_000, 600, 10_000}
+
+func BenchmarkCalls(b *testing.B) {
+	for _, s := range []shape{small, large} {
+		b.Run(strconv.Itoa(s.regions), func(b *testing.B) {
+			for _, c := range start(b, s).calls() {
+				b.Run(c.name, func(b *testing.B) {
+					for b.Loop() {
+						if c.prepare != nil {
+							b.StopTimer()
+							require.NoError(b, c.prepare())
+							b.StartTimer()
+						}
+						require.NoError(b, c.run())
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestEveryCallAnswersRightly(t *testing.T) {
+	for _, c := range start(t, small).calls() {
+		if c.prepare != nil {
+			require.NoError(t, c.prepare(), c.name)
+		}
+		require.NoError(t, c.run(), c.name)
+	}
+}
+
+// call is one thing to time. If it has a prepare, that comes before each run and is not timed.
+type call struct {
+	name         string
+	prepare, run func() error
+}
+
+func timed(name string, run func() error) call { return call{name: name, run: run} }
+
+// same returns err, or an error if an answer is not the one wanted.
+func same[T comparable](got, want T, err error) error {
+	if err == nil && got != want {
+		return fmt.Errorf("got %v, want %v", got, want)
+	}
+	return err
+}
+
+// fixture is a cluster whose simulated stores have reported their regions once, and are then quiet.
+type fixture struct {
+	shape
+	*localcluster.Cluster
+	tb   testing.TB
+	keys *keyspace.Map
+	// leader is asked over gRPC and HTTP.
+	leader, feed *localcluster.Process
+	// bytes is the size of the whole map, and held how many regions store 1 has a copy of.
+	bytes uint64
+	held  int
+}
+
+func start(tb testing.TB, s shape) *fixture {
+	ctx := tb.Context()
+	cluster, err := localcluster.Start(ctx, localcluster.Config{Dir: tb.TempDir(), Unpinned: true})
+	require.NoError(tb, err)
+	tb.Cleanup(cluster.Close)
+	f := &fixture{shape: s, Cluster: cluster, tb: tb}
+
+	w, err := workload.Open("map")
+	require.NoError(tb, err)
+	w.Cluster.Regions, w.Cluster.Stores, w.Cluster.StoreHosts, w.Load, w.Delivery = s.regions, s.stores, 1, nil, workload.Default().Delivery
+	firstID, err := f.Client.AllocateIDs(ctx, uint64(s.regions))
+	require.NoError(tb, err)
+	f.keys = keyspace.New(w, firstID)
+	listener, err := port.Listen("127.0.0.1:0", nil)
+	require.NoError(tb, err)
+	host, err := storehost.Open(ctx, storehost.Config{
+		Dir: tb.TempDir(), Port: listener, Client: f.Client, Workload: w, Keys: f.keys, Feeds: true, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(tb, err)
+	tb.Cleanup(func() { require.NoError(tb, host.Close()) })
+
+	var loading errgroup.Group
+	loading.SetLimit(64)
+	loading.Go(func() error { return host.ReportAll(ctx) })
+	for i := range s.subscriptions {
+		loading.Go(func() error {
+			_, err := f.Client.SaveSubscription(ctx, client.NamedSubscription{Name: fmt.Sprint("standing-", i)})
+			return err
+		})
+	}
+	for slot := range s.regions {
+		if f.bytes += f.keys.Bytes(slot); slices.Contains(f.keys.AppendPeers(nil, slot), 1) {
+			f.held++
+		}
+	}
+	require.NoError(tb, loading.Wait())
+
+	f.feed, err = f.StartFeed()
+	require.NoError(tb, err)
+	require.NoError(tb, f.subscribe(region.Range{}))
+	_, err = f.WaitUntil(survey.Replicas.Healthy)
+	require.NoError(tb, err)
+	f.leader, err = f.Leader()
+	require.NoError(tb, err)
+	return f
+}
+
+// calls lists last what changes the map or the members.
+func (f *fixture) calls() []call {
+	return slices.Concat(f.clientReads(), f.protoCalls(), f.commands(), f.clientWrites(), f.memberCommands())
+}
+
+// spread returns the slot of the ith of some lookups, which jump about the map. It is never 0.
+func (f *fixture) spread(i int) int { return 1 + int(workload.Mix(uint64(i))%uint64(f.regions-1)) }
+
+func (f *fixture) key(slot int) []byte { return f.keys.AppendStart(nil, slot) }

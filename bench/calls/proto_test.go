@@ -1,0 +1,206 @@
+package calls
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+func (f *fixture) dial(server *localcluster.Process) *grpc.ClientConn {
+	conn, err := port.DialGRPC(server.Addr, nil)
+	require.NoError(f.tb, err)
+	f.tb.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+// route is a read over gRPC and over HTTP, where it is a GET if its request is empty.
+type route struct {
+	name, method, path string
+	request            proto.Message
+}
+
+// both returns a route's two calls. Each includes decoding the answer, and measure must find want in it.
+func both[Answer proto.Message](f *fixture, server *localcluster.Process, r route, want uint64, measure func(Answer) uint64) []call {
+	ctx, conn := f.tb.Context(), f.dial(server)
+	fresh := func() (answer Answer) { return answer.ProtoReflect().New().Interface().(Answer) }
+	return []call{timed("grpc/"+r.name, func() error {
+		answer := fresh()
+		err := conn.Invoke(ctx, "/quarry.v1."+r.method, r.request, answer)
+		return same(measure(answer), want, err)
+	}), timed("http/"+r.name, func() error {
+		answer := fresh()
+		err := f.ask(server, r.path, r.request, func(body io.Reader) error {
+			text, err := io.ReadAll(body)
+			return cmp.Or(err, protojson.Unmarshal(text, answer))
+		})
+		return same(measure(answer), want, err)
+	})}
+}
+
+func (f *fixture) ask(server *localcluster.Process, path string, message proto.Message, read func(io.Reader) error) (err error) {
+	method, body := http.MethodGet, []byte(nil)
+	if proto.Size(message) > 0 {
+		method = http.MethodPost
+		body, err = protojson.Marshal(message)
+	}
+	request, requestErr := http.NewRequestWithContext(f.tb.Context(), method, "http://"+server.HTTPAddr+path, bytes.NewReader(body))
+	if err := cmp.Or(err, requestErr); err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return cmp.Or(same(response.StatusCode, http.StatusOK, nil), read(response.Body))
+}
+
+func (f *fixture) protoCalls() (calls []call) {
+	add := func(more ...call) { calls = append(calls, more...) }
+	spanID := func(s *quarryv1.Span) uint64 { return s.GetRegion().GetId() }
+	for _, n := range []int{1, region.MaxBatch} {
+		request, want := new(quarryv1.LookupRequest), uint64(0)
+		for i := range n {
+			request.Queries, want = append(request.Queries, f.query(i)), want+f.keys.ID(f.spread(i))
+		}
+		add(both(f, f.leader, route{fmt.Sprint("Lookup/", n), "MapService/Lookup", "/v1/lookup", request}, want,
+			func(a *quarryv1.LookupResponse) uint64 { return sum(a.GetSpans(), spanID) })...)
+		add(both(f, f.leader, route{fmt.Sprint("Scan/", n), "MapService/Scan", "/v1/scan", &quarryv1.ScanRequest{Limit: uint32(n)}}, f.keys.ID(0),
+			func(a *quarryv1.ScanResponse) uint64 { return sum(a.GetSpans()[:min(1, len(a.GetSpans()))], spanID) })...)
+	}
+	for _, n := range []uint32{2, region.MaxParts} {
+		add(both(f, f.leader, route{fmt.Sprint("Cut/", n), "MapService/Cut", "/v1/cut", &quarryv1.CutRequest{Parts: n}}, f.bytes,
+			func(a *quarryv1.CutResponse) uint64 { return sum(a.GetParts(), (*quarryv1.Part).GetBytes) })...)
+	}
+	add(both(f, f.leader, route{"Size", "MapService/Size", "/v1/size", new(quarryv1.SizeRequest)}, f.bytes, (*quarryv1.SizeResponse).GetBytes)...)
+	add(both(f, f.leader, route{"StoreTotals", "MapService/StoreTotals", "/v1/store-totals", new(quarryv1.StoreTotalsRequest)}, f.bytes,
+		func(a *quarryv1.StoreTotalsResponse) uint64 {
+			return sum(a.GetTotals(), (*quarryv1.StoreTotal).GetLeaderBytes)
+		})...)
+	add(both(f, f.leader, route{"ListStores", "MapService/ListStores", "/v1/stores", new(quarryv1.ListStoresRequest)}, uint64(f.stores),
+		func(a *quarryv1.ListStoresResponse) uint64 { return uint64(len(a.GetStores())) })...)
+	add(both(f, f.leader, route{"Status", "ClusterService/Status", "/v1/status", new(quarryv1.StatusRequest)}, uint64(f.regions),
+		(*quarryv1.StatusResponse).GetRegions)...)
+	add(both(f, f.leader, route{"ListSubscriptions", "FeedRegistryService/ListSubscriptions", "/v1/subscriptions", new(quarryv1.ListSubscriptionsRequest)},
+		uint64(min(f.subscriptions, 256)), func(a *quarryv1.ListSubscriptionsResponse) uint64 { return uint64(len(a.GetSubscriptions())) })...)
+	add(both(f, f.leader, route{"ListFeedServers", "FeedRegistryService/ListFeedServers", "/v1/feed-servers", new(quarryv1.ListFeedServersRequest)}, 1,
+		func(a *quarryv1.ListFeedServersResponse) uint64 { return uint64(len(a.GetServers())) })...)
+	add(both(f, f.leader, route{"GetRetention", "FeedRegistryService/GetRetention", "/v1/retention", new(quarryv1.GetRetentionRequest)}, 600_000,
+		func(a *quarryv1.GetRetentionResponse) uint64 { return uint64(a.GetWindowMillis()) })...)
+	add(both(f, f.feed, route{"FeedStatus", "FeedService/FeedStatus", "/v1/feed-status", new(quarryv1.FeedStatusRequest)}, f.Client.ClusterID(),
+		(*quarryv1.FeedStatusResponse).GetClusterId)...)
+	add(both(f, f.feed, route{"Lag", "FeedService/Lag", "/v1/lag", new(quarryv1.LagRequest)}, f.Client.ClusterID(),
+		func(a *quarryv1.LagResponse) uint64 { return a.GetStatus().GetClusterId() })...)
+	for _, page := range []struct{ path, want string }{{"/metrics", "quarry_regions "}, {"/overview", `"healthy":true`}} {
+		add(timed("http"+page.path, func() error {
+			return f.ask(f.leader, page.path, nil, func(body io.Reader) error {
+				text, err := io.ReadAll(body)
+				return same(bytes.Contains(text, []byte(page.want)), true, err)
+			})
+		}))
+	}
+	add(timed("http/Watch/all", func() error { return f.ask(f.leader, "/v1/watch", nil, f.readWatch) }))
+	return append(calls, f.streams()...)
+}
+
+func (f *fixture) query(i int) *quarryv1.Query {
+	return &quarryv1.Query{By: &quarryv1.Query_Key{Key: f.key(f.spread(i))}}
+}
+
+func (f *fixture) readWatch(body io.Reader) error {
+	for lines, count := json.NewDecoder(body), 0; ; {
+		var line struct {
+			Result struct {
+				Position string
+				Regions  []struct{}
+			}
+		}
+		err := lines.Decode(&line)
+		if count += len(line.Result.Regions); err != nil || line.Result.Position != "0" {
+			return same(count, f.regions, err)
+		}
+	}
+}
+
+// streams has the calls that the Go client makes in its compact form instead. It makes the rest over gRPC.
+func (f *fixture) streams() []call {
+	ctx, service := f.tb.Context(), quarryv1.NewMapServiceClient(f.dial(f.leader))
+	calls := []call{
+		timed("grpc/AllocateIds", func() error {
+			answer, err := service.AllocateIds(ctx, &quarryv1.AllocateIdsRequest{Count: 1})
+			return same(answer.GetFirst() > uint64(f.regions), true, err)
+		}),
+		timed("grpc/AllocateTimestamps", func() error {
+			answer, err := service.AllocateTimestamps(ctx, &quarryv1.AllocateTimestampsRequest{Count: 1})
+			return same(answer.GetFirst() > 0, true, err)
+		}),
+		timed("grpc/LookupStream/1000", func() error {
+			return exchange(ctx, service.LookupStream, pipelined,
+				func(i int) *quarryv1.LookupRequest {
+					return &quarryv1.LookupRequest{Queries: []*quarryv1.Query{f.query(i)}}
+				},
+				func(i int, a *quarryv1.LookupResponse) bool {
+					return len(a.GetSpans()) == 1 && a.GetSpans()[0].GetRegion().GetId() == f.keys.ID(f.spread(i))
+				})
+		}),
+	}
+	for _, n := range []int{1, region.MaxBatch} {
+		var request *quarryv1.ReportRequest
+		calls = append(calls, call{fmt.Sprint("grpc/Report/", n), func() error {
+			reports, err := f.firstReports(n, 0)
+			request = new(quarryv1.ReportRequest)
+			for _, r := range reports {
+				r.Range, r.Peers = region.Range{}, nil
+				piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter, Short: true}
+				request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{piece}})
+			}
+			return err
+		}, func() error {
+			return exchange(ctx, service.Report, 1, func(int) *quarryv1.ReportRequest { return request }, func(_ int, a *quarryv1.ReportResponse) bool {
+				verdicts := sum(a.GetAnswers(), func(a *quarryv1.ReportAnswer) uint64 { return uint64(a.GetVerdict()) })
+				return verdicts == uint64(len(request.GetReports()))*uint64(quarryv1.Verdict_VERDICT_SAVED)
+			})
+		}})
+	}
+	return calls
+}
+
+// exchange sends n requests on a new stream without waiting, and checks their answers.
+func exchange[Request, Answer any](
+	ctx context.Context, open func(context.Context, ...grpc.CallOption) (grpc.BidiStreamingClient[Request, Answer], error),
+	n int, request func(i int) *Request, right func(i int, answer *Answer) bool,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := open(ctx)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for i := range n {
+			_ = stream.Send(request(i)) // Recv says why it failed.
+		}
+	}()
+	for i := range n {
+		if answer, err := stream.Recv(); err != nil || !right(i, answer) {
+			return cmp.Or(err, errors.New("a wrong answer"))
+		}
+	}
+	return nil
+}
