@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -52,7 +53,18 @@ func (e *Env) Print(value any, text func(w io.Writer)) error {
 	if e.JSON {
 		return json.NewEncoder(e.Stdout).Encode(value)
 	}
-	table := tabwriter.NewWriter(e.Stdout, 0, 0, 2, ' ', 0)
-	text(table)
-	return table.Flush()
+	return e.buffered(func(out io.Writer) error {
+		table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+		text(table)
+		return table.Flush()
+	})
+}
+
+// buffered gathers small writes to Stdout. A table makes two for each of its cells.
+func (e *Env) buffered(write func(out io.Writer) error) error {
+	out := bufio.NewWriterSize(e.Stdout, 64<<10)
+	if err := write(out); err != nil {
+		return err
+	}
+	return out.Flush()
 }

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -42,25 +44,37 @@ func (cmd *largestCmd) Run(ctx context.Context, env *Env) error {
 // findLargest raises the filter's least size as it goes, so that of millions of regions only a few
 // pages cross the network.
 func findLargest(ctx context.Context, c *client.Client, keys region.Range, filter region.Filter, n int) ([]region.Span, error) {
-	var largest []region.Span
+	// They are kept by ID, since a region that grew by a merge during the scan is met twice.
+	found := map[uint64]*region.Span{}
 	for {
 		page, err := c.ScanPage(ctx, keys, filter, 0)
 		if err != nil {
 			return nil, err
 		}
-		for _, span := range page.Spans {
-			// A region that grew by a merge during the scan is met twice.
-			if largest = slices.DeleteFunc(largest, func(s region.Span) bool { return s.ID == span.ID }); !span.IsGap() {
-				largest = append(largest, span)
+		for i := range page.Spans {
+			if span := &page.Spans[i]; !span.IsGap() {
+				found[span.ID] = span
 			}
 		}
-		slices.SortStableFunc(largest, func(a, b region.Span) int { return cmp.Compare(b.Bytes, a.Bytes) })
-		if len(largest) >= n {
-			largest = largest[:n]
-			filter.MinBytes = min(largest[n-1].Bytes, math.MaxUint64-1) + 1
-		}
 		if keys.Start = page.Next; len(page.Next) == 0 {
-			return largest, nil
+			return keepLargest(found, n), nil
+		}
+		if len(found) >= 2*n {
+			filter.MinBytes = min(keepLargest(found, n)[n-1].Bytes, math.MaxUint64-1) + 1
 		}
 	}
+}
+
+// keepLargest drops all but n of found, and returns those: the largest first, and equals in key order.
+func keepLargest(found map[uint64]*region.Span, n int) (largest []region.Span) {
+	for _, span := range slices.SortedFunc(maps.Values(found), func(a, b *region.Span) int {
+		return cmp.Or(cmp.Compare(b.Bytes, a.Bytes), bytes.Compare(a.Range.Start, b.Range.Start))
+	}) {
+		if len(largest) < n {
+			largest = append(largest, *span)
+		} else {
+			delete(found, span.ID)
+		}
+	}
+	return largest
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"time"
@@ -41,12 +42,12 @@ func newSpanResult(s *region.Span) spanResult {
 // printRows writes a table, or under --json one line for each row.
 func printRows[Row any](env *Env, header string, rows []Row, value func(*Row) any, line func(io.Writer, *Row)) error {
 	if env.JSON {
-		for i := range rows {
-			if err := env.Print(value(&rows[i]), nil); err != nil {
-				return err
+		return env.buffered(func(out io.Writer) (err error) {
+			for i, lines := 0, json.NewEncoder(out); i < len(rows) && err == nil; i++ {
+				err = lines.Encode(value(&rows[i]))
 			}
-		}
-		return nil
+			return err
+		})
 	}
 	return env.Print(nil, func(w io.Writer) {
 		fmt.Fprintln(w, header)

@@ -64,7 +64,7 @@ func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
 		all = slices.DeleteFunc(all, func(s client.NamedSubscription) bool { return s.Name <= cmd.AfterName })
 		if cmd.Limit > 0 && uint(len(all)) > cmd.Limit {
 			all = all[:cmd.Limit]
-			defer fmt.Fprintf(env.Stderr, "There are more. For the next page: --after-name %q\n", all[len(all)-1].Name)
+			defer fmt.Fprintf(env.Stderr, "There are more. For the next page: --after-name=%s\n", shellWord(all[len(all)-1].Name))
 		}
 		return printSubscriptions(env, all)
 	})

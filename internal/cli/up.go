@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"quarry.example/quarry/internal/keytext"
 	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/internal/sim"
 )
@@ -94,7 +93,7 @@ func printWelcome(env *Env, cluster *localcluster.Cluster, feeds []string) {
 			fmt.Fprintf(w, "  export QUARRY_ENDPOINTS=%s\n", endpoints)
 		}
 		if cluster.TLS != nil {
-			fmt.Fprintf(w, "  export QUARRY_TLS=%s\n", keytext.Quote([]byte(cluster.TLSDir)))
+			fmt.Fprintf(w, "  export QUARRY_TLS=%s\n", shellWord(cluster.TLSDir))
 		}
 		for _, command := range []string{"status", "locate hello", "size", "watch --prefix hello", "put hello world"} {
 			fmt.Fprintf(w, "  %s %s\n", program(), command)

@@ -1,17 +1,19 @@
 package cli
 
 import (
-	"fmt"
-	"math/big"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/dustin/go-humanize"
 )
 
 // count writes a number with its thousands marked.
-func count(n uint64) string { return humanize.BigComma(new(big.Int).SetUint64(n)) }
+func count(n uint64) string {
+	digits := strconv.FormatUint(n, 10)
+	for at := len(digits) - 3; at > 0; at -= 3 {
+		digits = digits[:at] + "," + digits[at:]
+	}
+	return digits
+}
 
 func plural(n uint64, noun string) string {
 	if n != 1 {
@@ -21,7 +23,7 @@ func plural(n uint64, noun string) string {
 }
 
 func ago(t time.Time) string {
-	return fmt.Sprint(max(0, time.Since(t)).Round(time.Second), " ago")
+	return max(0, time.Since(t)).Round(time.Second).String() + " ago"
 }
 
 // text makes a string that someone else chose safe for a terminal and a table.
@@ -32,6 +34,13 @@ func text(s string) string {
 	return s
 }
 
+// shellWord quotes text, so that a shell takes it as it stands.
+func shellWord(s string) string { return "'" + strings.ReplaceAll(text(s), "'", `'\''`) + "'" }
+
 func list(ids []uint64) string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", ",")
+	words := make([]string, len(ids))
+	for i, id := range ids {
+		words[i] = strconv.FormatUint(id, 10)
+	}
+	return strings.Join(words, ",")
 }

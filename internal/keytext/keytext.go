@@ -7,7 +7,6 @@ package keytext
 import (
 	"encoding/hex"
 	"fmt"
-	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -38,19 +37,22 @@ func Format(key []byte) string {
 	return text
 }
 
-var bareWord = regexp.MustCompile(`^[\w./:@%+,][\w./:@%+,=-]*$`)
+// needsQuotes reports whether a shell might give r a meaning of its own.
+func needsQuotes(r rune) bool {
+	return (r < '0' || r > '9') && (r < 'a' || r > 'z') && (r < 'A' || r > 'Z') && !strings.ContainsRune("_./:@%+,=-", r)
+}
 
 // Quote is Format for tables and messages: the result can be pasted into a shell as one argument,
 // and is never mistaken for a flag.
 func Quote(key []byte) string {
 	word := Format(key)
 	switch {
-	case bareWord.MatchString(word):
-		return word
 	case strings.HasPrefix(word, "-") || strings.ContainsAny(word, `'\`):
 		return toHex(key)
-	default:
+	case word == "" || word[0] == '=' || strings.ContainsFunc(word, needsQuotes):
 		return "'" + word + "'"
+	default:
+		return word
 	}
 }
 

@@ -27,7 +27,7 @@ func TestParse(t *testing.T) {
 func TestQuote(t *testing.T) {
 	for key, want := range map[string]string{
 		"users/42": "users/42", "": "''", "a b": "'a b'", "$(id)": "'$(id)'", "it's": "0x69742773", "(end)": "'(end)'",
-		"-v": "0x2d76", "0x1": "0x307831", "\x1b[2J": "0x1b5b324a", "\u202e": "0xe280ae", "a\n": "0x610a",
+		"a=-b": "a=-b", "=a": "'=a'", "é": "'é'", "-v": "0x2d76", "0x1": "0x307831", "\x1b[2J": "0x1b5b324a", "\u202e": "0xe280ae", "a\n": "0x610a",
 	} {
 		require.Equal(t, want, Quote([]byte(key)))
 	}

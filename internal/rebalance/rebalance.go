@@ -78,11 +78,17 @@ func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error)
 	if err != nil {
 		return nil, err
 	}
-	// The second pass takes what the first one's pacing left.
-	for i := 0; i < 2*len(pieces) && !p.finished(); i++ {
+	// Evening out needs a second pass, for what the first one's pacing left.
+	passes, filter := 2, region.Filter{}
+	if len(options.Drain) > 0 {
+		passes = 1
+	}
+	if len(options.Drain) == 1 {
+		filter.Store = options.Drain[0]
+	}
+	for i := 0; i < passes*len(pieces) && !p.finished(); i++ {
 		p.allowed = min(float64(i+1)/float64(len(pieces)), 1)
-		err := eachRegion(ctx, c, pieces[i%len(pieces)].Range, p.consider)
-		if err != nil {
+		if err := eachRegion(ctx, c, pieces[i%len(pieces)].Range, filter, p.consider); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +109,7 @@ func weighStores(ctx context.Context, c *client.Client, options *Options) ([]Sto
 	}
 	if !options.Range.Equal(region.Range{}) {
 		clear(led)
-		if err := eachRegion(ctx, c, options.Range, func(r *region.Region) { led[r.Leader] += r.Bytes }); err != nil {
+		if err := eachRegion(ctx, c, options.Range, region.Filter{}, func(r *region.Region) { led[r.Leader] += r.Bytes }); err != nil {
 			return nil, err
 		}
 	}
@@ -123,8 +129,8 @@ func weighStores(ctx context.Context, c *client.Client, options *Options) ([]Sto
 	return stores, nil
 }
 
-func eachRegion(ctx context.Context, c *client.Client, keys region.Range, visit func(*region.Region)) error {
-	for span, err := range c.Scan(ctx, keys, region.Filter{}) {
+func eachRegion(ctx context.Context, c *client.Client, keys region.Range, filter region.Filter, visit func(*region.Region)) error {
+	for span, err := range c.Scan(ctx, keys, filter) {
 		if err != nil {
 			return err
 		}
