@@ -52,6 +52,10 @@ func TestRoutes(t *testing.T) {
 		{"GET", "/v1/size?range.start=eg==&range.end=YQ==", "", 400, "reversed"},
 		{"POST", "/v1/size", `{"rnage": {}}`, 400, "rnage"},
 		{"GET", "/v1/size?start=YQ==", "", 400, "start"},
+		{"POST", "/v1/size?range.start=YQ==", "", 400, "in its body"},
+		{"GET", "/v1/size", `{"range": {"start": "YQ=="}}`, 400, "use POST"},
+		{"POST", "/v1/size", `{} {"range": {"start": "YQ=="}}`, 400, "unexpected data"},
+		{"POST", "/v1/size", "", 200, `"hasGaps":true`},
 		{"POST", "/quarry.v1.ClusterService/RemoveMember", `{"id": 1}`, 404, ""},
 	} {
 		response := open(t, test.method, url+test.path, test.body)

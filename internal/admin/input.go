@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -13,10 +14,37 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"quarry.example/quarry/internal/refusal"
 )
 
-// By default grpc-gateway passes over a misspelt field or parameter, and answers another question
-// than the one that was meant: the size of everything, say. Here both are refused by name.
+// By default grpc-gateway passes over a field or parameter that is misspelt or in the wrong place, and
+// answers another question than the one that was meant: the size of everything, say. Here it is refused.
+
+func newGateway() (gateway *runtime.ServeMux) {
+	inPlace := func(next runtime.HandlerFunc) runtime.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request, path map[string]string) {
+			if err := misplaced(r); err != nil {
+				runtime.HTTPError(r.Context(), gateway, jsonFormat, w, r, err)
+			} else {
+				next(w, r, path)
+			}
+		}
+	}
+	return runtime.NewServeMux(
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonFormat), runtime.SetQueryParameterParser(&strictQuery{}), runtime.WithMiddlewares(inPlace))
+}
+
+func misplaced(r *http.Request) error {
+	switch {
+	case r.Method == http.MethodPost && r.URL.RawQuery != "":
+		return refusal.Invalid.Because("a POST has its fields in its body, as JSON, and none in its URL")
+	case r.Method == http.MethodGet && r.ContentLength > 0:
+		return refusal.Invalid.Because("a GET has its fields in its URL: to send them as JSON, use POST")
+	default:
+		return nil
+	}
+}
 
 var jsonFormat = bomTolerant{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{EmitUnpopulated: true}}}
 

@@ -72,8 +72,7 @@ func listen(config Config) (*Server, error) {
 		listener = tls.NewListener(listener, config.TLS)
 	}
 	s := &Server{
-		config: config, listener: listener, self: self, routes: http.NewServeMux(),
-		gateway: runtime.NewServeMux(runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonFormat), runtime.SetQueryParameterParser(&strictQuery{})),
+		config: config, listener: listener, self: self, routes: http.NewServeMux(), gateway: newGateway(),
 		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: func() {},
 	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
