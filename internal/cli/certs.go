@@ -30,7 +30,7 @@ func (c *certsCmd) Validate() error {
 		return fmt.Errorf("the role %s needs --hosts: the names or IP addresses at which it is reached", c.Role)
 	case c.Days == 0:
 		return errors.New("--days must be at least 1")
-	case filepath.Clean(c.Folder) == filepath.Clean(c.CA):
+	case absolute(c.Folder) == absolute(c.CA):
 		return errors.New("the folder must differ from --ca, so that the authority's key is not handed out with it")
 	}
 	for i, host := range c.Hosts {
@@ -42,6 +42,13 @@ func (c *certsCmd) Validate() error {
 	return nil
 }
 
+func absolute(path string) string {
+	if whole, err := filepath.Abs(path); err == nil {
+		return whole
+	}
+	return path
+}
+
 func (c *certsCmd) Run(env *Env) error {
 	authority, created, err := security.OpenAuthority(c.CA)
 	if err != nil {
@@ -51,7 +58,7 @@ func (c *certsCmd) Run(env *Env) error {
 	if err := authority.Issue(c.Folder, security.Identity{Role: c.Role, Stores: c.Store}, c.Hosts, life); err != nil {
 		return err
 	}
-	expires := time.Now().Add(life).Format(time.DateOnly)
+	expires := authority.Expiry(life).Format(time.DateOnly)
 	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created}, func(w io.Writer) {
 		if created {
 			fmt.Fprintf(w, "Created an authority in %s. Whoever reads its ca.key can take any role: keep it off the servers.\n", c.CA)

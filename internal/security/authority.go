@@ -32,11 +32,10 @@ type Authority struct {
 	pair tls.Certificate
 }
 
-// OpenAuthority loads the authority in dir, creating one if dir holds none.
+// OpenAuthority loads the authority in dir, creating one if dir holds neither of its files.
 func OpenAuthority(dir string) (authority *Authority, created bool, err error) {
 	certPath, keyPath := filepath.Join(dir, tlsfolder.AuthorityFile), filepath.Join(dir, authorityKeyFile)
-	if _, err := os.Stat(certPath); errors.Is(err, fs.ErrNotExist) {
-		created = true
+	if created = missing(certPath) && missing(keyPath); created {
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "Quarry CA " + rand.Text()[:8]},
 			NotAfter: time.Now().Add(authorityLife),
@@ -54,13 +53,23 @@ func OpenAuthority(dir string) (authority *Authority, created bool, err error) {
 	return &Authority{pair: pair}, created, nil
 }
 
+func missing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// Expiry returns when a certificate issued now will expire: after life, or with the authority.
+func (a *Authority) Expiry(life time.Duration) time.Time {
+	return time.Now().Add(min(life, time.Until(a.pair.Leaf.NotAfter)))
+}
+
 // Issue writes a TLS folder for id, replacing any in dir. Hosts are the names and addresses at which
 // others reach the holder; a certificate without any cannot be used to listen.
 func (a *Authority) Issue(dir string, id Identity, hosts []string, life time.Duration) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: filepath.Base(dir)},
 		URIs:        []*url.URL{id.uri()},
-		NotAfter:    time.Now().Add(life),
+		NotAfter:    a.Expiry(life),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -13,7 +13,7 @@ const (
 	OpRaft = "replicate"
 	// OpRead is any read of the map, its sizes or the cluster's state.
 	OpRead = "read"
-	// OpCapture is taking changes from a store, or from another feed server.
+	// OpCapture is taking changes from a store.
 	OpCapture = "capture"
 	// OpSubscribe is taking changes from a feed server.
 	OpSubscribe = "subscribe"
