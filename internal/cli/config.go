@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/BurntSushi/toml"
 	"github.com/alecthomas/kong"
@@ -70,15 +71,18 @@ func readSettings(path string, app *kong.Application) (*settings, error) {
 }
 
 func asTyped(value any) string {
-	list, isList := value.([]any)
-	if !isList {
+	switch value := value.(type) {
+	case time.Time:
+		return value.Format(time.RFC3339Nano)
+	case []any:
+		words := make([]string, len(value))
+		for i, item := range value {
+			words[i] = fmt.Sprint(item)
+		}
+		return kong.JoinEscaped(words, ',')
+	default:
 		return fmt.Sprint(value)
 	}
-	words := make([]string, len(list))
-	for i, item := range list {
-		words[i] = fmt.Sprint(item)
-	}
-	return kong.JoinEscaped(words, ',')
 }
 
 func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {

@@ -78,6 +78,19 @@ func TestPaths(t *testing.T) {
 	require.Contains(t, output, "--data: the path is empty")
 }
 
+// To the system an empty address means any port on every interface.
+func TestAnEmptyListenAddressIsRefused(t *testing.T) {
+	code, output := run(t, "feed", "--data", t.TempDir(), "--listen=", "--advertise=no port")
+	require.NotZero(t, code)
+	require.Contains(t, output, `--listen: "" is not an address`)
+}
+
+func TestATimeInAConfigFileNeedsNoQuotes(t *testing.T) {
+	code, output := run(t, "restore", "no-such-backup", "--data=data", "--config", writeConfig(t, "time-floor = 2027-01-31T12:00:00Z"))
+	require.Equal(t, exitFailure, code)
+	require.Contains(t, output, "no-such-backup")
+}
+
 func TestTheShippedConfigFilesAreUnderstood(t *testing.T) {
 	for _, server := range []string{"meta", "feed"} {
 		// The credentials are the first thing used once the settings have been accepted.

@@ -34,10 +34,7 @@ type feedCmd struct {
 }
 
 func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
-	if err := cmd.check(env, cmd.Listen, cmd.HTTP); err != nil {
-		return err
-	}
-	if err := security.CheckOwnRole(env.TLS, security.Feed); err != nil {
+	if err := cmd.checkServer(env, security.Feed, cmd.Listen, cmd.HTTP); err != nil {
 		return err
 	}
 	if cmd.Advertise != "" {

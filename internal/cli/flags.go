@@ -115,15 +115,21 @@ type listenFlags struct {
 	Insecure bool `help:"Allow listening beyond loopback without TLS. Anyone who can reach the port can then do anything."`
 }
 
-// check refuses addresses that would be open to the network. Empty ones are not listened on.
-func (f *listenFlags) check(env *Env, addresses ...string) error {
-	for _, address := range addresses {
-		if address == "" {
-			continue
-		}
-		if err := security.CheckListen(address, env.TLS != nil, f.Insecure); err != nil {
-			return err
-		}
+// check refuses an address that would be open to the network. An empty one is not listened on.
+func (f *listenFlags) check(env *Env, address string) error {
+	if address == "" {
+		return nil
 	}
-	return nil
+	return security.CheckListen(address, env.TLS != nil, f.Insecure)
+}
+
+// checkServer refuses the addresses or credentials of a server that always listens, and may serve HTTP.
+func (f *listenFlags) checkServer(env *Env, role security.Role, listen, http string) error {
+	if err := security.CheckListen(listen, env.TLS != nil, f.Insecure); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if err := f.check(env, http); err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	return security.CheckOwnRole(env.TLS, role)
 }

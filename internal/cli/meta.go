@@ -17,10 +17,7 @@ type metaCmd struct {
 }
 
 func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
-	if err := cmd.check(env, cmd.Listen, cmd.HTTP); err != nil {
-		return err
-	}
-	if err := security.CheckOwnRole(env.TLS, security.Replica); err != nil {
+	if err := cmd.checkServer(env, security.Replica, cmd.Listen, cmd.HTTP); err != nil {
 		return err
 	}
 	replica, err := meta.Open(meta.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
