@@ -152,13 +152,14 @@ func (rs Replicas) troubles() string {
 }
 
 // Newest returns the status of the replica that is furthest on, or nil if none answered.
-func (rs Replicas) Newest() *quarryv1.StatusResponse {
-	if len(rs) == 0 {
-		return nil
+func (rs Replicas) Newest() (newest *quarryv1.StatusResponse) {
+	for _, r := range rs {
+		s := r.Status
+		if newest == nil || cmp.Or(cmp.Compare(s.GetApplied(), newest.GetApplied()), cmp.Compare(s.GetClusterId(), newest.GetClusterId())) > 0 {
+			newest = s
+		}
 	}
-	return slices.MaxFunc(rs, func(a, b Replica) int {
-		return cmp.Or(cmp.Compare(a.Status.GetApplied(), b.Status.GetApplied()), cmp.Compare(a.Status.GetClusterId(), b.Status.GetClusterId()))
-	}).Status
+	return newest
 }
 
 // Leader returns the replica that leads in the highest term.
