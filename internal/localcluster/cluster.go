@@ -1,4 +1,4 @@
-// Package localcluster runs a cluster on one machine, as child processes of the quarry binary on
+// Package localcluster runs a cluster on one machine, as child processes of the running binary on
 // loopback ports, and lets its caller kill, freeze, wipe and restart each of them.
 //
 // The caller must call Close, and should watch Context, which ends when a child crashes. On Linux
@@ -61,8 +61,6 @@ type Config struct {
 	Dir string
 	// Replicas is the number of metadata replicas. The default is 3.
 	Replicas int
-	// Binary is the quarry program. The default is the running one.
-	Binary string
 	// TLS makes an authority in Dir and gives every process a certificate for its role.
 	TLS bool
 	// UsualPorts prefers the ports that commands use by default to random ones.
@@ -97,6 +95,7 @@ type Cluster struct {
 	Client *client.Client
 
 	config    Config
+	binary    string
 	authority *security.Authority
 	ctx       context.Context
 	fail      context.CancelCauseFunc
@@ -123,15 +122,13 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 // New returns a cluster with no processes yet, for running some beside replicas that live elsewhere.
 func New(ctx context.Context, config Config) (c *Cluster, err error) {
 	config.Replicas = cmp.Or(config.Replicas, 3)
-	if config.Binary == "" {
-		if config.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
-	}
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
 	c = &Cluster{config: config}
+	if c.binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
 	if c.book, err = openAddressBook(filepath.Join(config.Dir, "addresses.json")); err != nil {
 		return nil, err
 	}

@@ -73,7 +73,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.cluster.config.Binary, p.args...)
+	cmd := exec.Command(p.cluster.binary, p.args...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, p.env
 	run := &life{ended: make(chan struct{})}
 	started := make(chan error)
