@@ -25,7 +25,7 @@ func (s hostService) Offer(_ context.Context, request *quarryv1.OfferRequest) (*
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if to := h.stores[request.GetStore()]; to == nil || to.stop != nil {
-		return nil, refusal.NotReady.Because("store %d is not running here", request.GetStore())
+		return nil, refusal.Unavailable.Because("store %d is not running here", request.GetStore())
 	}
 	if len(request.GetMergeAt()) > 0 && h.rightOf(request.GetMergeAt()) == nil {
 		return nil, refusal.NotReady.Because("the right neighbour is busy, or has left")

@@ -3,6 +3,7 @@ package storehost
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -55,6 +56,8 @@ type departure struct {
 	result func(error)
 	// takeover lets the region leave a stopped store.
 	takeover bool
+	// blocked says that it was given up because the destination is stopped, or cannot be reached.
+	blocked bool
 
 	row  *table.Row
 	keys region.Range
@@ -73,6 +76,7 @@ func (h *Host) conclude(d *departure, err error) {
 		d.result(err)
 	case d.cause == nil:
 	case err != nil:
+		d.cause.blocked = d.blocked
 		h.redraw(d.cause)
 	default:
 		h.done(d.cause)
@@ -125,6 +129,7 @@ func (h *Host) offerRegion(d *departure) error {
 		d.handover.Store, request.Store, request.MergeAt = right.Leader, right.Leader, d.keys.End
 	}
 	_, err := call(h, request.GetStore(), quickCall, quarryv1.SimHostServiceClient.Offer, request)
+	d.blocked = errors.Is(err, refusal.Unavailable)
 	return err
 }
 

@@ -50,6 +50,40 @@ func TestAllOfferedWorkIsDoneAndReachesTheMapAndTheFeed(t *testing.T) {
 	}
 }
 
+func TestARegionMovesThoughItsOpenWritesDoNotFitInAMessage(t *testing.T) {
+	c := startCluster(t, `"cluster": {"stores": 2, "regions": 1}, "load": [
+		{"kind": "write", "per_s": 100, "to_s": 0.2, "value_bytes": 1500000, "hold_ms": 1000}]`)
+	c.start()
+	c.until("the writes are open", func() bool { return c.work()[0].Offered*1500000 > region.MaxMessageBytes })
+	stores := storeclient.New(c.client, nil)
+	defer stores.Close()
+	require.NoError(t, stores.Move(c.ctx, region.Range{}, 3-c.configs[0].Keys.Leader(0)))
+	c.quiesce()
+	writes := c.work()[0]
+	require.Equal(t, writes.Offered, writes.Done)
+}
+
+func TestWorkThatAStoppedStoreMakesImpossibleIsNotOffered(t *testing.T) {
+	for _, hosts := range []int{1, 2} {
+		c := startCluster(t, fmt.Sprintf(`"cluster": {"stores": 2, "store_hosts": %d, "regions": 20},
+			"load": [{"kind": "move", "per_s": 100}]`, hosts))
+		for _, h := range c.hosts {
+			h.StopStores([]uint64{2}, true, nil)
+		}
+		c.start()
+		c.until("moves are offered", func() bool { return c.work()[0].Offered > 10 })
+		c.quiesce()
+		require.Equal(t, Work{}, c.work()[0])
+	}
+}
+
+func TestAKilledHostsOpenWritesWereNotOffered(t *testing.T) {
+	c := startCluster(t, `"cluster": {"stores": 1}, "load": [{"kind": "write", "per_s": 500, "hold_ms": 1e6}]`)
+	c.start()
+	c.until("writes are open", func() bool { return c.work()[0].Offered > 10 })
+	require.Equal(t, []Work{{}}, c.hosts[0].LastWork())
+}
+
 func TestCrashesLoseNoRegionAndNoWrite(t *testing.T) {
 	c := startCluster(t, smallCluster+","+unreliable+","+storm)
 	requireSameWrites := c.follow()
@@ -175,7 +209,7 @@ func TestUsersWriteAndMove(t *testing.T) {
 	_, err = contents(put)
 	require.ErrorIs(t, err, storefeed.ErrExpired)
 
-	_, err = stores.Put(c.ctx, key, make([]byte, maxValueBytes+1))
+	_, err = stores.Put(c.ctx, key, make([]byte, maxPutBytes+1))
 	require.ErrorIs(t, err, client.ErrInvalid)
 	require.ErrorIs(t, stores.Move(c.ctx, span.Range, 10), client.ErrInvalid)
 	require.ErrorIs(t, stores.Move(c.ctx, region.Range{Start: span.Range.Start, End: []byte("key\x00")}, 1), client.ErrNotFound)

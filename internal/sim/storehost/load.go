@@ -3,6 +3,7 @@ package storehost
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/internal/sim/keyspace"
@@ -22,7 +23,7 @@ const (
 // Work counts one load entry's splits, merges, moves or transactions since the host was opened.
 // Work may be offered on one host and done on another, so only the sums over all hosts compare.
 type Work struct {
-	// Offered leaves out what fell due while halted, or on a stopped store.
+	// Offered leaves out what fell due while halted, and what a stopped store made impossible.
 	Offered, Done uint64
 }
 
@@ -55,6 +56,8 @@ type stream struct {
 	// extra picks a transaction's further keys.
 	extra  *keyspace.Picker
 	census *census
+	// redrawing counts the tasks that wait to be drawn again.
+	redrawing uint64
 }
 
 func (h *Host) openLoad() {
@@ -84,7 +87,34 @@ func (h *Host) openLoad() {
 func (h *Host) Work() []Work {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return append([]Work(nil), h.load.counts...)
+	return slices.Clone(h.load.counts)
+}
+
+// LastWork is Work for a host that is about to be killed: what it has yet to finish was not offered.
+func (h *Host) LastWork() []Work {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	work := slices.Clone(h.load.counts)
+	for _, s := range h.load.streams {
+		work[s.index].Offered -= s.redrawing
+	}
+	waiting := slices.Clone(h.load.ids.waiting)
+	for _, d := range h.handovers.leaving {
+		if waiting = append(waiting, d.waiting...); d.cause != nil {
+			waiting = append(waiting, d.cause)
+		}
+	}
+	for _, t := range waiting {
+		work[t.index].Offered--
+	}
+	for q := range h.queuesIn(region.Range{}) {
+		for _, w := range q.writes {
+			if w.credit > 0 && int(w.credit) <= len(work) {
+				work[w.credit-1].Offered--
+			}
+		}
+	}
+	return work
 }
 
 // drawWork draws some of the work that is due, and returns when there will be more, or else limit.

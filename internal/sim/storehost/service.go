@@ -10,6 +10,9 @@ import (
 	"quarry.example/quarry/region"
 )
 
+// maxPutBytes is the longest value that a user may write.
+const maxPutBytes = 1 << 20
+
 // storeService answers the stores' users.
 type storeService struct {
 	quarryv1.UnimplementedSimStoreServiceServer
@@ -17,8 +20,8 @@ type storeService struct {
 }
 
 func (s storeService) Put(ctx context.Context, request *quarryv1.PutRequest) (*quarryv1.PutResponse, error) {
-	if length := len(request.GetValue()); length > maxValueBytes {
-		return nil, refusal.Invalid.Because("a value of %d bytes is past the limit of %d", length, maxValueBytes)
+	if length := len(request.GetValue()); length > maxPutBytes {
+		return nil, refusal.Invalid.Because("a value of %d bytes is past the limit of %d", length, maxPutBytes)
 	}
 	committed, err := s.commit(ctx, region.Change{Key: request.GetKey(), Value: request.GetValue()})
 	return &quarryv1.PutResponse{CommitTimestamp: uint64(committed)}, err

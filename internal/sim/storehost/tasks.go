@@ -27,6 +27,8 @@ type task struct {
 	// key is nil if any region of the stream's span will do.
 	key   []byte
 	tries int
+	// blocked says that the last try needed a store that is stopped, or whose host is.
+	blocked bool
 	// further holds the keys, after a transaction's first, that its last try could register.
 	further [][]byte
 }
@@ -42,7 +44,7 @@ func (h *Host) attempt(t *task) {
 	if row == nil {
 		t.key, row = nil, t.census.random(h.table, h.rng)
 	}
-	if row == nil || h.leaderOf(row).stop != nil {
+	if t.blocked = row != nil && h.leaderOf(row).stop != nil; row == nil || t.blocked {
 		h.redraw(t)
 		return
 	}
@@ -51,8 +53,15 @@ func (h *Host) attempt(t *task) {
 
 // redraw tries a task again a little later, on any of the host's regions in its span.
 func (h *Host) redraw(t *task) {
-	if t.key, t.tries = nil, t.tries+1; t.tries <= maxTries {
-		h.after(time.Duration(t.tries-1)*retryStep, func() { h.attempt(t) })
+	switch t.key, t.tries = nil, t.tries+1; {
+	case t.tries <= maxTries:
+		t.redrawing++
+		h.after(time.Duration(t.tries-1)*retryStep, func() {
+			t.redrawing--
+			h.attempt(t)
+		})
+	case t.blocked:
+		h.load.counts[t.index].Offered-- // A stopped store has nothing due.
 	}
 }
 

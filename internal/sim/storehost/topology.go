@@ -105,6 +105,7 @@ func (h *Host) merge(t *task, left *table.Row) {
 		h.join(left, right)
 		h.done(t)
 	default:
+		t.blocked = h.leaderOf(right).stop != nil
 		h.redraw(t)
 	}
 }
@@ -149,6 +150,7 @@ func (h *Host) move(row *table.Row, d *departure) {
 	case to == nil:
 		h.depart(row, d)
 	case to.stop != nil || to == h.leaderOf(row):
+		d.blocked = to.stop != nil
 		h.conclude(d, refusal.Unavailable.Because("store %d is stopped, or leads the region already", to.id))
 	default:
 		h.relead(row, to)

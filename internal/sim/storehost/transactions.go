@@ -28,8 +28,6 @@ const (
 	// maxRoundKeys and maxRoundBytes end a round, so that its messages stay within their limits.
 	maxRoundKeys  = region.MaxBatch
 	maxRoundBytes = region.MaxMessageBytes / 2
-	// maxValueBytes is the longest value that a simulated store takes.
-	maxValueBytes = 1 << 20
 )
 
 // spanning is the state of the transactions of several keys.
@@ -82,7 +80,7 @@ func (h *Host) drawChange(t *task, key []byte) region.Change {
 	}
 	var word [8]byte
 	binary.BigEndian.PutUint64(word[:], h.rng.Uint64())
-	length := min(t.ValueBytes.Int(h.rng), maxValueBytes)
+	length := min(t.ValueBytes.Int(h.rng), region.MaxValueBytes)
 	return region.Change{Key: key, Value: bytes.Repeat(word[:], length/len(word)+1)[:length]}
 }
 
@@ -96,10 +94,13 @@ func (h *Host) gather(t *task, first *write, count int) {
 		keys = append(keys, t.extra.AppendKey(nil, t.extra.Next(h.rng, time.Since(h.clock.zero))))
 	}
 	for _, key := range keys[:count-1] {
-		if seen[string(key)] || size > maxRoundBytes {
+		if seen[string(key)] {
 			continue
 		}
 		w := &write{Change: h.drawChange(t, key), hold: first.hold, txn: first.txn}
+		if size+w.bytes() > maxRoundBytes {
+			break
+		}
 		seen[string(key)], size, txn.writes = true, size+w.bytes(), append(txn.writes, writeToProto(w))
 	}
 	r := h.writes.spanning.gathering
@@ -211,7 +212,7 @@ func (s hostService) OpenWrites(_ context.Context, request *quarryv1.OpenWritesR
 		w := writeFromProto(message)
 		w.Timestamp = 0
 		h.locked(func() {
-			if len(w.Value) <= maxValueBytes && h.begin(w, h.table.Find(w.Key)) == nil {
+			if len(w.Value) <= region.MaxValueBytes && h.begin(w, h.table.Find(w.Key)) == nil {
 				tickets[i] = h.newNumber()
 				h.writes.spanning.tickets[tickets[i]] = w
 			}

@@ -47,12 +47,15 @@ func (h *Host) rehome(s *store, keys region.Range) {
 	}
 }
 
-// holdWrites stops the commits of a frozen range, unless one of its writes cannot travel yet: it
-// has no timestamp, or a caller is waiting for it.
+// holdWrites stops the commits of a frozen range, unless its writes cannot travel yet: one has no
+// timestamp, or a caller is waiting for it, or they do not fit in a message.
 func (h *Host) holdWrites(keys region.Range) bool {
+	room := region.MaxMessageBytes * 3 / 4
 	for q := range h.queuesIn(keys) {
-		if slices.ContainsFunc(q.writes, func(w *write) bool { return w.Timestamp == 0 || w.result != nil && q.store.stop == nil }) {
-			return false
+		for _, w := range q.writes {
+			if room -= w.bytes(); room < 0 || w.Timestamp == 0 || w.result != nil && q.store.stop == nil {
+				return false
+			}
 		}
 	}
 	for q := range h.queuesIn(keys) {

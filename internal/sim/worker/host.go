@@ -194,7 +194,9 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 	h.enter()
 	s.Shares = h.ledger.Brief(b)
 	s.Harvest = h.ledger.Harvest()
-	s.Sheet.Merge(h.newWork())
+	if h.stores != nil {
+		s.Sheet.Merge(h.newWork(h.stores.Work()))
+	}
 	return nil
 }
 
@@ -203,11 +205,9 @@ func (h *Host) enter() {
 	h.ledger.Enter(h.spare)
 }
 
-func (h *Host) newWork() *measure.Sheet {
-	if h.stores == nil {
-		return nil
-	}
-	sheet, work := measure.NewSheet(), h.stores.Work()
+// newWork returns how the counts of work have changed since they were last told.
+func (h *Host) newWork(work []storehost.Work) *measure.Sheet {
+	sheet := measure.NewSheet()
 	h.work = append(h.work, make([]storehost.Work, len(work)-len(h.work))...)
 	for i := range work {
 		sheet.Counts[measure.Offered(i)], sheet.Counts[measure.Done(i)] = work[i].Offered-h.work[i].Offered, work[i].Done-h.work[i].Done
@@ -228,10 +228,12 @@ type Held struct {
 func (h *Host) Hold(kill bool, held *Held) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	work := h.newWork()
+	count := h.stores.LastWork
 	if !kill {
 		h.stores.Halt()
+		count = h.stores.Work
 	}
+	work := h.newWork(count())
 	h.ledger.Enter(h.inbox.Hold(nil))
 	h.ledger.AbandonAll()
 	held.Harvest = h.ledger.Harvest()

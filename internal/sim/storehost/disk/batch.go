@@ -23,9 +23,6 @@ type Batch struct {
 // NewBatch returns an empty batch.
 func (d *Disk) NewBatch() *Batch { return &Batch{disk: d, batch: d.db.NewBatch()} }
 
-// Bytes returns the size of the updates so far.
-func (b *Batch) Bytes() int { return b.batch.Len() }
-
 // SetRegion replaces a region's record.
 func (b *Batch) SetRegion(id uint64, record *quarryv1.SimRegionRecord) {
 	b.setRecord(regionPrefix, id, record)
