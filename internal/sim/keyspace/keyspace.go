@@ -162,9 +162,6 @@ func (m *Map) AppendPeers(peers []uint64, slot int) []uint64 {
 	return peers
 }
 
-// LedCount returns how many initial regions a store leads.
-func (m *Map) LedCount(store uint64) int { return m.storeStarts[store] - m.storeStarts[store-1] }
-
 // LedBy yields the slots whose initial regions a store leads, in no order.
 func (m *Map) LedBy(store uint64) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -99,3 +99,13 @@ func (p *Picker) NextRange(rng *rand.Rand, due time.Duration) region.Range {
 	}
 	return r
 }
+
+// CohortRanges returns the range of each subscriber of one of the workload's cohorts.
+func (m *Map) CohortRanges(index int) []region.Range {
+	c := &m.workload.Subscribers[index]
+	picker, rng, ranges := m.NewPicker(&c.Where), m.workload.Rand("cohort", index), make([]region.Range, c.Count)
+	for i := range ranges {
+		ranges[i] = picker.NextRange(rng, c.From.Duration())
+	}
+	return ranges
+}

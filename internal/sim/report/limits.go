@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
+	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/region"
 )
 
 // The names of the limits that are neither percentiles nor counts of faults.
@@ -15,8 +18,9 @@ const (
 	Drain           = "drain_s"
 )
 
-// surelySome is how much Poisson work must be expected before its absence is a fault, not chance.
-const surelySome = 20
+// Absent work is a fault, not chance, once surelySome of a Poisson rate was expected, or clients
+// were to run back to back for surelyLong.
+const surelySome, surelyLong = 20, 100 * time.Millisecond
 
 func (r *Run) limits() (all []Limit) {
 	limits, counts := &r.Workload.Limits, r.Sheet.Counts
@@ -38,14 +42,18 @@ func (r *Run) limits() (all []Limit) {
 		}
 		return ""
 	}
+	// Whether changes were asked for takes long to work out, and matters only if there were none.
+	noFeed := func(onlyTimed bool, seen uint64, what string) string {
+		return none(seen == 0 && r.asksForChanges(onlyTimed), seen, what)
+	}
 	noReports := none(r.asksForHeartbeats(), counts[measure.CheckedReports], "reports")
 	noSums := none(true, counts[measure.CheckedSizeSums], "size answers")
-	noChanges := none(r.asksForChanges(false), counts[measure.CheckedChanges], "changes")
+	noChanges := noFeed(false, counts[measure.CheckedChanges], "changes")
 
 	p99(limits.HeartbeatP99, measure.Heartbeat, noReports)
 	p99(limits.LookupP99, measure.Lookup, r.idleWindow(workload.Lookup))
 	p99(limits.SizeP99, measure.Size, r.idleWindow(workload.Size))
-	p99(limits.DeliveryP99, measure.Delivery, none(r.asksForChanges(true), r.whole(measure.Delivery).All().Count(), "deliveries"))
+	p99(limits.DeliveryP99, measure.Delivery, noFeed(true, r.whole(measure.Delivery).All().Count(), "deliveries"))
 	p99(limits.ResolvedLagP99, measure.ResolvedLag, none(r.hasSubscribers(true), r.whole(measure.ResolvedLag).All().Count(), "resolved timestamps"))
 	add("unanswered_fraction", limits.UnansweredFraction, max(r.unanswered(measure.Lookup), r.unanswered(measure.Size)), "")
 	add(Drain, limits.Drain, seconds(r.Drain), "")
@@ -79,7 +87,7 @@ func (r *Run) asksForHeartbeats() bool {
 // asksIn reports whether a load entry surely has work between two times of the load.
 func (r *Run) asksIn(l *workload.Load, in measure.Period) bool {
 	overlap := min(l.Until(r.Workload.Duration), in.To) - max(l.From.Duration(), in.From)
-	return overlap > 0 && l.PerSecond == workload.BackToBack || overlap > 0 && l.PerSecond*overlap.Seconds() >= surelySome
+	return overlap >= surelyLong && l.PerSecond == workload.BackToBack || overlap > 0 && l.PerSecond*overlap.Seconds() >= surelySome
 }
 
 func (r *Run) asksFor(kind string) bool {
@@ -121,16 +129,39 @@ func (r *Run) hasSubscribers(onlyTimed bool) bool {
 	return false
 }
 
-// asksForChanges reports whether some subscriber's span and time meet those of some writes.
+// asksForChanges reports whether enough writes fall in some cohort's ranges while it listens.
 func (r *Run) asksForChanges(onlyTimed bool) bool {
+	keys := keyspace.New(r.Workload, 0)
 	for i := range r.Workload.Subscribers {
 		c := &r.Workload.Subscribers[i]
-		listening := measure.Period{From: (c.From - c.Rewind).Duration(), To: c.Until(r.Workload.Duration)}
-		if c.Count > 0 && (!onlyTimed || r.timed(i)) && slices.ContainsFunc(r.Workload.Load, func(l workload.Load) bool {
-			return l.Kind == workload.Write && r.asksIn(&l, listening) && l.Span[0] < c.Span[1] && c.Span[0] < l.Span[1]
+		if c.From >= r.Workload.Duration || onlyTimed && !r.timed(i) {
+			continue
+		}
+		ranges, listening := keys.CohortRanges(i), measure.Period{From: (c.From - c.Rewind).Duration(), To: c.Until(r.Workload.Duration)}
+		if slices.ContainsFunc(r.Workload.Load, func(l workload.Load) bool {
+			return l.Kind == workload.Write && r.writesMeet(keys, &l, ranges, listening)
 		}) {
 			return true
 		}
 	}
 	return false
+}
+
+// writesMeet draws an entry's writes, until enough have fallen in some ranges during a period of the load.
+func (r *Run) writesMeet(keys *keyspace.Map, l *workload.Load, ranges []region.Range, in measure.Period) bool {
+	picker, rng, met := keys.NewPicker(&l.Where), r.Workload.Rand("expected writes"), 0
+	end := min(l.Until(r.Workload.Duration), in.To)
+	var key []byte
+	for due := l.From.Duration(); met < surelySome; {
+		if due += workload.PoissonGap(rng, l.PerSecond); due >= end {
+			return false
+		}
+		key = picker.AppendKey(key[:0], picker.Next(rng, due))
+		at := r.Schedule.Load.From + due
+		quiesced := slices.ContainsFunc(r.Quiesces, func(q measure.Period) bool { return q.Covers(at, at) })
+		if due >= in.From && !quiesced && slices.ContainsFunc(ranges, func(keys region.Range) bool { return keys.Contains(key) }) {
+			met++
+		}
+	}
+	return true
 }

@@ -86,6 +86,35 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 	}
 }
 
+func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
+	const feedChecks = "delivery_p99_ms feed_missing feed_out_of_order feed_after_resolved"
+	for _, c := range []struct {
+		name, missed string
+		change       func(*report.Run)
+	}{
+		{"a subscriber of a tenth of the keys", feedChecks, func(r *report.Run) { r.Workload.Subscribers[0].Width = new(workload.Fixed(1000)) }},
+		{"a subscriber of one region", "", func(r *report.Run) { r.Workload.Subscribers[0].Width = new(workload.Fixed(1)) }},
+		{"writes at a tail outside the subscriber's span", "", func(r *report.Run) {
+			r.Workload.Load[3].Pick, r.Workload.Subscribers[0].Span = workload.PickTail, workload.Span{0, 0.5}
+		}},
+		{"a quiesce from the start", "", func(r *report.Run) { r.Quiesces = []measure.Period{{To: measure.Never}} }},
+		{"reads that begin with a window whose steps are rounded", feedChecks, func(r *report.Run) {
+			r.Workload.Limits.Window, r.Workload.Load[2].From = 2.5, 2.5
+			r.Schedule = measure.NewSchedule(r.Workload, 0)
+			r.Workload.Duration, r.Schedule.Load.To = 50, 50*second
+			for step := range 3 {
+				delete(r.Sheet.Series(measure.Size), step)
+			}
+		}},
+	} {
+		r := goodRun(t)
+		r.Sheet.Counts[measure.CheckedChanges] = 0
+		delete(r.Sheet.Waits, measure.Delivery)
+		c.change(r)
+		require.Equal(t, c.missed, missed(r.Report()), c.name)
+	}
+}
+
 func TestASloppyRunIsVoid(t *testing.T) {
 	for reason, spoil := range map[string]func(*report.Run){
 		"lateness":           func(r *report.Run) { record(r, measure.StoreLateness, 0, 3*time.Millisecond, 2000) },

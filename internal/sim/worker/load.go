@@ -70,9 +70,8 @@ func (l *Load) cohorts(share workload.Share) (cohorts []subscribers.Cohort) {
 		if c.To < l.workload.Duration {
 			cohort.To = c.To.Duration()
 		}
-		picker, rng := l.keys.NewPicker(&c.Where), l.workload.Rand("cohort", i)
-		for range c.Count {
-			if keys := picker.NextRange(rng, cohort.From); share.Has(turn) {
+		for _, keys := range l.keys.CohortRanges(i) {
+			if share.Has(turn) {
 				cohort.Ranges = append(cohort.Ranges, keys)
 			}
 			turn++
