@@ -65,9 +65,6 @@ func (d Dist) IntAt(q float64) int {
 // Millis returns a random value, taken as milliseconds.
 func (d Dist) Millis(rng *rand.Rand) time.Duration { return Millis(d.Draw(rng)).Duration() }
 
-// Max returns a bound on the values.
-func (d Dist) Max() float64 { return d.max }
-
 // usual returns a value that few draws pass.
 func (d Dist) usual() float64 {
 	if d.median == 0 {

@@ -117,6 +117,7 @@ func (l *Load) validate(p problems, w *Workload) {
 	between(p, "clients", l.Clients, 1, maxCount)
 	between(p, "delete_fraction", l.DeleteFraction, 0, 1)
 	between(p, "batch", l.Batch.usual(), 1, region.MaxBatch-1)
+	between(p, "value_bytes", l.ValueBytes.usual(), 0, region.MaxValueBytes)
 	p.refuse(l.Kind == Move && w.Cluster.Stores < 2, "kind", "a move needs at least 2 stores")
 
 	plain := NewLoad(l.Kind)
@@ -170,6 +171,7 @@ func (e *Event) validate(p problems, w *Workload) {
 	p.refuse((e.RegionBytes != nil) != (e.Do == Resize), "region_bytes", "needed for resize, and only for it")
 	p.refuse(e.Span != Everything && e.Do != Resize, "span", "only for resize")
 	p.refuse(e.Target == TargetFollower && w.Cluster.Replicas == 1, "target", "a single replica has no follower")
+	p.refuse((e.Do == Wipe || e.Do == Rollback) && e.Target == TargetLeader && w.Cluster.Replicas == 1, "do", "a single replica has no peer to catch up from")
 	p.refuse(e.Target == TargetFeedServer && w.Cluster.FeedServers == 0, "target", "there is no feed server")
 	p.refuse(subscribers && len(w.Subscribers) == 0, "target", "there are no subscribers")
 }

@@ -45,13 +45,15 @@ func TestMistakesAreNamed(t *testing.T) {
 		`{"load":[{},{"perS":1}]}`:      `load[1]: unknown field "perS"`,
 		`{"load":[{"span":[0.5,0.2]}]}`: "load[0].span: want [low, high]",
 
-		`{"load":[{"batch":{"mean":3}}]}`:                              `load[0].batch: unknown field "mean"`,
-		`{"load":[{"batch":{"min":3}}]}`:                               "load[0].batch: want a number,",
-		`{"delivery":{"late_ms":{"median":3,"p99":2}}}`:                "delivery.late_ms: median must",
-		`{"load":[{"kind":"size","hold_ms":2}]}`:                       "load[0].hold_ms: only for write",
-		`{"events":[{"do":"kill","target":"leader","takeover_ms":1}]}`: "events[0].takeover_ms: only for",
-		`{"events":[{"do":"isolate","target":"stores"}]}`:              "events[0].target: want one of",
-		`{"events":[{"do":"resize"}]}`:                                 "events[0].region_bytes: needed",
+		`{"load":[{"batch":{"mean":3}}]}`:                                       `load[0].batch: unknown field "mean"`,
+		`{"load":[{"batch":{"min":3}}]}`:                                        "load[0].batch: want a number,",
+		`{"delivery":{"late_ms":{"median":3,"p99":2}}}`:                         "delivery.late_ms: median must",
+		`{"load":[{"kind":"size","hold_ms":2}]}`:                                "load[0].hold_ms: only for write",
+		`{"events":[{"do":"kill","target":"leader","takeover_ms":1}]}`:          "events[0].takeover_ms: only for",
+		`{"events":[{"do":"isolate","target":"stores"}]}`:                       "events[0].target: want one of",
+		`{"cluster":{"replicas":1},"events":[{"do":"wipe","target":"leader"}]}`: "events[0].do: a single replica",
+		`{"load":[{"kind":"write","per_s":1,"value_bytes":1e7}]}`:               "load[0].value_bytes: want 0 to",
+		`{"events":[{"do":"resize"}]}`:                                          "events[0].region_bytes: needed",
 	} {
 		_, err := workload.Parse([]byte(text))
 		require.ErrorContains(t, err, want, text)
