@@ -18,10 +18,8 @@ import (
 	"quarry.example/quarry/internal/sim/worker"
 )
 
-const (
-	// connectWait is how long a worker that has been started may take to connect.
-	connectWait = time.Minute
-)
+// connectWait is how long a worker that has been started may take to connect.
+const connectWait = time.Minute
 
 var none worker.None
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/report"
@@ -132,13 +132,11 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 		return d.quiesce(ctx, active, at)
 	case event.Do == workload.Resize:
 	case event.Target == workload.TargetStores:
-		stores := d.Workload.Cluster.Stores
-		for _, i := range rng.Perm(stores)[:int(math.Ceil(event.Fraction*float64(stores)-1e-9))] {
+		for _, i := range rng.Perm(d.Workload.Cluster.Stores)[:d.storesHit(event)] {
 			active.Stores = append(active.Stores, uint64(i+1))
 		}
 		h.hit = fmt.Sprintf("%d stores", len(active.Stores))
-		// Without a takeover, nothing would ever resolve their regions for the subscribers.
-		h.blocksChecks = func() bool { return event.TakeoverMillis == nil || len(active.Stores) == stores }
+		h.blocksChecks = func() bool { return d.mayStrand(event) }
 	case event.Target == workload.TargetSubscribers:
 		h.hit = fmt.Sprintf("%.3g%% of the subscribers", 100*event.Fraction)
 		if event.Cohort != nil {
@@ -152,6 +150,31 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 		return d.afflict(event.Do, victims)
 	}
 	return h, d.setActive(active, true)
+}
+
+func (d *director) storesHit(event *workload.Event) int {
+	return int(math.Ceil(event.Fraction*float64(d.Workload.Cluster.Stores) - 1e-9))
+}
+
+// mayStrand reports whether an event that stops stores may leave regions without a leader for as
+// long as it lasts: it has no takeover, or other events may leave no live store to make one.
+func (d *director) mayStrand(event *workload.Event) bool {
+	stopped := 0
+	for i := range d.Workload.Events {
+		if other := &d.Workload.Events[i]; other.Target == workload.TargetStores && (other.Do == workload.Kill || other.Do == workload.Pause) {
+			stopped += d.storesHit(other)
+		}
+	}
+	return event.TakeoverMillis == nil || stopped >= d.Workload.Cluster.Stores || d.targets(workload.TargetStoreHost)
+}
+
+// hasStranded reports whether some regions may have no leader just now. Their last reports may be
+// lost, so the map may rightly have gaps.
+func (d *director) hasStranded() bool {
+	d.workersMu.Lock()
+	defer d.workersMu.Unlock()
+	return slices.ContainsFunc(d.crew.hosts, func(h *process) bool { return d.away[h] }) ||
+		slices.ContainsFunc(d.active, func(a worker.Active) bool { return len(a.Stores) > 0 && d.mayStrand(&d.Workload.Events[a.Index]) })
 }
 
 // setActive begins or ends an event that the workers carry out.
@@ -211,11 +234,11 @@ func (d *director) afflict(fault string, victims []*process) (happening, error) 
 	change := func(by int) error {
 		return d.crew.tolerate(victims, func(p *process) error { return d.changeFault(p, fault, by) })
 	}
-	if len(victims) == 0 {
-		return happening{}, errors.New("no such process is running")
-	}
 	return happening{
 		hit: strings.Join(names, ", "), undo: func() error { return change(-1) },
-		blocksChecks: func() bool { return d.tooFewRun(victims[0].role) },
+		blocksChecks: func() bool {
+			role := victims[0].role
+			return d.tooFewRun(role) || role == localcluster.RoleMeta && !d.commits()
+		},
 	}, change(+1)
 }

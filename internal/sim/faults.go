@@ -17,6 +17,9 @@ import (
 	"quarry.example/quarry/internal/survey"
 )
 
+// electionWait is how long replicas that are able to elect a leader may take over it.
+const electionWait = 2 * time.Second
+
 // faults counts the events that keep a process down, frozen and cut off. Events may overlap.
 type faults struct {
 	kills, pauses, isolations int
@@ -51,6 +54,15 @@ func (d *director) tooFewRun(role string) bool {
 	}
 }
 
+// commits reports whether the replicas can write. A majority of sound ones may not: one that has
+// restarted may be waiting to hear from one that is still away.
+func (d *director) commits() bool {
+	ctx, cancel := context.WithTimeout(d.ctx, electionWait)
+	defer cancel()
+	_, err := d.client.Timestamp(ctx)
+	return err == nil
+}
+
 // resolve finds the processes that a target stands for just now.
 func (d *director) resolve(ctx context.Context, target string, rng *rand.Rand) ([]*process, error) {
 	anyOf := func(processes []*process) []*process {
@@ -76,8 +88,8 @@ func (d *director) resolve(ctx context.Context, target string, rng *rand.Rand) (
 
 // findLeader returns the replica that leads. If none does for a while, the one that led last stands in.
 func (d *director) findLeader(ctx context.Context) (*process, error) {
-	const poll, patience = 20 * time.Millisecond, 2 * time.Second
-	for giveUp := d.clock.Now() + patience; d.clock.Now() < giveUp && !d.tooFewRun(localcluster.RoleMeta); {
+	const poll = 20 * time.Millisecond
+	for giveUp := d.clock.Now() + electionWait; d.clock.Now() < giveUp && !d.tooFewRun(localcluster.RoleMeta); {
 		if d.watcher.look(ctx) {
 			break
 		}

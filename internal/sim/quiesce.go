@@ -22,6 +22,7 @@ const (
 	// drainWait is how long a quiesce waits for the last reports, and drainStep how long for one reply.
 	drainWait, drainStep = time.Minute, 500 * time.Millisecond
 	// censusTries is how often the map is compared anew because a report disturbed the comparison.
+	// Each event's beginning and end may do so once more.
 	censusTries = 5
 	// detailedAtOnce bounds the districts whose regions pass through the coordinator together.
 	detailedAtOnce = 16
@@ -48,7 +49,7 @@ func (r *run) drainStores(ctx context.Context) (lastCommit region.Timestamp, err
 // checkQuiesce holds the map and the size index against the ledgers, once the stores are drained.
 func (r *run) checkQuiesce(ctx context.Context) {
 	var err error
-	for range censusTries {
+	for range censusTries + 2*len(r.Workload.Events) {
 		var disturbed bool
 		if disturbed, err = r.tryQuiesce(ctx); !disturbed {
 			break
@@ -63,7 +64,7 @@ func (r *run) checkQuiesce(ctx context.Context) {
 	}
 }
 
-// tryQuiesce records nothing if another event made a store report meanwhile.
+// tryQuiesce records nothing if another event made a store report meanwhile, or froze a host.
 func (r *run) tryQuiesce(ctx context.Context) (disturbed bool, err error) {
 	c := r.checker
 	c.rounds(1)
@@ -83,33 +84,40 @@ func (r *run) tryQuiesce(ctx context.Context) (disturbed bool, err error) {
 			c.quiets = slices.DeleteFunc(c.quiets, func(other *quiet) bool { return other == q })
 		}
 	})
-	return newest.At != q.At, err
+	// The probes have outlasted a frozen host, so the next try will find it thawed.
+	return newest.At != q.At || errors.Is(err, errIncomplete) && r.crew.whole(), err
 }
 
-// probeSizes asks every replica for sizes until the answers are right, or the limit has long passed.
+// probeSizes asks every running replica for sizes until the answers are right, a store reports again,
+// or the limit has long passed. It waits for stranded regions, without which they may never be right.
 func (r *run) probeSizes(ctx context.Context, q *quiet) {
-	var clients []*client.Client
-	for _, endpoint := range r.watcher.addresses() {
-		if c, err := client.New(client.Config{Endpoints: []string{endpoint}, OnlyEndpoints: true, TLS: r.TLS}); err == nil {
+	clients := map[string]*client.Client{}
+	for _, address := range r.watcher.members {
+		if c, err := client.New(client.Config{Endpoints: []string{address}, OnlyEndpoints: true, TLS: r.TLS}); err == nil {
 			defer c.Close()
-			clients = append(clients, c)
+			clients[address] = c
 		}
 	}
 	width := workload.Uniform(1, float64(r.keys.Regions()))
 	picker, rng := r.keys.NewPicker(&workload.Where{Span: workload.Everything, Width: &width}), r.Workload.Rand("probes")
-	giveUp := r.clock.Now() + r.Workload.Limits.SizeExactWithin.Duration() + readyWait/4
-	for right := false; !right && r.clock.Now() < giveUp && r.crew.whole() && r.sleepUntil(ctx, r.clock.Now()+probePause); {
+	patience := r.Workload.Limits.SizeExactWithin.Duration() + readyWait/4
+	for done, giveUp := false, r.clock.Now()+patience; !done && r.clock.Now() < giveUp && r.crew.whole() && r.sleepUntil(ctx, r.clock.Now()+probePause); {
 		began := r.clock.Now()
 		var asking sync.WaitGroup
-		for _, c := range clients {
+		for _, address := range r.watcher.addresses() {
 			for _, keys := range []region.Range{{}, picker.NextRange(rng, 0)} {
-				asking.Go(func() { r.probe(ctx, c, keys) })
+				if c := clients[address]; c != nil {
+					asking.Go(func() { r.probe(ctx, c, keys) })
+				}
 			}
 		}
 		asking.Wait()
 		r.sleepUntil(ctx, r.clock.Now()+probePause)
 		r.checker.rounds(2)
-		r.checker.locked(func() { right = q.lastRight > began && q.lastWrong < began })
+		r.checker.locked(func() { done = q.lastRight > began && q.lastWrong < began || r.checker.newestMark().At != q.At })
+		if r.director.hasStranded() {
+			giveUp = r.clock.Now() + patience
+		}
 	}
 }
 

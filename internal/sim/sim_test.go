@@ -102,6 +102,21 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 	require.Greater(t, outcome.Events[11].AckPauseMS, 100.0)
 }
 
+func TestOverlappingEventsLeaveTheChecksPossible(t *testing.T) {
+	for name, events := range map[string]string{
+		"a quiesce under a frozen host": `{"at_s": 1, "do": "pause", "target": "store_host", "for_s": 1.5}, {"at_s": 1.2, "do": "quiesce", "for_s": 0.1}`,
+		"a restart that needs a replica that is gone for good": `{"at_s": 1, "do": "kill", "target": "follower"},
+			{"at_s": 2, "do": "kill", "target": "leader", "for_s": 0.1}`,
+		"two events that stop every store": `{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.8, "takeover_ms": 2000},
+			{"at_s": 1, "do": "kill", "target": "stores", "fraction": 0.8, "takeover_ms": 2000}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			outcome, said := simRun(t.Context(), t, small+`"duration_s": 3, "limits": {"drain_s": 30}, "events": [`+events+`]}`)
+			requireRight(t, outcome, said)
+		})
+	}
+}
+
 func freeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
