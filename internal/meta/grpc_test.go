@@ -1,9 +1,13 @@
 package meta_test
 
 import (
+	"errors"
+	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -11,6 +15,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/meta/metatest"
 	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/region"
 )
 
 func mapService(t *testing.T, address string) quarryv1.MapServiceClient {
@@ -82,4 +87,48 @@ func TestPlainGRPCReportsAndReads(t *testing.T) {
 	require.ErrorContains(t, err, cluster.Endpoints[at])
 	_, err = leader.AllocateTimestamps(t.Context(), &quarryv1.AllocateTimestampsRequest{})
 	require.Equal(t, codes.InvalidArgument, status.Code(err))
+}
+
+func TestALookupStreamAnswersInOrderAndAfresh(t *testing.T) {
+	cluster := metatest.Start(t, 3)
+	require.NoError(t, cluster.Client().RegisterStore(t.Context(), client.Store{ID: 1, Address: "store:1"}))
+	at := cluster.Leader()
+	reports, err := mapService(t, cluster.Endpoints[at]).Report(t.Context())
+	require.NoError(t, err)
+	_, err = cluster.Client((at+1)%3).Locate(t.Context(), nil)
+	require.NoError(t, err)
+	lookups, err := mapService(t, cluster.Endpoints[(at+1)%3]).LookupStream(t.Context())
+	require.NoError(t, err)
+
+	// Each version is acknowledged and then asked for, more often than the server reads ahead. A
+	// request's number of queries says which it is, and one is larger than all that is read ahead.
+	const versions, requests = 3, 400
+	var sending errgroup.Group
+	sending.Go(func() error {
+		for i := range versions * requests {
+			if i%requests == 0 {
+				sendErr := reports.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{report(piece(1, "", "", uint64(1+i/requests)))}})
+				if _, err := reports.Recv(); sendErr != nil || err != nil {
+					return errors.Join(sendErr, err)
+				}
+			}
+			query := &quarryv1.Query{By: &quarryv1.Query_Key{Key: []byte("k")}}
+			if i == 36 {
+				query.By = &quarryv1.Query_Key{Key: make([]byte, region.MaxKeyBytes)}
+			}
+			if err := lookups.Send(&quarryv1.LookupRequest{Queries: slices.Repeat([]*quarryv1.Query{query}, 1+i%37)}); err != nil {
+				return err
+			}
+		}
+		return lookups.CloseSend()
+	})
+	for i := range versions * requests {
+		found, err := lookups.Recv()
+		require.NoError(t, err)
+		require.Len(t, found.GetSpans(), 1+i%37)
+		require.Greater(t, found.GetSpans()[0].GetRegion().GetEpoch().GetVersion(), uint64(i/requests))
+	}
+	_, err = lookups.Recv()
+	require.ErrorIs(t, err, io.EOF)
+	require.NoError(t, sending.Wait())
 }

@@ -2,8 +2,6 @@ package meta
 
 import (
 	"context"
-	"errors"
-	"io"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
@@ -42,6 +40,11 @@ func (s mapService) Lookup(ctx context.Context, request *quarryv1.LookupRequest)
 	if _, err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
+	return s.answerLookup(request)
+}
+
+// answerLookup is for a request that has passed the barrier.
+func (s mapService) answerLookup(request *quarryv1.LookupRequest) (*quarryv1.LookupResponse, error) {
 	queries := make([]region.Query, len(request.GetQueries()))
 	for i, q := range request.GetQueries() {
 		queries[i] = wire.QueryFromProto(q)
@@ -54,25 +57,6 @@ func (s mapService) Lookup(ctx context.Context, request *quarryv1.LookupRequest)
 		}
 		response.Spans = append(response.Spans, found)
 	})
-}
-
-func (s mapService) LookupStream(stream quarryv1.MapService_LookupStreamServer) error {
-	for {
-		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		response, err := s.Lookup(stream.Context(), request)
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-	}
 }
 
 func (s mapService) Scan(ctx context.Context, request *quarryv1.ScanRequest) (*quarryv1.ScanResponse, error) {
