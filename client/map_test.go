@@ -244,3 +244,21 @@ func TestRouteCacheFollowsSplitsAndAnswersFromMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "store1:1", address)
 }
+
+func TestSubscriptionsAreListedInOrderAcrossPages(t *testing.T) {
+	s := newStore(t, 1)
+	var want []string
+	for _, count := range []int{256, 257, 512} {
+		for len(want) < count {
+			want = append(want, key(1000-len(want)))
+			_, err := s.SaveSubscription(t.Context(), client.NamedSubscription{Name: want[len(want)-1]})
+			require.NoError(t, err)
+		}
+		listed, err := s.Subscriptions(t.Context())
+		require.NoError(t, err)
+		require.Len(t, listed, count)
+		for i, named := range listed {
+			require.Equal(t, want[count-1-i], named.Name)
+		}
+	}
+}

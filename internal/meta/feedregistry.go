@@ -2,7 +2,6 @@ package meta
 
 import (
 	"context"
-	"sort"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/state"
@@ -43,10 +42,8 @@ func (s feedRegistryService) ListSubscriptions(ctx context.Context, request *qua
 	if _, err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
-	all := s.state.Subscriptions()
-	rest := all[sort.Search(len(all), func(i int) bool { return all[i].GetName() > request.GetAfter() }):]
-	limit := pageLimit(request.GetLimit(), subscriptionsPerPage)
-	return &quarryv1.ListSubscriptionsResponse{Subscriptions: rest[:min(len(rest), limit)], More: len(rest) > limit}, nil
+	page, more := s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage))
+	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}, nil
 }
 
 func (s feedRegistryService) GetRetention(ctx context.Context, _ *quarryv1.GetRetentionRequest) (*quarryv1.GetRetentionResponse, error) {

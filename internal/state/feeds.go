@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
@@ -26,14 +28,14 @@ const (
 // feedTable's records are replaced, never changed, so that readers and snapshots can share them.
 type feedTable struct {
 	servers       map[string]*quarryv1.FeedServer
-	subscriptions map[string]*quarryv1.Subscription
+	subscriptions *btree.Map[string, *quarryv1.Subscription]
 	retention     region.Timestamp
 	window        int64
 	swept         int64
 }
 
 func newFeedTable() feedTable {
-	return feedTable{servers: map[string]*quarryv1.FeedServer{}, subscriptions: map[string]*quarryv1.Subscription{}, window: defaultWindow}
+	return feedTable{servers: map[string]*quarryv1.FeedServer{}, subscriptions: new(btree.Map[string, *quarryv1.Subscription]), window: defaultWindow}
 }
 
 func (t *feedTable) sweepDue(now int64) bool { return now/sweepEvery != t.swept/sweepEvery }
@@ -43,9 +45,9 @@ func (t *feedTable) sweep(now int64) {
 	t.swept = now
 	maps.DeleteFunc(t.servers, func(_ string, s *quarryv1.FeedServer) bool { return now-s.GetHeardMillis() > feedServerLife })
 	point := region.TimestampAt(time.UnixMilli(now - t.window))
-	for name, s := range t.subscriptions {
+	for _, s := range t.subscriptions.Values() {
 		if now > s.GetExpiresMillis() {
-			delete(t.subscriptions, name)
+			t.subscriptions.Delete(s.GetName())
 		} else {
 			point = min(point, region.Timestamp(s.GetCheckpoint()))
 		}
@@ -71,7 +73,8 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 		return nil, err
 	}
 	name, keys := given.GetName(), wire.RangeFromProto(given.GetRange())
-	old, checkpoint := t.subscriptions[name], given.GetCheckpoint()
+	old, _ := t.subscriptions.Get(name)
+	checkpoint := given.GetCheckpoint()
 	switch {
 	case old != nil && !keys.Equal(wire.RangeFromProto(old.GetRange())):
 		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
@@ -79,7 +82,7 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 		checkpoint = max(checkpoint, old.GetCheckpoint())
 	case request.GetMustExist():
 		return nil, noSubscription(name)
-	case len(t.subscriptions) == maxSubscriptions:
+	case t.subscriptions.Len() == maxSubscriptions:
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", maxSubscriptions)
 	case checkpoint == 0:
 		checkpoint = uint64(s.timestamp)
@@ -88,7 +91,7 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 	}
 	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
 	saved := &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.now + ttl}
-	t.subscriptions[name] = saved
+	t.subscriptions.Set(name, saved)
 	return &quarryv1.SaveSubscriptionResponse{Subscription: saved}, nil
 }
 
@@ -110,10 +113,9 @@ func noSubscription(name string) error {
 }
 
 func (t *feedTable) drop(_ step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
-	if t.subscriptions[request.GetName()] == nil {
+	if _, found := t.subscriptions.Delete(request.GetName()); !found {
 		return nil, noSubscription(request.GetName())
 	}
-	delete(t.subscriptions, request.GetName())
 	return &quarryv1.DropSubscriptionResponse{}, nil
 }
 
@@ -132,20 +134,26 @@ func (m *Machine) FeedServers() []*quarryv1.FeedServer {
 	m.mu.RLock()
 	servers := slices.Collect(maps.Values(m.feeds.servers))
 	m.mu.RUnlock()
-	return sortedBy(servers, (*quarryv1.FeedServer).GetAddress)
+	return byAddress(servers)
 }
 
-// Subscriptions returns the subscriptions in order of name. The records must not be changed.
-func (m *Machine) Subscriptions() []*quarryv1.Subscription {
+// Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given
+// one, and whether there are more. The records must not be changed.
+func (m *Machine) Subscriptions(after string, limit int) (page []*quarryv1.Subscription, more bool) {
 	m.mu.RLock()
-	subscriptions := slices.Collect(maps.Values(m.feeds.subscriptions))
-	m.mu.RUnlock()
-	return sortedBy(subscriptions, (*quarryv1.Subscription).GetName)
+	defer m.mu.RUnlock()
+	m.feeds.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
+		if more = len(page) == limit; !more && name != after {
+			page = append(page, s)
+		}
+		return !more
+	})
+	return page, more
 }
 
-func sortedBy[T any](records []T, key func(T) string) []T {
-	slices.SortFunc(records, func(a, b T) int { return cmp.Compare(key(a), key(b)) })
-	return records
+func byAddress(servers []*quarryv1.FeedServer) []*quarryv1.FeedServer {
+	slices.SortFunc(servers, func(a, b *quarryv1.FeedServer) int { return cmp.Compare(a.GetAddress(), b.GetAddress()) })
+	return servers
 }
 
 // Retention returns the retention point, and the least history that is kept, in milliseconds.

@@ -35,7 +35,7 @@ func (m *Machine) Snapshot() *Snapshot {
 	s := &Snapshot{
 		numbers:       []uint64{m.lastID, uint64(m.lastTimestamp), uint64(m.feeds.retention), uint64(m.feeds.window), uint64(m.feeds.swept)},
 		servers:       slices.Collect(maps.Values(m.feeds.servers)),
-		subscriptions: slices.Collect(maps.Values(m.feeds.subscriptions)),
+		subscriptions: m.feeds.subscriptions.Values(),
 		regions:       m.Map.Snapshot(),
 	}
 	for _, store := range m.stores.sorted {
@@ -48,10 +48,10 @@ func (m *Machine) Snapshot() *Snapshot {
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	body, err := appendRecords(wire.AppendUints(nil, s.numbers...), s.stores)
 	if err == nil {
-		body, err = appendRecords(body, sortedBy(s.servers, (*quarryv1.FeedServer).GetAddress))
+		body, err = appendRecords(body, byAddress(s.servers))
 	}
 	if err == nil {
-		body, err = appendRecords(body, sortedBy(s.subscriptions, (*quarryv1.Subscription).GetName))
+		body, err = appendRecords(body, s.subscriptions)
 	}
 	if err != nil {
 		return 0, err
@@ -114,7 +114,7 @@ func readTables(r *bufio.Reader) (tables, error) {
 	t.feeds.retention, t.feeds.window, t.feeds.swept = region.Timestamp(d.Uint()), int64(d.Uint()), int64(d.Uint())
 	readRecords(&d, t.stores.put)
 	readRecords(&d, func(s *quarryv1.FeedServer) { t.feeds.servers[s.GetAddress()] = s })
-	readRecords(&d, func(s *quarryv1.Subscription) { t.feeds.subscriptions[s.GetName()] = s })
+	readRecords(&d, func(s *quarryv1.Subscription) { t.feeds.subscriptions.Set(s.GetName(), s) })
 	return t, d.Err()
 }
 

@@ -152,7 +152,8 @@ func TestRacingCheckpointsKeepTheHigher(t *testing.T) {
 		for _, step := range order {
 			require.NoError(t, l.subscribe("s", base+step, 0))
 		}
-		require.Equal(t, base+10, l.Subscriptions()[0].GetCheckpoint())
+		page, _ := l.Subscriptions("", 1)
+		require.Equal(t, base+10, page[0].GetCheckpoint())
 		require.Equal(t, base+10, l.pass(time.Hour))
 	}
 }
@@ -164,7 +165,8 @@ func TestSubscriptionHoldsRetentionUntilItExpires(t *testing.T) {
 	require.Equal(t, start, l.pass(time.Hour))
 	released := l.pass(2 * time.Hour)
 	require.Greater(t, released, start)
-	require.Empty(t, l.Subscriptions())
+	page, _ := l.Subscriptions("", 1)
+	require.Empty(t, page)
 	require.ErrorIs(t, l.subscribe("s", start, 0), refusal.Expired)
 	require.ErrorIs(t, l.subscribe("s", math.MaxInt64, 0), refusal.Invalid)
 	require.Equal(t, released, l.pass(-24*time.Hour))
