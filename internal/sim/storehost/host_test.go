@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,6 +83,21 @@ func TestAKilledHostsOpenWritesWereNotOffered(t *testing.T) {
 	c.start()
 	c.until("writes are open", func() bool { return c.work()[0].Offered > 10 })
 	require.Equal(t, []Work{{}}, c.hosts[0].LastWork())
+}
+
+func TestAWriteCommitsThoughItsHoldEndsWhileItsBatchIsBeingStamped(t *testing.T) {
+	const keys = 20_000
+	c := startCluster(t, `"cluster": {"stores": 1, "regions": 1}`)
+	c.start()
+	h := c.hosts[0]
+	h.locked(func() {
+		for i := range 2 * keys {
+			w := &write{Change: region.Change{Key: fmt.Append(nil, i%keys)}, hold: time.Microsecond * time.Duration(1-i/keys)}
+			require.NoError(t, h.beginAlone(w, h.table.Find(w.Key)))
+		}
+	})
+	c.quiesce()
+	require.Len(t, c.witnesses[0].saved, 2*keys)
 }
 
 func TestCrashesLoseNoRegionAndNoWrite(t *testing.T) {

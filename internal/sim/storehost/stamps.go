@@ -49,9 +49,8 @@ func (h *Host) stampWaiting(ticking bool) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	now := time.Now()
 	for i := range count {
-		h.stamp(h.writes.unstamped[i], first+region.Timestamp(i), now)
+		h.stamp(h.writes.unstamped[i], first+region.Timestamp(i))
 		h.giveWay(i)
 	}
 	h.writes.unstamped = slices.Delete(h.writes.unstamped, 0, count)
@@ -61,8 +60,9 @@ func (h *Host) stampWaiting(ticking bool) {
 	}
 }
 
-func (h *Host) stamp(w *write, ts region.Timestamp, now time.Time) {
-	q := w.queue
+func (h *Host) stamp(w *write, ts region.Timestamp) {
+	// An earlier time would overlook a hold that ended while this write kept its key waiting.
+	q, now := w.queue, time.Now()
 	h.must(q.store.feed.Stamp(w.txn, w.Key, ts))
 	h.writes.newest = max(h.writes.newest, ts)
 	w.Timestamp, w.after, w.ripe = ts, ts-1, now.Add(w.hold)

@@ -240,7 +240,7 @@ func (h *Host) redeem(tickets, timestamps []uint64) {
 			}
 			delete(h.writes.spanning.tickets, ticket)
 			if ts := region.Timestamp(timestamps[i]); ts > w.after {
-				h.stamp(w, ts, time.Now())
+				h.stamp(w, ts)
 			} else {
 				h.abort(w)
 			}
