@@ -30,11 +30,12 @@ func (t *Tree) Floors(keys [][]byte, spots []Spot) {
 			nodes[i] = b.children[b.childFor(t.arena.Bytes(b.separators), keys[i], &known[i])]
 		}
 	}
-	var blocks [MaxFloors]slab.Block
-	for i, id := range nodes {
-		blocks[i] = t.leaf(Leaf(id)).block
+	for _, id := range nodes {
+		t.Prefetch(Leaf(id))
 	}
-	t.warmBlocks(blocks[:len(nodes)])
+	for _, id := range nodes {
+		warm(t.arena.Bytes(t.leaf(Leaf(id)).block))
+	}
 	for i, id := range nodes {
 		leaf := Leaf(id)
 		p := t.page(leaf)
@@ -48,32 +49,21 @@ func (t *Tree) Floors(keys [][]byte, spots []Spot) {
 	}
 }
 
+// warmBranches fetches what a search reads of each branch, which is all but the weights.
 func (t *Tree) warmBranches(ids []uint32) {
-	var loaded uint64
-	var blocks [MaxFloors]slab.Block
-	for i, id := range ids {
+	for _, id := range ids {
 		b := t.branches.At(id)
-		blocks[i] = b.separators
-		loaded += uint64(b.ends[fanout/2] + b.children[0] + b.children[fanout/2] + b.children[fanout-1])
+		slab.Prefetch(&b.separators)
+		slab.Prefetch(&b.ends)
+		slab.Prefetch(&b.children)
 	}
-	slab.Keep(loaded)
-	t.warmBlocks(blocks[:len(ids)])
+	for _, id := range ids {
+		warm(t.arena.Bytes(t.branches.At(id).separators))
+	}
 }
 
-// warmBlocks loads the blocks' first lines together, which also has their pages' addresses
-// translated, and then the rest.
-func (t *Tree) warmBlocks(blocks []slab.Block) {
-	var loaded uint64
-	for _, block := range blocks {
-		if bytes := t.arena.Bytes(block); len(bytes) > 0 {
-			loaded += uint64(bytes[0])
-		}
-	}
-	slab.Keep(loaded)
-	for _, block := range blocks {
-		warm(t.arena.Bytes(block))
-	}
-}
+// Prefetch fetches the record of a leaf, though not its keys.
+func (t *Tree) Prefetch(id Leaf) { slab.Prefetch(t.leaf(id)) }
 
 // Go moves to a spot.
 func (c *Cursor) Go(t *Tree, spot Spot) {

@@ -10,7 +10,6 @@ const (
 	leafKeys = 32
 	// leafBytes splits a leaf of very long keys early, since changing a leaf costs its length.
 	leafBytes = 32 << 10
-	cacheLine = 64
 	// warmBytes covers the whole of a leaf with ordinary keys.
 	warmBytes = 1024
 )
@@ -36,14 +35,8 @@ func (t *Tree) page(id Leaf) page {
 	return pageOf(block, int(l.count))
 }
 
-// warm loads a block's first cache lines together.
-func warm(block []byte) {
-	var loaded uint64
-	for i := 0; i < min(len(block), warmBytes); i += cacheLine {
-		loaded += uint64(block[i])
-	}
-	slab.Keep(loaded)
-}
+// warm fetches a block's first cache lines together.
+func warm(block []byte) { slab.PrefetchBytes(block[:min(len(block), warmBytes)]) }
 
 // store makes a draft the contents of a leaf.
 func (t *Tree) store(id Leaf, draft *page) {
@@ -63,6 +56,16 @@ func (t *Tree) Slots(id Leaf) iter.Seq[uint32] {
 			}
 		}
 	}
+}
+
+// Ahead returns the leaf after id, which is empty if there is none. It fetches the two after that,
+// for a walk that calls it at each leaf.
+func (t *Tree) Ahead(id Leaf) Leaf {
+	next := t.leaf(id).next
+	second := t.leaf(t.leaf(next).next)
+	warm(t.arena.Bytes(second.block))
+	slab.Prefetch(t.leaf(second.next))
+	return next
 }
 
 func (t *Tree) lastSlot(id Leaf) uint32 {

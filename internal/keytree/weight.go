@@ -1,6 +1,10 @@
 package keytree
 
-import "slices"
+import (
+	"slices"
+
+	"quarry.example/quarry/internal/slab"
+)
 
 // Total returns the weight of every slot together.
 func (t *Tree) Total() Weight { return t.total }
@@ -26,7 +30,11 @@ type Growth struct {
 
 // Growth describes a change for Grow, which must be the tree's next change. It counts as a read.
 func (t *Tree) Growth(id Leaf, bytes, keys uint64) Growth {
-	return Growth{Bytes: bytes, Keys: keys, at: t.leaf(id).link}
+	at := t.leaf(id).link
+	b := t.branches.At(at.parent)
+	slab.Prefetch(&b.link)
+	slab.Prefetch(&b.weights[at.at].Bytes)
+	return Growth{Bytes: bytes, Keys: keys, at: at}
 }
 
 // growGroup is how many growths climb the tree together.

@@ -161,10 +161,10 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 		r.Apply(r.position, r.now, func(w *Writer) { w.Heartbeats(reports, verdicts) })
 		_, _ = r.Size(t.Context(), 0, keys)
 	}))
+	queries := []region.Query{{Key: keys.Start}, {By: region.BeforeKey, Key: keys.Start}}
 	r.Read(func(reader *Reader) {
 		require.Zero(t, testing.AllocsPerRun(100, func() {
-			reader.Locate(keys.Start, &span)
-			reader.Previous(keys.Start, &span)
+			reader.Lookup(queries, func(*region.Span) {})
 			reader.ByID(9, &span)
 			reader.Scan(keys, func(*region.Span) bool { return true })
 		}))

@@ -62,11 +62,12 @@ func (t *trial) checkLookups() {
 			answered++
 		})
 		require.Len(t, all, answered)
-		r.Locate(keys.Start, &span)
-		require.Equal(t, all[i], span)
-		if require.Equal(t, i > 0, r.Previous(keys.Start, &span)); i > 0 {
-			require.Equal(t, all[i-1], span)
-		}
+		r.Lookup([]region.Query{{Key: keys.Start}}, func(found *region.Span) { require.Equal(t, all[i], *found) })
+		r.Lookup([]region.Query{{By: region.BeforeKey, Key: keys.Start}}, func(found *region.Span) {
+			if require.Equal(t, i > 0, found != nil); i > 0 {
+				require.Equal(t, all[i-1], *found)
+			}
+		})
 		if require.Equal(t, held, r.ByID(id, &span)); held {
 			require.Equal(t, want, span)
 		}

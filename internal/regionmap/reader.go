@@ -37,17 +37,11 @@ func (r *Reader) Position() uint64 { return r.m.tree.Position() }
 // Count returns the number of regions.
 func (r *Reader) Count() uint64 { return r.m.tree.Total().Regions }
 
-// Locate finds the region or gap that holds key.
-func (r *Reader) Locate(key []byte, span *region.Span) { r.view.Locate(key, span) }
-
 // Lookup calls visit with the answer to each query in order, or with nil where there is none. It
 // is faster than asking one by one. visit must not look up other spans.
 func (r *Reader) Lookup(queries []region.Query, visit func(*region.Span)) {
 	r.view.Lookup(queries, &r.span, visit)
 }
-
-// Previous finds the region or gap before the one that holds key, if there is one.
-func (r *Reader) Previous(key []byte, span *region.Span) bool { return r.view.Previous(key, span) }
 
 // ByID finds a region by its ID, if the map holds it.
 func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id, span) }
@@ -56,9 +50,4 @@ func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id
 // returns false. visit must not look up other spans, and keys must not be borrowed from the Reader.
 func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
 	r.view.Scan(keys, &r.span, visit)
-}
-
-// Guess fills in a hint for each report, for Writer.Hinted.
-func (r *Reader) Guess(reports []region.Report, hints []regiontree.Hint) {
-	r.m.tree.Guess(reports, hints)
 }

@@ -3,11 +3,16 @@ package regiontree
 import (
 	"slices"
 
+	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
-// warmGroup is how many heartbeats have their memory fetched together.
-const warmGroup = 64
+const (
+	// warmGroup is how many spans have their memory fetched together.
+	warmGroup = 64
+	// ahead is how many reports before its turn a report's memory is fetched.
+	ahead = 16
+)
 
 // Hint is a guess at the slot of a report's region. A wrong one costs only time.
 type Hint = uint32
@@ -22,38 +27,34 @@ func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 	}
 }
 
-// Guess fills in a hint for each report. It counts as a read. A heartbeat is two dependent cache
-// misses and little else, and this is the first; taking each for a whole group overlaps them.
+// Guess fills in a hint for each report, and fetches the record that it names. It counts as a read.
+// A heartbeat is two dependent cache misses and little else, so this is most of its cost.
 func (t *Tree) Guess(reports []region.Report, hints []Hint) {
-	for group := range slices.Chunk(reports, warmGroup) {
-		var all [warmGroup]uint32
-		hashes := all[:len(group)]
-		for i := range hashes {
-			hashes[i] = t.ids.hash(group[i].ID)
+	for i := range len(reports) + ahead {
+		if i < len(reports) {
+			hints[i] = t.ids.hash(reports[i].ID)
+			t.ids.warm(hints[i])
 		}
-		t.ids.warm(hashes)
-		for i, hash := range hashes {
-			hints[i] = t.ids.guess(hash)
+		if i >= ahead {
+			hints[i-ahead] = t.ids.guess(hints[i-ahead])
+			slab.Prefetch(t.records.At(hints[i-ahead]))
 		}
-		hints = hints[len(group):]
 	}
 }
 
-// Hinted is Heartbeats with a hint for each report, which it may overwrite.
+// Hinted is Heartbeats with a hint for each report.
 func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
-	for start := 0; start < len(reports); start += warmGroup {
-		slots := hints[start:min(start+warmGroup, len(reports))]
-		for i := range slots {
-			slots[i] = min(slots[i], t.records.Len()-1)
+	last := t.records.Len() - 1
+	for i := range reports {
+		if i+ahead < len(reports) {
+			// After thousands of guesses the record is still cached, but its page's address is not.
+			slab.Prefetch(t.records.At(min(hints[i+ahead], last)))
 		}
-		t.warmSlots(slots)
-		for i, own := range slots {
-			r := &reports[start+i]
-			if t.records.At(own).id != r.ID {
-				own = t.ids.find(r.ID)
-			}
-			verdicts[start+i] = t.apply(r, own)
+		r, own := &reports[i], min(hints[i], last)
+		if t.records.At(own).id != r.ID {
+			own = t.ids.find(r.ID)
 		}
+		verdicts[i] = t.apply(r, own)
 	}
 }
 

@@ -150,14 +150,12 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 	return dst
 }
 
-// warmAside loads the states set aside for a leaf's spans, so that their cache misses overlap.
+// warmAside fetches the states set aside for a leaf's spans.
 func (c *Capture) warmAside(leaf keytree.Leaf) {
-	var loaded uint64
 	for slot := range c.tree.order.Slots(leaf) {
 		// State 0 stands in for those that have none, which spares a branch.
-		loaded += c.states.At(uint32(max(c.tree.records.At(slot).fate, c.done) - c.done)).touch()
+		slab.Prefetch(c.states.At(uint32(max(c.tree.records.At(slot).fate, c.done) - c.done)))
 	}
-	slab.Keep(loaded)
 }
 
 func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
@@ -197,6 +195,7 @@ func (c *Capture) preserve(r *record) {
 		number, state := c.states.Alloc()
 		*state = *r
 		state.peers, r.fate = c.peers.CopyList(c.tree.peers, r.peers), c.done+fate(number)
+		slab.Prefetch(c.states.At(c.states.Upcoming()))
 	}
 }
 

@@ -1,6 +1,9 @@
 package regiontree
 
-import "quarry.example/quarry/internal/keytree"
+import (
+	"quarry.example/quarry/internal/keytree"
+	"quarry.example/quarry/internal/slab"
+)
 
 // A slot is in the dirty set while it has any of these marks.
 const (
@@ -96,8 +99,8 @@ func (t *Tree) TakeDirty(b *Batch, limit int) {
 		slots := all[:min(warmGroup, t.Backlog(), limit)]
 		for i := range slots {
 			slots[i] = t.dirty.Pop()
+			slab.Prefetch(t.records.At(slots[i]))
 		}
-		t.warmSlots(slots)
 		for _, slot := range slots {
 			limit -= b.take(t, slot)
 		}

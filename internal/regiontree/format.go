@@ -213,13 +213,10 @@ func (d *decoder) state(f *fields, r *record) error {
 // fileIDs enters the latest regions in the ID table, together so that the cache misses overlap.
 func (d *decoder) fileIDs() error {
 	t := d.tree
-	var hashes [warmGroup]uint32
-	waiting := hashes[:t.records.Len()-1-d.filed]
-	for i := range waiting {
-		waiting[i] = t.ids.hash(t.records.At(d.filed + 1 + uint32(i)).id)
+	for slot := d.filed + 1; slot < t.records.Len(); slot++ {
+		t.ids.warm(t.ids.hash(t.records.At(slot).id))
 	}
-	t.ids.warm(waiting)
-	for range waiting {
+	for d.filed+1 < t.records.Len() {
 		d.filed++
 		if r := t.records.At(d.filed); r.kind() == Region {
 			if t.ids.find(r.id) != 0 {

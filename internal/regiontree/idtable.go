@@ -51,15 +51,9 @@ func (t *idTable) segmentOf(hash uint32) uint32 { return t.directory[uint64(hash
 
 func (t *idTable) cellsOf(hash uint32) *[segmentCells]cell { return t.segments.At(t.segmentOf(hash)) }
 
-// warm loads the cells where the hashes belong, so that the cache misses overlap.
-func (t *idTable) warm(hashes []uint32) {
-	var loaded uint64
-	for _, hash := range hashes {
-		// A probe often runs on into the next cache line.
-		cells := t.cellsOf(hash)
-		loaded += uint64(cells[hash%segmentCells].slot + cells[(hash+usualProbe)%segmentCells].slot)
-	}
-	slab.Keep(loaded)
+// warm fetches the cells where a hash belongs. A probe often runs on into the next cache line.
+func (t *idTable) warm(hash uint32) {
+	slab.Prefetch((*[usualProbe]cell)(t.cellsOf(hash)[min(hash%segmentCells, segmentCells-usualProbe):]))
 }
 
 // guess returns the first slot filed under hash, or 0, without reading any record.

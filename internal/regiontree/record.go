@@ -58,9 +58,6 @@ func (r *record) kind() Kind {
 
 func (r *record) weight() keytree.Weight { return r.kind().Weight(r.bytes, r.keys) }
 
-// touch reads both cache lines that the record may lie in.
-func (r *record) touch() uint64 { return r.id + uint64(r.leader) }
-
 // heard is when a span's keys were last reported: the Unix milliseconds, in 47 bits, and the
 // parity of the round (see memory).
 type heard [3]uint16

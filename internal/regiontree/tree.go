@@ -92,22 +92,14 @@ func (t *Tree) Departed() int { return t.memory.current.count + t.memory.previou
 // Bytes returns how much memory the spans take.
 func (t *Tree) Bytes() int { return t.pool.Bytes() }
 
-// warm loads the records of a leaf, so that their cache misses overlap.
+// warm fetches the records of a leaf that a walk has entered, and of the next.
 func (t *Tree) warm(leaf keytree.Leaf) {
-	var loaded uint64
 	for slot := range t.order.Slots(leaf) {
-		loaded += t.records.At(slot).touch()
+		slab.Prefetch(t.records.At(slot))
 	}
-	slab.Keep(loaded)
-}
-
-// warmSlots does the same for any slots.
-func (t *Tree) warmSlots(slots []uint32) {
-	var loaded uint64
-	for _, slot := range slots {
-		loaded += t.records.At(slot).touch()
+	for slot := range t.order.Slots(t.order.Ahead(leaf)) {
+		slab.Prefetch(t.records.At(slot))
 	}
-	slab.Keep(loaded)
 }
 
 // next moves a cursor that is walking many spans.

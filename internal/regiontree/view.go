@@ -53,11 +53,9 @@ func (v *View) locateRun(queries []region.Query, span *region.Span, visit func(*
 		keys[count] = queries[count].Key
 	}
 	v.tree.order.Floors(keys[:count], spots[:count])
-	var loaded uint64
 	for _, spot := range spots[:count] {
-		loaded += v.tree.records.At(spot.Slot).touch()
+		slab.Prefetch(v.tree.records.At(spot.Slot))
 	}
-	slab.Keep(loaded)
 	for _, spot := range spots[:count] {
 		v.cursor.Go(v.tree.order, spot)
 		v.read(span)

@@ -210,10 +210,10 @@ func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {
 	r.requireExact()
 }
 
-func TestManySizesAtOnceAreSharedBetweenCores(t *testing.T) {
+func TestManySizesAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.worker.usualHold = reloadSlots
-	grid := r.load(3 * parallelSlots)
+	grid := r.load(24 * climbers)
 	r.build()
 	for round := range uint64(3) {
 		for i := range grid.Regions {

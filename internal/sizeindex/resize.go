@@ -1,72 +1,52 @@
 package sizeindex
 
 import (
-	"slices"
-
 	"quarry.example/quarry/internal/keytree"
-	"quarry.example/quarry/internal/parallel"
 	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/slab"
 )
 
 const (
-	// warmGroup is how many entries have their memory fetched together.
-	warmGroup = 128
-	// parallelSlots is the least work, about half a millisecond, that is worth waking cores for.
-	parallelSlots = 2048
+	// ahead is how many slots before its use each piece of memory is fetched.
+	ahead = 16
+	// climbers is how many changes climb the order together.
+	climbers = 256
 )
 
-// owners is the stores that a growth counts for.
-type owners struct {
-	peers  slab.List
-	leader uint8
-	// audited says that it counts for their recounts too.
-	audited bool
-}
-
-// resize takes in the slots that have changed only in size, which nearly all have. Its cost is
-// cache misses, so each step is a tight loop in which they overlap, and many slots take several cores.
+// resize takes in the slots that have changed only in size, which nearly all have. Each is a chain
+// of cache misses, from its entry to its leaf to that leaf's parent, so they are fetched in stages.
 func (s *sums) resize(sizes []regiontree.Size) {
 	var highest uint32
 	for i := range sizes {
 		highest = max(highest, sizes[i].Slot)
 	}
 	s.entries.Grow(highest + 1)
-	count := len(sizes)
-	s.growths, s.owners = slices.Grow(s.growths[:0], count)[:count], slices.Grow(s.owners[:0], count)[:count]
-	each := parallel.For
-	if count < parallelSlots {
-		each = parallel.InTurn
-	}
-	each((count+warmGroup-1)/warmGroup, func(group int) {
-		s.exchange(sizes, group*warmGroup, min((group+1)*warmGroup, count))
-	})
-	steps := [...]func(){func() { s.order.Grow(s.growths) }, s.growStores}
-	each(len(steps), func(step int) { steps[step]() })
-}
-
-// exchange gives the entries of sizes[from:to] their new sizes, and notes how they grew.
-func (s *sums) exchange(sizes []regiontree.Size, from, to int) {
-	var loaded uint64
-	for _, size := range sizes[from:to] {
-		loaded += s.entries.At(size.Slot).bytes
-	}
-	slab.Keep(loaded)
-	for i := from; i < to; i++ {
-		size, growth := &sizes[i], &s.growths[i]
-		e := s.entries.At(size.Slot)
-		if e.kind != regiontree.Region {
-			// Only a damaged index has no region here, which the audit will find.
-			*growth, s.owners[i] = keytree.Growth{}, owners{}
-			continue
+	for i := -2 * ahead; i < len(sizes); i++ {
+		if i+2*ahead < len(sizes) {
+			slab.Prefetch(s.entries.At(sizes[i+2*ahead].Slot))
 		}
-		*growth, s.owners[i] = s.order.Growth(e.leaf, size.Bytes-e.bytes, size.Keys-e.keys), s.ownersOf(size.Slot, e)
-		e.bytes, e.keys = size.Bytes, size.Keys
+		if uint(i+ahead) < uint(len(sizes)) {
+			s.order.Prefetch(s.entries.At(sizes[i+ahead].Slot).leaf)
+		}
+		if i >= 0 {
+			s.exchange(&sizes[i])
+		}
+		if len(s.growths) == climbers || i == len(sizes)-1 {
+			s.order.Grow(s.growths)
+			s.growths = s.growths[:0]
+		}
 	}
 }
 
-func (s *sums) growStores() {
-	for i, o := range s.owners {
-		s.credit(o, keytree.Weight{Bytes: s.growths[i].Bytes, Keys: s.growths[i].Keys})
+// exchange gives an entry and its stores a new size, and notes how it grew.
+func (s *sums) exchange(size *regiontree.Size) {
+	e := s.entries.At(size.Slot)
+	if e.kind != regiontree.Region {
+		// Only a damaged index has no region here, which the audit will find.
+		return
 	}
+	bytes, keys := size.Bytes-e.bytes, size.Keys-e.keys
+	e.bytes, e.keys = size.Bytes, size.Keys
+	s.growths = append(s.growths, s.order.Growth(e.leaf, bytes, keys))
+	s.credit(size.Slot, e, keytree.Weight{Bytes: bytes, Keys: keys})
 }

@@ -20,9 +20,8 @@ type sums struct {
 	// audited is the first slot that the audit's current pass has not reached.
 	audited uint32
 
-	// Working space for resize.
+	// growths is working space for resize.
 	growths []keytree.Growth
-	owners  []owners
 }
 
 type entry struct {
@@ -84,18 +83,16 @@ func (s *sums) apply(batch *regiontree.Batch) {
 	}
 }
 
-// warmEntries makes room for the extents' slots and loads them, so that the cache misses overlap.
+// warmEntries makes room for the extents' slots and fetches them.
 func (s *sums) warmEntries(extents []regiontree.Extent) {
-	var loaded uint64
 	var highest uint32
 	for i := range extents {
 		highest = max(highest, extents[i].Slot)
 	}
 	s.entries.Grow(highest + 1)
 	for i := range extents {
-		loaded += s.entries.At(extents[i].Slot).bytes
+		slab.Prefetch(s.entries.At(extents[i].Slot))
 	}
-	slab.Keep(loaded)
 }
 
 // update changes a slot that keeps its start key.
@@ -137,12 +134,12 @@ func (s *sums) set(x *regiontree.Extent) {
 	}
 	e := s.entries.At(x.Slot)
 	*e = entry{bytes: x.Bytes, keys: x.Keys, peers: s.peers.PutList(numbers[:len(x.Peers)]), leaf: e.leaf, kind: x.Kind, leader: x.Leader}
-	s.credit(s.ownersOf(x.Slot, e), e.weight())
+	s.credit(x.Slot, e, e.weight())
 }
 
 func (s *sums) unset(slot uint32) {
 	e := s.entries.At(slot)
-	s.credit(s.ownersOf(slot, e), keytree.Weight{}.Minus(e.weight()))
+	s.credit(slot, e, keytree.Weight{}.Minus(e.weight()))
 	s.peers.ReleaseList(e.peers)
 	*e = entry{leaf: e.leaf}
 }
@@ -159,16 +156,12 @@ func (s *sums) hasPeers(e *entry, peers []uint64) bool {
 	return true
 }
 
-func (s *sums) ownersOf(slot uint32, e *entry) owners {
-	return owners{peers: e.peers, leader: e.leader, audited: slot < s.audited}
-}
-
 // credit adds delta to the totals of a slot's stores.
-func (s *sums) credit(o owners, delta keytree.Weight) {
-	for i := range o.peers.Len() {
-		st, leads := &s.stores[s.peers.Item(o.peers, i)], i == int(o.leader)
+func (s *sums) credit(slot uint32, e *entry, delta keytree.Weight) {
+	for i := range e.peers.Len() {
+		st, leads := &s.stores[s.peers.Item(e.peers, i)], i == int(e.leader)
 		add(&st.total, delta, leads)
-		if o.audited {
+		if slot < s.audited {
 			add(&st.recount, delta, leads)
 		}
 	}

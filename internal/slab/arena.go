@@ -9,6 +9,7 @@ const (
 	// unit is the alignment of blocks. Counting in units lets 32 bits address 64 GiB.
 	unit       = 16
 	offsetBits = 12
+	pageBytes  = unit << offsetBits
 	maxPages   = 1 << (32 - offsetBits)
 	// stepBits gives eight size classes to each doubling, so a block wastes under an eighth.
 	stepBits = 3
@@ -90,11 +91,11 @@ func (a *Arena) alloc(length int) Block {
 		a.released[class] = binary.LittleEndian.Uint32(a.Bytes(Block{address, unit}))
 		return Block{address, uint32(length)}
 	}
-	if a.used+size > min(len(a.pages[len(a.pages)-1]), chunkBytes) {
+	if a.used+size > min(len(a.pages[len(a.pages)-1]), pageBytes) {
 		if len(a.pages) == maxPages {
 			panic("slab: an arena is full")
 		}
-		a.pages, a.used = append(a.pages, a.pool.take(max(size, chunkBytes))), 0
+		a.pages, a.used = append(a.pages, a.pool.take(max(size, pageBytes))), 0
 	}
 	address := (len(a.pages)-1)<<offsetBits | a.used/unit
 	a.used += size

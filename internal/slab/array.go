@@ -1,39 +1,32 @@
 package slab
 
-import (
-	"math/bits"
-	"unsafe"
-)
+import "unsafe"
 
 // Array is a growable array whose items never move.
 type Array[T any] struct {
-	pool   *Pool
-	chunks [][]T
-	shift  uint32
+	pool *Pool
+	// chunks holds the first item of each chunk. It is kept small enough to stay in the cache, since
+	// a miss here would come before every item's own.
+	chunks []*T
 	length uint32
 }
 
 // NewArray returns an empty array. T must hold no pointers.
-func NewArray[T any](pool *Pool) Array[T] {
-	var item T
-	return Array[T]{pool: pool, shift: uint32(bits.Len(uint(chunkBytes/unsafe.Sizeof(item))) - 1)}
-}
+func NewArray[T any](pool *Pool) Array[T] { return Array[T]{pool: pool} }
 
 // Len returns the number of items.
 func (a *Array[T]) Len() uint32 { return a.length }
 
 // At returns item i.
 func (a *Array[T]) At(i uint32) *T {
-	shift := a.shift & 31
-	return &a.chunks[i>>shift][i&(1<<shift-1)]
+	size := uint32(unsafe.Sizeof(*a.chunks[0]))
+	return (*T)(unsafe.Add(unsafe.Pointer(a.chunks[i/(chunkBytes/size)]), i%(chunkBytes/size)*size))
 }
 
 // Grow lengthens the array to at least length items. Items never used before are zero.
 func (a *Array[T]) Grow(length uint32) {
-	for len(a.chunks)<<a.shift < int(length) {
-		var item T
-		memory := a.pool.take(int(unsafe.Sizeof(item)) << a.shift)
-		a.chunks = append(a.chunks, unsafe.Slice((*T)(unsafe.Pointer(&memory[0])), 1<<a.shift))
+	for len(a.chunks)*int(chunkBytes/unsafe.Sizeof(*a.chunks[0])) < int(length) {
+		a.chunks = append(a.chunks, (*T)(unsafe.Pointer(&a.pool.take(chunkBytes)[0])))
 	}
 	a.length = max(a.length, length)
 }
@@ -75,12 +68,14 @@ func (t *Table[T]) Alloc() (uint32, *T) {
 	return number, t.At(number)
 }
 
+// Upcoming returns a number that Alloc will soon reuse, for prefetching, or 0.
+func (t *Table[T]) Upcoming() uint32 {
+	const soon = 8
+	if t.released.Len() < soon {
+		return 0
+	}
+	return *t.released.At(t.released.Len() - soon)
+}
+
 // Release lets Alloc use an item again.
 func (t *Table[T]) Release(number uint32) { t.released.Push(number) }
-
-// Keep stops the compiler from dropping the loads that made up sum. Go has no prefetch instruction,
-// so code that is about to use many scattered items first adds up a word of each, in a tight loop
-// in which the cache misses overlap.
-//
-//go:noinline
-func Keep(sum uint64) { _ = sum }

@@ -17,15 +17,15 @@ import (
 const (
 	// heapBytes is how much a pool takes from the Go heap before it maps memory of its own. Small
 	// structures thus cost no system call or goroutine, and the race detector sees them.
-	heapBytes = 4 << 20
+	heapBytes = 6 << 20
 	// hugePage is the unit of mapped memory, and more than any one request.
 	hugePage = 2 << 20
 	// growthShare makes each mapping this fraction of the pool, so that they stay few.
 	growthShare = 192
 	// spares is how many mappings are made ahead of need.
 	spares = 3
-	// chunkBytes is the usual size of one request to the pool.
-	chunkBytes = 64 << 10
+	// chunkBytes is how much an array grows by.
+	chunkBytes = 256 << 10
 	cacheLine  = 64
 )
 

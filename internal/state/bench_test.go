@@ -173,10 +173,9 @@ func scanAndLookUp(m *regionmap.Map, grid regionmodel.Grid) {
 		keys := region.Range{Start: grid.Key(at), End: grid.Key(at + 128)}
 		m.Read(func(r *regionmap.Reader) { r.Scan(keys, func(*region.Span) bool { return true }) })
 	}
-	var span region.Span
 	for range 32 {
-		key := grid.Key(rand.IntN(grid.Regions))
-		m.Read(func(r *regionmap.Reader) { r.Locate(key, &span) })
+		queries := []region.Query{{Key: grid.Key(rand.IntN(grid.Regions))}}
+		m.Read(func(r *regionmap.Reader) { r.Lookup(queries, func(*region.Span) {}) })
 	}
 }
 

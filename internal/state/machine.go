@@ -18,6 +18,7 @@ import (
 
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/regionmap"
+	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -32,11 +33,15 @@ type Machine struct {
 	tables
 
 	reportCount atomic.Uint64
-	commands    []command
-	shares      [maxShares]share
-	judge       judge
-	results     []Result
-	replies     []byte
+
+	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
+	commands []command
+	batch    wire.ReportBatch
+	hints    []regiontree.Hint
+	verdicts []region.Verdict
+	judge    judge
+	results  []Result
+	replies  []byte
 }
 
 // tables is the state other than the map.

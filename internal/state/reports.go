@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"slices"
 
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
@@ -13,31 +12,26 @@ import (
 // holds. Without that, a batch of short reports could draw an answer of gigabytes.
 const explainedBytes = 1 << 20
 
-// judge is the scratch space for one batch of reports.
+// judge is the state of judging one command's reports.
 type judge struct {
-	batch    *command
-	verdicts []region.Verdict
+	// first is where they start in the entry's batch, and replyStart where their answer does.
+	first, replyStart int
 	// heard is the last leader whose store was looked up and marked as heard from.
-	heard      uint64
-	replyStart int
+	heard uint64
 }
 
-// applyReports judges a batch in order. Good heartbeats go to the tree in runs, which lets it
-// overlap their cache misses.
+// applyReports judges a command's reports in order. Good heartbeats go to the tree in runs, which
+// lets it fetch their memory ahead.
 func (m *Machine) applyReports(s step, c *command) (count int, err error) {
-	j := &m.judge
 	if c.malformed != nil {
 		return 0, refusal.Invalid.If(c.malformed)
 	}
-	reports := c.reports
-	j.batch = c
-	j.verdicts = slices.Grow(j.verdicts[:0], len(reports))[:len(reports)]
-	j.heard, j.replyStart = 0, len(m.replies)
+	m.judge = judge{first: c.first, replyStart: len(m.replies)}
 	m.replies = wire.AppendUints(m.replies, s.position)
 
-	run := 0
-	for start, end := 0, 1; start < len(reports); start, end = end, end+1 {
-		for end < len(reports) && c.joined[end] {
+	reports, run := m.batch.Reports, c.first
+	for start, end := run, run+1; start < c.end; start, end = end, end+1 {
+		for end < c.end && m.batch.Joined[end] {
 			end++
 		}
 		cause := m.check(s, reports[start:end])
@@ -50,19 +44,17 @@ func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 			m.refuse(s, start, end, cause)
 			continue
 		}
-		s.writer.Pieces(reports[start:end], j.verdicts[start:end])
+		s.writer.Pieces(reports[start:end], m.verdicts[start:end])
 		m.explain(s, start, end)
 	}
-	m.saveHeartbeats(s, run, len(reports))
-	m.reportCount.Add(uint64(len(reports)))
-	return len(reports), nil
+	m.saveHeartbeats(s, run, c.end)
+	m.reportCount.Add(uint64(c.end - c.first))
+	return c.end - c.first, nil
 }
 
 func (m *Machine) saveHeartbeats(s step, start, end int) {
-	if j := &m.judge; start < end {
-		s.writer.Hinted(j.batch.reports[start:end], j.batch.hints[start:end], j.verdicts[start:end])
-		m.explain(s, start, end)
-	}
+	s.writer.Hinted(m.batch.Reports[start:end], m.hints[start:end], m.verdicts[start:end])
+	m.explain(s, start, end)
 }
 
 // check says what is wrong with a heartbeat, split or merge, as far as the tree need not be asked.
@@ -97,20 +89,20 @@ func unknownStore(id uint64) error { return fmt.Errorf("store %d is not register
 
 func (m *Machine) refuse(s step, start, end int, cause error) {
 	for i := start; i < end && s.explain; i++ {
-		m.except(&wire.Exception{Index: i, Verdict: region.Invalid, Cause: cause.Error()})
+		m.except(&wire.Exception{Index: i - m.judge.first, Verdict: region.Invalid, Cause: cause.Error()})
 	}
 }
 
 // explain adds the reports that the tree did not save to the answer.
 func (m *Machine) explain(s step, start, end int) {
 	for i := start; i < end && s.explain; i++ {
-		verdict := m.judge.verdicts[i]
+		verdict := m.verdicts[i]
 		if verdict == region.Saved {
 			continue
 		}
-		e := wire.Exception{Index: i, Verdict: verdict}
+		e := wire.Exception{Index: i - m.judge.first, Verdict: verdict}
 		if verdict != region.SendInFull {
-			held, cause := s.writer.Explain(&m.judge.batch.reports[i], verdict)
+			held, cause := s.writer.Explain(&m.batch.Reports[i], verdict)
 			if e.Held = held; cause != nil {
 				e.Cause = cause.Error()
 			}
