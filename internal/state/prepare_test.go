@@ -23,7 +23,7 @@ func TestLargeEntryActsAsItsCommandsDoOneByOne(t *testing.T) {
 		var entry []byte
 		var want []Result
 		together.position++
-		for len(entry) < 40<<10*3/2 {
+		for len(entry) < 64<<10 {
 			kind, payload := Reports, encodeMessage(world.Next())
 			switch len(want) % 50 {
 			case 20:
