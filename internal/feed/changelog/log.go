@@ -151,6 +151,15 @@ func (l *Log) dropFront(n int) {
 	l.first += uint64(n)
 }
 
+// dropThrough gives up a block that cannot be read, so that no cursor is opened on it again.
+func (l *Log) dropThrough(number uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if number >= l.first {
+		l.dropFront(int(number-l.first) + 1)
+	}
+}
+
 // Skip forgets everything, for a caller that has lost changes and can go on only after base. Every
 // cursor is dropped.
 func (l *Log) Skip(base region.Timestamp) {
@@ -286,6 +295,9 @@ func (c *Cursor) Read(ctx context.Context, buf []byte, after region.Timestamp, l
 		if e := &ahead[read]; e.block != nil {
 			buf = e.block.AppendTo(buf, c.keys, after)
 		} else if buf, err = c.log.disk.appendTo(ctx, buf, e.spill, c.keys, after); err != nil {
+			if ctx.Err() == nil {
+				c.log.dropThrough(c.next.Load() + uint64(read))
+			}
 			return buf, Progress{}, errors.Join(ErrDropped, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -140,6 +141,67 @@ func TestDamageOnDiskDropsTheCursor(t *testing.T) {
 	_, _, err = cursor.Read(t.Context(), nil, 0, 1<<20)
 	require.ErrorIs(t, err, ErrDropped)
 	require.ErrorIs(t, err, errDamaged)
+
+	// A reader that starts again must be sent elsewhere for the damaged block, not to the same one.
+	cursor, base := log.Open(region.Range{}, 0)
+	require.EqualValues(t, 1, base)
+	data, _, err := cursor.Read(t.Context(), nil, base, 1<<20)
+	require.NoError(t, err)
+	changes, err := feedwire.ReadChanges(nil, data)
+	require.NoError(t, err)
+	require.Len(t, changes, 9)
+}
+
+// TestMemoryAndDiskLevelOff sends forty times the limits through a log whose readers never read. It
+// measures the heap and the open files, not the log's own accounts.
+func TestMemoryAndDiskLevelOff(t *testing.T) {
+	const memory, disk, blockBytes = 1 << 20, 2 << 20, 16 << 10
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	files := map[*file]bool{}
+	onDisk := func() (total int64) {
+		for f := range files {
+			if info, err := f.Stat(); err == nil {
+				total += info.Size()
+			} else {
+				delete(files, f)
+			}
+		}
+		return total
+	}
+	before := heap()
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: memory, DiskBytes: disk})
+	changes, value := make([]region.Change, 16), make([]byte, blockBytes/16)
+	var now region.Timestamp
+	for lap := range 40 {
+		for range (memory + disk) / blockBytes {
+			// Each block has a reader that needs it, until the log drops both.
+			cursor, _ := log.Open(region.Range{}, now)
+			for c := range log.cursors {
+				if c != cursor && c.next.Load() < log.first {
+					c.Close()
+				}
+			}
+			for i := range changes {
+				now++
+				changes[i] = region.Change{Key: key(i), Value: value, Timestamp: now}
+			}
+			log.Append(changes)
+			log.Seal()
+			require.NoError(t, log.Trim())
+			if log.disk.current != nil {
+				files[log.disk.current] = true
+			}
+		}
+		require.InDelta(t, memory, heap()-before, memory/4, "lap %d", lap)
+		require.InDelta(t, disk, onDisk(), disk/8+2*blockBytes, "lap %d", lap)
+	}
+	log.Close()
+	require.Zero(t, onDisk())
 }
 
 func TestSkipDropsEvenACursorThatIsUpToDate(t *testing.T) {
