@@ -44,7 +44,7 @@ func (m *memory) History(keys region.Range, after, through region.Timestamp, yie
 func (m *memory) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
 	changes := m.between(keys, 0, at)
 	for i, change := range changes {
-		if overwritten := i+1 < len(changes) && bytes.Equal(changes[i+1].Key, change.Key); overwritten {
+		if overwritten := i+1 < len(changes) && bytes.Equal(changes[i+1].Key, change.Key); overwritten || change.Deleted {
 			continue
 		}
 		if err := yield(change); err != nil {

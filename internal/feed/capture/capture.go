@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -65,19 +64,6 @@ type Capture struct {
 	// waiting are the watches that have begun or ended since the frontier was last told.
 	waitingMu sync.Mutex
 	waiting   []watchChange
-
-	stores, connected     atomic.Int64
-	changes, disconnected atomic.Uint64
-}
-
-// Stats describes a Capture.
-type Stats struct {
-	// Stores counts the registered stores, and Connected those that are being heard from.
-	Stores, Connected int
-	// Changes and Disconnects are totals since the start.
-	Changes, Disconnects uint64
-	// Resolved is the whole keyspace's timestamp as of the last Advance.
-	Resolved region.Timestamp
 }
 
 // New returns a capture that has yet to Run.
@@ -105,14 +91,6 @@ func (c *Capture) Holders(keys region.Range, limit int) []Holder {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.frontier.Holders(keys, limit)
-}
-
-// Stats returns the current figures.
-func (c *Capture) Stats() Stats {
-	return Stats{
-		Stores: int(c.stores.Load()), Connected: int(c.connected.Load()),
-		Changes: c.changes.Load(), Disconnects: c.disconnected.Load(), Resolved: c.frontier.Resolved(),
-	}
 }
 
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.

@@ -28,14 +28,13 @@ func TestCapturesHistoryThenLiveChangesThroughMoves(t *testing.T) {
 		commit := c.open(rng.IntN(50), [][]byte{nil, {}, []byte("value"), make([]byte, 5000)}[rng.IntN(4)])
 		c.move(rng.IntN(50))
 		if now := c.tick(); step%400 == 0 {
-			r.await(func() bool { return r.Stats().Resolved >= now-2 })
+			r.await(func() bool { return r.Advance() >= now-2 })
 		}
 		commit()
 	}
 	now := c.tick()
 	require.Equal(t, c.between(region.Range{}, after, now), r.through(now))
-	require.Equal(t, 5, r.Stats().Connected)
-	require.Zero(t, r.Stats().Disconnects)
+	require.Zero(t, r.lost.Load())
 }
 
 func TestHeldWriteDelaysOnlyTheWatchesThatCoverIt(t *testing.T) {
@@ -58,7 +57,7 @@ func TestFollowsStoresThatRestartElsewhere(t *testing.T) {
 	r := startCapture(t, c, 1)
 	r.through(c.tick())
 	c.stop()
-	r.await(func() bool { return r.Stats().Connected == 0 })
+	r.await(func() bool { return r.lost.Load() == 3 })
 	require.Equal(t, frontier.Disconnected, r.Holders(region.Range{}, 1)[0].Cause)
 
 	missed := c.put(7, "while disconnected")

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,14 +201,23 @@ type running struct {
 	*Capture
 	tb     testing.TB
 	ended  chan error
+	lost   lostStores
 	mu     sync.Mutex
 	firsts []region.Change
+}
+
+// lostStores is a log that counts the connections reported lost.
+type lostStores struct{ atomic.Int64 }
+
+func (l *lostStores) Write(line []byte) (int, error) {
+	l.Add(int64(bytes.Count(line, []byte("lost a store"))))
+	return len(line), nil
 }
 
 func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *running {
 	r := &running{tb: tb, ended: make(chan error, 1)}
 	seen := map[region.Timestamp]bool{}
-	r.Capture = New(Config{Cluster: cluster, Logger: slog.New(slog.DiscardHandler), After: after, OnChanges: func(changes []region.Change) {
+	r.Capture = New(Config{Cluster: cluster, Logger: slog.New(slog.NewTextHandler(&r.lost, nil)), After: after, OnChanges: func(changes []region.Change) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for i := range changes {
@@ -235,7 +245,7 @@ func (r *running) await(condition func() bool) {
 // in order of arrival.
 func (r *running) through(resolved region.Timestamp) []region.Change {
 	r.tb.Helper()
-	r.await(func() bool { return r.Stats().Resolved >= resolved })
+	r.await(func() bool { return r.Advance() >= resolved })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.SortedStableFunc(slices.Values(r.firsts), func(a, b region.Change) int { return bytes.Compare(a.Key, b.Key) })

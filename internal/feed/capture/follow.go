@@ -14,7 +14,7 @@ import (
 const (
 	// relistInterval is how often the store list is read in case the watch missed a change to it.
 	relistInterval = 5 * time.Second
-	// relistPause is the least time between two readings, and between two tries of the watch.
+	// relistPause is the least time between two readings.
 	relistPause = 100 * time.Millisecond
 )
 
@@ -93,6 +93,5 @@ func (f *follower) link(ctx context.Context, store client.Store) {
 	ctx, stop := context.WithCancel(ctx)
 	l := &link{capture: f.capture, store: store.ID, address: store.Address, stop: stop, alive: make(chan struct{}, 1)}
 	f.links[store.ID] = l
-	f.capture.stores.Store(int64(len(f.links)))
 	f.group.Go(func() error { return l.run(ctx) })
 }

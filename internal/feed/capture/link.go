@@ -110,10 +110,6 @@ func (s *stream) run(ctx context.Context) error {
 	s.capture.mu.Lock()
 	defer s.capture.mu.Unlock()
 	s.source.Disconnect()
-	if s.greeted {
-		s.capture.connected.Add(-1)
-		s.capture.disconnected.Add(1)
-	}
 	return err
 }
 
@@ -130,10 +126,7 @@ func (s *stream) read() error {
 		if err := s.apply(frames, &event); err != nil {
 			return err
 		}
-		if !s.greeted {
-			s.greeted = true
-			s.capture.connected.Add(1)
-		}
+		s.greeted = true
 	}
 }
 
@@ -160,7 +153,6 @@ func (s *stream) apply(frames []wire.Frame, event *storewire.Message) error {
 
 func (c *Capture) deliver() {
 	if len(c.batch) > 0 {
-		c.changes.Add(uint64(len(c.batch)))
 		c.config.OnChanges(c.batch)
 		c.batch = c.batch[:0]
 	}
