@@ -19,8 +19,8 @@ import (
 const Protocol = storewire.Protocol
 
 const (
-	// flushInterval is the least time between two small writes to a feed server. An event after a
-	// quiet spell goes at once; on a busy store, events share a write.
+	// flushInterval is the least time between two small writes to a feed server, ticks and offers
+	// apart. An event after a quiet spell goes at once; on a busy store, events share a write.
 	flushInterval = 20 * time.Millisecond
 	// helloTimeout is how long a new connection has to name its store.
 	helloTimeout = 10 * time.Second

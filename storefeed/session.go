@@ -64,12 +64,12 @@ func (c *session) disconnect() {
 }
 
 // queue adds live events to the backlog. The caller holds the store's lock.
-func (c *session) queue(events []byte) {
+func (c *session) queue(events []byte, urgent bool) {
 	switch before := len(c.backlog); {
 	case before > maxBacklogBytes:
 		c.fail(errBehind)
 		return
-	case before+len(events) >= writeBytes:
+	case urgent || before+len(events) >= writeBytes:
 		signal(c.urgent)
 	case before == 0:
 		signal(c.waiting)

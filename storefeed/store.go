@@ -40,10 +40,13 @@ type Store struct {
 	// tick is the latest timestamp promised here, and floor the highest promised here or by an
 	// earlier owner of any range.
 	tick, floor region.Timestamp
-	lastHold    uint64
-	sessions    []*session
-	closed      bool
-	encoded     []byte
+	// stamped is just below the latest commit timestamp seen. A write that begins later is given a
+	// later one, so on a busy store a tick that passes it holds its key here, not a whole tick back.
+	stamped  region.Timestamp
+	lastHold uint64
+	sessions []*session
+	closed   bool
+	encoded  []byte
 }
 
 type writeName struct {
@@ -76,7 +79,7 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 		return ErrNotOwned
 	}
 	if _, open := s.open[writeName{txn, string(key)}]; !open {
-		s.open[writeName{txn, string(key)}] = openWrite{after: s.floor}
+		s.open[writeName{txn, string(key)}] = openWrite{after: max(s.floor, s.stamped)}
 	}
 	return nil
 }
@@ -90,7 +93,7 @@ func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	write.after = commit - 1
+	write.after, s.stamped = commit-1, max(s.stamped, commit-1)
 	s.keep(writeName{txn, string(key)}, write)
 	return nil
 }
@@ -233,6 +236,7 @@ func (s *Store) publish(event *storewire.Message) {
 		if len(s.encoded) == 0 {
 			s.encoded = storewire.Append(s.encoded, event)
 		}
-		session.queue(s.encoded)
+		// Resolved timestamps wait for each tick, and for each range that has moved.
+		session.queue(s.encoded, event.Op == storewire.Tick || event.Op == storewire.Offer)
 	}
 }

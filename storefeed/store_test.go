@@ -3,6 +3,8 @@ package storefeed
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +57,58 @@ func TestReleaseHandsOverOpenWritesAndPromises(t *testing.T) {
 	held, _ := store.Resolved(keysOf("a", "b"))
 	quiet, _ := store.Resolved(keysOf("b", "m"))
 	require.Equal(t, []region.Timestamp{50, 70}, []region.Timestamp{held, quiet})
+}
+
+func TestAWriteHoldsItsKeyNoFurtherBackThanTheLastStamp(t *testing.T) {
+	store := New(1, nil)
+	require.NoError(t, store.Adopt(Handover{}))
+	store.Tick(50)
+	require.NoError(t, store.Begin(1, []byte("a")))
+	require.NoError(t, store.Begin(2, []byte("b")))
+	require.NoError(t, store.Stamp(2, []byte("b"), 90))
+	require.NoError(t, store.Begin(3, []byte("c")))
+	store.Tick(100)
+
+	earlier, _ := store.Resolved(keysOf("a", "b"))
+	later, _ := store.Resolved(keysOf("c", "d"))
+	require.Equal(t, []region.Timestamp{50, 89}, []region.Timestamp{earlier, later})
+	require.NoError(t, store.Stamp(1, []byte("a"), 60))
+	require.ErrorIs(t, store.Stamp(3, []byte("c"), 80), ErrPromised)
+}
+
+// writeLog is when a session has written.
+type writeLog chan time.Time
+
+func (w writeLog) Write(frames []byte) (int, error) {
+	w <- time.Now()
+	return len(frames), nil
+}
+
+func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, writes, requests := New(1, nil), make(writeLog, 10), make(chan []storewire.Message)
+		require.NoError(t, store.Adopt(Handover{Range: keysOf("a", "b")}))
+		ended := make(chan error)
+		go func() { ended <- store.connect(writes).run([]storewire.Message{{Op: storewire.Follow}}, requests) }()
+		last := <-writes
+		waited := func() time.Duration {
+			before := last
+			last = <-writes
+			return last.Sub(before)
+		}
+		for txn := range uint64(3) {
+			require.NoError(t, store.Begin(txn, []byte("a")))
+			require.NoError(t, store.Commit(txn, region.Change{Key: []byte("a"), Timestamp: region.Timestamp(txn + 1)}))
+			time.Sleep(time.Millisecond)
+		}
+		require.Equal(t, 20*time.Millisecond, waited())
+		store.Tick(10)
+		require.Zero(t, waited())
+		require.NoError(t, store.Adopt(Handover{Range: keysOf("b", "c")}))
+		require.Zero(t, waited())
+		close(requests)
+		require.NoError(t, <-ended)
+	})
 }
 
 // FuzzRequests feeds a session any bytes. Whatever it answers must be well formed.
