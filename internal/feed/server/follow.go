@@ -123,5 +123,6 @@ func (f *follower) receive(watchdog *time.Timer) error {
 			}
 		}
 		f.mu.Unlock()
+		f.server.wakeRelays()
 	}
 }

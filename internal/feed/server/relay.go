@@ -53,6 +53,8 @@ func (s *Server) Relay(stream quarryv1.FeedService_RelayServer) error {
 		cancel(err)
 	}()
 
+	news := make(chan struct{}, 1)
+	defer s.signalRelay(news)()
 	var lastSent time.Time
 	for ctx.Err() == nil {
 		told := d.told
@@ -68,10 +70,37 @@ func (s *Server) Relay(stream quarryv1.FeedService_RelayServer) error {
 			lastSent = time.Now()
 		}
 		if !more {
-			sleep(ctx, sealEvery)
+			select {
+			case <-news:
+			case <-time.After(relayKeepAlive - time.Since(lastSent)):
+			case <-ctx.Done():
+			}
 		}
 	}
 	return refusal.From(context.Cause(ctx))
+}
+
+// signalRelay has wakeRelays signal news, until stop is called.
+func (s *Server) signalRelay(news chan struct{}) (stop func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.relays[news] = struct{}{}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.relays, news)
+	}
+}
+
+func (s *Server) wakeRelays() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for news := range s.relays {
+		select {
+		case news <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (d *downstream) update(request *quarryv1.RelayRequest) error {

@@ -94,6 +94,8 @@ type Server struct {
 	mu          sync.Mutex
 	subscribers map[*subscriber]struct{}
 	peers       []string
+	// relays are signalled each time that the source has sealed the log and raised the spans.
+	relays map[chan struct{}]struct{}
 	// One of these is set, except between sources.
 	capture  Capture
 	upstream string
@@ -111,17 +113,23 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.Advertise = cmp.Or(config.Advertise, listening.Address())
-	s := &Server{
-		config: config, cluster: config.Cluster, stores: config.Stores, port: listening,
+	s := newServer(config)
+	s.port = listening
+	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
+	listening.Handle(feedwire.Protocol, s.serveFramed)
+	return s, nil
+}
+
+func newServer(config Config) *Server {
+	return &Server{
+		config: config, cluster: config.Cluster, stores: config.Stores,
 		spans: newSpans(), contentsTurns: semaphore.NewWeighted(contentsReaders), subscribers: map[*subscriber]struct{}{},
+		relays: map[chan struct{}]struct{}{},
 		history: &history{
 			stores: config.Stores, turns: semaphore.NewWeighted(historyReaders),
 			roundBytes: max(int(min(config.Limits.MemoryBytes, DefaultMemoryBytes)/(roundsKept+2*historyReaders)), roundOverhead),
 		},
 	}
-	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
-	listening.Handle(feedwire.Protocol, s.serveFramed)
-	return s, nil
 }
 
 // Address returns where subscribers reach the server.

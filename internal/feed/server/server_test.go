@@ -181,6 +181,37 @@ func TestHistoryIsNotReadPastAnOpenWrite(t *testing.T) {
 	held.expect(last)
 }
 
+func TestARelayThatSkippedAheadKeepsResolving(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	capturing := w.serve(tiny)
+	var beforeEach []region.Timestamp
+	var commits []func()
+	for i := range 3 {
+		beforeEach = append(beforeEach, w.write(10, 10, 10))
+		commits = append(commits, w.begin(key(900+i), 10))
+	}
+	last := w.write(2000, 100, 500)
+	pastTheOpenWrites := func(s *quarryv1.FeedStatusResponse) bool { return s.GetLogAfter() > uint64(beforeEach[2]+1) }
+	capturing.await("dropping", pastTheOpenWrites)
+	relay := w.serve(changelog.Limits{})
+	relay.await("skipping", pastTheOpenWrites)
+	resolvesTo := func(ts region.Timestamp) {
+		relay.awaitResolved(ts)
+		require.EqualValues(t, ts, relay.status().GetResolved())
+	}
+	resolvesTo(beforeEach[0])
+	commits[0]()
+	resolvesTo(beforeEach[1])
+
+	// The same holds once it has turned to the stores.
+	capturing.stop()
+	commits[1]()
+	resolvesTo(beforeEach[2])
+	commits[2]()
+	w.follow(client.SubscribeOptions{}).expect(last)
+}
+
 func TestSubscribersShareReadsOfHistory(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
@@ -326,6 +357,44 @@ func TestANamedSubscriptionResumesFromItsCheckpoint(t *testing.T) {
 
 	require.NoError(t, w.client.DropSubscription(w.ctx, "audit"))
 	require.ErrorIs(t, f.Checkpoint(w.ctx), client.ErrNotFound)
+}
+
+func TestANamedSubscriptionIsSavedUnasked(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serve(changelog.Limits{})
+	_, err := w.client.SaveSubscription(w.ctx, client.NamedSubscription{Name: "audit", Checkpoint: w.start})
+	require.NoError(t, err)
+	f := w.follow(client.SubscribeOptions{Name: "audit"})
+	consumed := w.write(10, 10, 1)
+	f.expect(consumed)
+	last := w.write(10, 10, 1)
+	f.expect(last)
+	var saved region.Timestamp
+	for saved < consumed {
+		time.Sleep(50 * time.Millisecond)
+		all, err := w.client.Subscriptions(w.ctx)
+		require.NoError(t, err)
+		saved = all[0].Checkpoint
+	}
+	require.Less(t, saved, last, "the last batch has not been consumed")
+
+	require.NoError(t, w.client.DropSubscription(w.ctx, "audit"))
+	require.ErrorIs(t, f.step(), client.ErrNotFound)
+}
+
+func TestResolvedEveryHoldsBackNoChanges(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serve(changelog.Limits{})
+	f := w.follow(client.SubscribeOptions{ResolvedEvery: time.Hour})
+	first := w.write(1, 1, 1)
+	f.expect(first)
+	for len(f.firsts) < 5 {
+		w.write(1, 1, 1)
+		require.NoError(t, f.step())
+	}
+	require.Equal(t, first, f.resolved)
 }
 
 func TestASilentServerIsLeft(t *testing.T) {

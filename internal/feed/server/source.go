@@ -103,6 +103,7 @@ func (s *Server) runCapture(ctx context.Context, after region.Timestamp, atLeast
 		for sp, watch := range watches.handles {
 			sp.raise(watch.Resolved(), after)
 		}
+		s.wakeRelays()
 	}
 	return all.Wait()
 }

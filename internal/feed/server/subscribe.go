@@ -19,13 +19,6 @@ const (
 	// maxSubscribers is the most that one server takes.
 	maxSubscribers = 20_000
 	maxLabelBytes  = 256
-
-	// A write to a socket costs far more than the changes in it. So each subscriber adds flushShare to
-	// the time between flushes, which holds a server to 10,000 flushes a second until that time has
-	// reached longestFlush.
-	flushShare    = 100 * time.Microsecond
-	shortestFlush = 10 * time.Millisecond
-	longestFlush  = 75 * time.Millisecond
 )
 
 // buffers are borrowed for one flush, so that a few warm ones serve thousands of subscribers.
@@ -41,6 +34,7 @@ type subscriber struct {
 	label, address string
 	resolvedEvery  time.Duration
 	send           sendFunc
+	pace           pacer
 
 	lastSent, lastResolved time.Time
 	// told is the last resolved timestamp sent, or what the subscriber knew already.
@@ -81,7 +75,7 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	}
 	sub := &subscriber{
 		session: s.newSession(keys, after), label: request.GetLabel(), address: address, send: send,
-		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
+		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond, pace: pacer{moment: rand.Float64()},
 	}
 	if request.GetContents() {
 		sub.contents = &contents{left: keys}
@@ -105,10 +99,8 @@ func (s *Server) dismiss(sub *subscriber) {
 	s.subscriberCount.Add(-1)
 }
 
-// serve flushes until ctx ends or something fails. Each subscriber has its own moment in the
-// period, so flushes stay spread out even after the whole process has stalled.
+// serve flushes until ctx ends or something fails.
 func (s *subscriber) serve(ctx context.Context) error {
-	moment := rand.Float64()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -117,14 +109,14 @@ func (s *subscriber) serve(ctx context.Context) error {
 		case <-ctx.Done():
 			return refusal.Unavailable.Because("the feed server is stopping")
 		}
+		s.pace.adjust(s.server.subscriberCount.Load())
 		for more := true; more && ctx.Err() == nil; {
 			var err error
 			if more, err = s.flush(ctx); err != nil && ctx.Err() == nil {
 				return err
 			}
 		}
-		period := min(max(time.Duration(s.server.subscriberCount.Load())*flushShare, shortestFlush), longestFlush)
-		timer.Reset(period - (time.Duration(time.Now().UnixNano())+time.Duration(moment*float64(period)))%period)
+		timer.Reset(s.pace.wait(time.Now()))
 	}
 }
 
@@ -141,7 +133,7 @@ func (s *subscriber) flush(ctx context.Context) (more bool, err error) {
 		resolved, s.told, s.lastResolved = s.floor, s.floor, now
 	}
 	defer s.sentThrough.Store(uint64(s.floor))
-	if len(buf) == feedwire.HeaderBytes && resolved == 0 && now.Sub(s.lastSent) < feedwire.KeepAlive-longestFlush {
+	if len(buf) == feedwire.HeaderBytes && resolved == 0 && now.Sub(s.lastSent) < feedwire.KeepAlive-s.pace.period() {
 		return progress.more, nil
 	}
 	s.lastSent = now

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -74,21 +76,27 @@ func (s *Server) subscribeFramed(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	defer s.dismiss(sub)
-	limitUnsent(conn)
+	if socket, err := socketOf(conn); err == nil {
+		limitUnsent(socket)
+		sub.pace.path = pathOf(socket)
+	}
 	return sub.serve(ctx)
 }
 
-// limitUnsent keeps a slow subscriber's backlog in the shared log, rather than in megabytes of
-// socket buffer of its own. What is in flight is not limited.
-func limitUnsent(conn net.Conn) {
+func socketOf(conn net.Conn) (syscall.RawConn, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*flushBytes)
-			})
-		}
+		return tcp.SyscallConn()
 	}
+	return nil, errors.ErrUnsupported
+}
+
+// limitUnsent keeps a slow subscriber's backlog in the shared log, rather than in megabytes of
+// socket buffer of its own. What is in flight is not limited.
+func limitUnsent(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*flushBytes)
+	})
 }
