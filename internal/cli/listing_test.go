@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -34,7 +35,7 @@ func TestListingsOfManyPages(t *testing.T) {
 	cluster := metatest.Start(t, 1)
 	c := cluster.Client()
 	require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}))
-	all, rng := make([]region.Report, 5000), rand.New(rand.NewPCG(1, 2))
+	all, rng := make([]region.Report, region.MaxPieces), rand.New(rand.NewPCG(1, 2))
 	for i := range all {
 		all[i].Region = region.Region{
 			ID: uint64(i + 1), Range: region.Range{Start: fmt.Appendf(nil, "%05d", i), End: fmt.Appendf(nil, "%05d", i+1)},
@@ -53,12 +54,16 @@ func TestListingsOfManyPages(t *testing.T) {
 
 	for _, format := range []string{"--json=true", "--json=false"} {
 		printed := quarry("scan", "--limit=0", format)
-		require.Greater(t, bytes.Count(printed.Bytes(), []byte("\n")), len(all))
+		ids := regexp.MustCompile(`(?m)^(?:\{"id":)?([1-9]\d*)`).FindAllStringSubmatch(printed.String(), -1)
+		require.Len(t, ids, len(all))
+		for i, id := range ids {
+			require.Equal(t, fmt.Sprint(i+1), id[1])
+		}
 		require.Less(t, printed.writes, len(all)/100, "rows must share writes")
 	}
 
 	slices.SortStableFunc(all, func(a, b region.Report) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	for _, n := range []int{1, 20, 1500, 6000} {
+	for _, n := range []int{1, 20, 1500, 20_000} {
 		rows := json.NewDecoder(quarry("largest", "--json", fmt.Sprint("--limit=", n)))
 		for _, want := range all[:min(n, len(all))] {
 			var row struct{ ID uint64 }

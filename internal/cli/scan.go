@@ -1,18 +1,22 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/keytext"
 	"quarry.example/quarry/region"
 )
 
-// tableRows is the most rows that are held back to align their columns.
-const tableRows = 1024
+// A long listing is a series of tables, each aligned by itself. Formatting a row takes ten times as
+// long as fetching it, so several tables are formatted at once.
+const tableRows, tablesAtOnce = 1024, 16
 
 type scanCmd struct {
 	clusterFlags
@@ -50,16 +54,32 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 				defer cmd.offerNextPage(env, region.Range{Start: span.Range.Start, End: keys.End}.Clone())
 				break
 			}
-			if len(rows) == tableRows {
-				if err := printSpans(env, rows); err != nil {
+			if len(rows) == tableRows*tablesAtOnce {
+				if err := printTables(env, rows); err != nil {
 					return err
 				}
 				rows = rows[:0]
 			}
 			rows = append(rows, span.CloneSpan())
 		}
-		return printSpans(env, rows)
+		return printTables(env, rows)
 	})
+}
+
+// printTables prints at least one table, so that an empty listing has its header.
+func printTables(env *Env, rows []region.Span) error {
+	tables := make([]bytes.Buffer, max(1, (len(rows)+tableRows-1)/tableRows))
+	var formatting errgroup.Group
+	for i := range tables {
+		formatting.Go(func() error {
+			return printSpans(&Env{Stdout: &tables[i], JSON: env.JSON}, rows[i*tableRows:min((i+1)*tableRows, len(rows))])
+		})
+	}
+	err := formatting.Wait()
+	for i := 0; i < len(tables) && err == nil; i++ {
+		_, err = tables[i].WriteTo(env.Stdout)
+	}
+	return err
 }
 
 func (*scanCmd) offerNextPage(env *Env, rest region.Range) {
