@@ -24,8 +24,8 @@ func (r *Round) finish(index uint64, err error) {
 
 // Barrier returns once the application holds every entry that was committed,
 // on any replica, before the call; index covers them all. It takes no lock and
-// allocates nothing. It fails with ErrNotReady or ErrUnavailable in well under
-// a second, so ctx needs no deadline.
+// allocates nothing. It fails with ErrNotReady or ErrUnavailable soon after an
+// election timeout, so ctx needs no deadline.
 func (n *Node) Barrier(ctx context.Context) (index uint64, err error) {
 	return n.NextRound().Wait(ctx)
 }

@@ -73,7 +73,8 @@ type Config struct {
 	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)
 	Logger *slog.Logger
 
-	// ElectionTimeout is how long a leader may be silent before it is replaced.
+	// ElectionTimeout is how long a leader may at first be silent before it is replaced.
+	// From there it follows the delays between replicas: see core.Config.ElectionTicks.
 	ElectionTimeout time.Duration
 	// ReadInterval is the least time between rounds of Barrier while writes go on.
 	ReadInterval time.Duration
@@ -90,12 +91,11 @@ type Config struct {
 const (
 	defaultSegmentBytes = 16 << 20
 	logCacheBytes       = 8 << 20
-	minElectionTimeout  = 200 * time.Millisecond
 )
 
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.ElectionTimeout = max(cmp.Or(c.ElectionTimeout, 400*time.Millisecond), minElectionTimeout)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.ReadInterval = cmp.Or(c.ReadInterval, time.Millisecond)
 	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes)

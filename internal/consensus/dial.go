@@ -16,8 +16,9 @@ import (
 const (
 	// helloTimeout bounds connecting and being greeted.
 	helloTimeout = 2 * time.Second
-	// A ping is sent each election timeout; pingsMissed of them end a connection.
-	pingsMissed = 5
+	// A ping is sent each Config.ElectionTimeout. A connection ends when pingsMissed of
+	// them are missing, and the next is later than the network's delays explain.
+	pingsMissed = 4
 	// The wait between dials doubles from minRedial to maxRedial.
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
@@ -77,7 +78,7 @@ func (n *Node) runLink(l *link) {
 		c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(n.alive, c, pingsMissed*n.config.ElectionTimeout), minRedial
+			err, wait = l.stream(n.alive, c, n.longestSilence), minRedial
 		}
 		n.notify(func() {
 			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
@@ -94,6 +95,12 @@ func (n *Node) runLink(l *link) {
 	}
 }
 
+func (n *Node) longestSilence() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return pingsMissed*n.config.ElectionTimeout + time.Duration(n.core.PatienceTicks())*core.TickInterval
+}
+
 // helloTo returns false if there is no call to make.
 func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 	n.mu.Lock()
@@ -107,7 +114,7 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 }
 
 // stream writes queued messages until the connection fails, and closes it.
-func (l *link) stream(ctx context.Context, c *peerConn, silence time.Duration) error {
+func (l *link) stream(ctx context.Context, c *peerConn, silence func() time.Duration) error {
 	// Only pings come back. Without them a connection across a partition would
 	// sit out TCP's backoff long after the network had healed.
 	ctx, closed := context.WithCancelCause(ctx)
@@ -115,7 +122,7 @@ func (l *link) stream(ctx context.Context, c *peerConn, silence time.Duration) e
 	reader.Go(func() {
 		var err error
 		for err == nil {
-			err = c.expect(opPing, &struct{}{}, silence)
+			err = c.expect(opPing, &struct{}{}, silence())
 		}
 		closed(fmt.Errorf("the connection ended: %w", err))
 		c.close()

@@ -28,7 +28,9 @@ import (
 const TickInterval = 10 * time.Millisecond
 
 const (
-	heartbeatTicks = 5
+	heartbeatTicks = 2
+	// probeTicks is the least time between probes of a follower's place in the log.
+	probeTicks = 4
 	// maxMessageBytes bounds an append, unless one entry is larger.
 	maxMessageBytes = 96 << 10
 	// maxInflightBytes and maxInflightMessages bound what a follower has been
@@ -47,7 +49,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Seed must be random, and new at each start.
 	Seed uint64
-	// ElectionTicks is how long a leader may be silent before it is replaced.
+	// ElectionTicks is how long a leader may at first be silent before it is replaced.
+	// That falls to 3/5 of this on a healthy network, and rises to 8 times on a slow one.
 	ElectionTicks int
 	// PipelineDepth is how many proposals may await their commit.
 	PipelineDepth int
@@ -93,7 +96,7 @@ type Core struct {
 // Open reads the folder and starts the replica. It is called outside Do.
 func Open(config Config) (*Core, error) {
 	c := &Core{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
-	c.life = c.random.Uint64()
+	c.life, c.election.timeout = c.random.Uint64(), newTimeout(config.ElectionTicks)
 	if err := c.loadIdentity(); err != nil {
 		return nil, err
 	}
@@ -120,7 +123,7 @@ func (c *Core) boot() error {
 	c.raft, err = raft.NewRawNode(&raft.Config{
 		ID: c.identity.ID, Storage: c.log, Logger: raftLogger{c.Logger},
 		// The library's own timeout only backs up the one in election.go.
-		ElectionTick: 4 * c.ElectionTicks, HeartbeatTick: heartbeatTicks,
+		ElectionTick: 2 * maxTimeoutGrowth * c.ElectionTicks, HeartbeatTick: heartbeatTicks,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true,
@@ -268,7 +271,7 @@ func (c *Core) probedLately(id uint64) (lately bool) {
 	c.raft.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {
 		if member == id && p.State == tracker.StateProbe && c.role == raft.StateLeader {
 			if lately = c.now < c.nextProbe[id]; !lately {
-				c.nextProbe[id] = c.now + heartbeatTicks - 1
+				c.nextProbe[id] = c.now + probeTicks
 			}
 		}
 	})

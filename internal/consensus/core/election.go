@@ -22,26 +22,64 @@ const (
 // election replaces the library's election timer, whose jitter cannot be
 // seeded. Only a leader's RawNode is ever ticked.
 type election struct {
-	heard           map[uint64]int // when each replica last spoke in this term
-	campaignAt      int
+	timeout    timeout
+	heard      map[uint64]int // when each replica last spoke in this term
+	campaignAt int
+	// votedAt is when this replica voted, for itself or another, in votedTerm.
+	votedAt         int
+	votedTerm       uint64
 	candidacies     int // since there was last a leader
 	leaderlessSince int
 	lastLeader      uint64
 	lastLeaderTerm  uint64
 	count           uint64 // terms in which this replica has seen a leader
+	suspicion       suspicion
 	// urged is the leader's call to take over, kept until urgedUntil.
 	urged      *pb.Message
 	urgedUntil int
 }
 
-// hear notes a sign of life.
+// suspicion is a silence that this replica gave up on: a follower's leader's, or a leader's majority's.
+type suspicion struct {
+	term  uint64
+	since int
+}
+
+// hear notes a sign of life, and how long it was waited for.
 func (c *Core) hear(m *pb.Message) {
 	if c.drainReady(); m.GetTerm() != c.state.Term {
+		c.hearLate(m)
 		return
 	}
-	c.election.heard[m.GetFrom()] = c.now
-	if m.GetFrom() == c.leader {
-		c.election.campaignAt = c.now + c.ElectionTicks + c.turn()
+	e, from := &c.election, m.GetFrom()
+	last, heard := e.heard[from]
+	e.heard[from] = c.now
+	if m.GetType() == pb.MsgVoteResp && c.leader == raft.None {
+		c.timeVote()
+	}
+	if from == c.leader {
+		if heard {
+			e.timeout.observe(last, c.now, nearMiss)
+		}
+		e.campaignAt = c.now + c.electionTicks() + c.turn()
+	}
+}
+
+// hearLate learns that a suspicion was false from a heartbeat, or an answer to one, of the
+// term that it ended. A silence longer than any timeout was a real outage.
+func (c *Core) hearLate(m *pb.Message) {
+	e := &c.election
+	beat := m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp
+	if beat && m.GetTerm() == e.suspicion.term && c.now-e.suspicion.since < int(e.timeout.longest) {
+		e.timeout.observe(e.suspicion.since, c.now, miss)
+		e.suspicion = suspicion{}
+	}
+}
+
+// timeVote measures the network while there is no leader to ask for a read index.
+func (c *Core) timeVote() {
+	if e := &c.election; e.votedTerm == c.state.Term {
+		e.timeout.observe(e.votedAt, c.now, miss)
 	}
 }
 
@@ -49,7 +87,7 @@ func (c *Core) hear(m *pb.Message) {
 func (c *Core) turn() (ticks int) {
 	for _, m := range c.members.current.Members {
 		if !m.Learner && m.ID < c.identity.ID && m.ID != c.election.lastLeader {
-			ticks += turnTicks
+			ticks += turnTicks + c.slowTicks()
 		}
 	}
 	return ticks
@@ -84,8 +122,11 @@ func (c *Core) noteRole(soft *raft.SoftState) {
 	if soft != nil {
 		c.role, c.leader = soft.RaftState, soft.Lead
 	}
+	if c.state.Vote != raft.None && c.state.Term != e.votedTerm && c.leader == raft.None && c.recovery.admitted {
+		e.votedAt, e.votedTerm = c.now, c.state.Term
+	}
 	if wasLeader && c.role != raft.StateLeader {
-		c.proposals.graceUntil = c.now + graceTicks
+		c.proposals.graceUntil = c.now + graceTicks + 2*c.slowTicks()
 	}
 	switch {
 	case c.leader != raft.None:
@@ -93,10 +134,10 @@ func (c *Core) noteRole(soft *raft.SoftState) {
 		return
 	case c.role == raft.StateCandidate:
 		e.candidacies = min(e.candidacies+1, maxBackoff)
-		e.campaignAt = c.now + e.candidacies*c.retryDelay()
+		e.campaignAt = c.now + c.retryDelay(e.candidacies)
 	case c.role == raft.StateFollower && c.state.Term != e.lastLeaderTerm:
 		// Somebody else is campaigning, or about to.
-		e.campaignAt = c.now + max(e.candidacies, 2)*c.retryDelay()
+		e.campaignAt = c.now + c.retryDelay(max(e.candidacies, 2))
 	}
 	if hadLeader {
 		e.leaderlessSince = c.now
@@ -111,6 +152,7 @@ func (c *Core) noteLeader() {
 	}
 	e.lastLeader, e.lastLeaderTerm = c.leader, c.state.Term
 	e.count++
+	c.timeVote()
 	c.Logger.Info("leader elected", "leader", c.leader, "term", c.state.Term)
 	clear(e.heard)
 	if c.role == raft.StateLeader {
@@ -120,15 +162,20 @@ func (c *Core) noteLeader() {
 	c.noteSuccessor()
 }
 
-func (c *Core) retryDelay() int { return retryTicks + c.random.IntN(retryTicks) }
+func (c *Core) retryDelay(backoff int) int {
+	least := backoff*retryTicks + c.slowTicks()
+	return least + c.random.IntN(least)
+}
 
 func (c *Core) tickElection() {
+	c.election.timeout.tick()
 	if c.role == raft.StateLeader {
 		c.tickLeader()
 		return
 	}
 	// The followers let go of a silent leader before the first of them campaigns.
-	if c.leader != raft.None && c.now-c.election.heard[c.leader] >= c.ElectionTicks*3/4 {
+	if c.leader != raft.None && c.now-c.election.heard[c.leader] >= c.electionTicks()*3/4 {
+		c.election.suspicion = suspicion{c.state.Term, c.election.heard[c.leader]}
 		c.forgetLeader()
 	}
 	if c.now >= c.election.campaignAt && c.writer.stalledFor(c.now) <= 1 {
@@ -137,7 +184,7 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) campaign() {
-	c.election.campaignAt = c.now + c.retryDelay()
+	c.election.campaignAt = c.now + c.retryDelay(1)
 	if c.recovery.mayVoteFor(c.log.last, c.state.Term+1) && c.members.current.votes(c.identity.ID) && !c.removed() {
 		c.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
 		if err := c.raft.Campaign(); err != nil {
@@ -158,9 +205,10 @@ func (c *Core) tickLeader() {
 	c.raft.Tick()
 	stalled := c.writer.stalledFor(c.now)
 	// A leader's own entry in heard is when it was elected.
-	established := c.now-c.election.heard[c.identity.ID] > c.ElectionTicks
+	established := c.now-c.election.heard[c.identity.ID] > c.PatienceTicks()
 	switch {
 	case established && !c.members.current.hasMajority(c.responsive):
+		c.election.suspicion = suspicion{c.state.Term, c.now - c.PatienceTicks()}
 		c.stepDown("it cannot reach a majority")
 	case stalled >= hungDiskTicks:
 		c.stepDown("its disk hangs")
@@ -175,7 +223,7 @@ func (c *Core) tickLeader() {
 // responsive reports whether a replica has lately answered this leader.
 func (c *Core) responsive(id uint64) bool {
 	at, ok := c.election.heard[id]
-	return id == c.identity.ID || ok && c.now-at <= c.ElectionTicks
+	return id == c.identity.ID || ok && c.now-at <= c.PatienceTicks()
 }
 
 func (c *Core) stepDown(reason string) {
@@ -183,5 +231,5 @@ func (c *Core) stepDown(reason string) {
 	c.raiseTerm(c.state.Term + 1)
 	// Nothing that waits here will be answered soon, so clients had better move.
 	c.proposals.graceUntil = c.now
-	c.election.leaderlessSince = c.now - c.ElectionTicks
+	c.election.leaderlessSince = c.now - c.PatienceTicks()
 }

@@ -35,7 +35,7 @@ func (c *Core) Transfer(to uint64, done func(error)) {
 		done(err)
 		return
 	}
-	c.handover = &handover{to: to, deadline: c.now + c.ElectionTicks, done: []func(error){done}}
+	c.handover = &handover{to: to, deadline: c.now + c.PatienceTicks(), done: []func(error){done}}
 	c.raft.TransferLeader(to)
 }
 

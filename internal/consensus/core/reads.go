@@ -8,10 +8,13 @@ import (
 )
 
 const (
-	// readRetryTicks is how long a request for a read index may go unanswered.
+	// readRetryTicks is how long a request for a read index may go unanswered. A voter
+	// with no reads also asks this often, so that the election timeout follows the network.
 	readRetryTicks = 10
 	// readTicks is how long a read may take, beyond an election timeout.
 	readTicks = 25
+	// labelBytes is the size of what a request carries and its answer repeats: life, read and tick.
+	labelBytes = 24
 )
 
 type reads struct {
@@ -39,14 +42,14 @@ func (c *Core) Read(done func(index uint64, err error)) {
 		return
 	}
 	c.reads.lastID++
-	c.reads.waiting = append(c.reads.waiting, read{id: c.reads.lastID, deadline: c.now + c.ElectionTicks + readTicks, done: done})
+	c.reads.waiting = append(c.reads.waiting, read{id: c.reads.lastID, deadline: c.now + c.PatienceTicks() + readTicks, done: done})
 }
 
 func (c *Core) readable() error {
 	switch {
 	case c.phase() != Serving:
 		return ErrNotReady
-	case c.leader == raft.None && c.now >= c.election.leaderlessSince+c.ElectionTicks/2:
+	case c.leader == raft.None && c.now >= c.election.leaderlessSince+c.PatienceTicks()/2:
 		return ErrUnavailable
 	}
 	return nil
@@ -67,25 +70,32 @@ func (c *Core) settleReads() {
 	if len(r.waiting) == 0 || r.waiting[len(r.waiting)-1].index != 0 {
 		return
 	}
-	request := readRequest{r.lastID, c.state.Term, c.leader}
-	if request == r.asked && c.now < r.askedAt+readRetryTicks {
-		return
+	if r.asked != (readRequest{r.lastID, c.state.Term, c.leader}) || c.now >= r.askedAt+readRetryTicks {
+		c.askIndex()
 	}
+}
+
+// askIndex requests an index for every read so far.
+func (c *Core) askIndex() {
 	if c.leader == raft.None || c.role == raft.StateLeader && !c.canConfirmReads() {
 		return
 	}
-	r.asked, r.askedAt = request, c.now
+	r := &c.reads
+	r.asked, r.askedAt = readRequest{r.lastID, c.state.Term, c.leader}, c.now
 	// The life keeps an answer to an earlier run from passing for a fresh one.
-	c.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, c.life), r.lastID))
+	label := binary.LittleEndian.AppendUint64(make([]byte, 0, labelBytes), c.life)
+	label = binary.LittleEndian.AppendUint64(label, r.lastID)
+	c.raft.ReadIndex(binary.LittleEndian.AppendUint64(label, uint64(c.now)))
 }
 
 // confirmReads gives each index to every read that began before it was requested.
 func (c *Core) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
-		if len(state.RequestCtx) != 16 || binary.LittleEndian.Uint64(state.RequestCtx) != c.life {
+		if len(state.RequestCtx) != labelBytes || binary.LittleEndian.Uint64(state.RequestCtx) != c.life {
 			continue
 		}
 		id := binary.LittleEndian.Uint64(state.RequestCtx[8:])
+		c.election.timeout.observe(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])), c.now, nearMiss)
 		for i := range c.reads.waiting {
 			if r := &c.reads.waiting[i]; r.id <= id && r.index == 0 {
 				r.index = state.Index
@@ -95,6 +105,9 @@ func (c *Core) confirmReads(states []raft.ReadState) {
 }
 
 func (c *Core) tickReads() {
+	if c.now >= c.reads.askedAt+readRetryTicks && c.members.current.votes(c.identity.ID) {
+		c.askIndex()
+	}
 	if err := c.readable(); err != nil {
 		c.failReads(err)
 	}

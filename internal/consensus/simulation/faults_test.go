@@ -84,6 +84,11 @@ var faults = []fault{
 		n.loss, n.repeats, n.stragglers = pick(s.world, []float64{0, 0, 0.02, 0.2}), 0.05, pick(s.world, []float64{0, 0.02, 0.3})
 		n.lateness = pick(s.world, []time.Duration{5 * ms, 100 * ms, 2 * time.Second})
 	}},
+	{"full network", func(s *storm, r *replica) {
+		all := s.chance(0.5)
+		s.congest(s.upTo(time.Second), func(from, to *replica) bool { return all || from == r || to == r })
+		s.after(s.upTo(3*time.Second), func() { s.network.queues = nil })
+	}},
 	{"clock jump", func(s *storm, r *replica) {
 		r.clockOffset, r.tickStretch = s.upTo(2*time.Hour)-time.Hour, s.upTo(15*ms)-5*ms
 	}},

@@ -193,6 +193,8 @@ type network struct {
 	// loss and repeats are chances; stragglers is that of a delay up to lateness.
 	loss, repeats, stragglers float64
 	lateness                  time.Duration
+	// queues, if set, says how long a message waits on its way.
+	queues func(from, to *replica) time.Duration
 	// hold, if set, may keep a message back by returning true.
 	hold func(m core.Message, deliver func()) bool
 }
@@ -205,6 +207,28 @@ func (w *world) isolate(r *replica) {
 
 func (w *world) reconnect() { clear(w.network.cut) }
 
+// congest fills the links that full names, within onset, until a round trip takes 400 to 800 ms.
+// As on a TCP connection, messages keep their order, and about every other second one is lost
+// and holds up those behind it for another round trip.
+func (w *world) congest(onset time.Duration, full func(from, to *replica) bool) {
+	type link struct{ clearAt, nextLoss time.Duration }
+	links, began := map[[2]*replica]link{}, w.now
+	w.network.queues = func(from, to *replica) time.Duration {
+		l, wait := links[[2]*replica{from, to}], time.Duration(0)
+		if full(from, to) {
+			wait = time.Duration(float64(200*ms+w.upTo(200*ms)) * min(float64(w.now-began+1)/float64(onset+1), 1))
+		}
+		if w.now >= l.nextLoss {
+			wait, l.nextLoss = 3*wait, w.now+w.upTo(4*time.Second)
+		}
+		l.clearAt = max(l.clearAt+maxLatency, w.now+wait)
+		links[[2]*replica{from, to}] = l
+		return l.clearAt - w.now
+	}
+}
+
+func everyLink(_, _ *replica) bool { return true }
+
 // transmit runs arrive in whichever process of the recipient is running by then.
 func (w *world) transmit(from, to *replica, arrive func(*process)) bool {
 	n := &w.network
@@ -214,6 +238,9 @@ func (w *world) transmit(from, to *replica, arrive func(*process)) bool {
 	delay := maxLatency - w.upTo(300*time.Microsecond)
 	if w.chance(n.stragglers) {
 		delay += w.upTo(n.lateness)
+	}
+	if n.queues != nil {
+		delay += n.queues(from, to)
 	}
 	w.after(delay, func() {
 		if p := to.process; p != nil {
