@@ -122,10 +122,11 @@ func (c *Core) receiveAsk(from uint64, ask Ask) {
 
 // deposedBy reports whether this replica led until the fence's term reached it by way of a
 // follower that was asked first, and nobody has stood for that term since.
+// A leader whose disk is slow enough to hand over leaves the term to the others.
 func (c *Core) deposedBy(fence uint64) bool {
 	e := &c.election
 	return e.lastLeader == c.identity.ID && e.lastLeaderTerm < fence && fence == c.state.Term &&
-		c.role == raft.StateFollower && c.state.Vote == raft.None && c.writer.stalledFor(c.now) <= 1
+		c.role == raft.StateFollower && c.state.Vote == raft.None && c.writer.stalledFor(c.now) < slowDiskTicks
 }
 
 func (c *Core) answer(nonce uint64) *Answer {
