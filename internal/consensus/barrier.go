@@ -60,9 +60,13 @@ func (r *Round) Wait(ctx context.Context) (index uint64, err error) {
 	}
 }
 
-// quietAfter is how long the log must stand still before rounds follow each
-// other without a pause: there are then no writes for them to slow down.
-const quietAfter = 20 * time.Millisecond
+const (
+	// readInterval is the least time between rounds while writes go on.
+	readInterval = time.Millisecond
+	// quietAfter is how long the log must stand still before rounds follow each
+	// other without a pause: there are then no writes for them to slow down.
+	quietAfter = 20 * time.Millisecond
+)
 
 func (n *Node) runReads() {
 	pause := time.NewTimer(0)
@@ -80,7 +84,7 @@ func (n *Node) runReads() {
 		if err := n.do(func() { n.core.Read(r.finish) }); err != nil {
 			r.finish(0, err)
 		}
-		pause.Reset(n.config.ReadInterval)
+		pause.Reset(readInterval)
 		select {
 		case <-pause.C:
 		case <-r.done:

@@ -59,7 +59,8 @@ type Application interface {
 	// Next returns the next entry to propose, or nil if nothing waits. It is
 	// called on one goroutine, after Wake, whenever the pipeline has room, so
 	// whatever arrives meanwhile shares an entry. A replica that does not lead
-	// calls it too, and then Lost at once on the same goroutine. data is copied.
+	// calls it too, and then Lost at once on the same goroutine. data must not
+	// change before the next call.
 	Next() (data []byte, waiter any)
 	StateMachine
 }
@@ -76,8 +77,6 @@ type Config struct {
 	// ElectionTimeout is how long a leader may at first be silent before it is replaced.
 	// From there it follows the delays between replicas: see core.Config.ElectionTicks.
 	ElectionTimeout time.Duration
-	// ReadInterval is the least time between rounds of Barrier while writes go on.
-	ReadInterval time.Duration
 	// PipelineDepth is how many entries may await their commit.
 	PipelineDepth int
 	// SegmentBytes is the size of a log file.
@@ -96,7 +95,6 @@ const (
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
-	c.ReadInterval = cmp.Or(c.ReadInterval, time.Millisecond)
 	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, defaultSegmentBytes)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 64<<20)

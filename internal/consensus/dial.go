@@ -72,7 +72,7 @@ func (n *Node) runLink(l *link) {
 		}
 		// A removed replica is dialled only when it calls, to be told so.
 		retry := time.After(wait)
-		if _, member := h.Membership.Member(l.id); !member && l.id < h.Membership.NextID {
+		if h.Membership.Removed(l.id) {
 			retry = nil
 		}
 		c, _, err := n.connect(n.alive, l.address, h, helloTimeout)

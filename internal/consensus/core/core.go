@@ -214,7 +214,7 @@ func (c *Core) Tick() {
 func (c *Core) Receive(m Message) {
 	switch {
 	case c.raft == nil || m.To != c.identity.ID:
-	case c.members.newest.removed(m.From):
+	case c.members.newest.Removed(m.From):
 		// The membership in an answer tells it that it was removed.
 		if m.Answer == nil {
 			c.send(Message{To: m.From, Answer: c.answer(0)})

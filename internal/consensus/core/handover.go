@@ -106,6 +106,3 @@ func (c *Core) endHandover(result error) {
 		done(result)
 	}
 }
-
-// Idle reports whether no proposal waits for its outcome.
-func (c *Core) Idle() bool { return len(c.proposals.held)+len(c.proposals.logged) == 0 }

@@ -79,7 +79,7 @@ func (c *Core) Greet(cluster, id uint64, m Membership) error {
 		return Refused("the greeting names no cluster or no replica")
 	case own.ID == 0 && c.seeded:
 		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
-	case own.ID == 0 && m.removed(id):
+	case own.ID == 0 && m.Removed(id):
 		return Refused("this is an empty replica, not the removed replica %d", id)
 	case own.ID == 0:
 		if err := c.assume(identity{Cluster: cluster, ID: id}); err != nil {

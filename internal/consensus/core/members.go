@@ -51,7 +51,7 @@ func (c *Core) setMembership(m Membership) {
 	c.Learn(m)
 }
 
-func (c *Core) removed() bool { return c.members.newest.removed(c.identity.ID) }
+func (c *Core) removed() bool { return c.members.newest.Removed(c.identity.ID) }
 
 // AddMember adds the replica at address as a learner, which unless learner is
 // set becomes a voter when it has caught up. Repeating it is harmless.
@@ -92,7 +92,7 @@ func (c *Core) RemoveMember(id uint64, done func(error)) {
 		switch {
 		case id == raft.None || id >= m.NextID:
 			return m, id, Refused("there is no replica %d", id)
-		case m.removed(id):
+		case m.Removed(id):
 			return m, id, nil
 		case id == c.identity.ID:
 			return m, id, ErrNotLeader

@@ -50,7 +50,8 @@ func (m Membership) votes(id uint64) bool {
 	return ok && !member.Learner
 }
 
-func (m Membership) removed(id uint64) bool {
+// Removed reports whether id was once a member and is no longer.
+func (m Membership) Removed(id uint64) bool {
 	_, ok := m.Member(id)
 	return !ok && id < m.NextID
 }

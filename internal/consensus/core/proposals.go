@@ -77,8 +77,8 @@ func (c *Core) pipelineFull() bool {
 	return last-c.state.Commit >= depth || last-c.applied.Index >= 2*depth
 }
 
-// Propose offers data for the log, which keeps it. The caller must not offer
-// more while Gate says Hold.
+// Propose offers data for the log. If Gate then says Hold, the caller must neither
+// change data nor offer more until it no longer does.
 func (c *Core) Propose(data []byte, waiter any) {
 	if c.raft == nil {
 		c.lose([]proposal{{waiter: waiter}}, ErrNotLeader)
@@ -86,6 +86,9 @@ func (c *Core) Propose(data []byte, waiter any) {
 	}
 	c.proposals.held = append(c.proposals.held, proposal{data: data, waiter: waiter})
 }
+
+// Idle reports whether no proposal waits for its outcome.
+func (c *Core) Idle() bool { return len(c.proposals.held)+len(c.proposals.logged) == 0 }
 
 func (c *Core) settleProposals() {
 	p := &c.proposals
