@@ -237,6 +237,7 @@ func (c *Core) receiveRaft(m *pb.Message) {
 		// Recovery counts on no term beginning until a majority has saved the
 		// one before it, so a pre-vote is granted only from that term.
 		c.raiseTerm(max(m.GetTerm(), 1) - 1)
+		c.skipHopelessTurn(m)
 	case pb.MsgApp:
 		if c.writer.full() {
 			c.hear(m)

@@ -3,6 +3,8 @@ package core
 import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"quarry.example/quarry/internal/wal"
 )
 
 const (
@@ -91,6 +93,17 @@ func (c *Core) turn() (ticks int) {
 		}
 	}
 	return ticks
+}
+
+// skipHopelessTurn stops waiting for a candidate to replace a lost leader, if it needs this
+// replica's vote and has too little of the log to get it.
+func (c *Core) skipHopelessTurn(preVote *pb.Message) {
+	e := &c.election
+	behind := c.log.last.Compare(wal.Position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()}) > 0
+	others := func(id uint64) bool { return id != c.identity.ID && id != e.lastLeader }
+	if behind && c.leader == raft.None && c.state.Term == e.lastLeaderTerm && !c.members.current.hasMajority(others) {
+		e.campaignAt = c.now
+	}
 }
 
 // Disconnected says that a replica's connection closed. A leader that died is

@@ -100,6 +100,20 @@ func TestAHealthyNetworkReplacesASilentLeaderSooner(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatIsBehindDoesNotHoldUpTheElection(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		w.run(settle)
+		leader, followers := w.leader()
+		require.Less(t, w.pauseAfter(func() {
+			w.network.cut[[2]*replica{leader, followers[0]}] = true
+			w.write(leader)
+			w.run(5 * ms)
+			leader.pause(time.Hour)
+		}), 260*ms)
+		require.True(t, followers[1].leads())
+	})
+}
+
 func TestAStallCausesNoElectionAtTheShortestTimeout(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
