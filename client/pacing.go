@@ -10,11 +10,11 @@ const (
 	// A spell of trouble is over when no probes have been wanted for calmAfter.
 	calmAfter = 500 * time.Millisecond
 	// Rounds of probes are apart by this share of the spell so far, which is then the most that
-	// they add to an outage, up to longestProbeGap. The first electionSpell does not count: with
-	// stallAfter before it, that is most of what replacing a silent leader takes.
-	electionSpell   = 150 * time.Millisecond
+	// they add to an outage, up to longestProbeGap.
 	probeGapShare   = 4
 	longestProbeGap = 250 * time.Millisecond
+	// A silent leader's successor is due within electionSpell, so until then the gap is at most electionGap.
+	electionSpell, electionGap = 200 * time.Millisecond, 10 * time.Millisecond
 )
 
 // probePacer spaces a client's rounds of probes.
@@ -25,7 +25,11 @@ func (p *probePacer) wait(now time.Time) time.Duration {
 	if now.Sub(p.last) > calmAfter {
 		p.since, p.last = now, now
 	}
-	wait := max(p.last.Add(min((p.last.Sub(p.since)-electionSpell)/probeGapShare, longestProbeGap)).Sub(now), 0)
+	spell, longest := p.last.Sub(p.since), longestProbeGap
+	if spell < electionSpell {
+		longest = electionGap
+	}
+	wait := max(p.last.Add(min(spell/probeGapShare, longest)).Sub(now), 0)
 	p.last = now.Add(wait)
 	return wait
 }

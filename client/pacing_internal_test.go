@@ -17,6 +17,9 @@ func TestProbesThinOutWhileTroubleLasts(t *testing.T) {
 		now = now.Add(time.Millisecond)
 		wait := pacer.wait(now)
 		require.LessOrEqual(t, wait, min(now.Sub(start)/probeGapShare, longestProbeGap))
+		if now.Sub(start) < electionSpell {
+			require.LessOrEqual(t, wait, electionGap)
+		}
 		if now = now.Add(wait); now.Sub(start) > 4*time.Second {
 			inLastSecond++
 		}
