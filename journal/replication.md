@@ -15,7 +15,8 @@ and Go's scheduler 25%.
 The library's election jitter comes from `crypto/rand`, so followers are never ticked: the core
 keeps its own timer and calls `Campaign`. That also lets followers campaign in turn, 30 ms apart,
 and at once when the leader's connection closes. Timeouts count ticks, so a replica that was frozen
-does not conclude that the others were silent.
+does not conclude that the others were silent. The figures below are with a fixed timeout of 400 ms;
+[elections.md](elections.md) has what replaced it.
 
 | Fault | Longest gap between acknowledgements (real processes, 50,000 regions, two runs) |
 |---|---|
@@ -67,7 +68,7 @@ backup founds a cluster the same way. `init` refuses if any address already belo
 ## The seeded simulation
 
 `internal/consensus/simulation` runs the core with the real state, tree and index for eight
-simulated seconds of faults on one to five voters: delay, loss, repeats, one-way cuts, pauses,
+simulated seconds of faults on one to five voters: delay, full links, loss, repeats, one-way cuts, pauses,
 clock jumps, kills, power loss in mid-write, failing, hung and slow disks, flipped bits, old and
 empty disks, handovers and changes of membership. It then heals a bare majority of recovered
 replicas, or all, and requires progress. The feeds' frontier has a simulation of its own: see
