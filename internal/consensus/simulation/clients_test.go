@@ -205,11 +205,12 @@ func (a *application) checkMap(versions [keys]uint64) {
 	w, m := a.process.world, a.machine.Map
 	var total uint64
 	m.Read(func(reader *regionmap.Reader) {
-		var span region.Span
 		for key, version := range versions {
-			if reader.Locate([]byte{byte(key)}, &span); !span.IsGap() && span.Epoch.Version < version {
-				w.fail("%s has version %d of key %d after %d was acknowledged", a.process.address, span.Epoch.Version, key, version)
-			}
+			reader.Lookup([]region.Query{{Key: []byte{byte(key)}}}, func(span *region.Span) {
+				if !span.IsGap() && span.Epoch.Version < version {
+					w.fail("%s has version %d of key %d after %d was acknowledged", a.process.address, span.Epoch.Version, key, version)
+				}
+			})
 		}
 		reader.Scan(region.Range{}, func(span *region.Span) bool {
 			total += span.Bytes
