@@ -56,8 +56,8 @@ type stream struct {
 	// extra picks a transaction's further keys.
 	extra  *keyspace.Picker
 	census *census
-	// redrawing counts the tasks that wait to be drawn again.
-	redrawing uint64
+	// unplaced counts the tasks that wait to be drawn again, or are in a round of transactions.
+	unplaced uint64
 }
 
 func (h *Host) openLoad() {
@@ -96,7 +96,7 @@ func (h *Host) LastWork() []Work {
 	defer h.mu.Unlock()
 	work := slices.Clone(h.load.counts)
 	for _, s := range h.load.streams {
-		work[s.index].Offered -= s.redrawing
+		work[s.index].Offered -= s.unplaced
 	}
 	waiting := slices.Clone(h.load.ids.waiting)
 	for _, d := range h.handovers.leaving {
@@ -107,9 +107,13 @@ func (h *Host) LastWork() []Work {
 	for _, t := range waiting {
 		work[t.index].Offered--
 	}
+	inRound := map[*write]bool{}
+	for _, w := range h.writes.spanning.tickets {
+		inRound[w] = true
+	}
 	for q := range h.queuesIn(region.Range{}) {
 		for _, w := range q.writes {
-			if w.credit > 0 && int(w.credit) <= len(work) {
+			if w.credit > 0 && int(w.credit) <= len(work) && !inRound[w] {
 				work[w.credit-1].Offered--
 			}
 		}

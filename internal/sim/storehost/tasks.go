@@ -55,9 +55,9 @@ func (h *Host) attempt(t *task) {
 func (h *Host) redraw(t *task) {
 	switch t.key, t.tries = nil, t.tries+1; {
 	case t.tries <= maxTries:
-		t.redrawing++
+		t.unplaced++
 		h.after(time.Duration(t.tries-1)*retryStep, func() {
-			t.redrawing--
+			t.unplaced--
 			h.attempt(t)
 		})
 	case t.blocked:

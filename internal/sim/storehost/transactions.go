@@ -87,6 +87,7 @@ func (h *Host) drawChange(t *task, key []byte) region.Change {
 // gather draws a transaction's further keys and adds it to the next round.
 func (h *Host) gather(t *task, first *write, count int) {
 	first.txn = h.newNumber()
+	t.unplaced++
 	txn := &transaction{task: t, writes: []*quarryv1.SimOpenWrite{writeToProto(first)}}
 	seen, size := map[string]bool{string(first.Key): true}, first.bytes()
 	keys := t.further
@@ -143,7 +144,7 @@ func (h *Host) runRound(r *round) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, txn := range r.transactions {
-		if txn.failed {
+		if txn.task.unplaced--; txn.failed {
 			h.redraw(txn.task)
 		}
 	}
@@ -205,10 +206,16 @@ func (h *Host) stampShare(s *share) {
 	_, _ = call(h, s.store, slowCall, quarryv1.SimHostServiceClient.StampWrites, request)
 }
 
-func (s hostService) OpenWrites(_ context.Context, request *quarryv1.OpenWritesRequest) (*quarryv1.OpenWritesResponse, error) {
+func (s hostService) OpenWrites(ctx context.Context, request *quarryv1.OpenWritesRequest) (*quarryv1.OpenWritesResponse, error) {
 	h := s.host
 	tickets := make([]uint64, len(request.GetWrites()))
+	lapse := func() { h.redeem(tickets, make([]uint64, len(tickets))) }
 	for i, message := range request.GetWrites() {
+		// A sender that has given up is already trying again, and work for its last try would only make that late too.
+		if err := ctx.Err(); err != nil {
+			lapse()
+			return nil, refusal.From(err)
+		}
 		w := writeFromProto(message)
 		w.Timestamp = 0
 		h.locked(func() {
@@ -218,7 +225,7 @@ func (s hostService) OpenWrites(_ context.Context, request *quarryv1.OpenWritesR
 			}
 		})
 	}
-	time.AfterFunc(ticketLife, func() { h.redeem(tickets, make([]uint64, len(tickets))) })
+	time.AfterFunc(ticketLife, lapse)
 	return &quarryv1.OpenWritesResponse{Tickets: tickets}, nil
 }
 
@@ -233,6 +240,9 @@ func (s hostService) StampWrites(_ context.Context, request *quarryv1.StampWrite
 // redeem stamps or aborts the writes that still hold these tickets.
 func (h *Host) redeem(tickets, timestamps []uint64) {
 	for i, ticket := range tickets {
+		if ticket == 0 {
+			continue
+		}
 		h.locked(func() {
 			w := h.writes.spanning.tickets[ticket]
 			if w == nil || h.ctx.Err() != nil {
