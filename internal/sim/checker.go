@@ -260,14 +260,8 @@ func (c *checker) judgeSample(s *ledger.Sample, share *ledger.Share) {
 	}
 }
 
-// endQuiets says that reports may be sent again.
-func (c *checker) endQuiets() {
-	c.locked(func() {
-		for _, q := range c.quiets {
-			q.until = min(q.until, c.clock.Now())
-		}
-	})
-}
+// endQuiet says that reports may be sent again. Another quiesce may overlap this one, and go on.
+func (c *checker) endQuiet(q *quiet) { c.locked(func() { q.until = c.clock.Now() }) }
 
 // exactAfter returns how long size answers stayed wrong.
 func (q *quiet) exactAfter() time.Duration {

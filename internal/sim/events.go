@@ -204,14 +204,14 @@ func (d *director) quiesce(ctx context.Context, active worker.Active, at time.Du
 	if err := d.setActive(active, true); err != nil {
 		return happening{}, err
 	}
-	checked := make(chan struct{})
+	checked, q := make(chan struct{}), new(quiet)
 	go func() {
 		defer close(checked)
 		if _, err := d.drainStores(ctx); err != nil {
 			d.skip(err, string(measure.AckedLost), report.SizeExactWithin)
 			return
 		}
-		d.checkQuiesce(ctx)
+		d.checkQuiesce(ctx, q)
 	}()
 	return happening{hit: "every store", blocksChecks: func() bool { <-checked; return false }, undo: func() error {
 		due := d.clock.Now()
@@ -219,7 +219,7 @@ func (d *director) quiesce(ctx context.Context, active worker.Active, at time.Du
 		if longer := d.clock.Now() - due; longer > roundPeriod {
 			d.notef("events[%d] lasted %.1f s longer, to finish its checks", active.Index, longer.Seconds())
 		}
-		d.checker.endQuiets()
+		d.checker.endQuiet(q)
 		d.record(func(result *report.Run) { result.Quiesces[index].To = d.clock.Now() })
 		return d.setActive(active, false)
 	}}, nil

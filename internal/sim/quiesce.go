@@ -47,11 +47,12 @@ func (r *run) drainStores(ctx context.Context) (lastCommit region.Timestamp, err
 }
 
 // checkQuiesce holds the map and the size index against the ledgers, once the stores are drained.
-func (r *run) checkQuiesce(ctx context.Context) {
+// Size answers are judged for q until it is ended.
+func (r *run) checkQuiesce(ctx context.Context, q *quiet) {
 	var err error
 	for range censusTries + 2*len(r.Workload.Events) {
 		var disturbed bool
-		if disturbed, err = r.tryQuiesce(ctx); !disturbed {
+		if disturbed, err = r.tryQuiesce(ctx, q); !disturbed {
 			break
 		}
 		if _, err = r.drainStores(ctx); err != nil {
@@ -65,11 +66,10 @@ func (r *run) checkQuiesce(ctx context.Context) {
 }
 
 // tryQuiesce records nothing if another event made a store report meanwhile, or froze a host.
-func (r *run) tryQuiesce(ctx context.Context) (disturbed bool, err error) {
+func (r *run) tryQuiesce(ctx context.Context, q *quiet) (disturbed bool, err error) {
 	c := r.checker
 	c.rounds(1)
-	q := &quiet{until: measure.Never}
-	c.locked(func() { q.Mark, c.quiets = c.newestMark(), append(c.quiets, q) })
+	c.locked(func() { *q, c.quiets = quiet{Mark: c.newestMark(), until: measure.Never}, append(c.quiets, q) })
 	var probing sync.WaitGroup
 	probing.Go(func() { r.probeSizes(ctx, q) })
 	c.rounds(1)

@@ -294,7 +294,7 @@ func (r *run) finish() error {
 	if err != nil {
 		r.skip(err, string(measure.AckedLost), report.SizeExactWithin)
 	} else {
-		r.checkQuiesce(r.ctx)
+		r.checkQuiesce(r.ctx, new(quiet))
 	}
 	err = errors.Join(checks.Wait(), r.crew.tolerate(r.crew.hosts, func(p *process) error { return p.call(r.ctx, "GiveUp", none, nil) }))
 	if !r.crew.whole() {
