@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"errors"
 	"os/exec"
 	"runtime"
 	"syscall"
@@ -24,6 +25,13 @@ func startChild(cmd *exec.Cmd, cpus []int) error {
 	// In a group of its own the child misses the terminal's Ctrl-C, and is stopped in order instead.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd.Start()
+}
+
+// awaitStop returns once every thread of a child has stopped, or the child has ended. It reaps nothing.
+func awaitStop(pid int) {
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		err = unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	}
 }
 
 // usableCPUs lists the CPUs that children can be bound to.

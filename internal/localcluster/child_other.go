@@ -8,4 +8,6 @@ import "os/exec"
 // child stays in the parent's process group, where the terminal's signals reach it.
 func startChild(cmd *exec.Cmd, _ []int) error { return cmd.Start() }
 
+func awaitStop(int) {}
+
 func usableCPUs() []int { return nil }

@@ -65,6 +65,25 @@ func TestUsageAddsUpOverRestarts(t *testing.T) {
 	}
 }
 
+func TestPauseReturnsOnceEveryThreadHasStopped(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it reads /proc")
+	}
+	p := start(t, localcluster.Config{Dir: t.TempDir(), Replicas: 1}).Replicas[0]
+	for range 100 {
+		threads, err := procfs.AllThreads(p.PID())
+		require.NoError(t, err)
+		p.Pause()
+		for _, thread := range threads {
+			stat, err := thread.Stat()
+			require.NoError(t, err)
+			require.Equal(t, "T", stat.State)
+		}
+		p.Pause()
+		p.Resume()
+	}
+}
+
 func TestReplicasHaveAtMostEightCores(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it reads /proc")

@@ -135,17 +135,21 @@ func (p *Process) end(signal os.Signal) <-chan struct{} {
 	return p.life.ended
 }
 
-// Pause freezes the process, leaving its connections open.
-func (p *Process) Pause() { p.signal(syscall.SIGSTOP) }
+// Pause freezes the process, leaving its connections open. On Linux it returns once that has happened.
+func (p *Process) Pause() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life != nil && p.life.os.Signal(syscall.SIGSTOP) == nil {
+		awaitStop(p.life.os.Pid)
+	}
+}
 
 // Resume thaws the process.
-func (p *Process) Resume() { p.signal(syscall.SIGCONT) }
-
-func (p *Process) signal(signal os.Signal) {
+func (p *Process) Resume() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life != nil {
-		_ = p.life.os.Signal(signal) // It fails only if the process has just ended.
+		_ = p.life.os.Signal(syscall.SIGCONT) // It fails only if the process has just ended.
 	}
 }
 
