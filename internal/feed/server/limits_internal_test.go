@@ -76,7 +76,7 @@ type listener struct {
 	mu                 sync.Mutex
 	messages, resolves []time.Time
 	resolved           region.Timestamp
-	retransmitted      atomic.Uint32
+	lost               atomic.Uint32
 }
 
 func (b *bench) subscribe(request *quarryv1.SubscribeRequest) *listener {
@@ -90,7 +90,7 @@ func (b *bench) subscribe(request *quarryv1.SubscribeRequest) *listener {
 		return nil
 	})
 	require.NoError(b.t, err)
-	sub.pace.path = func() pathState { return pathState{retransmitted: l.retransmitted.Load()} }
+	sub.pace.path = func() pathState { return pathState{lost: l.lost.Load()} }
 	b.serving.Go(func() {
 		defer b.dismiss(sub)
 		_ = sub.serve(b.ctx)
@@ -116,7 +116,7 @@ func (b *bench) tickFor(d time.Duration, lossy ...*listener) {
 	for range d.Milliseconds() {
 		b.spans.whole.resolved.Add(1)
 		for _, l := range lossy {
-			l.retransmitted.Add(1)
+			l.lost.Add(1)
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -160,17 +160,20 @@ func TestLostPacketsSlowOnlyTheirOwnSubscriberAndNotForLong(t *testing.T) {
 
 func TestOnlyTheLossesOfAFullNetworkSlowASubscriber(t *testing.T) {
 	for name, test := range map[string]struct {
-		lossEvery uint32
-		queued    time.Duration
-		slowed    bool
+		lossEvery, packets uint32
+		queued             time.Duration
+		slowed             bool
 	}{
 		"rare losses":           {lossEvery: 20},
 		"a queue and no loss":   {lossEvery: 1000, queued: 40 * time.Millisecond},
 		"rare losses, queueing": {lossEvery: 20, queued: 5 * time.Millisecond, slowed: true},
 		"frequent losses":       {lossEvery: 5, slowed: true},
+		"full packets":          {lossEvery: 5, packets: 8, queued: 5 * time.Millisecond},
 	} {
 		var flushes uint32
-		p := pacer{path: func() pathState { return pathState{flushes / test.lossEvery, test.queued} }}
+		p := pacer{path: func() pathState {
+			return pathState{flushes * max(test.packets, 1), flushes / test.lossEvery, test.queued}
+		}}
 		for ; flushes <= 100; flushes++ {
 			p.adjust(1000)
 		}
@@ -184,7 +187,7 @@ func TestAQuietSubscriberHearsTwiceASecond(t *testing.T) {
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase})
 		for second := range 30 {
 			time.Sleep(time.Second)
-			l.retransmitted.Store(2 * uint32(max(second-10, 0)))
+			l.lost.Store(2 * uint32(max(second-10, 0)))
 		}
 		gaps, resolves := l.take()
 		require.Empty(t, resolves)

@@ -20,11 +20,14 @@ const (
 	// loss. Other losses are chance, and the sooner the next packet follows, the sooner they are noticed.
 	longQueue    = 2 * time.Millisecond
 	closeFlushes = 8
+	// A subscriber that is sent more packets than this at once fills them, and would save none by waiting.
+	fewPackets = 2
 )
 
 // pathState is what TCP knows of the way to a subscriber.
 type pathState struct {
-	retransmitted uint32
+	// sent and lost count packets of data, and wrap. lost falls when one turns out to have arrived.
+	sent, lost uint32
 	// queued is how much longer round trips are than the shortest was.
 	queued time.Duration
 }
@@ -37,7 +40,7 @@ type pacer struct {
 	// path is nil if the transport cannot tell.
 	path func() pathState
 
-	retransmitted uint32
+	before pathState
 	// wary counts down the flushes after a loss.
 	wary int
 	// usual is the period of all subscribers, and slowed is this one's while it is longer.
@@ -53,15 +56,15 @@ func (p *pacer) adjust(subscribers int64) {
 		return
 	}
 	path := p.path()
-	lost := path.retransmitted - p.retransmitted
-	if lost == 0 {
+	sent, lost := path.sent-p.before.sent, int32(path.lost-p.before.lost)
+	if p.before = path; lost <= 0 || sent > fewPackets {
 		p.slowed, p.wary = p.slowed-p.slowed/easeShare, max(p.wary-1, 0)
 		return
 	}
 	if path.queued > longQueue || p.wary > 0 || lost > 1 {
 		p.slowed = min(2*p.period(), crowdedFlush)
 	}
-	p.retransmitted, p.wary = path.retransmitted, closeFlushes
+	p.wary = closeFlushes
 }
 
 // wait returns the time until the next flush.

@@ -12,7 +12,10 @@ func pathOf(socket syscall.RawConn) func() pathState {
 	var path pathState
 	read := func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			path = pathState{info.Total_retrans, (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond}
+			path = pathState{
+				sent: info.Data_segs_out - info.Total_retrans, lost: info.Total_retrans - info.Dsack_dups,
+				queued: (time.Duration(info.Rtt) - time.Duration(info.Min_rtt)) * time.Microsecond,
+			}
 		}
 	}
 	return func() pathState {
