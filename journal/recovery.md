@@ -125,6 +125,7 @@ Seeds 0 to 9,999 pass with the new rule.
 | A scenario | A lone replica whose log was damaged back to its founding state took itself for a new cluster, and served | Detected damage rules that exception out |
 | 6 seeds of 10,000 | Of two voters one was removed. The other restarted, heard of the removal, ignored the removed one's vote, and still needed it | A change that is in the log and known to be committed takes effect without a leader; an entry follows each change, so that its commit is on disk before the operator is answered |
 | 1 seed of 10,000 | The floor was the log of a learner about to be promoted, which cannot campaign | The floor comes from voters |
+| 1 seed of 7,200, once full links were among the faults | A recovering replica greeted a learner whose addition was in a log but never committed. That ID then went to another address, and two processes held one vote. The seed showed only a stall, but two leaders were possible | Only the voters of an uncommitted membership are greeted. The simulation now fails as soon as an ID has two addresses |
 
 One stall was foreseen: a floor that was never committed can vanish with its only holder. An admitted
 replica that sees no leader for two seconds therefore asks again.

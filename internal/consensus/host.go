@@ -27,14 +27,11 @@ func (h *host) SendSnapshot(m *pb.Message, file string) {
 	})
 }
 
-func (h *host) Meet(m core.Membership) {
-	n := (*Node)(h)
-	for _, member := range m.Members {
-		if n.links[member.ID] == nil {
-			l := &link{id: member.ID, address: member.Address, wake: newSignal(), redial: newSignal()}
-			n.links[member.ID] = l
-			n.tasks.Go(func() { n.runLink(l) })
-		}
+func (h *host) Meet(m core.Member) {
+	if n := (*Node)(h); n.links[m.ID] == nil {
+		l := &link{id: m.ID, address: m.Address, wake: newSignal(), redial: newSignal()}
+		n.links[m.ID] = l
+		n.tasks.Go(func() { n.runLink(l) })
 	}
 }
 

@@ -82,8 +82,9 @@ type Host interface {
 	// SendSnapshot has the recipient call ReceiveSnapshot with the named file,
 	// then reports to SnapshotSent.
 	SendSnapshot(m *pb.Message, file string)
-	// Meet gives the addresses of replicas that messages may be sent to.
-	Meet(m Membership)
+	// Meet gives the address of a replica that messages may be sent to, and that
+	// may be greeted. An ID's address never changes.
+	Meet(m Member)
 	// Run queues work, and may be called from other work. If it succeeds, done
 	// (if not nil) is called within Core.Do; an error goes to Core.Stop.
 	Run(lane Lane, work func() error, done func())

@@ -42,7 +42,9 @@ const changeTicks = 500
 func (c *Core) Learn(m Membership) {
 	if m.Version > c.members.newest.Version {
 		c.members.newest = m
-		c.Host.Meet(m)
+		for _, member := range m.Members {
+			c.Host.Meet(member)
+		}
 	}
 }
 

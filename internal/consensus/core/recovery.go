@@ -90,9 +90,13 @@ func (c *Core) askAll() {
 	ask.AcceptRisk = r.riskHere && c.now < r.riskUntil
 	asked := map[uint64]bool{}
 	for _, m := range a.memberships(c.members.newest) {
-		c.Host.Meet(m)
-		for _, id := range m.voters(everyone) {
-			asked[id] = true
+		// A learner's addition may never commit, and its ID then goes to another address.
+		// A voter's has committed, since it was a learner first.
+		for _, member := range m.Members {
+			if !member.Learner {
+				c.Host.Meet(member)
+				asked[member.ID] = true
+			}
 		}
 	}
 	delete(asked, c.identity.ID)

@@ -23,9 +23,10 @@ const keys = 16
 
 // oracle is what clients have been told, and what every replica must agree on.
 type oracle struct {
-	entries map[uint64]uint64 // index to hash of data
-	states  map[uint64]uint64 // index to hash of the state, where one was taken
-	leaders map[uint64]uint64 // term to replica
+	entries   map[uint64]uint64 // index to hash of data
+	states    map[uint64]uint64 // index to hash of the state, where one was taken
+	leaders   map[uint64]uint64 // term to replica
+	addresses map[uint64]uint64 // replica to hash of its address
 	// index, versions and issued are the highest acknowledged or read so far.
 	index    uint64
 	versions [keys]uint64
@@ -39,7 +40,10 @@ type oracle struct {
 }
 
 func newOracle() oracle {
-	return oracle{entries: map[uint64]uint64{}, states: map[uint64]uint64{}, leaders: map[uint64]uint64{}, issued: map[state.Kind]uint64{}}
+	return oracle{
+		entries: map[uint64]uint64{}, states: map[uint64]uint64{}, leaders: map[uint64]uint64{}, addresses: map[uint64]uint64{},
+		issued: map[state.Kind]uint64{},
+	}
 }
 
 // agree requires everyone who names a key to give it the same value.

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/consensus/core"
@@ -221,11 +222,10 @@ func (p *process) call(id uint64, arrive func(*process)) bool {
 	})
 }
 
-func (p *process) Meet(m core.Membership) {
-	for _, member := range m.Members {
-		if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == member.ID }) {
-			p.peers = append(p.peers, member)
-		}
+func (p *process) Meet(m core.Member) {
+	p.agree("address of replica", p.oracle.addresses, m.ID, xxhash.Sum64String(m.Address))
+	if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == m.ID }) {
+		p.peers = append(p.peers, m)
 	}
 }
 

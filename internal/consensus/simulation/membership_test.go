@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -47,4 +48,27 @@ func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 			})
 		}
 	}
+}
+
+// An addition that is never committed leaves its ID free for another replica. If the first
+// had been told that ID, two processes would share one vote.
+func TestAnAdditionThatFailsGivesOutNoID(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		old, _ := w.leader()
+		w.run(50 * ms)
+		w.isolate(old)
+		failed, added := w.addReplica(), w.addReplica()
+		old.command(func(c *core.Core) { c.AddMember(failed.address, false, func(uint64, error) {}) })
+		w.run(50 * ms)
+		old.kill()
+		old.start()
+		w.run(time.Second)
+
+		leader, _ := w.leader()
+		leader.command(func(c *core.Core) { c.AddMember(added.address, false, func(uint64, error) {}) })
+		w.awaitServing(added)
+		w.reconnect()
+		w.converge(old, leader, added)
+		require.Equal(t, core.WaitingForInit, failed.status().Phase)
+	})
 }
