@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
@@ -17,6 +18,9 @@ type backupCmd struct {
 }
 
 func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
+	if info, err := os.Stat(cmd.File); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is a folder or a device, and a backup is a file", cmd.File)
+	}
 	file, err := renameio.NewPendingFile(cmd.File, renameio.WithPermissions(0o600))
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", cmd.File, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"quarry.example/quarry/internal/meta/metatest"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -69,6 +70,20 @@ func TestMistakesAreNamed(t *testing.T) {
 	code, output := run(t, "version")
 	require.Zero(t, code)
 	require.Contains(t, output, `ignoring the environment variable "QUARRY_ENDPOINT"`)
+}
+
+func TestSlipsAreRefusedBeforeTheClusterIsAsked(t *testing.T) {
+	endpoints := "--endpoints=" + metatest.Start(t, 1).Endpoints[0]
+	for cause, args := range map[string][]string{
+		`--silent: "-5s" is not a length of time`: {"scan", "--silent=-5s"},
+		`"7d" is not a length of time`:            {"subscription", "retention", "7d"},
+		"a backup is a file":                      {"backup", t.TempDir()},
+		"quarry: address 127.0.0.1: missing port": {"member", "add", "127.0.0.1"},
+	} {
+		code, output := run(t, append(args, endpoints)...)
+		require.NotZero(t, code)
+		require.Contains(t, output, cause)
+	}
 }
 
 func TestPaths(t *testing.T) {

@@ -52,6 +52,20 @@ func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
 	return nil
 }
 
+// decodeDuration refuses a negative one, which would make --silent list everything.
+func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("duration")
+	if err != nil {
+		return err
+	}
+	duration, err := time.ParseDuration(token.String())
+	if err != nil || duration < 0 {
+		return fmt.Errorf("%q is not a length of time, such as 30s or 24h", token.String())
+	}
+	target.SetInt(int64(duration))
+	return nil
+}
+
 // rangeFlags are for commands that take a range of keys.
 type rangeFlags struct {
 	From   Key `placeholder:"KEY" xor:"from" help:"First key of the range. Default: the start of the keyspace."`

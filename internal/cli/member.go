@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -45,6 +46,9 @@ func (cmd *memberAddCmd) Run(ctx context.Context, env *Env) error {
 
 // add takes up where an interrupted run left off, if the address is already a member's.
 func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (uint64, error) {
+	if _, _, err := net.SplitHostPort(cmd.Address); err != nil {
+		return 0, err
+	}
 	starting, started := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica answers there: start "quarry meta" first`))
 	defer started()
 	_, err := survey.Until(starting, c, []string{cmd.Address}, func(found survey.Replicas) bool { return found.Newest() != nil })
