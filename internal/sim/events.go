@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -132,7 +131,7 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 		return d.quiesce(ctx, active, at)
 	case event.Do == workload.Resize:
 	case event.Target == workload.TargetStores:
-		for _, i := range rng.Perm(d.Workload.Cluster.Stores)[:d.storesHit(event)] {
+		for _, i := range rng.Perm(d.Workload.Cluster.Stores)[:d.Workload.StoresStopped(event)] {
 			active.Stores = append(active.Stores, uint64(i+1))
 		}
 		h.hit = fmt.Sprintf("%d stores", len(active.Stores))
@@ -152,20 +151,14 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 	return h, d.setActive(active, true)
 }
 
-func (d *director) storesHit(event *workload.Event) int {
-	return int(math.Ceil(event.Fraction*float64(d.Workload.Cluster.Stores) - 1e-9))
-}
-
 // mayStrand reports whether an event that stops stores may leave regions without a leader for as
 // long as it lasts: it has no takeover, or other events may leave no live store to make one.
 func (d *director) mayStrand(event *workload.Event) bool {
 	stopped := 0
 	for i := range d.Workload.Events {
-		if other := &d.Workload.Events[i]; other.Target == workload.TargetStores && (other.Do == workload.Kill || other.Do == workload.Pause) {
-			stopped += d.storesHit(other)
-		}
+		stopped += d.Workload.StoresStopped(&d.Workload.Events[i])
 	}
-	return event.TakeoverMillis == nil || stopped >= d.Workload.Cluster.Stores || d.targets(workload.TargetStoreHost)
+	return event.TakeoverMillis == nil || stopped >= d.Workload.Cluster.Stores
 }
 
 // hasStranded reports whether some regions may have no leader just now. Their last reports may be

@@ -79,9 +79,16 @@ func (r *Run) unanswered(metric measure.Metric) float64 {
 }
 
 func (r *Run) asksForHeartbeats() bool {
-	return r.Workload.Duration >= r.Workload.Heartbeats.Interval && !slices.ContainsFunc(r.Quiesces, func(q measure.Period) bool {
-		return q.From < r.Schedule.Load.From+r.Workload.Heartbeats.Interval.Duration()
-	})
+	return r.Workload.Duration >= r.Workload.Heartbeats.Interval && !r.halted(0, r.Workload.Heartbeats.Interval.Duration()-1)
+}
+
+// halted reports whether, at some moment between two times of the load, no store had anything due.
+func (r *Run) halted(from, to time.Duration) bool {
+	w, start := r.Workload, r.Schedule.Load.From
+	return slices.ContainsFunc(r.Quiesces, func(q measure.Period) bool { return q.Meets(start+from, start+to) }) ||
+		slices.ContainsFunc(w.Events, func(e workload.Event) bool {
+			return w.StoresStopped(&e) == w.Cluster.Stores && e.At.Duration() <= to && (e.For == nil || from < (e.At+*e.For).Duration())
+		})
 }
 
 // asksIn reports whether a load entry surely has work between two times of the load.
@@ -157,9 +164,7 @@ func (r *Run) writesMeet(keys *keyspace.Map, l *workload.Load, ranges []region.R
 			return false
 		}
 		key = picker.AppendKey(key[:0], picker.Next(rng, due))
-		at := r.Schedule.Load.From + due
-		quiesced := slices.ContainsFunc(r.Quiesces, func(q measure.Period) bool { return q.Covers(at, at) })
-		if due >= in.From && !quiesced && slices.ContainsFunc(ranges, func(keys region.Range) bool { return keys.Contains(key) }) {
+		if due >= in.From && !r.halted(due, due) && slices.ContainsFunc(ranges, func(keys region.Range) bool { return keys.Contains(key) }) {
 			met++
 		}
 	}

@@ -98,6 +98,12 @@ func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
 			r.Workload.Load[3].Pick, r.Workload.Subscribers[0].Span = workload.PickTail, workload.Span{0, 0.5}
 		}},
 		{"a quiesce from the start", "", func(r *report.Run) { r.Quiesces = []measure.Period{{To: measure.Never}} }},
+		{"every store stopped from the start", "", func(r *report.Run) {
+			r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Fraction: 1}
+		}},
+		{"most stores stopped from the start", feedChecks, func(r *report.Run) {
+			r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Fraction: 0.9}
+		}},
 		{"reads that begin with a window whose steps are rounded", feedChecks, func(r *report.Run) {
 			r.Workload.Limits.Window, r.Workload.Load[2].From = 2.5, 2.5
 			r.Schedule = measure.NewSchedule(r.Workload, 0)

@@ -255,6 +255,18 @@ func (w *Workload) Has(kind string) bool {
 	return false
 }
 
+// StoresStopped returns how many stores an event stops. For a store host that is the most it can be.
+func (w *Workload) StoresStopped(e *Event) int {
+	switch stores := w.Cluster.Stores; {
+	case e.Do != Kill && e.Do != Pause:
+	case e.Target == TargetStores:
+		return int(math.Ceil(e.Fraction*float64(stores) - 1e-9))
+	case e.Target == TargetStoreHost:
+		return (stores-1)/w.Cluster.StoreHosts + 1
+	}
+	return 0
+}
+
 // Default returns the workload of an empty file.
 func Default() *Workload {
 	return &Workload{
