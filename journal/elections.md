@@ -38,7 +38,9 @@ Each replica keeps its own timeout (`core/timeout.go`). It is three times the lo
 - **240 ms** is the least that outlasts a stall of 200 ms, with a heartbeat every 20 ms (it was 50) and
   ticks of 10. That is also about one of Linux's retransmission timeouts.
 
-Nothing that decides an answer reads the timeout: there are no leases.
+Nothing that decides an answer reads the timeout: there are no leases. With full links added to the storms'
+faults, seeds 0 to 22,399 pass. Before that one seed found an older bug, in
+[recovery](recovery.md#what-the-simulation-found).
 
 ## A full network
 
@@ -80,8 +82,8 @@ acknowledgement, in ms.
 | And clients that do not space their probes at first | 244, 283, 248 | 235, 275, 239 | 25 |
 | As shipped | 244, 254, 244 | 247, 245, 244 | 23 |
 
-I had guessed that the timeout was all of it. The clients' thinning of probes added about 55 ms, and 100 before; their gap is
-now at most 10 ms for the first 200 ms of trouble. The two slow figures of the third row were elections
+I had guessed that the timeout was all of it. The clients' thinning of probes added about 55 ms, and 100 before;
+their gap is now at most 10 ms for the first 200 ms of trouble. The two slow figures of the third row were elections
 won by the second follower in turn. A follower no longer waits its turn behind a candidate that needs its vote and
 has too little log to get it. That run also missed its heartbeat limit (71 ms), in seconds with syncs of up to 92 ms.
 

@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -40,8 +39,6 @@ type Status struct {
 	Reason                string
 	Term, Commit, Applied uint64
 	Members               []MemberStatus
-	// ElectionTimeout is how long this replica would now let a leader be silent.
-	ElectionTimeout time.Duration
 	// Elections counts the leaderships that this process has seen begin.
 	Elections               uint64
 	LogBytes, SnapshotBytes int64
@@ -95,8 +92,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		View: c.View(), Reason: c.reason(), Life: c.life, Seeded: c.seeded && c.raft == nil,
 		Term: c.state.Term, Commit: c.state.Commit, Applied: c.applied.Index, Elections: c.election.count,
-		ElectionTimeout: time.Duration(c.electionTicks()) * TickInterval,
-		SnapshotBytes:   c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
+		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
 	}
 	if c.raft == nil {
 		return s
