@@ -1,6 +1,7 @@
 package storehost
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -88,7 +89,8 @@ func (h *Host) checkArrival(r *region.Region, open []*quarryv1.SimOpenWrite) err
 }
 
 // arrive takes a region. If its store has stopped, or its neighbour has gone, since the offer, any
-// live store takes it as it is: the sender cannot have it back.
+// live store takes it as it is: the sender cannot have it back. If none is live, it shares the fate
+// of the stopped store's other regions.
 func (h *Host) arrive(r *region.Region, request *quarryv1.AdoptRequest) (merged bool, err error) {
 	if h.table.Overlaps(r.Range) {
 		return false, refusal.NotReady.Because("these keys have come back before the host heard that they had left")
@@ -97,9 +99,7 @@ func (h *Host) arrive(r *region.Region, request *quarryv1.AdoptRequest) (merged 
 	if merged = request.GetHandover().GetMerge() && right != nil; merged {
 		to = h.leaderOf(right)
 	} else if to == nil || to.stop != nil {
-		if to = h.liveStore(); to == nil {
-			return false, refusal.NotReady.Because("every store of the host is stopped")
-		}
+		to = cmp.Or(h.liveStore(), to, h.ordered[0])
 	}
 	arriving := rowOf(r)
 	elect(&arriving, to.id)
@@ -111,6 +111,9 @@ func (h *Host) arrive(r *region.Region, request *quarryv1.AdoptRequest) (merged 
 		h.join(row, right)
 	} else {
 		h.announce(row)
+	}
+	if to.stop != nil {
+		h.strand(row, to.stop.takeover, time.Now())
 	}
 	return merged, nil
 }

@@ -1,6 +1,7 @@
 package storehost
 
 import (
+	"cmp"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -17,6 +18,8 @@ type stop struct {
 	// depth counts the overlapping faults that keep the store stopped.
 	depth  int
 	killed bool
+	// takeover is that of the last such fault to have one.
+	takeover *workload.Dist
 	// lost holds the store's own last word on each region that was taken from it.
 	lost []region.Report
 }
@@ -28,6 +31,8 @@ func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) {
 	for _, id := range ids {
 		if s := h.stores[id]; s != nil {
 			h.locked(func() { h.stopStore(s, pause, takeover) })
+		} else {
+			h.locked(func() { h.stoppedElsewhere[id]++ })
 		}
 	}
 }
@@ -38,6 +43,7 @@ func (h *Host) stopStore(s *store, pause bool, takeover *workload.Dist) {
 	}
 	stopped, now := s.stop, time.Now()
 	stopped.depth++
+	stopped.takeover = cmp.Or(takeover, stopped.takeover)
 	if !pause && !stopped.killed {
 		stopped.killed = true
 		s.reporter.killed.Store(true)
@@ -47,12 +53,15 @@ func (h *Host) stopStore(s *store, pause bool, takeover *workload.Dist) {
 			s.feed.Close()
 		}
 	}
-	h.eachRegion(s, func(row *table.Row) {
-		h.markLeaderless(row, now)
-		if takeover != nil {
-			h.scheduleTakeover(takeover.Millis(h.rng), row, stopped, 0)
-		}
-	})
+	h.eachRegion(s, func(row *table.Row) { h.strand(row, takeover, now) })
+}
+
+// strand notes that a region's leader is stopped, and schedules its takeover if there is to be one.
+func (h *Host) strand(row *table.Row, takeover *workload.Dist, now time.Time) {
+	h.markLeaderless(row, now)
+	if takeover != nil {
+		h.scheduleTakeover(takeover.Millis(h.rng), row, h.leaderOf(row).stop, 0)
+	}
 }
 
 func (h *Host) scheduleTakeover(delay time.Duration, row *table.Row, stopped *stop, tries int) {
@@ -88,6 +97,8 @@ func (h *Host) ReturnStores(ids []uint64) {
 	for _, id := range ids {
 		if s := h.stores[id]; s != nil {
 			h.locked(func() { h.returnStore(s) })
+		} else {
+			h.locked(func() { h.stoppedElsewhere[id]-- })
 		}
 	}
 }

@@ -66,10 +66,11 @@ func (h *Host) release(row *table.Row) storefeed.Handover {
 }
 
 func (h *Host) adopt(s *store, handover storefeed.Handover) {
-	if s.feed != nil {
+	// A killed store's feed is made anew when it returns.
+	if s.feed != nil && (s.stop == nil || !s.stop.killed) {
 		h.must(s.feed.Adopt(handover))
-		h.rehome(s, handover.Range)
 	}
+	h.rehome(s, handover.Range)
 }
 
 // tick lets every live store promise a timestamp. The table is the proof of what each one owns.

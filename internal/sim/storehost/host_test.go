@@ -163,6 +163,25 @@ func TestStoppedStoresAreTakenOverAndReturnOutdated(t *testing.T) {
 	}
 }
 
+func TestRegionsOnTheirWayToAHostWhoseStoresStopAreTakenOver(t *testing.T) {
+	for _, pause := range []bool{false, true} {
+		c := startCluster(t, `"cluster": {"stores": 3, "regions": 300}, "heartbeats": {"interval_s": 0.3},
+			"load": [{"kind": "move", "per_s": 1500}, {"kind": "write", "per_s": 1000, "hold_ms": 100}]`)
+		requireSameWrites := c.follow()
+		c.start()
+		c.workFor(200)
+		for _, h := range c.hosts {
+			h.StopStores([]uint64{1, 2}, pause, new(workload.Fixed(0)))
+		}
+		c.quiesce()
+		for _, r := range c.regions() {
+			require.EqualValues(t, 3, r.Leader)
+		}
+		c.requireSameMap()
+		requireSameWrites()
+	}
+}
+
 func TestAKilledStoreReturnsWithHigherTerms(t *testing.T) {
 	c := startCluster(t, smallCluster)
 	c.start()

@@ -139,9 +139,16 @@ func (h *Host) moveAnywhere(t *task, row *table.Row) {
 }
 
 // otherStore returns any store of the cluster but the region's leader, unless that is the only one.
-func (h *Host) otherStore(row *table.Row) uint64 {
+// It looks for a live one, since there may be few.
+func (h *Host) otherStore(row *table.Row) (id uint64) {
 	stores := uint64(h.cfg.Workload.Cluster.Stores)
-	return (uint64(row.Leader)+h.rng.Uint64N(max(stores-1, 1)))%stores + 1
+	for range maxTries {
+		id = (uint64(row.Leader)+h.rng.Uint64N(max(stores-1, 1)))%stores + 1
+		if s := h.stores[id]; h.stoppedElsewhere[id] == 0 && (s == nil || s.stop == nil) {
+			break
+		}
+	}
+	return id
 }
 
 // move gives a settled region to the store that d names, on this host or another.
