@@ -104,4 +104,39 @@ that had fallen off its upstream's log skipped to the log's base, and ignored ev
 timestamp up to that base, because the upstream sent its own cursor's floor, which no store had
 promised. With a write open below the base, the relay stayed at whatever it had known before. The
 upstream now sends only promised timestamps and the relay takes them all, and a relay that turns to
-the stores starts from its resolved timestamp, not from the base. The test is unchanged.
+the stores starts from its resolved timestamp, not from the base. The test is unchanged, and
+`TestARelayThatSkippedAheadKeepsResolving`, which sets the case up directly, fails without the fix.
+
+## Memory and disk level off
+
+A 30-minute run ended before the 256 MiB log had filled. So: two servers with `--log-memory 16MiB` and
+`--log-disk 32MiB`, 5 MB of changes a second, and six subscribers that read at half that rate.
+
+| Seconds | 5 | 15 | 25 | 35 | 45 | 55 | 65 | 75 |
+|---|---|---|---|---|---|---|---|---|
+| One server's resident memory, MiB | 93 | 137 | 175 | 171 | 180 | 172 | 160 | 176 |
+| The other's | 90 | 122 | 155 | 169 | 150 | 158 | 167 | 164 |
+
+The step at 25 s comes as the slow subscribers fall off the disk and turn to history. The files
+held at most 35 MiB in any sample. `TestMemoryAndDiskLevelOff` holds the heap and the open files to the limits
+over forty laps of the log.
+
+## What resolved lag is made of
+
+By the code, at worst: 100 ms since a store's last tick, 20 ms in the store for a shared write, 10 ms
+until the capture's next round, 10 ms until a relay's next look at the log, and 75 ms until the
+subscriber's turn. That is the 215 ms measured on `fanout`. `firehose` had 250. On a busy store a tick nearly
+always passes some write that has begun and has no timestamp yet. That held its key at the tick before,
+until its stamp went out with the next shared write.
+
+Three changes add no message to the replicas. Ticks and offers go at once. Each round wakes the relays. And
+a new write holds its key just below the last commit timestamp that the store has seen, since its own will
+be later. They were measured together, with old and new side by side on a machine busy with other work:
+
+| Resolved lag p99, ms | Before | After |
+|---|---|---|
+| One server, 1,500 subscribers to everything, 1,000 writes a second | 200, 205 | 186, 189 |
+| A small `firehose`: two servers, 64 stores, 1,500 subscribers, 20,000 writes and 200 moves a second | 242, 248, 244 | 223, 224, 225 |
+
+Runs at load averages over 100 gave 369 to 1,942 ms for either, and say nothing. The 175 ms of tick and
+turn can be shortened only with more messages, to the replicas or to subscribers, and were left.

@@ -25,7 +25,7 @@ var (
 	ErrOwned = errors.New("the store already owns part of the range")
 	// ErrNotOpen means that the write was never begun, is finished, or has left with its range.
 	ErrNotOpen = errors.New("the write is not open on this store")
-	// ErrPromised means that the key was already resolved past the timestamp.
+	// ErrPromised means that the key was already resolved past the timestamp, or could have been.
 	ErrPromised = errors.New("the timestamp is too old: take it after Begin")
 )
 
