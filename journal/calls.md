@@ -29,7 +29,7 @@ On the large cluster. Each was timed once before and twice after.
 | `largest --limit 10000` | 7,277 | 399, 373 | The whole list was searched for each region met. It is a map by ID, pruned when it doubles |
 | `rebalance --drain 1` | 2,280 | 251, 238 | It fetched every region twice. One pass is enough, with the scan's filter by store |
 | `Subscriptions` | 137 | 38, 35 | Each page of 256 sorted all 10,000. They are kept in a B-tree |
-| `scan --limit 0 --json` | 6,402 | 2,654, 2,725 | A system call for each row. As for the table |
+| `scan --limit 0 --json` | 6,402 | 2,654, 2,725 | Rows were encoded on one core. As for the table |
 
 The stream matters most to a router in another language. Its cost was a round of the barrier for each
 request, which between machines is a round trip or two, whatever the client did. It is now level with
@@ -37,8 +37,8 @@ the Go client's pipelined lookups.
 
 **Wrong guess:** that buffering would close the first gap. In runs on a busy machine it took the
 listing from 44 s to 14 s, and the JSON stayed at 6 s. The profile had no single cost left: `fmt`,
-hex, JSON's reflection and garbage shared 7 µs a row, against 0.5 µs to fetch one. The tables of
-1,024 rows were already independent, so formatting them side by side was less code than a formatter
+hex, aligning and garbage shared 7 µs a row, against 0.5 µs to fetch one. The tables of 1,024 rows
+were already independent, so formatting them side by side was less code than a formatter
 of our own.
 
 ## The interfaces side by side
@@ -67,7 +67,7 @@ A command takes 14 to 15 ms to start, as `quarry version` shows.
 
 ## Left as it is
 
-- **Large answers over HTTP** take 6 to 8 times as long as over gRPC. The gateway decodes each
+- **Large answers over HTTP** take 3 to 8 times as long as over gRPC. The gateway decodes each
   answer and encodes it again as JSON, by reflection; this was not profiled. Avoiding it means writing
   each message's JSON by hand, for an interface that serves scripts and the dashboard.
 - **`watch --contents` of every key** takes 2.8 s with one live key, and 0.1 s for a narrow prefix. Key

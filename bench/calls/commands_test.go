@@ -29,12 +29,13 @@ func (o *output) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// quarry runs a command as a process, whose output is piped here. It must start with a match of
-// pattern, and have at least so many lines.
+// quarry runs a command as a process, whose output is piped here. The start of that must match
+// pattern, and the whole have at least so many lines.
 func (f *fixture) quarry(line, pattern string, lines int) error {
 	var stdout, stderr output
 	cmd := exec.CommandContext(f.tb.Context(), os.Args[0], strings.Fields(line)...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), "QUARRY_ENDPOINTS="+strings.Join(f.Endpoints(), ",")), &stdout, &stderr
+	cmd.Env = append(os.Environ(), "QUARRY_ENDPOINTS="+strings.Join(f.Endpoints(), ","), "GORACE=atexit_sleep_ms=0")
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("%w: %s", err, stderr.head)
 	}
