@@ -56,7 +56,7 @@ type departure struct {
 	result func(error)
 	// takeover lets the region leave a stopped store.
 	takeover bool
-	// blocked says that it was given up because the destination is stopped, or cannot be reached.
+	// blocked says that it was given up because one of its stores is stopped, or cannot be reached.
 	blocked bool
 
 	row  *table.Row
@@ -76,7 +76,7 @@ func (h *Host) conclude(d *departure, err error) {
 		d.result(err)
 	case d.cause == nil:
 	case err != nil:
-		d.cause.blocked = d.blocked
+		d.cause.blocked = d.cause.blocked || d.blocked
 		h.redraw(d.cause)
 	default:
 		h.done(d.cause)
@@ -180,7 +180,7 @@ func (h *Host) copyHistory(d *departure, rest func()) error {
 func (h *Host) freeze(d *departure) (err error) {
 	h.locked(func() {
 		if s := h.leaderOf(d.row); s.stop != nil && !d.takeover {
-			err = refusal.Unavailable.Because("store %d has stopped", s.id)
+			d.blocked, err = true, refusal.Unavailable.Because("store %d has stopped", s.id)
 			return
 		}
 		d.row.State = table.Frozen

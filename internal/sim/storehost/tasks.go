@@ -27,7 +27,7 @@ type task struct {
 	// key is nil if any region of the stream's span will do.
 	key   []byte
 	tries int
-	// blocked says that the last try needed a store that is stopped, or whose host is.
+	// blocked says that some try needed a store that is stopped, or whose host is.
 	blocked bool
 	// further holds the keys, after a transaction's first, that its last try could register.
 	further [][]byte
@@ -44,7 +44,8 @@ func (h *Host) attempt(t *task) {
 	if row == nil {
 		t.key, row = nil, t.census.random(h.table, h.rng)
 	}
-	if t.blocked = row != nil && h.leaderOf(row).stop != nil; row == nil || t.blocked {
+	if row == nil || h.leaderOf(row).stop != nil {
+		t.blocked = t.blocked || row != nil
 		h.redraw(t)
 		return
 	}

@@ -105,7 +105,7 @@ func (h *Host) merge(t *task, left *table.Row) {
 		h.join(left, right)
 		h.done(t)
 	default:
-		t.blocked = h.leaderOf(right).stop != nil
+		t.blocked = t.blocked || h.leaderOf(right).stop != nil
 		h.redraw(t)
 	}
 }
