@@ -98,6 +98,12 @@ func timingOf(w *workload.Workload, store uint64) rota.Timing {
 
 func (h *Host) leaderOf(row *table.Row) *store { return h.stores[uint64(row.Leader)] }
 
+// isStopped reports whether a fault has stopped a store of any host.
+func (h *Host) isStopped(id uint64) bool {
+	s := h.stores[id]
+	return s != nil && s.stop != nil || h.stoppedElsewhere[id] > 0
+}
+
 // eachRegion visits the regions that s leads. A visit may give its region another leader.
 func (h *Host) eachRegion(s *store, visit func(*table.Row)) {
 	for _, member := range s.rota.Members() {

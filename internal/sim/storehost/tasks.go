@@ -18,6 +18,9 @@ const (
 	// ones are drawn again, and maxWaiting is how much work waits for it in all.
 	maxQueuedChanges = 4
 	maxWaiting       = 1 << 16
+	// maxQueuedMoves is some seconds of handovers. Further moves are left undone, which voids the
+	// run, instead of being made for minutes after its end.
+	maxQueuedMoves = 128
 )
 
 // task is one split, merge, move or transaction that has been offered.
@@ -90,6 +93,7 @@ func (h *Host) waitFor(d *departure, t *task) {
 	switch {
 	case crowded && t.tries < maxQueuedChanges && t.census.own(h.table) > 1:
 		h.redraw(t)
+	case t.Kind == workload.Move && d.queuedChanges >= maxQueuedMoves:
 	case len(d.waiting) < maxWaiting:
 		if t.key == nil {
 			t.key = h.keyIn(t, d.row)

@@ -144,7 +144,7 @@ func (h *Host) otherStore(row *table.Row) (id uint64) {
 	stores := uint64(h.cfg.Workload.Cluster.Stores)
 	for range maxTries {
 		id = (uint64(row.Leader)+h.rng.Uint64N(max(stores-1, 1)))%stores + 1
-		if s := h.stores[id]; h.stoppedElsewhere[id] == 0 && (s == nil || s.stop == nil) {
+		if !h.isStopped(id) {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -47,6 +48,7 @@ type round struct {
 type transaction struct {
 	task      *task
 	writes    []*quarryv1.SimOpenWrite
+	leaders   []uint64
 	failed    bool
 	timestamp region.Timestamp
 }
@@ -57,6 +59,8 @@ type share struct {
 	writes  []*quarryv1.SimOpenWrite
 	parents []*transaction
 	tickets []uint64
+	// silent says that the host could not be reached.
+	silent bool
 }
 
 func (h *Host) transact(t *task, row *table.Row) {
@@ -127,7 +131,7 @@ func (h *Host) runRound(r *round) {
 	for _, s := range shares {
 		for i, txn := range s.parents {
 			if i >= len(s.tickets) || s.tickets[i] == 0 {
-				txn.failed = true
+				txn.failed, txn.task.blocked = true, txn.task.blocked || s.silent
 			} else if s.writes[i] != txn.writes[0] {
 				txn.task.further = append(txn.task.further, s.writes[i].GetVersion().GetKey())
 			}
@@ -145,6 +149,7 @@ func (h *Host) runRound(r *round) {
 	defer h.mu.Unlock()
 	for _, txn := range r.transactions {
 		if txn.task.unplaced--; txn.failed {
+			txn.task.blocked = txn.task.blocked || slices.ContainsFunc(txn.leaders, h.isStopped)
 			h.redraw(txn.task)
 		}
 	}
@@ -170,6 +175,7 @@ func (h *Host) divide(ctx context.Context, r *round) map[int]*share {
 			continue
 		}
 		for i, w := range txn.writes {
+			txn.leaders = append(txn.leaders, own[i].Leader)
 			host := h.cfg.Keys.HostOf(own[i].Leader)
 			if shares[host] == nil {
 				shares[host] = &share{store: own[i].Leader}
@@ -190,8 +196,8 @@ func eachShare(shares map[int]*share, do func(*share)) {
 
 func (h *Host) openShare(s *share) {
 	// A failure leaves the share without tickets.
-	response, _ := call(h, s.store, quickCall, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
-	s.tickets = response.GetTickets()
+	response, err := call(h, s.store, quickCall, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
+	s.tickets, s.silent = response.GetTickets(), errors.Is(err, refusal.Unavailable)
 }
 
 func (h *Host) stampShare(s *share) {
