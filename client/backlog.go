@@ -10,8 +10,8 @@ import (
 const (
 	// A message ends at either of these, except that it always holds one whole split or merge.
 	frameReports, frameBytes = 512, 256 << 10
-	// keptReports is the largest buffer that is kept for reuse. A process may run many Reporters.
-	keptReports = 256
+	// keptReports is the largest buffer that is kept for reuse.
+	keptReports = 2 * frameReports
 	// maxSuperseded is how many replaced reports of one region wait for the answer to the newest.
 	// Past it, the oldest are answered with the next answer of any region.
 	maxSuperseded = 8

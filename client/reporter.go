@@ -57,11 +57,11 @@ type Reporter struct {
 	failures   int
 	timer      *time.Timer
 	timing     bool
-	spare      []*frame
 	pacer      reportPacer
+	// next has lent its buffer to the backlog, and will carry the next message.
+	next *frame
 
 	delivering sync.Mutex
-	answers    []Answer
 }
 
 // NewReporter returns a Reporter, which must be closed.
@@ -166,6 +166,10 @@ func (r *Reporter) admit(count int) error {
 		return errBacklogFull
 	}
 	r.pending += count
+	if r.next == nil && r.backlog.empty() {
+		r.next = spareFrames.Get().(*frame)
+		r.backlog.queue, r.next.reports = r.next.reports, nil
+	}
 	return nil
 }
 
@@ -194,11 +198,11 @@ func (r *Reporter) nextFrame() *frame {
 		r.timer.Reset(wait)
 		return nil
 	}
-	f := &frame{reporter: r}
-	if last := len(r.spare) - 1; last >= 0 {
-		f, r.spare = r.spare[last], r.spare[:last]
+	f := r.next
+	if r.next = nil; f == nil {
+		f = spareFrames.Get().(*frame)
 	}
-	f.reports = r.backlog.take(f.reports)
+	f.reporter, f.reports = r, r.backlog.take(f.reports)
 	f.sent, r.pacer.lastSent = now, now
 	r.frames++
 	return f
@@ -250,76 +254,28 @@ func (r *Reporter) recover(attempt int, overloaded bool) {
 // deliver answers each of a message's reports as judge says, and requeues the ones wanted in full.
 func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	r.delivering.Lock()
-	answers := r.answers[:0]
+	answers := f.answers
 	r.mu.Lock()
 	for i := range f.reports {
 		q := &f.reports[i]
-		a := Answer{Tag: q.tag, Piece: int(q.piece), Retried: q.retried}
-		if judge(i, &a); a.Verdict == region.SendInFull {
-			q.Short, r.due = false, true
+		answers = append(answers, Answer{Tag: q.tag, Piece: int(q.piece), Retried: q.retried})
+		last := len(answers) - 1
+		if judge(i, &answers[last]); answers[last].Verdict == region.SendInFull {
+			answers, q.Short, r.due = answers[:last], false, true
 			r.backlog.add(q)
 			continue
 		}
 		r.pending--
-		answers = r.backlog.appendSuperseded(append(answers, a), &q.Report)
+		answers = r.backlog.appendSuperseded(answers, &q.Report)
 	}
 	r.frames--
 	r.failures /= 2
 	r.pacer.answered(f.sent, time.Now())
-	if f.recycle() {
-		r.spare = append(r.spare, f)
-	}
 	r.mu.Unlock()
 	if len(answers) > 0 && r.config.OnAnswers != nil {
 		r.config.OnAnswers(answers)
 	}
-	if r.answers = nil; cap(answers) <= keptReports {
-		r.answers = answers
-	}
 	r.delivering.Unlock()
-}
-
-// frame is one message of reports.
-type frame struct {
-	reporter *Reporter
-	reports  []queued
-	body     []byte
-	sent     time.Time
-}
-
-func (f *frame) encode() []byte {
-	encoder := wire.ReportEncoder{Buf: f.body[:0]}
-	for i := range f.reports {
-		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
-	}
-	f.body = encoder.Buf
-	return f.body
-}
-
-// recycle empties f, and reports whether it is small enough to keep.
-func (f *frame) recycle() bool {
-	clear(f.reports)
-	f.reports = f.reports[:0]
-	return cap(f.reports) <= keptReports && wire.Recycle(f.body) != nil
-}
-
-func (f *frame) answered(from *conn, body []byte, err error) {
-	r := f.reporter
-	var position uint64
-	var exceptions []wire.Exception
-	if err == nil {
-		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
-	}
-	if r.route.heard(from, err); err != nil {
-		r.failed(f, err, true)
-		return
-	}
-	r.deliver(f, func(index int, a *Answer) {
-		a.Position, a.Replica = position, from.replica.id
-		if len(exceptions) > 0 && exceptions[0].Index == index {
-			a.except(&exceptions[0])
-			exceptions = exceptions[1:]
-		}
-	})
-	r.pump()
+	f.answers = answers
+	f.recycle()
 }

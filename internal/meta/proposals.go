@@ -9,6 +9,7 @@ import (
 	"quarry.example/quarry/internal/consensus"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/state"
+	"quarry.example/quarry/internal/wire"
 )
 
 const (
@@ -42,8 +43,6 @@ type proposals struct {
 
 	mu      sync.Mutex
 	waiting []*batch
-	// lastBytes and lastCommands size the next batch, which is usually much like the last.
-	lastBytes, lastCommands int
 }
 
 // batch is one log entry and the askers of its commands, in order.
@@ -52,6 +51,9 @@ type batch struct {
 	askers []asker
 	cost   int
 }
+
+// spareBatches spares the collector most of a leader's garbage. The log has its own copy of an entry.
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 type asker struct {
 	replier replier
@@ -77,9 +79,7 @@ func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket u
 	p.mu.Lock()
 	idle := len(p.waiting) == 0
 	if idle || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
-		p.waiting = append(p.waiting, &batch{
-			entry: make([]byte, 0, max(p.lastBytes, cost)), askers: make([]asker, 0, p.lastCommands+1),
-		})
+		p.waiting = append(p.waiting, spareBatches.Get().(*batch))
 	}
 	b := p.waiting[len(p.waiting)-1]
 	b.entry = state.AppendCommand(b.entry, kind, payload)
@@ -100,7 +100,6 @@ func (p *proposals) Next() (data []byte, waiter any) {
 	}
 	b := p.waiting[0]
 	p.waiting[0], p.waiting = nil, p.waiting[1:]
-	p.lastBytes, p.lastCommands = min(len(b.entry), entryBytes), len(b.askers)
 	state.Stamp(b.entry, time.Now().UnixMilli())
 	return b.entry, b
 }
@@ -129,6 +128,9 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) {
 		a.replier.reply(a.ticket, results[i].Body, results[i].Err)
 		p.metrics.latency.observe(now.Sub(a.arrived), results[i].Reports)
 	}
+	clear(b.askers)
+	*b = batch{entry: wire.Recycle(b.entry), askers: b.askers[:0]}
+	spareBatches.Put(b)
 }
 
 // Lost tells a batch's askers that its fate is unknown.

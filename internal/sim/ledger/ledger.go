@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
@@ -21,6 +22,9 @@ import (
 // longestWait is how long the checks wait for an answer. After that they go on, with the report in doubt.
 const longestWait = 3 * time.Second
 
+// turnItems is how many reports or lives take about a tenth of a millisecond to work through.
+const turnItems = 1024
+
 // Ledger is the account. Its State can be moved to another process, to outlive a killed host.
 type Ledger struct {
 	State
@@ -28,6 +32,8 @@ type Ledger struct {
 	schedule *measure.Schedule
 	index    map[uint64]int32 // of lives, by their names' hashes
 	free     []int32
+	// inTurn is the last initial life that was reported.
+	inTurn int32
 	// changed holds the lives with a fate to tell, and ending those that something replaces.
 	changed, ending map[int32]struct{}
 	marks           []truth.Mark
@@ -35,7 +41,11 @@ type Ledger struct {
 	until           time.Duration
 	// slack and steadyFor are those of the last briefing.
 	slack, steadyFor time.Duration
-	scratch          region.Region
+
+	// The rest is working space.
+	scratch     region.Region
+	unsettled   []int32
+	isUnsettled []bool
 }
 
 // State is the lives that the host has reported, and its recent reports.
@@ -119,18 +129,25 @@ func Adopt(keys *keyspace.Map, state State) *Ledger {
 // Start says when the load runs. The initial map's reports must all have been entered.
 func (l *Ledger) Start(schedule *measure.Schedule) { l.schedule = schedule }
 
+// Reserve makes room for the lives and reports to come. Go cannot interrupt the copying of a large
+// slice, so growing one when the collector starts would stop the whole process for tens of milliseconds.
+func (l *Ledger) Reserve() {
+	room := len(l.Lives) / 2
+	l.Lives, l.Sizes, l.Reports = slices.Grow(l.Lives, room), slices.Grow(l.Sizes, room), slices.Grow(l.Reports, room)
+}
+
 // Enter works through notes.
 func (l *Ledger) Enter(n *Notes) {
 	keys, peers := n.keys, n.peers
 	lateness := l.sheet.Series(measure.StoreLateness)
-	for i := range n.sent.count {
+	for i := range alarm.Politely(n.sent.count, turnItems) {
 		note := n.sent.at(i)
 		r := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
 		keys, peers = keys[note.startLen+note.endLen:], peers[note.peerCount:]
 		l.enterSent(note, &r)
 		lateness.Record(l.schedule, note.due, note.at, 1)
 	}
-	for i := range n.answers.count {
+	for i := range alarm.Politely(n.answers.count, turnItems) {
 		l.enterAnswer(n.answers.at(i))
 	}
 	if len(n.abandoned) > 0 {
@@ -144,10 +161,7 @@ func (l *Ledger) Enter(n *Notes) {
 }
 
 func (l *Ledger) enterSent(note *sentNote, shape *region.Region) {
-	i, known := l.index[note.name.Hash()]
-	if !known {
-		i = l.addLife(note, shape)
-	}
+	i := l.lifeOf(note, shape)
 	life := &l.Lives[i]
 	life.Sent = max(life.Sent, note.counter)
 	life.Reports++
@@ -155,6 +169,22 @@ func (l *Ledger) enterSent(note *sentNote, shape *region.Region) {
 		Tag: note.tag, Counter: note.counter, Bytes: note.bytes, Keys: note.keys, Due: note.due, Sent: note.at, Answered: measure.Never,
 		Life: i, Store: uint32(note.store), Behind: life.Acked > note.counter, Notice: note.notice,
 	})
+}
+
+// lifeOf finds or adds a report's life. A store goes round its regions in the order in which it first
+// reported them, so most follow the one before, and need no cache miss in the index.
+func (l *Ledger) lifeOf(note *sentNote, shape *region.Region) int32 {
+	hash := note.name.Hash()
+	if next := int(l.inTurn) + 1; next < len(l.Lives) && l.Lives[next].Used && l.Lives[next].NameHash == hash {
+		l.inTurn++
+	} else if i, known := l.index[hash]; !known {
+		return l.addLife(note, shape)
+	} else if !l.Lives[i].Initial {
+		return i
+	} else {
+		l.inTurn = i
+	}
+	return l.inTurn
 }
 
 func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {

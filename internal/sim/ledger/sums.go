@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
 )
@@ -91,16 +93,17 @@ func (p *presence) admit(bytes, keys uint64) {
 // not tell all.
 func (l *Ledger) chainReports() (unsettled []int32) {
 	const none = -1
+	unsettled = l.unsettled[:0]
 	for i := range l.ending {
 		l.Lives[i].latest = none
 		if l.Lives[i].Reports == 0 {
 			unsettled = append(unsettled, i)
 		}
 	}
-	for i := range l.Reports {
+	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
 		l.Lives[l.Reports[i].Life].latest = none
 	}
-	for i := range l.Reports {
+	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
 		r := &l.Reports[i]
 		life := &l.Lives[r.Life]
 		if life.latest == none {
@@ -144,7 +147,9 @@ func (l *Ledger) shares(samples []Sample) []Share {
 		return nil
 	}
 	unsettled := l.chainReports()
-	isUnsettled := make([]bool, len(l.Lives))
+	isUnsettled := slices.Grow(l.isUnsettled[:0], cap(l.Lives))[:len(l.Lives)]
+	clear(isUnsettled)
+	l.unsettled, l.isUnsettled = unsettled, isUnsettled
 	for _, i := range unsettled {
 		isUnsettled[i] = true
 	}
@@ -170,7 +175,7 @@ func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (s
 		}
 		return r.Overlaps(sample.Range), inside
 	}
-	for i := range l.Sizes {
+	for i := range alarm.Politely(len(l.Sizes), 16*turnItems) {
 		s := &l.Sizes[i]
 		if s.Last < first || s.First > last || s.Changed == measure.Never || isUnsettled[i] {
 			continue
@@ -183,7 +188,8 @@ func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (s
 		}
 	}
 	share.High = share.Low
-	for _, i := range unsettled {
+	for at := range alarm.Politely(len(unsettled), turnItems) {
+		i := unsettled[at]
 		s := &l.Sizes[i]
 		if s.Last < first || s.First > last {
 			continue

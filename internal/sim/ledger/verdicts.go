@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
@@ -50,7 +50,7 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 // timeAnswers records the latencies of the reports that have been answered since the last call.
 func (l *Ledger) timeAnswers() {
 	all, notices := l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
-	for i := range l.Reports {
+	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
 		r := &l.Reports[i]
 		if r.Timed || r.Answered == measure.Never {
 			continue
@@ -78,7 +78,7 @@ func (l *Ledger) checkGrace(r *report, answered time.Duration) {
 // GiveUp records every report that is still open as never answered.
 func (l *Ledger) GiveUp() {
 	l.timeAnswers()
-	for i := range l.Reports {
+	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
 		if r := &l.Reports[i]; !r.Timed {
 			r.Timed = true
 			l.doubt(r)
@@ -92,7 +92,7 @@ func (l *Ledger) GiveUp() {
 // no check can need again.
 func (l *Ledger) settle(b *Briefing) {
 	kept, judged := l.Reports[:0], uint64(0)
-	for i := range l.Reports {
+	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
 		r := &l.Reports[i]
 		if r.Answered < b.Horizon && !r.Judged {
 			r.Judged = true
@@ -108,9 +108,7 @@ func (l *Ledger) settle(b *Briefing) {
 			kept = append(kept, *r)
 		}
 	}
-	if l.Reports = kept; len(kept) < cap(kept)/8 {
-		l.Reports = slices.Clone(kept)
-	}
+	l.Reports = kept
 	l.sheet.Counts[measure.CheckedReports] += judged
 	for i := range l.ending {
 		if _, untold := l.changed[i]; !untold && l.Lives[i].Reports == 0 && l.Stories[i].End.Acked < b.Horizon {

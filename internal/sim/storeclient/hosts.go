@@ -14,6 +14,10 @@ import (
 	"quarry.example/quarry/internal/refusal"
 )
 
+// Window is gRPC's flow-control window between hosts. One that adapts costs a ping and its answer
+// for nearly every small call.
+const Window = 4 << 20
+
 // relistGap is the least time between two readings of the store registry.
 const relistGap = time.Second
 
@@ -71,7 +75,7 @@ func (c *Client) connection(store uint64) (conn *grpc.ClientConn, err error) {
 		return nil, refusal.Unavailable.Because("store %d has not registered", store)
 	}
 	if conn = c.conns[address]; conn == nil {
-		if conn, err = port.DialGRPC(address, c.tls); err == nil {
+		if conn, err = port.DialGRPC(address, c.tls, grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window)); err == nil {
 			c.conns[address] = conn
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/sim/storeclient"
 )
 
 const (
@@ -15,6 +16,11 @@ const (
 	// slowCall bounds one try of a call that may wait for a disk, or that is costly to give up.
 	slowCall = 5 * time.Second
 )
+
+// ServerOptions are for a host's port. Its calls are many and small, so it keeps goroutines for them.
+var ServerOptions = []grpc.ServerOption{
+	grpc.StaticStreamWindowSize(storeclient.Window), grpc.StaticConnWindowSize(storeclient.Window), grpc.NumStreamWorkers(32),
+}
 
 // call makes one call to a store's host.
 func call[Request, Response any](h *Host, store uint64, timeout time.Duration,

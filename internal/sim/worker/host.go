@@ -4,12 +4,14 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/storehost"
@@ -50,6 +52,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
+	alarm.Prompt()
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
@@ -59,7 +62,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 
 // Open loads and registers the stores.
 func (h *Host) Open(None, *None) error {
-	server, err := port.Listen(h.config.Listen, h.config.TLS)
+	server, err := port.Listen(h.config.Listen, h.config.TLS, storehost.ServerOptions...)
 	if err != nil {
 		return err
 	}
@@ -96,7 +99,18 @@ func (h *Host) exportJournal(_ context.Context, conn net.Conn) {
 }
 
 // ReportAll reports the initial map, and returns once it is acknowledged.
-func (h *Host) ReportAll(None, *None) error { return h.stores.ReportAll(h.ctx) }
+func (h *Host) ReportAll(None, *None) error {
+	if err := h.stores.ReportAll(h.ctx); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.enter()
+	h.ledger.Reserve()
+	// The collector would otherwise deal with the loading's garbage during the load.
+	runtime.GC()
+	return nil
+}
 
 // Start begins the load at a time of the run's clock.
 func (h *Host) Start(zero time.Duration, _ *None) error {

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/wire"
+)
+
+// frame is one message of reports.
+type frame struct {
+	reporter *Reporter
+	reports  []queued
+	body     []byte
+	answers  []Answer
+	sent     time.Time
+}
+
+// spareFrames is shared by all Reporters, so that an idle one holds no buffers and a busy one gets
+// those that are still in the cache.
+var spareFrames = sync.Pool{New: func() any { return new(frame) }}
+
+func (f *frame) encode() []byte {
+	encoder := wire.ReportEncoder{Buf: f.body[:0]}
+	for i := range f.reports {
+		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
+	}
+	f.body = encoder.Buf
+	return f.body
+}
+
+// recycle empties f and keeps it for another message, unless it is unusually large.
+func (f *frame) recycle() {
+	if max(cap(f.reports), cap(f.answers)) <= keptReports {
+		clear(f.reports)
+		clear(f.answers)
+		*f = frame{reports: f.reports[:0], body: wire.Recycle(f.body), answers: f.answers[:0]}
+		spareFrames.Put(f)
+	}
+}
+
+func (f *frame) answered(from *conn, body []byte, err error) {
+	r := f.reporter
+	var position uint64
+	var exceptions []wire.Exception
+	if err == nil {
+		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
+	}
+	if r.route.heard(from, err); err != nil {
+		r.failed(f, err, true)
+		return
+	}
+	r.deliver(f, func(index int, a *Answer) {
+		a.Position, a.Replica = position, from.replica.id
+		if len(exceptions) > 0 && exceptions[0].Index == index {
+			a.except(&exceptions[0])
+			exceptions = exceptions[1:]
+		}
+	})
+	r.pump()
+}
