@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
@@ -21,9 +20,6 @@ import (
 
 // longestWait is how long the checks wait for an answer. After that they go on, with the report in doubt.
 const longestWait = 3 * time.Second
-
-// turnItems is how many reports or lives take about a tenth of a millisecond to work through.
-const turnItems = 1024
 
 // Ledger is the account. Its State can be moved to another process, to outlive a killed host.
 type Ledger struct {
@@ -140,14 +136,14 @@ func (l *Ledger) Reserve() {
 func (l *Ledger) Enter(n *Notes) {
 	keys, peers := n.keys, n.peers
 	lateness := l.sheet.Series(measure.StoreLateness)
-	for i := range alarm.Politely(n.sent.count, turnItems) {
+	for i := range n.sent.count {
 		note := n.sent.at(i)
 		r := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
 		keys, peers = keys[note.startLen+note.endLen:], peers[note.peerCount:]
 		l.enterSent(note, &r)
 		lateness.Record(l.schedule, note.due, note.at, 1)
 	}
-	for i := range alarm.Politely(n.answers.count, turnItems) {
+	for i := range n.answers.count {
 		l.enterAnswer(n.answers.at(i))
 	}
 	if len(n.abandoned) > 0 {

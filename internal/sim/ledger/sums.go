@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
 )
@@ -100,10 +99,10 @@ func (l *Ledger) chainReports() (unsettled []int32) {
 			unsettled = append(unsettled, i)
 		}
 	}
-	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
+	for i := range l.Reports {
 		l.Lives[l.Reports[i].Life].latest = none
 	}
-	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
+	for i := range l.Reports {
 		r := &l.Reports[i]
 		life := &l.Lives[r.Life]
 		if life.latest == none {
@@ -175,7 +174,7 @@ func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (s
 		}
 		return r.Overlaps(sample.Range), inside
 	}
-	for i := range alarm.Politely(len(l.Sizes), 16*turnItems) {
+	for i := range l.Sizes {
 		s := &l.Sizes[i]
 		if s.Last < first || s.First > last || s.Changed == measure.Never || isUnsettled[i] {
 			continue
@@ -188,8 +187,7 @@ func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (s
 		}
 	}
 	share.High = share.Low
-	for at := range alarm.Politely(len(unsettled), turnItems) {
-		i := unsettled[at]
+	for _, i := range unsettled {
 		s := &l.Sizes[i]
 		if s.Last < first || s.First > last {
 			continue

@@ -3,7 +3,6 @@ package ledger
 import (
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
@@ -50,7 +49,7 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 // timeAnswers records the latencies of the reports that have been answered since the last call.
 func (l *Ledger) timeAnswers() {
 	all, notices := l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
-	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
+	for i := range l.Reports {
 		r := &l.Reports[i]
 		if r.Timed || r.Answered == measure.Never {
 			continue
@@ -78,7 +77,7 @@ func (l *Ledger) checkGrace(r *report, answered time.Duration) {
 // GiveUp records every report that is still open as never answered.
 func (l *Ledger) GiveUp() {
 	l.timeAnswers()
-	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
+	for i := range l.Reports {
 		if r := &l.Reports[i]; !r.Timed {
 			r.Timed = true
 			l.doubt(r)
@@ -92,7 +91,7 @@ func (l *Ledger) GiveUp() {
 // no check can need again.
 func (l *Ledger) settle(b *Briefing) {
 	kept, judged := l.Reports[:0], uint64(0)
-	for i := range alarm.Politely(len(l.Reports), 4*turnItems) {
+	for i := range l.Reports {
 		r := &l.Reports[i]
 		if r.Answered < b.Horizon && !r.Judged {
 			r.Judged = true

@@ -11,7 +11,6 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/storehost"
@@ -52,7 +51,6 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
-	alarm.Prompt()
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))

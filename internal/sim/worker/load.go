@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/routers"
@@ -35,9 +34,6 @@ type Load struct {
 func (l *Load) Assign(a *Assignment, _ *None) (err error) {
 	if err := l.assign(a); err != nil || !a.HasRouters() {
 		return err
-	}
-	if a.Paced.Of > 0 {
-		alarm.Prompt()
 	}
 	l.routers, err = routers.Connect(l.ctx, routers.Config{
 		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.clientConfig(), Paced: a.Paced, Eager: a.Eager,
