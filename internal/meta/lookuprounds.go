@@ -92,7 +92,7 @@ func (l *lookupRounds) answer(round *lookupRound) {
 // answerSome looks up several requests' queries in one go, and replies once the tree is unlocked.
 func (l *lookupRounds) answerSome(round *lookupRound, queries []region.Query, requests []lookupRequest) {
 	round.answers, round.ends = round.answers[:0], append(round.ends[:0], 0)
-	err := l.server.lookup(queries, func(span *region.Span) {
+	err := l.server.lookupValid(queries, func(span *region.Span) {
 		round.answers = appendFound(round.answers, span)
 		round.ends = append(round.ends, len(round.answers))
 	})

@@ -22,8 +22,8 @@ const (
 	commandOverhead = 64
 )
 
-// replier receives the result of a command. It is called on the goroutine that applies the log, so
-// it must not block, and the body is only lent.
+// replier receives the result of a command. Results may come in any order, and several at
+// once. Others wait meanwhile, so it must not block, and the body is only lent.
 type replier interface {
 	reply(ticket uint32, body []byte, err error)
 }
@@ -50,6 +50,9 @@ type batch struct {
 	entry  []byte
 	askers []asker
 	cost   int
+	// results has the indexes of askers once the entry is applied, and bodies holds their bytes.
+	results []state.Result
+	bodies  []byte
 }
 
 // spareBatches spares the collector most of a leader's garbage. The log has its own copy of an entry.
@@ -122,14 +125,26 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) {
 		p.Lost(b, refusal.Unavailable.Because("the replica is stopping"))
 		return
 	}
+	b.results = append(b.results, results...)
+	for i := range b.results {
+		start := len(b.bodies)
+		b.bodies = append(b.bodies, results[i].Body...)
+		b.results[i].Body = b.bodies[start:]
+	}
+	// Waking hundreds of connections would take a sixth of the applying goroutine's time.
+	go p.answer(b)
+}
+
+func (p *proposals) answer(b *batch) {
 	p.bytes.Add(int64(-b.cost))
 	now := time.Now()
 	for i, a := range b.askers {
-		a.replier.reply(a.ticket, results[i].Body, results[i].Err)
-		p.metrics.latency.observe(now.Sub(a.arrived), results[i].Reports)
+		a.replier.reply(a.ticket, b.results[i].Body, b.results[i].Err)
+		p.metrics.latency.observe(now.Sub(a.arrived), b.results[i].Reports)
 	}
 	clear(b.askers)
-	*b = batch{entry: wire.Recycle(b.entry), askers: b.askers[:0]}
+	clear(b.results)
+	*b = batch{entry: wire.Recycle(b.entry), askers: b.askers[:0], results: b.results[:0], bodies: wire.Recycle(b.bodies)}
 	spareBatches.Put(b)
 }
 

@@ -46,6 +46,10 @@ func (s *Server) lookup(queries []region.Query, emit func(*region.Span)) error {
 	if err := validateQueries(queries); err != nil {
 		return err
 	}
+	return s.lookupValid(queries, emit)
+}
+
+func (s *Server) lookupValid(queries []region.Query, emit func(*region.Span)) error {
 	s.metrics.lookups.Add(uint64(len(queries)))
 	size := 0
 	for chunk := range slices.Chunk(queries, lookupsPerHold) {

@@ -3,54 +3,16 @@ package regiontree
 import (
 	"slices"
 
-	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
-const (
-	// warmGroup is how many spans have their memory fetched together.
-	warmGroup = 64
-	// ahead is how many reports before its turn a report's memory is fetched.
-	ahead = 16
-)
-
-// Hint is a guess at the slot of a report's region. A wrong one costs only time.
-type Hint = uint32
-
 // Heartbeats judges and applies independent reports in order, and fills in their verdicts.
 func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
-	var hints [warmGroup]Hint
-	for group := range slices.Chunk(reports, warmGroup) {
-		t.Guess(group, hints[:])
-		t.Hinted(group, hints[:], verdicts)
-		verdicts = verdicts[len(group):]
+	if len(reports) > 0 && !t.coming.isNext(&reports[0]) {
+		t.Expect(reports)
 	}
-}
-
-// Guess fills in a hint for each report, and fetches the record that it names. It counts as a read.
-// A heartbeat is two dependent cache misses and little else, so this is most of its cost.
-func (t *Tree) Guess(reports []region.Report, hints []Hint) {
-	for i := range len(reports) + ahead {
-		if i < len(reports) {
-			hints[i] = t.ids.hash(reports[i].ID)
-			t.ids.warm(hints[i])
-		}
-		if i >= ahead {
-			hints[i-ahead] = t.ids.guess(hints[i-ahead])
-			slab.Prefetch(t.records.At(hints[i-ahead]))
-		}
-	}
-}
-
-// Hinted is Heartbeats with a hint for each report.
-func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
-	last := t.records.Len() - 1
 	for i := range reports {
-		if i+ahead < len(reports) {
-			// After thousands of guesses the record is still cached, but its page's address is not.
-			slab.Prefetch(t.records.At(min(hints[i+ahead], last)))
-		}
-		r, own := &reports[i], min(hints[i], last)
+		r, own := &reports[i], t.advance()
 		if t.records.At(own).id != r.ID {
 			own = t.ids.find(r.ID)
 		}
