@@ -30,11 +30,7 @@ type Growth struct {
 
 // Growth describes a change for Grow, which must be the tree's next change. It counts as a read.
 func (t *Tree) Growth(id Leaf, bytes, keys uint64) Growth {
-	at := t.leaf(id).link
-	b := t.branches.At(at.parent)
-	slab.Prefetch(&b.link)
-	slab.Prefetch(&b.weights[at.at].Bytes)
-	return Growth{Bytes: bytes, Keys: keys, at: at}
+	return Growth{Bytes: bytes, Keys: keys, at: t.leaf(id).link}
 }
 
 // growGroup is how many growths climb the tree together.
@@ -47,6 +43,9 @@ func (t *Tree) Grow(growths []Growth) {
 		links := all[:len(group)]
 		for i := range group {
 			links[i] = group[i].at
+			b := t.branches.At(links[i].parent)
+			slab.Prefetch(&b.link)
+			slab.Prefetch(&b.weights[links[i].at].Bytes)
 			t.total.Bytes += group[i].Bytes
 			t.total.Keys += group[i].Keys
 		}

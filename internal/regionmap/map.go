@@ -53,6 +53,12 @@ func (m *Map) hold(read func(*regiontree.Tree)) {
 	read(m.tree)
 }
 
+// Guess fills in a hint for each report, for Writer.Hinted. It is for the goroutine that applies the
+// log, so it does not queue behind the callers of Read.
+func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
+	m.hold(func(t *regiontree.Tree) { t.Guess(reports, hints) })
+}
+
 // Writer changes the map during one log entry. The reports given to it must have passed
 // region.Report.Validate or region.ValidatePieces, and are only borrowed.
 type Writer struct {
@@ -65,8 +71,11 @@ func (w *Writer) Heartbeats(reports []region.Report, verdicts []region.Verdict) 
 	w.tree.Heartbeats(reports, verdicts)
 }
 
-// Expect names the reports that the entry will go on to apply, so that their memory is fetched ahead.
-func (w *Writer) Expect(reports []region.Report) { w.tree.Expect(reports) }
+// Hinted is Heartbeats, with less to do under the lock: hints are what Map.Guess gave for the
+// reports, at any earlier position.
+func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
+	w.tree.Hinted(reports, hints, verdicts)
+}
 
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.
 func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {

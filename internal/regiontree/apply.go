@@ -3,20 +3,60 @@ package regiontree
 import (
 	"slices"
 
+	"quarry.example/quarry/internal/slab"
 	"quarry.example/quarry/region"
 )
 
+// warmGroup is how many spans have their memory fetched together.
+const warmGroup = 64
+
+// Hint is a guess at the slot of a report's region. A wrong one costs only time.
+type Hint = uint32
+
 // Heartbeats judges and applies independent reports in order, and fills in their verdicts.
 func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
-	if len(reports) > 0 && !t.coming.isNext(&reports[0]) {
-		t.Expect(reports)
+	var hints [warmGroup]Hint
+	for group := range slices.Chunk(reports, warmGroup) {
+		t.Guess(group, hints[:])
+		t.Hinted(group, hints[:], verdicts)
+		verdicts = verdicts[len(group):]
 	}
-	for i := range reports {
-		r, own := &reports[i], t.advance()
-		if t.records.At(own).id != r.ID {
-			own = t.ids.find(r.ID)
+}
+
+// Guess fills in a hint for each report. It counts as a read. A heartbeat is two dependent cache
+// misses and little else, and this is the first.
+func (t *Tree) Guess(reports []region.Report, hints []Hint) {
+	hints = hints[:len(reports)]
+	for i := range hints {
+		hints[i] = t.ids.hash(reports[i].ID)
+	}
+	for start := 0; start < len(hints); start += 4 * warmGroup {
+		group := hints[start:min(start+4*warmGroup, len(hints))]
+		for _, hash := range group {
+			t.ids.warm(hash)
 		}
-		verdicts[i] = t.apply(r, own)
+		for i, hash := range group {
+			group[i] = t.ids.guess(hash)
+		}
+	}
+}
+
+// Hinted is Heartbeats with a hint for each report, which it may overwrite.
+func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
+	last := t.records.Len() - 1
+	for start := 0; start < len(reports); start += 2 * warmGroup {
+		slots := hints[start:min(start+2*warmGroup, len(reports))]
+		for i := range slots {
+			slots[i] = min(slots[i], last)
+			slab.Prefetch(t.records.At(slots[i]))
+		}
+		for i, own := range slots {
+			r := &reports[start+i]
+			if t.records.At(own).id != r.ID {
+				own = t.ids.find(r.ID)
+			}
+			verdicts[start+i] = t.apply(r, own)
+		}
 	}
 }
 

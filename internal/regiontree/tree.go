@@ -14,9 +14,6 @@ import (
 	"quarry.example/quarry/internal/slab"
 )
 
-// warmGroup is how many spans have their memory fetched together.
-const warmGroup = 64
-
 // Tree is the region map.
 type Tree struct {
 	pool    slab.Pool
@@ -40,7 +37,6 @@ type Tree struct {
 	lastFate fate
 
 	// Working space for judging.
-	coming  lookahead
 	cursor  keytree.Cursor
 	overlap overlap
 }
@@ -78,7 +74,6 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 // End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers or presence
 // it changed, perhaps with repeats. They are valid until the next Begin.
 func (t *Tree) End() (rerouted []uint64) {
-	t.coming.reports = nil
 	if t.now != 0 {
 		t.memory.endRoundIfDue(t.now, t.total.Regions+t.total.Gaps)
 	}

@@ -1,17 +1,15 @@
 package sizeindex
 
 import (
+	"slices"
+
 	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/slab"
 )
 
-const (
-	// ahead is how many slots before its use each piece of memory is fetched.
-	ahead = 16
-	// climbers is how many changes climb the order together.
-	climbers = 256
-)
+// warmGroup is how many entries have their memory fetched together.
+const warmGroup = 128
 
 // resize takes in the slots that have changed only in size, which nearly all have. Each is a chain
 // of cache misses, from its entry to its leaf to that leaf's parent, so they are fetched in stages.
@@ -21,20 +19,18 @@ func (s *sums) resize(sizes []regiontree.Size) {
 		highest = max(highest, sizes[i].Slot)
 	}
 	s.entries.Grow(highest + 1)
-	for i := -2 * ahead; i < len(sizes); i++ {
-		if i+2*ahead < len(sizes) {
-			slab.Prefetch(s.entries.At(sizes[i+2*ahead].Slot))
+	for group := range slices.Chunk(sizes, warmGroup) {
+		for i := range group {
+			slab.Prefetch(s.entries.At(group[i].Slot))
 		}
-		if uint(i+ahead) < uint(len(sizes)) {
-			s.order.Prefetch(s.entries.At(sizes[i+ahead].Slot).leaf)
+		for i := range group {
+			s.order.Prefetch(s.entries.At(group[i].Slot).leaf)
 		}
-		if i >= 0 {
-			s.exchange(&sizes[i])
+		s.growths = s.growths[:0]
+		for i := range group {
+			s.exchange(&group[i])
 		}
-		if len(s.growths) == climbers || i == len(sizes)-1 {
-			s.order.Grow(s.growths)
-			s.growths = s.growths[:0]
-		}
+		s.order.Grow(s.growths)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/regionmap"
+	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -33,9 +34,10 @@ type Machine struct {
 
 	reportCount atomic.Uint64
 
-	// The rest is working space for one entry. verdicts has the indexes of batch.Reports.
+	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
 	commands []command
 	batch    wire.ReportBatch
+	hints    []regiontree.Hint
 	verdicts []region.Verdict
 	judge    judge
 	results  []Result
@@ -103,7 +105,6 @@ func (m *Machine) runAll(s step) {
 		m.feeds.sweep(s.now)
 		m.mu.Unlock()
 	}
-	s.writer.Expect(m.batch.Reports)
 	for i := range m.commands {
 		start := len(m.replies)
 		result := m.run(s, &m.commands[i])

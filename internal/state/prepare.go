@@ -16,8 +16,8 @@ type command struct {
 	first, end int
 }
 
-// prepare reads an entry's commands into m.commands and its reports into m.batch. The map's readers
-// go on meanwhile.
+// prepare reads an entry's commands into m.commands and its reports into m.batch, and does all
+// that needs no change to the map, whose readers go on meanwhile.
 func (m *Machine) prepare(entry *wire.Decoder) error {
 	// A command keeps its whole entry alive.
 	clear(m.commands)
@@ -39,6 +39,7 @@ func (m *Machine) prepare(entry *wire.Decoder) error {
 		m.commands = append(m.commands, c)
 	}
 	count := len(m.batch.Reports)
-	m.verdicts = slices.Grow(m.verdicts[:0], count)[:count]
+	m.hints, m.verdicts = slices.Grow(m.hints[:0], count)[:count], slices.Grow(m.verdicts[:0], count)[:count]
+	m.Map.Guess(m.batch.Reports, m.hints)
 	return nil
 }

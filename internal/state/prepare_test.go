@@ -11,7 +11,7 @@ import (
 	"quarry.example/quarry/internal/wire"
 )
 
-// In a large entry many guesses at slots are stale, since earlier commands split and merge the same regions.
+// In a large entry most hints are stale, since earlier commands split and merge the same regions.
 func TestLargeEntryActsAsItsCommandsDoOneByOne(t *testing.T) {
 	together, apart, world := newLog(t), newLog(t), regionmodel.NewWorld(1, 300)
 	for _, l := range []*log{together, apart} {

@@ -20,7 +20,8 @@ type judge struct {
 	heard uint64
 }
 
-// applyReports judges a command's reports in order. Good heartbeats go to the tree in runs.
+// applyReports judges a command's reports in order. Good heartbeats go to the tree in runs, which
+// lets it fetch their memory ahead.
 func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 	if c.malformed != nil {
 		return 0, refusal.Invalid.If(c.malformed)
@@ -52,7 +53,7 @@ func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 }
 
 func (m *Machine) saveHeartbeats(s step, start, end int) {
-	s.writer.Heartbeats(m.batch.Reports[start:end], m.verdicts[start:end])
+	s.writer.Hinted(m.batch.Reports[start:end], m.hints[start:end], m.verdicts[start:end])
 	m.explain(s, start, end)
 }
 

@@ -129,7 +129,7 @@ func (l *Ledger) Start(schedule *measure.Schedule) { l.schedule = schedule }
 // slice, so growing one when the collector starts would stop the whole process for tens of milliseconds.
 func (l *Ledger) Reserve() {
 	room := len(l.Lives) / 2
-	l.Lives, l.Sizes, l.Reports = slices.Grow(l.Lives, room), slices.Grow(l.Sizes, room), slices.Grow(l.Reports, room)
+	l.Lives, l.Sizes, l.Reports = slices.Grow(l.Lives, room), slices.Grow(l.Sizes, room), slices.Grow(l.Reports, 2*room)
 }
 
 // Enter works through notes.
