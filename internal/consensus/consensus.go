@@ -60,7 +60,8 @@ type Application interface {
 	// called on one goroutine, after Wake, whenever the pipeline has room, so
 	// whatever arrives meanwhile shares an entry. A replica that does not lead
 	// calls it too, and then Lost at once on the same goroutine. data must not
-	// change before the next call.
+	// change before the next call, or before its waiter is given to Apply if that
+	// comes first. The log keeps a copy.
 	Next() (data []byte, waiter any)
 	StateMachine
 }

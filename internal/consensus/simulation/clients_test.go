@@ -74,6 +74,7 @@ type request struct {
 	first, last int
 	version     uint64
 	issued      [2]uint64 // what had been handed out when it was sent
+	entry       []byte
 	answered    bool
 }
 
@@ -91,6 +92,10 @@ func (a *application) Apply(index uint64, data []byte, waiter any) {
 		w.fail("%s applies entry %d after %d", a.process.address, index, a.index)
 	}
 	a.index = index
+	if r, mine := waiter.(*request); mine {
+		// The service reuses an entry's buffer, which is safe only while the Raft library copies proposals.
+		clear(r.entry)
+	}
 	w.agree("entry at", w.oracle.entries, index, xxhash.Sum64(data))
 	results, err := a.machine.Apply(index, data, waiter != nil)
 	w.must(err)
@@ -147,6 +152,7 @@ func (w *world) write(r *replica) {
 	}
 	state.Stamp(entry, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
 	p.app.open++
+	req.entry = entry
 	p.do(func() { p.core.Propose(entry, req) })
 }
 
