@@ -48,6 +48,7 @@ func TestAFullNetworkDoesNotKeepReplacingTheLeader(t *testing.T) {
 					early, pause := w.electionsDuring(c.learning), w.oracle.longestPause
 					late := w.electionsDuring(time.Minute - c.learning)
 					t.Logf("%d and %d elections, longest pauses %v and %v", early, late, pause, w.oracle.longestPause)
+					require.LessOrEqual(t, early, uint64(5))
 					require.Zero(t, late)
 					require.Less(t, max(pause, w.oracle.longestPause), 10*time.Second)
 				})
