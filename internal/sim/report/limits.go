@@ -78,8 +78,15 @@ func (r *Run) unanswered(metric measure.Metric) float64 {
 	return float64(whole.Unanswered) / float64(max(whole.Judged.Count(), 1))
 }
 
+// asksForHeartbeats reports whether the stores ran through some whole period.
 func (r *Run) asksForHeartbeats() bool {
-	return r.Workload.Duration >= r.Workload.Heartbeats.Interval && !r.halted(0, r.Workload.Heartbeats.Interval.Duration()-1)
+	period := r.Workload.Heartbeats.Interval.Duration()
+	for end := period; end <= r.Workload.Duration.Duration(); end += period {
+		if !r.halted(end-period, end-1) {
+			return true
+		}
+	}
+	return false
 }
 
 // halted reports whether, at some moment between two times of the load, no store had anything due.

@@ -121,6 +121,16 @@ func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
 	}
 }
 
+func TestAShortHaltDoesNotExcuseARunWithoutReports(t *testing.T) {
+	r := goodRun(t)
+	r.Sheet.Counts[measure.CheckedReports] = 0
+	r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Fraction: 1, For: new(workload.Seconds(1))}
+	r.Quiesces = []measure.Period{{From: 2 * second, To: 3 * second}}
+	require.Contains(t, missed(r.Report()), "heartbeat_p99_ms")
+	r.Workload.Events[0].For = nil
+	require.Empty(t, missed(r.Report()))
+}
+
 func TestASloppyRunIsVoid(t *testing.T) {
 	for reason, spoil := range map[string]func(*report.Run){
 		"lateness":           func(r *report.Run) { record(r, measure.StoreLateness, 0, 3*time.Millisecond, 2000) },
