@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -146,7 +147,13 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 		if err != nil {
 			return h, err
 		}
-		return d.afflict(event.Do, victims)
+		if h, err = d.afflict(event.Do, victims); err != nil || event.Target != workload.TargetStoreHost {
+			return h, err
+		}
+		// The other hosts are told, since they cannot tell a stopped host from a slow one.
+		active.Host = victims[0].index
+		bringBack := h.undo
+		h.undo = func() error { return errors.Join(bringBack(), d.setActive(active, false)) }
 	}
 	return h, d.setActive(active, true)
 }

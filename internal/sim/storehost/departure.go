@@ -3,7 +3,6 @@ package storehost
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -56,8 +55,6 @@ type departure struct {
 	result func(error)
 	// takeover lets the region leave a stopped store.
 	takeover bool
-	// blocked says that it was given up because one of its stores is stopped, or cannot be reached.
-	blocked bool
 
 	row  *table.Row
 	keys region.Range
@@ -76,7 +73,9 @@ func (h *Host) conclude(d *departure, err error) {
 		d.result(err)
 	case d.cause == nil:
 	case err != nil:
-		d.cause.blocked = d.cause.blocked || d.blocked
+		// A merge has no destination until the map has shown its neighbour.
+		to := d.handover.GetStore()
+		d.cause.blocked = d.cause.blocked || to != 0 && h.isStopped(to) || d.row != nil && h.leaderOf(d.row).stop != nil
 		h.redraw(d.cause)
 	default:
 		h.done(d.cause)
@@ -129,7 +128,6 @@ func (h *Host) offerRegion(d *departure) error {
 		d.handover.Store, request.Store, request.MergeAt = right.Leader, right.Leader, d.keys.End
 	}
 	_, err := call(h, request.GetStore(), quickCall, quarryv1.SimHostServiceClient.Offer, request)
-	d.blocked = errors.Is(err, refusal.Unavailable)
 	return err
 }
 
@@ -180,7 +178,7 @@ func (h *Host) copyHistory(d *departure, rest func()) error {
 func (h *Host) freeze(d *departure) (err error) {
 	h.locked(func() {
 		if s := h.leaderOf(d.row); s.stop != nil && !d.takeover {
-			d.blocked, err = true, refusal.Unavailable.Because("store %d has stopped", s.id)
+			err = refusal.Unavailable.Because("store %d has stopped", s.id)
 			return
 		}
 		d.row.State = table.Frozen

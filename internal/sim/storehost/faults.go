@@ -37,6 +37,13 @@ func (h *Host) StopStores(ids []uint64, pause bool, takeover *workload.Dist) {
 	}
 }
 
+// HostStopped says that a fault has stopped another host, until undo is called. Only then is the work
+// that needs it not offered: a host that is merely too slow to answer must void the run.
+func (h *Host) HostStopped(index int) (undo func()) {
+	h.locked(func() { h.stoppedHosts[index]++ })
+	return func() { h.locked(func() { h.stoppedHosts[index]-- }) }
+}
+
 func (h *Host) stopStore(s *store, pause bool, takeover *workload.Dist) {
 	if s.stop == nil {
 		s.stop = &stop{}

@@ -90,8 +90,9 @@ type Host struct {
 	handovers handovers
 	writes    writes
 	feeds     feeds
-	// stoppedElsewhere counts the faults that keep each store of another host stopped.
+	// stoppedElsewhere counts the faults that keep each store of another host stopped, and stoppedHosts each whole host.
 	stoppedElsewhere map[uint64]int
+	stoppedHosts     map[int]int
 }
 
 // errClosed is why a host that has not failed stops.
@@ -107,7 +108,7 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		cfg: cfg, life: record.GetLife(), disk: d, peers: storeclient.New(cfg.Client, cfg.TLS), table: table.New(),
-		rng: cfg.Workload.Rand("host", cfg.Index, int(record.GetLife())), stoppedElsewhere: map[uint64]int{},
+		rng: cfg.Workload.Rand("host", cfg.Index, int(record.GetLife())), stoppedElsewhere: map[uint64]int{}, stoppedHosts: map[int]int{},
 	}
 	h.ctx, h.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	if err := h.open(ctx, record); err != nil {

@@ -78,6 +78,21 @@ func TestWorkThatAStoppedStoreMakesImpossibleIsNotOffered(t *testing.T) {
 	}
 }
 
+func TestWorkLostToAHostThatNoEventStoppedStaysOffered(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		c := startCluster(t, `"cluster": {"stores": 2, "store_hosts": 2, "regions": 20}, "load": [{"kind": "move", "per_s": 100}]`)
+		require.NoError(t, c.hosts[1].Close())
+		if c.hosts = c.hosts[:1]; stopped {
+			c.hosts[0].HostStopped(1)
+		}
+		c.start()
+		c.until("moves are offered", func() bool { return c.work()[0].Offered > 10 })
+		c.quiesce()
+		require.Zero(t, c.work()[0].Done)
+		require.Equal(t, stopped, c.work()[0].Offered == 0)
+	}
+}
+
 func TestAKilledHostsOpenWritesWereNotOffered(t *testing.T) {
 	c := startCluster(t, `"cluster": {"stores": 1}, "load": [{"kind": "write", "per_s": 500, "hold_ms": 1e6}]`)
 	c.start()

@@ -100,8 +100,10 @@ func (h *Host) leaderOf(row *table.Row) *store { return h.stores[uint64(row.Lead
 
 // isStopped reports whether a fault has stopped a store of any host.
 func (h *Host) isStopped(id uint64) bool {
-	s := h.stores[id]
-	return s != nil && s.stop != nil || h.stoppedElsewhere[id] > 0
+	if s := h.stores[id]; s != nil {
+		return s.stop != nil
+	}
+	return h.stoppedElsewhere[id] > 0 || h.stoppedHosts[h.cfg.Keys.HostOf(id)] > 0
 }
 
 // eachRegion visits the regions that s leads. A visit may give its region another leader.

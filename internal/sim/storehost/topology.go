@@ -157,7 +157,6 @@ func (h *Host) move(row *table.Row, d *departure) {
 	case to == nil:
 		h.depart(row, d)
 	case to.stop != nil || to == h.leaderOf(row):
-		d.blocked = to.stop != nil
 		h.conclude(d, refusal.Unavailable.Because("store %d is stopped, or leads the region already", to.id))
 	default:
 		h.relead(row, to)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -59,8 +58,6 @@ type share struct {
 	writes  []*quarryv1.SimOpenWrite
 	parents []*transaction
 	tickets []uint64
-	// silent says that the host could not be reached.
-	silent bool
 }
 
 func (h *Host) transact(t *task, row *table.Row) {
@@ -131,7 +128,7 @@ func (h *Host) runRound(r *round) {
 	for _, s := range shares {
 		for i, txn := range s.parents {
 			if i >= len(s.tickets) || s.tickets[i] == 0 {
-				txn.failed, txn.task.blocked = true, txn.task.blocked || s.silent
+				txn.failed = true
 			} else if s.writes[i] != txn.writes[0] {
 				txn.task.further = append(txn.task.further, s.writes[i].GetVersion().GetKey())
 			}
@@ -196,8 +193,8 @@ func eachShare(shares map[int]*share, do func(*share)) {
 
 func (h *Host) openShare(s *share) {
 	// A failure leaves the share without tickets.
-	response, err := call(h, s.store, quickCall, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
-	s.tickets, s.silent = response.GetTickets(), errors.Is(err, refusal.Unavailable)
+	response, _ := call(h, s.store, quickCall, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
+	s.tickets = response.GetTickets()
 }
 
 func (h *Host) stampShare(s *share) {

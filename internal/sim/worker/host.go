@@ -168,6 +168,8 @@ func (h *Host) SetEvents(active []Active, _ *None) error {
 		case event.Target == workload.TargetStores:
 			h.stores.StopStores(a.Stores, event.Do == workload.Pause, event.TakeoverMillis)
 			return func() { h.stores.ReturnStores(a.Stores) }
+		case event.Target == workload.TargetStoreHost:
+			return h.stores.HostStopped(a.Host)
 		}
 		return func() {}
 	})

@@ -227,6 +227,8 @@ type Active struct {
 	Index int
 	// Stores are those that it stops.
 	Stores []uint64
+	// Host is the store host that it stops, if that is its target.
+	Host int
 }
 
 // inForce keeps a worker in step with the events in force, whichever changes it has missed.
