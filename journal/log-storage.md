@@ -1,9 +1,44 @@
 # Where the log lives
 
-Every figure here is from a shared 32-core machine (ext4 with discard, a virtual disk) whose load
+Unless stated, figures are from a shared 32-core machine (ext4 with discard, a virtual disk) whose load
 average was 8 to 60 and whose disk others were using. Medians and CPU repeat; tails mostly do not.
 
 ## Segments, Pebble or etcd's WAL
+
+### In a replica
+
+`pebble.patch` and `etcd.patch`, in `experiments/logstores`, put each library under the real Raft core.
+Both write, sync, read back and truncate; neither can restart. With etcd's WAL the entries since the last
+snapshot stay in memory, as they do in etcd.
+
+    experiments/compare.sh "map --duration 40" product logstores/pebble logstores/etcd
+
+Three alternating runs of each at 77b0bec, on machine B of [runs.md](runs.md). A star marks a void run
+(the simulator was 2 to 17 ms late). Times are in milliseconds, and p99 is the worst window's.
+
+| Work | Store | Heartbeat p50 | p99 | Slowest sync | Busiest replica's cores | Peak MiB |
+|---|---|---|---|---|---|---|
+| `map`, 40 s | Segments | 1.74, 3.12, 2.02 | 6.7\*, 12.0\*, 7.0 | 12, 12, 9 | 2.70, 2.46, 2.90 | 627, 624, 625 |
+| | Pebble | 1.55, 1.73, 1.71 | 5.2, 5.5\*, 5.9 | 7, 7, 9 | 2.64, 2.83, 2.73 | 664, 649, 663 |
+| | etcd | 2.10, 2.06, 2.19 | 5.8, 6.2, 6.8 | 12, 8, 11 | 2.59, 2.68, 2.82 | 831, 844, 867 |
+| `rated`, 10 s | Segments | 9.6, 8.3, 7.5 | 24.7\*, 19.7\*, 18.2\* | 16, 16, 11 | 3.49, 3.57, 3.57 | 624, 620, 612 |
+| | Pebble | 9.4, 8.2, 8.5 | 23.3\*, 18.3\*, 18.6\* | 15, 19, 16 | 3.52, 3.59, 3.50 | 665, 663, 658 |
+| | etcd | 25.5, 8.8, 7.8 | 54.8\*, 24.6\*, 17.4\* | 24, 22, 14 | 2.46, 3.50, 3.54 | 845, 860, 843 |
+| `map` at a million a second, 20 s | Segments | 4.4, 2.5, 3.3 | 18.6\*, 8.4\*, 11.6\* | 16, 11, 12 | 3.22, 3.26, 3.24 | 667, 649, 658 |
+| | Pebble | 3.8, 16.8, 3.1 | 18.3\*, 104\*, 12.0\* | 12, 44, 11 | 3.44, 2.85, 3.34 | 707, 775, 681 |
+| | etcd | 5.0, 12.1, 4.5 | 26.4\*, 54.8\*, 35.1\* | 51, 52, 52 | 3.32, 2.88, 3.23 | 901, 951, 895 |
+
+The last work is `map` with `heartbeats.interval_s` set to 2. The host was at its busiest in that work's
+second round, and in etcd's first run of `rated`: lookups, which touch no disk, slowed too.
+
+- **Pebble does not lose on speed.** On `map` its p50 and p99 were below the segments' in all three rounds,
+  which I had not expected, and elsewhere it is level but for one disturbed run. It takes about 40 MiB more.
+  The gap on `map` is no larger than the host's noise: three 10-second runs of segments in the same hour had
+  a p99 of 5.1 to 5.7 ([wire.md](wire.md)).
+- **etcd's WAL loses.** It takes over 200 MiB more, and at five times the rate every run had a sync of 50 ms
+  and a p99 past 20 ms.
+
+### Alone
 
 `experiments/logstores` gives three logs on one disk an entry a millisecond each, syncs whatever
 has fallen due, and truncates every 160 MB. Waits run from when an entry fell due. Every run:
@@ -27,7 +62,9 @@ Segments usually have the lowest median, by 0.1 to 0.3 ms, and take a third less
 **These runs do not separate the tails**, and on speed alone neither library loses clearly. The 4 s
 and 20 s runs end before any file is reused, so segments pay there for writing zeros.
 
-Segments ship because of what recovery needs:
+### The choice
+
+Against Pebble, speed decides nothing. Segments ship because of what recovery needs:
 
 - Damage must be told from a torn last write, reported before anything is dropped, and leave a usable
   prefix. Each record here says whether it opens a write, so a sound opening record after a bad one

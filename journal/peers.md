@@ -81,7 +81,7 @@ share 4 connections to each member unless stated. "Load" is the seconds to put a
 | `GOGC=1000`, 30 ms, snapshot count 100,000 | 18.6 | 50k=6.7 70k=8.5 90k>82.5k | |
 | `GOGC=off` up to 16 GiB, snapshot count 1,000,000 | failed | | |
 
-The bold row is what `run etcd` uses, with the election timeout lowered to Quarry's 400 ms.
+The bold row is what `run etcd` uses, with the election timeout lowered to the 400 ms that Quarry had then.
 
 - `GOGC` and shared connections matter most. We had expected about 24,000 a second with p99 near 50 ms,
   as etcd gives with its defaults. Tuned, it holds that rate at 4 ms, for three times the memory.

@@ -18,7 +18,7 @@ differences stand, and the small ones do not.
 
 The first row is the failure that the project exists to avoid. It is harsher here than it need be,
 since a scan of this tree spells out every key (75 ns a region). The snapshot scan holds no lock, and
-still fails with 50 clients; I did not profile it, and suppose that its scans take the cores.
+still fails with 50 clients, but that row is of a flawed experiment: see the next section.
 
 **Subtree sums are most of the gain, not the second lock.** The fourth design uses the index's own
 sums, updated on the applying goroutine under a lock that queries share; it is a stand-in for sums in
@@ -26,6 +26,33 @@ the tree's own nodes, which I did not build. These runs cannot tell it from the 
 measurably buys is that 150 to 260 ns a heartbeat leave the applying goroutine, whose own work is 110
 to 140 ns, and that no query can delay a report (a cut into 1,000 parts holds the lock for 1.6 ms).
 It costs 65 bytes a region, and a tenth of a core under `map`.
+
+## A fair snapshot scan
+
+On machine B of [runs.md](runs.md) the snapshot scan fell behind with no size client at all, at a p99 of
+713 ms. I had supposed that its scans took the cores. A profile of `map` without size queries (p99 31 ms)
+showed otherwise: setting each heartbeat's size in the library's B-tree, by key, took 5.3 s in 6 on the
+applying goroutine, or 4.4 µs a heartbeat. Half of that was the search. Most of the rest was copying nodes,
+because the replica's own trial reads took 20 snapshots a second.
+
+None of that belongs to the design. Now a heartbeat finds its copy-on-write page by slot, a query within one
+page takes no snapshot, and scans get at most a quarter of the cores. Three alternating 10-second runs at
+24a5580 on B follow. All but one were void, and in the first round the host was very busy.
+
+| Clients | Design | Heartbeat p99, ms | Size p99, ms | Sizes a second | Busiest replica's cores | Peak MiB |
+|---|---|---|---|---|---|---|
+| 0 | Index | 14.1, 4.7, 4.1 | | | 2.34, 2.69, 2.50 | 620, 617, 620 |
+| | Snapshot scan | 15.2, 5.0, 5.4 | | | 2.32, 2.71, 2.64 | 945, 1,046, 1,018 |
+| 4 | Index | 21.1, 5.2, 5.7 | 11.2, 4.0, 4.2 | 1,014, 2,207, 2,088 | 2.24, 2.75, 2.82 | 611, 622, 617 |
+| | Snapshot scan | 53.8, 6.3, 6.7 | 117, 48, 63 | 75, 125, 105 | 3.82, 5.03, 4.63 | 1,017, 1,106, 1,073 |
+| 50 | Index | 16.8, 5.2, 5.2 | 10.2, 3.9, 3.7 | 13,345, 25,993, 28,180 | 2.46, 3.09, 3.03 | 616, 619, 618 |
+| | Snapshot scan | 143, 19.7, 21.4 | 4,456, 1,475, 1,335 | 58, 144, 153 | 3.66, 4.76, 4.80 | 1,108, 1,072, 1,066 |
+
+Two 6-second runs on the Xeon, beside other work, gave a p99 of 2.2 ms with no client and 17.5 ms (void) with 50.
+
+So a snapshot does shield heartbeats from a few clients. It loses on the queries, which miss their limit of
+25 ms with 4 clients and are 180 times fewer with 50, and on memory. With 50 clients the heartbeats' p99 still
+rises fourfold; that was not profiled.
 
 ## Decisions inside the index
 

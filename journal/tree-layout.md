@@ -1,7 +1,7 @@
 # The region tree's layout: flat slabs, not a B-tree of pointers
 
-All figures are from one 32-core virtual machine (Intel Xeon, 2.3 GHz) that other work was sharing.
-They compare options with each other; the waits are not figures for the product.
+Unless stated, figures are from one 32-core virtual machine (Intel Xeon, 2.3 GHz) that other work was
+sharing. They compare options with each other; the waits are not figures for the product.
 
 ## The problem
 
@@ -9,7 +9,38 @@ A replica holds 2 to 20 million regions, applies up to 2 million heartbeats a se
 goroutine, and should fit 2 million regions, size index included, in 512 MiB. That leaves about 190
 bytes a region for two ordered structures, with keys of about 32 bytes.
 
-## Both sides
+## Both sides, in a replica
+
+`experiments/treelayout/pointers.patch` gives the real tree an object and a key for each span,
+`tidwall/btree` by key and a Go map by ID. It keeps the rules, snapshots, packed peers and size index,
+and passes the map's tests. The collector has Go's defaults.
+
+    experiments/compare.sh "map --duration 40" product treelayout/pointers
+
+Three alternating runs of each at 77b0bec, on machine B of [runs.md](runs.md). A star marks a void run
+(the simulator was 2 to 12 ms late), so only the large differences stand. Times are in milliseconds,
+and p99 is the worst window's.
+
+| Work | Layout | Heartbeat p50 | p99 | Lookup p99 | Busiest replica's cores | Peak MiB |
+|---|---|---|---|---|---|---|
+| `map`, 40 s | Slabs | 1.74, 3.12, 2.02 | 6.7\*, 12.0\*, 7.0 | 7.5, 10.3, 6.7 | 2.70, 2.46, 2.90 | 627, 624, 625 |
+| | Pointers | 1.82, 1.70, 2.18 | 6.5\*, 6.1\*, 7.3\* | 9.2, 8.1, 8.0 | 3.14, 3.01, 3.11 | 1,323, 1,230, 1,296 |
+| `rated`, 10 s | Slabs | 9.6, 8.3, 7.5 | 24.7\*, 19.7\*, 18.2\* | 13.6, 10.3, 13.7 | 3.49, 3.57, 3.57 | 624, 620, 612 |
+| | Pointers | 9.9, 9.4, 8.1 | 38.1\*, 24.3\*, 30.7\* | 18.8, 14.6, 12.1 | 3.89, 3.73, 3.79 | 1,166, 1,161, 1,169 |
+| `map` at a million a second, 20 s | Slabs | 4.4, 2.5, 3.3 | 18.6\*, 8.4\*, 11.6\* | 15.4, 9.8, 8.8 | 3.22, 3.26, 3.24 | 667, 649, 658 |
+| | Pointers | 11.3, 235, 4.4 | 473\*, 713\*, 188\* | 2,621, 3,408, 614 | 4.28, 3.26, 4.09 | 1,479, 1,592, 1,570 |
+
+The last work is `map` with `heartbeats.interval_s` set to 2.
+
+- **On `map`, latency does not tell them apart.** I had expected collections to show in the p99. Pointers
+  take about 0.4 cores more and twice the memory, which is past the limit of 1 GiB.
+- **On `rated` pointers were over 20 ms in every run**, and 5 to 13 ms above slabs in the same round.
+- **At five times the rate they fall behind**, and left some work unanswered in every run (3%, 14% and
+  under 0.5%). That was not profiled, nor was a tuned collector tried.
+
+Slabs ship.
+
+## Both sides, alone
 
 `experiments/treelayout` has the obvious tree (an object a region, `tidwall/btree`, a Go map by ID)
 and drives either one. It loads in random order, then applies heartbeats on a schedule while
@@ -29,8 +60,7 @@ another goroutine makes garbage. The pointer tree does less: no validity checks,
 
 The first run had a load average over 20, the others under 10. At 8 million regions, 2 million
 heartbeats and 300 MB of garbage a second (one run), p99 was 2.8 ms against 217 ms, and memory
-1.3 GiB against 6.7. At the rated load pointers would keep the 20 ms promise and miss the memory
-limit; well before ten times that load they miss both. Slabs ship.
+1.3 GiB against 6.7.
 
 ## What the slabs look like, and why
 
