@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"bytes"
 	"context"
 	"sync"
 
@@ -14,8 +13,9 @@ import (
 // keeps no other client waiting.
 const roundQueries, roundBytes = 128, 16 << 10
 
-// lookupRounds answers small lookups together, with one goroutine for each round of the barrier.
-// Their connections go on reading meanwhile, so a lookup never waits for the round before its own.
+// lookupRounds answers small lookups together, with one goroutine for each round of the barrier, or
+// several if it has many keys. Their connections go on reading meanwhile, so a lookup never waits for the
+// round before its own.
 type lookupRounds struct {
 	server *Server
 
@@ -25,8 +25,9 @@ type lookupRounds struct {
 
 type lookupRound struct {
 	barrier *consensus.Round
-	// queries holds the queries of every request, in order.
+	// queries holds the queries of every request, in order, and keys their keys.
 	queries  []region.Query
+	keys     []byte
 	requests []lookupRequest
 	// answers holds encoded spans, and ends where each stops.
 	answers []byte
@@ -39,25 +40,30 @@ type lookupRequest struct {
 	queries int
 }
 
-// smallLookup returns the queries of a valid lookup that may join a round, in memory of their own.
+// smallLookup returns the queries of a valid lookup that may join a round.
 func smallLookup(buffer []region.Query, body []byte) (queries []region.Query, ok bool) {
 	if len(body) > roundBytes {
 		return buffer, false
 	}
-	queries, err := wire.DecodeQueries(buffer, bytes.Clone(body))
+	queries, err := wire.DecodeQueries(buffer, body)
 	return queries, err == nil && len(queries) <= roundQueries && validateQueries(queries) == nil
 }
 
-// add answers a lookup once the barrier's next round has passed. It keeps the queries' keys.
+// add answers a lookup once the barrier's next round has passed.
 func (l *lookupRounds) add(queries []region.Query, to replier, ticket uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if barrier := l.server.node.NextRound(); l.open == nil || l.open.barrier != barrier {
+	if barrier := l.server.node.NextRound(); l.open == nil || l.open.barrier != barrier || len(l.open.queries) >= roundQueries {
 		l.open = lookupRoundPool.Get().(*lookupRound)
 		l.open.barrier = barrier
 		go l.answer(l.open)
 	}
-	l.open.queries = append(l.open.queries, queries...)
+	for _, q := range queries {
+		start := len(l.open.keys)
+		l.open.keys = append(l.open.keys, q.Key...)
+		q.Key = l.open.keys[start:]
+		l.open.queries = append(l.open.queries, q)
+	}
 	l.open.requests = append(l.open.requests, lookupRequest{replier: to, ticket: ticket, queries: len(queries)})
 }
 
@@ -85,7 +91,8 @@ func (l *lookupRounds) answer(round *lookupRound) {
 	}
 	clear(round.queries)
 	clear(round.requests)
-	round.queries, round.requests, round.answers = round.queries[:0], round.requests[:0], wire.Recycle(round.answers)
+	round.queries, round.requests = round.queries[:0], round.requests[:0]
+	round.keys, round.answers = wire.Recycle(round.keys), wire.Recycle(round.answers)
 	lookupRoundPool.Put(round)
 }
 

@@ -19,6 +19,9 @@ import (
 
 const (
 	roundPeriod = 200 * time.Millisecond
+	// checkingAtOnce is how many workers of one machine check at the same time. All together would
+	// take every core from the replicas and from each other's clocks, several times a second.
+	checkingAtOnce = 2
 	// A worker that takes longer than lateAfter over a round is named in the report, and one that
 	// takes longer than lostAfter is given up.
 	lateAfter, lostAfter = 3 * time.Second, 90 * time.Second
@@ -160,10 +163,16 @@ func (c *checker) loads() []*process {
 	return c.crew.loads
 }
 
-// ask calls all of some workers at once, and gives their replies to take, one at a time.
+// ask calls some workers, and gives their replies to take, one at a time.
 func ask[Reply any](ctx context.Context, c *checker, workers []*process, method string, args func(*process) any, take func(*Reply)) error {
 	var taking sync.Mutex
+	turns := make(chan struct{}, len(workers))
+	if c.started && c.Listen == "" {
+		turns = make(chan struct{}, checkingAtOnce)
+	}
 	return c.crew.tolerate(workers, func(p *process) error {
+		turns <- struct{}{}
+		defer func() { <-turns }()
 		var reply Reply
 		began := time.Now()
 		if err := p.call(ctx, method, args(p), &reply); err != nil {

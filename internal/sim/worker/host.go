@@ -4,13 +4,13 @@ import (
 	"context"
 	"net"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/storehost"
@@ -51,6 +51,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
+	alarm.Prompt()
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
@@ -105,8 +106,7 @@ func (h *Host) ReportAll(None, *None) error {
 	defer h.mu.Unlock()
 	h.enter()
 	h.ledger.Reserve()
-	// The collector would otherwise deal with the loading's garbage during the load.
-	runtime.GC()
+	warmHeap()
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/routers"
@@ -34,6 +35,10 @@ type Load struct {
 func (l *Load) Assign(a *Assignment, _ *None) (err error) {
 	if err := l.assign(a); err != nil || !a.HasRouters() {
 		return err
+	}
+	defer warmHeap()
+	if a.Paced.Of > 0 {
+		alarm.Prompt()
 	}
 	l.routers, err = routers.Connect(l.ctx, routers.Config{
 		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.clientConfig(), Paced: a.Paced, Eager: a.Eager,
@@ -87,6 +92,7 @@ func (l *Load) Sync(b *routers.Briefing, f *routers.Findings) error {
 	defer l.mu.Unlock()
 	if f.Sheet = measure.NewSheet(); l.routers != nil {
 		*f = l.routers.Check(b)
+		collectEarly()
 	}
 	if l.subscribers != nil {
 		deliveries, _ := l.subscribers.Progress()

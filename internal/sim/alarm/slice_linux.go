@@ -1,0 +1,31 @@
+package alarm
+
+import (
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// promptSlice is the shortest turn on a core that a thread can ask for.
+const promptSlice = 100 * time.Microsecond
+
+// Prompt asks that the process's threads, present and future, take short turns on a core. Since Linux
+// 6.12 such a thread runs as soon as it wakes, where another waits up to 4 ms for the one that is
+// running. It gets no larger share of the time.
+func Prompt() {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		setSlice(id, promptSlice)
+	}
+}
+
+// setSlice ignores errors: a thread may have ended, and the lateness is measured in any case.
+func setSlice(thread int, slice time.Duration) {
+	if attributes, err := unix.SchedGetAttr(thread, 0); err == nil {
+		attributes.Runtime = uint64(slice)
+		_ = unix.SchedSetAttr(thread, attributes, 0)
+	}
+}

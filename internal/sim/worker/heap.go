@@ -1,0 +1,35 @@
+package worker
+
+import (
+	"os"
+	"runtime"
+	"runtime/metrics"
+)
+
+// heapRoom returns how much garbage the collector allows, and how much there is.
+func heapRoom() (room, used uint64) {
+	heap := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	goal, live, objects := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+	return max(goal, live) - live, max(objects, live) - live
+}
+
+// warmHeap collects the garbage of setting up, and touches the memory that the heap will grow into
+// before the next collection. The load would otherwise begin with thousands of page faults a second.
+func warmHeap() {
+	runtime.GC()
+	room, _ := heapRoom()
+	garbage := make([]byte, room*3/4)
+	for i := 0; i < len(garbage); i += os.Getpagesize() {
+		garbage[i] = 1
+	}
+	runtime.GC()
+}
+
+// collectEarly collects garbage well before the runtime would. A collection that starts just short of
+// its goal makes whoever allocates wait for it, and that includes the goroutines that keep time.
+func collectEarly() {
+	if room, used := heapRoom(); used > room*3/4 {
+		runtime.GC()
+	}
+}
