@@ -21,7 +21,9 @@ const (
 	roundPeriod = 200 * time.Millisecond
 	// checkingAtOnce is how many workers of one machine check at the same time. All together would
 	// take every core from the replicas and from each other's clocks, several times a second.
-	checkingAtOnce = 2
+	checkingAtOnce = 3
+	// longestTurnWait keeps the checks from falling behind where that is too few.
+	longestTurnWait = 150 * time.Millisecond
 	// A worker that takes longer than lateAfter over a round is named in the report, and one that
 	// takes longer than lostAfter is given up.
 	lateAfter, lostAfter = 3 * time.Second, 90 * time.Second
@@ -171,8 +173,11 @@ func ask[Reply any](ctx context.Context, c *checker, workers []*process, method 
 		turns = make(chan struct{}, checkingAtOnce)
 	}
 	return c.crew.tolerate(workers, func(p *process) error {
-		turns <- struct{}{}
-		defer func() { <-turns }()
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-time.After(longestTurnWait):
+		}
 		var reply Reply
 		began := time.Now()
 		if err := p.call(ctx, method, args(p), &reply); err != nil {

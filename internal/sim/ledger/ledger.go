@@ -125,13 +125,6 @@ func Adopt(keys *keyspace.Map, state State) *Ledger {
 // Start says when the load runs. The initial map's reports must all have been entered.
 func (l *Ledger) Start(schedule *measure.Schedule) { l.schedule = schedule }
 
-// Reserve makes room for the lives and reports to come. Go cannot interrupt the copying of a large
-// slice, so growing one when the collector starts would stop the whole process for tens of milliseconds.
-func (l *Ledger) Reserve() {
-	room := len(l.Lives) / 2
-	l.Lives, l.Sizes, l.Reports = slices.Grow(l.Lives, room), slices.Grow(l.Sizes, room), slices.Grow(l.Reports, 2*room)
-}
-
 // Enter works through notes.
 func (l *Ledger) Enter(n *Notes) {
 	keys, peers := n.keys, n.peers
@@ -161,7 +154,7 @@ func (l *Ledger) enterSent(note *sentNote, shape *region.Region) {
 	life := &l.Lives[i]
 	life.Sent = max(life.Sent, note.counter)
 	life.Reports++
-	l.Reports = append(l.Reports, report{
+	l.Reports = append(withRoom(l.Reports), report{
 		Tag: note.tag, Counter: note.counter, Bytes: note.bytes, Keys: note.keys, Due: note.due, Sent: note.at, Answered: measure.Never,
 		Life: i, Store: uint32(note.store), Behind: life.Acked > note.counter, Notice: note.notice,
 	})
@@ -194,7 +187,7 @@ func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {
 	}
 	if len(l.free) == 0 {
 		l.free = append(l.free, int32(len(l.Lives)))
-		l.Lives, l.Sizes = append(l.Lives, life{}), append(l.Sizes, size{})
+		l.Lives, l.Sizes = append(withRoom(l.Lives), life{}), append(withRoom(l.Sizes), size{})
 	}
 	i := l.free[len(l.free)-1]
 	l.free = l.free[:len(l.free)-1]

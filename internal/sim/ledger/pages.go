@@ -1,5 +1,10 @@
 package ledger
 
+import (
+	"runtime"
+	"slices"
+)
+
 const pageItems = 1024
 
 // pages is a list that grows without copying. A slice of a second's notes takes tens of
@@ -24,4 +29,18 @@ func (p *pages[T]) emptied() pages[T] {
 	kept := min(len(p.pages), 8*(p.count/pageItems+1))
 	clear(p.pages[kept:])
 	return pages[T]{pages: p.pages[:kept]}
+}
+
+// withRoom returns list with room for one more item. Go cannot interrupt the copying in append, so
+// a collection that began during it would stop the whole process for up to a second.
+func withRoom[T any](list []T) []T {
+	if len(list) < cap(list) {
+		return list
+	}
+	grown := make([]T, 0, len(list)*3/2+pageItems)
+	for page := range slices.Chunk(list, pageItems) {
+		grown = append(grown, page...)
+		runtime.Gosched()
+	}
+	return grown
 }

@@ -105,7 +105,6 @@ func (h *Host) ReportAll(None, *None) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.enter()
-	h.ledger.Reserve()
 	warmHeap()
 	return nil
 }
@@ -211,6 +210,7 @@ func (h *Host) Sync(b *ledger.Briefing, s *Synced) error {
 	if h.stores != nil {
 		s.Sheet.Merge(h.newWork(h.stores.Work()))
 	}
+	collectEarly()
 	return nil
 }
 
