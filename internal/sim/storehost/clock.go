@@ -4,15 +4,12 @@ import (
 	"context"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/workload"
 )
 
 const (
 	// shortestSleep bounds the wake-ups of a host whose every heartbeat is due by itself.
 	shortestSleep = 200 * time.Microsecond
-	// standInAfter is how late the clock may be before another thread takes its turn.
-	standInAfter = 700 * time.Microsecond
 	// longestSleep is how soon the clock notices what other goroutines have scheduled.
 	longestSleep = 4 * time.Millisecond
 	// stepItems is the most items of one kind that are handled in one hold of the lock.
@@ -52,7 +49,6 @@ func (h *Host) Start(zero time.Time) {
 	h.clock.started = true
 	h.skipToNow()
 	h.running.Go(h.keepTime)
-	h.running.Go(h.standIn)
 	h.startCensus()
 }
 
@@ -111,35 +107,17 @@ func (h *Host) background(job func()) {
 func (h *Host) after(delay time.Duration, do func()) { h.clock.later.add(time.Now().Add(delay), do) }
 
 func (h *Host) keepTime() {
-	for h.ctx.Err() == nil {
+	for {
 		began := time.Now()
-		if next := h.takeTurn(); next.After(began) {
-			h.alarm.WaitUntil(began.Add(max(next.Sub(began), shortestSleep)))
+		h.turnstile.Lock()
+		h.mu.Lock()
+		h.turnstile.Unlock()
+		next := h.step(time.Now())
+		h.mu.Unlock()
+		if next.After(began) && !h.alarm.WaitUntil(began.Add(max(next.Sub(began), shortestSleep))) || h.ctx.Err() != nil {
+			return
 		}
 	}
-}
-
-// standIn takes the turns that keepTime is late for. A thread that wakes on a busy core may wait
-// there for milliseconds, but seldom do two at once.
-func (h *Host) standIn() {
-	for h.ctx.Err() == nil {
-		if wait := time.Duration(h.nextTurn.Load()) + standInAfter - time.Since(h.clock.zero); wait > 0 {
-			alarm.SleepOnThread(wait)
-		} else {
-			h.takeTurn()
-		}
-	}
-}
-
-func (h *Host) takeTurn() (next time.Time) {
-	h.turnstile.Lock()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.turnstile.Unlock()
-	now := time.Now()
-	next = h.step(now)
-	h.nextTurn.Store(int64(now.Sub(h.clock.zero) + max(next.Sub(now), 0)))
-	return next
 }
 
 // step does some of what is due, heartbeats first, and returns when more will be.

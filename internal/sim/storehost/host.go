@@ -21,7 +21,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -78,8 +77,6 @@ type Host struct {
 	// ordered holds the same stores by rising ID.
 	ordered []*store
 
-	// nextTurn is when the clock next has work, as a time.Duration from its zero.
-	nextTurn atomic.Int64
 	// turnstile is held by the clock while it waits for mu, so that giveWay can let it go first.
 	turnstile sync.Mutex
 	// mu guards all that follows, and the stores. Holds are short, since heartbeats wait for it.

@@ -29,9 +29,3 @@ func setSlice(thread int, slice time.Duration) {
 		_ = unix.SchedSetAttr(thread, attributes, 0)
 	}
 }
-
-// SleepOnThread sleeps for about d on a thread of its own, and so wakes even while the one that
-// waits for all Alarms is kept from running.
-func SleepOnThread(d time.Duration) {
-	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(d))), nil)
-}
