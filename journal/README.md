@@ -9,11 +9,12 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [tree-rules.md](tree-rules.md) | What the tree remembers of gaps and departed IDs, and when it forgets |
 | [size-index.md](size-index.md) | Five designs for size queries, and what the separate index buys |
 | [map-snapshots.md](map-snapshots.md) | Snapshots of the map without a pause |
-| [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions, and where that falls short |
+| [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |
 
 | Replicas and clients | |
 |---|---|
 | [replication.md](replication.md) | The deterministic core around Raft, and how entries commit |
+| [elections.md](elections.md) | An election timeout that follows the network |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
@@ -26,6 +27,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [capture-protocol.md](capture-protocol.md) | The protocol between stores and feed servers: keys, not regions |
 | [capture-frontier.md](capture-frontier.md) | A frontier whose tick costs the same for any number of regions |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
+| [feed-network.md](feed-network.md) | Feeds on a full network |
 | [feed-shapes.md](feed-shapes.md) | Changes on arrival or sorted, and one tier of servers or two |
 
 | Checking | |
@@ -40,5 +42,6 @@ says where its figures were taken. The product's own are in [performance.md](../
 |---|---|
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs.md](runs.md) | The runs behind the published figures, failures included |
+| [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
 | [fleet.md](fleet.md) | Runs on many machines, and what they changed |
 | [peers.md](peers.md) | Quarry beside etcd |

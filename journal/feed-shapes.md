@@ -44,6 +44,17 @@ Sharding the capture by key range was not built. It would lift the limit of one 
 but every server would then need a stream from every other. One capturing server took 200,000
 writes a second and served 1,500 subscribers on 1.8 cores.
 
+## Both again
+
+Three more alternating 10-second runs of each, at 24a5580 on machine B of [runs.md](runs.md), with
+`GOMAXPROCS=8` and `FEED_SHAPE=product` as the control. All passed but the first of one tier, which was void.
+
+| | Delivery p99, ms | Resolved lag p99, ms | Feed servers' cores | Store hosts | Load processes |
+|---|---|---|---|---|---|
+| On arrival, two tiers (ships) | 58, 57, 58 | 177, 181, 174 | 2.99, 2.30, 2.30 | 2.40, 2.07, 1.98 | 1.91, 1.76, 1.63 |
+| Sorted, two tiers | 175, 187, 183 | 182, 189, 187 | 2.35, 1.96, 1.64 | 2.42, 2.20, 1.84 | 1.23, 1.06, 1.02 |
+| On arrival, one tier | 51, 50, 50 | 176, 167, 175 | 4.99, 4.28, 3.81 | 3.41, 2.99, 2.62 | 1.86, 1.91, 1.71 |
+
 ## Who captures
 
 Two servers capturing at once is only a cost, so there is no election. Each takes a timestamp when it

@@ -55,7 +55,7 @@ func (t *slabTree) apply(reports []region.Report, verdicts []region.Verdict) {
 
 func (t *slabTree) locate(key []byte) uint64 {
 	t.view.Of(t.tree)
-	t.view.Locate(key, &t.span)
+	t.view.Lookup([]region.Query{{Key: key}}, &t.span, func(*region.Span) {})
 	return t.span.ID
 }
 

@@ -112,7 +112,7 @@ func (m *bench) heartbeats(b *testing.B, short bool) {
 			}
 		}
 		start := time.Now()
-		m.Apply(m.position, m.now, func(w *Writer) { w.Heartbeats(reports, verdicts) })
+		m.Apply(m.position, m.now, func(w *Writer) { w.tree.Heartbeats(reports, verdicts) })
 		applied := time.Now()
 		m.Step()
 		tree, index = tree+applied.Sub(start), index+time.Since(applied)
@@ -195,7 +195,7 @@ func (m *bench) publishing(b *testing.B) {
 		for j := range reports {
 			reports[j] = m.grid.Heartbeat(m.rng.IntN(m.grid.Regions), m.counter)
 		}
-		m.Apply(m.position, m.now, func(w *Writer) { w.Heartbeats(reports, verdicts) })
+		m.Apply(m.position, m.now, func(w *Writer) { w.tree.Heartbeats(reports, verdicts) })
 		start := time.Now()
 		_, err := m.Size(b.Context(), m.position, everything)
 		waits = append(waits, time.Since(start))

@@ -57,7 +57,7 @@ func (r *replica) deliver(message regionmodel.Message) []region.Verdict {
 		if message.Pieces {
 			w.Pieces(message.Reports, verdicts)
 		} else {
-			w.Heartbeats(message.Reports, verdicts)
+			w.tree.Heartbeats(message.Reports, verdicts)
 		}
 		for i, verdict := range verdicts {
 			report := &message.Reports[i]

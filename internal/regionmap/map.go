@@ -65,14 +65,8 @@ type Writer struct {
 	tree *regiontree.Tree
 }
 
-// Heartbeats judges and applies independent reports, short or full, in order, and fills in one
-// verdict for each.
-func (w *Writer) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
-	w.tree.Heartbeats(reports, verdicts)
-}
-
-// Hinted is Heartbeats, with less to do under the lock: hints are what Map.Guess gave for the
-// reports, at any earlier position.
+// Hinted judges and applies independent reports, short or full, in order, and fills in one verdict
+// for each. hints are what Map.Guess gave for the reports, at any earlier position.
 func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
 	w.tree.Hinted(reports, hints, verdicts)
 }

@@ -158,7 +158,7 @@ func TestHotPathsDoNotAllocate(t *testing.T) {
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		r.position++
 		reports[0] = grid.Heartbeat(7, r.position)
-		r.Apply(r.position, r.now, func(w *Writer) { w.Heartbeats(reports, verdicts) })
+		r.Apply(r.position, r.now, func(w *Writer) { w.tree.Heartbeats(reports, verdicts) })
 		_, _ = r.Size(t.Context(), 0, keys)
 	}))
 	queries := []region.Query{{Key: keys.Start}, {By: region.BeforeKey, Key: keys.Start}}

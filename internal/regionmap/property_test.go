@@ -71,7 +71,7 @@ func (t *trial) checkLookups() {
 		if require.Equal(t, held, r.ByID(id, &span)); held {
 			require.Equal(t, want, span)
 		}
-		require.Equal(t, t.model.Size(everything).Regions, r.Count())
+		require.Equal(t, t.model.Size(everything).Regions, r.m.tree.Total().Regions)
 	})
 }
 

@@ -34,9 +34,6 @@ func (m *Map) Read(read func(*Reader)) {
 // Position returns the last position applied.
 func (r *Reader) Position() uint64 { return r.m.tree.Position() }
 
-// Count returns the number of regions.
-func (r *Reader) Count() uint64 { return r.m.tree.Total().Regions }
-
 // Lookup calls visit with the answer to each query in order, or with nil where there is none. It
 // is faster than asking one by one. visit must not look up other spans.
 func (r *Reader) Lookup(queries []region.Query, visit func(*region.Span)) {

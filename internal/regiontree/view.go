@@ -18,11 +18,6 @@ type View struct {
 // Of points the view at t.
 func (v *View) Of(t *Tree) { v.tree = t }
 
-// Locate finds the region or gap that holds key.
-func (v *View) Locate(key []byte, span *region.Span) {
-	v.locateRun([]region.Query{{Key: key}}, span, func(*region.Span) {})
-}
-
 // Lookup calls visit with the answer to each query in order, or with nil where there is none.
 // visit must not use the View.
 func (v *View) Lookup(queries []region.Query, span *region.Span, visit func(*region.Span)) {
@@ -32,7 +27,7 @@ func (v *View) Lookup(queries []region.Query, span *region.Span, visit func(*reg
 		case region.ByID:
 			found = v.ByID(q.ID, span)
 		case region.BeforeKey:
-			found = v.Previous(q.Key, span)
+			found = v.previous(q.Key, span)
 		default:
 			queries = queries[v.locateRun(queries, span, visit):]
 			continue
@@ -64,8 +59,8 @@ func (v *View) locateRun(queries []region.Query, span *region.Span, visit func(*
 	return count
 }
 
-// Previous finds the span before the one that holds key, if there is one.
-func (v *View) Previous(key []byte, span *region.Span) bool {
+// previous finds the span before the one that holds key, if there is one.
+func (v *View) previous(key []byte, span *region.Span) bool {
 	v.cursor.Floor(v.tree.order, key)
 	v.start = append(v.start[:0], v.cursor.Key...)
 	if !v.cursor.Below(v.tree.order, v.start) {

@@ -1,0 +1,42 @@
+package regionmap
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// The writer never rests until every reader is done, so this ends only if none of them starves.
+func TestReadersGetPastATirelessWriterAndSeeWholeChanges(t *testing.T) {
+	var (
+		lock             treeLock
+		first, second    int
+		done             atomic.Bool
+		reading, writing sync.WaitGroup
+	)
+	writing.Go(func() {
+		for !done.Load() {
+			lock.Lock()
+			first++
+			second++
+			lock.Unlock()
+		}
+	})
+	for range maxReaders {
+		reading.Go(func() {
+			for changes, last := 0, 0; changes < 20; {
+				lock.RLock()
+				assert.Equal(t, first, second)
+				if first > last {
+					changes, last = changes+1, first
+				}
+				lock.RUnlock()
+			}
+		})
+	}
+	reading.Wait()
+	done.Store(true)
+	writing.Wait()
+}
