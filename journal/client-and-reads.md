@@ -69,3 +69,10 @@ sync anyway, costs one commit, and cannot go back under any clock. Nothing else 
 machine that made `rated-ticked` fail three times out of three, with a heartbeat p99 of 87 ms in the
 first window and 2 to 7 ms in the rest: the estimate still held the slow answers of the first load
 of the map. It is now dropped after half a second without a sample, or at an answer within 3 ms.
+
+## Rounds of large lookups
+
+In `routers`' batches a follower answered each round's thousand keys on one goroutine, in 1.6 ms, and copied
+each request to the heap, which meant a 13 ms collection every 1.5 s. A round now takes one goroutine for each 128
+keys, and keeps the keys in its own reused buffer. By itself that changed nothing that could be measured (p99 12 to 14 ms
+before and after); the larger cause was [the simulator's checking](simulator-lateness.md#on-a-quiet-machine).

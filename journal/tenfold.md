@@ -1,9 +1,10 @@
 # Two million heartbeats a second at 20 million regions
 
-**The target is missed.** `tenfold` keeps its limits until the replicas begin a snapshot, and falls
-behind until they have written it. No answer was wrong in any run.
+For a long time `tenfold` kept its limits until the replicas began a snapshot, and then fell behind. The
+cause was one goroutine, the one that applies the log, waiting for memory. [The second half](#on-a-quiet-machine)
+of this page finds that; [runs.md](runs.md) has the final runs.
 
-All figures are from one 32-core virtual machine that other work was sharing, with a load average
+The figures of the first half are from one 32-core virtual machine that other work was sharing, with a load average
 from 12 to 66. The same code was up to twice as slow at the top of that range, so only pairs that
 ran side by side are fair comparisons. Every simulator run was void, because its stores were late.
 
@@ -66,7 +67,7 @@ The last run shows what is left:
 | 7 to 26, all three replicas writing one | 96 to 3,310 ms | 54 to 358 ms |
 | 27 to 29, catching up | 16 to 20 ms | 13 to 20 ms |
 
-## What failed, and what is not known
+## What failed, and what was not known then
 
 - **Sharing a large entry between cores works in the benchmark and hardly in a server.** Helpers did
   4% of the preparing on the leader and 14% on a follower. I suppose that they queue behind the
@@ -78,3 +79,50 @@ The last run shows what is left:
   trace of the leader, or replicas on machines of their own, would tell these apart.
 - **At this load a snapshot is being written most of the time.** It takes about 22 s, and the next is
   due after one to one and a half times its size in log, which is 25 to 40 s.
+
+## On a quiet machine
+
+Machine A of [runs.md](runs.md), with nothing else on it. Its speed still drifts: the same first load took 82
+to 96 s. *Mid* is `tenfold`'s rates on 8 million regions with a 4 s interval, which sets up in a third of the
+time. Each row is one run, and each was void, its stores 2.5 to 9 ms late. The cost is the applying goroutine's
+processor time for a report on the leader, from its profile; at 500 ns it would have no time left.
+
+| Version | Work | Cost, ns | Worst p99: heartbeats, lookups, sizes |
+|---|---|---|---|
+| 77b0bec | Full, 50 s | 420 | 152, 117, 75 |
+| Prefetch and small chunk tables (9406d85) | Full, 40 s | 310 | 14, 12, 10 |
+| And the simulator's threads favoured (2b654a7) | Full, 45 s | | 328, 88, 58 |
+| Without that, entries reused | Mid, 25 s | 354 | 44, 15, 13 |
+| Prefetching between reports, answers apart (438f165) | Mid, 25 s | 354 | 77, 34, 26 |
+| Prefetching in tight loops, answers apart (e3e10a5) | Mid, 25 s | 275 | 12, 10, 7 |
+| The simulator's workers checking in turn (63907b3) | Full, 60 s | | 9, 10, 11 |
+
+The 77 and the 328 each include a stall of the simulator's own ([simulator-lateness.md](simulator-lateness.md)).
+
+9. **The snapshot was only the last straw.** The applying goroutine was busy 84% of the time, so any delay
+   took many times as long to work off. I had suspected the lock and the shared disk. In a later trace it waited for
+   the lock for 13 to 22 ms in 4 s.
+10. **Each cache miss was two.** An array's table of chunks was 940 KB for the records, so finding an
+    item's address missed before the item did. Overlapped loads cost 70 to 120 ns each in the server, and 20 in a
+    flat array of the same size. Chunks are now four times as large and named by one pointer: 49 KB.
+11. **A load that only warms the cache still has to finish.** A prefetch instruction does not: 14 ns against 20
+    alone, and 56 against 73 with 41 ns of other work for each item. Go has no intrinsic, so it is ten lines of
+    assembly for each of two architectures. 10 and 11 went in together. Sharing an entry between cores was
+    removed with them, since it had hardly ever happened.
+12. **The leader made 200 MB of garbage a second**, three quarters of it by growing a fresh buffer for each entry, and
+    collected every 2 s for 30 ms. Entries are reused. The client also allocated an answer for each report.
+13. **Waking the connections took 43 ns a report**, 1.2 µs for each message. Another goroutine does it now.
+
+### What failed
+
+- **Prefetching a few reports ahead, between the work on each** (438f165), which is the textbook way and needed no
+  hints. It hid nothing: prefetches still took 86 ns a report, and all of it was now under the lock, so lookups
+  got worse. My reading is that on a virtual machine the cost is the nested page walk, that a prefetch
+  waits for its walk, and that walks overlap only if they are a few instructions apart. In tight loops the same
+  prefetches take 52 ns. There were no hardware counters to prove it.
+- **Preparing entries on a second goroutine** was worked out and not built. Finding IDs needs the tree's lock, so
+  only decoding would overlap: 50 ns, less two wake-ups an entry.
+- **Fewer snapshots** would have hidden the trouble at the price of disk and of time to restart. Not tried.
+
+What is left of the 275 ns: decoding 52, finding IDs 47, the records' misses 27, judging and updating with the
+splits and merges 76, checking 23, and spinning for readers 24.
