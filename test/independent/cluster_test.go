@@ -72,7 +72,7 @@ func startCluster(t *testing.T, replicas int) *cluster {
 	c := &cluster{
 		Cluster: local, t: t, ctx: local.Context(), rng: random(replicas), mostIDs: uint64(replicas + 1 + *rounds*addsPerRound),
 		settingsPath: filepath.Join(dir, "settings.toml"),
-		network:      &network{addresses: map[uint64]string{}, cut: map[route]bool{}},
+		network:      &network{addresses: map[uint64]string{}, cut: map[route]bool{}, diverted: map[route]string{}},
 	}
 	t.Cleanup(func() {
 		if err := context.Cause(local.Context()); err != nil {

@@ -42,6 +42,7 @@ func TestDoctoredMapHistoriesAreCaught(t *testing.T) {
 		doctor      func(r *mapRecord)
 	}{
 		{"an older epoch", "epoch", func(r *mapRecord) { r.calls[3].found = r.calls[0].report[0].shown() }},
+		{"an older epoch on a stream", "epoch", func(r *mapRecord) { r.calls[3].found, r.calls[3].unsearched = r.calls[0].report[0].shown(), true }},
 		{"a lost report", "linearizable", func(r *mapRecord) { r.calls[3].found = piece{} }},
 		{"a late report saved", "linearizable", func(r *mapRecord) { r.calls[2].saved[0] = true }},
 		{"a forgotten floor", "linearizable", func(r *mapRecord) { r.calls[4].found = piece{} }},

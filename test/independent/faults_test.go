@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/cli"
 )
 
@@ -41,9 +43,25 @@ var replicaFaults = []fault{
 	}},
 	{"freeze the leader", true, func(c *cluster, m []*replica) {
 		m[0].Pause()
+		from := now()
 		c.progress()
+		c.t.Logf("writes went on after %v", now()-from)
 		c.hold()
 		m[0].Resume()
+	}},
+	{"lose the leader for about an election timeout", false, func(c *cluster, m []*replica) {
+		for i := range 4 {
+			mend := m[0].Resume
+			if i%2 == 0 {
+				m[0].Pause()
+			} else {
+				mend = c.isolate(m[:1], m[1:])
+			}
+			rest(c.ctx, time.Duration(200+c.rng.IntN(350))*time.Millisecond)
+			mend()
+			c.progress()
+			m = c.settle()
+		}
 	}},
 	{"freeze a follower", false, func(c *cluster, m []*replica) {
 		m[1].Pause()
@@ -161,19 +179,62 @@ var replicaFaults = []fault{
 		c.settle()
 		c.removeMember(learner, func() {})
 	}},
+	{"kill the leader during an addition", false, func(c *cluster, m []*replica) {
+		added := c.spawnReplica()
+		// Whether the call was answered or not, repeating it must give the same ID.
+		_ = c.tryAdding(m[0], added, time.Duration(1+c.rng.IntN(50))*time.Millisecond)
+		c.kill(m[0])
+		c.start(m[0])
+		c.admit(added, false)
+		c.settle()
+		c.removeMember(added, func() {})
+	}},
+	{"an addition that never commits", false, abandonedAddition},
 }
 
 // addsPerRound is how many members one round of replicaFaults adds.
-const addsPerRound = 3
+const addsPerRound = 5
 
-func (c *cluster) addMember(learner bool) *replica {
-	added := c.spawnReplica()
+func (c *cluster) addMember(learner bool) *replica { return c.admit(c.spawnReplica(), learner) }
+
+func (c *cluster) admit(added *replica, learner bool) *replica {
 	c.setMembers(append(c.members(), added))
 	id, err := c.client.AddMember(c.ctx, added.Addr, learner)
 	require.NoError(c.t, err)
 	require.Equal(c.t, added.id, id)
 	c.await("the new member serves", func() bool { return c.status(added).GetServing() })
 	return added
+}
+
+func (c *cluster) tryAdding(leader, added *replica, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(c.ctx, wait)
+	defer cancel()
+	return errorOf(leader.admin.AddMember(ctx, &quarryv1.AddMemberRequest{Address: added.Addr}))
+}
+
+// abandonedAddition leaves an addition in the log of a leader that is cut off and restarts. The rest
+// give that ID to another process, so the first must never be told it.
+func abandonedAddition(c *cluster, m []*replica) {
+	abandoned := c.spawnReplica()
+	c.lastID--
+	c.network.divert(route{m[0].id, abandoned.id}, abandoned.Addr)
+	c.network.sever(route{abandoned.id, m[0].id})
+	heal := c.isolate(m[:1], m[1:])
+	require.Error(c.t, c.tryAdding(m[0], abandoned, 150*time.Millisecond), "minority: a leader that was cut off added a member")
+	c.kill(m[0])
+	c.start(m[0])
+	c.progress()
+	c.hold()
+	added := c.addMember(false)
+	heal()
+	c.settle()
+	c.await("the abandoned replica answers", func() bool {
+		status := c.status(abandoned)
+		require.Zero(c.t, status.GetId(), "one ID: two processes have it")
+		return status != nil
+	})
+	c.kill(abandoned)
+	c.removeMember(added, func() {})
 }
 
 // removeMember goes on asking the removed replica for a while, since it must not answer from its stale map.
@@ -234,6 +295,21 @@ func forgetfulMajority(c *cluster, m []*replica, lose func(...*replica)) {
 	for range 3 {
 		c.hold()
 	}
+}
+
+// isolateAfterCalm cuts the leader off once the election timeout has had time to fall to its least.
+// A successor can then be elected before the leader steps down. Other faults come too often for that.
+func (c *cluster) isolateAfterCalm() {
+	rest(c.ctx, 8*time.Second)
+	m := c.settle()
+	defer c.isolate(m[:1], m[1:])()
+	from := now()
+	c.await("another replica leads", func() bool {
+		return slices.ContainsFunc(m[1:], func(r *replica) bool { return c.status(r).GetLeader() == r.id })
+	})
+	c.t.Logf("after calm, a successor led in %v; two leaders at once: %t", now()-from, c.status(m[0]).GetLeader() == m[0].id)
+	c.progress()
+	c.hold()
 }
 
 // suffer goes through the faults in a random order, and requires a full recovery after each.

@@ -47,6 +47,12 @@ type call struct {
 	found          piece
 	size, want     total
 	first, count   uint64
+
+	// pipelined says that an earlier lookup on its stream was still unanswered.
+	pipelined bool
+	// unsearched keeps a lookup out of the search for a linearization, which each one that is open
+	// at once can double. Its epoch is checked all the same.
+	unsearched bool
 }
 
 // mapRecord is all that the map's clients saw.
@@ -122,7 +128,9 @@ func (r mapRecord) checkLinearizable(f findings) {
 		default:
 			continue
 		}
-		histories[name] = append(histories[name], porcupine.Operation{Input: c, Call: int64(c.sent), Return: int64(c.back)})
+		if !c.unsearched {
+			histories[name] = append(histories[name], porcupine.Operation{Input: c, Call: int64(c.sent), Return: int64(c.back)})
+		}
 	}
 	for name, history := range histories {
 		model := laneModel

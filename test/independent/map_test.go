@@ -37,6 +37,7 @@ func recordMap(t *testing.T, replicas int) mapRecord {
 	// Writers retry until they are answered, so a run that is given up must end their calls too.
 	calls := newCrowd(m.ctx, t)
 	m.ctx = calls.ctx
+	m.startStreams(readers)
 	world := m.startWriters(writers)
 	m.startReaders(readers, world)
 	watcher := &mirror{regions: map[uint64]region.Region{}}
@@ -46,6 +47,9 @@ func recordMap(t *testing.T, replicas int) mapRecord {
 		}
 	})
 
+	if long() {
+		m.isolateAfterCalm()
+	}
 	m.suffer(replicaFaults)
 	writers.stop()
 	m.readEverything()
@@ -65,7 +69,8 @@ func recordMap(t *testing.T, replicas int) mapRecord {
 	})
 	readers.stop()
 	record.calls = m.calls.all()
-	t.Logf("ballast heartbeats: %d; last term: %d", m.ballast.Load(), m.status(m.members()[0]).GetTerm())
+	t.Logf("ballast heartbeats: %d; answers out of the log's order: %d; last term: %d",
+		m.ballast.Load(), m.overtaken.Load(), m.status(m.members()[0]).GetTerm())
 	return record
 }
 
@@ -102,8 +107,23 @@ func (m *mapClients) startReaders(readers *crowd, world []*lane) {
 				m.readByClient(readers.ctx, question(rng, world))
 			case rng.IntN(30) == 0:
 				m.scan(members[slot], rng.IntN(lanes))
+			case rng.IntN(300) == 0:
+				m.lookUpAll(members[slot], rng.IntN(cells))
 			default:
 				m.readByGRPC(members[slot], question(rng, world))
+			}
+		})
+	}
+}
+
+// startStreams gives each member, and one that may be added, a stream of lookups.
+func (m *mapClients) startStreams(readers *crowd) {
+	for slot := range len(m.members()) + 1 {
+		rng, questions := random(700+slot), make(chan call, cells)
+		m.streams = append(m.streams, questions)
+		readers.repeat(pace(), func() {
+			if members := m.members(); slot < len(members) {
+				m.streamLookups(readers.ctx, members[slot], time.Duration(200+rng.IntN(2000))*time.Millisecond, questions)
 			}
 		})
 	}
@@ -133,6 +153,9 @@ func requireMapCoverage(t *testing.T, r mapRecord) {
 	var acknowledged []time.Duration
 	for _, c := range r.calls {
 		seen[string(c.kind)]++
+		if c.pipelined {
+			seen["pipelined lookup"]++
+		}
 		switch {
 		case c.kind == reportCall:
 			leaders[c.replica], acknowledged = true, append(acknowledged, c.back)
@@ -154,7 +177,7 @@ func requireMapCoverage(t *testing.T, r mapRecord) {
 	t.Logf("seen: %v; leaders: %d; longest time with no acknowledgement: %v", seen, len(leaders), longest)
 	for what, least := range map[kind]int{
 		reportCall: 500, keyLookup: 300, idLookup: 50, laneSize: 100, wideSize: 50, ballastSize: 3, idCall: 20, stampCall: 20,
-		unansweredReport: 20, "outdated": 20, "gap": 5, "write to a minority": 3,
+		unansweredReport: 20, "outdated": 20, "gap": 5, "write to a minority": 3, "pipelined lookup": 100,
 	} {
 		assert.GreaterOrEqual(t, seen[string(what)], least, "too few of %q", what)
 	}

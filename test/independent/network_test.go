@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -20,6 +21,8 @@ type network struct {
 	mu        sync.Mutex
 	addresses map[uint64]string
 	cut       map[route]bool
+	// diverted routes lead elsewhere than to the replica that now has their ID, until healed.
+	diverted map[route]string
 }
 
 func (n *network) setAddress(id uint64, address string) {
@@ -34,16 +37,23 @@ func (n *network) sever(r route) {
 	n.cut[r] = true
 }
 
+func (n *network) divert(r route, address string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.diverted[r] = address
+}
+
 func (n *network) heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cut)
+	clear(n.diverted)
 }
 
 func (n *network) state(r route) (target string, cut bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.addresses[r.to], n.cut[r]
+	return cmp.Or(n.diverted[r], n.addresses[r.to]), n.cut[r]
 }
 
 // proxy serves a route until the test ends, and returns its address.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
@@ -58,6 +59,18 @@ func (c call) sizeRange() *quarryv1.KeyRange {
 	return cellRange(c.lane, c.from, c.to)
 }
 
+func lookupRequest(calls ...call) *quarryv1.LookupRequest {
+	request := &quarryv1.LookupRequest{}
+	for _, c := range calls {
+		query := &quarryv1.Query{By: &quarryv1.Query_Key{Key: cellKey(c.lane, c.from)}}
+		if c.kind == idLookup {
+			query.By = &quarryv1.Query_Id{Id: c.id}
+		}
+		request.Queries = append(request.Queries, query)
+	}
+	return request
+}
+
 // readByGRPC asks one replica, and reports whether it answered.
 func (m *mapClients) readByGRPC(from *replica, c call) bool {
 	ctx, cancel := context.WithTimeout(m.ctx, tryTimeout)
@@ -70,11 +83,7 @@ func (m *mapClients) readByGRPC(from *replica, c call) bool {
 		}
 		c.position, c.size = s.GetPosition(), total{s.GetBytes(), s.GetKeys(), s.GetRegions(), s.GetInsideBytes(), s.GetHasGaps()}
 	} else {
-		query := &quarryv1.Query{By: &quarryv1.Query_Key{Key: cellKey(c.lane, c.from)}}
-		if c.kind == idLookup {
-			query.By = &quarryv1.Query_Id{Id: c.id}
-		}
-		response, err := from.Lookup(ctx, &quarryv1.LookupRequest{Queries: []*quarryv1.Query{query}})
+		response, err := from.Lookup(ctx, lookupRequest(c))
 		if err != nil {
 			return false
 		}
@@ -83,6 +92,61 @@ func (m *mapClients) readByGRPC(from *replica, c call) bool {
 	c.back = now()
 	m.calls.add(c)
 	return true
+}
+
+// streamLookups asks one replica on one stream, without waiting for earlier answers, until that ends.
+func (m *mapClients) streamLookups(ctx context.Context, from *replica, life time.Duration, questions <-chan call) {
+	const depth = 8
+	ctx, cancel := context.WithTimeout(ctx, life)
+	defer cancel()
+	stream, err := from.LookupStream(ctx)
+	if err != nil {
+		return
+	}
+	asked := make(chan call, depth)
+	go func() {
+		for {
+			select {
+			case c := <-questions:
+				if len(asked) < depth {
+					c.replica, c.sent, c.pipelined = from.id, now(), len(asked) > 0
+					asked <- c
+					_ = stream.Send(lookupRequest(c)) // Recv gives the error.
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return
+		}
+		if len(asked) == 0 {
+			m.t.Errorf("a stream of lookups gave an answer too many: %v", response)
+			return
+		}
+		c := <-asked
+		c.back, c.found = now(), pieceOf(c.lane, regionOf(response.GetSpans()[0]))
+		m.calls.add(c)
+	}
+}
+
+// lookUpAll asks one replica for every cell in one batch. One cell of each lane is searched.
+func (m *mapClients) lookUpAll(from *replica, searched int) {
+	ctx, cancel := context.WithTimeout(m.ctx, tryTimeout)
+	defer cancel()
+	var batch []call
+	for i := range lanes * cells {
+		batch = append(batch, call{kind: keyLookup, sent: now(), replica: from.id, lane: i / cells, from: i % cells, unsearched: i%cells != searched})
+	}
+	if response, err := from.Lookup(ctx, lookupRequest(batch...)); err == nil {
+		for i, c := range batch {
+			c.back, c.found = now(), pieceOf(c.lane, regionOf(response.GetSpans()[i]))
+			m.calls.add(c)
+		}
+	}
 }
 
 func (m *mapClients) readByClient(ctx context.Context, c call) {

@@ -1,9 +1,7 @@
 package independent
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -22,6 +20,10 @@ type mapClients struct {
 	calls tape[call]
 	// reports counts those answered, and ballast the ballast's heartbeats.
 	reports, ballast atomic.Int64
+	// overtaken counts the answers that a Reporter gave straight after one from later in the log.
+	overtaken atomic.Int64
+	// streams are told what to look up the moment that a report is answered.
+	streams []chan call
 	// leader is the replica that last saved something.
 	leader atomic.Pointer[replica]
 }
@@ -50,11 +52,10 @@ func (m *mapClients) reportByGRPC(rng *rand.Rand, lane int, report []piece) {
 	for first, retried := now(), false; ; retried = true {
 		to := m.target(rng)
 		c := call{kind: reportCall, sent: now(), replica: to.id, lane: lane, report: report, retried: retried}
-		response, err := tryReport(m.ctx, to, message)
-		if err == nil {
+		if responses := tryReports(m.ctx, to, &quarryv1.ReportRequest{Reports: []*quarryv1.Report{message}}); len(responses) > 0 {
 			m.leader.Store(to)
-			c.position = response.GetPosition()
-			for _, answer := range response.GetAnswers() {
+			c.position = responses[0].GetPosition()
+			for _, answer := range responses[0].GetAnswers() {
 				if answer.GetVerdict() != quarryv1.Verdict_VERDICT_SAVED && answer.GetVerdict() != quarryv1.Verdict_VERDICT_OUTDATED {
 					m.t.Errorf("%+v was answered %v", report, answer)
 				}
@@ -71,17 +72,29 @@ func (m *mapClients) reportByGRPC(rng *rand.Rand, lane int, report []piece) {
 	}
 }
 
-func tryReport(ctx context.Context, to *replica, report *quarryv1.Report) (*quarryv1.ReportResponse, error) {
+// tryReports sends requests on one stream without waiting, and returns the responses that came before it failed.
+func tryReports(ctx context.Context, to *replica, requests ...*quarryv1.ReportRequest) (responses []*quarryv1.ReportResponse) {
 	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
 	defer cancel()
 	stream, err := to.Report(ctx)
 	if err != nil {
-		return nil, err
+		return nil
 	}
-	if err := stream.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{report}}); err != nil {
-		return nil, err
+	go func() {
+		for _, request := range requests {
+			if stream.Send(request) != nil {
+				return
+			}
+		}
+	}()
+	for range requests {
+		response, err := stream.Recv()
+		if err != nil {
+			break
+		}
+		responses = append(responses, response)
 	}
-	return stream.Recv()
+	return responses
 }
 
 func (m *mapClients) answered(c call, firstTry time.Duration) {
@@ -89,15 +102,28 @@ func (m *mapClients) answered(c call, firstTry time.Duration) {
 	if c.retried {
 		m.calls.add(call{kind: unansweredReport, sent: firstTry, back: c.back, lane: c.lane, report: c.report})
 	}
+	turn := int(m.reports.Add(1))
+	question := call{kind: []kind{keyLookup, keyLookup, idLookup}[c.position%3], lane: c.lane, from: c.report[0].from, id: c.report[0].id}
+	for i, questions := range m.streams {
+		question.unsearched = i != turn%len(m.streams)
+		select {
+		case questions <- question:
+		default:
+		}
+	}
 	m.calls.add(c)
-	m.reports.Add(1)
 }
 
 // newReporter returns a Reporter and its answers, of which at most pending may be awaited at once.
 func (m *mapClients) newReporter(pending int) (*client.Reporter, <-chan client.Answer) {
 	answers := make(chan client.Answer, pending)
+	var last uint64
 	return m.client.NewReporter(client.ReporterConfig{OnAnswers: func(batch []client.Answer) {
 		for _, answer := range batch {
+			if answer.Position < last {
+				m.overtaken.Add(1)
+			}
+			last = answer.Position
 			answers <- answer
 		}
 	}}), answers
@@ -162,44 +188,5 @@ func (m *mapClients) allocate(rng *rand.Rand, what kind) {
 	}
 	if c.back = now(); err == nil {
 		m.calls.add(c)
-	}
-}
-
-// runBallast is the bulk of the load: rounds of heartbeats for many regions, each followed by their
-// size. Some rounds raise the versions, whose long keys fill the log and bring on snapshots.
-// Its keys come before the lanes, so an index that is being built reaches those last.
-func (m *mapClients) runBallast(until context.Context) {
-	const roundsPerVersion, keyPadding = 8, 300
-	regions := uint64(2000)
-	if long() {
-		regions = 10_000
-	}
-	key := func(i uint64) []byte { return fmt.Appendf(nil, "b%06d%s", i, bytes.Repeat([]byte{'.'}, keyPadding)) }
-	reporter, answers := m.newReporter(int(regions))
-	defer reporter.Close()
-	for round := uint64(1); rest(until, 100*time.Millisecond); round++ {
-		for i := range regions {
-			if err := reporter.Heartbeat(&region.Report{Counter: round, Region: region.Region{
-				ID: i + 1, Range: region.Range{Start: key(i), End: key(i + 1)}, Epoch: region.Epoch{Version: 1 + round/roundsPerVersion},
-				Leader: 1, Term: 1, Peers: []uint64{1}, Bytes: round,
-			}}, i); err != nil {
-				m.t.Errorf("ballast: %v", err)
-				return
-			}
-		}
-		for range regions {
-			select {
-			case answer := <-answers:
-				if answer.Verdict != region.Saved {
-					m.t.Errorf("ballast: round %d was answered %+v", round, answer)
-					return
-				}
-			case <-m.ctx.Done():
-				return
-			}
-		}
-		m.ballast.Add(int64(regions))
-		c := call{kind: ballastSize, sent: now(), want: total{bytes: regions * round, inside: regions * round, regions: regions}}
-		m.sizeByClient(m.ctx, c, region.Range{Start: key(0), End: key(regions)})
 	}
 }
