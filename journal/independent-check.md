@@ -12,13 +12,17 @@ API, but with the tree's `judge.go` and the journal in view. So its model is sep
   until it is answered, after which an earlier try can change nothing, so all its tries end there.
 - **Each replica has readers of its own**, with short timeouts, so that a frozen one has fresh
   questions waiting when it thaws.
+- **Streamed lookups** ask every replica about each report the moment it is answered, which is when a
+  shared barrier could be too old. With all of them in Porcupine's search, a one-round trial took 67 s, of
+  which the faults ended at about 36. Now one replica's lookup of each report is searched, and one cell a lane of
+  a batch; every one has its epoch checked. The same trial then took 37 s.
 - **Feeds** are held against the acknowledged writes, and against all that any other subscriber got.
 
 ## Runs
 
 Seeds were chosen before each batch. The machine was busy with other work, so times mean little and
 are left out. Each map run is one cluster of three replicas and one of five, added together. Reports
-are the lanes'; each map run also had 2.7 to 4.6 million checked heartbeats as ballast.
+are the lanes'; each map run also had 2.7 to 5.9 million checked heartbeats as ballast.
 
 | Commit | Seed | Map: faults | Reports | Feeds: faults | Writes | Deliveries | Result |
 |---|---|---|---|---|---|---|---|
@@ -35,9 +39,31 @@ are the lanes'; each map run also had 2.7 to 4.6 million checked heartbeats as b
 | b2574e9 | 402 | 80 | 99,856 | 30 | 12,495 | 192,724 | passed |
 | 079fdaf | 7001 | | | | | | passed; run by one of the authors |
 | 0aaaa18 | 8001 | 80 | 84,810 | 30 | 13,449 | 218,081 | passed; run once, by someone who wrote none of the service |
+| 028df9f | 9001 | 92 | 121,857 | 30 | 14,368 | 217,359 | passed; **finding 4** |
+| 028df9f | 9002 | 92 | 132,879 | 30 | 14,474 | 234,179 | passed |
+| 028df9f | 9003 | 92 | 128,973 | 30 | 11,391 | 173,159 | passed |
+| 028df9f | 9004 | 92 | 118,368 | 30 | 12,992 | 206,409 | passed |
 
 The first two commits are the product's; the check was not yet committed in that form. A one-round
 trial of the map, seed 101, passed before these. No run showed a wrong answer or a lost write.
+
+### What the last four runs added
+
+They are 028df9f's product with the check extended as below, again by someone who wrote none of the service.
+Each was run once, two seeds at a time, with the map's two clusters and the feeds side by side. Before them,
+two one-round trials of three replicas, seed 9000, passed.
+
+| The product now | The check could not see it, because | Added | Seen in the four runs |
+|---|---|---|---|
+| Shares barriers among a gRPC stream's lookups, and has a faster path for batches | It asked only single lookups and scans | A stream to each replica; batches of 96 | 1,424,013 lookups answered that were sent behind an unanswered one |
+| May answer one connection's reports out of order | Only the ballast had many messages under way, and all its verdicts were *saved* | Late heartbeats in the ballast, and a quarter of its rounds pipelined on gRPC | 2,196 answers that came straight after one from later in the log |
+| Elects after 0.24 s, while a leader steps down only after 0.4 | Faults came too often for the timeout to fall, and a freeze always outlasted the election | A cut after 8 calm seconds; freezes and cuts of 200 to 550 ms | In all 8 clusters a successor led in 234 to 248 ms, while the old leader still claimed to |
+| Gives out no ID for an addition that has not committed | No addition was interrupted | Two faults that do | 16 of each |
+
+Promised since the last run and not covered: the leader staying on a full network, the timeout's growth and
+decay, the spacing of subscribers' messages, dropping an unreadable block of a feed log, `Stamp` refusing
+an old timestamp, and the new refusals of HTTP and the command line. The check's
+[README](../test/independent/README.md#promises) lists the older gaps, of which P4 and the sync in P1 matter most.
 
 ## Findings
 
@@ -52,10 +78,14 @@ trial of the map, seed 101, passed before these. No run showed a wrong answer or
 3. **A feed server or store that restarts after every founder was replaced finds no cluster.** The
    check had given it the first addresses. It now keeps them in a settings file, and the manual says
    that an operator must too.
+4. **A frozen leader costs more than 0.24 s soon after other failures.** Over 24 freezes, 40 more writes were
+   acknowledged after 0.36 to 2.2 s; 15 took over 0.5 s and 5 over 1 s. In the one whose logs were read, the
+   successor was elected 2.0 s after the freeze. The network was never full: a cut or freeze that ends
+   within 3.2 s counts as a delay, and raises the timeout. The manual gave only overload as a cause.
 
 ## Can it fail?
 
-Besides 26 doctored records, the eight planted bugs were run against it with `test/planted/run`.
+Besides 27 doctored records, the eight planted bugs were run against it with `test/planted/run`.
 Each is also caught by the test that its patch names.
 
 | Planted | Independent check |
@@ -65,3 +95,13 @@ Each is also caught by the test that its patch names.
 | Dropping a range in transit | Missed by the short run. Caught with `-rounds 1`, after the stores were given long transactions |
 | Answering from a half-built index | Missed by the short run, probably since it ends before a snapshot. Caught with `-rounds 1` |
 | Acknowledging before the sync | **Missed**: a killed process keeps the page cache |
+
+The additions for 028df9f were tried on changed copies of the product, once each, with three replicas and seed 9000.
+These changes are not kept in `test/planted`.
+
+| Changed | Independent check |
+|---|---|
+| A streamed lookup joins the barrier of an earlier one that is unanswered | Caught by the short run: `epoch`, `linearizable` |
+| A connection's answers are matched to its requests by order | Caught by the short run: the ballast's verdicts, and `linearizable` for IDs and timestamps. Also with the delay below |
+| A recovering replica greets a learner that is not committed, as it used to | Caught with `-rounds 1`: two processes had one ID |
+| Each entry's answers are delayed by up to 3 ms, which is allowed | Passed, as it should |
