@@ -58,7 +58,7 @@ the test so; no variant reached that, since a replica learns only from a delay t
 requires that they stop, and that there are no more than the five measured. **None of this has run on a real full network.**
 
 The price: a leader that freezes while the network is full is replaced in 6.2 to 7.5 s (before, not within
-30 s), and the timeout needs 40 s to fall from its longest to its shortest.
+30 s), and the timeout needed 40 s to fall from its longest to its shortest ([since changed](#outages-are-not-a-full-network)).
 
 What was tried on the way, on 12 other seeds each of three and five replicas unless stated:
 
@@ -91,6 +91,17 @@ has too little log to get it. That run also missed its heartbeat limit (71 ms), 
 keeps its place, and so it does through stalls that then grow by half each time, to 675 ms. With every process of a
 run (40,000 heartbeats a second) and eight busy loops on two cores, 60 s had no election; the longest pause was 144 ms.
 What changes is that a first stall of the leader alone of 240 to 400 ms now costs an election.
+
+## Outages are not a full network
+
+The independent check froze and cut off leaders a few seconds apart, and writes then stopped for up to 2.2 s, in 5 of 24
+freezes for over 1 s. A leader that thawed within 3.2 s looked like a slow network, and each time quadrupled a
+timeout that took 40 s to fall. The fixed timeout had been better there.
+
+Delays on a full network go on, and after an outage they stop. So 3 s without a delay over 133 ms now return the timeout
+to 400 ms at once. The 3 s are to keep following a machine that stalls every 2 s. After three freezes of 2.5 s, the
+fourth's pause in the simulation went from between 235 and 1,925 ms to between 235 and 367. The full-network cases above
+still have at most five elections, all in the first 15 s.
 
 ## The restart that held reports up for 460 ms
 

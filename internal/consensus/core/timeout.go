@@ -9,13 +9,17 @@ const (
 	nearMiss, miss = 2, 4
 	// timeoutDecay is what a tick leaves of the timeout. It halves in about 10 s.
 	timeoutDecay = 1 - 1.0/1500
+	// After calmTicks of none but short delays, the long ones were an outage and not a full network.
+	calmTicks = 300
 )
 
 // timeout is how long a leader may be silent before it is replaced. It follows the
 // delays between replicas, and only decides when to hold an election: no answer's
 // correctness depends on it. journal/elections.md has the reasons for its numbers.
 type timeout struct {
-	ticks, shortest, longest float64
+	ticks, start, shortest, longest float64
+	// slowAt is when a delay last called for more than the timeout starts at.
+	slowAt int
 	// limit is the most that the delays which were under way at limitAt can raise it to.
 	limit   float64
 	limitAt int
@@ -23,7 +27,7 @@ type timeout struct {
 
 func newTimeout(ticks int) timeout {
 	start := float64(ticks)
-	return timeout{ticks: start, shortest: start * 3 / 5, longest: start * maxTimeoutGrowth}
+	return timeout{ticks: start, start: start, shortest: start * 3 / 5, longest: start * maxTimeoutGrowth}
 }
 
 func (t *timeout) tick() { t.ticks = max(t.ticks*timeoutDecay, t.shortest) }
@@ -32,6 +36,11 @@ func (t *timeout) tick() { t.ticks = max(t.ticks*timeoutDecay, t.shortest) }
 // the timeout by growth at most, however long it was and however many messages it held up.
 func (t *timeout) observe(began, now int, growth float64) {
 	wanted := float64(timeoutPerDelay * (now - began))
+	if wanted > t.start {
+		t.slowAt = now
+	} else if now-t.slowAt > calmTicks {
+		t.ticks = min(t.ticks, t.start)
+	}
 	if wanted <= t.ticks {
 		return
 	}

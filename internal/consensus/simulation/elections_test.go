@@ -101,6 +101,23 @@ func TestAHealthyNetworkReplacesASilentLeaderSooner(t *testing.T) {
 	}
 }
 
+func TestBriefOutagesDoNotSlowTheNextElectionForLong(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		scenario(t, size, func(t *testing.T, w *world) {
+			for range 3 {
+				leader, _ := w.leader()
+				leader.pause(2500 * ms)
+				w.run(3500 * ms)
+			}
+			w.run(3 * time.Second)
+			leader, _ := w.leader()
+			pause := w.pauseAfter(func() { leader.pause(time.Hour) })
+			t.Logf("pause %v", pause)
+			require.Less(t, pause, 500*ms)
+		})
+	}
+}
+
 func TestAFollowerThatIsBehindDoesNotHoldUpTheElection(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.run(settle)
