@@ -3,6 +3,8 @@
 **Only `fanout` kept its latency limits on the fleet, and `tenfold` collapsed. Every count of lost or wrong
 answers was 0 in every run.** The replicas used under two of their eight cores; what ran out was their machines' packet rate.
 
+That was runs 1 to 28. [A second visit](#a-second-visit), after the fixes that they led to, had no collapse and no passing run.
+
 ## The machines
 
 AMD EPYC virtual machines with 4 GiB a core, on hosts shared with each other and with strangers.
@@ -91,7 +93,8 @@ file's 120 s (`faults` 220, `map`, `routers` and `fanout` 60) was shortened with
 25 and 28 scale `tenfold`'s regions, splits, merges and moves, and have one store a machine.
 
 **Feeds missed their limits on the large fleet** in every run but 10. In run 26 the worst window had a delivery p99
-of 1.5 s and a lag of 1.7 s, and subscribers reconnected 63 times. The cause was not found.
+of 1.5 s and a lag of 1.7 s, and subscribers reconnected 63 times. The likely cause is TCP's timeouts on a full link:
+see [feed-network.md](feed-network.md).
 
 Runs 7 to 12, 24 and 25 were all slow in their first second or more, when every host starts its load and
 opens connections at once. The cause was not isolated.
@@ -139,7 +142,8 @@ On the large fleet (run 12, with the first pacer), all counts were 0:
 
 - **The leader lost power.** No acknowledgement for at most 405 ms, and the slowest report took 789 ms. p99
   was 24 to 46 ms from 3 s on, and under 20 ms after 15 s, once the replica was back and had caught up.
-  Its restart held reports up for another 460 ms, **with the fix for fault 3 in place**; why is not known.
+  Its restart held reports up for another 460 ms, **with the fix for fault 3 in place**.
+  [elections.md](elections.md#the-restart-that-held-reports-up-for-460-ms) has the likely cause, and its fix.
 - **200 stores were cut off** from the replicas and feed servers for 28 s. p99 was under 20 ms again
   2 s after the last machine was reconnected. Reconnecting them all took 16 s, and when each link
   opened is not known, so the figure lies between 2 and 18 s.
@@ -158,7 +162,8 @@ counts were 0 over 365 million reports and 5.4 billion changes.
 
 The median window's heartbeat p99, for each five minutes, was 36, 29, 25, 26, 23 and 21 ms. The replicas'
 memory rose by 24 to 32 MiB, more slowly as time went on. The other feed server's rose by 9 MiB a minute,
-which is the rate at which its 256 MiB of recent changes fill. **The run ended before that could level off.**
+which is the rate at which its 256 MiB of recent changes fill. The run ended before that could level off;
+[feed-fanout.md](feed-fanout.md#memory-and-disk-level-off) shows that it does, with a smaller log.
 
 ## Feed servers and learners
 
@@ -190,8 +195,93 @@ of which sent 6,000 stores to another replica with their backlogs. Hardly a repo
 99.5% of lookups were not. All 121 million reports were answered within about 25 s of the load's end, and the map
 was then exact. No scan finished, so scans were not checked. The replicas used 1.2 to 1.5 cores and 5.2 GiB.
 
-**This is still a weakness:** replicas share a port and a network with their clients, and when that is
-full enough to delay their own messages by the election timeout, overload turns into elections. A timeout
-that follows the measured round trip is the next thing to try. Whether `tenfold` holds on a network that can carry
+Replicas share a port and a network with their clients, and when that was full enough to delay their own
+messages by the fixed election timeout, overload turned into elections. The timeout now follows the
+network ([elections.md](elections.md)). Whether `tenfold` holds on a network that can carry
 its 68,000 messages a second (24,000 ticks, 30,000 held-back or repeated reports, 14,000 notices) is not known.
 
+## A second visit
+
+Commit 065f79e, with the new election timeout, paced feeds and faster applying. Every count was 0 in every run. There was not the
+machine time for 600 or 1,000 machines again, nor for `fanout` and `routers`.
+
+| Fleet | Machines |
+|---|---|
+| Small | 3 replicas of 8 cores; a coordinator; 2 feed servers of 3; 8 store hosts of 2; 8 load machines of 4 |
+| Two hundred | 3 replicas and a coordinator of 8 cores; 2 feed servers and 8 load machines of 4; 200 store hosts of 1. Its least round trip was 2 ms |
+
+| # | Fleet | Work | s | Heartbeat p50 / p99 | Lookup p50 / p99 | Late: stores, routers | Verdict |
+|---|---|---|---|---|---|---|---|
+| 29 | Small, load machines of 2 cores | `rated-ticked` | 120 | 5.3 / 54 | 7.2 / 62 | 1.26, 2.70 | Void; 8 windows of 12 under 20 |
+| 30 | Small, 24 load machines of 1 core | `rated-ticked` | 120 | 9.9 / 82 | 12 / 51 | 2.93, 14.3 | Void |
+| 31 | Small, replicas of 4 cores | `rated-ticked` | 120 | 8.6 / 41 | 12 / 47 | 2.14, 1.02 | Void |
+| 32 | Small | `rated` | 120 | 15 / 51 | 11 / 39 | 3.22, 2.50 | Void; no window under 20 |
+| 33 | Small | `faults` | 220 | 4.7 / 35 | 6.5 / 155 | 2.69, 2.34 | Void |
+| 34 | Small | `rated-ticked`, faults from outside | 85 | 5.2 / 254 | 6.4 / 165 | 3.41, 1.07 | Void |
+| 35 | Two hundred | `rated-ticked` | 120 | 33 / 510 | 23 / 688 | 1.42, 0.88 | Missed |
+| 36 | Two hundred | `tenfold` | 60 | 5,898 / 47,186 | never | 10.6, 2.27 | Void |
+
+### No shape of small fleet passed
+
+Each run would also have missed its heartbeat, lookup and size limits had it not been void. Feeds held theirs,
+but for a delivery p99 of 251 ms in run 29. Run 1, on older code, had a better heartbeat p99 than any of these.
+
+I had meant to pick the machines that lose least time to their hosts. **That could not be done, because the loss moves.**
+Three that lost at most 0.3% in a short trial then lost up to 1.1, 2.5 and 3.4 of their 8 cores over 5 s in run 29. The one that lost least there led in run 30,
+and lost 1.5 to 4 cores for a minute and a half, while heartbeat p99 rose from 15 ms to between 20 and 90 and fell back. In run 34
+the stores were 3 to 17 ms late for 41 s and mostly under 2 after that, and heartbeat p99 went from about 20 to about 10 ms with them.
+That the runs would pass on machines of their own is not shown.
+
+I had also guessed that one-core load machines would be punctual, as one-core store hosts are. They were the latest of all.
+
+In `faults`, lookup p99 reached 181 ms for one 5 s span, 15 to 20 s after the store host was killed and outside its grace. Run 3 had
+171 ms a span earlier, so this may not be noise. Its cause was not looked for.
+
+### Elections and restarts
+
+| Longest time without an acknowledgement, ms | Runs 3, 5 and 12 | Runs 33 and 34 |
+|---|---|---|
+| The leader is killed, and restarts | 384 | 53 |
+| The leader is frozen | 416 | 262 |
+| The leader is isolated | 405 | 247 |
+| The leader loses power | 405; slowest report 470 to 789 | 259; slowest report 398 |
+| A follower restarts (the slowest report) | 417 and 460, now and then | 46, 20 and 21 |
+| All replicas are killed | 3,880 | 3,035 |
+
+Each of the three restarts in run 34 made the leader campaign again, and win, as its fence requires. Three are too few to show that a rare pause is gone.
+
+### Feeds with 200 store machines
+
+In run 35 the leader's machine lost 1 to 2 cores to its host from start to end, having lost 0.2% in the trial before it. Heartbeats were far
+worse than in run 26 on 600 machines, and that is the only cause that I saw.
+
+| | Run 26 | Run 35 |
+|---|---|---|
+| Reconnects | 63 | 0 |
+| Delivery p99, worst window | 1.5 s | 770 ms; 520 in the first window, and 113 to 217 in the other ten |
+| Resolved lag p99, worst window | 1.7 s | 1.7 s; over 500 ms in 9 windows |
+
+In the two bad windows the capturing server retransmitted 1,200 and 1,500 packets a second, against under 200 in most others. That is the loss
+that [feed-network.md](feed-network.md) had only inferred. **No subscriber gave up, but both limits are still missed**, and the fleet was a third of the
+size. Lag also waits for timestamps from the slow leader.
+
+### Overload no longer causes elections
+
+| `tenfold`, 60 s | Run 23 | Run 36 |
+|---|---|---|
+| Store machines | 952 | 200 |
+| Packets a second into the leader | 104,000 | 57,000 to 92,000 |
+| Elections | 19 | 0 |
+| Heartbeat p50 | 48 s | 5.9 s |
+| All 121 million reports answered, after the load's end | About 25 s | About 6 s |
+| Lookups unanswered | 99.5% | 97.9% |
+| The first map's load | 106 s | 145 s |
+
+Reports were thus answered at about 1.8 million a second, and acknowledgements never stopped for over 138 ms. Some reports from the first
+second waited until the end. The stores, waiting for answers, did only 41% of their merges and 18% of their moves. No scan finished under load. The
+fleets differ, and the round trip between replicas was not measured this time, so the comparison is not exact.
+
+**Reads still fail under this overload, and the full network may not be the only cause.** The followers took in only about 10,000 packets a second once the
+readers had backed off, and seem to have been far behind in applying. Their snapshots from the first load ended 44 and 56 s into the run. One then began
+the next at entry 25,274, about when the leader began one at 36,854. Both stayed busy for over 10 s after the leader fell idle. Their applied
+positions were not recorded, so this is inferred.
