@@ -24,7 +24,7 @@ behind, then bisects twice, so the true limit can be up to 19% above the rate gi
 failover the whole map is read back, and each region must hold its last acknowledged report. Each etcd
 watcher must get every write once, by count and by a sum of random marks. No run gave a wrong answer.
 Under overload, Quarry's client sometimes lets a region's next report overtake the one before, which is
-then answered "outdated". The driver counts those: 49,000 to 55,000 a run.
+then answered "outdated". The driver counts those: 49,000 to 139,000 a run.
 
 **Where the two differ, etcd has the easier job:**
 
@@ -49,10 +49,13 @@ bench/peers/run etcd-stock --steps steady,memory,freeze,kill
 bench/peers/run quarry --routers 12
 bench/peers/run quarry --steps lookups --trial 4s
 
+bench/peers/run quarry --steps steady,steady,freeze,heartbeats,freeze,kill    # and etcd
+ETCD_ELECTION_TIMEOUT=240 ETCD_HEARTBEAT_INTERVAL=20 bench/peers/run etcd --steps steady,freeze,steady,kill
+
 export ETCD_BACKEND_BATCH_INTERVAL=100ms ETCD_ELECTION_TIMEOUT=1000 ETCD_HEARTBEAT_INTERVAL=100
 bench/peers/run etcd --regions 100000 --trial 5s --steps watch --writes 500
 bench/peers/run etcd --regions 100000 --trial 5s --steps watch --writes 35 --write-batch 100
-bench/peers/deliveries 5000 10000 20000 40000
+bench/peers/deliveries 5000 10000 14000 20000 40000
 ```
 
 Below, times are milliseconds. `70k=251` is a rate and its p99, `140k>103k` a rate offered and the
@@ -161,6 +164,48 @@ and the subscribers 7.6.
 Quarry's starred runs are void by the simulator's own rule. Nothing was missing or out of order in any
 run, but the third at 120M also missed its 15 s to drain. Nothing between 30M and 60M was tried.
 
+### Heartbeats, failovers and deliveries again, at commit 99c0654
+
+Quarry's applying had become [faster](tenfold.md), and its election timeout now falls to [240 ms](elections.md) on a
+healthy network. The systems ran alternately, three times each. The cores waited 8, 28 and 3 s for their host in etcd's
+runs, and 4, 9 and 25 in Quarry's.
+
+**The like-for-like failover is etcd at 240 ms**, with Quarry's heartbeat interval of 20 ms. etcd draws each wait from
+one to two times its setting, so 240 is the least that either waits. 400 ms is the setting of the earlier runs, and
+what Quarry starts with. Nothing lower was tried.
+
+| etcd, election timeout 240 | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Load, seconds | 22.8 | 16.0 | 15.8 |
+| p99 of 10,000 heartbeats a second, before the freeze and after it | 12.5, 82 | 3.7, 15.7 | 3.6, 25 |
+| No acknowledgement: frozen, killed | 315, 334 | 335, 278 | 450, 305 |
+
+| etcd, election timeout 400 | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Load, seconds | 16.6 | 16.5 | 16.9 |
+| p99 of 10,000 heartbeats a second, twice | 4.1, 5.2 | 3.5, 4.0 | 3.9, 4.8 |
+| Heartbeats | 8.75k=4.2 12.4k=4.3 14.7k=4.0 17.5k=23 35k=40 70k=82 140k>93.6k | 17.5k=4.3 24.7k=17 29.4k=4.8 35k=44 70k=121 140k>122k | 17.5k=4.3 24.7k=13 29.4k=5.1 35k=53 70k=90 140k>117k |
+| No acknowledgement: frozen; after those trials frozen, killed | 617; 462, 430 | 511; 461, 605 | 630; 448, 673 |
+
+| Quarry | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Load, seconds | 6.5 | 6.7 | 6.7 |
+| p99 of 10,000 heartbeats a second, twice | 2.5, 1.8 | 2.1, 2.0 | 2.2, 1.9 |
+| Heartbeats | 2M=4.2 4M=10 4.76M=27 5.66M>5.3M* 8M>5.35M* | 2M=4.3 4M=7.8 4.76M=19.5 5.66M=2,040* 8M>6.3M* | 2M=4.2 4M=11.3 4.76M=39 5.66M>5.22M* 8M>5.89M* |
+| No acknowledgement: frozen; after those trials frozen, killed | 245; 253, 4.75 | 282; 301, 32 | 255; 249, 27 |
+
+| Deliveries, as above | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| etcd, one key a transaction | 1.5M=33* 2.12M=215* 2.52M>2.29M* 3M>2.36M* | 1.5M=68* 1.78M=81* 2.12M>1.94M* 3M>1.75M* | 1.5M=26* 2.12M=93* 2.52M>2.27M* 3M>2.26M* |
+| etcd, 100 keys a transaction | 10.5M=57 14.8M=75 17.7M>16.2M 21M>15.7M | 10.5M=74 14.8M=78 17.7M>15.9M 21M>14.6M | 10.5M=60 14.8M=76 17.7M>16M 21M>15.8M |
+| Quarry, none void | 30M=108 42M=224 60M=807 | 30M=134 42M=281 60M=1,229 | 30M=123 42M=369 60M=1,081 |
+
+- **etcd held less than before, perhaps through the order of the steps.** Each search began as the frozen member woke, and that
+  may be why its first trial, 35k, missed every time. Quarry had the same order. The results keep etcd's earlier, better runs.
+- **Quarry's 4.75 ms is doubtful.** Every other kill cost at least 22 ms, and the driver picks the leader a second before
+  it signals, without checking that it still leads. Leaving it out changes the ratio from 10× to 9.5×.
+- A freeze that follows another within seconds is not measured here. Quarry's timeout is [longer then](elections.md).
+
 ## Where the driver was the limit
 
 - **etcd's lookups.** Nearly every rate that missed has a star, so the 25,000 and 30,000 "held" are not
@@ -172,19 +217,19 @@ run, but the third at 120M also missed its 15 s to drain. Nothing between 30M an
   7.4, so there was little left to gain.
 - **Quarry's lookups from 200 routers.** The driver used 7.4 to 7.6 cores, and the busiest replica 4 at most.
 - **Not the rates of heartbeats held**, on either side: the driver used 2 cores. At Quarry's saturation it
-  was late and used 6.5, so 3.5M is a lower bound.
+  was late and used 6.5, so 3.5M is a lower bound. So are the later 5.35M to 6.3M, where it used 7.
 
 The failed etcd run ("request timed out" for a minute) was most likely the driver's doing: 600 stores with 1,024 puts each is 5 seconds of work, about
 etcd's request timeout, and the retries then kept the queue full. The failed `GOGC=off` trial looked the
-same. The driver now limits the puts under way and its idle goroutines. **The figures here are from
-before those two changes.**
+same. The driver now limits the puts under way and its idle goroutines. **Only the runs at 99c0654 are from
+after those two changes.**
 
 ## What it showed about Quarry
 
 - **The heartbeat ceiling is not CPU.** The leader uses 2.2 cores at saturation. In a profile on a busy
   machine, applying took 0.32 of a core, the size index 0.35, snapshots 0.18 and decoding 0.15. We blamed the
   number of entries in flight, but with the pipeline bounded by bytes it only went from 3.0M to 3.5M.
-  The disk, which all three replicas share here, is the next suspect, and untested.
+  We suspected the shared disk next. With the same disk, 99c0654 and its faster applying answer over 5M.
 - **Twelve routers stop at 870,000 lookups a second** with cores to spare on both sides, so the limit
   seems to be in each connection, at about 72,000.
 - **A lone size query took 1.6 ms**, because rounds of reads were paced even with an idle log. Without
@@ -211,30 +256,31 @@ acknowledges a heartbeat.
 ## Results
 
 Each ratio is Quarry's median against etcd's **best** run, and the last column is Quarry's worst against
-the same.
+the same. Quarry's heartbeat rates, deliveries and pauses are from 99c0654, and the rest from 3d91ddf.
 
 | | etcd 3.7.4, tuned | Quarry | Ratio | At worst |
 |---|---|---|---|---|
-| Heartbeats a second held under 20 ms | 35,000, 41,600 (p99 5.7, 7.3 ms) | 1.68M, 2.0M, 2.38M (p99 9.9, 19.3, 18.3 ms) | 48× | 40× |
-| The same, against etcd's best 4-second trial | 70,000 (p99 8.3 ms) | | 29× | 24× |
-| Heartbeats a second at saturation | 103,000, 119,000; 136,000 in its fastest load | 3.34M–3.5M | 26× | 25× |
+| Heartbeats a second held under 20 ms | 14,700, 29,400, 29,400; earlier 35,000, 41,600 | 4.0M, 4.76M, 4.0M (p99 10, 19.5, 11.3 ms) | 96× | 96× |
+| The same, against etcd's best 4-second trial | 70,000 (p99 8.3 ms) | | 57× | 57× |
+| Heartbeats a second at saturation | 93,600–122,000; 136,000 in its fastest load | 5.35M–6.3M | 43× | 39× |
 | Size of a million regions (etcd only counts) | 250, 283 ms | 0.59–0.62 ms | 410× | 400× |
 | Listing a million regions | 1.9, 2.1 s | 0.61–0.67 s | 3.0× | 2.9× |
 | Heartbeat p99 beside 4 size clients, at 10,000 a second | 5.6, 7.4 ms | 2.0–2.1 ms | 2.7× | 2.6× |
 | Lookups a second held, 12 connections (etcd by exact key; the driver limits it) | 95,000 at best, on a smaller map | 707,000–841,000 | 8.8× | 7.4× |
-| Deliveries a second to 3,000 watchers, p99 under 250 ms | 2.1M; 2.34M in a 3-second trial | 30M, 30M, 15M (258 ms at 30M) | 13× | 6.4× |
-| The same, if etcd's writes come 100 to a transaction | 14.8M | | 2.0× | 1.0× |
+| Deliveries a second to 3,000 watchers, p99 under 250 ms | 1.8M–2.1M; 2.34M in a 3-second trial | 42M, 30M, 30M | 13× | 13× |
+| The same, if etcd's writes come 100 to a transaction | 14.8M | | 2.0× | 2.0× |
 | Peak memory of the largest member, etcd with its defaults | 1,015–1,051 MiB | 629–632 MiB | 1.6× | 1.6× |
 | The same, etcd tuned as in the other rows | 3,027, 3,045 MiB | | 4.8× | 4.8× |
-| No acknowledgement, leader killed | 659, 771 ms; 1,072–1,293 with defaults | 22–70 ms | 27× | 9.5× |
-| No acknowledgement, leader frozen | 562, 728 ms; 982–1,503 with defaults | 400–425 ms | 1.4× | 1.3× |
+| No acknowledgement, leader killed, both at 240 ms | 278–334 ms | 4.75, 32, 27 ms | 10× | 8.8× |
+| The same, etcd at 400 ms | 430–771 ms; 1,072–1,293 with defaults | | 16× | 14× |
+| No acknowledgement, leader frozen, both at 240 ms | 315–450 ms | 245–301 ms | 1.2× | 1.0× |
+| The same, etcd at 400 ms | 448–728 ms; 982–1,503 with defaults | | 1.8× | 1.5× |
 
 The targets were 2× on each, 10× on heartbeats and deliveries, and 40× on heartbeats as an aim.
 
-- **Missed: a frozen leader**, at 1.4× when etcd is given the same election timeout (2.4× against its
+- **Missed: a frozen leader**, at 1.2× when etcd is given the same election timeout (1.8× against 400 ms, and 3.9× against its
   default). Both can only wait for the timeout.
 - **Missed: memory**, at 1.6× against etcd's default collector. At that size etcd does not hold 10,000
   heartbeats a second under 20 ms.
-- **Deliveries** reach 10× in two runs of three, and not against an etcd whose writers batch.
-- **40× on heartbeats** holds in the 10-second trials, but not at saturation or against etcd's best short
-  trial.
+- **Deliveries** reach 10× in every run, but not against an etcd whose writers batch.
+- **40× on heartbeats** holds in every run, against etcd's best short trial too. At saturation one run of three is just short.
