@@ -32,6 +32,20 @@ would have touched them all, 40 at 20 million regions. The mark now lives in the
 by cutting the time to 47 bits. Each snapshot counts from above the last one's marks, so starting
 touches nothing. A heartbeat during a snapshot went from 224 to 173 ns, against 125 without one.
 
+### A snapshot that could not be loaded
+
+The independent check's seed 9101 had a leader send a learner a snapshot with "its key is out of order". The
+bug was there from the start, and the leader could not have restarted from that file either.
+
+If a span is dropped ahead of the walk and another is made at the same key, the walk meets both. It wrote the
+dropped one first. A step that ended between the two resumed at their key, and wrote the dropped one again. The new
+one now goes first, and is passed over as often as it is met. It needs a merge and a split at one key, at the
+one span in 128 where a step ends. The random test of captures never made that, and a test now tries each place
+around a step's end.
+
+The repeat is an exact copy that the header does not count, so the reader passes over it, and the file from that run
+loads. Had the repeat made the writer's count end a step early, the last span would be missing, and that file is still refused.
+
 ## Figures
 
 One run each on a shared 32-core machine, in memory, keys of 23 to 41 bytes:

@@ -69,6 +69,11 @@ func Open(config Config, app Application) (*Node, error) {
 		return nil, err
 	}
 	n, err := open(config.withDefaults(), app, dir)
+	if errors.Is(err, disk.ErrNewerFormat) {
+		// No checksum covers a file's version, so damage to it looks the same.
+		err = fmt.Errorf("%w. Run the newer version. If none has used this folder, the file is damaged: "+
+			"empty the folder and start again, and the other replicas will refill it", err)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", config.Dir, err), dir.Unlock())
 	}

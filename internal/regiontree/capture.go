@@ -127,7 +127,9 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 	var warmed keytree.Leaf
 	for visits := 0; hasLive || hasGone; visits++ {
 		next := &c.live
-		if hasGone && (!hasLive || bytes.Compare(c.gone.Key, c.live.Key) <= 0) {
+		// A live span at a dropped one's key is newer than the snapshot. It goes first, because a step
+		// that ends between the two leaves the next to meet both again.
+		if hasGone && (!hasLive || bytes.Compare(c.gone.Key, c.live.Key) < 0) {
 			next = &c.gone
 		}
 		if visits >= spans || len(dst) >= limit {

@@ -23,6 +23,8 @@ import (
 //	state      round + 2×peers (a gap has none), version, and for a region: ID, conf_ver, term,
 //	           counter, bytes, keys, when it was heard (zigzag, from the round's start), the
 //	           leader's place, each peer
+//
+// A span may be repeated at once. The repeat is passed over, and the header does not count it.
 const (
 	snapshotFormat = 1
 	maxSpanBytes   = region.MaxKeyBytes + (12+region.MaxPeers)*binary.MaxVarintLen64
@@ -142,18 +144,31 @@ func (d *decoder) departures(into *departures, count uint64) error {
 	return nil
 }
 
+// nextFields returns those of the next span that is not a repeat of the last.
+func (d *decoder) nextFields() (fields, error) {
+	for {
+		length, err := binary.ReadUvarint(d.source)
+		if err != nil {
+			return fields{}, err
+		}
+		if length > maxSpanBytes {
+			return fields{}, fmt.Errorf("it claims %d bytes", length)
+		}
+		if _, err := io.ReadFull(d.source, d.buffer[:length]); err != nil {
+			return fields{}, err
+		}
+		f := fields{rest: d.buffer[:length]}
+		if key := f; len(d.key) == 0 || key.number() != uint64(len(d.key)) || key.number() != 0 {
+			return f, nil
+		}
+	}
+}
+
 func (d *decoder) span() error {
-	length, err := binary.ReadUvarint(d.source)
+	f, err := d.nextFields()
 	if err != nil {
 		return err
 	}
-	if length > maxSpanBytes {
-		return fmt.Errorf("it claims %d bytes", length)
-	}
-	if _, err := io.ReadFull(d.source, d.buffer[:length]); err != nil {
-		return err
-	}
-	f := fields{rest: d.buffer[:length]}
 	slot, r := d.tree.records.Alloc()
 	if err := d.startKey(&f, slot == 1); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,6 +83,37 @@ func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 		require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the captures took too few steps")
 		require.Less(t, tree.lastFate, fate(maxLastFate), "the fates never started over")
 	}
+}
+
+// The old span and its successor start at the same key, and one of the steps ends between the two.
+func TestCaptureWritesAReplacedSpanOnce(t *testing.T) {
+	grid := regionmodel.Grid{Regions: 3 * stepSpans}
+	for at := stepSpans - 4; at < stepSpans+4; at++ {
+		tree := New()
+		for i := range grid.Regions {
+			play(tree, regionmodel.Message{Reports: []region.Report{grid.Report(i)}})
+		}
+		want, capture := finish(tree.Capture()), tree.Capture()
+		left, right, merged := grid.Report(at-1), grid.Report(at), grid.Report(at-1)
+		merged.Range.End = right.Range.End
+		merged.Epoch.Version += 10
+		left.Epoch.Version += 20
+		right.Epoch.Version += 20
+		play(tree, regionmodel.Message{Reports: []region.Report{merged, left, right}})
+		require.True(t, bytes.Equal(want, finish(capture)), "region %d", at)
+		tree.Free()
+	}
+}
+
+func TestSnapshotWithARepeatedSpanIsRead(t *testing.T) {
+	const span = "11000161060202010704f403000002010203"
+	encoded, err := hex.DecodeString(strings.Replace(formatOne, span, span+"100100"+span[len("11000161"):], 1))
+	require.NoError(t, err)
+	require.Greater(t, 2*len(encoded), len(formatOne))
+	tree, err := Restore(2, bytes.NewReader(encoded))
+	require.NoError(t, err)
+	defer tree.Free()
+	require.Equal(t, formatOne, hex.EncodeToString(finish(tree.Capture())))
 }
 
 func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
