@@ -43,11 +43,13 @@ are the lanes'; each map run also had 2.7 to 5.9 million checked heartbeats as b
 | 028df9f | 9002 | 92 | 132,879 | 30 | 14,474 | 234,179 | passed |
 | 028df9f | 9003 | 92 | 128,973 | 30 | 11,391 | 173,159 | passed |
 | 028df9f | 9004 | 92 | 118,368 | 30 | 12,992 | 206,409 | passed |
+| 515a3b8 | 9101 | 46, five replicas | 61,789 | 30 | 11,695 | 198,447 | **three replicas failed: finding 5**; the rest passed |
+| 515a3b8 | 9102 | 46, five replicas | 67,611 | 30 | 15,399 | 245,581 | **three replicas failed: finding 6**; the rest passed |
 
 The first two commits are the product's; the check was not yet committed in that form. A one-round
 trial of the map, seed 101, passed before these. No run showed a wrong answer or a lost write.
 
-### What the last four runs added
+### What the runs on 028df9f added
 
 They are 028df9f's product with the check extended as below, again by someone who wrote none of the service.
 Each was run once, two seeds at a time, with the map's two clusters and the feeds side by side. Before them,
@@ -64,6 +66,20 @@ Promised since the last run and not covered: the leader staying on a full networ
 decay, the spacing of subscribers' messages, dropping an unreadable block of a feed log, `Stamp` refusing
 an old timestamp, and the new refusals of HTTP and the command line. The check's
 [README](../test/independent/README.md#promises) lists the older gaps, of which P4 and the sync in P1 matter most.
+
+### After the timeout learned to fall back
+
+Seeds 9101 and 9102 ran once each, side by side as above, with the check unchanged. The two failed clusters
+stopped early, so their records were not judged. `TestSeeds` then passed seeds 30,000 to 32,999.
+
+By reading, 69c443c touches no promise: the timeout only says when to campaign, step down or give up waiting,
+and no read rests on a lease. **The pauses were no shorter.** Each of the five over 1 s came within 3 s of a cut, as
+the manual allows. The check does not wait between faults, so only the simulation tests the fall itself.
+
+| Seconds from each freeze of the leader to 40 more writes | Three replicas | Five | Feeds |
+|---|---|---|---|
+| 9101 | 0.49, 2.00 | 1.17, 1.32 | 0.57, 0.36 |
+| 9102 | Failed before any | 1.82, 1.32 | 0.54, 0.41 |
 
 ## Findings
 
@@ -82,6 +98,11 @@ an old timestamp, and the new refusals of HTTP and the command line. The check's
    acknowledged after 0.36 to 2.2 s; 15 took over 0.5 s and 5 over 1 s. In the one whose logs were read, the
    successor was elected 2.0 s after the freeze. The network was never full: a cut or freeze that ends
    within 3.2 s counts as a delay, and raises the timeout. The manual gave only overload as a cause.
+5. **A leader wrote a snapshot that could not be loaded.** The learner it was sent to exited with "span 10011:
+   its key is out of order", though the checksums held. The bug was as old as the tree, and 87fea7b
+   [fixes it](map-snapshots.md#a-snapshot-that-could-not-be-loaded).
+6. **A bit flipped in the version of `identity` was called a newer format.** The replica refused to start, which
+   is safe, but did not say to empty the folder. Since 87fea7b the message gives both causes.
 
 ## Can it fail?
 
