@@ -45,6 +45,9 @@ are the lanes'; each map run also had 2.7 to 5.9 million checked heartbeats as b
 | 028df9f | 9004 | 92 | 118,368 | 30 | 12,992 | 206,409 | passed |
 | 515a3b8 | 9101 | 46, five replicas | 61,789 | 30 | 11,695 | 198,447 | **three replicas failed: finding 5**; the rest passed |
 | 515a3b8 | 9102 | 46, five replicas | 67,611 | 30 | 15,399 | 245,581 | **three replicas failed: finding 6**; the rest passed |
+| 87fea7b | 9101 | 92 | 117,755 | 30 | 10,996 | 190,151 | passed |
+| 87fea7b | 9102 | 46, five replicas | 59,152 | 30 | 14,120 | 238,616 | **three replicas failed: finding 7**; the rest passed |
+| 87fea7b | 9103 | 92 | 106,224 | 30 | 14,303 | 214,000 | passed |
 
 The first two commits are the product's; the check was not yet committed in that form. A one-round
 trial of the map, seed 101, passed before these. No run showed a wrong answer or a lost write.
@@ -81,6 +84,16 @@ the manual allows. The check does not wait between faults, so only the simulatio
 | 9101 | 0.49, 2.00 | 1.17, 1.32 | 0.57, 0.36 |
 | 9102 | Failed before any | 1.82, 1.32 | 0.54, 0.41 |
 
+### After the snapshot fix
+
+Seeds 9101 to 9103 ran once each, all nine parts side by side, with the check unchanged, by someone who wrote
+none of the service. Seed 9102 flipped a bit in the version of `identity` again, and got the advice. That cluster later failed in
+a new way, so its record was not judged. The 18 freezes paused writes for 0.36 to 2.18 s.
+
+A seed does not fix the timing, so the pass of 9101 says little about finding 5. Reading found no other way for a capture to repeat
+a span, skip one or write one of another moment. The reader does not compare a repeat's state with the first, but
+the old writer's repeats are exact, and a file that it ended early is still refused.
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
@@ -103,6 +116,11 @@ the manual allows. The check does not wait between faults, so only the simulatio
    [fixes it](map-snapshots.md#a-snapshot-that-could-not-be-loaded).
 6. **A bit flipped in the version of `identity` was called a newer format.** The replica refused to start, which
    is safe, but did not say to empty the folder. Since 87fea7b the message gives both causes.
+7. **After all replicas restarted, one with an empty disk, the cluster did not serve again.** All three voters were up
+   and were still recovering after a minute, against P10. Two had been added since their snapshots. By the logs and the code, they
+   greeted the empty one before replaying their logs, with the snapshot's membership. It then asked only two removed
+   replicas, and had no address to send its answers to. Membership travels only in a greeting or an answer, and the
+   connections stayed open. `TestSeeds` cannot see this, because it greets anew with every message.
 
 ## Can it fail?
 
