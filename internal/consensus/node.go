@@ -70,7 +70,7 @@ func Open(config Config, app Application) (*Node, error) {
 	}
 	n, err := open(config.withDefaults(), app, dir)
 	if errors.Is(err, disk.ErrNewerFormat) {
-		// No checksum covers a file's version, so damage to it looks the same.
+		// A version that has been damaged can look the same.
 		err = fmt.Errorf("%w. Run the newer version. If none has used this folder, the file is damaged: "+
 			"empty the folder and start again, and the other replicas will refill it", err)
 	}

@@ -2,9 +2,12 @@ package consensus
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -249,4 +252,50 @@ func FuzzPeerFrames(f *testing.F) {
 			require.Equal(t, m.Answer, decoded.Answer)
 		}
 	})
+}
+
+// A replica dials as soon as it is opened, when it knows only its snapshot's members.
+func TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes(t *testing.T) {
+	founders := newCluster(t, 3)
+	first, old := founders.leader(), founders.followers()
+	var added cluster
+	for _, leaving := range old {
+		r := newReplica(t).start()
+		added = append(added, r)
+		id, err := first.node.AddMember(t.Context(), r.address, false)
+		require.NoError(t, err)
+		eventually(t, func() bool {
+			return slices.ContainsFunc(first.node.Status().Members, func(m Member) bool { return m.ID == id && !m.Learner })
+		})
+		eventually(t, func() bool { return first.node.RemoveMember(t.Context(), leaving.node.Status().ID) == nil })
+		require.NoError(t, leaving.stop())
+	}
+	require.NoError(t, first.write(7))
+	for _, r := range added {
+		require.EqualValues(t, 7, r.read())
+	}
+	for _, r := range added {
+		require.NoError(t, r.stop())
+	}
+	first.wipe()
+	first.start()
+
+	nodes, apps := make([]*Node, len(added)), make([]*counter, len(added))
+	for i, r := range added {
+		var dialled atomic.Bool
+		config := r.config
+		config.Dial = func(ctx context.Context, id uint64, address string) (net.Conn, error) {
+			dialled.CompareAndSwap(false, address == first.address)
+			return r.config.Dial(ctx, id, address)
+		}
+		var err error
+		apps[i] = &counter{}
+		nodes[i], err = Open(config, apps[i])
+		require.NoError(t, err)
+		eventually(t, dialled.Load)
+	}
+	for i, r := range added {
+		r.run(nodes[i], apps[i])
+	}
+	require.EqualValues(t, 7, first.read())
 }
