@@ -15,8 +15,8 @@ const (
 	retryTicks = 10
 	// maxBackoff is how many times longer that wait can grow, for slow disks.
 	maxBackoff = 16
-	// A leader whose write has taken slowDiskTicks hands over to a follower that
-	// is ahead of it. After hungDiskTicks it steps down whatever the others do.
+	// A leader whose write has taken slowDiskTicks hands over to a follower that has been
+	// ahead of it all that time. After hungDiskTicks it steps down whatever the others do.
 	slowDiskTicks = 50
 	hungDiskTicks = 500
 )
@@ -36,6 +36,8 @@ type election struct {
 	lastLeaderTerm  uint64
 	count           uint64 // terms in which this replica has seen a leader
 	suspicion       suspicion
+	// levelAt is when no follower was last known to be ahead of this leader's disk.
+	levelAt int
 	// urged is the leader's call to take over, kept until urgedUntil.
 	urged      *pb.Message
 	urgedUntil int
@@ -225,8 +227,13 @@ func (c *Core) tickLeader() {
 		c.stepDown("it cannot reach a majority")
 	case stalled >= hungDiskTicks:
 		c.stepDown("its disk hangs")
-	case stalled >= slowDiskTicks && c.handover == nil:
-		if id, match := c.bestSuccessor(); match > c.log.durable {
+	case stalled == 0:
+		c.election.levelAt = c.now
+	case c.handover == nil:
+		// Being ahead for a moment proves nothing: all disks may have stalled, and its come back first.
+		if id, match := c.bestSuccessor(); match <= c.log.durable {
+			c.election.levelAt = c.now
+		} else if min(stalled, c.now-c.election.levelAt) >= slowDiskTicks {
 			c.Logger.Warn("handing over because the disk is slow", "to", id)
 			c.Transfer(id, func(error) {})
 		}

@@ -194,6 +194,17 @@ func TestNothingIsAcknowledgedBeforeAMajorityHasSynced(t *testing.T) {
 	})
 }
 
+func TestALeaderStaysWhenEveryDiskStalls(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		leader.diskHangsUntil = w.now + 2*time.Second
+		for _, follower := range followers {
+			follower.diskHangsUntil = leader.diskHangsUntil - 300*ms
+		}
+		require.Zero(t, w.electionsDuring(4*time.Second))
+	})
+}
+
 func TestALeaderWithAHungDiskHandsOverWithoutAPause(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
