@@ -48,6 +48,9 @@ are the lanes'; each map run also had 2.7 to 5.9 million checked heartbeats as b
 | 87fea7b | 9101 | 92 | 117,755 | 30 | 10,996 | 190,151 | passed |
 | 87fea7b | 9102 | 46, five replicas | 59,152 | 30 | 14,120 | 238,616 | **three replicas failed: finding 7**; the rest passed |
 | 87fea7b | 9103 | 92 | 106,224 | 30 | 14,303 | 214,000 | passed |
+| 1535c4e | 9102 | 92 | 114,122 | 30 | 14,526 | 246,607 | passed |
+| 1535c4e | 9201 | 92 | 123,188 | 30 | 13,393 | 202,378 | passed |
+| 1535c4e | 9202 | 92 | 116,304 | 30 | 13,855 | 216,860 | passed |
 
 The first two commits are the product's; the check was not yet committed in that form. A one-round
 trial of the map, seed 101, passed before these. No run showed a wrong answer or a lost write.
@@ -94,6 +97,15 @@ A seed does not fix the timing, so the pass of 9101 says little about finding 5.
 a span, skip one or write one of another moment. The reader does not compare a repeat's state with the first, but
 the old writer's repeats are exact, and a file that it ended early is still refused.
 
+### After the recovery fix
+
+Seeds 9102, 9201 and 9202 ran once each in the same way. Seed 9102 passed the fault that had stopped it, though
+the logs do not say whether the greeting was old again. The 18 freezes paused writes for 0.35 to 3.07 s; each of the
+four over 1 s came within 3 s of a cut.
+
+By reading, neither fix can cause a wrong answer. The unasked answer of 47fb147 belongs to no round, so it proves
+nothing and only passes on a committed membership. 1535c4e only delays a handover; this check stalls no disk, so only the simulation tests it.
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
@@ -121,6 +133,9 @@ the old writer's repeats are exact, and a file that it ended early is still refu
    greeted the empty one before replaying their logs, with the snapshot's membership. It then asked only two removed
    replicas, and had no address to send its answers to. Membership travels only in a greeting or an answer, and the
    connections stayed open. `TestSeeds` cannot see this, because it greets anew with every message.
+   Since 47fb147 a recovering replica sends the membership to each voter that has been silent for 0.3 s:
+   `TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes`. **Learners are not told.** By reading, not reproduced: an empty learner,
+   greeted with a membership whose voters have all since been removed, waits until it is restarted. The others serve.
 
 ## Can it fail?
 
