@@ -55,7 +55,7 @@ Simulated, 60 s, five seeds each of three and five replicas (`TestAFullNetworkDo
 
 The elections that remain all fall in the first 15 s. I had guessed at most two for a sudden onset, and wrote
 the test so; no variant reached that, since a replica learns only from a delay that it sees. The test
-requires that they stop, and that there are no more than the five measured. **None of this has run on a real full network.**
+requires that they stop, and that there are no more than the five measured. On a real full network there was then no election: see [the fleet](fleet.md#a-second-visit).
 
 The price: a leader that freezes while the network is full is replaced in 6.2 to 7.5 s (before, not within
 30 s), and the timeout needed 40 s to fall from its longest to its shortest ([since changed](#outages-are-not-a-full-network)).
@@ -115,3 +115,10 @@ everyone waited 200 to 400 ms for someone else to campaign. The limit is now the
 over. The sweep's worst pause fell to 213 ms, in a setting whose median is 126, and
 `TestALeaderThatIsWritingWhenItHearsOfAFenceLeadsAgainAtOnce` from 241 to 323 ms to 31. The length fits the fleet's
 pause, but there is no record to prove that this was its cause.
+
+## When every disk stalls
+
+`TestFloodOfReportsDrainsUnderOneLeader` failed now and then beside other tests, once after taking 17 s in place of one.
+The one failure with a log was a handover for a slow disk. All three replicas share a disk there, and a leader handed over as soon
+as any follower's stalled write finished before its own. The follower must now have been ahead for the whole half second.
+`TestALeaderStaysWhenEveryDiskStalls` fails without that. That it was the cause of the failures with no log is not proved.

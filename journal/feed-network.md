@@ -25,7 +25,7 @@ is that the unlucky connections wait out their timeouts.
 `internal/feed/server/testdata/squeeze.sh` sends one such server's packets, for 6 s of a 10 s run,
 through a link that carries a set number a second. A link a fifth too small gave the fleet's picture
 at the first try: delivery p99 2.0 s, lag 2.1 s, 109 reconnects and 9,549 repeats. **That this is what
-happened on the fleet is inferred from the likeness. The fleet was not run again.**
+happened on the fleet is inferred from the likeness.** A [smaller fleet](fleet.md#a-second-visit) then had no reconnects, but still missed the limits.
 
 ## Options
 

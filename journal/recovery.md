@@ -129,3 +129,13 @@ Seeds 0 to 9,999 pass with the new rule.
 
 One stall was foreseen: a floor that was never committed can vanish with its only holder. An admitted
 replica that sees no leader for two seconds therefore asks again.
+
+## A whole restart that never ended
+
+The [independent check](independent-check.md) found it. Two voters that had joined since their snapshots greeted an
+empty third before replaying their logs, so with the old members. It had no address to send its answers to, the
+connections stayed open, and all three waited for good. The simulation greets anew with every message, so it could not show this.
+
+Greeting again at each change of members would mean reconnecting. Instead, a replica whose question has gone unanswered
+for 0.3 s sends its members along with it, in an answer that no round counts, as a removed replica already gets. That needs no
+new message. A test with real connections hangs without it.
