@@ -64,6 +64,67 @@ tls pass hb=1.1/2.18 lookup=1.43/2.59 size=1.11/2.29 sync=9 late=0.41 cpu=2.67 M
 watched pass hb=1.07/2.04 lookup=1.42/2.45 size=1.14/2.32 sync=6 late=0.41 cpu=2.66 MiB=676 http_answers=76
 ```
 
+### After the work on `tenfold`
+
+The runs made while tuning are in [tenfold.md](tenfold.md) and [simulator-lateness.md](simulator-lateness.md). First the
+workloads of `bench/wide`, at 065f79e:
+
+```text
+bench/wide/aligned-bursts.json pass hb=5.02/8.83 lookup=1.25/2.13 size=1.09/1.64 sync=6 late=0.38 cpu=1.57 MiB=219
+bench/wide/five-replicas.json pass hb=1.11/1.93 lookup=1.32/2.34 size=1.09/1.82 sync=5 late=0.39 cpu=2.8 MiB=214
+bench/wide/hot-range.json pass hb=1.04/3.02 lookup=1.34/2.83 size=1.1/2.16 feed=37/107 sync=8 late=0.45 cpu=1.75 MiB=221
+bench/wide/huge-batches.json VOID hb=0.86/5.89 lookup=17.02/33.79 size=1.07/1.62 sync=7 late=2.64 cpu=2.06 MiB=243 !lookup_p99_ms=33.79
+bench/wide/long-keys.json pass hb=0.86/1.79 lookup=1.29/2.75 size=1.07/1.66 sync=19 late=0.6 cpu=1.68 MiB=810
+bench/wide/mass-reconnect.json VOID hb=0.88/2.67 lookup=1.26/149.5 size=1.07/1.76 feed=92/199 sync=9 late=78.85 cpu=1.69 MiB=244 pauses=9,1995 !lookup_p99_ms=149.5
+bench/wide/ordered-inserts.json pass hb=0.87/2.18 lookup=1.21/1.99 size=1.07/1.46 sync=6 late=0.58 cpu=1.82 MiB=202
+bench/wide/thousand-regions.json pass hb=3.54/7.23 lookup=1.24/2.05 size=1.09/1.54 sync=5 late=0.36 cpu=1.34 MiB=99
+bench/wide/uneven-stores.json VOID hb=2.14/13.38 lookup=1.21/1.98 size=1.07/1.54 sync=4 late=11.97 cpu=1.56 MiB=201
+```
+
+Then the published set, under each commit. The commits differ only in fixes to elections, recovery and snapshots, which the
+[independent check](independent-check.md) found meanwhile. The floor's p99 was 1.29, 1.34 and 1.24 ms before (the first with a p99.9 of
+17 ms), and 1.20, 1.39 and 1.35 near the end. A stray process probably used one core from the second `firehose` to the
+third `map`. One more run of `tenfold`, at 1535c4e, has no figures: other files had filled the disk, and a replica stopped.
+*Half of tenfold* halves its regions, stores, splits, merges and moves, and lasts 60 s.
+
+```text
+# 028df9f
+tenfold VOID hb=3.18/38.66 lookup=2.38/27.9 size=2.34/26.37 sync=12 late=4.83 cpu=3.79 MiB=5631 !heartbeat_p99_ms=38.66 !lookup_p99_ms=27.9 !size_p99_ms=26.37
+faults pass hb=1.25/3.02 lookup=1.74/4.35 size=1.38/3.54 feed=97/234 sync=4999 late=0.44 cpu=2 MiB=630 elections=7 pauses=59,237,242,9,8,9,8,14,2472
+rated pass hb=4.99/9.09 lookup=1.58/3.54 size=1.23/3.09 feed=91/190 sync=33 late=0.63 cpu=2.89 MiB=640
+routers VOID hb=1.44/4.96 lookup=2.03/14.85 size=1.63/13.25 sync=21 late=2.14 cpu=3.59 MiB=664 !lookup_p99_ms=14.85
+firehose pass hb=1.33/5.06 lookup=1.58/4.64 size=1.25/3.84 feed=108/227 sync=14 late=1.8 cpu=2 MiB=625
+map pass hb=0.94/5.66 lookup=1.32/2.19 size=1.08/1.94 sync=11 late=0.39 cpu=2.34 MiB=632
+fanout pass hb=1.1/2.34 lookup=1.46/2.94 size=1.14/2.46 feed=92/196 sync=14 late=0.49 cpu=2.13 MiB=634
+rated-ticked pass hb=1.01/1.98 lookup=1.38/2.64 size=1.1/2.3 feed=91/193 sync=12 late=0.41 cpu=2.31 MiB=636
+# 69c443c
+faults tick_ms=0 pass hb=5.12/9.92 lookup=1.86/4.64 size=1.62/4.13 feed=99/230 sync=4999 late=0.56 cpu=2.48 MiB=630 elections=7 pauses=61,250,258,12,9,23,9,9,2730
+tenfold VOID hb=2.78/14.85 lookup=2.16/12.03 size=2.02/13.76 sync=16 late=3.98 cpu=3.66 MiB=5548
+rated pass hb=4.99/9.34 lookup=1.58/3.94 size=1.23/3.02 feed=91/193 sync=34 late=0.63 cpu=2.84 MiB=641
+routers FAIL hb=1.4/4.26 lookup=1.93/10.3 size=1.48/6.88 sync=30 late=1.7 cpu=3.4 MiB=658 !lookup_p99_ms=10.3
+firehose VOID hb=1.5/8.38 lookup=1.69/6.02 size=1.32/4.8 feed=118/244 sync=26 late=3.22 cpu=1.94 MiB=627
+map pass hb=0.92/1.69 lookup=1.32/2.24 size=1.08/1.94 sync=15 late=0.39 cpu=2.29 MiB=633
+fanout pass hb=1.08/2.94 lookup=1.46/3.82 size=1.14/3.1 feed=97/199 sync=14 late=0.5 cpu=2.05 MiB=635
+rated-ticked pass hb=1.02/2.16 lookup=1.39/2.77 size=1.1/2.61 feed=91/195 sync=23 late=0.43 cpu=2.28 MiB=635
+# 87fea7b
+map pass hb=0.92/1.74 lookup=1.31/2.26 size=1.07/1.94 sync=5 late=0.39 cpu=2.34 MiB=631
+# 1535c4e
+map pass hb=1.01/1.73 lookup=1.38/2.32 size=1.09/2.08 sync=6 late=0.4 cpu=2.38 MiB=640
+faults pass hb=1.27/8.38 lookup=1.76/4.7 size=1.47/3.41 feed=98/238 sync=4999 late=0.44 cpu=1.91 MiB=625 elections=7 pauses=48,247,238,20,16,15,9,17,3489
+rated pass hb=4.93/9.09 lookup=1.54/3.86 size=1.21/2.99 feed=91/193 sync=21 late=0.59 cpu=2.82 MiB=640
+routers pass hb=1.38/5.06 lookup=1.94/9.15 size=1.47/6.05 sync=27 late=1.51 cpu=3.51 MiB=662
+firehose VOID hb=1.48/6.14 lookup=1.66/5.18 size=1.29/4.35 feed=105/242 sync=28 late=2.19 cpu=1.92 MiB=631
+map size_clients=0 --duration 20 pass hb=0.98/1.69 lookup=1.36/2.29 size=0/0 sync=5 late=0.4 cpu=2.35 MiB=635
+map size_clients=50 --duration 20 pass hb=0.98/1.77 lookup=1.38/2.34 size=1.08/1.9 sync=5 late=0.4 cpu=2.63 MiB=623
+map size_clients=0 --duration 20 pass hb=0.92/1.62 lookup=1.32/2.16 size=0/0 sync=4 late=0.38 cpu=2.35 MiB=628
+map size_clients=50 --duration 20 pass hb=1.01/1.91 lookup=1.39/2.46 size=1.08/1.98 sync=7 late=0.41 cpu=2.56 MiB=626
+map size_clients=0 --duration 20 pass hb=0.93/1.62 lookup=1.34/2.22 size=0/0 sync=7 late=0.39 cpu=2.21 MiB=621
+map size_clients=50 --duration 20 pass hb=1/1.76 lookup=1.38/2.34 size=1.08/1.94 sync=6 late=0.4 cpu=2.68 MiB=625
+half of tenfold pass hb=1.51/3.98 lookup=1.57/4.77 size=1.23/3.5 sync=15 late=0.71 cpu=2.97 MiB=2583
+fanout pass hb=1.17/2.34 lookup=1.51/2.99 size=1.17/2.58 feed=92/199 sync=6 late=0.53 cpu=2.16 MiB=634
+rated-ticked pass hb=1.06/2.06 lookup=1.42/2.78 size=1.11/2.38 feed=91/193 sync=18 late=0.43 cpu=2.28 MiB=629
+```
+
 ## Machine B: 32 AMD EPYC cores
 
 Each set had a fresh virtual machine, on a host shared with other tenants. The floor was taken after a set
@@ -152,6 +213,6 @@ baseline map VOID hb=1.65/4.64 lookup=1.91/7.39 size=1.68/4.51 sync=7 late=3.3 c
 map VOID hb=1.7/5.41 lookup=1.94/7.17 size=1.7/4.93 sync=7 late=2.88 cpu=2.73 MiB=617
 ```
 
-## Not run
+## Elsewhere
 
-`faults` with `tick_ms` 0, `baseline-feeds` alternately with the final version, and the designs of the wire on `map`.
+The final version against the baselines is in [baseline.md](baseline.md), and the later runs of the trade-offs in their own files.
