@@ -123,7 +123,10 @@ map size_clients=50 --duration 20 pass hb=1/1.76 lookup=1.38/2.34 size=1.08/1.94
 half of tenfold pass hb=1.51/3.98 lookup=1.57/4.77 size=1.23/3.5 sync=15 late=0.71 cpu=2.97 MiB=2583
 fanout pass hb=1.17/2.34 lookup=1.51/2.99 size=1.17/2.58 feed=92/199 sync=6 late=0.53 cpu=2.16 MiB=634
 rated-ticked pass hb=1.06/2.06 lookup=1.42/2.78 size=1.11/2.38 feed=91/193 sync=18 late=0.43 cpu=2.28 MiB=629
+tenfold VOID hb=4.45/220.16 lookup=3.22/147.46 size=3.07/202.75 sync=30 late=7.78 cpu=3.84 MiB=5854 !heartbeat_p99_ms=220.16 !lookup_p99_ms=147.46 !size_p99_ms=202.75
 ```
+
+The last `tenfold` began just after 49 GB had been deleted from the disk. Whether that mattered is not known.
 
 ## Machine B: 32 AMD EPYC cores
 

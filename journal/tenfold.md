@@ -2,7 +2,8 @@
 
 For a long time `tenfold` kept its limits until the replicas began a snapshot, and then fell behind. The
 cause was one goroutine, the one that applies the log, waiting for memory. [The second half](#on-a-quiet-machine)
-of this page finds that; [runs.md](runs.md) has the final runs.
+of this page finds that. **The target is still missed:** the final runs, in [runs.md](runs.md), had p99s of 39, 15 and 220 ms,
+and all were void. That goroutine is still busy over half the time, so a slower spell of the machine shows at once.
 
 The figures of the first half are from one 32-core virtual machine that other work was sharing, with a load average
 from 12 to 66. The same code was up to twice as slow at the top of that range, so only pairs that
