@@ -1,10 +1,10 @@
 // Package client is the Go client of Quarry's metadata service, for stores, routers, rebalancers
 // and subscribers.
 //
-// A Client finds the leader for writes, spreads reads over the other replicas, and retries what
-// may succeed later, until the call's context or Config.Timeout ends. It is safe for concurrent
-// use. Callbacks run on the client's own goroutines and hold up later answers, so they must not
-// wait for another call to this client.
+// A Client finds the leader for writes, spreads reads over the other replicas, uses the cluster's
+// gateways if it has any, and retries what may succeed later, until the call's context or
+// Config.Timeout ends. It is safe for concurrent use. Callbacks run on the client's own goroutines
+// and hold up later answers, so they must not wait for another call to this client.
 package client
 
 import (
@@ -12,9 +12,9 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"time"
 
+	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 )
 
@@ -49,7 +49,7 @@ const defaultTimeout = 10 * time.Second
 type Config struct {
 	// Endpoints are the addresses of one or more replicas, as host:port.
 	Endpoints []string
-	// OnlyEndpoints stops the client from also using the other replicas that it learns of.
+	// OnlyEndpoints stops the client from also using the other replicas, and the gateways, that it learns of.
 	OnlyEndpoints bool
 	// ClusterID is the only cluster to talk to. If it is 0, that is the first cluster reached.
 	ClusterID uint64
@@ -68,26 +68,24 @@ type Client struct {
 	directory *directory
 	grpc      grpcPool
 
-	lookups, scans, sizes, writes *lane
-	ids, timestamps               *allocator
-	feeds                         feedServers
+	lookups, largeLookups, scans, sizes, writes *lane
+	ids, timestamps                             *allocator
+	feeds                                       feedServers
 }
 
 // New returns a client, without waiting for the cluster.
 func New(config Config) (*Client, error) {
-	if len(config.Endpoints) == 0 {
-		return nil, refusal.Invalid.Because("no endpoints are given")
-	}
-	for _, endpoint := range config.Endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return nil, refusal.Invalid.Because("the endpoint %q is not host:port", endpoint)
-		}
+	if err := port.CheckEndpoints(config.Endpoints); err != nil {
+		return nil, err
 	}
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	c := &Client{config: config}
 	c.life, c.stop = context.WithCancelCause(context.Background())
 	c.directory = newDirectory(c.life, config)
-	c.lookups, c.scans, c.sizes, c.writes = c.newLane(anyReplica), c.newLane(anyReplica), c.newLane(anyReplica), c.newLane(leaderOnly)
+	c.largeLookups, c.scans, c.sizes = c.newLane(anyReplica), c.newLane(anyReplica), c.newLane(anyReplica)
+	c.lookups, c.writes = c.newLane(anyReplica), c.newLane(leaderOnly)
+	c.lookups.throughGateways()
+	c.writes.throughGateways()
 	c.ids, c.timestamps = newIDAllocator(c.writes), newTimestampAllocator(c.writes)
 	return c, nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/framed"
 )
 
 type clusterClient = quarryv1.ClusterServiceClient
@@ -18,7 +19,7 @@ func direct[Request, Response any](
 ) (response Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	err = c.callAt(ctx, target{address: address, clusterID: c.ClusterID()}, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+	err = c.callAt(ctx, framed.Target{Address: address, ClusterID: c.ClusterID()}, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
 		response, err = call(quarryv1.NewClusterServiceClient(conn), ctx, request)
 		return err
 	})

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
 )
@@ -21,7 +23,7 @@ const (
 	// A round of probes waits twice as long as the slowest replica last took, within these bounds,
 	// before it counts one as silent.
 	shortestProbeWait, longestProbeWait = 40 * time.Millisecond, 400 * time.Millisecond
-	// A view is trusted this long: briefly while a replica is missing, longer otherwise.
+	// A view is trusted this long: briefly while a replica or gateway is missing, longer otherwise.
 	troubledViewLife, healthyViewLife = time.Second, 10 * time.Second
 	// Retries back off from the first pause to the longest.
 	firstPause, longestPause = 2 * time.Millisecond, 40 * time.Millisecond
@@ -35,17 +37,13 @@ const (
 	leaderOnly audience = true
 )
 
-// target is a replica to send to.
-type target struct {
-	address       string
-	id, clusterID uint64
-}
-
 // view is what the directory believes at one moment. It is never changed once published.
 type view struct {
 	clusterID uint64
-	leaders   []target // at most one
-	readers   []target
+	leaders   []framed.Target // at most one
+	readers   []framed.Target
+	// gateways has, for each replica that can be used, the gateways that can be used to reach it.
+	gateways map[uint64][]string
 	// trouble says why leaders or readers is empty.
 	trouble error
 	expires time.Time
@@ -63,8 +61,9 @@ type directory struct {
 	// round is closed when the probes under way have been answered or have run out of time.
 	round chan struct{}
 	// booked says that the round still waits for the pacer.
-	booked bool
-	pacer  probePacer
+	booked  bool
+	pacer   probePacer
+	shunned shunned
 	// mixed is set for good if the endpoints turn out to name different clusters.
 	mixed error
 }
@@ -73,7 +72,7 @@ type member struct {
 	directory *directory
 	address   string
 	seed      bool
-	probe     *conn
+	probe     *framed.Conn
 	// probing says that a probe is unanswered, and awaited that the current round waits for it.
 	probing, awaited bool
 	// asked is when the last probe was sent, and trip how long the last answer took.
@@ -85,7 +84,7 @@ type member struct {
 }
 
 func newDirectory(life context.Context, config Config) *directory {
-	d := &directory{life: life, config: config, clusterID: config.ClusterID}
+	d := &directory{life: life, config: config, clusterID: config.ClusterID, shunned: shunned{}}
 	for _, address := range config.Endpoints {
 		d.add(address, true)
 	}
@@ -102,9 +101,9 @@ func silence(address string) error {
 }
 
 // pick returns a replica for the audience. The same turn gives the same one while all is well.
-func (d *directory) pick(who audience, turn uint32) (target, error) {
+func (d *directory) pick(who audience, turn uint32) (framed.Target, error) {
 	if d.life.Err() != nil {
-		return target{}, context.Cause(d.life)
+		return framed.Target{}, context.Cause(d.life)
 	}
 	v := d.view.Load()
 	if time.Until(v.expires) < 0 {
@@ -115,23 +114,32 @@ func (d *directory) pick(who audience, turn uint32) (target, error) {
 		choices = v.leaders
 	}
 	if len(choices) == 0 {
-		return target{}, v.trouble
+		return framed.Target{}, v.trouble
 	}
 	return choices[turn%uint32(len(choices))], nil
 }
 
 // suspect stops using a replica that failed a call, until it answers a probe.
-func (d *directory) suspect(replica target, err error) {
+func (d *directory) suspect(replica framed.Target, err error) {
 	if errors.Is(err, refusal.Overloaded) {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, m := range d.members {
-		if m.address == replica.address && m.trouble == nil {
+		if m.address == replica.Address && m.trouble == nil {
 			m.trouble = err
 			d.publish()
 		}
+	}
+}
+
+// shun stops using a gateway whose connection failed, for a while.
+func (d *directory) shun(gateway string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.shunned.add(gateway, time.Now()) {
+		d.publish()
 	}
 }
 
@@ -180,11 +188,11 @@ func (d *directory) probe(m *member) {
 	if m.probing {
 		return
 	}
-	if m.probe == nil || m.probe.failed() {
-		m.probe = dial(d.life, target{address: m.address}, d.config.TLS, nil)
+	if m.probe == nil || m.probe.Failed() {
+		m.probe = framed.Dial(d.life, framed.Target{Address: m.address}, framed.Options{TLS: d.config.TLS})
 	}
 	m.probing, m.awaited, m.asked = true, true, time.Now()
-	go m.probe.send(wire.OpStatus, nil, m)
+	go m.probe.Send(wire.OpStatus, nil, m)
 }
 
 func (d *directory) giveUp(round chan struct{}) {
@@ -201,7 +209,7 @@ func (d *directory) giveUp(round chan struct{}) {
 	d.settle()
 }
 
-func (m *member) answered(_ *conn, body []byte, err error) {
+func (m *member) Answered(_ *framed.Conn, body []byte, err error) {
 	status := new(quarryv1.StatusResponse)
 	if err == nil {
 		err = refusal.Unavailable.If(proto.Unmarshal(body, status))
@@ -255,7 +263,7 @@ func (d *directory) learn(listed []*quarryv1.Member, fromLeader bool) {
 	d.members = slices.DeleteFunc(d.members, func(m *member) bool {
 		gone := !m.seed && !slices.ContainsFunc(listed, m.is)
 		if gone {
-			m.probe.cancel()
+			go m.probe.Fail(silence(m.address))
 		}
 		return gone
 	})
@@ -275,22 +283,27 @@ func (d *directory) settle() {
 }
 
 func (d *directory) publish() {
-	v := &view{clusterID: d.clusterID, trouble: d.mixed}
+	v := &view{clusterID: d.clusterID, gateways: map[uint64][]string{}, trouble: d.mixed}
+	fewestGateways, mostGateways := math.MaxInt, 0
 	var troubles []error
 	var term uint64
-	var prompt []target
+	var prompt []framed.Target
 	for _, m := range d.members {
-		replica := target{address: m.address, id: m.status.GetId(), clusterID: d.clusterID}
+		replica := framed.Target{Address: m.address, ID: m.status.GetId(), ClusterID: d.clusterID}
 		switch {
 		case m.trouble != nil:
 			troubles = append(troubles, m.trouble)
-		case d.mixed != nil || slices.ContainsFunc(v.readers, func(t target) bool { return t.id == replica.id }):
+		case d.mixed != nil || slices.ContainsFunc(v.readers, func(t framed.Target) bool { return t.ID == replica.ID }):
 		default:
+			if listed := m.status.GetGateways(); !d.config.OnlyEndpoints {
+				v.gateways[replica.ID] = d.shunned.usable(listed, time.Now())
+				fewestGateways, mostGateways = min(fewestGateways, len(v.gateways[replica.ID])), max(mostGateways, len(listed))
+			}
 			if v.readers = append(v.readers, replica); !m.status.GetBehind() {
 				prompt = append(prompt, replica)
 			}
-			if m.status.GetLeader() == replica.id && m.status.GetTerm() >= term {
-				v.leaders, term = []target{replica}, m.status.GetTerm()
+			if m.status.GetLeader() == replica.ID && m.status.GetTerm() >= term {
+				v.leaders, term = []framed.Target{replica}, m.status.GetTerm()
 			}
 		}
 	}
@@ -301,13 +314,13 @@ func (d *directory) publish() {
 	}
 	// The leader's cores are for heartbeats, as long as two others can share the reads.
 	if len(v.leaders) > 0 && len(v.readers) > 2 {
-		v.readers = slices.DeleteFunc(v.readers, func(t target) bool { return t == v.leaders[0] })
+		v.readers = slices.DeleteFunc(v.readers, func(t framed.Target) bool { return t == v.leaders[0] })
 	}
 	if v.trouble == nil {
 		v.trouble = summarize(troubles, len(v.readers) > 0)
 	}
 	v.expires = time.Now().Add(healthyViewLife)
-	if len(troubles) > 0 || someBehind {
+	if len(troubles) > 0 || someBehind || fewestGateways < mostGateways {
 		v.expires = time.Now().Add(troubledViewLife)
 	}
 	d.view.Store(v)

@@ -25,7 +25,7 @@ func TestReadsAvoidReplicasThatAreBehindUnlessMostAre(t *testing.T) {
 		d.publish()
 		var readers []uint64
 		for _, reader := range d.view.Load().readers {
-			readers = append(readers, reader.id)
+			readers = append(readers, reader.ID)
 		}
 		require.Equal(t, c.readers, readers, "behind: %v", c.behind)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
@@ -99,11 +100,11 @@ func (c *call) send() {
 	if to, err := c.lane.conn(); err != nil {
 		c.retry(err, false)
 	} else {
-		to.send(c.op, c.body, c)
+		to.Send(c.op, c.body, c)
 	}
 }
 
-func (c *call) answered(from *conn, body []byte, err error) {
+func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	c.lane.heard(from, err)
 	if err == nil {
 		c.finish(body, nil)

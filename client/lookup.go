@@ -42,7 +42,8 @@ func (c *Client) lookupOne(ctx context.Context, query region.Query) (region.Span
 
 // Lookup answers up to region.MaxBatch queries in one message, with one span for each.
 func (c *Client) Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error) {
-	body, err := c.lookups.do(ctx, wire.OpLookup, encodeQueries(queries))
+	lane, request := c.encodeLookup(queries)
+	body, err := lane.do(ctx, wire.OpLookup, request)
 	if err != nil {
 		return nil, err
 	}
@@ -56,7 +57,8 @@ var spanLists = sync.Pool{New: func() any { return new(wire.SpanList) }}
 // valid only until done returns.
 func (c *Client) LookupFunc(ctx context.Context, queries []region.Query, done func([]region.Span, error)) {
 	count := len(queries)
-	c.lookups.start(ctx, wire.OpLookup, encodeQueries(queries), func(body []byte, err error) {
+	lane, request := c.encodeLookup(queries)
+	lane.start(ctx, wire.OpLookup, request, func(body []byte, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -67,7 +69,8 @@ func (c *Client) LookupFunc(ctx context.Context, queries []region.Query, done fu
 	})
 }
 
-func encodeQueries(queries []region.Query) []byte {
+// encodeLookup returns a lookup's body, and the lane for one of its size.
+func (c *Client) encodeLookup(queries []region.Query) (*lane, []byte) {
 	const overhead = 4
 	size := 0
 	for _, q := range queries {
@@ -77,7 +80,10 @@ func encodeQueries(queries []region.Query) []byte {
 	for _, q := range queries {
 		body = wire.AppendQuery(body, q)
 	}
-	return body
+	if wire.SmallLookup(len(queries), len(body)) {
+		return c.lookups, body
+	}
+	return c.largeLookups, body
 }
 
 func decodeSpans(list *wire.SpanList, body []byte, count int) ([]region.Span, error) {

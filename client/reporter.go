@@ -68,7 +68,7 @@ type Reporter struct {
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, defaultMaxDelay), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
-	r := &Reporter{config: config, route: newRoute(life, c.directory, leaderOnly), stop: stop}
+	r := &Reporter{config: config, route: newRoute(life, c.directory, leaderOnly).throughGateways(), stop: stop}
 	r.timer = time.AfterFunc(time.Hour, r.expire)
 	r.timer.Stop()
 	return r
@@ -179,7 +179,7 @@ func (r *Reporter) pump() {
 		if to, err := r.route.conn(); err != nil {
 			r.failed(f, err, false)
 		} else {
-			to.send(wire.OpReport, f.encode(), f)
+			to.Send(wire.OpReport, f.encode(), f)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (f *frame) recycle() {
 	}
 }
 
-func (f *frame) answered(from *conn, body []byte, err error) {
+func (f *frame) Answered(from *framed.Conn, body []byte, err error) {
 	r := f.reporter
 	var position uint64
 	var exceptions []wire.Exception
@@ -51,7 +52,7 @@ func (f *frame) answered(from *conn, body []byte, err error) {
 		return
 	}
 	r.deliver(f, func(index int, a *Answer) {
-		a.Position, a.Replica = position, from.replica.id
+		a.Position, a.Replica = position, from.Target.ID
 		if len(exceptions) > 0 && exceptions[0].Index == index {
 			a.except(&exceptions[0])
 			exceptions = exceptions[1:]

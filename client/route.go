@@ -2,12 +2,15 @@ package client
 
 import (
 	"context"
+	"hash/maphash"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
 )
 
@@ -24,6 +27,8 @@ type route struct {
 	life      context.Context
 	directory *directory
 	audience  audience
+	// seed picks the route's gateway. It is nil for calls that gateways do not carry.
+	seed *maphash.Seed
 	// home picks the route's own replica, and detours counts the steps taken away from it.
 	home       uint32
 	detours    atomic.Uint32
@@ -31,11 +36,17 @@ type route struct {
 	slowReads  atomic.Uint32
 
 	mu    sync.Mutex
-	conns map[target]*conn
+	conns map[framed.Target]*framed.Conn
 }
 
 func newRoute(life context.Context, d *directory, who audience) *route {
-	return &route{life: life, directory: d, audience: who, home: rand.Uint32(), conns: map[target]*conn{}}
+	return &route{life: life, directory: d, audience: who, home: rand.Uint32(), conns: map[framed.Target]*framed.Conn{}}
+}
+
+// throughGateways makes a new route use gateways, where the replicas list any.
+func (r *route) throughGateways() *route {
+	r.seed = new(maphash.MakeSeed())
+	return r
 }
 
 func (r *route) turn(now func() time.Time) uint32 {
@@ -51,47 +62,62 @@ func (r *route) detour(now time.Time) {
 }
 
 // conn returns the connection to send on now.
-func (r *route) conn() (*conn, error) {
+func (r *route) conn() (*framed.Conn, error) {
 	replica, err := r.directory.pick(r.audience, r.turn(time.Now))
 	if err != nil {
 		return nil, err
 	}
+	if r.seed != nil {
+		replica.Gateway = chooseGateway(*r.seed, r.directory.view.Load().gateways[replica.ID])
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := r.conns[replica]
-	if c == nil || c.failed() {
-		c = dial(r.life, replica, r.directory.config.TLS, r.stalled)
+	if c == nil || c.Failed() {
+		maps.DeleteFunc(r.conns, func(_ framed.Target, old *framed.Conn) bool { return old.Failed() })
+		c = framed.Dial(r.life, replica, framed.Options{TLS: r.directory.config.TLS, OnStall: r.stalled})
 		r.conns[replica] = c
 	}
 	return c, nil
 }
 
 // heard takes the outcome of a request that was sent on c.
-func (r *route) heard(c *conn, err error) {
-	if err == nil {
+func (r *route) heard(c *framed.Conn, err error) {
+	switch {
+	case err == nil:
 		r.slowReads.Store(0)
-	} else if retryable(err) && r.life.Err() == nil {
-		r.directory.suspect(c.replica, err)
+	case !retryable(err) || r.life.Err() != nil:
+	case c.Target.Gateway != "" && c.Failed():
+		r.directory.shun(c.Target.Gateway)
+	default:
+		r.directory.suspect(c.Target, err)
 		r.detour(time.Now())
 	}
 }
 
-// stalled gives up on c's requests if another replica would do better. A frozen replica keeps its
-// connections open, so only the others can tell.
-func (r *route) stalled(c *conn, quiet time.Duration) {
+// stalled gives up on c's requests if another replica or gateway would do better. A frozen process
+// keeps its connections open, so only the others can tell.
+func (r *route) stalled(c *framed.Conn, quiet time.Duration) {
 	<-r.directory.refresh()
 	v := r.directory.view.Load()
+	replica, gateway := c.Target, c.Target.Gateway
+	replica.Gateway = ""
+	silent := refusal.Unavailable.Because("%s has not answered for %v", c.Target, quiet.Round(time.Millisecond))
+	if listed, answers := v.gateways[replica.ID]; gateway != "" && answers && (quiet > slowGatewayAfter || !slices.Contains(listed, gateway)) {
+		c.Fail(silent)
+		return
+	}
 	var better bool
 	switch {
 	case r.audience == leaderOnly:
-		better = len(v.leaders) > 0 && v.leaders[0] != c.replica
-	case !slices.Contains(v.readers, c.replica):
+		better = len(v.leaders) > 0 && v.leaders[0] != replica
+	case !slices.Contains(v.readers, replica):
 		better = len(v.readers) > 0
 	case len(v.readers) > 1 && quiet > slowReadAfter<<r.slowReads.Load():
 		r.slowReads.Add(1)
 		better = true
 	}
 	if better {
-		c.abandon(refusal.Unavailable.Because("%s has not answered for %v", c.replica.address, quiet.Round(time.Millisecond)))
+		c.Abandon(silent)
 	}
 }

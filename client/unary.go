@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
@@ -61,13 +62,13 @@ func (c *Client) grpcConn(address string) (*grpc.ClientConn, error) {
 type rpc func(ctx context.Context, conn *grpc.ClientConn) error
 
 // callAt makes one try on one replica.
-func (c *Client) callAt(ctx context.Context, replica target, try rpc) error {
-	conn, err := c.grpcConn(replica.address)
+func (c *Client) callAt(ctx context.Context, replica framed.Target, try rpc) error {
+	conn, err := c.grpcConn(replica.Address)
 	if err != nil {
 		return err
 	}
-	if replica.clusterID != 0 {
-		ctx = metadata.AppendToOutgoingContext(ctx, wire.ClusterHeader, strconv.FormatUint(replica.clusterID, 10))
+	if replica.ClusterID != 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, wire.ClusterHeader, strconv.FormatUint(replica.ClusterID, 10))
 	}
 	if err := try(ctx, conn); err != nil {
 		return refusal.From(err)

@@ -62,6 +62,20 @@ func get(t *testing.T, config *tls.Config, url string) (status int, body string)
 func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 	c := startCluster(t, localcluster.Config{TLS: true})
 	announce(t, c.Client, regionOf(1, "", "m", 1, 10), regionOf(2, "m", "", 2, 10))
+	c.checkRoles()
+	gateway := c.startGateway()
+	c.checkRoles()
+	c.awaitTraffic(gateway)
+
+	status, _ := get(t, &tls.Config{RootCAs: c.TLS.RootCAs}, "https://"+c.Replicas[0].HTTPAddr+"/metrics")
+	require.Zero(t, status, "no certificate")
+	fails(t, "check --endpoints and --tls", "status", "--endpoints", c.Replicas[0].Addr)
+	fails(t, "needs the role replica", "meta", "--data", t.TempDir(), "--tls", c.holder(security.Reader).dir)
+	fails(t, "needs the role gateway", "gateway", "--tls", c.holder(security.Store).dir)
+}
+
+func (c *cluster) checkRoles() {
+	t := c.t
 	ctx, web := t.Context(), "https://"+c.Replicas[0].HTTPAddr
 
 	for _, role := range security.Roles {
@@ -77,14 +91,14 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 		allowedTo("look up", err, security.Roles...)
 		_, err = h.Size(ctx, region.Range{})
 		allowedTo("size", err, security.Roles...)
-		allowedTo("report", h.report(regionOf(1, "", "m", 1, 10)), security.Store)
-		allowedTo("report for another store", h.report(regionOf(2, "m", "", 2, 10)))
+		allowedTo("report", h.report(regionOf(1, "", "m", 1, 10)), security.Store, security.Gateway)
+		allowedTo("report for another store", h.report(regionOf(2, "m", "", 2, 10)), security.Gateway)
 		allowedTo("register", h.RegisterStore(ctx, client.Store{ID: 1, Address: "127.0.0.1:1"}), security.Store)
 		allowedTo("register another store", h.RegisterStore(ctx, client.Store{ID: 2, Address: "127.0.0.1:1"}))
 		_, err = h.AllocateIDs(ctx, 1)
-		allowedTo("take IDs", err, security.Store)
+		allowedTo("take IDs", err, security.Store, security.Gateway)
 		_, err = h.Timestamp(ctx)
-		allowedTo("take a timestamp", err, security.Store, security.Feed, security.Subscriber)
+		allowedTo("take a timestamp", err, security.Store, security.Feed, security.Gateway, security.Subscriber)
 		_, err = h.SaveSubscription(ctx, client.NamedSubscription{Name: "search"})
 		allowedTo("save a subscription", err, security.Feed, security.Subscriber)
 		allowedTo("list a feed server", h.RegisterFeedServer(ctx, "127.0.0.1:1"), security.Feed)
@@ -101,11 +115,6 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 		status, _ := get(t, h.tls, web+"/debug/pprof/heap")
 		require.Equal(t, role == security.Admin, status == http.StatusOK, role)
 	}
-
-	status, _ := get(t, &tls.Config{RootCAs: c.TLS.RootCAs}, web+"/metrics")
-	require.Zero(t, status, "no certificate")
-	fails(t, "check --endpoints and --tls", "status", "--endpoints", c.Replicas[0].Addr)
-	fails(t, "needs the role replica", "meta", "--data", t.TempDir(), "--tls", c.holder(security.Reader).dir)
 }
 
 func TestListeningBeyondLoopbackNeedsTLS(t *testing.T) {
@@ -114,5 +123,7 @@ func TestListeningBeyondLoopbackNeedsTLS(t *testing.T) {
 		fails(t, "--insecure", server, "--data", data, "--listen=0.0.0.0:0")
 		fails(t, "--insecure", server, "--data", data, "--listen=127.0.0.1:0", "--http=:0")
 	}
+	fails(t, "--insecure", "gateway", "--listen=0.0.0.0:0")
+	fails(t, "--advertise", "gateway", "--listen=0.0.0.0:0", "--insecure")
 	require.NoDirExists(t, data)
 }

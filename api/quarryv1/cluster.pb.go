@@ -259,8 +259,10 @@ type StatusResponse struct {
 	// Reads here are slow for now, as while it catches up. Prefer a replica that is not behind.
 	Behind  bool      `protobuf:"varint,28,opt,name=behind,proto3" json:"behind,omitempty"`
 	Members []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
-	Commit  uint64    `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
-	Applied uint64    `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Addresses of the gateways that can carry requests to this replica now.
+	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Commit   uint64   `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied  uint64   `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Changes of leader seen since this process started.
 	Elections     uint64 `protobuf:"varint,11,opt,name=elections,proto3" json:"elections,omitempty"`
 	Regions       uint64 `protobuf:"varint,12,opt,name=regions,proto3" json:"regions,omitempty"`
@@ -378,6 +380,13 @@ func (x *StatusResponse) GetBehind() bool {
 func (x *StatusResponse) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetGateways() []string {
+	if x != nil {
+		return x.Gateways
 	}
 	return nil
 }
@@ -1032,7 +1041,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xb0\a\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xcc\a\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1043,7 +1052,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x05phase\x18\x06 \x01(\tR\x05phase\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
 	"\x06behind\x18\x1c \x01(\bR\x06behind\x12+\n" +
-	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x16\n" +
+	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
+	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x12\x1c\n" +

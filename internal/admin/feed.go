@@ -21,7 +21,7 @@ func ListenFeed(ctx context.Context, config Config) (*Server, error) {
 		}
 		return err
 	}))
-	return s, routes.RegisterFeedServiceHandler(ctx, s.gateway, s.self)
+	return s, routes.RegisterFeedServiceHandler(ctx, s.json, s.self)
 }
 
 func measureFeed(m *meter, s *quarryv1.FeedStatusResponse) {

@@ -21,11 +21,11 @@ import (
 // By default grpc-gateway passes over a field or parameter that is misspelt or in the wrong place, and
 // answers another question than the one that was meant: the size of everything, say. Here it is refused.
 
-func newGateway() (gateway *runtime.ServeMux) {
+func newJSONRoutes() (mux *runtime.ServeMux) {
 	inPlace := func(next runtime.HandlerFunc) runtime.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request, path map[string]string) {
 			if err := misplaced(r); err != nil {
-				runtime.HTTPError(r.Context(), gateway, jsonFormat, w, r, err)
+				runtime.HTTPError(r.Context(), mux, jsonFormat, w, r, err)
 			} else {
 				next(w, r, path)
 			}

@@ -72,6 +72,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.counter("elections_total", s.GetElections(), "Changes of leader seen.")
 	m.gauge("commit_position", float64(s.GetCommit()), "The last log position known to be committed.")
 	m.gauge("applied_position", float64(s.GetApplied()), "The last log position applied to the map.")
+	m.gauge("gateways", float64(len(s.GetGateways())), "Gateways that can reach this replica.")
 	m.gauge("slowest_sync_seconds", slowestSync(s.GetSlowestSyncs()), "The slowest sync of the log in the last minute.")
 
 	m.gauge("regions", float64(s.GetRegions()), "Regions in the map.")

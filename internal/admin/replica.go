@@ -43,9 +43,9 @@ func ListenReplica(ctx context.Context, config Config) (*Server, error) {
 	s.handle("/overview", security.OpRead, s.limited(http.HandlerFunc(r.serveOverview)))
 	s.handle("/", security.OpRead, dashboard.Handler())
 	return s, errors.Join(
-		routes.RegisterClusterServiceHandler(ctx, s.gateway, s.self),
-		routes.RegisterMapServiceHandler(ctx, s.gateway, s.self),
-		routes.RegisterFeedRegistryServiceHandler(ctx, s.gateway, s.self),
+		routes.RegisterClusterServiceHandler(ctx, s.json, s.self),
+		routes.RegisterMapServiceHandler(ctx, s.json, s.self),
+		routes.RegisterFeedRegistryServiceHandler(ctx, s.json, s.self),
 	)
 }
 

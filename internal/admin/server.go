@@ -51,7 +51,7 @@ type Server struct {
 	listener net.Listener
 	self     *grpc.ClientConn
 	routes   *http.ServeMux
-	gateway  *runtime.ServeMux
+	json     *runtime.ServeMux
 	metrics  *prometheus.Registry
 	// running has an element for each JSON request in progress.
 	running chan struct{}
@@ -72,7 +72,7 @@ func listen(config Config) (*Server, error) {
 		listener = tls.NewListener(listener, config.TLS)
 	}
 	s := &Server{
-		config: config, listener: listener, self: self, routes: http.NewServeMux(), gateway: newGateway(),
+		config: config, listener: listener, self: self, routes: http.NewServeMux(), json: newJSONRoutes(),
 		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: func() {},
 	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -80,7 +80,7 @@ func listen(config Config) (*Server, error) {
 		s.metrics.MustRegister(certificateExpiry(config.TLS))
 	}
 	s.handle("/metrics", security.OpRead, promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
-	s.handle("/v1/", security.OpRead, s.limited(s.gateway))
+	s.handle("/v1/", security.OpRead, s.limited(s.json))
 	s.handle("/debug/pprof/", security.OpProfile, http.HandlerFunc(pprof.Index))
 	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
 	s.handle("/debug/pprof/trace", security.OpProfile, http.HandlerFunc(pprof.Trace))

@@ -14,10 +14,10 @@ import (
 )
 
 type certsCmd struct {
-	Role   security.Role   `arg:"" enum:"replica,store,feed,reader,subscriber,admin" help:"replica, store, feed, reader, subscriber or admin."`
+	Role   security.Role   `arg:"" enum:"replica,store,feed,gateway,reader,subscriber,admin" help:"replica, store, feed, gateway, reader, subscriber or admin."`
 	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate there is replaced."`
 	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
-	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers and stores that serve feeds."`
+	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways and stores that serve feeds."`
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`
 }
@@ -26,7 +26,7 @@ func (c *certsCmd) Validate() error {
 	switch {
 	case (c.Role == security.Store) != (c.Store != security.Stores{}):
 		return errors.New("--store goes with the role store, which needs it")
-	case len(c.Hosts) == 0 && slices.Contains([]security.Role{security.Replica, security.Feed}, c.Role):
+	case len(c.Hosts) == 0 && slices.Contains([]security.Role{security.Replica, security.Feed, security.Gateway}, c.Role):
 		return fmt.Errorf("the role %s needs --hosts: the names or IP addresses at which it is reached", c.Role)
 	case c.Days == 0:
 		return errors.New("--days must be at least 1")

@@ -1,13 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"net"
-	"os"
-	"runtime"
 
 	"github.com/dustin/go-humanize"
 
@@ -17,10 +14,6 @@ import (
 	"quarry.example/quarry/internal/feed/server"
 	"quarry.example/quarry/internal/security"
 )
-
-// feedCores is how many cores a feed server uses unless GOMAXPROCS is set. Each burst of stores'
-// ticks wakes every idle thread, which on a large machine costs more than the ticks.
-const feedCores = 8
 
 type feedCmd struct {
 	clusterFlags
@@ -34,19 +27,10 @@ type feedCmd struct {
 }
 
 func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
-	if err := cmd.checkServer(env, security.Feed, cmd.Listen, cmd.HTTP); err != nil {
+	if err := cmp.Or(cmd.checkServer(env, security.Feed, cmd.Listen, cmd.HTTP), checkAdvertise(cmd.Listen, cmd.Advertise)); err != nil {
 		return err
 	}
-	if cmd.Advertise != "" {
-		if _, _, err := net.SplitHostPort(cmd.Advertise); err != nil {
-			return fmt.Errorf("--advertise: %w", err)
-		}
-	} else if host, _, _ := net.SplitHostPort(cmd.Listen); host == "" || net.ParseIP(host).IsUnspecified() {
-		return errors.New("--listen names no one host, so --advertise must say where subscribers reach this server")
-	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), feedCores))
-	}
+	limitCores()
 	return cmd.withClient(env, func(c *client.Client) error {
 		stores := server.ConnectStores(c, env.TLS, env.Logger)
 		defer stores.Close()

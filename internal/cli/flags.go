@@ -96,10 +96,15 @@ func prefixRange(prefix []byte) region.Range {
 // usualEndpoints are where "quarry up" puts its replicas if the ports are free.
 const usualEndpoints = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
 
-// clusterFlags are for commands that talk to a running cluster.
+// endpointFlags are for commands that talk to a running cluster.
+type endpointFlags struct {
+	Endpoints []string `placeholder:"HOST:PORT" default:"${usual_endpoints}" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+}
+
+// clusterFlags are for those that do so as its clients.
 type clusterFlags struct {
-	Endpoints []string      `placeholder:"HOST:PORT" default:"${usual_endpoints}" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
-	Timeout   time.Duration `default:"10s" help:"How long to keep trying each call."`
+	endpointFlags
+	Timeout time.Duration `default:"10s" help:"How long to keep trying each call."`
 }
 
 // connect returns a client, which the caller must close.
@@ -108,10 +113,15 @@ func (f *clusterFlags) connect(env *Env) (*client.Client, error) {
 }
 
 func connect(env *Env, endpoints []string, timeout time.Duration) (*client.Client, error) {
+	return client.New(client.Config{Endpoints: trimmed(endpoints), TLS: env.TLS, Timeout: timeout})
+}
+
+// trimmed removes, in place, the spaces that people type after commas.
+func trimmed(endpoints []string) []string {
 	for i, endpoint := range endpoints {
 		endpoints[i] = strings.TrimSpace(endpoint)
 	}
-	return client.New(client.Config{Endpoints: endpoints, TLS: env.TLS, Timeout: timeout})
+	return endpoints
 }
 
 // withClient runs work with a client that lasts as long as it does.

@@ -70,6 +70,7 @@ type simRunCmd struct {
 	FleetWait   time.Duration `default:"5m" help:"How long to wait for them. Default: ${default}."`
 	StoreHosts  uint16        `placeholder:"N" help:"Share the stores among this many processes instead of the file's number."`
 	FeedServers uint16        `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
+	Gateways    uint16        `placeholder:"N" help:"Also run this many gateways."`
 	LoadWorkers uint16        `placeholder:"N" help:"Share the routers and subscribers among this many processes. Default: as the workload needs."`
 	listenFlags
 }
@@ -113,7 +114,7 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withScratch(env, func(dir string) error {
 		outcome, err := sim.Run(ctx, sim.Config{
 			Workload: w, Dir: dir, Endpoints: cmd.Endpoints, TLS: env.TLS, TLSDir: env.TLSDir, Secure: cmd.Secure,
-			Listen: cmd.Fleet, FleetWait: cmd.FleetWait, LoadWorkers: int(cmd.LoadWorkers), ProfileDir: cmd.Profile,
+			Listen: cmd.Fleet, FleetWait: cmd.FleetWait, Gateways: int(cmd.Gateways), LoadWorkers: int(cmd.LoadWorkers), ProfileDir: cmd.Profile,
 			Progress: func(line string) { fmt.Fprintln(env.Stderr, line) },
 		})
 		if err != nil {
@@ -139,7 +140,7 @@ func (cmd *simRunCmd) saveReport(outcome *report.Report) error {
 
 type simWorkerCmd struct {
 	Coordinator string `required:"" placeholder:"HOST:PORT" help:"Address that \"quarry sim run --fleet\" waits at. It may start later."`
-	Role        string `required:"" enum:"meta,feed,store_host,load" help:"What this machine runs: meta, feed, store_host or load."`
+	Role        string `required:"" enum:"meta,feed,gateway,store_host,load" help:"What this machine runs: meta, feed, gateway, store_host or load."`
 	Listen      string `placeholder:"HOST:PORT" help:"Address at which its process listens, and the other machines reach it. A load worker needs none."`
 	scratchFlags
 	listenFlags

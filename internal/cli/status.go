@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -25,6 +26,8 @@ type statusResult struct {
 	Gaps      uint64          `json:"gaps"`
 	Stores    uint64          `json:"stores"`
 	Replicas  []replicaResult `json:"replicas"`
+	// Gateways are those that can reach the leader.
+	Gateways []string `json:"gateways,omitempty"`
 }
 
 type replicaResult struct {
@@ -63,7 +66,7 @@ func newStatusResult(replicas survey.Replicas) *statusResult {
 	leader, _ := replicas.Leader()
 	result := &statusResult{
 		ClusterID: newest.GetClusterId(), Healthy: replicas.Healthy(), Leader: leader.ID,
-		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(),
+		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
 	}
 	for _, r := range replicas {
 		result.Replicas = append(result.Replicas, replicaResult{
@@ -93,6 +96,9 @@ func (s *statusResult) write(w io.Writer) {
 			progress = fmt.Sprintf("%d\t%d\t%s", r.Term, r.Applied, index)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", id, text(r.Address), r.State, progress)
+	}
+	if len(s.Gateways) > 0 {
+		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))
 	}
 	gap := "\n"
 	for _, r := range s.Replicas {

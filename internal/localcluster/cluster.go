@@ -28,6 +28,7 @@ import (
 const (
 	RoleMeta      = "meta"
 	RoleFeed      = "feed"
+	RoleGateway   = "gateway"
 	RoleStoreHost = "store_host"
 	RoleLoad      = "load"
 )
@@ -47,6 +48,7 @@ var kinds = map[string]struct {
 }{
 	RoleMeta:      {security.Replica, 7400, 7480},
 	RoleFeed:      {security.Feed, 7500, 7580},
+	RoleGateway:   {security.Gateway, 7300, 7380},
 	RoleStoreHost: {security.Store, 7600, 0},
 	RoleLoad:      {security.Admin, 0, 0},
 }
@@ -187,6 +189,13 @@ func (c *Cluster) Spawn(spec Spec) (*Process, error) {
 func (c *Cluster) StartFeed() (*Process, error) {
 	return c.startServer(Spec{Role: RoleFeed, Args: func(p *Process) []string {
 		return []string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--http", p.HTTPAddr, "--endpoints", strings.Join(c.Endpoints(), ",")}
+	}})
+}
+
+// StartGateway starts a gateway and waits until it listens.
+func (c *Cluster) StartGateway() (*Process, error) {
+	return c.startServer(Spec{Role: RoleGateway, Args: func(p *Process) []string {
+		return []string{"gateway", "--listen", p.Addr, "--http", p.HTTPAddr, "--endpoints", strings.Join(c.Endpoints(), ",")}
 	}})
 }
 

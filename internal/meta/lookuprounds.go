@@ -9,10 +9,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// A lookup joins a round only if it is this small. Its connection handles a larger one, so that it
-// keeps no other client waiting.
-const roundQueries, roundBytes = 128, 16 << 10
-
 // lookupRounds answers small lookups together, with one goroutine for each round of the barrier, or
 // several if it has many keys. Their connections go on reading meanwhile, so a lookup never waits for the
 // round before its own.
@@ -40,20 +36,11 @@ type lookupRequest struct {
 	queries int
 }
 
-// smallLookup returns the queries of a valid lookup that may join a round.
-func smallLookup(buffer []region.Query, body []byte) (queries []region.Query, ok bool) {
-	if len(body) > roundBytes {
-		return buffer, false
-	}
-	queries, err := wire.DecodeQueries(buffer, body)
-	return queries, err == nil && len(queries) <= roundQueries && validateQueries(queries) == nil
-}
-
 // add answers a lookup once the barrier's next round has passed.
 func (l *lookupRounds) add(queries []region.Query, to replier, ticket uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if barrier := l.server.node.NextRound(); l.open == nil || l.open.barrier != barrier || len(l.open.queries) >= roundQueries {
+	if barrier := l.server.node.NextRound(); l.open == nil || l.open.barrier != barrier || len(l.open.queries) >= wire.SmallLookupQueries {
 		l.open = lookupRoundPool.Get().(*lookupRound)
 		l.open.barrier = barrier
 		go l.answer(l.open)
@@ -87,7 +74,7 @@ func (l *lookupRounds) answer(round *lookupRound) {
 		queries, requests = queries[size:], requests[count:]
 	}
 	for _, request := range requests {
-		request.replier.reply(request.ticket, nil, err)
+		request.replier.Reply(request.ticket, nil, refused(err))
 	}
 	clear(round.queries)
 	clear(round.requests)
@@ -106,10 +93,10 @@ func (l *lookupRounds) answerSome(round *lookupRound, queries []region.Query, re
 	ends := round.ends
 	for _, request := range requests {
 		if err != nil {
-			request.replier.reply(request.ticket, nil, err)
+			request.replier.Reply(request.ticket, nil, err)
 			continue
 		}
-		request.replier.reply(request.ticket, round.answers[ends[0]:ends[request.queries]], nil)
+		request.replier.Reply(request.ticket, round.answers[ends[0]:ends[request.queries]], nil)
 		ends = ends[request.queries:]
 	}
 }

@@ -25,7 +25,7 @@ const (
 // replier receives the result of a command. Results may come in any order, and several at
 // once. Others wait meanwhile, so it must not block, and the body is only lent.
 type replier interface {
-	reply(ticket uint32, body []byte, err error)
+	Reply(ticket uint32, body []byte, err error)
 }
 
 // proposals gathers commands into log entries, applies committed entries to the state, and routes
@@ -131,7 +131,7 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) {
 		b.bodies = append(b.bodies, results[i].Body...)
 		b.results[i].Body = b.bodies[start:]
 	}
-	// Waking hundreds of connections would take a sixth of the applying goroutine's time.
+	// Waking hundreds of connections would take an eighth of the applying goroutine's time.
 	go p.answer(b)
 }
 
@@ -139,7 +139,7 @@ func (p *proposals) answer(b *batch) {
 	p.bytes.Add(int64(-b.cost))
 	now := time.Now()
 	for i, a := range b.askers {
-		a.replier.reply(a.ticket, b.results[i].Body, b.results[i].Err)
+		a.replier.Reply(a.ticket, b.results[i].Body, b.results[i].Err)
 		p.metrics.latency.observe(now.Sub(a.arrived), b.results[i].Reports)
 	}
 	clear(b.askers)
@@ -153,7 +153,7 @@ func (p *proposals) Lost(waiter any, err error) {
 	b, _ := waiter.(*batch)
 	p.bytes.Add(int64(-b.cost))
 	for _, a := range b.askers {
-		a.replier.reply(a.ticket, nil, err)
+		a.replier.Reply(a.ticket, nil, refused(err))
 	}
 }
 

@@ -29,21 +29,9 @@ func (s *Server) barrier(ctx context.Context) (position uint64, err error) {
 	return position, refused(err)
 }
 
-func validateQueries(queries []region.Query) error {
-	if len(queries) > region.MaxBatch {
-		return refusal.Invalid.Because("%d queries are past the limit of %d", len(queries), region.MaxBatch)
-	}
-	for i, q := range queries {
-		if err := q.Validate(); err != nil {
-			return refusal.Invalid.Because("query %d: %v", i, err)
-		}
-	}
-	return nil
-}
-
 // lookup calls emit for each query in order, with nil if it found nothing.
 func (s *Server) lookup(queries []region.Query, emit func(*region.Span)) error {
-	if err := validateQueries(queries); err != nil {
+	if err := wire.ValidateQueries(queries); err != nil {
 		return err
 	}
 	return s.lookupValid(queries, emit)

@@ -20,7 +20,7 @@ type reportRequest struct {
 
 // Report keeps reading while earlier requests commit, and answers them in order.
 func (s mapService) Report(stream quarryv1.MapService_ReportServer) error {
-	requests := make(chan reportRequest, maxUnanswered)
+	requests := make(chan reportRequest, clientRequests)
 	go s.receiveReports(stream, requests)
 	for request := range requests {
 		body, err := request.wait(stream.Context())
@@ -57,7 +57,7 @@ func (s mapService) receiveReports(stream quarryv1.MapService_ReportServer, requ
 			err = refusal.Invalid.If(err)
 		}
 		if err != nil {
-			request.reply(0, nil, err)
+			request.Reply(0, nil, err)
 		}
 		select {
 		case requests <- request:

@@ -51,6 +51,7 @@ type Server struct {
 	metrics   metrics
 	lookups   lookupRounds
 	pulse     pulse
+	gateways  gateways
 }
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
@@ -118,6 +119,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.port.Serve(serving) })
 	running.Go(func() { s.state.Map.Run(serving) })
 	running.Go(func() { s.takePulse(serving) })
+	running.Go(func() { s.gateways.expire(serving) })
 
 	var fatal error
 	ctx, stop := context.WithCancel(ctx)

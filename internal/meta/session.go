@@ -1,32 +1,38 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"net"
 
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/state"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
 
-// flushBytes is how many bytes of answers to reads are gathered before they are written.
-const flushBytes = 64 << 10
+const (
+	// flushBytes is how many bytes of answers to reads are gathered before they are written.
+	flushBytes = 64 << 10
+	// clientRequests is how many of a connection's writes and small lookups may await their answer,
+	// or the client's reading it. Past that the connection is not read.
+	clientRequests = 64
+	// A gateway counts a request as answered a moment before its reservation here ends.
+	gatewayRequests = 2 * framed.GatewayRequests
+)
 
 // session serves one framed connection. Writes and small lookups are answered from other
 // goroutines, by way of the outbox, and the rest by the goroutine that reads the socket.
 type session struct {
 	server    *Server
 	conn      net.Conn
-	caller    security.Identity
+	guard     *framed.Guard
 	clusterID uint64
-	// denied holds, for each op, why the caller may not use it.
-	denied [wire.OpSize + 1]error
-	outbox *outbox
+	outbox    *framed.Outbox
 
 	// position is the barrier that the frames being handled have passed, or barrierErr why not.
 	passed     bool
@@ -38,23 +44,11 @@ type session struct {
 	page    []byte
 }
 
-var operations = map[wire.Op]string{
-	wire.OpStatus:     quarryv1.ClusterService_Status_FullMethodName,
-	wire.OpReport:     quarryv1.MapService_Report_FullMethodName,
-	wire.OpIDs:        quarryv1.MapService_AllocateIds_FullMethodName,
-	wire.OpTimestamps: quarryv1.MapService_AllocateTimestamps_FullMethodName,
-	wire.OpLookup:     quarryv1.MapService_Lookup_FullMethodName,
-	wire.OpScan:       quarryv1.MapService_Scan_FullMethodName,
-	wire.OpSize:       quarryv1.MapService_Size_FullMethodName,
-}
-
 func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &session{server: s, conn: conn, caller: security.PeerOfConn(conn)}
-	for op, operation := range operations {
-		c.denied[op] = c.caller.May(operation)
-	}
+	c := &session{server: s, conn: conn, guard: framed.NewGuard(conn)}
+	defer s.gateways.leave(c)
 	reader := wire.NewFrameReader(conn)
 	for {
 		frames, err := reader.Next()
@@ -79,7 +73,7 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 }
 
 func (c *session) handle(ctx context.Context, frame wire.Frame) {
-	err := c.admit(frame.Op)
+	err := cmp.Or(c.guard.Admit(frame.Op), c.server.checkCluster(c.clusterID))
 	switch {
 	case frame.Op == wire.OpHello:
 		d := wire.Decode(frame.Body)
@@ -87,7 +81,7 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) {
 		return
 	case err != nil:
 	case frame.Op == wire.OpReport || frame.Op == wire.OpIDs || frame.Op == wire.OpTimestamps:
-		err = c.write(ctx, frame)
+		c.write(ctx, frame)
 	case frame.Op == wire.OpLookup && c.joinRound(ctx, frame):
 	default:
 		start := len(c.out)
@@ -103,22 +97,12 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) {
 	}
 }
 
-func (c *session) admit(op wire.Op) error {
-	if op < wire.OpHello || int(op) >= len(c.denied) {
-		return refusal.Invalid.Because("this version of Quarry has no operation %d", op)
-	}
-	if c.denied[op] != nil {
-		return c.denied[op]
-	}
-	return c.server.checkCluster(c.clusterID)
-}
-
-// slots returns the outbox's tokens, starting it on first use.
-func (c *session) slots(ctx context.Context) chan<- struct{} {
+// answers returns the outbox, starting it with so much room on first use.
+func (c *session) answers(ctx context.Context, room int) *framed.Outbox {
 	if c.outbox == nil {
-		c.outbox = newOutbox(ctx, c.conn)
+		c.outbox = framed.NewOutbox(ctx, c.conn, room)
 	}
-	return c.outbox.slots
+	return c.outbox
 }
 
 // joinRound leaves a small lookup to the next round, and reports whether it did. A client with many
@@ -127,23 +111,17 @@ func (c *session) joinRound(ctx context.Context, frame wire.Frame) (joined bool)
 	if c.passed {
 		return false
 	}
-	if c.queries, joined = smallLookup(c.queries[:0], frame.Body); !joined {
+	var err error
+	if c.queries, err = wire.DecodeSmallLookup(c.queries[:0], frame.Body); err != nil || !c.answers(ctx, clientRequests).TryReserve() {
 		return false
 	}
-	select {
-	case c.slots(ctx) <- struct{}{}:
-		c.server.lookups.add(c.queries, c.outbox, frame.ID)
-		return true
-	default:
-		return false
-	}
+	c.server.lookups.add(c.queries, c.outbox, frame.ID)
+	return true
 }
 
-func (c *session) write(ctx context.Context, frame wire.Frame) error {
-	select {
-	case c.slots(ctx) <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+func (c *session) write(ctx context.Context, frame wire.Frame) {
+	if c.answers(ctx, clientRequests).Reserve(ctx) != nil {
+		return
 	}
 	var err error
 	switch frame.Op {
@@ -152,17 +130,22 @@ func (c *session) write(ctx context.Context, frame wire.Frame) error {
 	case wire.OpTimestamps:
 		err = c.server.propose(state.AllocateTimestamps, frame.Body, c.outbox, frame.ID)
 	default:
-		err = c.server.proposeReports(c.caller, frame.Body, c.outbox, frame.ID)
+		err = c.server.proposeReports(c.guard.Caller, frame.Body, c.outbox, frame.ID)
 	}
 	if err != nil {
-		<-c.outbox.slots
+		c.outbox.Reply(frame.ID, nil, err)
 	}
-	return err
 }
 
 // read appends the body of a read's answer to c.out.
 func (c *session) read(ctx context.Context, frame wire.Frame) (err error) {
-	if frame.Op == wire.OpStatus {
+	if frame.Op == wire.OpGateway {
+		c.answers(ctx, gatewayRequests)
+		if err := c.server.gateways.announce(c, string(frame.Body)); err != nil {
+			return err
+		}
+	}
+	if frame.Op == wire.OpStatus || frame.Op == wire.OpGateway {
 		c.out, err = proto.MarshalOptions{}.MarshalAppend(c.out, c.server.role())
 		return err
 	}

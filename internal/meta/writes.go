@@ -3,10 +3,10 @@ package meta
 import (
 	"bytes"
 	"context"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/state"
@@ -35,27 +35,14 @@ func (s *Server) admit(kind state.Kind) error {
 	}
 }
 
-var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
-
 // proposeReports is propose for a batch of reports, each of which must be the caller's own. They
 // are judged when they are applied.
 func (s *Server) proposeReports(caller security.Identity, payload []byte, to replier, ticket uint32) error {
 	if err := s.admit(state.Reports); err != nil {
 		return err
 	}
-	batch, _ := reportBatches.Get().(*wire.ReportBatch)
-	defer reportBatches.Put(batch)
-	if err := batch.Decode(payload); err != nil {
-		return refusal.Invalid.If(err)
-	}
-	var allowed uint64 // store 0 is invalid, which is for the state to say
-	for i := range batch.Reports {
-		if leader := batch.Reports[i].Leader; leader != allowed && leader != 0 {
-			if err := caller.SpeaksFor(leader); err != nil {
-				return err
-			}
-			allowed = leader
-		}
+	if err := framed.CheckReports(caller, payload); err != nil {
+		return err
 	}
 	s.proposals.submit(state.Reports, payload, to, ticket)
 	return nil
@@ -69,7 +56,7 @@ type future struct {
 
 func newFuture() *future { return &future{done: make(chan error, 1)} }
 
-func (f *future) reply(_ uint32, body []byte, err error) {
+func (f *future) Reply(_ uint32, body []byte, err error) {
 	f.body = bytes.Clone(body)
 	f.done <- err
 }

@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
+	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
@@ -134,6 +135,19 @@ func (s *Server) route(ctx context.Context, raw net.Conn, toGRPC *handoff) {
 		handler(ctx, conn)
 	}
 	_ = raw.Close()
+}
+
+// CheckEndpoints refuses an empty list of addresses, or one that cannot be dialled.
+func CheckEndpoints(endpoints []string) error {
+	if len(endpoints) == 0 {
+		return refusal.Invalid.Because("no endpoints are given")
+	}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return refusal.Invalid.Because("the endpoint %q is not host:port", endpoint)
+		}
+	}
+	return nil
 }
 
 // Dial connects to a Server and selects one of its framed protocols.

@@ -30,13 +30,14 @@ const (
 	Replica    Role = "replica"
 	Store      Role = "store"
 	Feed       Role = "feed"
+	Gateway    Role = "gateway"
 	Reader     Role = "reader"
 	Subscriber Role = "subscriber"
 	Admin      Role = "admin"
 )
 
 // Roles lists every role.
-var Roles = []Role{Replica, Store, Feed, Reader, Subscriber, Admin}
+var Roles = []Role{Replica, Store, Feed, Gateway, Reader, Subscriber, Admin}
 
 // Stores is an inclusive range of store IDs.
 type Stores struct{ First, Last uint64 }
@@ -121,9 +122,9 @@ func identityIn(certificate *x509.Certificate) Identity {
 }
 
 // SpeaksFor says why the holder may not act as the given store, if it may not. It is cheap enough
-// to call for every report.
+// to call for every report. A gateway speaks for any, having made this check of its own clients.
 func (id Identity) SpeaksFor(store uint64) error {
-	if id.plaintext || id.Role == Admin || id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last {
+	if id.plaintext || id.Role == Admin || id.Role == Gateway || id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last {
 		return nil
 	}
 	return refusal.Denied.Because("%s cannot speak for store %d", id, store)

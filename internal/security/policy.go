@@ -17,6 +17,8 @@ const (
 	OpCapture = "capture"
 	// OpSubscribe is taking changes from a feed server.
 	OpSubscribe = "subscribe"
+	// OpGateway is offering to carry other clients' requests.
+	OpGateway = "serve as a gateway"
 	// OpProfile is taking a profile of a running server.
 	OpProfile = "profile"
 )
@@ -28,12 +30,13 @@ var policy = map[string][]Role{
 	OpRaft:      {Replica},
 	OpRead:      Roles,
 	OpCapture:   {Feed},
+	OpGateway:   {Gateway},
 	OpSubscribe: {Subscriber, Feed},
 
 	"/quarry.v1.MapService/RegisterStore":      {Store},
-	"/quarry.v1.MapService/Report":             {Store},
-	"/quarry.v1.MapService/AllocateIds":        {Store},
-	"/quarry.v1.MapService/AllocateTimestamps": {Store, Feed, Subscriber},
+	"/quarry.v1.MapService/Report":             {Store, Gateway},
+	"/quarry.v1.MapService/AllocateIds":        {Store, Gateway},
+	"/quarry.v1.MapService/AllocateTimestamps": {Store, Feed, Gateway, Subscriber},
 	"/quarry.v1.MapService/Lookup":             Roles,
 	"/quarry.v1.MapService/LookupStream":       Roles,
 	"/quarry.v1.MapService/Scan":               Roles,

@@ -55,7 +55,7 @@ func (l *link) call(ctx context.Context, method string, args, reply any) error {
 	}
 }
 
-// process is a replica, a feed server or a worker.
+// process is a replica, a gateway, a feed server or a worker.
 type process struct {
 	role, name, address string
 	index               int
@@ -103,11 +103,11 @@ func each(processes []*process, do func(*process) error) error {
 
 // crew is a run's processes, and the port at which they reach the coordinator.
 type crew struct {
-	run                           *run
-	replicas, feeds, hosts, loads []*process
-	port                          *port.Server
-	cluster                       *localcluster.Cluster // nil in a fleet
-	keepers                       chan *link            // those of a fleet, as they connect
+	run                                     *run
+	replicas, gateways, feeds, hosts, loads []*process
+	port                                    *port.Server
+	cluster                                 *localcluster.Cluster // nil in a fleet
+	keepers                                 chan *link            // those of a fleet, as they connect
 
 	lostWorker atomic.Bool
 
@@ -121,7 +121,7 @@ func (c *crew) workers() []*process { return slices.Concat(c.hosts, c.loads) }
 
 func (c *crew) ofRole(role string) *[]*process {
 	return map[string]*[]*process{
-		localcluster.RoleMeta: &c.replicas, localcluster.RoleFeed: &c.feeds,
+		localcluster.RoleMeta: &c.replicas, localcluster.RoleGateway: &c.gateways, localcluster.RoleFeed: &c.feeds,
 		localcluster.RoleStoreHost: &c.hosts, localcluster.RoleLoad: &c.loads,
 	}[role]
 }

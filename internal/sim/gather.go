@@ -16,6 +16,9 @@ import (
 	"quarry.example/quarry/internal/survey"
 )
 
+// besideReplicas are the roles of a run's other processes, in the order that they start.
+var besideReplicas = []string{localcluster.RoleGateway, localcluster.RoleFeed, localcluster.RoleStoreHost, localcluster.RoleLoad}
+
 func (r *run) isolates() bool {
 	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate })
 }
@@ -58,7 +61,7 @@ func (r *run) gatherHere() (err error) {
 	return r.spawnHere(cluster)
 }
 
-// spawnHere starts the workers and feed servers beside running replicas.
+// spawnHere starts the other processes beside running replicas.
 func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 	context.AfterFunc(cluster.Context(), func() { r.fail(context.Cause(cluster.Context())) })
 	endpoints := r.Endpoints
@@ -73,7 +76,7 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	for _, role := range []string{localcluster.RoleFeed, localcluster.RoleStoreHost, localcluster.RoleLoad} {
+	for _, role := range besideReplicas {
 		for index := range wanted[role] {
 			p := r.crew.add(role, fmt.Sprintf("%s-%d", role, index+1), "")
 			child, err := cluster.Spawn(localcluster.Spec{Role: role, Args: func(child *localcluster.Process) []string {
@@ -105,7 +108,7 @@ func (r *run) keepHere(p *process, k *keeper.Keeper) error {
 // servers are used, if it has any.
 func (r *run) wanted() (map[string]int, error) {
 	w := r.Workload
-	wanted := map[string]int{localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: suitedWorkers(w)}
+	wanted := map[string]int{localcluster.RoleGateway: r.Gateways, localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: suitedWorkers(w)}
 	if r.LoadWorkers > 0 {
 		wanted[localcluster.RoleLoad] = r.LoadWorkers
 	}
@@ -156,13 +159,13 @@ func (r *run) gatherFleet() error {
 			return err
 		}
 	}
-	return each(slices.Concat(r.crew.feeds, r.crew.workers()), launch)
+	return each(slices.Concat(r.crew.gateways, r.crew.feeds, r.crew.workers()), launch)
 }
 
 func (r *run) awaitKeepers(wanted map[string]int) error {
 	missing := func() string {
 		var parts []string
-		for _, role := range []string{localcluster.RoleMeta, localcluster.RoleFeed, localcluster.RoleStoreHost, localcluster.RoleLoad} {
+		for _, role := range slices.Concat([]string{localcluster.RoleMeta}, besideReplicas) {
 			if n := wanted[role] - len(*r.crew.ofRole(role)); n > 0 {
 				parts = append(parts, fmt.Sprintf("%d %s", n, role))
 			}

@@ -56,6 +56,8 @@ type Config struct {
 	// Without it, everything runs on this machine.
 	Listen    string
 	FleetWait time.Duration
+	// Gateways is how many to start.
+	Gateways int
 	// LoadWorkers is the number of processes that share the routers and subscribers. With 0 it suits the workload.
 	LoadWorkers int
 	// ProfileDir, if set, takes a CPU profile of the load from each process.
@@ -104,7 +106,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.Listen != "" {
 		gather = r.gatherFleet
 	}
-	if err := r.take(r.checkEvents, gather, r.claimMap, r.loadMap, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
+	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.loadMap, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
 		return nil, err
 	}
 	return r.result.Report(), nil
@@ -179,6 +181,15 @@ func (r *run) waitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, err
 	ctx, cancel := context.WithTimeoutCause(r.ctx, readyWait, errors.New("gave up waiting for the replicas"))
 	defer cancel()
 	return survey.Until(ctx, r.client, r.assignment.Endpoints, wanted)
+}
+
+// awaitGateways waits until every replica lists the run's gateways, so that the workers use them
+// from their first call.
+func (r *run) awaitGateways() error {
+	_, err := r.waitUntil(func(replicas survey.Replicas) bool {
+		return !slices.ContainsFunc(replicas, func(replica survey.Replica) bool { return len(replica.Status.GetGateways()) < r.Gateways })
+	})
+	return err
 }
 
 // claimMap reserves the initial regions' IDs, and gives them a version that replaces whatever an

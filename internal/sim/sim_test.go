@@ -150,6 +150,16 @@ func TestAFleetRunsEventsOnItsOwnMachines(t *testing.T) {
 	require.Len(t, outcome.Processes, 11)
 }
 
+func TestAFleetRunsThroughGateways(t *testing.T) {
+	coordinator, _ := startFleet(t, "meta", "meta", "meta", "gateway", "gateway", "feed", "feed", "store_host", "store_host", "load")
+	outcome, said := simRun(t.Context(), t, small+`"duration_s": 4, "events": [
+		{"at_s": 1, "do": "isolate", "target": "leader", "for_s": 1},
+		{"at_s": 2.5, "do": "kill", "target": "leader", "for_s": 0.1}
+	]}`, "--fleet", coordinator, "--load-workers", "1", "--gateways", "2")
+	requireRight(t, outcome, said)
+	require.Len(t, outcome.Processes, 11)
+}
+
 func TestAMissingWorkerIsNamed(t *testing.T) {
 	coordinator, _ := startFleet(t, "load")
 	outcome, said := simRun(t.Context(), t, `{"cluster": {"store_hosts": 2}}`, "--fleet", coordinator, "--fleet-wait", "1s")

@@ -9,13 +9,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/region"
 )
 
-// Protocol opens a client's framed connection to a replica.
+// Protocol opens a client's framed connection to a replica or a gateway.
 const Protocol port.Protocol = "QMC1"
 
 // ClusterHeader is the gRPC metadata in which a client names its cluster, in decimal.
@@ -28,7 +29,7 @@ type Op uint8
 const (
 	OpRefused    Op = iota // none; a reason byte and the cause
 	OpDone                 // none; as its request says below
-	OpHello                // the client's cluster ID, or 0; never answered
+	OpHello                // the cluster's ID and the replica's, or 0 for either; never answered
 	OpStatus               // empty; a protobuf StatusResponse
 	OpReport               // reports; verdicts
 	OpIDs                  // a count; the first ID
@@ -36,7 +37,11 @@ const (
 	OpLookup               // queries; spans
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
+	OpGateway              // where clients reach the gateway that sends it; a protobuf StatusResponse
 )
+
+// GatewayPeriod is how often a gateway sends OpGateway to each replica.
+const GatewayPeriod = 50 * time.Millisecond
 
 const (
 	headerBytes = 9 // length of the body, ID, op

@@ -3,8 +3,14 @@ package wire
 import (
 	"fmt"
 
+	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/region"
 )
+
+// The most that a small lookup holds.
+const SmallLookupQueries, smallLookupBytes = 128, 16 << 10
+
+var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
 
 // AppendRange appends r.
 func AppendRange(buf []byte, r region.Range) []byte {
@@ -38,6 +44,40 @@ func DecodeQueries(queries []region.Query, body []byte) ([]region.Query, error) 
 		queries = append(queries, q)
 	}
 	return queries, d.Err()
+}
+
+// ValidateQueries refuses a lookup that no replica can answer.
+func ValidateQueries(queries []region.Query) error {
+	if len(queries) > region.MaxBatch {
+		return refusal.Invalid.Because("%d queries are past the limit of %d", len(queries), region.MaxBatch)
+	}
+	for i, q := range queries {
+		if err := q.Validate(); err != nil {
+			return refusal.Invalid.Because("query %d: %v", i, err)
+		}
+	}
+	return nil
+}
+
+// SmallLookup reports whether a lookup may share a gateway's connection, and a replica's round of
+// lookups, with other clients. A larger one would keep them waiting.
+func SmallLookup(queries, bytes int) bool {
+	return queries <= SmallLookupQueries && bytes <= smallLookupBytes
+}
+
+// DecodeSmallLookup appends the queries in body to queries, unless the lookup is invalid or not small.
+func DecodeSmallLookup(queries []region.Query, body []byte) ([]region.Query, error) {
+	if !SmallLookup(0, len(body)) {
+		return queries, errLargeLookup
+	}
+	queries, err := DecodeQueries(queries, body)
+	switch {
+	case err != nil:
+		return queries, refusal.Invalid.If(err)
+	case !SmallLookup(len(queries), 0):
+		return queries, errLargeLookup
+	}
+	return queries, ValidateQueries(queries)
 }
 
 // AppendSpan appends a region, a gap or the zero Span.

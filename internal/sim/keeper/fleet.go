@@ -36,15 +36,18 @@ type Launch struct {
 // Args returns the command line of a process.
 func (place *Place) Args(p *localcluster.Process, launch Launch) []string {
 	var args []string
+	data, endpoints := "--data="+p.DataDir, "--endpoints="+strings.Join(launch.Endpoints, ",")
 	switch place.Role {
 	case localcluster.RoleMeta:
-		args = []string{"meta", "--http=" + p.HTTPAddr}
+		args = []string{"meta", data, "--http=" + p.HTTPAddr}
 	case localcluster.RoleFeed:
-		args = []string{"feed", "--http=" + p.HTTPAddr, "--endpoints=" + strings.Join(launch.Endpoints, ",")}
+		args = []string{"feed", data, "--http=" + p.HTTPAddr, endpoints}
+	case localcluster.RoleGateway:
+		args = []string{"gateway", "--http=" + p.HTTPAddr, endpoints}
 	default:
-		args = []string{"sim", "child", "--role=" + place.Role, "--index=" + strconv.Itoa(launch.Index), "--coordinator=" + place.Coordinator}
+		args = []string{"sim", "child", data, "--role=" + place.Role, "--index=" + strconv.Itoa(launch.Index), "--coordinator=" + place.Coordinator}
 	}
-	args = append(args, "--data="+p.DataDir, "--listen="+place.Listen, "--insecure="+strconv.FormatBool(place.Insecure))
+	args = append(args, "--listen="+place.Listen, "--insecure="+strconv.FormatBool(place.Insecure))
 	if place.TLSDir != "" {
 		args = append(args, "--tls="+place.TLSDir)
 	}

@@ -3,6 +3,10 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +22,27 @@ type httpFlags struct {
 type daemon interface {
 	Address() string
 	Run(context.Context) error
+}
+
+// limitCores keeps a feed server or a gateway to 8 cores, unless GOMAXPROCS is set. Each burst of
+// messages wakes every idle thread, which on a large machine costs more than the messages.
+func limitCores() {
+	const cores = 8
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), cores))
+	}
+}
+
+// checkAdvertise refuses a server that would give its clients an address they cannot dial.
+func checkAdvertise(listen, advertise string) error {
+	if advertise != "" {
+		if _, _, err := net.SplitHostPort(advertise); err != nil {
+			return fmt.Errorf("--advertise: %w", err)
+		}
+	} else if host, _, _ := net.SplitHostPort(listen); host == "" || net.ParseIP(host).IsUnspecified() {
+		return errors.New("--listen names no one host, so --advertise must say where clients reach this server")
+	}
+	return nil
 }
 
 // serve runs a server, and its HTTP port if it has one, until either fails or ctx ends.

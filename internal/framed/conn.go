@@ -1,6 +1,9 @@
-package client
+// Package framed is the two ends of a connection that carries package wire's frames: a Conn
+// pipelines requests, and a server checks each with a Guard and answers through an Outbox.
+package framed
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"maps"
@@ -24,17 +27,42 @@ const (
 	inlineBytes = 16 << 10
 )
 
-// exchange is a request that waits for its answer. The answer's body is only lent.
-type exchange interface {
-	answered(from *conn, body []byte, err error)
+// Target is a replica, and the way to it.
+type Target struct {
+	Address string
+	// ID and ClusterID are 0 while they are not known.
+	ID, ClusterID uint64
+	// Gateway, if set, is the address to dial instead. The IDs must then be known.
+	Gateway string
 }
 
-// conn is a framed connection to one replica, on which requests are pipelined. Every exchange
+func (t Target) String() string {
+	if t.Gateway != "" {
+		return t.Address + " through the gateway " + t.Gateway
+	}
+	return t.Address
+}
+
+// Options set up a Conn.
+type Options struct {
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// OnStall is called repeatedly, on a timer's goroutine, while an answer is overdue.
+	OnStall func(c *Conn, quiet time.Duration)
+	// Gap is the least time between two writes. Requests that come meanwhile share the second.
+	Gap time.Duration
+}
+
+// Exchange is a request that waits for its answer. The answer's body is only lent.
+type Exchange interface {
+	Answered(from *Conn, body []byte, err error)
+}
+
+// Conn is a framed connection to one replica, on which requests are pipelined. Every exchange
 // that is sent gets exactly one answer or error.
-type conn struct {
-	replica target
-	// onStall is called repeatedly, on a timer's goroutine, while an answer is overdue.
-	onStall func(c *conn, quiet time.Duration)
+type Conn struct {
+	Target  Target
+	options Options
 	cancel  context.CancelFunc
 
 	mu      sync.Mutex
@@ -44,7 +72,7 @@ type conn struct {
 	spare   []byte
 	writing bool
 	nextID  uint32
-	pending map[uint32]exchange
+	pending map[uint32]Exchange
 	// owed counts the requests that the replica has not answered, abandoned ones included.
 	owed       int
 	owedBytes  int
@@ -53,23 +81,23 @@ type conn struct {
 	watching   bool
 }
 
-// dial returns at once. Requests queue until the connection is made.
-func dial(life context.Context, replica target, tlsConfig *tls.Config, onStall func(*conn, time.Duration)) *conn {
+// Dial returns at once. Requests queue until the connection is made.
+func Dial(life context.Context, to Target, options Options) *Conn {
 	ctx, cancel := context.WithCancel(life)
-	c := &conn{replica: replica, onStall: onStall, cancel: cancel, pending: map[uint32]exchange{}, writing: true}
-	c.out = wire.AppendFrame(nil, 0, wire.OpHello, wire.AppendUints(nil, replica.clusterID))
+	c := &Conn{Target: to, options: options, cancel: cancel, pending: map[uint32]Exchange{}, writing: true}
+	c.out = wire.AppendFrame(nil, 0, wire.OpHello, wire.AppendUints(nil, to.ClusterID, to.ID))
 	go func() {
-		err := c.run(ctx, tlsConfig)
+		err := c.run(ctx)
 		if life.Err() != nil {
-			c.fail(context.Cause(life))
+			c.Fail(context.Cause(life))
 		}
-		c.fail(refusal.Unavailable.Because("%s: %v", replica.address, err))
+		c.Fail(refusal.Unavailable.Because("%s: %v", to, err))
 	}()
 	return c
 }
 
-func (c *conn) run(ctx context.Context, tlsConfig *tls.Config) error {
-	socket, err := port.Dial(ctx, c.replica.address, tlsConfig, wire.Protocol)
+func (c *Conn) run(ctx context.Context) error {
+	socket, err := port.Dial(ctx, cmp.Or(c.Target.Gateway, c.Target.Address), c.options.TLS, wire.Protocol)
 	if err != nil {
 		return err
 	}
@@ -80,7 +108,7 @@ func (c *conn) run(ctx context.Context, tlsConfig *tls.Config) error {
 	go c.flush()
 
 	reader := wire.NewFrameReader(socket)
-	var waiting []exchange
+	var waiting []Exchange
 	for {
 		frames, err := reader.Next()
 		if err != nil {
@@ -89,15 +117,15 @@ func (c *conn) run(ctx context.Context, tlsConfig *tls.Config) error {
 		waiting = c.claim(waiting[:0], frames)
 		for i, frame := range frames {
 			if waiting[i] != nil {
-				waiting[i].answered(c, frame.Body, frame.Err())
+				waiting[i].Answered(c, frame.Body, frame.Err())
 			}
 		}
 		clear(waiting)
 	}
 }
 
-// claim appends the exchange that each frame answers, or nil for an abandoned one.
-func (c *conn) claim(waiting []exchange, frames []wire.Frame) []exchange {
+// claim appends the Exchange that each frame answers, or nil for an abandoned one.
+func (c *Conn) claim(waiting []Exchange, frames []wire.Frame) []Exchange {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, frame := range frames {
@@ -112,12 +140,12 @@ func (c *conn) claim(waiting []exchange, frames []wire.Frame) []exchange {
 	return waiting
 }
 
-// send copies body. If the connection has failed, e hears of it before send returns.
-func (c *conn) send(op wire.Op, body []byte, e exchange) {
+// Send copies body. If the connection has failed, e hears of it before Send returns.
+func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
 	c.mu.Lock()
 	if err := c.err; err != nil {
 		c.mu.Unlock()
-		e.answered(c, nil, err)
+		e.Answered(c, nil, err)
 		return
 	}
 	c.nextID++
@@ -128,7 +156,7 @@ func (c *conn) send(op wire.Op, body []byte, e exchange) {
 		c.quietSince = time.Now()
 		c.watch(stallAfter)
 	}
-	busy, inline := c.writing, c.owedBytes <= inlineBytes
+	busy, inline := c.writing, c.owedBytes <= inlineBytes && c.options.Gap == 0
 	c.writing = true
 	switch {
 	case busy:
@@ -142,7 +170,7 @@ func (c *conn) send(op wire.Op, body []byte, e exchange) {
 	}
 }
 
-func (c *conn) flush() {
+func (c *Conn) flush() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.writing {
@@ -150,13 +178,14 @@ func (c *conn) flush() {
 	}
 }
 
-// writeOnce writes what is queued, releasing c.mu meanwhile, and reports whether more has come.
-// A failed write needs no handling: the reader fails too.
-func (c *conn) writeOnce() (more bool) {
+// writeOnce writes what is queued and waits out the gap, releasing c.mu meanwhile, and reports
+// whether more has come. A failed write needs no handling: the reader fails too.
+func (c *Conn) writeOnce() (more bool) {
 	out := c.out
 	c.out, c.spare = c.spare, nil
 	c.mu.Unlock()
 	_, _ = c.socket.Write(out)
+	time.Sleep(c.options.Gap)
 	c.mu.Lock()
 	c.spare = wire.Recycle(out)
 	return len(c.out) > 0
@@ -164,7 +193,7 @@ func (c *conn) writeOnce() (more bool) {
 
 // watch arms the watchdog, unless it is armed. Answers never touch the timer, which keeps it off
 // the path of each request.
-func (c *conn) watch(after time.Duration) {
+func (c *Conn) watch(after time.Duration) {
 	switch {
 	case c.watching:
 	case c.watchdog == nil:
@@ -175,14 +204,14 @@ func (c *conn) watch(after time.Duration) {
 	c.watching = true
 }
 
-func (c *conn) check() {
+func (c *Conn) check() {
 	c.mu.Lock()
 	quiet, owed, awaited := time.Since(c.quietSince), c.owed > 0 && c.err == nil, len(c.pending) > 0
 	c.mu.Unlock()
 	if owed && quiet >= deadAfter {
-		c.fail(refusal.Unavailable.Because("%s has not answered for %v", c.replica.address, deadAfter))
-	} else if awaited && quiet >= stallAfter && c.onStall != nil {
-		c.onStall(c, quiet)
+		c.Fail(refusal.Unavailable.Because("%s has not answered for %v", c.Target, deadAfter))
+	} else if awaited && quiet >= stallAfter && c.options.OnStall != nil {
+		c.options.OnStall(c, quiet)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -192,18 +221,19 @@ func (c *conn) check() {
 	}
 }
 
-// abandon fails the waiting exchanges, so that they can go elsewhere, and keeps the connection.
-func (c *conn) abandon(err error) {
+// Abandon fails the waiting exchanges, so that they can go elsewhere, and keeps the connection.
+func (c *Conn) Abandon(err error) {
 	c.mu.Lock()
 	pending := c.pending
-	c.pending = map[uint32]exchange{}
+	c.pending = map[uint32]Exchange{}
 	c.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(pending)) {
-		pending[id].answered(c, nil, err)
+		pending[id].Answered(c, nil, err)
 	}
 }
 
-func (c *conn) fail(err error) {
+// Fail closes the connection, and gives err to every exchange that waits or comes later.
+func (c *Conn) Fail(err error) {
 	c.mu.Lock()
 	if c.err == nil {
 		c.err = err
@@ -211,10 +241,11 @@ func (c *conn) fail(err error) {
 	err = c.err
 	c.mu.Unlock()
 	c.cancel()
-	c.abandon(err)
+	c.Abandon(err)
 }
 
-func (c *conn) failed() bool {
+// Failed reports whether the connection is of no more use.
+func (c *Conn) Failed() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.err != nil

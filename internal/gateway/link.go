@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/framed"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+)
+
+const (
+	// writeGap is the longest that a request waits for others to share its packet.
+	writeGap = time.Millisecond
+	// linkBytes is how much a replica may leave unanswered before requests for it are refused.
+	linkBytes = 16 << 20
+)
+
+// link is the one connection to a replica that all clients share.
+type link struct {
+	conn *framed.Conn
+	// requests and bytes count what the replica has not answered.
+	requests, bytes atomic.Int64
+}
+
+// forward sends a request, whose answer will go to outbox, unless the replica owes too much.
+func (l *link) forward(frame wire.Frame, outbox *framed.Outbox) error {
+	r := &request{link: l, outbox: outbox, id: frame.ID, bytes: int64(len(frame.Body))}
+	if requests, bytes := l.requests.Add(1), l.bytes.Add(r.bytes); requests > framed.GatewayRequests || bytes > linkBytes {
+		r.release()
+		return refusal.Overloaded.Because("%s has yet to answer %d requests or %d MiB from this gateway", l.conn.Target, framed.GatewayRequests, linkBytes>>20)
+	}
+	l.conn.Send(frame.Op, frame.Body, r)
+	return nil
+}
+
+// request is a client's request on its way.
+type request struct {
+	link   *link
+	outbox *framed.Outbox
+	id     uint32
+	bytes  int64
+}
+
+func (r *request) release() {
+	r.link.requests.Add(-1)
+	r.link.bytes.Add(-r.bytes)
+}
+
+func (r *request) Answered(_ *framed.Conn, body []byte, err error) {
+	r.release()
+	r.outbox.Reply(r.id, body, err)
+}
+
+// announce tells the replica where clients reach this gateway, and returns its status. It travels
+// with the clients' requests, so a replica lists only the gateways that can carry them.
+func (l *link) announce(ctx context.Context, address string) (*quarryv1.StatusResponse, error) {
+	a := &announcement{done: make(chan error, 1)}
+	l.conn.Send(wire.OpGateway, []byte(address), a)
+	select {
+	case err := <-a.done:
+		return &a.status, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+type announcement struct {
+	status quarryv1.StatusResponse
+	done   chan error
+}
+
+func (a *announcement) Answered(_ *framed.Conn, body []byte, err error) {
+	if err == nil {
+		err = proto.Unmarshal(body, &a.status)
+	}
+	a.done <- err
+}

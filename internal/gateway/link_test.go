@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/framed"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+)
+
+func TestALinkHoldsABoundedBacklogAndAnswersAllOfItWhenItFails(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	for bodyBytes, room := range map[int]int{1: framed.GatewayRequests, 1 << 20: linkBytes >> 20} {
+		near, far := net.Pipe()
+		outbox := framed.NewOutbox(t.Context(), near, room)
+		l := &link{conn: framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})}
+		frame := wire.Frame{Op: wire.OpReport, Body: make([]byte, bodyBytes)}
+		for range room {
+			require.True(t, outbox.TryReserve())
+			require.NoError(t, l.forward(frame, outbox))
+		}
+		require.ErrorIs(t, l.forward(frame, outbox), refusal.Overloaded)
+
+		l.conn.Fail(refusal.Unavailable.Because("gone"))
+		for answers := wire.NewFrameReader(far); room > 0; {
+			frames, err := answers.Next()
+			require.NoError(t, err)
+			require.ErrorIs(t, frames[0].Err(), refusal.Unavailable)
+			room -= len(frames)
+		}
+		require.Zero(t, l.bytes.Load()+l.requests.Load())
+	}
+}

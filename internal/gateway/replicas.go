@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/framed"
+	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/wire"
+)
+
+// forgetAfter is how long the others must go on without naming a replica before it is left alone.
+const forgetAfter = time.Minute
+
+// replicaID is how a client names a replica. It never gives an address, so a gateway dials only members.
+type replicaID struct{ cluster, member uint64 }
+
+// replicas keeps a link to each endpoint, and to every member that one of them names.
+type replicas struct {
+	config  Config
+	running sync.WaitGroup
+
+	mu    sync.Mutex
+	links map[replicaID]*link
+	// named says when each address was last listed as a member, and lastNamed when any was.
+	named     map[string]time.Time
+	lastNamed time.Time
+}
+
+func newReplicas(config Config) *replicas {
+	return &replicas{config: config, links: map[replicaID]*link{}, named: map[string]time.Time{}}
+}
+
+// start keeps the links until ctx ends. Its result waits for that.
+func (r *replicas) start(ctx context.Context) (wait func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, address := range r.config.Endpoints {
+		r.name(ctx, address)
+	}
+	return r.running.Wait
+}
+
+func (r *replicas) name(ctx context.Context, address string) {
+	if _, known := r.named[address]; !known {
+		r.running.Go(func() { r.keep(ctx, address) })
+	}
+	r.lastNamed = time.Now()
+	r.named[address] = r.lastNamed
+}
+
+// keep announces the gateway to one replica for as long as it is a member, dialling it as needed.
+func (r *replicas) keep(ctx context.Context, address string) {
+	var l *link
+	var trouble string
+	for tick := time.Tick(wire.GatewayPeriod); ctx.Err() == nil && !r.forget(address); <-tick {
+		if l == nil {
+			l = &link{conn: framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: r.config.TLS, Gap: writeGap})}
+		}
+		status, err := l.announce(ctx, r.config.Advertise)
+		if err == nil {
+			r.learn(ctx, l, status)
+			trouble = ""
+			continue
+		}
+		if err.Error() != trouble && ctx.Err() == nil {
+			trouble = err.Error()
+			r.config.Logger.Warn("cannot carry requests to a replica", "address", address, "cause", err)
+		}
+		r.drop(l, err)
+		l = nil
+	}
+	if l != nil {
+		r.drop(l, refusal.Unavailable.Because("%s is no longer a member", address))
+	}
+}
+
+// learn offers a link to the clients that name its replica, and looks for new members.
+func (r *replicas) learn(ctx context.Context, l *link, status *quarryv1.StatusResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if id := (replicaID{cluster: status.GetClusterId(), member: status.GetId()}); id.member != 0 {
+		r.links[id] = l
+	}
+	for _, member := range status.GetMembers() {
+		r.name(ctx, member.GetAddress())
+	}
+}
+
+func (r *replicas) drop(l *link, cause error) {
+	l.conn.Fail(refusal.Unavailable.Because("%s", refusal.From(cause).Cause))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.links, func(_ replicaID, other *link) bool { return other == l })
+}
+
+// forget reports whether address has left the cluster. If it comes back, it is as a new one.
+func (r *replicas) forget(address string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gone := r.lastNamed.Sub(r.named[address]) > forgetAfter && !slices.Contains(r.config.Endpoints, address)
+	if gone {
+		delete(r.named, address)
+	}
+	return gone
+}
+
+func (r *replicas) find(id replicaID) (*link, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l := r.links[id]; l != nil {
+		return l, nil
+	}
+	return nil, refusal.Unavailable.Because("the gateway %s cannot reach member %d of cluster %d", r.config.Advertise, id.member, id.cluster)
+}
+
+func (r *replicas) connected() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.links)
+}
