@@ -81,6 +81,8 @@ type member struct {
 	// status is the last answer, which may be stale; trouble is nil only while it can be used.
 	status  *quarryv1.StatusResponse
 	trouble error
+	// doubted are the gateways through which it could not be reached since its last probe.
+	doubted []string
 }
 
 func newDirectory(life context.Context, config Config) *directory {
@@ -134,13 +136,17 @@ func (d *directory) suspect(replica framed.Target, err error) {
 	}
 }
 
-// shun stops using a gateway whose connection failed, for a while.
-func (d *directory) shun(gateway string) {
+// doubt takes a broken connection through a gateway. A gateway also hangs up when the replica is
+// gone, so it is shunned only if the replica answers its next probe.
+func (d *directory) doubt(way framed.Target) {
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.shunned.add(gateway, time.Now()) {
-		d.publish()
+	for _, m := range d.members {
+		if m.address == way.Address && !slices.Contains(m.doubted, way.Gateway) {
+			m.doubted = append(m.doubted, way.Gateway)
+		}
 	}
+	d.mu.Unlock()
+	d.refresh()
 }
 
 // pause waits before a retry, longer after more attempts, and then for fresh probes.
@@ -203,7 +209,7 @@ func (d *directory) giveUp(round chan struct{}) {
 	}
 	for _, m := range d.members {
 		if m.awaited {
-			m.awaited, m.trouble = false, silence(m.address)
+			m.awaited, m.trouble, m.doubted = false, silence(m.address), nil
 		}
 	}
 	d.settle()
@@ -220,7 +226,11 @@ func (m *member) Answered(_ *framed.Conn, body []byte, err error) {
 	m.probing, m.awaited, m.trouble, m.trip = false, false, err, 0
 	if err == nil {
 		m.trouble, m.trip = d.admit(m, status), time.Since(m.asked)
+		for _, gateway := range m.doubted {
+			d.shunned.add(gateway, time.Now())
+		}
 	}
+	m.doubted = nil
 	d.settle()
 }
 

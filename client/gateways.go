@@ -24,19 +24,18 @@ type shun struct {
 	length time.Duration
 }
 
-// add records a failure, and reports whether it is news.
-func (s shunned) add(gateway string, now time.Time) bool {
+// add records a failure.
+func (s shunned) add(gateway string, now time.Time) {
 	for address, old := range s {
 		if now.Sub(old.until) > forgiveAfter {
 			delete(s, address)
 		}
 	}
 	if now.Before(s[gateway].until) {
-		return false
+		return
 	}
 	length := min(max(2*s[gateway].length, firstShun), longestShun)
 	s[gateway] = shun{until: now.Add(length), length: length}
-	return true
 }
 
 // usable returns those of listed that are not shunned now.

@@ -11,8 +11,8 @@ import (
 func TestAGatewayThatKeepsFailingIsLeftAloneForLonger(t *testing.T) {
 	s, now, listed := shunned{}, time.Unix(1e9, 0), []string{"a:1", "b:1"}
 	for _, length := range []time.Duration{firstShun, 2 * firstShun, 4 * firstShun} {
-		require.True(t, s.add("a:1", now))
-		require.False(t, s.add("a:1", now), "another connection's news of the same failure")
+		s.add("a:1", now)
+		s.add("a:1", now) // Another connection's news of the same failure.
 		now = now.Add(length)
 		require.Equal(t, listed[1:], s.usable(listed, now.Add(-1)))
 		require.Equal(t, listed, s.usable(listed, now))

@@ -88,7 +88,7 @@ func (r *route) heard(c *framed.Conn, err error) {
 		r.slowReads.Store(0)
 	case !retryable(err) || r.life.Err() != nil:
 	case c.Target.Gateway != "" && c.Failed():
-		r.directory.shun(c.Target.Gateway)
+		r.directory.doubt(c.Target)
 	default:
 		r.directory.suspect(c.Target, err)
 		r.detour(time.Now())

@@ -149,6 +149,15 @@ func TestClientsGoRoundAListedGatewayThatTheyCannotReach(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestClientsGoRoundAGatewayThatCannotReachTheirReplica(t *testing.T) {
+	t.Parallel()
+	stranger, _ := start(t, metatest.Start(t, 1), "")
+	cluster := metatest.Start(t, 3)
+	start(t, cluster, stranger.Address())
+	resize(t, cluster.Client(), 1)
+	require.Zero(t, stranger.Stats().Requests)
+}
+
 func TestAGatewayGivenAsAnEndpointSaysWhatItIs(t *testing.T) {
 	t.Parallel()
 	server, _ := start(t, metatest.Start(t, 1), "")

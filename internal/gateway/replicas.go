@@ -109,13 +109,11 @@ func (r *replicas) forget(address string) bool {
 	return gone
 }
 
-func (r *replicas) find(id replicaID) (*link, error) {
+// find returns the link to a replica, or nil.
+func (r *replicas) find(id replicaID) *link {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l := r.links[id]; l != nil {
-		return l, nil
-	}
-	return nil, refusal.Unavailable.Because("the gateway %s cannot reach member %d of cluster %d", r.config.Advertise, id.member, id.cluster)
+	return r.links[id]
 }
 
 func (r *replicas) connected() int {

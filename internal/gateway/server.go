@@ -107,33 +107,40 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 			return
 		}
 		for _, frame := range frames {
-			if frame.Op == wire.OpHello {
-				d := wire.Decode(frame.Body)
-				c.replica, c.link = replicaID{cluster: d.Uint(), member: d.Uint()}, nil
-			} else if c.outbox.Reserve(ctx) != nil {
+			if !c.handle(ctx, frame) {
 				return
-			} else if err := c.forward(frame); err != nil {
-				c.outbox.Reply(frame.ID, nil, err)
 			}
 		}
 	}
 }
 
-func (c *session) forward(frame wire.Frame) (err error) {
+// handle reports whether to go on. A gateway that cannot reach the replica hangs up, because a
+// refusal would pass for the replica's own, and the client would not try another way.
+func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
+	if frame.Op == wire.OpHello {
+		d := wire.Decode(frame.Body)
+		c.replica, c.link = replicaID{cluster: d.Uint(), member: d.Uint()}, nil
+		return true
+	}
+	if c.outbox.Reserve(ctx) != nil {
+		return false
+	}
 	if err := c.check(frame); err != nil {
-		return err
+		c.outbox.Reply(frame.ID, nil, err)
+		return true
 	}
 	if c.link == nil || c.link.conn.Failed() {
-		if c.link, err = c.server.replicas.find(c.replica); err != nil {
-			return err
+		if c.link = c.server.replicas.find(c.replica); c.link == nil {
+			return false
 		}
 	}
 	if err := c.link.forward(frame, c.outbox); err != nil {
 		c.server.overloads.Add(1)
-		return err
+		c.outbox.Reply(frame.ID, nil, err)
+		return true
 	}
 	c.server.requests.Add(1)
-	return nil
+	return true
 }
 
 // check refuses what the caller may not do, since the replica sees only the gateway's certificate.

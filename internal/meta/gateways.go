@@ -19,7 +19,7 @@ const (
 )
 
 // gateways lists those that can carry requests to this replica now. Each replica has its own list,
-// which is not replicated.
+// which is not replicated. Several may give one address, each on its own machine's loopback.
 type gateways struct {
 	mu      sync.Mutex
 	entries []gateway
@@ -41,7 +41,7 @@ func (g *gateways) announce(from *session, address string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	entry := gateway{address: address, session: from}
-	switch i := slices.IndexFunc(g.entries, func(e gateway) bool { return e.address == address }); {
+	switch i := slices.IndexFunc(g.entries, func(e gateway) bool { return e.session == from }); {
 	case i >= 0:
 		g.entries[i] = entry
 	case len(g.entries) == maxGateways:
@@ -78,5 +78,5 @@ func (g *gateways) list() (addresses []string) {
 		addresses = append(addresses, e.address)
 	}
 	slices.Sort(addresses)
-	return addresses
+	return slices.Compact(addresses)
 }

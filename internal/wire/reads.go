@@ -7,7 +7,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// The most that a small lookup holds.
+// SmallLookupQueries and smallLookupBytes are the most that a small lookup holds.
 const SmallLookupQueries, smallLookupBytes = 128, 16 << 10
 
 var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
