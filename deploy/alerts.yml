@@ -1,5 +1,5 @@
-# Prometheus alert rules. They expect the replicas' HTTP ports under the job quarry-meta, and the
-# feed servers' under quarry-feed.
+# Prometheus alert rules. They expect the replicas' HTTP ports under the job quarry-meta, the feed
+# servers' under quarry-feed, and any gateways' under quarry-gateway.
 groups:
   - name: quarry
     rules:
@@ -11,7 +11,7 @@ groups:
           summary: No replica leads, so nothing can be saved. "quarry status" says why.
 
       - alert: QuarryServerDown
-        expr: up{job=~"quarry-(meta|feed)"} == 0
+        expr: up{job=~"quarry-(meta|feed|gateway)"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:

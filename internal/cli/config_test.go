@@ -107,7 +107,7 @@ func TestATimeInAConfigFileNeedsNoQuotes(t *testing.T) {
 }
 
 func TestTheShippedConfigFilesAreUnderstood(t *testing.T) {
-	for _, server := range []string{"meta", "feed"} {
+	for _, server := range []string{"meta", "feed", "gateway"} {
 		// The credentials are the first thing used once the settings have been accepted.
 		code, output := run(t, server, "--config", "../../deploy/"+server+".toml", "--tls", t.TempDir())
 		require.Equal(t, exitFailure, code)
