@@ -103,6 +103,39 @@ to 400 ms at once. The 3 s are to keep following a machine that stalls every 2 s
 fourth's pause in the simulation went from between 235 and 1,925 ms to between 235 and 367. The full-network cases above
 still have at most five elections, all in the first 15 s.
 
+### A second failure within those 3 s
+
+That left a leader that froze within 3 s of another failure to be replaced in up to 3.1 s. And the full-network test
+turned out to pass by its seeds: a change to the simulation that only moved its random numbers gave pauses of 10.1 to 13.2 s
+against a limit of 10, and over 200 seeds more than a tenth of the five-replica runs were over. One cause lay behind both. An outage
+raised the timeout too little for a full network (twice if no term had ended, so candidates went on retrying faster than
+a round trip), and for too long on a healthy one.
+
+The table under "The design" is now split in two. A **stall**, which the timeout outlasted, is treated as before. An **outage** raises the timeout
+to three times its length with no cap but the longest, and the first quick round trip undoes that. A quick round trip through a successor also
+drops the suspicion, so a leader that thaws later changes nothing.
+
+Simulated, three and five replicas. Median / worst pause in seconds:
+
+| Case | Seeds | Before, 3 | Before, 5 | After, 3 | After, 5 |
+|---|---|---|---|---|---|
+| A freeze, 0.1 to 2.1 s after three leaders froze for 0.4 s | 30 | 0.83 / 1.29 | 0.82 / 1.33 | 0.25 / 0.27 | 0.25 / 0.27 |
+| The same, for 1 s | 30 | 0.62 / 2.68 | 0.25 / 2.46 | 0.25 / 0.27 | 0.24 / 0.27 |
+| After three leaders were cut off for 1 s | 30 | 2.10 / 2.85 | 2.15 / 4.22 | 0.24 / 0.26 | 0.25 / 0.28 |
+| After a follower was, three times | 30 | 1.01 / 1.19 | 0.28 / 0.29 | 0.25 / 0.26 | 0.25 / 0.27 |
+| Every link fills at once | 200 | 6.0 / 12.8 | 6.6 / 14.5 | 3.6 / 4.6 | 3.6 / 4.6 |
+| The leader's links fill at once | 200 | 3.1 / 5.1 | 3.2 / 5.4 | 3.1 / 5.5 | 3.2 / 5.7 |
+
+In the last case the worst five-replica seed has six elections, before and after, where the test allows five. The price of the change
+is one more election, two for one, on a network that stops for 0.6 s in every 2.1.
+
+| Tried | Result |
+|---|---|
+| Timing pre-votes too | Every link at once, five replicas: 5.8 / 15.0 s. Not needed once outages are uncapped |
+| A candidate yields to a rival with a lower ID. I had guessed that split votes were the cause; they were a symptom | 5.5 / 10.8 s at best, and nothing once outages are uncapped |
+| Holding repeated outages only if they are under 1 s | A network that stops for 1.5 s in every 3 had an election each time, and a follower cut off three times cost 2 s. So repeats count only with an election between them |
+| Calling every silence that a follower gave up on an outage | A follower lets go at three quarters of the timeout, so stalls of 200 ms were no longer followed. `TestAStallCausesNoElectionAtTheShortestTimeout` caught it |
+
 ## The restart that held reports up for 460 ms
 
 On the fleet a follower's restart once did that, for no known reason. A sweep of 1,800 simulated restarts, with

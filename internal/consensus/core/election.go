@@ -43,50 +43,6 @@ type election struct {
 	urgedUntil int
 }
 
-// suspicion is a silence that this replica gave up on: a follower's leader's, or a leader's majority's.
-type suspicion struct {
-	term  uint64
-	since int
-}
-
-// hear notes a sign of life, and how long it was waited for.
-func (c *Core) hear(m *pb.Message) {
-	if c.drainReady(); m.GetTerm() != c.state.Term {
-		c.hearLate(m)
-		return
-	}
-	e, from := &c.election, m.GetFrom()
-	last, heard := e.heard[from]
-	e.heard[from] = c.now
-	if m.GetType() == pb.MsgVoteResp && c.leader == raft.None {
-		c.timeVote()
-	}
-	if from == c.leader {
-		if heard {
-			e.timeout.observe(last, c.now, nearMiss)
-		}
-		e.campaignAt = c.now + c.electionTicks() + c.turn()
-	}
-}
-
-// hearLate learns that a suspicion was false from a heartbeat, or an answer to one, of the
-// term that it ended. A silence longer than any timeout was a real outage.
-func (c *Core) hearLate(m *pb.Message) {
-	e := &c.election
-	beat := m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp
-	if beat && m.GetTerm() == e.suspicion.term && c.now-e.suspicion.since < int(e.timeout.longest) {
-		e.timeout.observe(e.suspicion.since, c.now, miss)
-		e.suspicion = suspicion{}
-	}
-}
-
-// timeVote measures the network while there is no leader to ask for a read index.
-func (c *Core) timeVote() {
-	if e := &c.election; e.votedTerm == c.state.Term {
-		e.timeout.observe(e.votedAt, c.now, miss)
-	}
-}
-
 // turn is how long this replica lets the others campaign first.
 func (c *Core) turn() (ticks int) {
 	for _, m := range c.members.current.Members {

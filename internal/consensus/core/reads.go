@@ -95,7 +95,7 @@ func (c *Core) confirmReads(states []raft.ReadState) {
 			continue
 		}
 		id := binary.LittleEndian.Uint64(state.RequestCtx[8:])
-		c.election.timeout.observe(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])), c.now, nearMiss)
+		c.timeRoundTrip(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])))
 		for i := range c.reads.waiting {
 			if r := &c.reads.waiting[i]; r.id <= id && r.index == 0 {
 				r.index = state.Index

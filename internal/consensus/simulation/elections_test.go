@@ -118,6 +118,51 @@ func TestBriefOutagesDoNotSlowTheNextElectionForLong(t *testing.T) {
 	}
 }
 
+// holdUp delays all that a replica sends and is sent, as TCP does across a cut that heals.
+func (w *world) holdUp(r *replica, d time.Duration) {
+	end := w.now + d
+	w.network.queues = func(from, to *replica) time.Duration {
+		if from != r && to != r {
+			return 0
+		}
+		return max(end-w.now, 0)
+	}
+}
+
+func TestALeaderThatFreezesRightAfterOtherFailuresIsReplacedPromptly(t *testing.T) {
+	for name, fail := range map[string]func(w *world, leader, follower *replica, d time.Duration){
+		"frozen leaders":     func(_ *world, r, _ *replica, d time.Duration) { r.pause(d) },
+		"leaders cut off":    func(w *world, r, _ *replica, d time.Duration) { w.holdUp(r, d) },
+		"a follower cut off": func(w *world, _, r *replica, d time.Duration) { w.holdUp(r, d) },
+	} {
+		for _, d := range []time.Duration{500 * ms, time.Second, 2500 * ms} {
+			t.Run(name+" for "+d.String(), func(t *testing.T) {
+				scenario(t, 3, func(t *testing.T, w *world) {
+					w.run(settle)
+					for range 3 {
+						leader, followers := w.leader()
+						fail(w, leader, followers[0], d)
+						w.run(d + 300*ms)
+					}
+					leader, _ := w.leader()
+					require.Less(t, w.pauseAfter(func() { leader.pause(time.Hour) }), 500*ms)
+				})
+			})
+		}
+	}
+}
+
+func TestANetworkThatKeepsStoppingStopsCausingElections(t *testing.T) {
+	for _, stop := range []time.Duration{600 * ms, 1500 * ms} {
+		scenario(t, 3, func(t *testing.T, w *world) {
+			w.run(settle)
+			w.network.queues = func(_, _ *replica) time.Duration { return max(stop-w.now%(stop+1500*ms), 0) }
+			w.run(15 * time.Second)
+			require.Zero(t, w.electionsDuring(30*time.Second))
+		})
+	}
+}
+
 func TestAFollowerThatIsBehindDoesNotHoldUpTheElection(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.run(settle)
