@@ -134,8 +134,18 @@ replica that sees no leader for two seconds therefore asks again.
 
 The [independent check](independent-check.md) found it. Two voters that had joined since their snapshots greeted an
 empty third before replaying their logs, so with the old members. It had no address to send its answers to, the
-connections stayed open, and all three waited for good. The simulation greets anew with every message, so it could not show this.
+connections stayed open, and all three waited for good. The simulation greeted anew with every message, so it could not show this.
 
-Greeting again at each change of members would mean reconnecting. Instead, a replica whose question has gone unanswered
-for 0.3 s sends its members along with it, in an answer that no round counts, as a removed replica already gets. That needs no
-new message. A test with real connections hangs without it.
+The first fix had a replica whose question went unanswered for 0.3 s send its members along with it. That missed learners, since
+nobody asks them: an empty one that was greeted with only removed voters stayed in recovery beside a serving cluster. The simulation now
+greets once a connection, and `TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers` stalled in all five seeds.
+
+The cause of both was that the membership travelled only in a greeting. Now every replica tells every member when it learns
+of a new one, and again each half second.
+
+| Option | Why not |
+|---|---|
+| Reconnect at each change | A follower takes a closed connection for a dead leader |
+| Tell once | A link drops messages while it is connecting, which is just when a restarted replica replays its log |
+| Tell until acknowledged | More state, to save two small messages a second on each link |
+| A new kind of message | An older replica would close the connection. An answer that no round counts does the job, as it does for a removed replica |

@@ -18,7 +18,8 @@ type Ask struct {
 	AcceptRisk bool
 }
 
-// Answer describes a replica at some moment after an Ask was sent.
+// Answer describes a replica at some moment after an Ask was sent. One that is
+// sent unasked holds only Membership.
 type Answer struct {
 	Nonce, Life, Term uint64
 	Last              wal.Position

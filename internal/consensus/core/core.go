@@ -205,6 +205,7 @@ func (c *Core) Tick() {
 	c.tickElection()
 	c.tickHandover()
 	c.tickMembers()
+	c.spreadMembership()
 	c.tickReads()
 	c.maybeSnapshot()
 	c.maybePrepareSegment()
@@ -215,9 +216,8 @@ func (c *Core) Receive(m Message) {
 	switch {
 	case c.raft == nil || m.To != c.identity.ID:
 	case c.members.newest.Removed(m.From):
-		// The membership in an answer tells it that it was removed.
 		if m.Answer == nil {
-			c.send(Message{To: m.From, Answer: c.answer(0)})
+			c.tellMembership(m.From)
 		}
 	case m.Ask != nil:
 		c.receiveAsk(m.From, *m.Ask)

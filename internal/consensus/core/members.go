@@ -13,6 +13,8 @@ type members struct {
 	current Membership
 	// newest is the latest committed membership that anyone has told of.
 	newest Membership
+	// tellAt is when the members are next told of newest.
+	tellAt int
 	// change is the operator's change that is under way.
 	change *change
 	// settledAt is an index that must be applied before the next change.
@@ -35,17 +37,40 @@ type change struct {
 	committed, sealed bool
 }
 
-// changeTicks is how long a change of membership may take.
-const changeTicks = 500
+const (
+	// changeTicks is how long a change of membership may take.
+	changeTicks = 500
+	// retellTicks is how often word of the membership is repeated, since it may be lost.
+	retellTicks = 50
+)
 
 // Learn takes word of a committed membership.
 func (c *Core) Learn(m Membership) {
 	if m.Version > c.members.newest.Version {
-		c.members.newest = m
+		c.members.newest, c.members.tellAt = m, c.now
 		for _, member := range m.Members {
 			c.Host.Meet(member)
 		}
 	}
+}
+
+// spreadMembership keeps the members up to date. One that knows only replicas
+// which have since been removed has nobody to ask, and no address to answer to.
+func (c *Core) spreadMembership() {
+	if c.now < c.members.tellAt {
+		return
+	}
+	c.members.tellAt = c.now + retellTicks
+	for _, m := range c.members.newest.Members {
+		if m.ID != c.identity.ID {
+			c.tellMembership(m.ID)
+		}
+	}
+}
+
+// tellMembership sends an answer to no question, which no round of recovery counts.
+func (c *Core) tellMembership(id uint64) {
+	c.send(Message{To: id, Answer: &Answer{Membership: c.members.newest}})
 }
 
 func (c *Core) setMembership(m Membership) {

@@ -102,10 +102,6 @@ func (c *Core) askAll() {
 	delete(asked, c.identity.ID)
 	// Its own answer comes last, because it may complete the round.
 	for _, id := range append(slices.Sorted(maps.Keys(asked)), c.identity.ID) {
-		if c.now-a.began >= gatherTicks && !a.answered(id) && id != c.identity.ID {
-			// It may have been greeted with older members, and so have no address to answer to.
-			c.send(Message{To: id, Answer: c.answer(0)})
-		}
 		c.send(Message{To: id, Ask: &ask})
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,78 @@ import (
 	"quarry.example/quarry/internal/consensus/core"
 	"quarry.example/quarry/internal/disk/memdisk"
 )
+
+// order repeats a command at the leader until it is carried out.
+func (w *world) order(command func(*core.Core, func(error))) {
+	for range 5 {
+		var result outcome
+		leader, _ := w.leader()
+		leader.command(func(c *core.Core) { command(c, func(err error) { result = outcome{true, err} }) })
+		if w.await("an answer", func() bool { return result.done }); result.err == nil {
+			return
+		}
+		require.ErrorIs(w.t, result.err, core.ErrNotLeader)
+		w.run(20 * ms)
+	}
+	w.fail("a command was never carried out")
+}
+
+// join adds a new replica to the cluster, and waits until it serves in its role.
+func (w *world) join(learner bool) *replica {
+	added := w.addReplica()
+	w.order(func(c *core.Core, done func(error)) {
+		c.AddMember(added.address, learner, func(_ uint64, err error) { done(err) })
+	})
+	w.await(added.address+" to join", func() bool {
+		self, listed := added.process.core.Membership().Member(added.status().ID)
+		return added.serving() && listed && self.Learner == learner
+	})
+	return added
+}
+
+// replace adds a voter, and then removes old.
+func (w *world) replace(old *replica) (added *replica) {
+	added = w.join(false)
+	w.order(func(c *core.Core, done func(error)) { c.RemoveMember(old.status().ID, done) })
+	w.await("word of the removal", func() bool { return old.status().Phase == core.Removed })
+	return added
+}
+
+// A replica greets its peers before it has replayed its log, so with the members of its snapshot.
+func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
+	for name, learner := range map[string]bool{"learner": true, "voter": false} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 2, func(t *testing.T, w *world) {
+				founders := slices.Clone(w.replicas)
+				wiped := w.join(learner)
+				joined := wiped.status().Applied
+				for _, r := range founders {
+					for r.status().SnapshotIndex < joined {
+						w.commit()
+					}
+				}
+				var voters []*replica
+				for _, r := range founders {
+					voters = append(voters, w.replace(r))
+					r.kill()
+				}
+				w.run(50 * ms)
+				for _, r := range voters {
+					r.kill()
+				}
+				wiped.replaceDisk(memdisk.New())
+				w.run(50 * ms)
+				for _, r := range append(voters, wiped) {
+					r.start()
+				}
+				w.run(5 * ms)
+				require.Equal(t, core.Recovering, wiped.status().Phase)
+				require.Less(t, wiped.process.core.Membership().NextID, uint64(5), "it was greeted with a later voter")
+				w.converge(append(voters, wiped)...)
+			})
+		})
+	}
+}
 
 // A removal can commit with the help of the replica that it removes. If the others
 // that held it then lose their disks, no remaining voter has the writes before it.

@@ -45,6 +45,8 @@ type process struct {
 	pausedUntil time.Duration
 	lanes       [core.Lanes][]job
 	peers       []core.Member
+	// greeted is the process of each peer that has accepted a connection from this one.
+	greeted map[uint64]*process
 }
 
 type job struct {
@@ -56,7 +58,7 @@ func (r *replica) start() {
 	if r.process != nil {
 		return
 	}
-	p := &process{replica: r}
+	p := &process{replica: r, greeted: map[uint64]*process{}}
 	p.app = newApplication(p)
 	r.process = p
 	logger := slog.New(slog.DiscardHandler)
@@ -206,7 +208,8 @@ func (p *process) greetPeers() {
 	})
 }
 
-// call delivers something to a member that accepts this replica's greeting.
+// call delivers something to a member that accepts this replica's greeting. A connection
+// carries one greeting, and lasts as long as both processes do.
 func (p *process) call(id uint64, arrive func(*process)) bool {
 	i := slices.IndexFunc(p.peers, func(m core.Member) bool { return m.ID == id })
 	if i < 0 {
@@ -216,7 +219,11 @@ func (p *process) call(id uint64, arrive func(*process)) bool {
 	cluster, membership := p.core.View().ClusterID, p.core.Membership()
 	return p.transmit(p.replica, to, func(q *process) {
 		var refused error
-		if q.do(func() { refused = q.core.Greet(cluster, id, membership) }); refused == nil && q.process == q {
+		if p.greeted[id] != q {
+			q.do(func() { refused = q.core.Greet(cluster, id, membership) })
+		}
+		if refused == nil && q.process == q {
+			p.greeted[id] = q
 			arrive(q)
 		}
 	})
@@ -226,6 +233,7 @@ func (p *process) Meet(m core.Member) {
 	p.agree("address of replica", p.oracle.addresses, m.ID, xxhash.Sum64String(m.Address))
 	if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == m.ID }) {
 		p.peers = append(p.peers, m)
+		p.later(0, func() { p.call(m.ID, func(*process) {}) })
 	}
 }
 

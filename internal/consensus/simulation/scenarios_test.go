@@ -370,30 +370,10 @@ func rot(t *testing.T, r *replica, prefix string) {
 func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		stop := w.load(5 * ms)
-		// ask repeats a command at the leader until it is carried out.
-		ask := func(command func(*core.Core, func(error))) {
-			for range 5 {
-				var result outcome
-				leader, _ := w.leader()
-				leader.command(func(c *core.Core) { command(c, func(err error) { result = outcome{true, err} }) })
-				if w.await("an answer", func() bool { return result.done }); result.err == nil {
-					return
-				}
-				require.ErrorIs(t, result.err, core.ErrNotLeader)
-				w.run(20 * ms)
-			}
-			w.fail("a command was never carried out")
-		}
 		w.run(50 * ms)
 		w.oracle.longestPause = 0
-		for i := range 3 {
-			added := w.addReplica()
-			ask(func(c *core.Core, done func(error)) {
-				c.AddMember(added.address, false, func(_ uint64, err error) { done(err) })
-			})
-			w.await("promotion", func() bool { return added.serving() && !added.status().Members[3].Learner })
-			ask(func(c *core.Core, done func(error)) { c.RemoveMember(uint64(i+1), done) })
-			w.await("word of the removal", func() bool { return w.replicas[i].status().Phase == core.Removed })
+		for _, r := range w.replicas[:3] {
+			w.replace(r)
 		}
 		require.Less(t, w.oracle.longestPause, 100*ms)
 		stop()
