@@ -105,3 +105,22 @@ and 22 ms against 8.3, 7.9 and 8.7, before reuse).
 
 A snapshot is due when the log since the last one reaches 1 to 1.5 times its size, at least 64 MiB.
 The factor is drawn afresh each time, which keeps replicas that share a disk out of step.
+
+## A slow recipient of a snapshot
+
+Writing and sending a snapshot excluded each other, so that the log after it would still be there when it arrived. A transfer times
+out only when it makes no progress, so one that crawled stopped the leader's truncation, and its backups, for as long as it liked.
+It was found by reading. `TestASlowRecipientOfASnapshotDoesNotFillTheLeadersDisk` passed its limit of ten snapshots' worth in every seed.
+A second test showed that each new term began another transfer beside the old one, which its recipient would refuse.
+
+The exclusion bought little. A leader keeps the log back to its previous snapshot anyway, so a recipient has one to two
+intervals between snapshots, and one that needs longer is receiving about as slowly as the log grows and could never catch up.
+
+| Option | Result |
+|---|---|
+| A deadline for the transfer | Any figure is wrong for some size of map, and an idle cluster has no reason to give up |
+| Only dropping the exclusion | Two backups in a row would cut the log from under a healthy transfer, since each writes a snapshot |
+| Keep the log by size (shipped) | A leader keeps all that its followers need while its log is under twice the least interval, and past that goes back only to its previous snapshot |
+
+A transfer is abandoned once the log that follows it is gone, or another to the same replica begins. The leader's log is thus at most 3.5 times
+its snapshot (or 64 MiB), plus what arrives while one is written. Transfers hold on to old snapshots only as far back as that log.

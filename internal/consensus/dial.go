@@ -182,13 +182,13 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 
 // sendSnapshot uses a connection of its own, so that heartbeats do not queue
 // behind the file. The recipient sets the pace.
-func (n *Node) sendSnapshot(l *link, m *pb.Message, file string) error {
+func (n *Node) sendSnapshot(ctx context.Context, l *link, m *pb.Message, file string) error {
 	h, wanted := n.helloTo(l, forSnapshot)
 	if !wanted {
 		return ErrStopped
 	}
 	h.Term, h.Index = m.GetTerm(), m.GetSnapshot().GetMetadata().GetIndex()
-	c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
+	c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -19,12 +22,19 @@ func (h *host) Send(m core.Message) {
 	}
 }
 
-func (h *host) SendSnapshot(m *pb.Message, file string) {
+var errTooSlow = errors.New("it took so long that the log which follows it is gone")
+
+func (h *host) SendSnapshot(m *pb.Message, file string) (abandon func()) {
 	n, l := (*Node)(h), h.links[m.GetTo()]
+	ctx, cancel := context.WithCancelCause(n.alive)
 	n.tasks.Go(func() {
-		err := n.sendSnapshot(l, m, file)
+		err := n.sendSnapshot(ctx, l, m, file)
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
 		n.notify(func() { n.core.SnapshotSent(m, file, err) })
 	})
+	return func() { cancel(errTooSlow) }
 }
 
 func (h *host) Meet(m core.Member) {

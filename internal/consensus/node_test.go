@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -59,6 +60,58 @@ func TestWipedReplicaIsRefilled(t *testing.T) {
 		require.Equal(t, total, r.start().read())
 		require.Equal(t, id, r.node.Status().ID)
 	}
+}
+
+// crawlingConn never finishes writing a snapshot while crawl is set, and never times out.
+type crawlingConn struct {
+	net.Conn
+	crawl     *atomic.Bool
+	abandoned *atomic.Int32
+	closed    context.Context
+	close     context.CancelFunc
+}
+
+func (c crawlingConn) Write(p []byte) (int, error) {
+	if bytes.HasPrefix(p, []byte("QRYBLOCK")) && c.crawl.Load() {
+		<-c.closed.Done()
+		c.abandoned.Add(1)
+	}
+	return c.Conn.Write(p)
+}
+
+func (c crawlingConn) Close() error {
+	defer c.close()
+	return c.Conn.Close()
+}
+
+func TestASnapshotThatCrawlsIsAbandonedAndSentAgain(t *testing.T) {
+	t.Parallel()
+	var crawl atomic.Bool
+	var abandoned atomic.Int32
+	leader, learner := newReplica(t), newReplica(t).start()
+	dial := leader.config.Dial
+	leader.config.Dial = func(ctx context.Context, id uint64, address string) (net.Conn, error) {
+		conn, err := dial(ctx, id, address)
+		closed, cancel := context.WithCancel(t.Context())
+		return crawlingConn{conn, &crawl, &abandoned, closed, cancel}, err
+	}
+	c := cluster{leader.start()}
+	c.init()
+	crawl.Store(true)
+	_, err := leader.node.AddMember(t.Context(), learner.address, true)
+	require.NoError(t, err)
+	eventually(t, func() bool { return learner.node.Phase() == CatchingUp })
+
+	var total uint64
+	fillUntil := func(done func() bool) {
+		for deadline := time.Now().Add(patience); !done(); total += c.fill() {
+			require.True(t, time.Now().Before(deadline))
+		}
+	}
+	fillUntil(func() bool { return abandoned.Load() > 0 })
+	crawl.Store(false)
+	fillUntil(func() bool { return learner.node.Phase() == Serving })
+	require.Equal(t, total, learner.read())
 }
 
 func TestInitRefusesAllButWaitingReplicas(t *testing.T) {

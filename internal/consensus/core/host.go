@@ -80,8 +80,8 @@ type Host interface {
 	// Send may lose, delay, repeat or reorder the message.
 	Send(m Message)
 	// SendSnapshot has the recipient call ReceiveSnapshot with the named file,
-	// then reports to SnapshotSent.
-	SendSnapshot(m *pb.Message, file string)
+	// then reports to SnapshotSent. abandon makes it fail soon, unless it has ended.
+	SendSnapshot(m *pb.Message, file string) (abandon func())
 	// Meet gives the address of a replica that messages may be sent to, and that
 	// may be greeted. An ID's address never changes.
 	Meet(m Member)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -17,18 +18,22 @@ import (
 type snapshots struct {
 	current SnapshotFile
 	// offered is the received snapshot that Raft is deciding about.
-	offered *SnapshotFile
-	// writing and sending exclude each other, so that the log which follows a
-	// snapshot is still there when its recipient needs it.
+	offered   *SnapshotFile
 	writing   bool
-	sending   int
 	restoring int
+	// transfers are the snapshots on their way, one for each recipient at most.
+	transfers []transfer
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
 	pins            []pin
 	// pinned counts the readers of each file, which stays until they are done.
 	pinned map[string]int
+}
+
+type transfer struct {
+	m       *pb.Message
+	abandon func()
 }
 
 // pin waits for a snapshot that reaches index.
@@ -42,11 +47,16 @@ func (c *Core) adoptSnapshot(file SnapshotFile) {
 	s := &c.snapshots
 	c.discard(s.current.name)
 	s.current = file
-	// Replaying a log costs about as much as loading a snapshot of its size.
 	// The random part keeps replicas that share a disk from writing together.
-	due := max(c.SnapshotBytes, file.bytes)
-	s.dueAt = due + c.random.Int64N(due/2+1)
+	s.dueAt = c.snapshotWorth() + c.random.Int64N(c.snapshotWorth()/2+1)
 }
+
+// snapshotWorth is how much log is worth replacing with a snapshot: replaying a
+// log costs about as much as loading a snapshot of its size.
+func (c *Core) snapshotWorth() int64 { return max(c.SnapshotBytes, c.snapshots.current.bytes) }
+
+// maxLagBytes is how much log is kept for a replica that is behind.
+func (c *Core) maxLagBytes() int64 { return 2 * c.snapshotWorth() }
 
 // discard retires a snapshot, after any restore from it that is queued.
 func (c *Core) discard(name string) {
@@ -62,7 +72,7 @@ func (c *Core) discard(name string) {
 func (c *Core) maybeSnapshot() {
 	s := &c.snapshots
 	due := s.logBytes >= s.dueAt && c.dispatched.Index > s.current.Index && c.recovery.recovered || len(s.pins) > 0 || s.dueAt == 0
-	if !due || s.writing || s.sending > 0 || s.restoring > 0 || c.dispatched.Index == 0 {
+	if !due || s.writing || s.restoring > 0 || c.dispatched.Index == 0 {
 		return
 	}
 	s.writing, s.logBytes = true, 0
@@ -86,18 +96,30 @@ func (c *Core) maybeSnapshot() {
 
 func (c *Core) finishSnapshot(file SnapshotFile) {
 	c.drainReady()
-	// A leader keeps what its followers still need, back to the last snapshot.
-	keepAfter := file.Index
-	if c.role == raft.StateLeader {
-		for _, match := range c.matches() {
-			keepAfter = min(keepAfter, match)
+	c.log.compact(min(file.Index, c.neededAfter()))
+	for _, t := range c.snapshots.transfers {
+		// Its recipient would need another snapshot straight away.
+		if _, err := c.log.Term(t.m.GetSnapshot().GetMetadata().GetIndex()); err != nil {
+			t.abandon()
 		}
 	}
-	c.log.compact(max(keepAfter, c.snapshots.current.Index))
 	c.adoptSnapshot(file)
 	c.snapshots.writing = false
 	c.Logger.Info("snapshot written", "index", file.Index, "bytes", file.bytes)
 	c.answerPins(nil)
+}
+
+// neededAfter is where the log that a leader keeps for its followers starts. Past
+// maxLagBytes it reaches back only to the current snapshot, which is about to be replaced.
+func (c *Core) neededAfter() uint64 {
+	if c.role != raft.StateLeader {
+		return c.log.last.Index
+	}
+	slowest := slices.Min(slices.Collect(maps.Values(c.matches())))
+	if c.log.wal.Bytes() < c.maxLagBytes() {
+		return slowest
+	}
+	return max(slowest, c.snapshots.current.Index)
 }
 
 // Pin calls done with the name of a snapshot that holds all that has been
@@ -138,6 +160,7 @@ func (c *Core) Unpin(file string, result error) {
 }
 
 // offerSnapshot is what the library sends a follower that the log cannot serve.
+// While one is being written it waits for that, whose log will be kept for longer.
 func (c *Core) offerSnapshot() (*pb.Snapshot, error) {
 	s := &c.snapshots
 	if s.writing || s.dueAt == 0 {
@@ -147,16 +170,30 @@ func (c *Core) offerSnapshot() (*pb.Snapshot, error) {
 }
 
 func (c *Core) sendSnapshot(m *pb.Message) {
-	c.snapshots.sending++
-	c.snapshots.pinned[c.snapshots.current.name]++
-	c.Logger.Info("sending a snapshot", "to", m.GetTo(), "index", c.snapshots.current.Index)
-	c.Host.SendSnapshot(m, c.snapshots.current.name)
+	s := &c.snapshots
+	c.endTransfer(func(t transfer) bool { return t.m.GetTo() == m.GetTo() })
+	s.pinned[s.current.name]++
+	c.Logger.Info("sending a snapshot", "to", m.GetTo(), "index", s.current.Index)
+	s.transfers = append(s.transfers, transfer{m, c.Host.SendSnapshot(m, s.current.name)})
+}
+
+// endTransfer stops and forgets the transfer that matches, and reports whether there was one.
+func (c *Core) endTransfer(matches func(transfer) bool) bool {
+	s := &c.snapshots
+	i := slices.IndexFunc(s.transfers, matches)
+	if i >= 0 {
+		s.transfers[i].abandon()
+		s.transfers = slices.Delete(s.transfers, i, i+1)
+	}
+	return i >= 0
 }
 
 // SnapshotSent reports the result of Host.SendSnapshot.
 func (c *Core) SnapshotSent(m *pb.Message, file string, result error) {
-	c.snapshots.sending--
 	c.Unpin(file, result)
+	if !c.endTransfer(func(t transfer) bool { return t.m == m }) {
+		return // a later one took its place
+	}
 	status := raft.SnapshotFinish
 	if result != nil {
 		c.Logger.Warn("a snapshot was not delivered", "to", m.GetTo(), "error", result)

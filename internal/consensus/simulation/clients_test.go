@@ -66,6 +66,7 @@ type application struct {
 	process *process
 	machine *state.Machine
 	index   uint64
+	entries int // applied by this process
 	open    int // proposals that have no outcome yet
 }
 
@@ -92,6 +93,7 @@ func (a *application) Apply(index uint64, data []byte, waiter any) {
 		w.fail("%s applies entry %d after %d", a.process.address, index, a.index)
 	}
 	a.index = index
+	a.entries++
 	if r, mine := waiter.(*request); mine {
 		// The service reuses an entry's buffer, which is safe only while the Raft library copies proposals.
 		clear(r.entry)

@@ -17,7 +17,10 @@ import (
 	"quarry.example/quarry/internal/disk/memdisk"
 )
 
-const electionTicks = 40
+const (
+	electionTicks = 40
+	snapshotBytes = 12 << 10
+)
 
 // replica is a machine, which outlives the processes that run on it.
 type replica struct {
@@ -33,6 +36,8 @@ type replica struct {
 	clockOffset, tickStretch time.Duration
 	diskDelay                time.Duration
 	diskHangsUntil           time.Duration
+	// applyDelay is what each entry takes to apply, and receiveDelay each snapshot to arrive.
+	applyDelay, receiveDelay time.Duration
 	// lastFailure is what last made a process stop by itself.
 	lastFailure error
 }
@@ -47,6 +52,8 @@ type process struct {
 	peers       []core.Member
 	// greeted is the process of each peer that has accepted a connection from this one.
 	greeted map[uint64]*process
+	// sending holds the snapshots that are on their way.
+	sending map[*pb.Message]bool
 }
 
 type job struct {
@@ -58,7 +65,7 @@ func (r *replica) start() {
 	if r.process != nil {
 		return
 	}
-	p := &process{replica: r, greeted: map[uint64]*process{}}
+	p := &process{replica: r, greeted: map[uint64]*process{}, sending: map[*pb.Message]bool{}}
 	p.app = newApplication(p)
 	r.process = p
 	logger := slog.New(slog.DiscardHandler)
@@ -70,7 +77,7 @@ func (r *replica) start() {
 	p.core, err = core.Open(core.Config{
 		Folder: r.disk, Host: p, Machine: p.app, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
-		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: 12 << 10,
+		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
 	})
 	if err != nil {
 		p.stopped(err)
@@ -211,13 +218,8 @@ func (p *process) greetPeers() {
 // call delivers something to a member that accepts this replica's greeting. A connection
 // carries one greeting, and lasts as long as both processes do.
 func (p *process) call(id uint64, arrive func(*process)) bool {
-	i := slices.IndexFunc(p.peers, func(m core.Member) bool { return m.ID == id })
-	if i < 0 {
-		return false
-	}
-	to := p.at(p.peers[i].Address)
 	cluster, membership := p.core.View().ClusterID, p.core.Membership()
-	return p.transmit(p.replica, to, func(q *process) {
+	return p.transmit(p.replica, p.addressee(id), func(q *process) {
 		var refused error
 		if p.greeted[id] != q {
 			q.do(func() { refused = q.core.Greet(cluster, id, membership) })
@@ -227,6 +229,13 @@ func (p *process) call(id uint64, arrive func(*process)) bool {
 			arrive(q)
 		}
 	})
+}
+
+func (p *process) addressee(id uint64) *replica {
+	if i := slices.IndexFunc(p.peers, func(m core.Member) bool { return m.ID == id }); i >= 0 {
+		return p.at(p.peers[i].Address)
+	}
+	return nil
 }
 
 func (p *process) Meet(m core.Member) {
@@ -248,17 +257,20 @@ func (p *process) Send(m core.Message) {
 	}
 }
 
-func (p *process) SendSnapshot(m *pb.Message, file string) {
-	reported := false
+func (p *process) SendSnapshot(m *pb.Message, file string) (abandon func()) {
+	p.sending[m] = true
 	report := func(err error) {
 		p.later(0, func() {
-			if !reported {
-				reported = true
+			if p.sending[m] {
+				delete(p.sending, m)
 				p.do(func() { p.core.SnapshotSent(m, file, err) })
 			}
 		})
 	}
-	p.later(p.upTo(20*ms), func() {
+	p.later(p.upTo(20*ms)+p.addressee(m.GetTo()).receiveDelay, func() {
+		if !p.sending[m] {
+			return
+		}
 		var copied bytes.Buffer
 		index, err := core.CopySnapshot(p.disk, file, &copied)
 		if err != nil {
@@ -275,6 +287,7 @@ func (p *process) SendSnapshot(m *pb.Message, file string) {
 			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), saved)) }) })
 		})
 	})
+	return func() { report(errors.New("abandoned")) }
 }
 
 func (p *process) Pace(int) error { return nil }
@@ -300,12 +313,12 @@ func (p *process) runLane(lane core.Lane) {
 		hang = 0
 	}
 	p.later(hang+p.upTo(delay), func() {
-		j := p.lanes[lane][0]
+		j, applied := p.lanes[lane][0], p.app.entries
 		if err := j.work(); err != nil {
 			p.do(func() { p.core.Stop(err) })
 			return
 		}
-		p.later(p.upTo(delay), func() {
+		p.later(p.upTo(delay)+time.Duration(p.app.entries-applied)*p.applyDelay, func() {
 			if j.done != nil {
 				p.do(j.done)
 			}

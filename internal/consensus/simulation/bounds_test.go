@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/internal/disk/memdisk"
+)
+
+func (r *replica) diskBytes() (total int64) {
+	names, err := r.disk.List()
+	r.must(err)
+	for _, name := range names {
+		f, err := r.disk.Open(name)
+		r.must(err)
+		size, err := f.Size()
+		r.must(err)
+		total += size
+	}
+	return total
+}
+
+// backUp starts a backup, which ends as soon as it has its snapshot.
+func (r *replica) backUp() *outcome {
+	result := &outcome{}
+	r.command(func(c *core.Core) {
+		c.Pin(func(file string, err error) {
+			*result = outcome{true, err}
+			r.after(0, func() { r.command(func(c *core.Core) { c.Unpin(file, nil) }) })
+		})
+	})
+	return result
+}
+
+// slowlyRefill empties a follower, whose snapshots then take that long to arrive.
+func (w *world) slowlyRefill(d time.Duration) (leader, slow *replica) {
+	leader, followers := w.leader()
+	slow = followers[0]
+	slow.replaceDisk(memdisk.New())
+	slow.receiveDelay = d
+	slow.start()
+	w.await("a snapshot to be sent", func() bool { return slow.status().Phase == core.CatchingUp && len(leader.process.sending) > 0 })
+	return leader, slow
+}
+
+func TestASlowRecipientOfASnapshotDoesNotFillTheLeadersDisk(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		stop := w.load(2 * ms)
+		w.run(time.Second)
+		leader, slow := w.slowlyRefill(time.Hour)
+		for range 100 {
+			w.run(100 * ms)
+			require.Less(t, leader.diskBytes(), int64(10*snapshotBytes))
+		}
+		backup := leader.backUp()
+		w.await("a backup", func() bool { return backup.done })
+		slow.receiveDelay = 0
+		w.awaitServing(slow)
+		stop()
+		w.converge(w.replicas...)
+	})
+}
+
+func TestBackupsAndElectionsLeaveOneSnapshotOnItsWay(t *testing.T) {
+	scenario(t, 5, func(t *testing.T, w *world) {
+		for w.replicas[0].status().Applied < 400 {
+			w.commit()
+		}
+		w.run(time.Second)
+		leader, slow := w.slowlyRefill(5 * time.Second)
+		other := w.replicas[4]
+		if other == leader {
+			other = w.replicas[3]
+		}
+		other.kill()
+		other.start()
+		w.awaitServing(other)
+		w.run(100 * ms)
+		require.True(t, leader.leads())
+		require.Len(t, leader.process.sending, 1)
+
+		began := w.now
+		for range 4 {
+			w.write(leader)
+			w.run(500 * ms)
+			backup := leader.backUp()
+			w.run(400 * ms)
+			require.Equal(t, outcome{done: true}, *backup)
+		}
+		w.awaitServing(slow)
+		require.Less(t, w.now-began, 5500*ms, "the snapshot was sent again")
+	})
+}
