@@ -108,3 +108,26 @@ Each was checked afterwards, apart from the work that made it, by undoing it or 
   one batch is sent 390 to 409 times, so 12 for each catches it as surely. But nothing bounded the
   number of different batches any more. It is now at most 4, so the total is bounded again. The later
   change to the file (200ae67) only added tests after this one, and dropped no assertion.
+
+## Followers that apply too slowly
+
+Under `tenfold` the followers seemed far behind in applying, and 98% of lookups went unanswered ([fleet.md](fleet.md#overload-no-longer-causes-elections)).
+The code allows that. Notice of a commit rides on every append and heartbeat, so it cannot lag the log. But a follower acknowledges what it has
+synced, applied or not, and the leader is held back only by its own applying. An overloaded leader applies as fast as it can, so a follower that also answers
+reads has no way to catch up. In the simulation, a follower that applied a fifth of the writes was 16,400 entries behind after 42 s, with 1.5 MB of
+log, and both were still growing evenly. A read there waits for all of it, and so fails.
+
+| Option | Result |
+|---|---|
+| Hold writes until a follower has nearly applied them | Would keep one follower readable, but makes every write wait on followers' pauses, such as loading a snapshot. Not built |
+| A follower that is far behind drops appends | The leader would read back and send its whole window after each probe. Not built |
+| It withholds acknowledgements past two snapshots' worth of unapplied log (shipped) | The leader's window fills, and later it sends a snapshot. The same run has at most 160 KB of log, and the longest pause in writes stays under 5 ms |
+
+This bounds the disk, and the backlog that a follower must apply if it is elected. If no majority can keep up, writes slow to its pace once that
+much has built up: with the third replica dead, 1,978 to 1,991 writes of the 2,000 that the slow one could apply, with pauses of at most 100 ms.
+The alternative was to run until its disk was full. **It does not make a lagging follower readable.** Only the leader is sure to be current,
+so that is a matter of where clients send reads. None of this was run on the fleet.
+
+The first version made the slow follower's disk larger, 8 MB, which showed an older fault. A replica that was writing its own snapshot refused the
+leader's only after saving all of it, the leader sent it again at once, and each refused copy waited for its removal behind the entries being applied. The
+recipient now waits until it has room before it reads the file, and removes a refused one directly.

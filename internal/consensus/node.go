@@ -175,10 +175,7 @@ func (n *Node) handOver(ctx context.Context) {
 	err := n.Transfer(ctx, 0)
 	if err == nil {
 		// The successor commits what was in flight, and it is answered from here.
-		err = n.poll(ctx, func() (idle bool) {
-			n.notify(func() { idle = n.core.Idle() })
-			return idle
-		})
+		err = n.pollCore(ctx, n.core.Idle)
 	}
 	if err != nil {
 		n.config.Logger.Info("stopping without a handover", "cause", err)
@@ -197,6 +194,14 @@ func (n *Node) poll(ctx context.Context, done func() bool) error {
 		}
 	}
 	return nil
+}
+
+// pollCore is poll for a question to the core.
+func (n *Node) pollCore(ctx context.Context, question func() bool) error {
+	return n.poll(ctx, func() (yes bool) {
+		n.notify(func() { yes = question() })
+		return yes
+	})
 }
 
 func (n *Node) runTicks() {

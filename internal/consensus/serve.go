@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -122,6 +123,12 @@ func (n *Node) ping(c *peerConn) {
 }
 
 func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
+	// The sender waits as long for its writes.
+	ctx, cancel := context.WithTimeout(n.alive, ioTimeout)
+	defer cancel()
+	if n.pollCore(ctx, n.core.HasRoomForSnapshot) != nil {
+		return ErrNotReady
+	}
 	file, err := core.SaveSnapshot(n.folder, c, h.Index, rand.Uint64(), (*host)(n).Pace)
 	if err != nil {
 		return err

@@ -168,7 +168,7 @@ func (l *Log) locate(lo, hi, maxBytes uint64) (*segment, []location, error) {
 	for n < len(places) && places[n].sequence == first.sequence && uint64(places[n].offset+places[n].size-first.offset) <= maxBytes {
 		n++
 	}
-	return l.live[first.sequence-uint32(l.live[0].header.Sequence)], slices.Clone(places[:n]), nil
+	return l.from(first)[0], slices.Clone(places[:n]), nil
 }
 
 // Release lets the space of entries up to index be used again.
@@ -195,6 +195,26 @@ func (l *Log) Bytes() (total int64) {
 		total += s.end
 	}
 	return total
+}
+
+// BytesAfter is the size of the records that were written after the entry at index.
+func (l *Log) BytesAfter(index uint64) (total int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	skipped := max(index, l.base) - l.base
+	if skipped >= uint64(len(l.places)) {
+		return 0
+	}
+	next := l.places[skipped]
+	for _, s := range l.from(next) {
+		total += s.end
+	}
+	return max(total-int64(next.offset), 0)
+}
+
+// from returns the segment that holds a record, and all later ones.
+func (l *Log) from(place location) []*segment {
+	return l.live[place.sequence-uint32(l.live[0].header.Sequence):]
 }
 
 // Close closes the files. Nothing else may be in progress.

@@ -199,3 +199,19 @@ func FuzzOpen(f *testing.F) {
 		require.NoError(t, s.damage, "opening repairs the log")
 	})
 }
+
+func TestBytesAfterCountsAcrossSegments(t *testing.T) {
+	s := newSubject(t, 1)
+	for range 60 {
+		s.mustWrite(0, 2)
+	}
+	s.release(30)
+	require.Greater(t, len(s.log.live), 2)
+	var records int64
+	for _, e := range slices.Backward(s.entries) {
+		require.InDelta(t, records, s.log.BytesAfter(e.GetIndex()), float64(len(s.log.live)*segmentHeaderBytes))
+		records += int64(entryRecord(e, 0).size())
+	}
+	require.Zero(t, s.log.BytesAfter(math.MaxUint64))
+	require.Equal(t, s.log.BytesAfter(s.snapshot.Index), s.log.BytesAfter(0))
+}

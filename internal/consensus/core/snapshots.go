@@ -15,6 +15,9 @@ import (
 	"quarry.example/quarry/internal/wal"
 )
 
+// maxRestores lets a snapshot arrive while another is loading, as one is after a start.
+const maxRestores = 2
+
 type snapshots struct {
 	current SnapshotFile
 	// offered is the received snapshot that Raft is deciding about.
@@ -64,9 +67,13 @@ func (c *Core) discard(name string) {
 		return
 	}
 	c.Host.Run(ApplyLane, func() error {
-		c.Host.Run(FileLane, func() error { return blockfile.Retire(c.Folder, name, c.Host.Pace) }, nil)
+		c.retire(name)
 		return nil
 	}, nil)
+}
+
+func (c *Core) retire(name string) {
+	c.Host.Run(FileLane, func() error { return blockfile.Retire(c.Folder, name, c.Host.Pace) }, nil)
 }
 
 func (c *Core) maybeSnapshot() {
@@ -204,12 +211,18 @@ func (c *Core) SnapshotSent(m *pb.Message, file string, result error) {
 	}
 }
 
+// HasRoomForSnapshot reports whether ReceiveSnapshot would take one now. Waiting for that
+// before SaveSnapshot spares the leader sending the file again and again.
+func (c *Core) HasRoomForSnapshot() bool {
+	return c.recovery.admitted && !c.snapshots.writing && c.snapshots.restoring < maxRestores
+}
+
 // ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term.
 func (c *Core) ReceiveSnapshot(leader, term uint64, file SnapshotFile) error {
 	s := &c.snapshots
 	c.drainReady()
-	if file.Cluster != c.identity.Cluster || term == 0 || !c.recovery.admitted || s.writing {
-		c.discard(file.name)
+	if file.Cluster != c.identity.Cluster || term == 0 || !c.HasRoomForSnapshot() {
+		c.retire(file.name)
 		return ErrNotReady
 	}
 	// The library takes only a snapshot that names its recipient, which one
@@ -225,7 +238,7 @@ func (c *Core) ReceiveSnapshot(leader, term uint64, file SnapshotFile) error {
 	})
 	if s.offered != nil {
 		s.offered = nil
-		c.discard(file.name)
+		c.retire(file.name)
 	}
 	return nil
 }

@@ -90,12 +90,19 @@ func (c *Core) respond(m *pb.Message) {
 	// acknowledgement. One a tick is enough to make up for a lost one.
 	if m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetIndex() != 0 {
 		this := ack{m.GetTerm(), m.GetIndex(), c.now}
-		if this == c.writer.lastAck {
+		if this == c.writer.lastAck || c.applyingLags() {
 			return
 		}
 		c.writer.lastAck = this
 	}
 	c.send(Message{To: m.GetTo(), Raft: m})
+}
+
+// applyingLags withholds acknowledgements, so that the leader's window fills and the log
+// cannot grow without bound. The leader asks again at each heartbeat, and needs no answer
+// while it has a majority without this replica.
+func (c *Core) applyingLags() bool {
+	return c.applied.Index < c.state.Commit && c.log.wal.BytesAfter(c.applied.Index) > c.maxLagBytes()
 }
 
 func (c *Core) startWrite() {

@@ -23,6 +23,14 @@ func (r *replica) diskBytes() (total int64) {
 	return total
 }
 
+// requireDiskWithin runs the world, and bounds a disk by a number of snapshots of the map, which grows.
+func (w *world) requireDiskWithin(r *replica, snapshots int64, d time.Duration) {
+	for end := w.now + d; w.now < end; w.run(100 * ms) {
+		leader, _ := w.leader()
+		require.Less(w.t, r.diskBytes(), snapshots*max(snapshotBytes, leader.status().SnapshotBytes))
+	}
+}
+
 // backUp starts a backup, which ends as soon as it has its snapshot.
 func (r *replica) backUp() *outcome {
 	result := &outcome{}
@@ -51,10 +59,7 @@ func TestASlowRecipientOfASnapshotDoesNotFillTheLeadersDisk(t *testing.T) {
 		stop := w.load(2 * ms)
 		w.run(time.Second)
 		leader, slow := w.slowlyRefill(time.Hour)
-		for range 100 {
-			w.run(100 * ms)
-			require.Less(t, leader.diskBytes(), int64(10*snapshotBytes))
-		}
+		w.requireDiskWithin(leader, 10, 10*time.Second)
 		backup := leader.backUp()
 		w.await("a backup", func() bool { return backup.done })
 		slow.receiveDelay = 0
@@ -92,5 +97,38 @@ func TestBackupsAndElectionsLeaveOneSnapshotOnItsWay(t *testing.T) {
 		}
 		w.awaitServing(slow)
 		require.Less(t, w.now-began, 5500*ms, "the snapshot was sent again")
+	})
+}
+
+func TestAFollowerThatAppliesSlowlyStaysWithinItsDiskAndDelaysNoWrite(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		_, followers := w.leader()
+		slow := followers[0]
+		slow.applyDelay = 10 * ms
+		defer w.load(2 * ms)()
+		w.run(100 * ms)
+		w.oracle.longestPause = 0
+		w.requireDiskWithin(slow, 15, 20*time.Second)
+		require.Less(t, w.oracle.longestPause, 20*ms)
+	})
+}
+
+func TestWritesGoOnAtThePaceOfAMajorityThatAppliesSlowly(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		followers[0].kill()
+		slow := followers[1]
+		slow.applyDelay = 10 * ms
+		stop := w.load(2 * ms)
+		w.run(5 * time.Second)
+		acks := w.oracle.acks
+		w.oracle.longestPause = 0
+		w.requireDiskWithin(slow, 15, 20*time.Second)
+		t.Logf("%d writes, longest pause %v", w.oracle.acks-acks, w.oracle.longestPause)
+		require.Less(t, w.oracle.longestPause, 200*ms)
+		require.Greater(t, w.oracle.acks-acks, 1500, "it applies 2,000 in that time")
+		stop()
+		slow.applyDelay = 0
+		w.converge(leader, slow)
 	})
 }

@@ -278,14 +278,22 @@ func (p *process) SendSnapshot(m *pb.Message, file string) (abandon func()) {
 			return
 		}
 		p.after(300*ms, func() { report(errors.New("timed out")) })
-		p.call(m.GetTo(), func(q *process) {
+		var receive func(q *process)
+		receive = func(q *process) {
+			if !q.core.HasRoomForSnapshot() {
+				if p.process == p && p.sending[m] {
+					q.later(core.TickInterval, func() { receive(q) })
+				}
+				return
+			}
 			saved, err := core.SaveSnapshot(q.disk, &copied, index, p.random.Uint64(), disk.Unpaced)
 			if err != nil {
 				q.stopped(err)
 				return
 			}
 			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), saved)) }) })
-		})
+		}
+		p.call(m.GetTo(), receive)
 	})
 	return func() { report(errors.New("abandoned")) }
 }
