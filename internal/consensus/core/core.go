@@ -10,7 +10,6 @@ package core
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -50,7 +49,7 @@ type Config struct {
 	// Seed must be random, and new at each start.
 	Seed uint64
 	// ElectionTicks is how long a leader may at first be silent before it is replaced.
-	// That falls to 3/5 of this on a healthy network, and rises to 8 times on a slow one.
+	// That falls on a healthy network and rises on a slow one, within the bounds in timeout.go.
 	ElectionTicks int
 	// PipelineDepth is how many proposals may await their commit.
 	PipelineDepth int
@@ -331,19 +330,3 @@ func (c *Core) drainReady() {
 		c.confirmReads(ready.ReadStates)
 	}
 }
-
-// raftLogger keeps the library's running commentary at debug level.
-type raftLogger struct{ to *slog.Logger }
-
-func (l raftLogger) Debug(...any)                     {}
-func (l raftLogger) Debugf(string, ...any)            {}
-func (l raftLogger) Info(v ...any)                    { l.to.Debug(fmt.Sprint(v...)) }
-func (l raftLogger) Infof(format string, v ...any)    { l.Info(fmt.Sprintf(format, v...)) }
-func (l raftLogger) Warning(v ...any)                 { l.to.Warn(fmt.Sprint(v...)) }
-func (l raftLogger) Warningf(format string, v ...any) { l.Warning(fmt.Sprintf(format, v...)) }
-func (l raftLogger) Error(v ...any)                   { l.to.Error(fmt.Sprint(v...)) }
-func (l raftLogger) Errorf(format string, v ...any)   { l.Error(fmt.Sprintf(format, v...)) }
-func (l raftLogger) Fatal(v ...any)                   { l.Panic(v...) }
-func (l raftLogger) Fatalf(format string, v ...any)   { l.Panicf(format, v...) }
-func (l raftLogger) Panic(v ...any)                   { panic(fmt.Sprint(v...)) }
-func (l raftLogger) Panicf(format string, v ...any)   { panic(fmt.Sprintf(format, v...)) }

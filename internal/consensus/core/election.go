@@ -53,11 +53,16 @@ func (c *Core) turn() (ticks int) {
 	return ticks
 }
 
+// candidatesLog is the last entry of whoever asks for a vote or a pre-vote.
+func candidatesLog(m *pb.Message) wal.Position {
+	return wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+}
+
 // skipHopelessTurn stops waiting for a candidate to replace a lost leader, if it needs this
 // replica's vote and has too little of the log to get it.
 func (c *Core) skipHopelessTurn(preVote *pb.Message) {
 	e := &c.election
-	behind := c.log.last.Compare(wal.Position{Term: preVote.GetLogTerm(), Index: preVote.GetIndex()}) > 0
+	behind := c.log.last.Compare(candidatesLog(preVote)) > 0
 	others := func(id uint64) bool { return id != c.identity.ID && id != e.lastLeader }
 	if behind && c.leader == raft.None && c.state.Term == e.lastLeaderTerm && !c.members.current.hasMajority(others) {
 		e.campaignAt = c.now

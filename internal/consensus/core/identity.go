@@ -1,7 +1,6 @@
 package core
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -13,13 +12,7 @@ import (
 	"quarry.example/quarry/internal/wal"
 )
 
-const (
-	identityFile = "identity"
-	seedFile     = "seed"
-	// foundingTerm is the term of the snapshot that a cluster starts from. No
-	// leader ever has it.
-	foundingTerm = 1
-)
+const identityFile = "identity"
 
 // identity says whose folder this is. Saving it is what makes the folder a
 // member's.
@@ -90,7 +83,7 @@ func (c *Core) Greet(cluster, id uint64, m Membership) error {
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
-	c.Learn(m)
+	c.learn(m)
 	return nil
 }
 
@@ -106,65 +99,4 @@ func (c *Core) assume(id identity) error {
 	}
 	c.Logger.Info("joined a cluster", "cluster", id.Cluster, "replica", id.ID)
 	return nil
-}
-
-// Found creates a cluster of the replicas at addresses, numbered from 1, of
-// which this is replica id. It is one atomic step on one disk: the others start
-// out empty and are filled like any wiped replica.
-func (c *Core) Found(id uint64, addresses []string) error {
-	if c.identity.ID != 0 {
-		return ErrAlreadyInitialised
-	}
-	if id == 0 || id > uint64(len(addresses)) || len(addresses) > MaxMembers {
-		return Refused("replica %d cannot found a cluster of %d", id, len(addresses))
-	}
-	header := snapshotHeader{Position: wal.Position{Term: foundingTerm, Index: 1}, Cluster: c.random.Uint64() | 1, Blank: true}
-	for i, address := range addresses {
-		header.Membership = header.Membership.with(Member{ID: uint64(i + 1), Address: address})
-	}
-	if err := c.saveFoundingSnapshot(header); err != nil {
-		return err
-	}
-	if err := c.assume(identity{Cluster: header.Cluster, ID: id}); err != nil {
-		return err
-	}
-	return removeAll(c.Folder, []string{seedFile})
-}
-
-func (c *Core) saveFoundingSnapshot(header snapshotHeader) error {
-	save := func(state io.WriterTo) error {
-		_, err := blockfile.Save(c.Folder, snapshotName(header.Index, 0), disk.Unpaced, func(w io.Writer) error {
-			return blockfile.Write(w, header, state)
-		})
-		return err
-	}
-	if !c.seeded {
-		return save(nil)
-	}
-	_, err := blockfile.Load(c.Folder, seedFile, func(r io.Reader) error {
-		var seed snapshotHeader
-		state, err := blockfile.NewReader(r, &seed)
-		if err != nil {
-			return err
-		}
-		header.Index, header.Blank = seed.Index, false
-		return save(bufio.NewReader(state))
-	})
-	return err
-}
-
-// Seed puts a state machine's snapshot at index into an unused folder, for
-// Found to start a new cluster from.
-func Seed(folder disk.Folder, index uint64, state io.WriterTo) error {
-	names, err := folder.List()
-	if err != nil {
-		return err
-	}
-	if slices.Contains(names, identityFile) {
-		return fmt.Errorf("%w: the folder belongs to a replica; choose an empty one", ErrAlreadyInitialised)
-	}
-	_, err = blockfile.Save(folder, seedFile, disk.Unpaced, func(w io.Writer) error {
-		return blockfile.Write(w, snapshotHeader{Position: wal.Position{Index: max(index, 1)}}, state)
-	})
-	return err
 }

@@ -44,8 +44,8 @@ const (
 	retellTicks = 50
 )
 
-// Learn takes word of a committed membership.
-func (c *Core) Learn(m Membership) {
+// learn takes word of a committed membership.
+func (c *Core) learn(m Membership) {
 	if m.Version > c.members.newest.Version {
 		c.members.newest, c.members.tellAt = m, c.now
 		for _, member := range m.Members {
@@ -75,7 +75,7 @@ func (c *Core) tellMembership(id uint64) {
 
 func (c *Core) setMembership(m Membership) {
 	c.members.current = m
-	c.Learn(m)
+	c.learn(m)
 }
 
 func (c *Core) removed() bool { return c.members.newest.Removed(c.identity.ID) }

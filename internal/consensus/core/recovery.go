@@ -49,7 +49,7 @@ func (r *recovery) mayVoteFor(last wal.Position, term uint64) bool {
 func (r *recovery) admits(m *pb.Message, own wal.Position) bool {
 	switch m.GetType() {
 	case pb.MsgVote, pb.MsgPreVote:
-		return r.mayVoteFor(wal.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}, m.GetTerm())
+		return r.mayVoteFor(candidatesLog(m), m.GetTerm())
 	case pb.MsgTimeoutNow:
 		return r.mayVoteFor(own, m.GetTerm()+1)
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgSnap,
@@ -146,7 +146,7 @@ func (c *Core) answer(nonce uint64) *Answer {
 }
 
 func (c *Core) receiveAnswer(from uint64, answer Answer) {
-	c.Learn(answer.Membership)
+	c.learn(answer.Membership)
 	r := &c.recovery
 	a := r.attempt
 	if a == nil || answer.Nonce != a.ask.Nonce || c.removed() {

@@ -8,15 +8,10 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/blockfile"
 	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/wal"
 )
-
-// maxRestores lets a snapshot arrive while another is loading, as one is after a start.
-const maxRestores = 2
 
 type snapshots struct {
 	current SnapshotFile
@@ -29,14 +24,11 @@ type snapshots struct {
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
-	pins            []pin
+	// damaged says that current has failed its checksum.
+	damaged bool
+	pins    []pin
 	// pinned counts the readers of each file, which stays until they are done.
 	pinned map[string]int
-}
-
-type transfer struct {
-	m       *pb.Message
-	abandon func()
 }
 
 // pin waits for a snapshot that reaches index.
@@ -49,7 +41,7 @@ type pin struct {
 func (c *Core) adoptSnapshot(file SnapshotFile) {
 	s := &c.snapshots
 	c.discard(s.current.name)
-	s.current = file
+	s.current, s.damaged = file, false
 	// The random part keeps replicas that share a disk from writing together.
 	s.dueAt = c.snapshotWorth() + c.random.Int64N(c.snapshotWorth()/2+1)
 }
@@ -78,8 +70,8 @@ func (c *Core) retire(name string) {
 
 func (c *Core) maybeSnapshot() {
 	s := &c.snapshots
-	due := s.logBytes >= s.dueAt && c.dispatched.Index > s.current.Index && c.recovery.recovered || len(s.pins) > 0 || s.dueAt == 0
-	if !due || s.writing || s.restoring > 0 || c.dispatched.Index == 0 {
+	grown := s.logBytes >= s.dueAt && c.dispatched.Index > s.current.Index && c.recovery.recovered
+	if due := grown || len(s.pins) > 0 || s.damaged; !due || s.writing || s.restoring > 0 || c.dispatched.Index == 0 {
 		return
 	}
 	s.writing, s.logBytes = true, 0
@@ -104,12 +96,7 @@ func (c *Core) maybeSnapshot() {
 func (c *Core) finishSnapshot(file SnapshotFile) {
 	c.drainReady()
 	c.log.compact(min(file.Index, c.neededAfter()))
-	for _, t := range c.snapshots.transfers {
-		// Its recipient would need another snapshot straight away.
-		if _, err := c.log.Term(t.m.GetSnapshot().GetMetadata().GetIndex()); err != nil {
-			t.abandon()
-		}
-	}
+	c.abandonOvertakenTransfers()
 	c.adoptSnapshot(file)
 	c.snapshots.writing = false
 	c.Logger.Info("snapshot written", "index", file.Index, "bytes", file.bytes)
@@ -162,110 +149,15 @@ func (c *Core) Unpin(file string, result error) {
 		c.discard(file)
 	} else if errors.Is(result, disk.ErrDamaged) {
 		c.Logger.Error("the snapshot is damaged; writing another", "error", result)
-		s.dueAt = 0
+		s.damaged = true
 	}
-}
-
-// offerSnapshot is what the library sends a follower that the log cannot serve.
-// While one is being written it waits for that, whose log will be kept for longer.
-func (c *Core) offerSnapshot() (*pb.Snapshot, error) {
-	s := &c.snapshots
-	if s.writing || s.dueAt == 0 {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
-	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.current.Index), Term: new(s.current.Term)}}, nil
-}
-
-func (c *Core) sendSnapshot(m *pb.Message) {
-	s := &c.snapshots
-	c.endTransfer(func(t transfer) bool { return t.m.GetTo() == m.GetTo() })
-	s.pinned[s.current.name]++
-	c.Logger.Info("sending a snapshot", "to", m.GetTo(), "index", s.current.Index)
-	s.transfers = append(s.transfers, transfer{m, c.Host.SendSnapshot(m, s.current.name)})
-}
-
-// endTransfer stops and forgets the transfer that matches, and reports whether there was one.
-func (c *Core) endTransfer(matches func(transfer) bool) bool {
-	s := &c.snapshots
-	i := slices.IndexFunc(s.transfers, matches)
-	if i >= 0 {
-		s.transfers[i].abandon()
-		s.transfers = slices.Delete(s.transfers, i, i+1)
-	}
-	return i >= 0
-}
-
-// SnapshotSent reports the result of Host.SendSnapshot.
-func (c *Core) SnapshotSent(m *pb.Message, file string, result error) {
-	c.Unpin(file, result)
-	if !c.endTransfer(func(t transfer) bool { return t.m == m }) {
-		return // a later one took its place
-	}
-	status := raft.SnapshotFinish
-	if result != nil {
-		c.Logger.Warn("a snapshot was not delivered", "to", m.GetTo(), "error", result)
-		status = raft.SnapshotFailure
-	}
-	if m.GetTerm() == c.state.Term {
-		c.raft.ReportSnapshot(m.GetTo(), status)
-	}
-}
-
-// HasRoomForSnapshot reports whether ReceiveSnapshot would take one now. Waiting for that
-// before SaveSnapshot spares the leader sending the file again and again.
-func (c *Core) HasRoomForSnapshot() bool {
-	return c.recovery.admitted && !c.snapshots.writing && c.snapshots.restoring < maxRestores
-}
-
-// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term.
-func (c *Core) ReceiveSnapshot(leader, term uint64, file SnapshotFile) error {
-	s := &c.snapshots
-	c.drainReady()
-	if file.Cluster != c.identity.Cluster || term == 0 || !c.HasRoomForSnapshot() {
-		c.retire(file.name)
-		return ErrNotReady
-	}
-	// The library takes only a snapshot that names its recipient, which one
-	// from before this replica joined does not.
-	voters := file.Membership.confState()
-	if _, ok := file.Membership.Member(c.identity.ID); !ok {
-		voters.Learners = append(voters.Learners, c.identity.ID)
-	}
-	s.offered = &file
-	c.receiveRaft(&pb.Message{
-		Type: pb.MsgSnap.Enum(), From: new(leader), To: new(c.identity.ID), Term: new(term),
-		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(file.Index), Term: new(file.Term), ConfState: voters}},
-	})
-	if s.offered != nil {
-		s.offered = nil
-		c.retire(file.name)
-	}
-	return nil
-}
-
-// installSnapshot replaces the log and the state with the offered snapshot.
-func (c *Core) installSnapshot() wal.Position {
-	file := *c.snapshots.offered
-	c.snapshots.offered, c.snapshots.logBytes = nil, 0
-	c.loseProposals(ErrNotLeader)
-	c.log.reset(file.Position)
-	c.log.compact(file.Index)
-	c.adoptSnapshot(file)
-	c.restore(file)
-	return file.Position
 }
 
 func (c *Core) restore(file SnapshotFile) {
 	c.dispatched = file.Position
 	c.setMembership(file.Membership)
 	c.snapshots.restoring++
-	c.Host.Run(ApplyLane, func() error {
-		_, err := blockfile.Load(c.Folder, file.name, func(r io.Reader) error {
-			_, err := RestoreFrom(r, c.Machine)
-			return err
-		})
-		return err
-	}, func() {
+	c.Host.Run(ApplyLane, func() error { return file.restoreInto(c.Machine, c.Folder) }, func() {
 		c.snapshots.restoring--
 		c.noteApplied(file.Position)
 	})

@@ -55,7 +55,7 @@ func (w *world) slowlyRefill(d time.Duration) (leader, slow *replica) {
 }
 
 func TestASlowRecipientOfASnapshotDoesNotFillTheLeadersDisk(t *testing.T) {
-	scenario(t, 3, func(t *testing.T, w *world) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
 		stop := w.load(2 * ms)
 		w.run(time.Second)
 		leader, slow := w.slowlyRefill(time.Hour)

@@ -432,12 +432,14 @@ func TestTheLastVoterRestartsWithoutTheOneItRemoved(t *testing.T) {
 }
 
 func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
-	scenario(t, 2, func(_ *testing.T, w *world) {
+	scenario(t, 2, func(t *testing.T, w *world) {
 		leader, others := w.leader()
 		w.run(50 * ms)
 		leader.command(func(c *core.Core) { c.RemoveMember(others[0].status().ID, func(error) {}) })
 		w.await("the commit", func() bool { return len(leader.status().Members) == 1 })
-		others[0].command(func(c *core.Core) { c.Learn(leader.process.core.Membership()) })
+		others[0].command(func(c *core.Core) {
+			require.NoError(t, c.Greet(c.View().ClusterID, c.View().ID, leader.process.core.Membership()))
+		})
 		leader.losePower()
 		leader.start()
 		w.converge(leader)

@@ -1,0 +1,80 @@
+package core
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"slices"
+
+	"quarry.example/quarry/internal/blockfile"
+	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/internal/wal"
+)
+
+const (
+	seedFile = "seed"
+	// foundingTerm is the term of the snapshot that a cluster starts from. No
+	// leader ever has it.
+	foundingTerm = 1
+)
+
+// Found creates a cluster of the replicas at addresses, numbered from 1, of
+// which this is replica id. It is one atomic step on one disk: the others start
+// out empty and are filled like any wiped replica.
+func (c *Core) Found(id uint64, addresses []string) error {
+	if c.identity.ID != 0 {
+		return ErrAlreadyInitialised
+	}
+	if id == 0 || id > uint64(len(addresses)) || len(addresses) > MaxMembers {
+		return Refused("replica %d cannot found a cluster of %d", id, len(addresses))
+	}
+	header := snapshotHeader{Position: wal.Position{Term: foundingTerm, Index: 1}, Cluster: c.random.Uint64() | 1, Blank: true}
+	for i, address := range addresses {
+		header.Membership = header.Membership.with(Member{ID: uint64(i + 1), Address: address})
+	}
+	if err := c.saveFoundingSnapshot(header); err != nil {
+		return err
+	}
+	if err := c.assume(identity{Cluster: header.Cluster, ID: id}); err != nil {
+		return err
+	}
+	return removeAll(c.Folder, []string{seedFile})
+}
+
+func (c *Core) saveFoundingSnapshot(header snapshotHeader) error {
+	save := func(state io.WriterTo) error {
+		_, err := blockfile.Save(c.Folder, snapshotName(header.Index, 0), disk.Unpaced, func(w io.Writer) error {
+			return blockfile.Write(w, header, state)
+		})
+		return err
+	}
+	if !c.seeded {
+		return save(nil)
+	}
+	_, err := blockfile.Load(c.Folder, seedFile, func(r io.Reader) error {
+		var seed snapshotHeader
+		state, err := blockfile.NewReader(r, &seed)
+		if err != nil {
+			return err
+		}
+		header.Index, header.Blank = seed.Index, false
+		return save(bufio.NewReader(state))
+	})
+	return err
+}
+
+// Seed puts a state machine's snapshot at index into an unused folder, for
+// Found to start a new cluster from.
+func Seed(folder disk.Folder, index uint64, state io.WriterTo) error {
+	names, err := folder.List()
+	if err != nil {
+		return err
+	}
+	if slices.Contains(names, identityFile) {
+		return fmt.Errorf("%w: the folder belongs to a replica; choose an empty one", ErrAlreadyInitialised)
+	}
+	_, err = blockfile.Save(folder, seedFile, disk.Unpaced, func(w io.Writer) error {
+		return blockfile.Write(w, snapshotHeader{Position: wal.Position{Index: max(index, 1)}}, state)
+	})
+	return err
+}

@@ -1,0 +1,82 @@
+package core
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+
+	"quarry.example/quarry/internal/blockfile"
+	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/internal/wal"
+)
+
+const (
+	snapshotPrefix     = "snapshot-"
+	restoreBufferBytes = 64 << 10
+)
+
+// snapshotHeader starts a snapshot, a backup or a seed.
+type snapshotHeader struct {
+	wal.Position
+	Cluster    uint64
+	Membership Membership
+	// Blank marks the snapshot that founds a cluster on no state at all.
+	Blank bool
+}
+
+// SnapshotFile is a snapshot that is durable in the folder.
+type SnapshotFile struct {
+	snapshotHeader
+	name  string
+	bytes int64
+}
+
+// snapshotName sorts by index, and never names two files alike.
+func snapshotName(index, nonce uint64) string {
+	return fmt.Sprintf("%s%020d-%016x", snapshotPrefix, index, nonce)
+}
+
+// SaveSnapshot checks and saves a snapshot at index that another replica sends.
+// It needs no Core, and may block. nonce must be random.
+func SaveSnapshot(folder disk.Folder, r io.Reader, index, nonce uint64, pace disk.Pace) (file SnapshotFile, err error) {
+	file.name = snapshotName(index, nonce)
+	file.bytes, err = blockfile.SaveLarge(folder, file.name, pace, func(w io.Writer) error {
+		return blockfile.Copy(w, r, &file.snapshotHeader)
+	})
+	return file, err
+}
+
+// CopySnapshot checks the named snapshot while writing it to w, and returns its
+// index. It needs no Core, and may block.
+func CopySnapshot(folder disk.Folder, name string, w io.Writer) (uint64, error) {
+	var header snapshotHeader
+	_, err := blockfile.Load(folder, name, func(r io.Reader) error { return blockfile.Copy(w, r, &header) })
+	return header.Index, err
+}
+
+// RestoreFrom loads a snapshot or backup into machine and returns its index.
+func RestoreFrom(r io.Reader, machine StateMachine) (uint64, error) {
+	var header snapshotHeader
+	payload, err := blockfile.NewReader(r, &header)
+	if err != nil {
+		return 0, err
+	}
+	if header.Index == 0 {
+		return 0, fmt.Errorf("%w: it is not a snapshot", disk.ErrDamaged)
+	}
+	if header.Blank {
+		machine.Apply(header.Index, nil, nil)
+	} else if err := machine.Restore(header.Index, bufio.NewReaderSize(payload, restoreBufferBytes)); err != nil {
+		return 0, fmt.Errorf("restore the snapshot at index %d: %w", header.Index, err)
+	}
+	_, err = io.Copy(io.Discard, payload)
+	return header.Index, err
+}
+
+func (f SnapshotFile) restoreInto(machine StateMachine, folder disk.Folder) error {
+	_, err := blockfile.Load(folder, f.name, func(r io.Reader) error {
+		_, err := RestoreFrom(r, machine)
+		return err
+	})
+	return err
+}
