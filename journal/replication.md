@@ -131,3 +131,5 @@ so that is a matter of where clients send reads. None of this was run on the fle
 The first version made the slow follower's disk larger, 8 MB, which showed an older fault. A replica that was writing its own snapshot refused the
 leader's only after saving all of it, the leader sent it again at once, and each refused copy waited for its removal behind the entries being applied. The
 recipient now waits until it has room before it reads the file, and removes a refused one directly.
+
+Slow applying and slow snapshots are now among the storms' faults, and seeds 0 to 19,999 pass with them.

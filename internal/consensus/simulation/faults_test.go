@@ -67,6 +67,9 @@ var faults = []fault{
 	}},
 	{"hung disk", func(s *storm, r *replica) { r.diskHangsUntil = s.now + s.upTo(2*time.Second) }},
 	{"slow disk", func(s *storm, r *replica) { r.diskDelay = pick(s.world, []time.Duration{0, 0, 5 * ms, 50 * ms}) }},
+	{"slow replica", func(s *storm, r *replica) {
+		r.applyDelay, r.receiveDelay = pick(s.world, []time.Duration{0, ms, 40 * ms}), s.upTo(2*time.Second)
+	}},
 	{"pause", func(s *storm, r *replica) { r.pause(s.upTo(1500 * ms)) }},
 	{"isolation", func(s *storm, r *replica) {
 		s.isolate(r)
@@ -227,6 +230,7 @@ func (s *storm) heal() []*replica {
 	s.network = network{cut: map[[2]*replica]bool{}}
 	for _, r := range s.replicas {
 		r.diskDelay, r.diskHangsUntil, r.tickStretch = 0, 0, 0
+		r.applyDelay, r.receiveDelay = 0, 0
 		r.disk.FailAfter(0, nil)
 	}
 	recovered := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return !r.serving() })
