@@ -15,7 +15,7 @@ const (
 	// A gateway is listed until it has been silent for gatewayPatience of its periods.
 	gatewayPatience = 5
 	// Every answer to a client's probe holds the list, so it is kept short.
-	maxGateways, maxGatewayAddressBytes = 128, 260
+	maxGateways, maxGatewayAddressBytes = 128, 256
 )
 
 // gateways lists those that can carry requests to this replica now. Each replica has its own list,
