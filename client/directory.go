@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +21,6 @@ const (
 	// A round of probes waits twice as long as the slowest replica last took, within these bounds,
 	// before it counts one as silent.
 	shortestProbeWait, longestProbeWait = 40 * time.Millisecond, 400 * time.Millisecond
-	// A view is trusted this long: briefly while a replica or gateway is missing, longer otherwise.
-	troubledViewLife, healthyViewLife = time.Second, 10 * time.Second
 	// Retries back off from the first pause to the longest.
 	firstPause, longestPause = 2 * time.Millisecond, 40 * time.Millisecond
 )
@@ -36,18 +32,6 @@ const (
 	anyReplica audience = false
 	leaderOnly audience = true
 )
-
-// view is what the directory believes at one moment. It is never changed once published.
-type view struct {
-	clusterID uint64
-	leaders   []framed.Target // at most one
-	readers   []framed.Target
-	// gateways has, for each replica that can be used, the gateways that can be used to reach it.
-	gateways map[uint64][]string
-	// trouble says why leaders or readers is empty.
-	trouble error
-	expires time.Time
-}
 
 // directory keeps track of which replica leads and which can answer reads, by asking each of them.
 type directory struct {
@@ -290,65 +274,4 @@ func (d *directory) settle() {
 		close(d.round)
 		d.round = nil
 	}
-}
-
-func (d *directory) publish() {
-	v := &view{clusterID: d.clusterID, gateways: map[uint64][]string{}, trouble: d.mixed}
-	fewestGateways, mostGateways := math.MaxInt, 0
-	var troubles []error
-	var term uint64
-	var prompt []framed.Target
-	for _, m := range d.members {
-		replica := framed.Target{Address: m.address, ID: m.status.GetId(), ClusterID: d.clusterID}
-		switch {
-		case m.trouble != nil:
-			troubles = append(troubles, m.trouble)
-		case d.mixed != nil || slices.ContainsFunc(v.readers, func(t framed.Target) bool { return t.ID == replica.ID }):
-		default:
-			if listed := m.status.GetGateways(); !d.config.OnlyEndpoints {
-				v.gateways[replica.ID] = d.shunned.usable(listed, time.Now())
-				fewestGateways, mostGateways = min(fewestGateways, len(v.gateways[replica.ID])), max(mostGateways, len(listed))
-			}
-			if v.readers = append(v.readers, replica); !m.status.GetBehind() {
-				prompt = append(prompt, replica)
-			}
-			if m.status.GetLeader() == replica.ID && m.status.GetTerm() >= term {
-				v.leaders, term = []framed.Target{replica}, m.status.GetTerm()
-			}
-		}
-	}
-	someBehind := len(prompt) < len(v.readers)
-	// If most are slow the cause is load, and crowding onto the rest would only spread it.
-	if 2*len(prompt) >= len(v.readers) {
-		v.readers = prompt
-	}
-	// The leader's cores are for heartbeats, as long as two others can share the reads.
-	if len(v.leaders) > 0 && len(v.readers) > 2 {
-		v.readers = slices.DeleteFunc(v.readers, func(t framed.Target) bool { return t == v.leaders[0] })
-	}
-	if v.trouble == nil {
-		v.trouble = summarize(troubles, len(v.readers) > 0)
-	}
-	v.expires = time.Now().Add(healthyViewLife)
-	if len(troubles) > 0 || someBehind || fewestGateways < mostGateways {
-		v.expires = time.Now().Add(troubledViewLife)
-	}
-	d.view.Store(v)
-}
-
-// summarize gives one error for all replicas. It is final only if each of theirs is.
-func summarize(troubles []error, someServe bool) error {
-	reason, causes := refusal.Unavailable, make([]string, 0, len(troubles)+1)
-	if someServe {
-		causes = append(causes, "no replica within reach leads")
-	}
-	final := !someServe && !slices.ContainsFunc(troubles, refusal.Retryable)
-	for _, trouble := range troubles {
-		refused := refusal.From(trouble)
-		causes = append(causes, refused.Cause)
-		if final || !someServe && refused.Reason == refusal.NotReady {
-			reason = refused.Reason
-		}
-	}
-	return reason.Because("%s", strings.Join(causes, "; "))
 }

@@ -257,7 +257,9 @@ type StatusResponse struct {
 	// If it is not serving: why, and what an operator can do.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Reads here are slow for now, as while it catches up. Prefer a replica that is not behind.
-	Behind  bool      `protobuf:"varint,28,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,28,opt,name=behind,proto3" json:"behind,omitempty"`
+	// Worse than behind: reads here fail, or take most of a second. Use any replica that is not stuck.
+	Stuck   bool      `protobuf:"varint,30,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	Members []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	// Addresses of the gateways that can carry requests to this replica now.
 	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
@@ -373,6 +375,13 @@ func (x *StatusResponse) GetReason() string {
 func (x *StatusResponse) GetBehind() bool {
 	if x != nil {
 		return x.Behind
+	}
+	return false
+}
+
+func (x *StatusResponse) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
 	}
 	return false
 }
@@ -1041,7 +1050,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xcc\a\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xe2\a\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1051,7 +1060,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\aserving\x18\x05 \x01(\bR\aserving\x12\x14\n" +
 	"\x05phase\x18\x06 \x01(\tR\x05phase\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
-	"\x06behind\x18\x1c \x01(\bR\x06behind\x12+\n" +
+	"\x06behind\x18\x1c \x01(\bR\x06behind\x12\x14\n" +
+	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
 	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +

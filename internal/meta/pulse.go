@@ -16,18 +16,20 @@ const (
 	// and for promptFor after the last of them began.
 	promptPulses          = 4
 	promptRead, promptFor = 40 * time.Millisecond, 200 * time.Millisecond
+	// It is stuck unless a trial read that began within stuckAfter has succeeded.
+	stuckAfter = time.Second
 )
 
 // pulse knows whether reads here are quick. A replica that was frozen or cut off serves again at
 // once, but keeps each read waiting until it has caught up, so clients prefer the others meanwhile.
 type pulse struct {
-	promptUntil atomic.Pointer[time.Time]
+	promptUntil, unstuckUntil atomic.Pointer[time.Time]
 }
 
-func (p *pulse) behind() bool {
-	until := p.promptUntil.Load()
-	return until == nil || time.Until(*until) < 0
-}
+func (p *pulse) behind() bool { return passed(p.promptUntil.Load()) }
+func (p *pulse) stuck() bool  { return passed(p.unstuckUntil.Load()) }
+
+func passed(until *time.Time) bool { return until == nil || time.Until(*until) < 0 }
 
 // takePulse makes trial reads until ctx ends, and answers gRPC health checks from them too.
 func (s *Server) takePulse(ctx context.Context) {
@@ -41,6 +43,9 @@ func (s *Server) takePulse(ctx context.Context) {
 			_, err = s.state.Map.Size(ctx, position, region.Range{})
 		}
 		s.port.Health.SetServingStatus("", health)
+		if err == nil {
+			s.pulse.unstuckUntil.Store(new(began.Add(stuckAfter)))
+		}
 		if prompt++; err != nil || time.Since(began) > promptRead || s.pulse.behind() && prompt > promptPulses {
 			prompt = 0
 		}
