@@ -29,7 +29,7 @@ func assertRefused(t *testing.T, err error, code codes.Code, reason pb.Refusal_R
 
 // TestDocumentedLimits takes its numbers from docs/api.md and proto/, not from the code's constants.
 func TestDocumentedLimits(t *testing.T) {
-	c := startCluster(t, 3)
+	c := startCluster(t, 3, 0)
 	ctx, cancel := context.WithTimeout(c.ctx, patience)
 	defer cancel()
 	members := c.settle()

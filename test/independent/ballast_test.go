@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
@@ -32,8 +31,8 @@ func (m *mapClients) runBallast(until context.Context) {
 		regions = 10_000
 	}
 	key := func(i uint64) []byte { return fmt.Appendf(nil, "b%06d%s", i, bytes.Repeat([]byte{'.'}, keyPadding)) }
-	reporter, answers := m.newReporter(int(regions))
-	defer reporter.Close()
+	s := &store{clients: m, pending: int(regions)}
+	defer s.close()
 	rng, sizes := random(800), make([]uint64, regions)
 	for round := uint64(1); rest(until, 100*time.Millisecond); round++ {
 		reports, want, sum := make([]region.Report, regions), make([]verdict, regions), uint64(0)
@@ -53,7 +52,7 @@ func (m *mapClients) runBallast(until context.Context) {
 		if round%4 == 2 {
 			got = m.ballastByGRPC(random(int(round)<<10), reports)
 		} else {
-			got = m.ballastByClient(reporter, answers, reports)
+			got = m.ballastByClient(s, reports)
 		}
 		if got == nil {
 			return
@@ -73,7 +72,8 @@ func (m *mapClients) runBallast(until context.Context) {
 }
 
 // ballastByClient returns each report's verdict, or nil if the run was given up.
-func (m *mapClients) ballastByClient(reporter *client.Reporter, answers <-chan client.Answer, reports []region.Report) []verdict {
+func (m *mapClients) ballastByClient(s *store, reports []region.Report) []verdict {
+	reporter, answers := s.ready()
 	for i := range reports {
 		if err := reporter.Heartbeat(&reports[i], uint64(i)); err != nil {
 			m.t.Errorf("ballast: %v", err)

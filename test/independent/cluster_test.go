@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,8 @@ type replica struct {
 	quarryv1.MapServiceClient
 	id    uint64
 	admin quarryv1.ClusterServiceClient
+	// address is the one that it has as a member. Where there are gateways, that is a proxy's.
+	address string
 }
 
 // cluster is the system under test. Only the test's own goroutine may change it.
@@ -38,6 +41,11 @@ type cluster struct {
 	rng     *rand.Rand
 	network *network
 	client  *client.Client
+	// gateways is empty where all clients go straight to the replicas.
+	gateways []*gateway
+	// newest is the Go client that was started last.
+	newest atomic.Pointer[client.Client]
+	id     uint64
 	// lastID is the highest ID given, and mostIDs the highest that has proxies.
 	lastID, mostIDs uint64
 	// acknowledged counts the writes that clients have seen succeed.
@@ -49,7 +57,7 @@ type cluster struct {
 	current []*replica
 }
 
-// settings is the file that tells feed servers and stores, as they start, where the members now are.
+// settings is the file that tells feed servers, gateways and stores, as they start, where the members now are.
 type settings struct {
 	Endpoints []string `toml:"endpoints"`
 }
@@ -60,9 +68,7 @@ type minority struct {
 	from, until time.Duration
 }
 
-func startCluster(t *testing.T, replicas int) *cluster {
-	// Up to a dozen processes share the machine.
-	t.Setenv("GOMAXPROCS", "2")
+func startCluster(t *testing.T, replicas, gateways int) *cluster {
 	dir := t.TempDir()
 	if *keep != "" {
 		dir = filepath.Join(*keep, fmt.Sprint(*seed), t.Name())
@@ -72,7 +78,7 @@ func startCluster(t *testing.T, replicas int) *cluster {
 	c := &cluster{
 		Cluster: local, t: t, ctx: local.Context(), rng: random(replicas), mostIDs: uint64(replicas + 1 + *rounds*addsPerRound),
 		settingsPath: filepath.Join(dir, "settings.toml"),
-		network:      &network{addresses: map[uint64]string{}, cut: map[route]bool{}, diverted: map[route]string{}},
+		network:      newNetwork(), gateways: make([]*gateway, gateways),
 	}
 	t.Cleanup(func() {
 		if err := context.Cause(local.Context()); err != nil {
@@ -80,19 +86,33 @@ func startCluster(t *testing.T, replicas int) *cluster {
 		}
 		local.Close()
 	})
-	var endpoints []string
 	for range replicas {
-		founder := c.spawnReplica()
-		c.setMembers(append(c.members(), founder))
-		endpoints = append(endpoints, founder.Addr)
+		c.setMembers(append(c.members(), c.spawnReplica()))
 	}
-	c.client, err = client.New(client.Config{Endpoints: endpoints, Timeout: patience})
-	require.NoError(t, err)
-	t.Cleanup(c.client.Close)
+	for i := range c.gateways {
+		c.gateways[i] = c.spawnGateway(firstGateway + uint64(i))
+	}
+	c.client = c.newClient()
 	_, err = c.client.Init(c.ctx)
 	require.NoError(t, err)
-	c.settle()
+	c.id = c.status(c.settle()[0]).GetClusterId()
+	require.NotZero(t, c.id)
 	return c
+}
+
+func (c *cluster) newClient() *client.Client {
+	started, err := client.New(client.Config{Endpoints: addressesOf(c.members()), Timeout: patience})
+	require.NoError(c.t, err)
+	c.t.Cleanup(started.Close)
+	c.newest.Store(started)
+	return started
+}
+
+func addressesOf(replicas []*replica) (addresses []string) {
+	for _, r := range replicas {
+		addresses = append(addresses, r.address)
+	}
+	return addresses
 }
 
 func (c *cluster) spawnReplica() *replica {
@@ -106,7 +126,11 @@ func (c *cluster) spawnReplica() *replica {
 	})
 	c.network.setAddress(c.lastID, p.Addr)
 	conn := dial(c.t, p.Addr)
-	return &replica{Process: p, MapServiceClient: quarryv1.NewMapServiceClient(conn), id: c.lastID, admin: quarryv1.NewClusterServiceClient(conn)}
+	r := &replica{Process: p, MapServiceClient: quarryv1.NewMapServiceClient(conn), id: c.lastID, admin: quarryv1.NewClusterServiceClient(conn), address: p.Addr}
+	if len(c.gateways) > 0 {
+		r.address = c.network.front(c.t, r.id, p.Addr)
+	}
+	return r
 }
 
 func (c *cluster) spawn(role string, args func(*localcluster.Process) []string) *localcluster.Process {
@@ -137,11 +161,7 @@ func (c *cluster) setMembers(members []*replica) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.current = members
-	var file settings
-	for _, r := range members {
-		file.Endpoints = append(file.Endpoints, r.Addr)
-	}
-	text, err := toml.Marshal(file)
+	text, err := toml.Marshal(settings{Endpoints: addressesOf(members)})
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(c.settingsPath+".new", text, 0o600))
 	require.NoError(c.t, os.Rename(c.settingsPath+".new", c.settingsPath))

@@ -192,6 +192,10 @@ var replicaFaults = []fault{
 	{"an addition that never commits", false, abandonedAddition},
 }
 
+func replicaFault(name string) fault {
+	return replicaFaults[slices.IndexFunc(replicaFaults, func(f fault) bool { return f.name == name })]
+}
+
 // addsPerRound is how many members one round of replicaFaults adds.
 const addsPerRound = 5
 
@@ -199,7 +203,7 @@ func (c *cluster) addMember(learner bool) *replica { return c.admit(c.spawnRepli
 
 func (c *cluster) admit(added *replica, learner bool) *replica {
 	c.setMembers(append(c.members(), added))
-	id, err := c.client.AddMember(c.ctx, added.Addr, learner)
+	id, err := c.client.AddMember(c.ctx, added.address, learner)
 	require.NoError(c.t, err)
 	require.Equal(c.t, added.id, id)
 	c.await("the new member serves", func() bool { return c.status(added).GetServing() })
@@ -209,7 +213,7 @@ func (c *cluster) admit(added *replica, learner bool) *replica {
 func (c *cluster) tryAdding(leader, added *replica, wait time.Duration) error {
 	ctx, cancel := context.WithTimeout(c.ctx, wait)
 	defer cancel()
-	return errorOf(leader.admin.AddMember(ctx, &quarryv1.AddMemberRequest{Address: added.Addr}))
+	return errorOf(leader.admin.AddMember(ctx, &quarryv1.AddMemberRequest{Address: added.address}))
 }
 
 // abandonedAddition leaves an addition in the log of a leader that is cut off and restarts. The rest

@@ -36,14 +36,41 @@ type feedClients struct {
 }
 
 func TestFeeds(t *testing.T) {
-	f := startFeeds(t)
+	t.Parallel()
+	f := startFeeds(t, 0)
+	f.check(f.faults())
+}
+
+// TestFeedsThroughGateways has the stores take their timestamps and confirm their regions through gateways.
+func TestFeedsThroughGateways(t *testing.T) {
+	if !long() {
+		t.Skip("only in the long check")
+	}
+	t.Parallel()
+	f := startFeeds(t, 2)
+	faults := f.faults()
+	for _, o := range outages {
+		faults = append(faults, fault{o.name + ": gateways", false, func(c *cluster, m []*replica) {
+			defer o.begin(c, m, c.gateways[c.rng.IntN(2):])()
+			c.progress()
+			c.hold()
+		}})
+	}
+	f.check(faults)
+	// A write takes one lookup from its client, and one timestamp from its store.
+	t.Logf("through gateways: %d requests", f.forwarded())
+	assert.Greater(t, f.forwarded(), f.committed.Load(), "too little went through gateways")
+}
+
+func (f *feedClients) check(faults []fault) {
+	t := f.t
 	f.subscribe()
 	writers := newCrowd(f.ctx, t)
 	for i := range 12 {
 		rng := random(500 + i)
 		writers.repeat(2*pace(), func() { f.write(rng) })
 	}
-	f.suffer(f.faults())
+	f.suffer(faults)
 	f.subscribe()
 
 	// P9: on every server one subscriber reads nothing, while the others must reach the end.
@@ -67,8 +94,8 @@ func TestFeeds(t *testing.T) {
 	f.requireCoverage()
 }
 
-func startFeeds(t *testing.T) *feedClients {
-	f := &feedClients{cluster: startCluster(t, 3), stores: map[string]quarryv1.SimStoreServiceClient{}, addresses: map[uint64]string{}}
+func startFeeds(t *testing.T, gateways int) *feedClients {
+	f := &feedClients{cluster: startCluster(t, 3, gateways), stores: map[string]quarryv1.SimStoreServiceClient{}, addresses: map[uint64]string{}}
 	f.acknowledged = func() int { return int(f.committed.Load()) }
 	f.first, f.readers = f.timestamp(), newCrowd(f.ctx, t)
 	firstID, err := f.client.AllocateIDs(f.ctx, feedRegions)

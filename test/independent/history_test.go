@@ -31,13 +31,26 @@ const (
 	refusedWrite kind = "refused write"
 )
 
+// way is how a request reaches a replica.
+type way int
+
+const (
+	byGRPC way = iota
+	// byClient leaves the replica, and the gateway if there are any, to the Go client.
+	byClient
+	// byGateway names both.
+	byGateway
+)
+
 // call is one request and its answer.
 type call struct {
 	kind       kind
 	sent, back time.Duration
-	// replica is who was asked, or 0 if the Go client chose.
+	// replica is who was asked, or 0 if the Go client chose and does not say.
 	replica  uint64
 	position uint64
+	// via is how the request travelled.
+	via way
 
 	lane, from, to int
 	id             uint64

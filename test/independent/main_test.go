@@ -30,6 +30,10 @@ const patience = time.Minute
 func TestMain(m *testing.M) {
 	switch {
 	case !localcluster.IsChild():
+		// Up to a dozen processes of each cluster share the machine.
+		if err := os.Setenv("GOMAXPROCS", "2"); err != nil {
+			panic(err)
+		}
 		os.Exit(m.Run())
 	case os.Args[1] == storeHostCommand:
 		fmt.Fprintln(os.Stderr, runStoreHost(os.Args[2:]))

@@ -13,22 +13,26 @@ import (
 	"quarry.example/quarry/region"
 )
 
-func TestMap(t *testing.T) {
-	sizes := []int{3}
+func clusterSizes() []int {
 	if long() {
-		sizes = []int{3, 5}
+		return []int{3, 5}
 	}
-	for _, replicas := range sizes {
+	return []int{3}
+}
+
+func TestMap(t *testing.T) {
+	for _, replicas := range clusterSizes() {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
-			record := recordMap(t, replicas)
+			m := &mapClients{cluster: startCluster(t, replicas, 0)}
+			record := m.record(replicaFaults)
 			record.check().report(t)
 			requireMapCoverage(t, record)
 		})
 	}
 }
 
-func recordMap(t *testing.T, replicas int) mapRecord {
-	m := &mapClients{cluster: startCluster(t, replicas)}
+func (m *mapClients) record(faults []fault) mapRecord {
+	t := m.t
 	m.acknowledged = func() int { return int(m.reports.Load()) }
 	for id := range uint64(stores) {
 		require.NoError(t, m.client.RegisterStore(m.ctx, client.Store{ID: id + 1, Address: "127.0.0.1:1"}))
@@ -50,7 +54,7 @@ func recordMap(t *testing.T, replicas int) mapRecord {
 	if long() {
 		m.isolateAfterCalm()
 	}
-	m.suffer(replicaFaults)
+	m.suffer(faults)
 	writers.stop()
 	m.readEverything()
 
@@ -74,17 +78,21 @@ func recordMap(t *testing.T, replicas int) mapRecord {
 	return record
 }
 
+// hasReporter says whether the Go client writes to a lane.
+func hasReporter(lane int) bool { return lane < firstSolo || lane%2 == 1 }
+
 func (m *mapClients) startWriters(writers *crowd) (world []*lane) {
 	for i := range lanes {
 		l := newLane(i)
 		world = append(world, l)
-		if i < firstSolo || i%2 == 0 {
+		if i < firstSolo || !hasReporter(i) {
 			rng := random(200 + i)
-			writers.repeat(2*pace(), func() { m.reportByGRPC(rng, i, l.next()) })
+			writers.repeat(2*pace(), func() { m.reportToAny(rng, i, l.next()) })
 		}
-		if i < firstSolo || i%2 == 1 {
-			reporter, answers := m.newReporter(cells)
-			writers.repeat(2*pace(), func() { m.reportByClient(reporter, answers, i, l.next()) })
+		if hasReporter(i) {
+			// Some stores keep their first client, with all that it remembers of failed gateways.
+			s := &store{clients: m, pending: cells, veteran: i%4 == 1}
+			writers.repeat(2*pace(), func() { m.reportByClient(s, i, l.next()) })
 		}
 	}
 	for i, what := range []kind{idCall, idCall, idCall, stampCall, stampCall, stampCall} {
@@ -110,7 +118,12 @@ func (m *mapClients) startReaders(readers *crowd, world []*lane) {
 			case rng.IntN(300) == 0:
 				m.lookUpAll(members[slot], rng.IntN(cells))
 			default:
-				m.readByGRPC(members[slot], question(rng, world))
+				c := question(rng, world)
+				if g := m.someGateway(rng); g != nil && (c.kind == keyLookup || c.kind == idLookup) {
+					m.lookUpByGateway(g, members[slot], c)
+				} else {
+					m.readByGRPC(members[slot], c)
+				}
 			}
 		})
 	}

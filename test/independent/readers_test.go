@@ -59,6 +59,13 @@ func (c call) sizeRange() *quarryv1.KeyRange {
 	return cellRange(c.lane, c.from, c.to)
 }
 
+func (c call) query() region.Query {
+	if c.kind == idLookup {
+		return region.Query{By: region.ByID, ID: c.id}
+	}
+	return region.Query{By: region.ByKey, Key: cellKey(c.lane, c.from)}
+}
+
 func lookupRequest(calls ...call) *quarryv1.LookupRequest {
 	request := &quarryv1.LookupRequest{}
 	for _, c := range calls {
@@ -154,12 +161,8 @@ func (m *mapClients) readByClient(ctx context.Context, c call) {
 		m.sizeByClient(ctx, c, region.Range{Start: c.sizeRange().GetStart(), End: c.sizeRange().GetEnd()})
 		return
 	}
-	query := region.Query{By: region.ByKey, Key: cellKey(c.lane, c.from)}
-	if c.kind == idLookup {
-		query = region.Query{By: region.ByID, ID: c.id}
-	}
-	if spans, err := m.client.Lookup(ctx, []region.Query{query}); err == nil {
-		c.back, c.found = now(), pieceOf(c.lane, &spans[0].Region)
+	if spans, err := m.newest.Load().Lookup(ctx, []region.Query{c.query()}); err == nil {
+		c.via, c.back, c.found = byClient, now(), pieceOf(c.lane, &spans[0].Region)
 		m.calls.add(c)
 	}
 }

@@ -20,6 +20,8 @@ type mapClients struct {
 	calls tape[call]
 	// reports counts those answered, and ballast the ballast's heartbeats.
 	reports, ballast atomic.Int64
+	// byReporter counts each lane's reports that were answered through the Go client.
+	byReporter [lanes]atomic.Int64
 	// overtaken counts the answers that a Reporter gave straight after one from later in the log.
 	overtaken atomic.Int64
 	// streams are told what to look up the moment that a report is answered.
@@ -40,36 +42,51 @@ func cellRange(lane, from, to int) *quarryv1.KeyRange {
 	return &quarryv1.KeyRange{Start: cellKey(lane, from), End: cellKey(lane, to)}
 }
 
-// reportByGRPC sends a report until some replica answers it.
-func (m *mapClients) reportByGRPC(rng *rand.Rand, lane int, report []piece) {
-	message := &quarryv1.Report{}
-	for _, p := range report {
-		message.Pieces = append(message.Pieces, &quarryv1.RegionReport{Counter: p.counter, Unmeasured: p.unmeasured, Region: &quarryv1.Region{
-			Id: p.id, Range: cellRange(lane, p.from, p.to), Epoch: &quarryv1.Epoch{Version: p.version, ConfVer: p.confVer},
-			Leader: p.leader, Term: p.term, Peers: p.peers(), Bytes: p.bytes, Keys: p.keys,
-		}})
-	}
+// reportToAny sends a report until some replica answers it.
+func (m *mapClients) reportToAny(rng *rand.Rand, lane int, report []piece) {
 	for first, retried := now(), false; ; retried = true {
 		to := m.target(rng)
 		c := call{kind: reportCall, sent: now(), replica: to.id, lane: lane, report: report, retried: retried}
-		if responses := tryReports(m.ctx, to, &quarryv1.ReportRequest{Reports: []*quarryv1.Report{message}}); len(responses) > 0 {
+		var answered bool
+		if g := m.someGateway(rng); g != nil {
+			answered = m.reportByGateway(g, to, &c)
+		} else {
+			answered = m.reportByGRPC(to, &c)
+		}
+		if answered {
 			m.leader.Store(to)
-			c.position = responses[0].GetPosition()
-			for _, answer := range responses[0].GetAnswers() {
-				if answer.GetVerdict() != quarryv1.Verdict_VERDICT_SAVED && answer.GetVerdict() != quarryv1.Verdict_VERDICT_OUTDATED {
-					m.t.Errorf("%+v was answered %v", report, answer)
-				}
-				c.saved = append(c.saved, answer.GetVerdict() == quarryv1.Verdict_VERDICT_SAVED)
-			}
 			m.answered(c, first)
 			return
 		}
-		m.calls.add(call{kind: refusedWrite, sent: c.sent, back: now(), replica: to.id})
+		m.calls.add(call{kind: refusedWrite, sent: c.sent, back: now(), replica: to.id, via: c.via})
 		m.leader.CompareAndSwap(to, nil)
 		if !rest(m.ctx, pace()) {
 			return
 		}
 	}
+}
+
+// reportByGRPC makes one try, and puts the answer in c if there is one.
+func (m *mapClients) reportByGRPC(to *replica, c *call) (answered bool) {
+	message := &quarryv1.Report{}
+	for _, p := range c.report {
+		message.Pieces = append(message.Pieces, &quarryv1.RegionReport{Counter: p.counter, Unmeasured: p.unmeasured, Region: &quarryv1.Region{
+			Id: p.id, Range: cellRange(c.lane, p.from, p.to), Epoch: &quarryv1.Epoch{Version: p.version, ConfVer: p.confVer},
+			Leader: p.leader, Term: p.term, Peers: p.peers(), Bytes: p.bytes, Keys: p.keys,
+		}})
+	}
+	responses := tryReports(m.ctx, to, &quarryv1.ReportRequest{Reports: []*quarryv1.Report{message}})
+	if len(responses) == 0 {
+		return false
+	}
+	c.position = responses[0].GetPosition()
+	for _, answer := range responses[0].GetAnswers() {
+		if answer.GetVerdict() != quarryv1.Verdict_VERDICT_SAVED && answer.GetVerdict() != quarryv1.Verdict_VERDICT_OUTDATED {
+			m.t.Errorf("%+v was answered %v", c.report, answer)
+		}
+		c.saved = append(c.saved, answer.GetVerdict() == quarryv1.Verdict_VERDICT_SAVED)
+	}
+	return true
 }
 
 // tryReports sends requests on one stream without waiting, and returns the responses that came before it failed.
@@ -114,30 +131,59 @@ func (m *mapClients) answered(c call, firstTry time.Duration) {
 	m.calls.add(c)
 }
 
-// newReporter returns a Reporter and its answers, of which at most pending may be awaited at once.
-func (m *mapClients) newReporter(pending int) (*client.Reporter, <-chan client.Answer) {
-	answers := make(chan client.Answer, pending)
+// store is one user of a Reporter, which awaits at most pending answers at once.
+type store struct {
+	clients *mapClients
+	pending int
+	// veteran keeps its first Go client. Others move to the newest.
+	veteran  bool
+	client   *client.Client
+	reporter *client.Reporter
+	answers  chan client.Answer
+}
+
+// ready must be called before each use of the Reporter, with no answer awaited.
+func (s *store) ready() (*client.Reporter, <-chan client.Answer) {
+	newest := s.clients.newest.Load()
+	if s.reporter != nil && (s.veteran || s.client == newest) {
+		return s.reporter, s.answers
+	}
+	s.close()
+	answers := make(chan client.Answer, s.pending)
 	var last uint64
-	return m.client.NewReporter(client.ReporterConfig{OnAnswers: func(batch []client.Answer) {
+	s.client, s.answers = newest, answers
+	s.reporter = newest.NewReporter(client.ReporterConfig{OnAnswers: func(batch []client.Answer) {
 		for _, answer := range batch {
 			if answer.Position < last {
-				m.overtaken.Add(1)
+				s.clients.overtaken.Add(1)
 			}
 			last = answer.Position
 			answers <- answer
 		}
-	}}), answers
+	}})
+	return s.reporter, answers
 }
 
-func (m *mapClients) reportByClient(reporter *client.Reporter, answers <-chan client.Answer, lane int, report []piece) {
-	var pieces []region.Report
+func (s *store) close() {
+	if s.reporter != nil {
+		s.reporter.Close()
+	}
+}
+
+func reportsOf(lane int, report []piece) (pieces []region.Report) {
 	for _, p := range report {
 		pieces = append(pieces, region.Report{Counter: p.counter, Unmeasured: p.unmeasured, Region: region.Region{
 			ID: p.id, Range: region.Range{Start: cellKey(lane, p.from), End: cellKey(lane, p.to)}, Epoch: region.Epoch{Version: p.version, ConfVer: p.confVer},
 			Leader: p.leader, Term: p.term, Peers: p.peers(), Bytes: p.bytes, Keys: p.keys,
 		}})
 	}
-	c := call{kind: reportCall, sent: now(), lane: lane, report: report, saved: make([]bool, len(report))}
+	return pieces
+}
+
+func (m *mapClients) reportByClient(s *store, lane int, report []piece) {
+	reporter, answers := s.ready()
+	pieces := reportsOf(lane, report)
+	c := call{kind: reportCall, via: byClient, sent: now(), lane: lane, report: report, saved: make([]bool, len(report))}
 	var err error
 	if len(pieces) == 1 {
 		err = reporter.Heartbeat(&pieces[0], 0)
@@ -156,11 +202,13 @@ func (m *mapClients) reportByClient(reporter *client.Reporter, answers <-chan cl
 				m.t.Errorf("%+v was answered %+v", report, answer)
 			}
 			c.saved[answer.Piece], c.position, c.retried = answer.Verdict == region.Saved, answer.Position, c.retried || answer.Retried
+			c.replica = answer.Replica
 		case <-m.ctx.Done():
 			return
 		}
 	}
 	m.answered(c, c.sent)
+	m.byReporter[lane].Add(1)
 }
 
 // allocate takes IDs or timestamps, from a chosen replica or through the Go client.
@@ -170,7 +218,9 @@ func (m *mapClients) allocate(rng *rand.Rand, what kind) {
 	to, direct := m.target(rng), rng.IntN(2) == 0
 	c := call{kind: what, sent: now(), count: 1 << rng.IntN(19)}
 	var err error
-	switch {
+	switch g := m.someGateway(rng); {
+	case direct && g != nil:
+		err = allocateByGateway(ctx, g, to, &c)
 	case direct && what == idCall:
 		var response *quarryv1.AllocateIdsResponse
 		response, err = to.AllocateIds(ctx, &quarryv1.AllocateIdsRequest{Count: c.count})
@@ -180,11 +230,12 @@ func (m *mapClients) allocate(rng *rand.Rand, what kind) {
 		response, err = to.AllocateTimestamps(ctx, &quarryv1.AllocateTimestampsRequest{Count: c.count})
 		c.replica, c.first = to.id, response.GetFirst()
 	case what == idCall:
-		c.first, err = m.client.AllocateIDs(ctx, c.count)
+		c.via = byClient
+		c.first, err = m.newest.Load().AllocateIDs(ctx, c.count)
 	default:
 		var first region.Timestamp
-		first, err = m.client.Timestamps(ctx, c.count)
-		c.first = uint64(first)
+		first, err = m.newest.Load().Timestamps(ctx, c.count)
+		c.via, c.first = byClient, uint64(first)
 	}
 	if c.back = now(); err == nil {
 		m.calls.add(c)
