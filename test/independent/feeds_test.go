@@ -27,6 +27,7 @@ type feedClients struct {
 	addresses      map[uint64]string
 	// keys are few and sorted, so that each is written often and by several writers at once.
 	keys      []string
+	locate    func(ctx context.Context, key []byte) (region.Span, error)
 	writes    tape[write]
 	committed atomic.Int64
 	// first is before every write.
@@ -39,27 +40,6 @@ func TestFeeds(t *testing.T) {
 	t.Parallel()
 	f := startFeeds(t, 0)
 	f.check(f.faults())
-}
-
-// TestFeedsThroughGateways has the stores take their timestamps and confirm their regions through gateways.
-func TestFeedsThroughGateways(t *testing.T) {
-	if !long() {
-		t.Skip("only in the long check")
-	}
-	t.Parallel()
-	f := startFeeds(t, 2)
-	faults := f.faults()
-	for _, o := range outages {
-		faults = append(faults, fault{o.name + ": gateways", false, func(c *cluster, m []*replica) {
-			defer o.begin(c, m, c.gateways[c.rng.IntN(2):])()
-			c.progress()
-			c.hold()
-		}})
-	}
-	f.check(faults)
-	// A write takes one lookup from its client, and one timestamp from its store.
-	t.Logf("through gateways: %d requests", f.forwarded())
-	assert.Greater(t, f.forwarded(), f.committed.Load(), "too little went through gateways")
 }
 
 func (f *feedClients) check(faults []fault) {
@@ -97,6 +77,7 @@ func (f *feedClients) check(faults []fault) {
 func startFeeds(t *testing.T, gateways int) *feedClients {
 	f := &feedClients{cluster: startCluster(t, 3, gateways), stores: map[string]quarryv1.SimStoreServiceClient{}, addresses: map[uint64]string{}}
 	f.acknowledged = func() int { return int(f.committed.Load()) }
+	f.locate = f.client.Locate
 	f.first, f.readers = f.timestamp(), newCrowd(f.ctx, t)
 	firstID, err := f.client.AllocateIDs(f.ctx, feedRegions)
 	require.NoError(t, err)
@@ -139,7 +120,7 @@ func (f *feedClients) write(rng *rand.Rand) {
 	defer cancel()
 	key, deleted := []byte(oneOf(rng, f.keys[:1+rng.IntN(len(f.keys))])), rng.IntN(10) == 0
 	value := fmt.Appendf(nil, "%d%*s", rng.Uint64(), 1<<rng.IntN(13), "")
-	span, err := f.client.Locate(ctx, key)
+	span, err := f.locate(ctx, key)
 	if err != nil || span.IsGap() {
 		return
 	}

@@ -131,7 +131,7 @@ func (m *mapClients) requireGatewayCoverage(r mapRecord) {
 	}
 	m.t.Logf("gateways forwarded %d requests; at least %d were for Go clients, whose record has %d calls; through a named gateway: %v",
 		m.forwarded(), chosen, clientCalls, seen)
-	assert.Greater(m.t, chosen, clientCalls/3, "too few of the Go clients' calls went through gateways")
+	assert.Greater(m.t, chosen, clientCalls/2, "too few of the Go clients' calls went through gateways")
 	for what, least := range map[kind]int{reportCall: 100, keyLookup: 50, idLookup: 20, idCall: 5, stampCall: 5, "write to a minority": 3} {
 		assert.GreaterOrEqual(m.t, seen[what], least, "too few of %q through a named gateway", what)
 	}

@@ -1,0 +1,98 @@
+package independent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/cli"
+	"quarry.example/quarry/internal/framed"
+	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/region"
+)
+
+// TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants.
+func TestGatewayLimits(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1)
+	r, g := c.members()[0], c.gateways[0]
+	c.awaitListing(c.members(), c.gateways, true)
+	lookup := func(keyBytes int) []byte {
+		return wire.AppendQuery(nil, region.Query{By: region.ByKey, Key: bytes.Repeat([]byte{'k'}, keyBytes)})
+	}
+
+	assert.Equal(t, 16384, g.holds(r, lookup(1), 17000), "unanswered requests")
+	assert.Equal(t, 16<<20/len(lookup(16000)), g.holds(r, lookup(16000), 1100), "unanswered bytes")
+
+	// The Go client must send each of these where it will be answered.
+	c.awaitListing(c.members(), c.gateways, true)
+	fresh := c.newClient()
+	for _, test := range []struct {
+		keys, keyBytes int
+		forwarded      int64
+	}{{128, 1, 1}, {129, 1, 0}, {1, 16000, 1}, {2, 16000, 0}} {
+		queries := make([]region.Query, test.keys)
+		for i := range queries {
+			queries[i] = region.Query{By: region.ByKey, Key: bytes.Repeat([]byte{'k'}, test.keyBytes)}
+		}
+		before := g.forwarded()
+		assert.NoError(t, errorOf(fresh.Lookup(c.ctx, queries)), "%+v", test)
+		assert.Equal(t, test.forwarded, g.forwarded()-before, "%+v", test)
+	}
+	only, err := client.New(client.Config{Endpoints: []string{r.address}, OnlyEndpoints: true})
+	require.NoError(t, err)
+	defer only.Close()
+	before := g.forwarded()
+	assert.NoError(t, errorOf(only.Timestamp(c.ctx)))
+	assert.Equal(t, before, g.forwarded(), "OnlyEndpoints")
+
+	const mostGateways = 128
+	more := newCrowd(c.ctx, t)
+	for range mostGateways + 2 {
+		more.Go(func() {
+			assert.Zero(t, cli.Run(more.ctx, []string{"gateway", "--listen=127.0.0.1:0", "--endpoints", r.address}, io.Discard, io.Discard))
+		})
+	}
+	c.await("128 gateways are listed", func() bool { return len(c.status(r).GetGateways()) >= mostGateways })
+	for until := now() + 300*time.Millisecond; now() < until && rest(c.ctx, pace()); {
+		require.LessOrEqual(t, len(c.status(r).GetGateways()), mostGateways)
+	}
+}
+
+// holds sends a lookup many times to a frozen replica, and returns how many were not refused as too many.
+// Each of those must be answered when it thaws.
+func (g *gateway) holds(r *replica, lookup []byte, count int) int {
+	const perConnection = 100
+	c := g.cluster
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	before, answers := g.forwarded(), make(awaitedFrame, count)
+	r.Pause()
+	for range count / perConnection {
+		conn := framed.Dial(ctx, framed.Target{Address: r.address, ID: r.id, ClusterID: c.id, Gateway: g.Addr}, framed.Options{})
+		for range perConnection {
+			conn.Send(wire.OpLookup, lookup, answers)
+		}
+	}
+	c.await("each lookup is forwarded or refused", func() bool { return int(g.forwarded()-before)+len(answers) == count })
+	refused := len(answers)
+	for range refused {
+		require.ErrorIs(c.t, (<-answers).err, client.ErrOverloaded)
+	}
+	r.Resume()
+	c.await("each lookup is answered", func() bool { return len(answers) == count-refused })
+	for range count - refused {
+		// The replica has limits of its own.
+		if err := (<-answers).err; !errors.Is(err, client.ErrOverloaded) {
+			require.NoError(c.t, err)
+		}
+	}
+	return count - refused
+}
