@@ -68,6 +68,7 @@ func (m *mapClients) reportToAny(rng *rand.Rand, lane int, report []piece) {
 
 // reportByGRPC makes one try, and puts the answer in c if there is one.
 func (m *mapClients) reportByGRPC(to *replica, c *call) (answered bool) {
+	c.via = byGRPC
 	message := &quarryv1.Report{}
 	for _, p := range c.report {
 		message.Pieces = append(message.Pieces, &quarryv1.RegionReport{Counter: p.counter, Unmeasured: p.unmeasured, Region: &quarryv1.Region{
