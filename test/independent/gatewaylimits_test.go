@@ -23,10 +23,11 @@ func TestGatewayLimits(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 1)
 	r, g := c.members()[0], c.gateways[0]
-	c.awaitListing(c.members(), c.gateways, true)
 	lookup := func(keyBytes int) []byte {
 		return wire.AppendQuery(nil, region.Query{By: region.ByKey, Key: bytes.Repeat([]byte{'k'}, keyBytes)})
 	}
+	// Being listed is not enough: the gateway learns who the replica is only from its next answer.
+	c.await("the gateway carries a lookup", func() bool { return errorOf(g.ask(c.ctx, r, wire.OpLookup, lookup(1))) == nil })
 
 	assert.Equal(t, 16384, g.holds(r, lookup(1), 17000), "unanswered requests")
 	assert.Equal(t, 16<<20/len(lookup(16000)), g.holds(r, lookup(16000), 1100), "unanswered bytes")

@@ -59,6 +59,9 @@ func TestGatewayRoles(t *testing.T) {
 
 	everyone := []security.Role{"reader", "subscriber", "store", "feed", "gateway", "replica", "admin"}
 	lookup, one := wire.AppendQuery(nil, region.Query{By: region.ByID, ID: 1}), wire.AppendUints(nil, 1)
+	for try(c.TLS, through, wire.OpLookup, lookup) != nil {
+		require.True(t, rest(ctx, pace()), "the gateway never carried a lookup")
+	}
 	for i, role := range everyone {
 		dir, err := c.Issue("holder-"+string(role), security.Identity{Role: role, Stores: security.Stores{First: 7, Last: 7}})
 		require.NoError(t, err)
