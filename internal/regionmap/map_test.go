@@ -104,6 +104,20 @@ func TestSnapshotEndsWithItsWriterItsMapOrItsClose(t *testing.T) {
 	require.ErrorIs(t, err, ErrSnapshotAbandoned)
 }
 
+// A report that has not been validated stands in for damage.
+func TestDamagedMapGivesNoWholeSnapshot(t *testing.T) {
+	r, grid := loaded(t, 10_000)
+	bad := grid.Report(grid.Regions - 1)
+	bad.Epoch.ConfVer, bad.Peers = 2, []uint64{bad.Leader, bad.Leader}
+	require.Equal(t, []region.Verdict{region.Saved}, r.report(bad))
+	snapshot := r.Snapshot()
+	defer snapshot.Close()
+	var written bytes.Buffer
+	_, err := snapshot.WriteTo(&written)
+	require.ErrorContains(t, err, "the region map is damaged in memory: span 9999: region 10000 has store")
+	require.ErrorIs(t, newReplica(t).Restore(1, bufio.NewReader(&written)), io.ErrUnexpectedEOF)
+}
+
 func TestRestoreReplacesEverything(t *testing.T) {
 	r, _ := loaded(t, 3000)
 	other, _ := loaded(t, 10)

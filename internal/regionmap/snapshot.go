@@ -2,6 +2,7 @@ package regionmap
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"quarry.example/quarry/internal/regiontree"
@@ -21,17 +22,21 @@ type Snapshot struct {
 	tree *regiontree.Tree
 	// capture is nil once the snapshot is closed. The map's lock guards it.
 	capture *regiontree.Capture
+	checker *regiontree.Checker
 }
 
 // Snapshot fixes the map's current state, without copying it. The last Snapshot must be closed.
 func (m *Map) Snapshot() *Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Snapshot{m: m, tree: m.tree, capture: m.tree.Capture()}
+	return &Snapshot{m: m, tree: m.tree, capture: m.tree.Capture(), checker: m.tree.Checker()}
 }
 
 // WriteTo writes the snapshot, once, while entries go on being applied. It holds the tree's lock
 // only briefly and never while it writes, so w may be slow. Equal maps give equal bytes.
+//
+// Each part is checked first, outside the lock. If the map proves damaged, WriteTo fails before the
+// last part, and the caller must keep its earlier snapshot and its log.
 func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 	var buffer []byte
 	for more := true; more; {
@@ -40,6 +45,9 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		if len(buffer) < writeBytes && more {
 			continue
+		}
+		if err := s.checker.Check(buffer, more); err != nil {
+			return written, fmt.Errorf("the region map is damaged in memory: %w", err)
 		}
 		n, err := w.Write(buffer)
 		written += int64(n)

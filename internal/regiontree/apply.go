@@ -203,9 +203,9 @@ func (t *Tree) addGap(start []byte, floor uint64, round bool) uint32 {
 	return slot
 }
 
-// count adds a new span, which has no leaf yet, to the sums.
+// count adds a new span to the sums.
 func (t *Tree) count(span *record) {
-	t.total = t.total.Plus(max(span.kind(), Gap).Weight(span.bytes, span.keys))
+	t.total = t.total.Plus(span.newWeight())
 	if t.isFresh(span) {
 		t.memory.reported++
 	}

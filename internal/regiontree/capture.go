@@ -113,11 +113,13 @@ func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
 		}
 		return dst, true
 	}
-	return c.appendSpans(dst), c.written < c.spans
+	dst, more = c.appendSpans(dst)
+	return dst, more && c.written < c.spans
 }
 
-// appendSpans merges the spans still in the tree with those dropped from it.
-func (c *Capture) appendSpans(dst []byte) []byte {
+// appendSpans merges the spans still in the tree with those dropped from it, and reports whether
+// the walk can go on. In a damaged tree it may run out of spans early, or turn back.
+func (c *Capture) appendSpans(dst []byte) (_ []byte, more bool) {
 	t, limit := c.tree, len(dst)+stepBytes
 	spans := min(max(c.edits/editsPerSpan, stepSpans), maxStepSpans)
 	c.edits = 0
@@ -133,6 +135,7 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 			next = &c.gone
 		}
 		if visits >= spans || len(dst) >= limit {
+			more = bytes.Compare(next.Key, c.from) > 0
 			c.from = append(c.from[:0], next.Key...)
 			break
 		}
@@ -149,7 +152,7 @@ func (c *Capture) appendSpans(dst []byte) []byte {
 			hasLive = next.Next()
 		}
 	}
-	return dst
+	return dst, more
 }
 
 // warmAside fetches the states set aside for a leaf's spans.

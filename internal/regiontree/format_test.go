@@ -89,10 +89,7 @@ func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 func TestCaptureWritesAReplacedSpanOnce(t *testing.T) {
 	grid := regionmodel.Grid{Regions: 3 * stepSpans}
 	for at := stepSpans - 4; at < stepSpans+4; at++ {
-		tree := New()
-		for i := range grid.Regions {
-			play(tree, regionmodel.Message{Reports: []region.Report{grid.Report(i)}})
-		}
+		tree := gridTree(grid)
 		want, capture := finish(tree.Capture()), tree.Capture()
 		left, right, merged := grid.Report(at-1), grid.Report(at), grid.Report(at-1)
 		merged.Range.End = right.Range.End
@@ -168,6 +165,7 @@ func FuzzRestore(f *testing.F) {
 		})
 		require.Empty(t, end)
 		require.Equal(t, tree.Total().Regions+tree.Total().Gaps, spans)
+		require.NoError(t, check(t, tree, func() {}))
 		encoded = finish(tree.Capture())
 		again, err := Restore(1, bytes.NewReader(encoded))
 		require.NoError(t, err)

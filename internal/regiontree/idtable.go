@@ -23,6 +23,8 @@ type idTable struct {
 	depth     uint8
 	segments  slab.Array[[segmentCells]cell]
 	fills     []fill
+	// sum adds up the IDs, for the Checker.
+	sum uint64
 }
 
 // cell holds an ID's hash and its slot, or slot 0 if it is empty. The ID itself is in the record.
@@ -84,6 +86,7 @@ func (t *idTable) add(id uint64, slot uint32) {
 		t.split(hash)
 	}
 	t.put(cell{hash, slot})
+	t.sum += id
 }
 
 func (t *idTable) put(c cell) {
@@ -110,6 +113,7 @@ func (t *idTable) remove(id uint64, slot uint32) {
 	}
 	cells[hole%segmentCells] = cell{}
 	t.fills[t.segmentOf(hash)].count--
+	t.sum -= id
 }
 
 // split shares the segment that holds hash with a new one.

@@ -58,6 +58,9 @@ func (r *record) kind() Kind {
 
 func (r *record) weight() keytree.Weight { return r.kind().Weight(r.bytes, r.keys) }
 
+// newWeight is weight for a span that has no leaf yet, and would pass for unused if it is a gap.
+func (r *record) newWeight() keytree.Weight { return max(r.kind(), Gap).Weight(r.bytes, r.keys) }
+
 // heard is when a span's keys were last reported: the Unix milliseconds, in 47 bits, and the
 // parity of the round (see memory).
 type heard [3]uint16

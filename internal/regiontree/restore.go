@@ -1,0 +1,83 @@
+package regiontree
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"quarry.example/quarry/internal/keytree"
+)
+
+// Restore builds the tree that a Capture encoded at position. It reads nothing past the
+// snapshot's end.
+func Restore(position uint64, source Source) (*Tree, error) {
+	t := newEmpty()
+	t.position = position
+	if err := t.restore(newDecoder(source)); err != nil {
+		t.Free()
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return nil, fmt.Errorf("reading the region map's snapshot: %w", err)
+	}
+	return t, nil
+}
+
+func (t *Tree) restore(d *decoder) error {
+	if err := d.header(); err != nil {
+		return err
+	}
+	t.memory.round, t.memory.began = d.round, d.began
+	if err := t.memory.previous.restore(d, d.previous); err != nil {
+		return err
+	}
+	if err := t.memory.current.restore(d, d.current); err != nil {
+		return err
+	}
+	order := keytree.NewBuilder(t.order)
+	for left := d.spans; left > 0; left -= min(left, warmGroup) {
+		first := t.records.Len()
+		for range min(left, warmGroup) {
+			slot, r := t.records.Alloc()
+			if err := d.span(r); err != nil {
+				return err
+			}
+			r.peers = t.peers.PutList(d.peers)
+			t.count(r)
+			order.Add(d.key, slot)
+		}
+		if err := t.fileIDs(first); err != nil {
+			return err
+		}
+	}
+	order.Flush()
+	return nil
+}
+
+func (d *departures) restore(from *decoder, count uint64) error {
+	for range count {
+		gone, err := from.departure()
+		if err != nil {
+			return err
+		}
+		d.add(gone)
+	}
+	return nil
+}
+
+// fileIDs enters the regions from slot first on in the ID table, together so that the cache misses
+// overlap.
+func (t *Tree) fileIDs(first uint32) error {
+	for slot := first; slot < t.records.Len(); slot++ {
+		t.ids.warm(t.ids.hash(t.records.At(slot).id))
+	}
+	for slot := first; slot < t.records.Len(); slot++ {
+		if r := t.records.At(slot); r.kind() == Region {
+			if t.ids.find(r.id) != 0 {
+				return fmt.Errorf("region %d appears twice", r.id)
+			}
+			t.ids.add(r.id, slot)
+		}
+	}
+	return nil
+}
