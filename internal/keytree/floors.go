@@ -31,7 +31,7 @@ func (t *Tree) Floors(keys [][]byte, spots []Spot) {
 		}
 	}
 	for _, id := range nodes {
-		t.Prefetch(Leaf(id))
+		slab.Prefetch(t.leaf(Leaf(id)))
 	}
 	for _, id := range nodes {
 		warm(t.arena.Bytes(t.leaf(Leaf(id)).block))
@@ -61,9 +61,6 @@ func (t *Tree) warmBranches(ids []uint32) {
 		warm(t.arena.Bytes(t.branches.At(id).separators))
 	}
 }
-
-// Prefetch fetches the record of a leaf, though not its keys.
-func (t *Tree) Prefetch(id Leaf) { slab.Prefetch(t.leaf(id)) }
 
 // Go moves to a spot.
 func (c *Cursor) Go(t *Tree, spot Spot) {

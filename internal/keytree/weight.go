@@ -1,10 +1,6 @@
 package keytree
 
-import (
-	"slices"
-
-	"quarry.example/quarry/internal/slab"
-)
+import "quarry.example/quarry/internal/slab"
 
 // Total returns the weight of every slot together.
 func (t *Tree) Total() Weight { return t.total }
@@ -22,44 +18,39 @@ func (t *Tree) Reweigh(id Leaf, delta Weight) {
 	t.total = t.total.Plus(delta)
 }
 
-// Growth is a change in the bytes and keys of a leaf's slots. The zero Growth changes nothing.
-type Growth struct {
+// MaxResizes is the most changes that Resize takes at once.
+const MaxResizes = 128
+
+// Resized is how much the bytes and keys of a leaf's slots have together grown.
+type Resized struct {
+	Leaf        Leaf
 	Bytes, Keys uint64
-	at          link
 }
 
-// Growth describes a change for Grow, which must be the tree's next change. It counts as a read.
-func (t *Tree) Growth(id Leaf, bytes, keys uint64) Growth {
-	return Growth{Bytes: bytes, Keys: keys, at: t.leaf(id).link}
-}
-
-// growGroup is how many growths climb the tree together.
-const growGroup = 128
-
-// Grow is Reweigh for many leaves. It takes a level at a time, so that the cache misses overlap.
-func (t *Tree) Grow(growths []Growth) {
-	for group := range slices.Chunk(growths, growGroup) {
-		var all [growGroup]link
-		links := all[:len(group)]
-		for i := range group {
-			links[i] = group[i].at
-			b := t.branches.At(links[i].parent)
-			slab.Prefetch(&b.link)
-			slab.Prefetch(&b.weights[links[i].at].Bytes)
-			t.total.Bytes += group[i].Bytes
-			t.total.Keys += group[i].Keys
-		}
-		for climbing := true; climbing; {
-			climbing = false
-			for i, at := range links {
-				if at.parent != 0 {
-					b := t.branches.At(at.parent)
-					weight := &b.weights[at.at]
-					weight.Bytes += group[i].Bytes
-					weight.Keys += group[i].Keys
-					links[i], climbing = b.link, true
-				}
-			}
+// Resize is Reweigh for many changes of size. Each is a chain of cache misses from its leaf to the
+// root, so they climb together, a level at a time.
+func (t *Tree) Resize(changes []Resized) {
+	var all [MaxResizes]link
+	links := all[:len(changes)]
+	for i := range changes {
+		slab.Prefetch(t.leaf(changes[i].Leaf))
+	}
+	for i := range changes {
+		links[i] = t.leaf(changes[i].Leaf).link
+		b := t.branches.At(links[i].parent)
+		slab.Prefetch(&b.link)
+		slab.Prefetch(&b.weights[links[i].at].Bytes)
+		t.total.Bytes += changes[i].Bytes
+		t.total.Keys += changes[i].Keys
+	}
+	// Every leaf is equally deep.
+	for len(links) > 0 && links[0].parent != 0 {
+		for i, at := range links {
+			b := t.branches.At(at.parent)
+			weight := &b.weights[at.at]
+			weight.Bytes += changes[i].Bytes
+			weight.Keys += changes[i].Keys
+			links[i] = b.link
 		}
 	}
 }

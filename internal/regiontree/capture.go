@@ -143,9 +143,7 @@ func (c *Capture) appendSpans(dst []byte) (_ []byte, more bool) {
 			dst = c.appendAside(dst, next.Key, next.Slot)
 			hasGone = next.Next()
 		} else {
-			if next.Leaf != warmed {
-				warmed = next.Leaf
-				t.warm(warmed)
+			if t.warm(&warmed, next.Leaf) {
 				c.warmAside(warmed)
 			}
 			dst = c.appendLive(dst, next.Key, next.Slot)

@@ -48,13 +48,16 @@ type Batch struct {
 	Extents []Extent
 	// Sizes is filled only by TakeDirty, which puts no slot into both lists.
 	Sizes []Size
+	// Slots is above every slot in the batch.
+	Slots uint32
 
 	cursor keytree.Cursor
 	keys   []byte
 	peers  []uint64
 }
 
-func (b *Batch) reset() {
+func (b *Batch) reset(t *Tree) {
+	b.Slots = t.records.Len()
 	b.Extents, b.Sizes, b.keys, b.peers = b.Extents[:0], b.Sizes[:0], b.keys[:0], b.peers[:0]
 }
 
@@ -93,7 +96,7 @@ func (t *Tree) Backlog() int { return int(t.dirty.Len()) }
 // TakeDirty moves up to limit slots from the dirty set into b. If none are left, a follower that
 // has applied every batch in order matches the tree at its current position.
 func (t *Tree) TakeDirty(b *Batch, limit int) {
-	b.reset()
+	b.reset(t)
 	for t.dirty.Len() > 0 && limit > 0 {
 		var all [warmGroup]uint32
 		slots := all[:min(warmGroup, t.Backlog(), limit)]
@@ -127,9 +130,11 @@ func (b *Batch) take(t *Tree, slot uint32) (cost int) {
 // LoadInOrder copies into b up to limit spans that start at from or after, in key order. If more
 // follow, it returns where the next one starts, which is valid until b is filled again.
 func (t *Tree) LoadInOrder(b *Batch, from []byte, limit int) (next []byte, more bool) {
-	b.reset()
+	b.reset(t)
 	b.cursor.Below(t.order, from)
-	for more = b.cursor.Next(); more && b.hasRoom(limit); more = t.next(&b.cursor) {
+	var warmed keytree.Leaf
+	for more = b.cursor.Next(); more && b.hasRoom(limit); more = b.cursor.Next() {
+		t.warm(&warmed, b.cursor.Leaf)
 		b.add(t, b.cursor.Slot, true)
 	}
 	return b.cursor.Key, more
@@ -138,7 +143,7 @@ func (t *Tree) LoadInOrder(b *Batch, from []byte, limit int) (next []byte, more 
 // LoadSlots copies into b up to limit slots, used or not, from the given one on, and reports
 // whether more follow.
 func (t *Tree) LoadSlots(b *Batch, from uint32, limit int) (more bool) {
-	b.reset()
+	b.reset(t)
 	for ; from < t.records.Len() && b.hasRoom(limit); from++ {
 		b.addWithKey(t, from)
 	}

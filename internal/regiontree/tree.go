@@ -92,24 +92,22 @@ func (t *Tree) Departed() int { return t.memory.current.count + t.memory.previou
 // Bytes returns how much memory the spans take.
 func (t *Tree) Bytes() int { return t.pool.Bytes() }
 
-// warm fetches the records of a leaf that a walk has entered, and of the next.
-func (t *Tree) warm(leaf keytree.Leaf) {
+// warm keeps the records fetched a leaf ahead of a walk that is at leaf. last is the leaf of the
+// walk's previous call, or 0. It reports whether the walk has entered another leaf.
+func (t *Tree) warm(last *keytree.Leaf, leaf keytree.Leaf) (entered bool) {
+	if leaf == *last {
+		return false
+	}
+	if *last == 0 {
+		t.warmLeaf(leaf)
+	}
+	t.warmLeaf(t.order.Ahead(leaf))
+	*last = leaf
+	return true
+}
+
+func (t *Tree) warmLeaf(leaf keytree.Leaf) {
 	for slot := range t.order.Slots(leaf) {
 		slab.Prefetch(t.records.At(slot))
 	}
-	for slot := range t.order.Slots(t.order.Ahead(leaf)) {
-		slab.Prefetch(t.records.At(slot))
-	}
-}
-
-// next moves a cursor that is walking many spans.
-func (t *Tree) next(c *keytree.Cursor) bool {
-	leaf := c.Leaf
-	if !c.Next() {
-		return false
-	}
-	if c.Leaf != leaf {
-		t.warm(c.Leaf)
-	}
-	return true
 }

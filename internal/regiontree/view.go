@@ -85,10 +85,7 @@ func (v *View) Scan(r region.Range, span *region.Span, visit func(*region.Span) 
 	c := &v.cursor
 	c.Floor(v.tree.order, r.Start)
 	for warmed := keytree.Leaf(0); ; {
-		if c.Leaf != warmed {
-			warmed = c.Leaf
-			v.tree.warm(warmed)
-		}
+		v.tree.warm(&warmed, c.Leaf)
 		if more := v.read(span); !visit(span) || !more || !r.EndsAfter(c.Key) {
 			return
 		}

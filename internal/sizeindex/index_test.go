@@ -213,7 +213,7 @@ func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {
 func TestManySizesAtOnce(t *testing.T) {
 	r := newRig(t)
 	r.worker.usualHold = reloadSlots
-	grid := r.load(48 * warmGroup)
+	grid := r.load(48 * keytree.MaxResizes)
 	r.build()
 	for round := range uint64(3) {
 		for i := range grid.Regions {

@@ -1,6 +1,8 @@
 package sizeindex
 
 import (
+	"slices"
+
 	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/slab"
@@ -19,9 +21,6 @@ type sums struct {
 	numbers map[uint64]uint64
 	// audited is the first slot that the audit's current pass has not reached.
 	audited uint32
-
-	// growths is working space for resize.
-	growths []keytree.Growth
 }
 
 type entry struct {
@@ -56,11 +55,11 @@ func newSums() *sums {
 }
 
 // extend adds spans that follow all those it has.
-func (s *sums) extend(builder *keytree.Builder, extents []regiontree.Extent) {
-	s.warmEntries(extents)
-	for i := range extents {
+func (s *sums) extend(builder *keytree.Builder, batch *regiontree.Batch) {
+	s.prepare(batch)
+	for i := range batch.Extents {
 		// A slot met twice has moved since, so it is dirty and will be put right.
-		if x := &extents[i]; s.entries.At(x.Slot).kind == regiontree.Unused {
+		if x := &batch.Extents[i]; s.entries.At(x.Slot).kind == regiontree.Unused {
 			s.set(x)
 			builder.Add(x.Start, x.Slot)
 		}
@@ -69,8 +68,10 @@ func (s *sums) extend(builder *keytree.Builder, extents []regiontree.Extent) {
 
 // apply makes each slot as the batch says.
 func (s *sums) apply(batch *regiontree.Batch) {
-	s.resize(batch.Sizes)
-	s.warmEntries(batch.Extents)
+	s.prepare(batch)
+	for sizes := range slices.Chunk(batch.Sizes, keytree.MaxResizes) {
+		s.resize(sizes)
+	}
 	for i := range batch.Extents {
 		switch x := &batch.Extents[i]; {
 		case x.Kind == regiontree.Unused:
@@ -83,16 +84,32 @@ func (s *sums) apply(batch *regiontree.Batch) {
 	}
 }
 
-// warmEntries makes room for the extents' slots and fetches them.
-func (s *sums) warmEntries(extents []regiontree.Extent) {
-	var highest uint32
-	for i := range extents {
-		highest = max(highest, extents[i].Slot)
+// prepare makes room for a batch's slots, and fetches those of its extents.
+func (s *sums) prepare(batch *regiontree.Batch) {
+	s.entries.Grow(batch.Slots)
+	for i := range batch.Extents {
+		slab.Prefetch(s.entries.At(batch.Extents[i].Slot))
 	}
-	s.entries.Grow(highest + 1)
-	for i := range extents {
-		slab.Prefetch(s.entries.At(extents[i].Slot))
+}
+
+// resize takes in a few slots that have changed only in size, as nearly all have.
+func (s *sums) resize(sizes []regiontree.Size) {
+	for i := range sizes {
+		slab.Prefetch(s.entries.At(sizes[i].Slot))
 	}
+	changes := make([]keytree.Resized, 0, keytree.MaxResizes)
+	for _, size := range sizes {
+		e := s.entries.At(size.Slot)
+		if e.kind != regiontree.Region {
+			// Only a damaged index has no region here, which the audit will find.
+			continue
+		}
+		bytes, keys := size.Bytes-e.bytes, size.Keys-e.keys
+		e.bytes, e.keys = size.Bytes, size.Keys
+		changes = append(changes, keytree.Resized{Leaf: e.leaf, Bytes: bytes, Keys: keys})
+		s.credit(size.Slot, e, keytree.Weight{Bytes: bytes, Keys: keys})
+	}
+	s.order.Resize(changes)
 }
 
 // update changes a slot that keeps its start key.

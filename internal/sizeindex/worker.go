@@ -102,7 +102,7 @@ func (x *Index) build() (building bool) {
 		next, building = t.LoadInOrder(&w.batch, w.from, holdSlots)
 		w.from = append(w.from[:0], next...)
 	})
-	w.draft.extend(w.builder, w.batch.Extents)
+	w.draft.extend(w.builder, &w.batch)
 	if building {
 		return true
 	}
