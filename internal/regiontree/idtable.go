@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"hash/maphash"
+	"math/bits"
 
 	"quarry.example/quarry/internal/slab"
 )
@@ -16,7 +17,8 @@ const (
 // a segment and its low bits a cell, so growing splits one segment, never the whole table. Its
 // layout differs between replicas, and nothing may depend on it.
 type idTable struct {
-	seed    maphash.Seed
+	// seeds are random, so that no choice of IDs can crowd one segment.
+	seeds   [2]uint64
 	records *records
 	// directory has 1<<depth entries, each the number of a segment.
 	directory []uint32
@@ -39,15 +41,21 @@ type fill struct {
 }
 
 func newIDTable(pool *slab.Pool, records *records) idTable {
+	seed := maphash.MakeSeed()
 	t := idTable{
-		seed: maphash.MakeSeed(), records: records,
+		seeds: [2]uint64{maphash.Comparable(seed, 0), maphash.Comparable(seed, 1)}, records: records,
 		directory: []uint32{0}, segments: slab.NewArray[[segmentCells]cell](pool), fills: []fill{{}},
 	}
 	t.segments.Grow(1)
 	return t
 }
 
-func (t *idTable) hash(id uint64) uint32 { return uint32(maphash.Comparable(t.seed, id)) }
+// hash is wyhash's two folded multiplications. Unlike maphash's chain of calls, it is inlined.
+func (t *idTable) hash(id uint64) uint32 {
+	high, low := bits.Mul64(id^t.seeds[0], id^t.seeds[1])
+	high, low = bits.Mul64(high^low, 0x9e3779b97f4a7c15)
+	return uint32(high ^ low)
+}
 
 func (t *idTable) segmentOf(hash uint32) uint32 { return t.directory[uint64(hash)<<t.depth>>32] }
 
