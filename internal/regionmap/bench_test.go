@@ -215,7 +215,7 @@ func (m *bench) cut(b *testing.B) {
 
 func (m *bench) audit(b *testing.B) {
 	for b.Loop() {
-		m.Audit()
+		m.index.Audit()
 	}
 	require.Zero(b, m.Stats().AuditMismatches)
 }

@@ -3,7 +3,6 @@ package regionmap
 import (
 	"slices"
 	"sort"
-	"sync"
 )
 
 // maxChanges is how many routing changes are kept for watchers, in 4 MiB. A watcher that falls
@@ -64,27 +63,3 @@ func (r *Reader) Changes(after uint64, limit int) (ids []uint64, upTo uint64, ok
 // Changed returns a channel that is closed at the next routing change or restore. A watcher gets
 // it before it calls Changes.
 func (m *Map) Changed() <-chan struct{} { return m.changed.next() }
-
-// signal wakes everyone who is waiting, and costs little when nobody is.
-type signal struct {
-	mu      sync.Mutex
-	waiting chan struct{}
-}
-
-func (s *signal) next() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting == nil {
-		s.waiting = make(chan struct{})
-	}
-	return s.waiting
-}
-
-func (s *signal) raise() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting != nil {
-		close(s.waiting)
-		s.waiting = nil
-	}
-}

@@ -24,7 +24,7 @@ type replica struct {
 }
 
 func newReplica(t testing.TB) *replica {
-	r := &replica{Map: New(Options{Logger: slog.New(slog.DiscardHandler)}), t: t, now: 1_800_000_000_000}
+	r := &replica{Map: New(slog.New(slog.DiscardHandler)), t: t, now: 1_800_000_000_000}
 	t.Cleanup(r.Close)
 	return r
 }
@@ -127,7 +127,7 @@ func (r *replica) restore(from *replica) {
 func (r *replica) auditAll(slots int) {
 	r.publish()
 	for range slots/64 + 4 {
-		r.Audit()
+		r.index.Audit()
 	}
 	require.Zero(r.t, r.Stats().AuditMismatches)
 }

@@ -9,7 +9,6 @@ package regionmap
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -18,12 +17,6 @@ import (
 	"quarry.example/quarry/internal/sizeindex"
 	"quarry.example/quarry/region"
 )
-
-// Options configures a Map.
-type Options struct {
-	// Logger receives the audit's findings. The default is slog.Default.
-	Logger *slog.Logger
-}
 
 // Map is the region map at the last position applied.
 type Map struct {
@@ -39,10 +32,10 @@ type Map struct {
 	turns   chan struct{}
 }
 
-// New returns an empty map at position 0.
-func New(options Options) *Map {
+// New returns an empty map at position 0. logger receives the audit's findings.
+func New(logger *slog.Logger) *Map {
 	m := &Map{turns: make(chan struct{}, maxReaders), tree: regiontree.New()}
-	m.index = sizeindex.New(m.hold, cmp.Or(options.Logger, slog.Default()))
+	m.index = sizeindex.New(m.hold, logger)
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m
 }
@@ -137,9 +130,6 @@ func (m *Map) Run(ctx context.Context) { m.index.Run(ctx) }
 // returns true, or publishes the applied position and returns false.
 func (m *Map) Step() (building bool) { return m.index.Step() }
 
-// Audit checks a few more spans of the index, as Run does on a timer.
-func (m *Map) Audit() { m.index.Audit() }
-
 // Stats describes a map.
 type Stats struct {
 	Regions, Gaps uint64
@@ -158,9 +148,8 @@ type Stats struct {
 	IndexPosition uint64
 	// IndexBacklog is the number of spans that the index has yet to reload.
 	IndexBacklog int
-	// AuditMismatches counts the times the index was found wrong, and Rebuilds the times it was
-	// discarded, for that reason or for a restore.
-	AuditMismatches, Rebuilds uint64
+	// AuditMismatches counts the times the index was found wrong, and rebuilt.
+	AuditMismatches uint64
 }
 
 // Stats returns the map's figures.
@@ -173,6 +162,6 @@ func (m *Map) Stats() Stats {
 		Regions: total.Regions, Gaps: total.Gaps, Bytes: total.Bytes, Keys: total.Keys,
 		Position: m.tree.Position(), DepartedIDs: m.tree.Departed(), MemoryBytes: m.tree.Bytes() + index.Bytes,
 		IndexReady: index.Ready, IndexPosition: index.Position, IndexBacklog: index.Backlog,
-		AuditMismatches: index.Mismatches, Rebuilds: index.Rebuilds,
+		AuditMismatches: index.Mismatches,
 	}
 }

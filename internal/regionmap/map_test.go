@@ -93,7 +93,7 @@ func TestSnapshotEndsWithItsWriterItsMapOrItsClose(t *testing.T) {
 	require.ErrorIs(t, err, full)
 	snapshot.Close()
 	_, err = snapshot.WriteTo(io.Discard)
-	require.ErrorIs(t, err, ErrSnapshotAbandoned)
+	require.ErrorIs(t, err, errSnapshotAbandoned)
 
 	snapshot = r.Snapshot()
 	defer snapshot.Close()
@@ -101,7 +101,7 @@ func TestSnapshotEndsWithItsWriterItsMapOrItsClose(t *testing.T) {
 		r.restore(newReplica(t))
 		return len(p), nil
 	}))
-	require.ErrorIs(t, err, ErrSnapshotAbandoned)
+	require.ErrorIs(t, err, errSnapshotAbandoned)
 }
 
 // A report that has not been validated stands in for damage.

@@ -117,7 +117,7 @@ func (t *trial) storm(messages int, next func() regionmodel.Message) {
 		case 0, 1, 2, 3:
 			t.checkSizes()
 		case 4, 5, 6, 7:
-			t.real.Audit()
+			t.real.index.Audit()
 		case 8:
 			t.real.restore(t.real)
 		}

@@ -11,9 +11,9 @@ import (
 // writeBytes is how much of a snapshot is gathered for one write.
 const writeBytes = 64 << 10
 
-// ErrSnapshotAbandoned ends a snapshot that was closed, or whose map was restored or closed,
+// errSnapshotAbandoned ends a snapshot that was closed, or whose map was restored or closed,
 // before it had been written.
-var ErrSnapshotAbandoned = errors.New("the region map's snapshot was abandoned")
+var errSnapshotAbandoned = errors.New("the region map's snapshot was abandoned")
 
 // Snapshot is the map as it was at one position. While it is open, the old state of each span
 // that changes is kept until it has been written.
@@ -63,7 +63,7 @@ func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
 	s.m.mu.RLock()
 	defer s.m.mu.RUnlock()
 	if s.capture == nil || s.m.tree != s.tree {
-		return nil, false, ErrSnapshotAbandoned
+		return nil, false, errSnapshotAbandoned
 	}
 	buffer, more = s.capture.Step(buffer)
 	return buffer, more, nil

@@ -45,8 +45,8 @@ type Index struct {
 	working sync.Mutex
 	worker  worker
 
-	backlog, bytes       atomic.Int64
-	mismatches, rebuilds atomic.Uint64
+	backlog, bytes atomic.Int64
+	mismatches     atomic.Uint64
 }
 
 // publication is the state of the index as queries see it.
@@ -64,8 +64,8 @@ type Stats struct {
 	Position uint64
 	// Backlog is the number of dirty slots, and Bytes the memory in use.
 	Backlog, Bytes int
-	// Mismatches counts the audit's findings, and Rebuilds the times a built index was discarded.
-	Mismatches, Rebuilds uint64
+	// Mismatches counts the audit's findings.
+	Mismatches uint64
 }
 
 // New returns an index that is not yet built.
@@ -80,7 +80,7 @@ func (x *Index) Stats() Stats {
 	p := x.published.Load()
 	return Stats{
 		Ready: p.ready, Position: p.position, Backlog: int(x.backlog.Load()), Bytes: int(x.bytes.Load()),
-		Mismatches: x.mismatches.Load(), Rebuilds: x.rebuilds.Load(),
+		Mismatches: x.mismatches.Load(),
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	// are worth waking the worker for.
 	holdSlots = 512
 	// reloadSlots is how many dirty slots it reloads in one hold, in about a third of a millisecond.
-	// It gets only one hold for each log entry, so this is more than an entry can make dirty.
+	// It gets only one hold for each log entry, so this is more than a usual entry makes dirty.
 	reloadSlots = 8192
 	// maxReloadSlots bounds the longer holds that it takes when the dirty set stops shrinking.
 	maxReloadSlots = 4 * reloadSlots
@@ -78,7 +78,6 @@ func (x *Index) discard() {
 	x.sums = nil
 	x.mu.Unlock()
 	if old != nil {
-		x.rebuilds.Add(1)
 		old.pool.Free()
 	}
 	if w := &x.worker; w.draft != nil {

@@ -62,7 +62,7 @@ type Result struct {
 
 // New returns the state before the first log entry.
 func New(logger *slog.Logger) *Machine {
-	return &Machine{Map: regionmap.New(regionmap.Options{Logger: logger}), tables: newTables()}
+	return &Machine{Map: regionmap.New(logger), tables: newTables()}
 }
 
 func newTables() tables { return tables{stores: newStoreTable(), feeds: newFeedTable()} }

@@ -79,7 +79,7 @@ type Server struct {
 	stores  Stores
 	port    *port.Server
 	started region.Timestamp
-	// after is where the log began, or last skipped to. Only its source uses it.
+	// after is where the log began, or where skipAhead last took it. Only fill uses it.
 	after region.Timestamp
 
 	log           *changelog.Log

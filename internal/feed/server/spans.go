@@ -9,7 +9,7 @@ import (
 )
 
 // span is a range that someone subscribes to, and its resolved timestamp: every change at or before
-// it has been appended to the log, or is no later than the log's first base. It is 0 until known.
+// it has been appended to the log, or is no later than the log's base. It is 0 until known.
 type span struct {
 	keys     region.Range
 	resolved atomic.Uint64
