@@ -1,8 +1,7 @@
 package regiontree
 
 const (
-	// minRoundMillis is the shortest round. A report that was under way for longer than this is the
-	// only kind that can pass for a fresh one.
+	// minRoundMillis is the shortest round, and so the least time for which an ID is remembered.
 	minRoundMillis = 60_000
 	departureBlock = 1024
 )
@@ -11,8 +10,9 @@ const (
 //
 // It can forget them because time is divided into rounds, and a round ends only when every key
 // has been reported during it. Once a whole round has followed a departure, every key that the
-// ID ever had bears a version that refuses its old reports. A silent region or a lasting gap
-// holds the round open.
+// ID ever had bears a version that refuses its old reports, unless that key got only reports that
+// were older still. Nothing tells those from fresh ones: see journal/tree-rules.md. A silent region
+// or a lasting gap holds the round open.
 type memory struct {
 	// round is the current round's parity, and began its start by the log's clock.
 	round bool

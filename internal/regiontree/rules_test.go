@@ -239,3 +239,26 @@ func TestDepartedIDIsRememberedUntilEveryKeyIsReportedAfresh(t *testing.T) {
 	require.Equal(t, 1, s.tree.Departed(), "only region 9 has left since the last round began")
 	s.expect("outdated by #8 -c v5", at(1, "-c", 4))
 }
+
+// The one limit of P2. Once region 1 is forgotten, the map is the same as one that never heard of
+// it, where the same report may come from a live region and has to be saved.
+func TestForgottenIDIsLikeANewOneUntilItsKeysAreUpToDate(t *testing.T) {
+	var snapshots [][]byte
+	for _, departed := range []uint64{1, 3} {
+		s := newScene(t)
+		// Region 9's reports are all late. Region 1 has had its keys since, and region 8 has them now.
+		s.send(at(9, "-c", 1), at(departed, "c-", 6))
+		s.expect("saved", at(2, "c-", 7))
+		for counter := range uint64(2) {
+			s.expect("outdated by gap -c v6", at(departed, "-c", 4))
+			s.now += minRoundMillis
+			s.expect("saved, saved", at(9, "-c", 1, sized(counter+1, 1)), at(2, "c-", 7, sized(counter+1, 1)))
+		}
+		snapshots = append(snapshots, finish(s.tree.Capture()))
+		s.expect("saved", at(1, "-c", 4))
+		s.expect("saved", at(8, "-c", 6))
+		s.expect("outdated by #8 -c v6", at(1, "-c", 4))
+		s.expectMap("#8 -c v6, #2 c- v7")
+	}
+	require.Equal(t, snapshots[0], snapshots[1])
+}
