@@ -46,9 +46,40 @@ around a step's end.
 The repeat is an exact copy that the header does not count, so the reader passes over it, and the file from that run
 loads. Had the repeat made the writer's count end a step early, the last span would be missing, and that file is still refused.
 
+## Checking a snapshot before it counts
+
+A snapshot replaces the log, and the file's checksums vouch only for what the tree gave. That leader wrote a file that it could not
+have loaded, and a flipped bit in the tree would do the same.
+
+| Option | Verdict |
+|---|---|
+| Check in the walk | Not built. It lengthens the holds that applying waits for, and misses faults of the encoder, such as the one above |
+| Restore the file into a second tree | Not built. Twice the memory |
+| Read the bytes back outside the lock, with the decoder of `Restore` | Ships |
+| The same on a second goroutine, during the next steps | No faster: 287 to 422 ms for 2 million regions. I suppose that waking a core takes about as long as checking 64 KiB |
+
+The decoder refuses keys out of order and impossible peers. Spans cannot overlap, since each ends where the next starts. At the end the
+regions, gaps, bytes, keys, spans reported in the round and the sum of the IDs must equal what the tree had counted. That sum is
+the only addition to applying, and only for a region that enters or leaves. It stands in for looking for an ID that appears twice, which would
+take memory. A wrong version, term or store, a wrong key that is still in order, and the departed IDs are not checked.
+
+Planting damage showed that a capture of a tree that had lost a span never ended, and neither did one whose step ended at a key out of order. Both now end, and fail the check.
+
+At 2 million regions on 8 cores of a shared machine, alternately, from `BenchmarkMap/Snapshot` and `BenchmarkContended/entry=1280/snapshots=true`:
+
+| | Before | After |
+|---|---|---|
+| A snapshot by itself, ms | 134, 128, 127 | 299, 258, 270 |
+| At 2 M heartbeats a second: p99 of applying, ms | 1.3, 2.6, 1.6 | 1.3, 1.3, 1.3 |
+| The same: snapshot, MB/s | 361, 355, 319 | 223, 261, 199 |
+| Most heartbeats a second, millions | 6.9, 8.0, 5.7 | 5.9, 6.7, 6.3 |
+
+A replica limits its snapshots to 168 MB/s, so they take no longer. Six more pairs ran while other work had the same cores, with p99s of 1 to 72 ms
+before and 4 to 20 after. In those a snapshot mostly went at about half its former speed, so on a replica that is short of cores it does take longer.
+
 ## Figures
 
-One run each on a shared 32-core machine, in memory, keys of 23 to 41 bytes:
+One run each on a shared 32-core machine, in memory and before that check, keys of 23 to 41 bytes:
 
 | | 2 million | 20 million |
 |---|---|---|

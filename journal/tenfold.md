@@ -127,3 +127,10 @@ The 77 and the 328 each include a stall of the simulator's own ([simulator-laten
 
 What is left of the 275 ns: decoding 52, finding IDs 47, the records' misses 27, judging and updating with the
 splits and merges 76, checking 23, and spinning for readers 24.
+
+## The hash of an ID
+
+A change that did not touch heartbeats moved the tree's cost for a heartbeat from 46 to 62 ns, in `BenchmarkMap/ShortHeartbeat` at 2 million regions.
+The profile put it in `maphash`, which takes three calls for one integer; the code was the same, at other addresses. The hash is now two multiplications,
+inlined: 44, 42 and 45 ns, against 49, 47 and 47 before either change. With 1.2 million IDs that were consecutive, shifted by 20 or 43 bits, multiples of 1,000 or random, and 30
+seeds for each, an ID lay 0.66 to 0.67 cells from its place.

@@ -18,11 +18,11 @@ var errSnapshotAbandoned = errors.New("the region map's snapshot was abandoned")
 // Snapshot is the map as it was at one position. While it is open, the old state of each span
 // that changes is kept until it has been written.
 type Snapshot struct {
-	m    *Map
-	tree *regiontree.Tree
+	m       *Map
+	tree    *regiontree.Tree
+	checker *regiontree.Checker
 	// capture is nil once the snapshot is closed. The map's lock guards it.
 	capture *regiontree.Capture
-	checker *regiontree.Checker
 }
 
 // Snapshot fixes the map's current state, without copying it. The last Snapshot must be closed.
