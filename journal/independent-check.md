@@ -106,6 +106,37 @@ four over 1 s came within 3 s of a cut.
 By reading, neither fix can cause a wrong answer. The unasked answer of 47fb147 belongs to no round, so it proves
 nothing and only passes on a committed membership. 1535c4e only delays a handover; this check stalls no disk, so only the simulation tests it.
 
+### With gateways
+
+Extended by someone who wrote none of the service, with the gateway's code and the client's routing in view. The runs without
+gateways keep their faults, load and seeds. Each seed was chosen beforehand and run once.
+
+| Product | Seed | Run | Faults | Reports or writes | Requests through gateways | Result |
+|---|---|---|---|---|---|---|
+| cf8e681 | 9300, one round | `TestGateways`; the feeds with gateways | 104; 22 | 133,144; 8,251 | 238,893; 10,608 | passed |
+| cf8e681 | 9301 | `TestMap`; `TestFeeds` | 92; 30 | 120,167; 15,562 | | passed |
+| cf8e681 | 9301 | `TestGateways`; `TestGatewayFeeds` | 208; 44 | 266,779; 16,978 | 448,490; 6,589 | passed |
+| 6704b62 | 9302 | `TestMap`; `TestFeeds` | 92; 30 | 124,330; 11,648 | | passed |
+| 6704b62 | 9302 | `TestGateways`; `TestGatewayFeeds` | 208; 44 | 264,434; 17,761 | 445,217; 8,447 | passed |
+| 16239fd | | `TestDetours`, written after those | | | | **both parts failed: findings 8 and 9** |
+
+The feeds' count for 9300 includes the writers' own lookups. Of five short runs on two cores, one failed: finding 11.
+
+- **Cutting a gateway off** needs a proxy at each member's address, since a gateway dials what the replicas name. The
+  proxy knows a gateway by the address that it announces.
+- **The Go client avoids what fails**, so alone it would seldom ask a minority, and after a few faults no gateway. So other calls name a
+  gateway and a replica, and a new client starts before each fault. Three stores keep their first.
+
+| Gateways were | Seconds until every `Reporter` had two more answers, 16 times each | The manual |
+|---|---|---|
+| Killed; stopped | 0.03 to 0.06; 0.05 to 0.19 | At once |
+| Frozen | 0.34 to 0.44 | About 0.3 |
+| Cut off from the leader, from all replicas, or deaf | 0.29 to 0.70 | About 0.3 |
+| Cut off from clients | 1.62 to 3.05 | 1 |
+
+Tried once, from the manual: 27 command lines and certificates, most of them bad; a gateway started before the replicas and `init`, under TLS,
+and kept through `member replace`; one with a certificate for another host, which clients went round. A running client took up a new gateway after 10.02 s.
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
@@ -136,6 +167,24 @@ nothing and only passes on a committed membership. 1535c4e only delays a handove
    Since 47fb147 a recovering replica sends the membership to each voter that has been silent for 0.3 s:
    `TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes`. **Learners are not told.** By reading, not reproduced: an empty learner,
    greeted with a membership whose voters have all since been removed, waits until it is restarted. The others serve.
+8. **A client that cannot reach several listed gateways stalls for many seconds**, though the replicas answer it. One `Reporter`, with
+   one heartbeat at a time, had all that it sent to gateways dropped. It takes over a second to give each up, and avoids it for only 1 s at first,
+   so it goes back to those it has tried until the doubling times outlast a whole tour. It then makes the tour again whenever they run out.
+
+   | Gateways | 1 | 2 | 3 | 4 | 8 |
+   |---|---|---|---|---|---|
+   | Seconds to the first answer | 1.5 | 5.9 | 12.0 | 19.5 | 53.9 |
+   | Seconds stalled, of the first 120 | 10 | 21 | 31 | 42 | 82 |
+
+   Even one gateway costs 1.5 to 1.6 s and not the manual's 1 s. By reading, the client waits for paced rounds of probes, before and after it gives up.
+9. **A gateway that advertises a follower's address stops its clients' writes for as long as it runs.** The follower ignores the member's ID in the
+   greeting and says that it does not lead. The client takes that for the leader's own refusal, and since the connection
+   holds it never avoids the gateway. Nothing is logged. No answer is wrong.
+10. **`--advertise` accepts addresses that no client can use**: `0.0.0.0:P`, `:P`, and a port that is empty, `banana` or 99999. With `banana`,
+    the one tried on a cluster, it was listed and clients went round it. Also, the manual sent readers to `fleet.md` for how many gateways to run, which did not mention them.
+11. **A replica can list a gateway that cannot yet carry its requests.** `TestGatewayLimits` froze a new replica as soon as it listed the
+    gateway, which then hung up. By reading, a gateway that announced itself before `init` learns the replica's ID only from its next answer, within 50 ms.
+    A client would go round it, so the test now waits for a first lookup.
 
 ## Can it fail?
 
@@ -159,3 +208,12 @@ These changes are not kept in `test/planted`.
 | A connection's answers are matched to its requests by order | Caught by the short run: the ballast's verdicts, and `linearizable` for IDs and timestamps. Also with the delay below |
 | A recovering replica greets a learner that is not committed, as it used to | Caught with `-rounds 1`: two processes had one ID |
 | Each entry's answers are delayed by up to 3 ms, which is allowed | Passed, as it should |
+
+The checks of gateways were tried in the same way, with the short run.
+
+| Changed | Independent check |
+|---|---|
+| A gateway answers a lookup from a copy up to 0.3 s old | `TestGateways`: `epoch`, `linearizable` |
+| A gateway says *saved* when it loses its replica | `TestGateways`: `epoch`, `linearizable`, `wide size` |
+| A gateway does not check whose reports it passes on | `TestGatewayRoles` |
+| The Go client never uses a gateway | `TestGateways`: no traffic |
