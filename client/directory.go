@@ -45,9 +45,10 @@ type directory struct {
 	// round is closed when the probes under way have been answered or have run out of time.
 	round chan struct{}
 	// booked says that the round still waits for the pacer.
-	booked  bool
-	pacer   probePacer
-	shunned shunned
+	booked bool
+	pacer  probePacer
+	// shunned holds the gateways that have failed this client, and have yet to pass a trial.
+	shunned map[string]bool
 	// mixed is set for good if the endpoints turn out to name different clusters.
 	mixed error
 }
@@ -70,7 +71,7 @@ type member struct {
 }
 
 func newDirectory(life context.Context, config Config) *directory {
-	d := &directory{life: life, config: config, clusterID: config.ClusterID, shunned: shunned{}}
+	d := &directory{life: life, config: config, clusterID: config.ClusterID, shunned: map[string]bool{}}
 	for _, address := range config.Endpoints {
 		d.add(address, true)
 	}
@@ -118,19 +119,6 @@ func (d *directory) suspect(replica framed.Target, err error) {
 			d.publish()
 		}
 	}
-}
-
-// doubt takes a broken connection through a gateway. A gateway also hangs up when the replica is
-// gone, so it is shunned only if the replica answers its next probe.
-func (d *directory) doubt(way framed.Target) {
-	d.mu.Lock()
-	for _, m := range d.members {
-		if m.address == way.Address && !slices.Contains(m.doubted, way.Gateway) {
-			m.doubted = append(m.doubted, way.Gateway)
-		}
-	}
-	d.mu.Unlock()
-	d.refresh()
 }
 
 // pause waits before a retry, longer after more attempts, and then for fresh probes.
@@ -210,9 +198,7 @@ func (m *member) Answered(_ *framed.Conn, body []byte, err error) {
 	m.probing, m.awaited, m.trouble, m.trip = false, false, err, 0
 	if err == nil {
 		m.trouble, m.trip = d.admit(m, status), time.Since(m.asked)
-		for _, gateway := range m.doubted {
-			d.shunned.add(gateway, time.Now())
-		}
+		d.shun(m.doubted)
 	}
 	m.doubted = nil
 	d.settle()

@@ -103,9 +103,16 @@ func (r *route) stalled(c *framed.Conn, quiet time.Duration) {
 	replica, gateway := c.Target, c.Target.Gateway
 	replica.Gateway = ""
 	silent := refusal.Unavailable.Because("%s has not answered for %v", c.Target, quiet.Round(time.Millisecond))
-	if listed, answers := v.gateways[replica.ID]; gateway != "" && answers && (quiet > slowGatewayAfter || !slices.Contains(listed, gateway)) {
-		c.Fail(silent)
-		return
+	if usable, answers := v.gateways[replica.ID]; gateway != "" && answers {
+		switch {
+		case !slices.Contains(usable, gateway):
+			c.Fail(silent)
+			return
+		case quiet > slowGatewayAfter:
+			r.directory.shunAll()
+			c.Fail(silent)
+			return
+		}
 	}
 	var better bool
 	switch {

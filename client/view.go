@@ -27,7 +27,7 @@ type view struct {
 
 // publish makes a new view from the members' last answers.
 func (d *directory) publish() {
-	v, now := &view{clusterID: d.clusterID, gateways: map[uint64][]string{}, trouble: d.mixed}, time.Now()
+	v := &view{clusterID: d.clusterID, gateways: map[uint64][]string{}, trouble: d.mixed}
 	fewestGateways, mostGateways := math.MaxInt, 0
 	var troubles []error
 	var term uint64
@@ -52,13 +52,13 @@ func (d *directory) publish() {
 			v.leaders, term = []framed.Target{replica}, m.status.GetTerm()
 		}
 		if listed := m.status.GetGateways(); !d.config.OnlyEndpoints {
-			v.gateways[replica.ID] = d.shunned.usable(listed, now)
+			v.gateways[replica.ID] = slices.DeleteFunc(slices.Clone(listed), func(gateway string) bool { return d.shunned[gateway] })
 			fewestGateways, mostGateways = min(fewestGateways, len(v.gateways[replica.ID])), max(mostGateways, len(listed))
 		}
 	}
-	v.expires = now.Add(healthyViewLife)
+	v.expires = time.Now().Add(healthyViewLife)
 	if len(troubles) > 0 || len(prompt) < len(serving) || fewestGateways < mostGateways {
-		v.expires = now.Add(troubledViewLife)
+		v.expires = time.Now().Add(troubledViewLife)
 	}
 	if v.trouble == nil {
 		v.trouble = summarize(troubles, len(serving) > 0)

@@ -125,5 +125,8 @@ func TestListeningBeyondLoopbackNeedsTLS(t *testing.T) {
 	}
 	fails(t, "--insecure", "gateway", "--listen=0.0.0.0:0")
 	fails(t, "--advertise", "gateway", "--listen=0.0.0.0:0", "--insecure")
+	for _, address := range []string{"host", "0.0.0.0:1", ":1", "host:", "host:banana", "host:99999"} {
+		fails(t, "--advertise must name one host", "gateway", "--advertise="+address)
+	}
 	require.NoDirExists(t, data)
 }

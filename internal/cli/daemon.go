@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"runtime"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,12 +37,13 @@ func limitCores() {
 
 // checkAdvertise refuses a server that would give its clients an address they cannot dial.
 func checkAdvertise(listen, advertise string) error {
-	if advertise != "" {
-		if _, _, err := net.SplitHostPort(advertise); err != nil {
-			return fmt.Errorf("--advertise: %w", err)
-		}
-	} else if host, _, _ := net.SplitHostPort(listen); host == "" || net.ParseIP(host).IsUnspecified() {
+	host, port, err := net.SplitHostPort(cmp.Or(advertise, listen))
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	switch anyHost := host == "" || net.ParseIP(host).IsUnspecified(); {
+	case advertise == "" && anyHost:
 		return errors.New("--listen names no one host, so --advertise must say where clients reach this server")
+	case advertise != "" && (err != nil || anyHost || portErr != nil || number == 0):
+		return fmt.Errorf("--advertise must name one host and a port from 1 to 65535, such as host1:7300, not %q", advertise)
 	}
 	return nil
 }

@@ -3,7 +3,7 @@
 package framed
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"maps"
@@ -97,7 +97,11 @@ func Dial(life context.Context, to Target, options Options) *Conn {
 }
 
 func (c *Conn) run(ctx context.Context) error {
-	socket, err := port.Dial(ctx, cmp.Or(c.Target.Gateway, c.Target.Address), c.options.TLS, wire.Protocol)
+	address, protocol := c.Target.Address, wire.Protocol
+	if c.Target.Gateway != "" {
+		address, protocol = c.Target.Gateway, wire.GatewayProtocol
+	}
+	socket, err := port.Dial(ctx, address, c.options.TLS, protocol)
 	if err != nil {
 		return err
 	}
@@ -168,6 +172,24 @@ func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
 		c.mu.Unlock()
 		go c.flush()
 	}
+}
+
+// Call is Send for a caller that waits. The answer is the caller's to keep.
+func (c *Conn) Call(op wire.Op, body []byte) ([]byte, error) {
+	w := &waiter{done: make(chan error, 1)}
+	c.Send(op, body, w)
+	err := <-w.done
+	return w.body, err
+}
+
+type waiter struct {
+	body []byte
+	done chan error
+}
+
+func (w *waiter) Answered(_ *Conn, body []byte, err error) {
+	w.body = bytes.Clone(body)
+	w.done <- err
 }
 
 func (c *Conn) flush() {

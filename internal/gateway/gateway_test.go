@@ -137,6 +137,30 @@ func TestClientsGoOnWhenTheirGatewayStops(t *testing.T) {
 	awaitListing(t, cluster, server.Address(), false)
 }
 
+func TestClientsReturnToTheGatewaysThatTheyCanReach(t *testing.T) {
+	t.Parallel()
+	cluster := metatest.Start(t, 1)
+	for range 8 {
+		silent, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = silent.Close() })
+		start(t, cluster, silent.Addr().String())
+	}
+	server, _ := start(t, cluster, "")
+	c := cluster.Client()
+	carries(t, server, func() {
+		_, err := c.Timestamp(t.Context())
+		require.NoError(t, err)
+	})
+}
+
+func TestClientsGoRoundAReplicaThatIsListedAsAGateway(t *testing.T) {
+	t.Parallel()
+	cluster := metatest.Start(t, 3)
+	start(t, cluster, cluster.Endpoints[(cluster.Leader()+1)%3])
+	resize(t, cluster.Client(), 1)
+}
+
 func TestClientsGoRoundAListedGatewayThatTheyCannotReach(t *testing.T) {
 	t.Parallel()
 	cluster := metatest.Start(t, 3)

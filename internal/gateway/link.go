@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -58,25 +57,11 @@ func (r *request) Answered(_ *framed.Conn, body []byte, err error) {
 
 // announce tells the replica where clients reach this gateway, and returns its status. It travels
 // with the clients' requests, so a replica lists only the gateways that can carry them.
-func (l *link) announce(ctx context.Context, address string) (*quarryv1.StatusResponse, error) {
-	a := &announcement{done: make(chan error, 1)}
-	l.conn.Send(wire.OpGateway, []byte(address), a)
-	select {
-	case err := <-a.done:
-		return &a.status, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func (l *link) announce(address string) (*quarryv1.StatusResponse, error) {
+	body, err := l.conn.Call(wire.OpGateway, []byte(address))
+	if err != nil {
+		return nil, err
 	}
-}
-
-type announcement struct {
-	status quarryv1.StatusResponse
-	done   chan error
-}
-
-func (a *announcement) Answered(_ *framed.Conn, body []byte, err error) {
-	if err == nil {
-		err = proto.Unmarshal(body, &a.status)
-	}
-	a.done <- err
+	status := new(quarryv1.StatusResponse)
+	return status, proto.Unmarshal(body, status)
 }

@@ -61,7 +61,7 @@ func (r *replicas) keep(ctx context.Context, address string) {
 		if l == nil {
 			l = &link{conn: framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: r.config.TLS, Gap: writeGap})}
 		}
-		status, err := l.announce(ctx, r.config.Advertise)
+		status, err := l.announce(r.config.Advertise)
 		if err == nil {
 			r.learn(ctx, l, status)
 			trouble = ""

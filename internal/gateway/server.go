@@ -66,6 +66,8 @@ func Listen(config Config) (*Server, error) {
 	}
 	config.Advertise = cmp.Or(config.Advertise, listener.Address())
 	s := &Server{port: listener, replicas: newReplicas(config)}
+	listener.Handle(wire.GatewayProtocol, s.serve)
+	// A client that takes this for a replica is told what it is.
 	listener.Handle(wire.Protocol, s.serve)
 	return s, nil
 }
@@ -134,6 +136,10 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 			return false
 		}
 	}
+	if frame.Op == wire.OpStatus {
+		c.outbox.Reply(frame.ID, nil, nil)
+		return true
+	}
 	if err := c.link.forward(frame, c.outbox); err != nil {
 		c.server.overloads.Add(1)
 		c.outbox.Reply(frame.ID, nil, err)
@@ -149,8 +155,11 @@ func (c *session) check(frame wire.Frame) (err error) {
 	if err := c.guard.Admit(frame.Op); err != nil {
 		return err
 	}
+	if c.replica.member == 0 {
+		return refusal.Invalid.Because("%s is a gateway, and endpoints must be replicas", c.server.replicas.config.Advertise)
+	}
 	switch frame.Op {
-	case wire.OpIDs, wire.OpTimestamps:
+	case wire.OpStatus, wire.OpIDs, wire.OpTimestamps:
 		return nil
 	case wire.OpReport:
 		return framed.CheckReports(c.guard.Caller, frame.Body)
@@ -158,6 +167,6 @@ func (c *session) check(frame wire.Frame) (err error) {
 		c.queries, err = wire.DecodeSmallLookup(c.queries[:0], frame.Body)
 		return err
 	default:
-		return refusal.Invalid.Because("%s is a gateway, and endpoints must be replicas", c.server.replicas.config.Advertise)
+		return refusal.Invalid.Because("a gateway does not carry operation %d", frame.Op)
 	}
 }
