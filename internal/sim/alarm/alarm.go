@@ -4,10 +4,3 @@
 //
 // One goroutine at a time may wait on an Alarm. Any goroutine may close it.
 package alarm
-
-import "time"
-
-// WaitUntil returns true once t has come, or false if the Alarm was closed first.
-func (a *Alarm) WaitUntil(t time.Time) bool {
-	return a.wait(max(time.Until(t), time.Nanosecond))
-}

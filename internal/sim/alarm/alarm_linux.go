@@ -13,7 +13,6 @@ import (
 type Alarm struct {
 	file *os.File
 	raw  syscall.RawConn
-	read [8]byte
 }
 
 // New returns an Alarm, which the caller must close.
@@ -30,14 +29,18 @@ func New() (*Alarm, error) {
 // Close ends the current wait and every later one.
 func (a *Alarm) Close() { _ = a.file.Close() }
 
-func (a *Alarm) wait(d time.Duration) bool {
+// WaitUntil returns true once t has come, or false if the Alarm was closed first.
+func (a *Alarm) WaitUntil(t time.Time) bool {
+	var set bool
 	var setErr error
-	err := a.raw.Control(func(fd uintptr) {
-		setErr = unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+	// The timer is never read, since setting it clears it. So a wait is one system call.
+	err := a.raw.Read(func(fd uintptr) (done bool) {
+		left := time.Until(t)
+		if set && left <= 0 {
+			return true
+		}
+		set, setErr = true, unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(left, 1)))}, nil)
+		return setErr != nil
 	})
-	if err != nil || setErr != nil {
-		return false
-	}
-	_, err = a.file.Read(a.read[:])
-	return err == nil
+	return err == nil && setErr == nil
 }

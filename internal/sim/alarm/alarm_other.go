@@ -22,9 +22,10 @@ func New() (*Alarm, error) {
 // Close ends the current wait and every later one.
 func (a *Alarm) Close() { a.close() }
 
-func (a *Alarm) wait(d time.Duration) bool {
+// WaitUntil returns true once t has come, or false if the Alarm was closed first.
+func (a *Alarm) WaitUntil(t time.Time) bool {
 	select {
-	case <-time.After(d):
+	case <-time.After(time.Until(t)):
 	case <-a.open.Done():
 	}
 	return a.open.Err() == nil

@@ -27,6 +27,36 @@ func TestCloseEndsTheWait(t *testing.T) {
 	require.False(t, a.WaitUntil(time.Now()))
 }
 
+// The timer is never read, so one wait's expiry must not end the next, nor hide its end.
+func TestWaitsInARow(t *testing.T) {
+	a, err := New()
+	require.NoError(t, err)
+	defer a.Close()
+	for i := range 2000 {
+		due := time.Now().Add(time.Duration(i%50-10) * time.Microsecond)
+		require.True(t, a.WaitUntil(due))
+		require.False(t, time.Now().Before(due))
+	}
+}
+
+func TestYieldRestsOnlyAfterAStint(t *testing.T) {
+	a, err := New()
+	require.NoError(t, err)
+	defer a.Close()
+	defer func() { rests.alarm = nil }()
+	rested := func(last time.Time) bool {
+		rests.last = last
+		for i := range itemsPerLook {
+			Yield(i)
+		}
+		return rests.last != last
+	}
+	require.False(t, rested(time.Now().Add(-stint)), "the process has no times to keep")
+	rests.alarm = a
+	require.True(t, rested(time.Now().Add(-stint)))
+	require.False(t, rested(time.Now().Add(time.Hour)))
+}
+
 func BenchmarkLateness(b *testing.B) {
 	a, err := New()
 	require.NoError(b, err)

@@ -11,10 +11,10 @@ import (
 // promptSlice is the shortest turn on a core that a thread can ask for.
 const promptSlice = 100 * time.Microsecond
 
-// Prompt asks that the process's threads, present and future, take short turns on a core. Since Linux
-// 6.12 such a thread runs as soon as it wakes, where another waits up to 4 ms for the one that is
+// shortenSlices asks that the process's threads, present and future, take short turns on a core. Since
+// Linux 6.12 such a thread runs as soon as it wakes, where another waits up to 4 ms for the one that is
 // running. It gets no larger share of the time.
-func Prompt() {
+func shortenSlices() {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())

@@ -2,5 +2,5 @@
 
 package alarm
 
-// Prompt does nothing: only Linux lets a thread choose the length of its turns on a core.
-func Prompt() {}
+// shortenSlices does nothing: only Linux lets a thread choose the length of its turns on a core.
+func shortenSlices() {}

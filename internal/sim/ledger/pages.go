@@ -3,6 +3,8 @@ package ledger
 import (
 	"runtime"
 	"slices"
+
+	"quarry.example/quarry/internal/sim/alarm"
 )
 
 const pageItems = 1024
@@ -41,6 +43,7 @@ func withRoom[T any](list []T) []T {
 	for page := range slices.Chunk(list, pageItems) {
 		grown = append(grown, page...)
 		runtime.Gosched()
+		alarm.Yield(len(grown) - 1)
 	}
 	return grown
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
 )
@@ -100,9 +101,11 @@ func (l *Ledger) chainReports() (unsettled []int32) {
 		}
 	}
 	for i := range l.Reports {
+		alarm.Yield(i)
 		l.Lives[l.Reports[i].Life].latest = none
 	}
 	for i := range l.Reports {
+		alarm.Yield(i)
 		r := &l.Reports[i]
 		life := &l.Lives[r.Life]
 		if life.latest == none {
@@ -175,6 +178,7 @@ func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (s
 		return r.Overlaps(sample.Range), inside
 	}
 	for i := range l.Sizes {
+		alarm.Yield(i)
 		s := &l.Sizes[i]
 		if s.Last < first || s.First > last || s.Changed == measure.Never || isUnsettled[i] {
 			continue
@@ -187,7 +191,8 @@ func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (s
 		}
 	}
 	share.High = share.Low
-	for _, i := range unsettled {
+	for n, i := range unsettled {
+		alarm.Yield(n)
 		s := &l.Sizes[i]
 		if s.Last < first || s.First > last {
 			continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
@@ -203,6 +204,7 @@ func (r *router) collect(t *tally) {
 		if c.weight == 0 {
 			continue
 		}
+		alarm.Yield(int(t.offered))
 		t.offered++
 		if r.entry.PerSecond != workload.BackToBack {
 			t.lateness.Record(schedule, c.due, c.sent, 1)
@@ -230,10 +232,11 @@ func (r *router) check(t *tally, before time.Duration) {
 	for ; len(calls) > 0 && calls[0].ended < before; calls = calls[1:] {
 		c := &calls[0]
 		for _, s := range sightings[:c.sightings] {
+			alarm.Yield(int(t.checked))
 			view.CheckRegion(s, c.sent, c.ended, t.Sheet)
+			t.checked++
 		}
 		sightings = sightings[c.sightings:]
-		t.checked += uint64(c.sightings)
 		if r.entry.Kind == workload.Size && !c.failed {
 			view.CheckPosition(c.position, c.sent, t.Sheet)
 			t.checked++

@@ -51,12 +51,11 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
-	alarm.Prompt()
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
 	}
-	return nil
+	return alarm.Prompt()
 }
 
 // Open loads and registers the stores.

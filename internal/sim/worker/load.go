@@ -38,7 +38,9 @@ func (l *Load) Assign(a *Assignment, _ *None) (err error) {
 	}
 	defer warmHeap()
 	if a.Paced.Of > 0 {
-		alarm.Prompt()
+		if err := alarm.Prompt(); err != nil {
+			return err
+		}
 	}
 	l.routers, err = routers.Connect(l.ctx, routers.Config{
 		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.clientConfig(), Paced: a.Paced, Eager: a.Eager,

@@ -1,0 +1,55 @@
+package alarm
+
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// stint is how long a long job works between two rests. It is how late the job can make an Alarm.
+	stint = 200 * time.Microsecond
+	rest  = 10 * time.Microsecond
+	// itemsPerLook spares cheap items the reading of the clock.
+	itemsPerLook = 128
+	// mostCores is the largest machine on which jobs rest. With more, another thread is free to keep
+	// time, and rests only make the goroutines change threads.
+	mostCores = 2
+)
+
+// rests is shared by the process's long jobs. Without an alarm they never rest.
+var rests struct {
+	sync.Mutex
+	alarm *Alarm
+	last  time.Time
+}
+
+// Prompt says that the process has times to keep. Its threads ask the kernel to run them as soon as
+// they wake, and on a small machine Yield takes effect.
+func Prompt() (err error) {
+	shortenSlices()
+	rests.Lock()
+	defer rests.Unlock()
+	if rests.alarm == nil && runtime.NumCPU() <= mostCores {
+		rests.alarm, err = New()
+	}
+	return err
+}
+
+// Yield is called with the index of each item of a long job, and now and then sleeps for a moment.
+// Go looks for alarms and answers only when a processor has nothing else to run, so runtime.Gosched
+// would not let them in. The caller must hold no lock that timely work needs.
+func Yield(item int) {
+	if item%itemsPerLook == itemsPerLook-1 {
+		restIfDue()
+	}
+}
+
+func restIfDue() {
+	rests.Lock()
+	defer rests.Unlock()
+	if rests.alarm != nil && time.Since(rests.last) >= stint {
+		rests.alarm.WaitUntil(time.Now().Add(rest))
+		rests.last = time.Now()
+	}
+}
