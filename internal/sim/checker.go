@@ -29,6 +29,8 @@ const (
 	lateAfter, lostAfter = 3 * time.Second, 90 * time.Second
 	// longestSample is how old a state a sampled size answer may describe. Ledgers keep their reports that long.
 	longestSample = 300 * time.Millisecond
+	// newsAtOnce bounds a message to a load worker, which cannot yield while it takes one in.
+	newsAtOnce = 8192
 	// shortestSilence is the shortest time without an acknowledgement that is worth keeping.
 	shortestSilence = 2 * truth.MarkStep
 )
@@ -47,7 +49,7 @@ type checker struct {
 	frozen int
 	// ghosts are the ledgers of killed hosts, by their indexes.
 	ghosts  map[int][]*ledger.Ledger
-	ends    map[int][]truth.News // yet to be told, by host
+	ends    map[int]truth.Bulletin // yet to be told, by host
 	started bool
 	late    map[*process]time.Duration
 
@@ -75,7 +77,7 @@ type quiet struct {
 func newChecker(r *run) *checker {
 	return &checker{
 		run: r, history: truth.NewHistory(r.keys), sheet: measure.NewSheet(),
-		ghosts: map[int][]*ledger.Ledger{}, ends: map[int][]truth.News{}, late: map[*process]time.Duration{},
+		ghosts: map[int][]*ledger.Ledger{}, ends: map[int]truth.Bulletin{}, late: map[*process]time.Duration{},
 	}
 }
 
@@ -131,11 +133,11 @@ func (c *checker) round() error {
 		if n.End != truth.Unborn {
 			host := c.keys.HostOf(n.Store)
 			n.Start = nil
-			c.ends[host] = append(c.ends[host], n)
+			c.ends[host] = c.ends[host].With(n)
 		}
 	}
 	if c.started {
-		err = c.syncLoads(ctx, &routers.Briefing{News: news, Marks: marks, Complete: c.complete, Slack: c.slack()})
+		err = c.syncLoads(ctx, news, marks)
 	}
 	c.checkGaps()
 	c.history.Forget(c.horizon)
@@ -285,7 +287,17 @@ func (q *quiet) exactAfter() time.Duration {
 	return max(q.lastWrong-q.At, 0)
 }
 
-func (c *checker) syncLoads(ctx context.Context, b *routers.Briefing) error {
+// syncLoads tells the load workers the news, a part at a time. Only the last part lets them check.
+func (c *checker) syncLoads(ctx context.Context, news []truth.News, marks []truth.Mark) error {
+	for ; len(news) > newsAtOnce; news = news[newsAtOnce:] {
+		if err := c.briefLoads(ctx, &routers.Briefing{News: truth.Bulletin{}.With(news[:newsAtOnce]...), Slack: c.slack()}); err != nil {
+			return err
+		}
+	}
+	return c.briefLoads(ctx, &routers.Briefing{News: truth.Bulletin{}.With(news...), Marks: marks, Complete: c.complete, Slack: c.slack()})
+}
+
+func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
 	return ask(ctx, c, c.crew.loads, "Sync", func(p *process) any {
 		if !p.shares.HasRouters() {
 			return &routers.Briefing{}

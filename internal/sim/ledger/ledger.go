@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
@@ -28,7 +29,7 @@ type Ledger struct {
 	schedule *measure.Schedule
 	index    map[uint64]int32 // of lives, by their names' hashes
 	free     []int32
-	// inTurn is the last initial life that was reported.
+	// inTurn is the last life that was reported in the order of the initial map's reports.
 	inTurn int32
 	// changed holds the lives with a fate to tell, and ending those that something replaces.
 	changed, ending map[int32]struct{}
@@ -130,6 +131,7 @@ func (l *Ledger) Enter(n *Notes) {
 	keys, peers := n.keys, n.peers
 	lateness := l.sheet.Series(measure.StoreLateness)
 	for i := range n.sent.count {
+		alarm.Yield(i)
 		note := n.sent.at(i)
 		r := region.Region{Range: region.Range{Start: keys[:note.startLen], End: keys[note.startLen:][:note.endLen]}, Peers: peers[:note.peerCount]}
 		keys, peers = keys[note.startLen+note.endLen:], peers[note.peerCount:]
@@ -137,6 +139,7 @@ func (l *Ledger) Enter(n *Notes) {
 		lateness.Record(l.schedule, note.due, note.at, 1)
 	}
 	for i := range n.answers.count {
+		alarm.Yield(i)
 		l.enterAnswer(n.answers.at(i))
 	}
 	if len(n.abandoned) > 0 {
@@ -164,16 +167,18 @@ func (l *Ledger) enterSent(note *sentNote, shape *region.Region) {
 // reported them, so most follow the one before, and need no cache miss in the index.
 func (l *Ledger) lifeOf(note *sentNote, shape *region.Region) int32 {
 	hash := note.name.Hash()
-	if next := int(l.inTurn) + 1; next < len(l.Lives) && l.Lives[next].Used && l.Lives[next].NameHash == hash {
-		l.inTurn++
-	} else if i, known := l.index[hash]; !known {
+	if next := l.inTurn + 1; int(next) < len(l.Lives) && l.Lives[next].Used && l.Lives[next].NameHash == hash {
+		l.inTurn = next
+		return next
+	}
+	i, known := l.index[hash]
+	if !known {
 		return l.addLife(note, shape)
-	} else if !l.Lives[i].Initial {
-		return i
-	} else {
+	}
+	if l.Lives[i].Initial {
 		l.inTurn = i
 	}
-	return l.inTurn
+	return i
 }
 
 func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {
@@ -262,6 +267,7 @@ func (l *Ledger) doubt(r *report) {
 // abandon stops waiting for some of the open reports. A stopped store has nothing due.
 func (l *Ledger) abandon(stopped func(*report) bool) {
 	for i := range l.Reports {
+		alarm.Yield(i)
 		if r := &l.Reports[i]; r.Answered == measure.Never && stopped(r) {
 			r.Timed = true
 			l.doubt(r)
@@ -286,6 +292,7 @@ type Harvest struct {
 func (l *Ledger) Harvest() Harvest {
 	h := Harvest{Marks: l.marks, Complete: l.until}
 	for i := range l.Reports {
+		alarm.Yield(i)
 		switch r := &l.Reports[i]; {
 		case r.Answered != measure.Never || r.Doubted:
 		case r.Sent < l.until-longestWait:
@@ -295,10 +302,17 @@ func (l *Ledger) Harvest() Harvest {
 		}
 	}
 	l.timeAnswers()
+	h.Records = make([]truth.Record, 0, len(l.changed))
 	for i := range l.changed {
+		alarm.Yield(len(h.Records))
 		h.Records = append(h.Records, truth.Record{Region: l.Stories[i].Region, Fate: l.Stories[i].Fate})
 	}
-	slices.SortFunc(h.Records, func(a, b truth.Record) int { return bytes.Compare(a.Region.Range.Start, b.Region.Range.Start) })
+	compared := 0
+	slices.SortFunc(h.Records, func(a, b truth.Record) int {
+		compared++
+		alarm.Yield(compared)
+		return bytes.Compare(a.Region.Range.Start, b.Region.Range.Start)
+	})
 	l.changed = map[int32]struct{}{}
 	l.marks, h.Sheet = nil, l.sheet.Take()
 	return h

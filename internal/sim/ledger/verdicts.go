@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
@@ -17,7 +18,7 @@ type Cutoff struct {
 // Briefing is what the coordinator has to tell a ledger.
 type Briefing struct {
 	// Ends holds the news of the host's lives that something replaces.
-	Ends    []truth.News
+	Ends    truth.Bulletin
 	Cutoffs []Cutoff
 	// Samples are size answers. The ledger must have been told every end up to their arrival.
 	Samples []Sample
@@ -32,7 +33,7 @@ type Briefing struct {
 // Brief takes in a briefing, and returns the host's share of the truth for each of its samples.
 func (l *Ledger) Brief(b *Briefing) []Share {
 	l.slack, l.steadyFor = b.Slack, b.SteadyFor
-	for _, news := range b.Ends {
+	for news := range b.Ends.All() {
 		if i, ok := l.index[news.Name.Hash()]; ok {
 			if l.Stories[i] == nil {
 				l.Stories[i] = &story{End: truth.Unborn}
@@ -50,6 +51,7 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 func (l *Ledger) timeAnswers() {
 	all, notices := l.sheet.Series(measure.Heartbeat), l.sheet.Series(measure.Notice)
 	for i := range l.Reports {
+		alarm.Yield(i)
 		r := &l.Reports[i]
 		if r.Timed || r.Answered == measure.Never {
 			continue
@@ -78,6 +80,7 @@ func (l *Ledger) checkGrace(r *report, answered time.Duration) {
 func (l *Ledger) GiveUp() {
 	l.timeAnswers()
 	for i := range l.Reports {
+		alarm.Yield(i)
 		if r := &l.Reports[i]; !r.Timed {
 			r.Timed = true
 			l.doubt(r)
@@ -92,6 +95,7 @@ func (l *Ledger) GiveUp() {
 func (l *Ledger) settle(b *Briefing) {
 	kept, judged := l.Reports[:0], uint64(0)
 	for i := range l.Reports {
+		alarm.Yield(i)
 		r := &l.Reports[i]
 		if r.Answered < b.Horizon && !r.Judged {
 			r.Judged = true
@@ -109,7 +113,10 @@ func (l *Ledger) settle(b *Briefing) {
 	}
 	l.Reports = kept
 	l.sheet.Counts[measure.CheckedReports] += judged
+	looked := 0
 	for i := range l.ending {
+		looked++
+		alarm.Yield(looked)
 		if _, untold := l.changed[i]; !untold && l.Lives[i].Reports == 0 && l.Stories[i].End.Acked < b.Horizon {
 			delete(l.index, l.Lives[i].NameHash)
 			delete(l.Stories, i)

@@ -44,12 +44,11 @@ func newCurrentRegions(w *workload.Workload, keys *keyspace.Map) *currentRegions
 	return c
 }
 
-func (c *currentRegions) learn(news []truth.News) {
+func (c *currentRegions) learn(news truth.Bulletin) {
 	if c.gone == nil {
 		return
 	}
-	for i := range news {
-		n := &news[i]
+	for n := range news.All() {
 		switch replaced := n.End.Sent != measure.Never; {
 		case n.Slot != truth.NoSlot:
 			c.gone[n.Slot/64].Or(1 << (n.Slot % 64))

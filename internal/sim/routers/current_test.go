@@ -22,7 +22,7 @@ func TestLookupsPickAmongCurrentRegions(t *testing.T) {
 		news = append(news, truth.News{Slot: truth.NoSlot, Print: uint64(i + 1), Start: []byte(start), End: truth.Unborn})
 	}
 	current := newCurrentRegions(w, keys)
-	current.learn(news)
+	current.learn(truth.Bulletin{}.With(news...))
 
 	e, s := &entry{Load: &w.Load[0]}, &sweep{stride: 1}
 	for i := range 2 * len(starts) {

@@ -143,7 +143,7 @@ func (g *Group) Close() {
 
 // Briefing is what the coordinator has learnt from the store hosts.
 type Briefing struct {
-	News  []truth.News
+	News  truth.Bulletin
 	Marks []truth.Mark
 	// Complete is a time up to which the news is complete.
 	Complete time.Duration

@@ -35,7 +35,7 @@ func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), ne
 		var r region.Report
 		keys.Fill(&r.Region, slot)
 		if slot == spoilt && news != nil {
-			briefing.News = news(&r.Region)
+			briefing.News = briefing.News.With(news(&r.Region)...)
 		}
 		if slot != spoilt || spoil == nil || spoil(&r) {
 			require.NoError(t, reporter.Announce([]region.Report{r}, 0))

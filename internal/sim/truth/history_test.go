@@ -17,7 +17,7 @@ func savedAt(position int) truth.Fate {
 	return truth.Fate{Sent: time.Duration(position), Acked: time.Duration(position), Position: uint64(position), Doubted: measure.Never}
 }
 
-func oneRegion(t *testing.T) (*keyspace.Map, region.Region) {
+func oneRegion(t testing.TB) (*keyspace.Map, region.Region) {
 	w, err := workload.Parse([]byte(`{"cluster":{"regions":1}}`))
 	require.NoError(t, err)
 	keys := keyspace.New(w, 1)

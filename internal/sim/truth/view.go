@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
@@ -61,10 +62,9 @@ func NewView(keys *keyspace.Map) *View {
 }
 
 // Learn takes in news and marks. Slack is how far two clocks may differ.
-func (v *View) Learn(news []News, marks []Mark, now, slack time.Duration) {
+func (v *View) Learn(news Bulletin, marks []Mark, now, slack time.Duration) {
 	v.slack = slack
-	for i := range news {
-		n := &news[i]
+	for n := range news.All() {
 		known, ok := v.lives[n.Print]
 		if !ok {
 			known = span{measure.Never, measure.Never}
@@ -78,16 +78,33 @@ func (v *View) Learn(news []News, marks []Mark, now, slack time.Duration) {
 		}
 	}
 	for len(v.ended) > 0 && v.ended[0].at < now-remembered {
+		alarm.Yield(len(v.ended))
 		delete(v.lives, v.ended[0].print)
 		v.ended = v.ended[1:]
 	}
-	v.marks = MergeMarks(append(v.marks, marks...))
+	v.addMarks(marks)
 	for len(v.marks) > 1 && v.marks[1].At < now-remembered {
 		v.marks = v.marks[1:]
 	}
 }
 
-// MergeMarks sorts marks, keeps one for each time, and makes their positions rise.
+// addMarks merges marks with the known ones from the last that is earlier than them all. Sorting
+// the rest again would take milliseconds.
+func (v *View) addMarks(marks []Mark) {
+	from := len(v.marks)
+	for _, mark := range marks {
+		from = min(from, max(v.lastMarkBefore(mark.At), 0))
+	}
+	v.marks = append(v.marks, marks...)
+	v.marks = v.marks[:from+len(MergeMarks(v.marks[from:]))]
+}
+
+// lastMarkBefore returns an index into marks, or -1.
+func (v *View) lastMarkBefore(t time.Duration) int {
+	return sort.Search(len(v.marks), func(i int) bool { return v.marks[i].At >= t }) - 1
+}
+
+// MergeMarks sorts marks in place, keeps one for each time, and makes their positions rise.
 func MergeMarks(marks []Mark) []Mark {
 	slices.SortFunc(marks, func(a, b Mark) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(b.Position, a.Position)) })
 	marks = slices.CompactFunc(marks, func(a, b Mark) bool { return a.At == b.At })
@@ -126,7 +143,7 @@ func (v *View) initialPrint(slot int) uint64 {
 // CheckPosition counts a fault if a size answer describes a log position older than one that was
 // acknowledged before the query was sent.
 func (v *View) CheckPosition(position uint64, sent time.Duration, sheet *measure.Sheet) {
-	before := sort.Search(len(v.marks), func(i int) bool { return v.marks[i].At >= sent-v.slack }) - 1
+	before := v.lastMarkBefore(sent - v.slack)
 	if before >= 0 && position < v.marks[before].Position {
 		sheet.Fault(measure.WrongAnswers, "a size query sent at %v was answered for position %d, but %d was acknowledged by %v",
 			sent, position, v.marks[before].Position, v.marks[before].At)
