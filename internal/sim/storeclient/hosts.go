@@ -51,7 +51,7 @@ func (c *Client) Close() {
 func (c *Client) Call(ctx context.Context, store uint64, call func(grpc.ClientConnInterface) error) error {
 	conn, err := c.connection(store)
 	if err != nil {
-		c.relist(ctx)
+		c.Relist(ctx)
 		conn, err = c.connection(store)
 	}
 	if err == nil {
@@ -62,7 +62,7 @@ func (c *Client) Call(ctx context.Context, store uint64, call func(grpc.ClientCo
 	}
 	// A store that cannot be reached may have a new address.
 	if err = refusal.From(err); errors.Is(err, refusal.Unavailable) {
-		c.relist(ctx)
+		c.Relist(ctx)
 	}
 	return err
 }
@@ -82,8 +82,9 @@ func (c *Client) connection(store uint64) (conn *grpc.ClientConn, err error) {
 	return conn, err
 }
 
-// relist reads the registry, unless that was done lately. A failure leaves the old addresses.
-func (c *Client) relist(ctx context.Context) {
+// Relist reads the registry, unless that was done lately. A failure leaves the old addresses. Call
+// does it when it must.
+func (c *Client) Relist(ctx context.Context) {
 	c.mu.Lock()
 	due := time.Since(c.listed) >= relistGap
 	if due {

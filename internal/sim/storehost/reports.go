@@ -82,6 +82,8 @@ func (h *Host) reportable(member uint32) *table.Row {
 // ReportAll announces every region of every live store. Called before Start, it returns once they
 // are all answered.
 func (h *Host) ReportAll(ctx context.Context) error {
+	// Every host is open by now. Left to their first handovers, all would list the stores as the load began.
+	h.peers.Relist(ctx)
 	for _, s := range h.ordered {
 		for turn, more := 0, true; more; turn += stepItems {
 			err := h.await(ctx, func() bool {

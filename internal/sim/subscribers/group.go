@@ -71,7 +71,8 @@ type Group struct {
 	rng *rand.Rand
 }
 
-// Start starts the subscribers, each at its cohort's time. They run until Check, or until ctx ends.
+// Start starts the subscribers, each at its cohort's time, or at once if that is 0. They run until
+// Check, or until ctx ends.
 func Start(ctx context.Context, config Config) *Group {
 	g := newGroup(config)
 	ctx, g.stop = context.WithCancel(ctx)

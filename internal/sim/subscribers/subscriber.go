@@ -52,7 +52,10 @@ func (s *subscriber) String() string {
 // run lives one life after another, until ctx ends or the subscriber has all that it wants.
 func (s *subscriber) run(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { s.update(func() {}) })()
-	s.sleep(ctx, s.group.config.Epoch.Add(s.cohort.From))
+	// Like the stores and the routers, those who are there from the start connect before it.
+	if s.cohort.From > 0 {
+		s.sleep(ctx, s.group.config.Epoch.Add(s.cohort.From))
+	}
 	for s.failure == nil && s.stream.resolved < s.stream.end && s.waitUntil(ctx, func() bool { return s.kills == 0 }) {
 		life, disconnect := context.WithCancel(ctx)
 		s.update(func() {
