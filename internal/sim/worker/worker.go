@@ -31,8 +31,6 @@ const (
 	Protocol port.Protocol = "QSW1"
 	// Service is the name under which workers and keepers serve their methods.
 	Service = "Sim"
-	// ballastBytes is never touched. It keeps a small heap from being collected many times a second.
-	ballastBytes = 64 << 20
 )
 
 // None is the arguments or the reply of a method that has none.
@@ -65,7 +63,6 @@ type Config struct {
 
 // Run works for the coordinator until it hangs up, or ctx ends.
 func Run(ctx context.Context, config Config) error {
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	b := base{config: config, ctx: ctx, fail: fail, clock: measure.NewClock()}
