@@ -30,8 +30,6 @@ type Run struct {
 	SizeExactAfter, Drain time.Duration
 	// Skipped says, by the name of a limit, why it could not be checked.
 	Skipped map[string]string
-	// Spoilt lists what made the run void, apart from its figures.
-	Spoilt []string
 
 	ClockError, WallClockSpread time.Duration
 	Elections                   uint64
@@ -61,7 +59,7 @@ func (r *Run) Report() *Report {
 		WallClockSpreadMS: Millis(r.WallClockSpread), Elections: r.Elections,
 		AckPauseMS: Millis(r.longestSilence(r.Schedule.Load)), Windows: r.windows(), Series: r.series(), Events: r.events(),
 		Limits: r.limits(), Load: []Load{}, Processes: list(r.Processes),
-		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: list(r.Spoilt),
+		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: []string{},
 	}
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedScanned,

@@ -28,8 +28,8 @@ type Recorder interface {
 
 // Result is what a Group's checks found. The results of several groups add up.
 type Result struct {
-	// Deliveries counts repeats too. Checked counts the deliveries that the journals call for.
-	Deliveries, Checked uint64
+	// Checked counts the deliveries that the journals call for.
+	Checked uint64
 	// Missing is a lower bound: a digest that is wrong with the right count, or too high a count,
 	// adds one.
 	Missing                   uint64
@@ -208,7 +208,6 @@ func (a *audit) result() Result {
 		if s.stream.example != "" {
 			note(s, s.stream.example)
 		}
-		r.Deliveries += s.deliveries.Load()
 		r.Checked += want.count
 		r.OutOfOrder += s.stream.outOfOrder
 		r.AfterResolved += s.stream.afterResolved

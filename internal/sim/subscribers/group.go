@@ -148,22 +148,18 @@ func (g *Group) afflict(cohort int, fraction float64, apply func(s *subscriber, 
 	return undo
 }
 
-// Progress returns the changes delivered so far, and how many subscribers are connected.
-func (g *Group) Progress() (deliveries uint64, connected int) {
+// Deliveries returns how many changes have been delivered so far, repeats included.
+func (g *Group) Deliveries() (total uint64) {
 	for _, s := range g.subscribers {
-		deliveries += s.deliveries.Load()
-		if s.connectedMicros.Load() != 0 {
-			connected++
-		}
+		total += s.deliveries.Load()
 	}
-	return deliveries, connected
+	return total
 }
 
 // Drain lifts read caps, kills and pauses, and waits until every subscriber has resolved past, or
-// has ended. It returns how long that took, with an error if ctx ended first.
-func (g *Group) Drain(ctx context.Context, past region.Timestamp) (time.Duration, error) {
+// has ended. It returns an error if ctx ends first.
+func (g *Group) Drain(ctx context.Context, past region.Timestamp) error {
 	const poll = 5 * time.Millisecond
-	began := time.Now()
 	g.startDrain()
 	for {
 		var behind []*subscriber
@@ -173,13 +169,13 @@ func (g *Group) Drain(ctx context.Context, past region.Timestamp) (time.Duration
 			}
 		}
 		if len(behind) == 0 {
-			return time.Since(began), nil
+			return nil
 		}
 		select {
 		case <-time.After(poll):
 		case <-ctx.Done():
 			stuck := region.Timestamp(behind[0].resolved.Load())
-			return time.Since(began), fmt.Errorf("%d subscribers have not resolved past the last write; %s is %v short",
+			return fmt.Errorf("%d subscribers have not resolved past the last write; %s is %v short",
 				len(behind), behind[0], past.Time().Sub(stuck.Time()))
 		}
 	}

@@ -60,7 +60,7 @@ func (g *Group) sample() {
 			g.sampleLag(rng.IntN(len(g.subscribers)), time.Now().UnixMicro())
 		}
 		if tick%ticksPerStride == 0 {
-			deliveries, _ := g.Progress()
+			deliveries := g.Deliveries()
 			perSecond := float64(deliveries-before) / (ticksPerStride * sampleTick).Seconds()
 			g.stride.Store(1 + int64(perSecond/arrivalsPerSecond))
 			before = deliveries

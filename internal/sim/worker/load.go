@@ -97,7 +97,7 @@ func (l *Load) Sync(b *routers.Briefing, f *routers.Findings) error {
 		collectEarly()
 	}
 	if l.subscribers != nil {
-		deliveries, _ := l.subscribers.Progress()
+		deliveries := l.subscribers.Deliveries()
 		f.Sheet.Counts[measure.Deliveries], l.deliveries = deliveries-l.deliveries, deliveries
 	}
 	return nil
@@ -190,7 +190,7 @@ func (l *Load) Drain(order DrainOrder, at *time.Duration) error {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, order.Patience)
 	defer cancel()
-	_, err := l.subscribers.Drain(ctx, order.LastCommit)
+	err := l.subscribers.Drain(ctx, order.LastCommit)
 	*at = l.clock.Now()
 	return err
 }
