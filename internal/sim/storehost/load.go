@@ -34,7 +34,7 @@ type load struct {
 	counts []Work
 	// everLed holds the slots in which the host has led a key. Most of the other hosts' work is
 	// passed over on this alone.
-	everLed bitset
+	everLed keyspace.SlotSet
 	// hints holds, by slot, the row in which such a key was last found. Slots may share a hint.
 	hints    []table.Slot
 	ids      idPool
@@ -62,7 +62,7 @@ type stream struct {
 
 func (h *Host) openLoad() {
 	w, keys := h.cfg.Workload, h.cfg.Keys
-	h.load = load{counts: make([]Work, len(w.Load)), everLed: make(bitset, keys.Regions()/64+1), hints: make([]table.Slot, min(keys.Regions(), maxHints))}
+	h.load = load{counts: make([]Work, len(w.Load)), everLed: keys.NewSlotSet(), hints: make([]table.Slot, min(keys.Regions(), maxHints))}
 	censuses := map[workload.Span]*census{}
 	for i := range w.Load {
 		entry := &w.Load[i]
@@ -113,8 +113,8 @@ func (h *Host) LastWork() []Work {
 	}
 	for q := range h.queuesIn(region.Range{}) {
 		for _, w := range q.writes {
-			if w.credit > 0 && int(w.credit) <= len(work) && !inRound[w] {
-				work[w.credit-1].Offered--
+			if entry, ok := h.creditOf(w); ok && !inRound[w] {
+				work[entry].Offered--
 			}
 		}
 	}
@@ -156,7 +156,7 @@ func (h *Host) draw(s *stream) {
 		low, high := h.cfg.Keys.Slots(s.Span)
 		pick.Slot = low + (pick.Slot-low+(pick.Slot-s.picker.PointStart(pick.Point)+high-low))%(high-low)
 	}
-	if wanted && h.load.everLed.has(pick.Slot) {
+	if wanted && h.load.everLed.Has(pick.Slot) {
 		h.load.key = s.picker.AppendKey(h.load.key[:0], pick)
 		if row := h.table.FindNear(h.load.key, h.load.hint(pick.Slot)); row != nil {
 			h.offer(&task{stream: s, due: s.next, key: bytes.Clone(h.load.key)}, row)
@@ -174,11 +174,6 @@ func (h *Host) offer(t *task, row *table.Row) {
 func (h *Host) noteLed(keys region.Range) {
 	first, last := h.cfg.Keys.Touched(keys)
 	for slot := first; slot <= last; slot++ {
-		h.load.everLed.add(slot)
+		h.load.everLed.Add(slot)
 	}
 }
-
-type bitset []uint64
-
-func (b bitset) add(n int)      { b[n/64] |= 1 << (n % 64) }
-func (b bitset) has(n int) bool { return b[n/64]&(1<<(n%64)) != 0 }

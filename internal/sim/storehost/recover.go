@@ -65,7 +65,7 @@ func (h *Host) recoverInitial(records map[uint64]*quarryv1.SimRegionRecord) {
 	slices.SortFunc(all, func(a, b placed) int { return cmp.Compare(a.slot, b.slot) })
 	for _, p := range all {
 		h.table.Index(p.row)
-		h.load.everLed.add(int(p.slot))
+		h.load.everLed.Add(int(p.slot))
 		*h.load.hint(int(p.slot)) = p.row
 	}
 }

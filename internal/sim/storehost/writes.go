@@ -40,6 +40,11 @@ type write struct {
 
 func (w *write) bytes() int { return len(w.Key) + len(w.Value) + versionOverhead }
 
+// creditOf returns the load entry that a write counts for. Its credit may have come from another host.
+func (h *Host) creditOf(w *write) (entry int, ok bool) {
+	return int(w.credit) - 1, w.credit > 0 && int(w.credit) <= len(h.load.counts)
+}
+
 // keyQueue holds one key's open writes, in the order of their after. An unstamped write may yet get
 // any later timestamp, so it rightly keeps those behind it waiting.
 type keyQueue struct {
@@ -193,8 +198,8 @@ func (h *Host) publish(w *write) {
 	h.must(w.queue.store.feed.Commit(w.txn, w.Change))
 	w.queue.saving--
 	h.dequeue(w)
-	if w.credit > 0 && int(w.credit) <= len(h.load.counts) {
-		h.load.counts[w.credit-1].Done++
+	if entry, ok := h.creditOf(w); ok {
+		h.load.counts[entry].Done++
 	}
 	if w.result != nil {
 		w.result <- nil

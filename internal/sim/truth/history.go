@@ -26,7 +26,7 @@ type History struct {
 	newest btree.Map[string, *life]
 	// newestByID holds the last life of each ID that is in newest.
 	newestByID map[uint64]*life
-	entered    bitset
+	entered    keyspace.SlotSet
 	// added says that a record has come since the ends were last worked out.
 	added   bool
 	scratch []byte
@@ -60,7 +60,7 @@ func byAgeThenPlace(a, b *life) int {
 
 // NewHistory returns the history of a map whose initial regions are all saved.
 func NewHistory(keys *keyspace.Map) *History {
-	h := &History{keys: keys, open: map[Name]*life{}, newestByID: map[uint64]*life{}, entered: newBitset(keys.Regions())}
+	h := &History{keys: keys, open: map[Name]*life{}, newestByID: map[uint64]*life{}, entered: keys.NewSlotSet()}
 	h.newest.Set("", nil)
 	return h
 }
@@ -110,8 +110,8 @@ func (h *History) newLife(r *region.Region, fate Fate, startSlot, limitSlot int)
 func (h *History) enterSlots(first, last int) {
 	var initial region.Region
 	for slot := first; slot <= last; slot++ {
-		if !h.entered.has(slot) {
-			h.entered.add(slot)
+		if !h.entered.Has(slot) {
+			h.entered.Add(slot)
 			h.keys.Fill(&initial, slot)
 			h.settle(h.newLife(&initial, Fate{}, slot, slot+1))
 		}
@@ -267,9 +267,3 @@ func contradicts(l *life, gap *Gap, slack time.Duration, sheet *measure.Sheet) b
 	}
 	return true
 }
-
-type bitset []uint64
-
-func newBitset(n int) bitset    { return make(bitset, (n+63)/64) }
-func (b bitset) has(i int) bool { return b[i/64]&(1<<(i%64)) != 0 }
-func (b bitset) add(i int)      { b[i/64] |= 1 << (i % 64) }

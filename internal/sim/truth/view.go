@@ -39,7 +39,7 @@ type View struct {
 	initial []uint64
 	scratch region.Region
 	// disturbed marks the slots whose initial regions are, or were, in lives.
-	disturbed bitset
+	disturbed keyspace.SlotSet
 	lives     map[uint64]span
 	ended     []ending
 	marks     []Mark
@@ -58,7 +58,7 @@ type ending struct {
 
 // NewView returns the view of a map that holds its initial regions.
 func NewView(keys *keyspace.Map) *View {
-	return &View{keys: keys, initial: make([]uint64, keys.Regions()), disturbed: newBitset(keys.Regions()), lives: map[uint64]span{}}
+	return &View{keys: keys, initial: make([]uint64, keys.Regions()), disturbed: keys.NewSlotSet(), lives: map[uint64]span{}}
 }
 
 // Learn takes in news and marks. Slack is how far two clocks may differ.
@@ -74,7 +74,7 @@ func (v *View) Learn(news Bulletin, marks []Mark, now, slack time.Duration) {
 		}
 		v.lives[n.Print] = span{min(known.sent, n.Sent), min(known.replaced, n.End.Acked)}
 		if n.Slot != NoSlot {
-			v.disturbed.add(n.Slot)
+			v.disturbed.Add(n.Slot)
 		}
 	}
 	for len(v.ended) > 0 && v.ended[0].at < now-remembered {
@@ -117,7 +117,7 @@ func MergeMarks(marks []Mark) []Mark {
 // CheckRegion counts a fault unless the map may have held the region at some moment of a call.
 func (v *View) CheckRegion(s Sighting, sent, answered time.Duration, sheet *measure.Sheet) {
 	isInitial := s.Slot != NoSlot && s.Print == v.initialPrint(int(s.Slot))
-	if isInitial && !v.disturbed.has(int(s.Slot)) {
+	if isInitial && !v.disturbed.Has(int(s.Slot)) {
 		return
 	}
 	known, ok := v.lives[s.Print]
