@@ -66,14 +66,6 @@ type checker struct {
 	quiets   []*quiet
 }
 
-// quiet is a quiesce from its last acknowledgement on.
-type quiet struct {
-	truth.Mark
-	until time.Duration
-	// lastRight and lastWrong are when the latest of each kind of sampled size answer arrived.
-	lastRight, lastWrong time.Duration
-}
-
 func newChecker(r *run) *checker {
 	return &checker{
 		run: r, history: truth.NewHistory(r.keys), sheet: measure.NewSheet(),
@@ -274,17 +266,6 @@ func (c *checker) judgeSample(s *ledger.Sample, share *ledger.Share) {
 			q.lastWrong = max(q.lastWrong, s.Answered)
 		}
 	}
-}
-
-// endQuiet says that reports may be sent again. Another quiesce may overlap this one, and go on.
-func (c *checker) endQuiet(q *quiet) { c.locked(func() { q.until = c.clock.Now() }) }
-
-// exactAfter returns how long size answers stayed wrong.
-func (q *quiet) exactAfter() time.Duration {
-	if q.lastRight <= q.lastWrong {
-		return measure.Never
-	}
-	return max(q.lastWrong-q.At, 0)
 }
 
 // syncLoads tells the load workers the news, a part at a time. Only the last part lets them check.

@@ -29,6 +29,25 @@ const (
 	probePause     = 50 * time.Millisecond
 )
 
+// quiet is a quiesce from its last acknowledgement on.
+type quiet struct {
+	truth.Mark
+	until time.Duration
+	// lastRight and lastWrong are when the latest of each kind of sampled size answer arrived.
+	lastRight, lastWrong time.Duration
+}
+
+// endQuiet says that reports may be sent again. Another quiesce may overlap this one, and go on.
+func (c *checker) endQuiet(q *quiet) { c.locked(func() { q.until = c.clock.Now() }) }
+
+// exactAfter returns how long size answers stayed wrong.
+func (q *quiet) exactAfter() time.Duration {
+	if q.lastRight <= q.lastWrong {
+		return measure.Never
+	}
+	return max(q.lastWrong-q.At, 0)
+}
+
 // drainStores waits until the quiesced stores have finished their work, and returns the last commit's timestamp.
 func (r *run) drainStores(ctx context.Context) (lastCommit region.Timestamp, err error) {
 	for giveUp := r.clock.Now() + drainWait; r.clock.Now() < giveUp && ctx.Err() == nil; {
