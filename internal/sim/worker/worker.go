@@ -58,6 +58,7 @@ type Config struct {
 
 // Run works for the coordinator until it hangs up, or ctx ends.
 func Run(ctx context.Context, config Config) error {
+	reserveDescriptors()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	b := base{config: config, ctx: ctx, fail: fail, clock: measure.NewClock()}

@@ -1,0 +1,19 @@
+package worker
+
+import "golang.org/x/sys/unix"
+
+// mostDescriptors is more than a worker opens, and takes half a MiB of the kernel's memory.
+const mostDescriptors = 1 << 16
+
+// reserveDescriptors has the kernel grow the process's table of file descriptors now. Linux takes
+// tens of milliseconds over each doubling, and a goroutine that dials keeps its processor meanwhile.
+// A failure only leaves that for later.
+func reserveDescriptors() {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if last, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, mostDescriptors))-1); err == nil {
+		_ = unix.Close(last)
+	}
+}
