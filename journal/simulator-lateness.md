@@ -68,4 +68,76 @@ slowest of 768,000 took 0.46 ms.
 
 Three workloads in `bench/wide` still make the simulator late, and so are void: one store with 40% of the regions in
 one burst (12 ms; one goroutine issues a host's reports), lookups of 10,000 keys (2.6 ms, to draw them), and the
-seconds after every store restarts at once (79 ms, in the routers; not profiled).
+seconds after every store restarts at once (79 ms, in the routers; see [below](#when-a-store-host-returns)).
+
+## On one or two cores
+
+On the [small fleet](fleet.md#a-second-visit), store hosts of two cores were up to 3.4 ms late. I ran a quarter of `rated` without its
+scans: two hosts of 75 stores and 250,000 regions, as in the full one, each held to its own cores of a 32-core AMD EPYC machine. Four
+more cores ran the replicas and the rest. Other work ran on the machine, and at its worst the same load took 30 to 50% more CPU time. The
+runs are of 10 to 20 s, and "before" is the code at cf8e681, or at 27a43ed in the trials.
+
+**Wrong guess:** that two cores are too few. With two to themselves the hosts were 0.41 ms late. The fleet's machines shared theirs with
+a network tunnel and with other tenants, so I also ran with one core, and with two and a busy loop beside the host.
+
+On one core, a trace showed the clock waiting 11 to 15 ms for its alarm in each of the ledger's rounds. The alarm is a descriptor, and Go
+polls those only when a processor has nothing to run, or every 10 ms. So a plain yield, as tried above, cannot let it in. The
+ledger's and the routers' long loops now sleep for 10 µs after each 0.2 ms (`alarm.Yield`).
+
+| Trials: stores' p99 lateness, ms | One core | Two, and a busy loop | A quarter of `tenfold` on ten shared cores |
+|---|---|---|---|
+| Before | 11.7 | 1.84, 1.74, 1.66 | 1.24, 1.07, 1.23, 1.07, 0.88 |
+| Four processors whatever the cores, so that the kernel preempts the ledger | 1.74 | 1.91 | |
+| Rests | 0.71 | 1.40 (traced), 0.87, 0.76 | 2.78 (profiled), 1.63, 1.62, 1.32 |
+| Both | 2.98 | 2.27 (traced) | |
+
+Rests lose where there are processors to spare, probably because the clock must then often wake another thread. So only a
+worker with one or two cores rests. Two smaller things went in with that. A wait for the alarm is one system call instead of
+three. A router no longer sorts its 30 s of marks each round: 14 to 16 µs against 390 to 444 (`BenchmarkLearnMarks`).
+
+| In alternate runs: stores' p99 lateness, ms | Before | After |
+|---|---|---|
+| One core | 11.1, 15.2, 13.1 | 1.31, 0.69, 0.66 |
+| Two, and a busy loop | 1.51, 3.18, 1.78 | 3.78, 0.74, 1.58 |
+| A quarter of `tenfold` on ten shared cores, with the machine busier than in the trials | 3.54, 3.06, 3.06 | 2.27, 1.85, 2.19 |
+
+The gain on one core is clear. That beside a busy loop is within the noise: the 3.78 and the 3.18 came in the machine's worst minutes.
+What is left there, and under `tenfold`, is the kernel keeping a thread from its core for 2 to 4 ms. **Neither the fleet nor the whole of
+`tenfold` was run for this**, and routers were never late here on one core, so their 14 ms in run 30 is not explained.
+
+Workers had a ballast of 64 MiB on top of the 32 that every command has, and now have only that. With a tenth of `routers`, their
+lateness was 0.34, 0.35 and 0.35 ms before, and 0.41, 0.33 and 0.33 after.
+
+## When a store host returns
+
+In `faults` on the fleet, lookups took 170 ms some seconds after a killed host came back. `bench/wide/mass-reconnect.json` had the same,
+and I had blamed its subscribers. It is its stores: they raise their terms, so every region is news twice, as a life that ends and one
+that begins. The coordinator sent each router all of that in one message. In a trace, decoding took 0.86 s of one of the router's two
+processors, and its garbage set off a collection of 158 ms on the other. News is now packed once for all workers, read without
+allocating, and sent to routers 8,192 at a time. Decoding took 0.06 s.
+
+| Worst second's p99 lateness from 2 s after the return, ms | Before | After |
+|---|---|---|
+| The two hosts above, with ticks; one is killed for 2 s | 34.8, 3.6, 6.1 | 3.1, 0.8, 1.8 |
+| `mass-reconnect` on ten shared cores | 21.9, 33.8, 31.4 | 17.8, 5.9, 6.6 |
+
+`mass-reconnect` keeps those ten cores nearly full, and was void in all six runs: routers were 2.9, 6.6 and 6.9 ms late before, and 4.7,
+3.8 and 3.3 after. Lookups still take 30 to 190 ms while the returned regions are being announced, within the grace. The simulator is
+mostly on time then, and the replicas are short of cores.
+
+## The first second
+
+With 2,910 subscribers and the two hosts above, the first second's heartbeat p99 was up to 25 ms, and 3 to 6 in the next. I had expected
+the stores' and routers' connections to be cold. They are opened beforehand, and the causes were these:
+
+- **Every subscriber connected at time 0.** Those that are there from the start now connect as soon as they hear when that is.
+- **A router's table of file descriptors doubled** when it dialled another replica. A trace showed both processors held in a dial, for 22
+  and 39 ms. A worker now grows the table when it starts.
+- Each host listed all stores for its first handover. It now does so with the first map. That matters only with hundreds of
+  hosts, and was not measured.
+
+| First second, eight alternate runs each | Heartbeat p99, ms | p99 lateness, ms |
+|---|---|---|
+| Before | 10, 6, 23, 8, 25, 18, 15, 7 | 10.7, 20.0 and 12.4; five of 0.3 |
+| Subscribers connect early | 5, 6, 6, 4, 3, 4, 4, 5 | 22.3; seven of 0.3 to 0.4 |
+| And the table is grown | 6, 3, 3, 4, 5, 5, 5, 3 | eight of 0.3 to 0.5 |
