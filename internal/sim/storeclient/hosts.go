@@ -91,9 +91,25 @@ func (c *Client) Relist(ctx context.Context) {
 		c.listed = time.Now()
 	}
 	c.mu.Unlock()
-	if !due {
-		return
+	if due {
+		c.list(ctx)
 	}
+}
+
+// hasMoved reads the registry now, and reports whether it gives a store another address than before.
+func (c *Client) hasMoved(ctx context.Context, store uint64) bool {
+	before := c.address(store)
+	c.list(ctx)
+	return c.address(store) != before
+}
+
+func (c *Client) address(store uint64) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.addresses[store]
+}
+
+func (c *Client) list(ctx context.Context) {
 	stores, _ := c.cluster.Stores(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -80,10 +80,14 @@ func (c *Client) tryLeader(ctx context.Context, key []byte, call func(quarryv1.S
 	}
 	err = c.Call(ctx, span.Leader, func(conn grpc.ClientConnInterface) error {
 		err := call(quarryv1.NewSimStoreServiceClient(conn))
-		if status.Code(err) == codes.Unimplemented {
+		switch {
+		case status.Code(err) != codes.Unimplemented:
+			return err
+		case c.hasMoved(ctx, span.Leader):
+			return refusal.Unavailable.Because("another server has its old address")
+		default:
 			return refusal.Invalid.Because("it is not a simulated store")
 		}
-		return err
 	})
 	if err != nil {
 		return fmt.Errorf("store %d: %w", span.Leader, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/internal/sim/storeclient"
 	"quarry.example/quarry/internal/sim/workload"
@@ -263,6 +264,25 @@ func TestUsersWriteAndMove(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrInvalid)
 	require.ErrorIs(t, stores.Move(c.ctx, span.Range, 10), client.ErrInvalid)
 	require.ErrorIs(t, stores.Move(c.ctx, region.Range{Start: span.Range.Start, End: []byte("key\x00")}, 1), client.ErrNotFound)
+}
+
+func TestAStoreIsFoundAfterAnotherServerTakesItsAddress(t *testing.T) {
+	c := startCluster(t, smallCluster)
+	c.start()
+	other, err := port.Listen("127.0.0.1:0", nil)
+	require.NoError(t, err)
+	go other.Serve(c.ctx)
+	stores, key := storeclient.New(c.client, nil), []byte("key")
+	defer stores.Close()
+	span, err := c.client.Locate(c.ctx, key)
+	require.NoError(t, err)
+	putWithStoreAt := func(address string) error {
+		require.NoError(t, c.client.RegisterStore(c.ctx, client.Store{ID: span.Leader, Address: address}))
+		_, err := stores.Put(c.ctx, key, nil)
+		return err
+	}
+	require.ErrorIs(t, putWithStoreAt(other.Address()), client.ErrInvalid)
+	require.NoError(t, putWithStoreAt(c.configs[c.configs[0].Keys.HostOf(span.Leader)].Address))
 }
 
 // BenchmarkQuietHistory asks for the history of regions that have none, on a host that has some.
