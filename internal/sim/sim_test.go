@@ -118,10 +118,18 @@ func TestOverlappingEventsLeaveTheChecksPossible(t *testing.T) {
 	}
 }
 
+// freeAddress returns an address to listen at. A connection stays open on its port, which allows
+// that, but keeps the system from giving the port to anyone else meanwhile.
 func freeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
+	dialled, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { dialled.Close() })
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { accepted.Close() })
 	return listener.Addr().String()
 }
 
