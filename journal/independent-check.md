@@ -186,6 +186,10 @@ and kept through `member replace`; one with a certificate for another host, whic
     gateway, which then hung up. By reading, a gateway that announced itself before `init` learns the replica's ID only from its next answer, within 50 ms.
     A client would go round it, so the test now waits for a first lookup.
 
+Findings 8 to 10 were fixed in the product, and `TestDetours` passes unchanged. After one silent gateway a client now goes to the replicas,
+and tries the gateways off the requests' path: with eight, its first call took 1.3 s. A connection to a gateway has a protocol name of its own, on which
+a replica hangs up. `--advertise` is checked. Finding 11 is left.
+
 ## Can it fail?
 
 Besides 27 doctored records, the eight planted bugs were run against it with `test/planted/run`.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/admin"
+	"quarry.example/quarry/internal/port"
 )
 
 // httpFlags are for the servers that have an HTTP port.
@@ -37,8 +38,8 @@ func limitCores() {
 
 // checkAdvertise refuses a server that would give its clients an address they cannot dial.
 func checkAdvertise(listen, advertise string) error {
-	host, port, err := net.SplitHostPort(cmp.Or(advertise, listen))
-	number, portErr := strconv.ParseUint(port, 10, 16)
+	host, typedPort, err := net.SplitHostPort(cmp.Or(advertise, listen))
+	number, portErr := strconv.ParseUint(typedPort, 10, 16)
 	switch anyHost := host == "" || net.ParseIP(host).IsUnspecified(); {
 	case advertise == "" && anyHost:
 		return errors.New("--listen names no one host, so --advertise must say where clients reach this server")
@@ -50,16 +51,17 @@ func checkAdvertise(listen, advertise string) error {
 
 // serve runs a server, and its HTTP port if it has one, until either fails or ctx ends.
 func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen func(context.Context, admin.Config) (*admin.Server, error)) error {
+	port.ReserveDescriptors()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })
 	env.Logger.Info("listening", "address", server.Address(), "http", f.HTTP, "tls", env.TLS != nil, "version", version())
 	if f.HTTP != "" {
 		group.Go(func() error {
-			port, err := listen(ctx, admin.Config{Listen: f.HTTP, Server: server.Address(), TLS: env.TLS, Logger: env.Logger})
+			web, err := listen(ctx, admin.Config{Listen: f.HTTP, Server: server.Address(), TLS: env.TLS, Logger: env.Logger})
 			if err != nil {
 				return err
 			}
-			return port.Serve(ctx)
+			return web.Serve(ctx)
 		})
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

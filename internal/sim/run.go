@@ -36,8 +36,10 @@ const (
 	// coordinatorProcessors keeps the garbage collector from taking a quarter of a big machine at
 	// once. It must be no fewer than a replica gets, since that is limited by its parent's.
 	coordinatorProcessors = 8
-	// headStart lets every worker hear of the load's start before it comes.
-	headStart = 300 * time.Millisecond
+	// headStart lets every worker hear of the load's start, and connect its subscribers, before it comes.
+	headStart = time.Second
+	// crashNews is how long the news of a crash may take, after a connection has broken.
+	crashNews = 300 * time.Millisecond
 )
 
 // Config describes a run.
@@ -126,7 +128,7 @@ func (r *run) take(steps ...func() error) error {
 func (r *run) explain(err error) error {
 	select {
 	case <-r.ctx.Done():
-	case <-time.After(headStart):
+	case <-time.After(crashNews):
 	}
 	return cmp.Or(context.Cause(r.ctx), err)
 }

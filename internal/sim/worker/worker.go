@@ -58,7 +58,7 @@ type Config struct {
 
 // Run works for the coordinator until it hangs up, or ctx ends.
 func Run(ctx context.Context, config Config) error {
-	reserveDescriptors()
+	port.ReserveDescriptors()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	b := base{config: config, ctx: ctx, fail: fail, clock: measure.NewClock()}

@@ -1,14 +1,14 @@
-package worker
+package port
 
 import "golang.org/x/sys/unix"
 
-// mostDescriptors is more than a worker opens, and takes half a MiB of the kernel's memory.
+// mostDescriptors is more than most processes open, and takes half a MiB of the kernel's memory.
 const mostDescriptors = 1 << 16
 
-// reserveDescriptors has the kernel grow the process's table of file descriptors now. Linux takes
-// tens of milliseconds over each doubling, and a goroutine that dials keeps its processor meanwhile.
+// ReserveDescriptors has the kernel grow the process's table of file descriptors now. Linux takes
+// tens of milliseconds over each doubling, and a goroutine that dials or accepts waits meanwhile.
 // A failure only leaves that for later.
-func reserveDescriptors() {
+func ReserveDescriptors() {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return

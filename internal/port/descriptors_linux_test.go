@@ -1,4 +1,4 @@
-package worker
+package port
 
 import (
 	"os"
@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheTableOfDescriptorsIsGrownBeforehand(t *testing.T) {
-	reserveDescriptors()
+	ReserveDescriptors()
 	status, err := os.ReadFile("/proc/self/status")
 	require.NoError(t, err)
 	size, err := strconv.ParseUint(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1]), 10, 64)
