@@ -137,6 +137,34 @@ The feeds' count for 9300 includes the writers' own lookups. Of five short runs 
 Tried once, from the manual: 27 command lines and certificates, most of them bad; a gateway started before the replicas and `init`, under TLS,
 and kept through `member replace`; one with a certificate for another host, which clients went round. A running client took up a new gateway after 10.02 s.
 
+### The final runs
+
+Seeds 9401 and 9402 were chosen beforehand and run once each on ac3ebb3, side by side on 32 shared cores, with `-rounds 2` and the check unchanged.
+**Both passed every test**, in 315 and 325 s. Each also had 21 million checked heartbeats as ballast.
+
+| Seed | Run | Faults | Reports or writes | Deliveries | Requests through gateways |
+|---|---|---|---|---|---|
+| 9401 | `TestMap`; `TestFeeds` | 92; 30 | 132,573; 7,733 | 122,380 | |
+| 9401 | `TestGateways`; `TestGatewayFeeds` | 208; 44 | 242,173; 17,942 | 322,398 | 459,660; 10,408 |
+| 9402 | `TestMap`; `TestFeeds` | 92; 30 | 134,115; 12,427 | 204,215 | |
+| 9402 | `TestGateways`; `TestGatewayFeeds` | 208; 44 | 247,130; 20,062 | 308,819 | 467,554; 10,225 |
+
+| Pause, logged and not checked | Times | Seconds | The manual |
+|---|---|---|---|
+| The leader cut off after calm, until a successor led | 8 | 0.23 to 0.25 | 0.24 |
+| The leader frozen, until 40 more writes | 24 | 0.36 to 1.34; two over 1 | 0.24 and an election; seconds after stalls |
+| Gateways killed or stopped, until every `Reporter` had two more answers | 32 | 0.04 to 0.29 | At once |
+| The same, frozen, deaf or cut off from replicas | 64 | 0.27 to 0.70 | About 0.3 |
+| The same, cut off from clients | 16 | 1.59 to 1.74 | 1 to 1.5 |
+| A lone call, with eight gateways silent | 2 | 1.21 and 1.25 | 1 to 1.5 |
+
+`TestTrials` was written meanwhile, for the promise that came with the fix of finding 8, and so ran apart: once with each seed. Both passed.
+After the first call, none took over 1.4 ms, and the client was back on a gateway within 0.8 s of the cut's end.
+
+**No test was weakened.** This check did not change between fb8988c and ac3ebb3. Since 27a43ed, `internal/consensus/simulation`,
+`internal/sim/sim_test.go` and `test/security_test.go` have kept their limits, timings, workloads and seeds. The simulation gained a fault
+and greets once a connection, which is stricter, so a seed of `TestSeeds` no longer gives the schedule that it did. The only new permissions are the new gateway role's.
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
@@ -167,6 +195,7 @@ and kept through `member replace`; one with a certificate for another host, whic
    Since 47fb147 a recovering replica sends the membership to each voter that has been silent for 0.3 s:
    `TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes`. **Learners are not told.** By reading, not reproduced: an empty learner,
    greeted with a membership whose voters have all since been removed, waits until it is restarted. The others serve.
+   That was then reproduced, and 7ed24f9 tells every member: `TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers`.
 8. **A client that cannot reach several listed gateways stalls for many seconds**, though the replicas answer it. One `Reporter`, with
    one heartbeat at a time, had all that it sent to gateways dropped. It takes over a second to give each up, and avoids it for only 1 s at first,
    so it goes back to those it has tried until the doubling times outlast a whole tour. It then makes the tour again whenever they run out.
@@ -213,7 +242,7 @@ These changes are not kept in `test/planted`.
 | A recovering replica greets a learner that is not committed, as it used to | Caught with `-rounds 1`: two processes had one ID |
 | Each entry's answers are delayed by up to 3 ms, which is allowed | Passed, as it should |
 
-The checks of gateways were tried in the same way, with the short run.
+The checks of gateways were tried in the same way, with the short run except for `TestTrials`.
 
 | Changed | Independent check |
 |---|---|
@@ -221,3 +250,5 @@ The checks of gateways were tried in the same way, with the short run.
 | A gateway says *saved* when it loses its replica | `TestGateways`: `epoch`, `linearizable`, `wide size` |
 | A gateway does not check whose reports it passes on | `TestGatewayRoles` |
 | The Go client never uses a gateway | `TestGateways`: no traffic |
+| The Go client never returns to a gateway | `TestTrials`: no return in a minute |
+| The Go client takes every trial for a pass | `TestTrials`: a later call took 1.4 s |
