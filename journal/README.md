@@ -18,6 +18,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
+| [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |

@@ -20,7 +20,10 @@ of which 400 is the election timeout; after a kill, 28 to 53 ms.
 cut off serves at once, but holds each read until it has caught up. In the `faults` workload lookup
 p99 was about 250 ms for one second each time a replica came back (windows of 130, 119 and 25 ms
 against a limit of 20). Each replica now makes a trial read every 50 ms and says in its status
-whether it is behind. Clients avoid it unless most are, since the cause is then load.
+whether it is behind. Clients avoid it unless most are, since the cause is then load. That rule sent every read to two followers that were seconds
+behind, and none to the leader, which would explain 98% of lookups unanswered [on a fleet](fleet.md#overload-no-longer-causes-elections). A replica now also says
+if it is *stuck*, with no trial read answered within a second, and is then avoided unless all are. Reading from the leader whenever no follower is prompt was the
+simpler rule, but would move every lookup onto the heartbeats' cores at the first slow moment. Neither was measured under that overload.
 
 ## Overload fed itself
 

@@ -4,6 +4,7 @@
 answers was 0 in every run.** The replicas used under two of their eight cores; what ran out was their machines' packet rate.
 
 That was runs 1 to 28. [A second visit](#a-second-visit), after the fixes that they led to, had no collapse and no passing run.
+On [a third](#a-third-visit), with gateways and only 22 machines, heartbeats held at the rated load in two runs, and still no run passed whole.
 
 ## The machines
 
@@ -285,3 +286,75 @@ fleets differ, and the round trip between replicas was not measured this time, s
 readers had backed off, and seem to have been far behind in applying. Their snapshots from the first load ended 44 and 56 s into the run. One then began
 the next at entry 25,274, about when the leader began one at 36,854. Both stayed busy for over 10 s after the leader fell idle. Their applied
 positions were not recorded, so this is inferred.
+
+## A third visit
+
+Commit ac3ebb3, with [gateways](gateways.md), and 24 core-hours of machine time: too little for 100 machines, let alone 600. Every count of lost or wrong
+answers was 0 in every run, over 303 million reports. No run passed, but the simulator was now on time at the rated load, and the cause of the worst misses was found.
+
+Three replicas had 5 cores each, and 19 other machines 2; in runs 37 and 38 there were seven more. Machines changed roles between runs. *Local* means a gateway on each
+store's and router's machine. Those runs and 47 to 49 used `--endpoints`, so their reports have no figures for the replicas' processes.
+
+| # | Work | s | Hosts, feeds, load machines | Gateways | Heartbeat p50 / p99 | Lookup p50 / p99 | Delivery / lag | Late | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 37 | `rated` | 20 | 8, 2, 8 | None | 10.8 / 18.2 | 6.7 / 31 | 193 / 276 | 2.1 | Void |
+| 38 | `rated` | 120 | 8, 2, 8 | 7 of their own | 10.7 / 487 | 6.7 / 157 | 2,146 / 2,056 | 1.2 | Missed |
+| 39 | `rated-ticked` | 120 | 8, 2, 8 | None | 3.1 / **7.1** | 4.5 / 47 | 2,572 / 2,687 | 0.5 | Missed feeds, and lookups in 2 windows of 12 |
+| 40 | `rated` | 120 | 8, 2, 8 | None | 10.9 / 207 | 6.9 / 43 | 1,352 / 1,737 | 0.6 | Missed; 17 to 26 in the other 11 windows |
+| 41 | `rated-ticked` | 120 | 4, 4, 10 | None | 3.4 / 655 | 5.0 / 537 | 216 / 926 | 0.8 | Missed; one election, and 5 to 17 in the other 11 windows |
+| 42 | `faults` | 220 | 4, 4, 10 | None | 4.8 / 395 | 5.6 / 414 | 179 / 618 | 1.0 | Missed; heartbeats in 5 windows of 21 |
+| 43 | `rated` | 60 | 6, 4, 8 | Local | 7.5 / **12.4** | 4.6 / 11.6 | 713 / 770 | 0.7 | Missed feeds, in 1 window of 6 |
+| 44-46 | `bench/readers.json`, with 0, 2, 4 learners | 30 | 4, 0, 10 | Local | p99 6.9, 6.1, 6.9 | p99 121, 223, 89 | | 3.5, 170, 40 | Void |
+| 47-49 | The same with 2,000 clients back to back and single keys; 4, 2, 0 learners | 10 | 4, 0, 10 | None | p99 6.5, 6.7, 9.5 | p99 32, 39, 23 | | 0.4 | Missed lookups |
+| 50 | Half of `tenfold` | 30 | 13, 0, 4 | None | 11.1 / 76 | 8.5 / 105 | | 3.0 | Void |
+| 51 | Half of `tenfold` | 30 | 11, 0, 6 | Local | 4.9 / 46 | 4.4 / 17 | | 1.6 | Missed; 11.5 and 10.6 in the other two windows |
+| 52 | `tenfold` | 30 | 11, 0, 6 | Local | 8.3 / 1,044 | 5.4 / 17 | | 913 | Void |
+
+Runs 37, 38 and 42 also left up to 0.02% of lookups waiting over a second. Half of `tenfold` has half its stores, regions, splits, merges and moves.
+
+**The network was not the one of the earlier visits.** The leader's machine took 100,000 packets a second from eight peers and lost no time to its host. So these runs
+cannot be set against the earlier ones to measure the code.
+
+### Links freeze
+
+Run 39 had single seconds with lookups at 120 to 430 ms, and nothing late or slow beside them. I suspected lost packets, but between replicas and clients nearly every
+retransmission was reported back as a duplicate: the first copy had arrived, late. So during run 42 a script with no Quarry in it sent 20 UDP datagrams a second from each machine to each replica's.
+It saw the link between two machines stop for up to a second, and then deliver what it had held.
+
+| Second of the load | Probe's slowest round trip | p99 of that second |
+|---|---|---|
+| 19 and 21 | 474 and 412 | Heartbeats 444 and 561 |
+| 64 | 509 | Heartbeats 457, lookups 305 |
+| 116 and 117 | 980 | Lookups 958 and 922 |
+
+Those are the two worst windows for heartbeats, and the worst for lookups. One such stop in a window, on a link that carries a quarter of the stores, is enough to miss a p99.
+A store has one way to the leader, so nothing in the service can hide it. A read could be sent to a second replica after 10 ms and not 80 or more. That was not built: on a full network it is the
+[first fault above](#what-broke-only-at-scale) again, and there was no machine time left to try it.
+
+**Three of run 42's misses are not that.** While a wiped and then a rolled-back follower caught up, p99 was 20 to 24 ms for six seconds and 33 to 35 for two, making windows of 22 and 26. And 13 to
+22 s after a host of 150 stores had restarted, the simulator was up to 146 ms late, making a window of 42. Pauses were 47, 262 and 257 ms for a killed, frozen and isolated leader, at most 15 ms for a
+follower, and 3.0 s for all replicas.
+
+### Feeds needed more machines
+
+With two feed servers each sent 1.5 million changes a second, and their machines retransmitted 60,000 and 82,000 segments in runs 37 to 40, against under 10,000 for any other. With four, delivery p99
+was 93 to 97 ms in 11 windows of 12 (run 41). I had sized them by their processes, which used 0.3 of a core.
+
+### Learners
+
+Heartbeat p99 did not grow with learners. **Lookups did not grow either:** 3.0, 2.8 and 2.5 million keys a second in back-to-back batches with 0, 2 and 4 learners, and 197,000, 192,000 and 216,000 single lookups.
+Neither trial loaded the readers fully. In the first the ten load machines were late themselves, and in the second 2,000 clients at 7 to 9 ms each cannot ask for much more. The
+learners also had 2 cores to the voters' 5, while a client is as likely to pick either. Two followers answered the 300,000 single lookups a second of `routers` through gateways, with a p99 of 30 ms.
+
+### `tenfold`
+
+| | Run 36 | Run 52 |
+|---|---|---|
+| Store machines; gateways | 200; none | 11; local |
+| Heartbeat p50 | 5.9 s | 8.3 ms |
+| Lookups unanswered; their p99 | 97.9% | None; 17 ms |
+| Elections | 0 | 0 |
+
+All 2 million reports a second were answered. The simulator's stores were up to 1.1 s late, which is nearly all of the heartbeats' p99; that of splits, merges and moves
+was 40 ms. One host, the only one whose machine lost time, kept the coordinator waiting for 10 s, and is the likely one. Whether the service alone holds 20 ms at this rate is still not known.
+The replicas peaked at 4.0 to 4.3 GiB, and had 1.6 to 3.1 GiB on disk at the end.

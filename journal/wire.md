@@ -1,6 +1,7 @@
 # How reports travel
 
-What ships: short reports, in framed TCP messages, from each store straight to the leader. Each other
+What ships: short reports, in framed TCP messages, from each store straight to the leader or
+through a [gateway](gateways.md). Each other
 design is a patch in `experiments/wire`:
 
     experiments/compare.sh "rated --duration 10" product wire/whole wire/grpc wire/gather
@@ -38,7 +39,7 @@ An earlier run of each on `rated`, at 63ac6ef and all void:
   20 ms in all four runs. Prefix-compressed reports were not built: a short one has no keys to compress.
 - **Gathering gains nothing on one machine.** On 600 machines, where a replica's packet rate is the limit,
   it took `rated` from a p99 of 62 to 88 ms down to 47 to 65 ms. That still misses 20 ms, and the patch does
-  not follow a change of leader, so it was not adopted.
+  not follow a change of leader, so it was not adopted. [Gateways](gateways.md) took its place.
 
 Messages are what costs. In a profile of `rated` at a656038, 58% of the busiest replica's time was in
 system calls, and no function of Quarry's took over 1.3%.
