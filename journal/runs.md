@@ -216,6 +216,67 @@ baseline map VOID hb=1.65/4.64 lookup=1.91/7.39 size=1.68/4.51 sync=7 late=3.3 c
 map VOID hb=1.7/5.41 lookup=1.94/7.17 size=1.7/4.93 sync=7 late=2.88 cpu=2.73 MiB=617
 ```
 
+## Machine C: 32 AMD EPYC cores
+
+All at ac3ebb3's product. Floor p99 was 1.35, 1.41 and 1.34 ms before the runs of [gateways.md](gateways.md). This one came after them, as a rehearsal for the fleet. Its first load took 131 s, against 78 in the
+first full run below, so the machine's speed drifts here too:
+
+```text
+tenfold --duration 40 VOID hb=8.96/266.24 lookup=5.12/93.18 size=5.06/119.81 sync=16 late=7.1 cpu=4.2 MiB=5818 !heartbeat_p99_ms=266.24 !lookup_p99_ms=93.18 !size_p99_ms=119.81
+```
+
+Then, after the last fix, with floor p99 1.35, 1.47 and 1.51 before and 1.23, 1.21 and 1.08 after:
+
+```text
+map pass hb=1.1/2.1 lookup=1.45/2.59 size=1.11/2.27 sync=12 late=0.41 cpu=2.76 MiB=631
+rated pass hb=4.96/10.3 lookup=1.51/4.7 size=1.18/3.97 feed=92/193 sync=15 late=0.74 cpu=3.16 MiB=642
+faults pass hb=1.37/4.26 lookup=1.86/5.5 size=1.62/5.54 feed=98/228 sync=4999 late=0.58 cpu=2.18 MiB=625 elections=7 pauses=109,246,242,6,23,4,9,13,3029
+rated-ticked pass hb=1.22/2.69 lookup=1.55/3.44 size=1.19/3.04 feed=91/189 sync=15 late=0.54 cpu=2.53 MiB=635
+routers VOID hb=1.23/5.25 lookup=1.74/12.86 size=1.31/8.26 sync=22 late=2.16 cpu=3.4 MiB=674 !lookup_p99_ms=12.86
+fanout pass hb=1.01/2.08 lookup=1.4/2.75 size=1.11/2.46 feed=92/195 sync=7 late=0.45 cpu=2.34 MiB=630
+firehose VOID hb=1.82/10.94 lookup=1.86/7.9 size=1.5/6.53 feed=118/253 sync=19 late=4.8 cpu=2.1 MiB=627
+map pass hb=0.86/1.63 lookup=1.28/2.19 size=1.06/1.92 sync=8 late=0.36 cpu=2.43 MiB=634
+rated pass hb=4.93/9.79 lookup=1.5/4.29 size=1.18/3.6 feed=91/195 sync=10 late=0.67 cpu=3.12 MiB=644
+routers VOID hb=1.24/5.63 lookup=1.63/16.77 size=1.28/12.03 sync=26 late=2.93 cpu=3.49 MiB=654 !lookup_p99_ms=16.77
+faults tick_ms=0 pass hb=4.74/8.77 lookup=1.61/3.38 size=1.22/3.12 feed=95/245 sync=5000 late=0.43 cpu=2.75 MiB=627 elections=7 pauses=50,247,251,7,7,12,9,5,2505
+map pass hb=0.7/1.29 lookup=1.18/1.94 size=1.06/1.71 sync=6 late=0.35 cpu=2.23 MiB=629
+rated pass hb=4.48/8 lookup=1.3/2.61 size=1.08/2.27 feed=91/196 sync=29 late=0.41 cpu=2.99 MiB=636
+routers pass hb=0.94/2.51 lookup=1.51/4.96 size=1.15/3.76 sync=35 late=0.87 cpu=3.33 MiB=661
+faults replicas=5 pass hb=1.16/2.72 lookup=1.7/3.86 size=1.39/3.41 feed=94/231 sync=4999 late=0.47 cpu=2.1 MiB=622 elections=7 pauses=46,242,239,4,7,6,6,8,2026
+half of tenfold pass hb=1.15/2.93 lookup=1.37/3.39 size=1.11/2.9 sync=8 late=0.46 cpu=2.92 MiB=2564
+tenfold pass hb=2.01/9.02 lookup=1.74/8.19 size=1.6/7.71 sync=14 late=1.66 cpu=3.76 MiB=5549
+bench/wide/aligned-bursts.json pass hb=4.61/8.19 lookup=1.11/1.88 size=1.07/1.5 sync=4 late=0.33 cpu=1.45 MiB=218
+bench/wide/five-replicas.json pass hb=0.8/1.49 lookup=1.14/1.93 size=1.06/1.53 sync=2 late=0.34 cpu=2.54 MiB=222
+bench/wide/hot-range.json pass hb=0.74/1.74 lookup=1.13/1.94 size=1.06/1.47 feed=37/106 sync=5 late=0.35 cpu=1.64 MiB=219
+bench/wide/huge-batches.json FAIL hb=0.62/3.6 lookup=11.58/25.6 size=1.05/1.4 sync=6 late=1.49 cpu=1.72 MiB=244 !lookup_p99_ms=25.6
+bench/wide/long-keys.json pass hb=0.65/1.34 lookup=1.15/1.97 size=1.06/1.43 sync=5 late=0.39 cpu=1.6 MiB=756
+bench/wide/mass-reconnect.json pass hb=0.69/1.95 lookup=1.12/1.89 size=1.06/1.46 feed=92/207 sync=7 late=0.35 cpu=1.58 MiB=240 pauses=5,1995
+bench/wide/ordered-inserts.json pass hb=0.69/1.57 lookup=1.09/1.8 size=1.05/1.36 sync=6 late=0.39 cpu=1.68 MiB=207
+bench/wide/thousand-regions.json pass hb=3.36/6.98 lookup=1.09/1.87 size=1.1/1.52 sync=3 late=0.33 cpu=0.99 MiB=98
+bench/wide/uneven-stores.json VOID hb=1.46/8.58 lookup=1.1/1.86 size=1.06/1.46 sync=3 late=7.2 cpu=1.53 MiB=199
+```
+
+And with 1.07, 1.05 and 1.08 after:
+
+```text
+tenfold pass hb=2.04/7.71 lookup=1.79/8.51 size=1.69/7.36 sync=12 late=1.66 cpu=3.74 MiB=5388
+rated-ticked pass hb=0.89/1.7 lookup=1.3/2.45 size=1.07/2.1 feed=91/189 sync=7 late=0.38 cpu=2.2 MiB=636
+map size_clients=0 --duration 20 pass hb=0.77/1.34 lookup=1.21/1.99 size=0/0 sync=6 late=0.35 cpu=2.36 MiB=628
+map size_clients=50 --duration 20 pass hb=0.87/1.54 lookup=1.3/2.18 size=1.06/1.71 sync=6 late=0.37 cpu=2.88 MiB=629
+```
+
+These are `tenfold`'s first passes. The earlier version was not run on C, so how much is the machine and how much the [simulator's changes](simulator-lateness.md) is not known.
+
+### Did gateways cost the direct path anything?
+
+`rated` for 20 s on B, alternately, without gateways. All six were void. The newer commit was worse in two pairs and level in the third, and in each pair its cores waited longer for their host, so this shows no
+difference that can be trusted, in either direction.
+
+| Commit | Heartbeat p50 | p99 | `wait` | Processor seconds |
+|---|---|---|---|---|
+| 27a43ed | 8.9, 9.0, 8.4 | 32, 35, 25 | 41, 42, 21 | 673, 623, 634 |
+| ac3ebb3 | 10.1, 9.7, 8.6 | 46, 38, 25 | 73, 65, 31 | 601, 601, 626 |
+
 ## Elsewhere
 
 The final version against the baselines is in [baseline.md](baseline.md), and the later runs of the trade-offs in their own files.
