@@ -289,6 +289,10 @@ type StatusResponse struct {
 	DepartedIds uint64 `protobuf:"varint,26,opt,name=departed_ids,json=departedIds,proto3" json:"departed_ids,omitempty"`
 	// What the region tree and the size index take, most of it outside the Go heap.
 	MapMemoryBytes uint64 `protobuf:"varint,27,opt,name=map_memory_bytes,json=mapMemoryBytes,proto3" json:"map_memory_bytes,omitempty"`
+	// The cluster version in force, and the last that this replica's binary knows. The first write
+	// after every member has been upgraded raises the one to the other, and there is no way back.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -529,6 +533,20 @@ func (x *StatusResponse) GetDepartedIds() uint64 {
 func (x *StatusResponse) GetMapMemoryBytes() uint64 {
 	if x != nil {
 		return x.MapMemoryBytes
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
 	}
 	return 0
 }
@@ -1050,7 +1068,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xe2\a\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xb2\b\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1084,7 +1102,9 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0ereport_latency\x18\x18 \x03(\v2\x18.quarry.v1.LatencyBucketR\rreportLatency\x129\n" +
 	"\x19report_latency_sum_micros\x18\x19 \x01(\x04R\x16reportLatencySumMicros\x12!\n" +
 	"\fdeparted_ids\x18\x1a \x01(\x04R\vdepartedIds\x12(\n" +
-	"\x10map_memory_bytes\x18\x1b \x01(\x04R\x0emapMemoryBytes\"+\n" +
+	"\x10map_memory_bytes\x18\x1b \x01(\x04R\x0emapMemoryBytes\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +

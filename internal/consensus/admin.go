@@ -97,6 +97,9 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	if r.Seeded || r.Cluster != 0 && !slices.ContainsFunc(n.Status().Members, known) {
 		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
 	}
+	if max(r.Newest, firstVersion) < n.config.NewestVersion {
+		return 0, core.Refused("%s runs an older version of Quarry than the leader: upgrade it first", addr)
+	}
 	var id uint64
 	err = n.command(ctx, func(done func(error)) {
 		n.core.AddMember(addr, learner, func(added uint64, err error) {

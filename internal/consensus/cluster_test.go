@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -25,7 +26,11 @@ type counter struct {
 	queue        []*write
 	index, total uint64
 	padding      int64 // added to each snapshot
+	version      int
+	unknown      string // an entry that it cannot apply
 }
+
+var errUnknown = errors.New("unknown command")
 
 type write struct {
 	data []byte
@@ -47,7 +52,13 @@ func (c *counter) Next() ([]byte, any) {
 	return data, batch
 }
 
-func (c *counter) Apply(index uint64, data []byte, waiter any) {
+func (c *counter) Apply(index uint64, data []byte, waiter any) error {
+	if string(data) == c.unknown && data != nil {
+		if waiter != nil {
+			c.Lost(waiter, errUnknown)
+		}
+		return errUnknown
+	}
 	c.mu.Lock()
 	if index != c.index+1 {
 		panic(fmt.Sprintf("entry %d follows entry %d", index, c.index))
@@ -57,7 +68,10 @@ func (c *counter) Apply(index uint64, data []byte, waiter any) {
 	if waiter != nil {
 		c.Lost(waiter, nil)
 	}
+	return nil
 }
+
+func (c *counter) Version() int { return c.version }
 
 func (c *counter) Lost(waiter any, err error) {
 	for _, w := range waiter.([]*write) {

@@ -63,6 +63,9 @@ type Application interface {
 	// change before the next call, or before its waiter is given to Apply if that
 	// comes first. The log keeps a copy.
 	Next() (data []byte, waiter any)
+	// Version returns the cluster version that the log has reached. A replica
+	// that does not know it is refused. It may be called from any goroutine.
+	Version() int
 	StateMachine
 }
 
@@ -74,6 +77,8 @@ type Config struct {
 	// one that is not yet a member.
 	Dial   func(ctx context.Context, replicaID uint64, addr string) (net.Conn, error)
 	Logger *slog.Logger
+	// NewestVersion is the last cluster version that the application knows.
+	NewestVersion int
 
 	// ElectionTimeout is how long a leader may at first be silent before it is replaced.
 	// From there it follows the delays between replicas: see core.Config.ElectionTicks.
@@ -94,6 +99,7 @@ const (
 )
 
 func (c Config) withDefaults() Config {
+	c.NewestVersion = max(c.NewestVersion, firstVersion)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 400*time.Millisecond)
 	c.PipelineDepth = cmp.Or(c.PipelineDepth, 4)

@@ -168,10 +168,13 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 		return nil, reply{}, err
 	}
 	c := newPeerConn(ctx, conn)
-	h.Version = protocolVersion
+	h.Version, h.Newest = protocolVersion, n.config.NewestVersion
 	var r reply
 	if err = c.say(opHello, h); err == nil {
 		r, err = c.awaitReply(timeout)
+	}
+	if err == nil && h.Purpose == forMessages {
+		err = n.meetVersion(h.To, r.Newest)
 	}
 	if err != nil {
 		c.close()

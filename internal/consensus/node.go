@@ -38,9 +38,10 @@ type Node struct {
 	tasks sync.WaitGroup
 	lanes [core.Lanes]*lane
 
-	mu    sync.Mutex
-	core  *core.Core
-	links map[uint64]*link
+	mu       sync.Mutex
+	core     *core.Core
+	links    map[uint64]*link
+	versions versions
 
 	view      atomic.Pointer[core.View]
 	gate      atomic.Int32 // the core.Gate
@@ -89,6 +90,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
 	n.nextRound.Store(newRound())
+	n.versions.newest = map[uint64]int{}
 	for i := range n.lanes {
 		n.lanes[i] = &lane{wake: newSignal()}
 	}
@@ -122,6 +124,7 @@ func (n *Node) do(event func()) error {
 	if view := n.core.View(); view != *n.view.Load() {
 		n.view.Store(new(view))
 	}
+	n.agreeVersion()
 	gate := n.core.Gate()
 	if was := core.Gate(n.gate.Swap(int32(gate))); was == core.Hold && gate != core.Hold && n.waiting.Load() {
 		n.propose.send()

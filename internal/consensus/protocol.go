@@ -49,6 +49,8 @@ type hello struct {
 	Cluster, From, To uint64
 	Membership        core.Membership
 	Founders          []string
+	// Newest is the last cluster version that the sender knows, or 0 for the first.
+	Newest int
 	// Term is the sender's, and Index the snapshot's.
 	Term, Index uint64
 }
@@ -58,6 +60,7 @@ type reply struct {
 	Cluster, ID, Life uint64
 	Phase             Phase
 	Seeded            bool
+	Newest            int // as in hello
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {

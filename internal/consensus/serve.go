@@ -33,6 +33,9 @@ func (n *Node) serve(c *peerConn) error {
 	if err := n.do(func() { refused = n.greet(h) }); err != nil {
 		return err
 	}
+	if refused == nil && h.Purpose == forMessages {
+		refused = n.meetVersion(h.From, h.Newest)
+	}
 	if err := cmp.Or(n.reply(c, refused), refused); err != nil {
 		return err
 	}
@@ -71,7 +74,7 @@ func (n *Node) greet(h hello) error {
 
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
-	r := reply{Cluster: s.ClusterID, ID: s.ID, Life: s.Life, Phase: s.Phase, Seeded: s.Seeded}
+	r := reply{Cluster: s.ClusterID, ID: s.ID, Life: s.Life, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion}
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}

@@ -9,6 +9,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/consensus"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/state"
 )
 
 const (
@@ -42,6 +43,7 @@ func (s *Server) role() *quarryv1.StatusResponse {
 
 func (s clusterService) Status(_ context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
 	status, stats := s.role(), s.state.Map.Stats()
+	status.ClusterVersion, status.NewestVersion = uint32(s.state.Version()), uint32(state.Newest)
 	status.Regions, status.Gaps, status.Stores = stats.Regions, stats.Gaps, uint64(s.state.StoreCount())
 	status.DepartedIds, status.MapMemoryBytes = uint64(stats.DepartedIDs), uint64(stats.MemoryBytes)
 	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)

@@ -34,10 +34,8 @@ type proposals struct {
 	state   *state.Machine
 	metrics *metrics
 	wake    func()
-	// fatal stops the replica.
-	fatal func(error)
-	// broken is set once an entry could not be applied. Nothing after it may be.
-	broken bool
+	// version returns what to stamp entries with. It never falls.
+	version func() state.Version
 	// bytes is the cost of the commands accepted and not yet answered.
 	bytes atomic.Int64
 
@@ -103,27 +101,20 @@ func (p *proposals) Next() (data []byte, waiter any) {
 	}
 	b := p.waiting[0]
 	p.waiting[0], p.waiting = nil, p.waiting[1:]
-	state.Stamp(b.entry, time.Now().UnixMilli())
+	state.Stamp(b.entry, p.version(), time.Now().UnixMilli())
 	return b.entry, b
 }
 
 // Apply runs a committed entry, and only then answers its askers.
-func (p *proposals) Apply(index uint64, data []byte, waiter any) {
+func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 	b, mine := waiter.(*batch)
-	var results []state.Result
-	if !p.broken {
-		var err error
-		if results, err = p.state.Apply(index, data, mine); err != nil {
-			p.broken = true
-			p.fatal(err)
-		}
-	}
+	results, err := p.state.Apply(index, data, mine)
 	if !mine {
-		return
+		return err
 	}
-	if p.broken {
-		p.Lost(b, refusal.Unavailable.Because("the replica is stopping"))
-		return
+	if err != nil {
+		p.Lost(b, consensus.ErrStopped)
+		return err
 	}
 	b.results = append(b.results, results...)
 	for i := range b.results {
@@ -133,6 +124,7 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) {
 	}
 	// Waking hundreds of connections would take an eighth of the applying goroutine's time.
 	go p.answer(b)
+	return nil
 }
 
 func (p *proposals) answer(b *batch) {
@@ -156,6 +148,9 @@ func (p *proposals) Lost(waiter any, err error) {
 		a.replier.Reply(a.ticket, nil, refused(err))
 	}
 }
+
+// Version returns the cluster version in force.
+func (p *proposals) Version() int { return int(p.state.Version()) }
 
 // Snapshot captures the state.
 func (p *proposals) Snapshot() consensus.Snapshot { return p.state.Snapshot() }

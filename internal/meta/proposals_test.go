@@ -10,7 +10,7 @@ import (
 )
 
 func TestAFullQueueRefusesReportsButNotTimestamps(t *testing.T) {
-	p := &proposals{metrics: new(metrics), wake: func() {}}
+	p := &proposals{metrics: new(metrics), wake: func() {}, version: func() state.Version { return state.Newest }}
 	var futures []*future
 	for p.admit(state.Reports) == nil {
 		require.Less(t, len(futures), 100)

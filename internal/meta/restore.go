@@ -2,7 +2,6 @@ package meta
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"log/slog"
 
@@ -37,7 +36,7 @@ func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
 func rescue(logger *slog.Logger, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
 	machine := &offline{state: state.New(logger)}
 	position, err := load(machine)
-	if err = errors.Join(err, machine.err); err != nil {
+	if err != nil {
 		machine.state.Map.Close()
 		return nil, err
 	}
@@ -68,13 +67,11 @@ func (r *Rescued) Close() { r.state.Map.Close() }
 // offline applies a log that nobody waits on.
 type offline struct {
 	state *state.Machine
-	err   error
 }
 
-func (o *offline) Apply(position uint64, entry []byte, _ any) {
-	if o.err == nil {
-		_, o.err = o.state.Apply(position, entry, false)
-	}
+func (o *offline) Apply(position uint64, entry []byte, _ any) error {
+	_, err := o.state.Apply(position, entry, false)
+	return err
 }
 
 func (o *offline) Lost(any, error)              {}

@@ -77,12 +77,13 @@ func Open(config Config) (*Server, error) {
 		s.state.Map.Close()
 		return nil, err
 	}
-	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger}, s.proposals)
+	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.proposals)
 	if err != nil {
 		s.state.Map.Close()
 		return nil, errors.Join(err, s.port.Close())
 	}
 	s.proposals.wake = s.node.Wake
+	s.proposals.version = func() state.Version { return max(state.Version(s.node.AgreedVersion()), s.state.Version()) }
 
 	quarryv1.RegisterMapServiceServer(s.port.GRPC, mapService{Server: s})
 	quarryv1.RegisterFeedRegistryServiceServer(s.port.GRPC, feedRegistryService{Server: s})
@@ -120,16 +121,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.state.Map.Run(serving) })
 	running.Go(func() { s.takePulse(serving) })
 	running.Go(func() { s.gateways.expire(serving) })
-
-	var fatal error
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	s.proposals.fatal = func(err error) {
-		fatal = err
-		stop()
-	}
-	err := s.node.Run(ctx)
-	return errors.Join(fatal, err)
+	return s.node.Run(ctx)
 }
 
 // checkCaller refuses a gRPC call that names another cluster.

@@ -26,6 +26,8 @@ func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uin
 // flood of retries takes no time from the commands that were accepted.
 func (s *Server) admit(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
+	case self && !kind.KnownAt(s.proposals.version()):
+		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
 	case self:
 		return s.proposals.admit(kind)
 	case id == 0:

@@ -159,7 +159,7 @@ func (t *traffic) offer(ctx context.Context, entries chan<- []byte, now int64) {
 	for range t.frames {
 		entry = AppendCommand(entry, Reports, t.frame())
 	}
-	Stamp(entry, now)
+	Stamp(entry, Newest, now)
 	select {
 	case entries <- entry:
 	case <-ctx.Done():

@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"fmt"
 
 	"quarry.example/quarry/internal/wire"
 )
@@ -22,33 +21,54 @@ const (
 	SetRetention       Kind = 8
 )
 
-// An entry is its format, the leader's clock in Unix milliseconds, and commands. A command is its
-// kind and a byte string.
-const (
-	entryFormat      = 1
-	entryHeaderBytes = 9
-)
+// commandTable has each kind's first version, and the function that runs it with the tables locked
+// and appends its reply to Machine.replies. Reports take another path.
+var commandTable = map[Kind]struct {
+	since Version
+	run   func(m *Machine, s step, payload []byte) error
+}{
+	Reports:            {since: Version1},
+	AllocateIDs:        {Version1, (*Machine).allocateIDs},
+	AllocateTimestamps: {Version1, (*Machine).allocateTimestamps},
+	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.stores.register) }},
+	RegisterFeedServer: {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.registerServer) }},
+	SaveSubscription:   {Version1, (*Machine).saveSubscription},
+	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
+	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
+}
+
+// KnownAt says whether the log may hold commands of this kind at a cluster version.
+func (k Kind) KnownAt(version Version) bool {
+	if k == Reports {
+		return true
+	}
+	row, known := commandTable[k]
+	return known && row.since <= version
+}
+
+// An entry is a cluster version, the leader's clock in Unix milliseconds, and commands. A command
+// is its kind and a byte string.
+const entryHeaderBytes = 9
 
 // AppendCommand adds a command to an entry. An entry starts out empty.
 func AppendCommand(entry []byte, kind Kind, payload []byte) []byte {
 	if len(entry) == 0 {
 		entry = append(entry, make([]byte, entryHeaderBytes)...)
-		entry[0] = entryFormat
 	}
 	return wire.AppendBytes(append(entry, byte(kind)), payload)
 }
 
-// Stamp writes the leader's clock into an entry that holds a command.
-func Stamp(entry []byte, nowMillis int64) {
+// Stamp completes an entry that holds a command. Every member must know version, and each of the
+// entry's commands must be known at it.
+func Stamp(entry []byte, version Version, nowMillis int64) {
+	entry[0] = byte(version)
 	binary.LittleEndian.PutUint64(entry[1:], uint64(nowMillis))
 }
 
-func openEntry(entry []byte) (nowMillis int64, commands wire.Decoder, err error) {
+func openEntry(entry []byte) (version Version, nowMillis int64, commands wire.Decoder, err error) {
 	if len(entry) < entryHeaderBytes {
-		return 0, commands, wire.ErrMalformed
+		return 0, 0, commands, wire.ErrMalformed
 	}
-	if entry[0] != entryFormat {
-		return 0, commands, fmt.Errorf("it has format %d, and this version of Quarry reads format %d", entry[0], entryFormat)
-	}
-	return int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), nil
+	version = Version(entry[0])
+	return version, int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), version.check()
 }

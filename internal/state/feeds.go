@@ -67,6 +67,12 @@ func (t *feedTable) registerServer(s step, request *quarryv1.RegisterFeedServerR
 	return &quarryv1.RegisterFeedServerResponse{}, nil
 }
 
+func (m *Machine) saveSubscription(s step, payload []byte) error {
+	m.catchUpTimestamps(s.now)
+	s.timestamp = m.lastTimestamp
+	return runMessage(m, s, payload, m.feeds.save)
+}
+
 func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
 	given := request.GetSubscription()
 	if err := validateSubscription(given, s.timestamp); err != nil {

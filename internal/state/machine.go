@@ -9,10 +9,8 @@ package state
 import (
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +31,8 @@ type Machine struct {
 	tables
 
 	reportCount atomic.Uint64
+	// publishedVersion is the tables' version, for other goroutines.
+	publishedVersion atomic.Uint32
 
 	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
 	commands []command
@@ -46,10 +46,10 @@ type Machine struct {
 
 // tables is the state other than the map.
 type tables struct {
-	lastID        uint64
-	lastTimestamp region.Timestamp
-	stores        storeTable
-	feeds         feedTable
+	version Version
+	counters
+	stores storeTable
+	feeds  feedTable
 }
 
 // Result is the outcome of one command.
@@ -65,7 +65,9 @@ func New(logger *slog.Logger) *Machine {
 	return &Machine{Map: regionmap.New(logger), tables: newTables()}
 }
 
-func newTables() tables { return tables{stores: newStoreTable(), feeds: newFeedTable()} }
+func newTables() tables {
+	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable()}
+}
 
 // Apply runs the entry at position, which may be empty. If explain is set it returns each
 // command's result, valid until the next call. An error means that the entry cannot be read, so
@@ -75,16 +77,21 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 		m.Map.Apply(position, 0, nil)
 		return nil, nil
 	}
-	now, commands, err := openEntry(entry)
+	version, now, commands, err := openEntry(entry)
 	m.results, m.replies = m.results[:0], wire.Recycle(m.replies)
 	if err == nil {
-		err = m.prepare(&commands)
+		version = max(version, m.version)
+		err = m.prepare(version, &commands)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
+	if version != m.version {
+		m.version = version
+		m.publishedVersion.Store(uint32(version))
+	}
 	m.Map.Apply(position, now, func(w *regionmap.Writer) {
-		m.runAll(step{position: position, now: now, writer: w, explain: explain})
+		m.runAll(step{position: position, version: version, now: now, writer: w, explain: explain})
 	})
 	return m.results, nil
 }
@@ -92,9 +99,11 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 // step is what the commands of one entry have in common.
 type step struct {
 	position uint64
-	now      int64
-	writer   *regionmap.Writer
-	explain  bool
+	// version is the cluster version in force.
+	version Version
+	now     int64
+	writer  *regionmap.Writer
+	explain bool
 	// timestamp is set for the commands that need "now" as a timestamp.
 	timestamp region.Timestamp
 }
@@ -123,27 +132,7 @@ func (m *Machine) run(s step, c *command) Result {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var err error
-	switch payload := c.payload; c.kind {
-	case AllocateIDs:
-		err = m.allocate(payload, region.MaxIDs, &m.lastID)
-	case AllocateTimestamps:
-		m.catchUpTimestamps(s.now)
-		err = m.allocate(payload, region.MaxTimestamps, (*uint64)(&m.lastTimestamp))
-	case RegisterStore:
-		err = runMessage(m, s, payload, m.stores.register)
-	case RegisterFeedServer:
-		err = runMessage(m, s, payload, m.feeds.registerServer)
-	case SaveSubscription:
-		m.catchUpTimestamps(s.now)
-		s.timestamp = m.lastTimestamp
-		err = runMessage(m, s, payload, m.feeds.save)
-	case DropSubscription:
-		err = runMessage(m, s, payload, m.feeds.drop)
-	default:
-		err = runMessage(m, s, payload, m.feeds.setRetention)
-	}
-	return Result{Err: err}
+	return Result{Err: commandTable[c.kind].run(m, s, c.payload)}
 }
 
 // message is a pointer to the protobuf message T.
@@ -165,40 +154,6 @@ func runMessage[Request any, Pointer message[Request], Response proto.Message](
 		m.replies, err = proto.MarshalOptions{}.MarshalAppend(m.replies, response)
 	}
 	return err
-}
-
-// catchUpTimestamps keeps timestamps near the clock. They follow it forwards only.
-func (m *Machine) catchUpTimestamps(now int64) {
-	m.lastTimestamp = max(m.lastTimestamp, m.feeds.retention, region.TimestampAt(time.UnixMilli(now)))
-}
-
-func (m *Machine) allocate(payload []byte, most uint64, last *uint64) error {
-	d := wire.Decode(payload)
-	count := d.Uint()
-	if count == 0 || count > most {
-		return refusal.Invalid.Because("the count must be from 1 to %d, not %d", most, count)
-	}
-	if count > math.MaxUint64-*last {
-		return refusal.Invalid.Because("fewer than %d numbers are left", count)
-	}
-	m.replies = wire.AppendUints(m.replies, *last+1)
-	*last += count
-	return nil
-}
-
-// Issued returns the highest region ID and timestamp that may have been handed out.
-func (m *Machine) Issued() (id uint64, timestamp region.Timestamp) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.lastID, m.lastTimestamp
-}
-
-// RaiseFloors makes every later ID and timestamp exceed the ones given. It is not replicated, so
-// it is only for state that is about to found a new cluster.
-func (m *Machine) RaiseFloors(id uint64, timestamp region.Timestamp) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.lastID, m.lastTimestamp = max(m.lastID, id), max(m.lastTimestamp, timestamp)
 }
 
 // ReportCount returns how many reports this process has applied.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"quarry.example/quarry/internal/wire"
@@ -18,7 +19,7 @@ type command struct {
 
 // prepare reads an entry's commands into m.commands and its reports into m.batch, and does all
 // that needs no change to the map, whose readers go on meanwhile.
-func (m *Machine) prepare(entry *wire.Decoder) error {
+func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 	// A command keeps its whole entry alive.
 	clear(m.commands)
 	m.commands = m.commands[:0]
@@ -28,8 +29,8 @@ func (m *Machine) prepare(entry *wire.Decoder) error {
 		if err := entry.Err(); err != nil {
 			return err
 		}
-		if kind < uint64(Reports) || kind > uint64(SetRetention) {
-			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know", kind)
+		if kind > math.MaxUint8 || !Kind(kind).KnownAt(version) {
+			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know at cluster version %d", kind, version)
 		}
 		c := command{kind: Kind(kind), payload: payload, first: len(m.batch.Reports)}
 		if c.kind == Reports {

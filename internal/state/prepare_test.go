@@ -37,7 +37,7 @@ func TestLargeEntryActsAsItsCommandsDoOneByOne(t *testing.T) {
 			result.Body = bytes.Clone(result.Body)
 			entry, want = AppendCommand(entry, kind, payload), append(want, result)
 		}
-		Stamp(entry, together.now)
+		Stamp(entry, Newest, together.now)
 		got, err := together.Apply(together.position, entry, true)
 		require.NoError(t, err)
 		require.Len(t, got, len(want))

@@ -17,12 +17,21 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// A snapshot is its format and the tables as one byte string, then the map. The tables are five
-// numbers, then counted lists of stores, feed servers and subscriptions as protobuf messages.
-const snapshotFormat = 1
+// A snapshot is the cluster version and the tables as one byte string, then the map. The tables are
+// five numbers, then counted lists of stores, feed servers and subscriptions as protobuf messages.
+// From version 2 on, sections follow: each is a number and a byte string.
+
+// sections holds, by number, whatever else the tables keep. save is called between two entries and
+// must be quick. load is called after the lists have been read.
+var sections = map[uint64]struct {
+	save func(t *tables) []byte
+	load func(t *tables, d *wire.Decoder)
+}{}
 
 // Snapshot is the state at one log position, which can be written while applying goes on.
 type Snapshot struct {
+	version       Version
+	sections      []byte
 	numbers       []uint64
 	stores        []*quarryv1.Store
 	servers       []*quarryv1.FeedServer
@@ -33,6 +42,7 @@ type Snapshot struct {
 // Snapshot captures the state. Only one may be open at a time, and it must be closed.
 func (m *Machine) Snapshot() *Snapshot {
 	s := &Snapshot{
+		version:       m.version,
 		numbers:       []uint64{m.lastID, uint64(m.lastTimestamp), uint64(m.feeds.retention), uint64(m.feeds.window), uint64(m.feeds.swept)},
 		servers:       slices.Collect(maps.Values(m.feeds.servers)),
 		subscriptions: m.feeds.subscriptions.Values(),
@@ -40,6 +50,11 @@ func (m *Machine) Snapshot() *Snapshot {
 	}
 	for _, store := range m.stores.sorted {
 		s.stores = append(s.stores, store.describe())
+	}
+	if m.version >= Version2 {
+		for _, number := range slices.Sorted(maps.Keys(sections)) {
+			s.sections = wire.AppendBytes(wire.AppendUints(s.sections, number), sections[number].save(&m.tables))
+		}
 	}
 	return s
 }
@@ -56,7 +71,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	head, err := w.Write(wire.AppendBytes([]byte{snapshotFormat}, body))
+	head, err := w.Write(wire.AppendBytes([]byte{byte(s.version)}, append(body, s.sections...)))
 	if err != nil {
 		return int64(head), err
 	}
@@ -89,6 +104,7 @@ func (m *Machine) Restore(position uint64, r *bufio.Reader) error {
 	m.mu.Lock()
 	m.tables = restored
 	m.mu.Unlock()
+	m.publishedVersion.Store(uint32(restored.version))
 	return m.Map.Restore(position, r)
 }
 
@@ -98,8 +114,9 @@ func readTables(r *bufio.Reader) (tables, error) {
 	if err != nil {
 		return t, err
 	}
-	if format != snapshotFormat {
-		return t, fmt.Errorf("it has format %d, and this version of Quarry reads format %d", format, snapshotFormat)
+	t.version = Version(format)
+	if err := t.version.check(); err != nil {
+		return t, err
 	}
 	length, err := binary.ReadUvarint(r)
 	if err != nil {
@@ -115,6 +132,17 @@ func readTables(r *bufio.Reader) (tables, error) {
 	readRecords(&d, t.stores.put)
 	readRecords(&d, func(s *quarryv1.FeedServer) { t.feeds.servers[s.GetAddress()] = s })
 	readRecords(&d, func(s *quarryv1.Subscription) { t.feeds.subscriptions.Set(s.GetName(), s) })
+	for d.More() && d.Err() == nil {
+		number, content := d.Uint(), wire.Decode(d.Bytes())
+		section, known := sections[number]
+		if !known {
+			return t, fmt.Errorf("it has a section %d, which this version of Quarry does not know", number)
+		}
+		section.load(&t, &content)
+		if err := content.Err(); err != nil {
+			return t, err
+		}
+	}
 	return t, d.Err()
 }
 

@@ -23,10 +23,14 @@ type log struct {
 	*Machine
 	position uint64
 	now      int64
+	// version is what entries are stamped with.
+	version Version
 }
 
-func newLog(tb testing.TB) *log {
-	l := &log{TB: tb, Machine: New(slog.New(slog.DiscardHandler)), now: 1_800_000_000_000}
+func newLog(tb testing.TB) *log { return newLogAt(tb, Newest) }
+
+func newLogAt(tb testing.TB, version Version) *log {
+	l := &log{TB: tb, Machine: New(slog.New(slog.DiscardHandler)), now: 1_800_000_000_000, version: version}
 	tb.Cleanup(l.Map.Close)
 	for id := range uint64(3) {
 		require.NoError(tb, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1"}}))
@@ -36,7 +40,7 @@ func newLog(tb testing.TB) *log {
 
 func (l *log) command(kind Kind, payload []byte) Result {
 	entry := AppendCommand(nil, kind, payload)
-	Stamp(entry, l.now)
+	Stamp(entry, l.version, l.now)
 	l.position++
 	results, err := l.Apply(l.position, entry, true)
 	require.NoError(l, err)
@@ -198,18 +202,33 @@ func TestRestoredStateGoesOnAlike(t *testing.T) {
 
 func TestNewerFormatsAreRefused(t *testing.T) {
 	l := newLog(t)
-	entry := AppendCommand(nil, SetRetention+1, nil)
+	entry := AppendCommand(nil, 99, nil)
+	Stamp(entry, Newest, l.now)
 	_, err := l.Apply(10, entry, false)
 	require.ErrorContains(t, err, "does not know")
-	entry[0]++
+	Stamp(entry, 77, l.now)
 	_, err = l.Apply(11, entry, false)
-	require.ErrorContains(t, err, "format 2")
-	require.ErrorContains(t, l.Restore(1, bufio.NewReader(bytes.NewReader([]byte{snapshotFormat + 1}))), "format 2")
+	require.ErrorContains(t, err, "format 77")
+	require.ErrorContains(t, l.Restore(1, bufio.NewReader(bytes.NewReader([]byte{77}))), "format 77")
+}
+
+func TestTheClusterVersionOnlyRisesAndIsTheSnapshotsFormat(t *testing.T) {
+	l := newLogAt(t, Version1)
+	require.EqualValues(t, Version1, l.snapshot()[0])
+	for _, l.version = range []Version{Version2, Version1} {
+		l.pass(time.Second)
+		require.Equal(t, Version2, l.Version())
+	}
+	restored := newLogAt(t, Version1)
+	require.NoError(t, restored.Restore(l.position, bufio.NewReader(bytes.NewReader(l.snapshot()))))
+	require.Equal(t, Version2, restored.Version())
 }
 
 func FuzzEntry(f *testing.F) {
 	body, _ := encode([]region.Report{report(1, "a", "b"), report(2, "b", "")})
-	f.Add(AppendCommand(AppendCommand(nil, Reports, body), AllocateIDs, []byte{3}))
+	sample := AppendCommand(AppendCommand(nil, Reports, body), AllocateIDs, []byte{3})
+	Stamp(sample, Newest, 1)
+	f.Add(sample)
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		leader, follower := newLog(t), newLog(t)
 		_, leaderErr := leader.Apply(10, entry, true)

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"io"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/wal"
@@ -22,11 +24,11 @@ func (c *Core) dispatch(m *pb.Message) {
 		}
 	}
 	last := c.dispatched
-	c.Host.Run(ApplyLane, func() error {
+	c.Host.Run(ApplyLane, func() (err error) {
 		for i, e := range entries {
-			c.Machine.Apply(e.GetIndex(), payload(e), waiters[i])
+			err = c.Machine.Apply(e.GetIndex(), payload(e), waiters[i])
 		}
-		return nil
+		return err
 	}, func() {
 		for _, response := range m.GetResponses() {
 			c.step(response)
@@ -48,3 +50,31 @@ func (c *Core) noteApplied(last wal.Position) {
 	c.retryTakeover()
 	c.maybeFinishRecovery()
 }
+
+// haltingMachine passes nothing on once Apply has failed. Work that was queued
+// on ApplyLane by then still runs, and would find a state that lacks an entry.
+type haltingMachine struct {
+	StateMachine
+	failure error
+}
+
+func (m *haltingMachine) Apply(index uint64, data []byte, waiter any) error {
+	if m.failure == nil {
+		m.failure = m.StateMachine.Apply(index, data, waiter)
+	} else if waiter != nil {
+		m.Lost(waiter, ErrStopped)
+	}
+	return m.failure
+}
+
+func (m *haltingMachine) Snapshot() Snapshot {
+	if m.failure != nil {
+		return failedSnapshot{m.failure}
+	}
+	return m.StateMachine.Snapshot()
+}
+
+type failedSnapshot struct{ cause error }
+
+func (s failedSnapshot) WriteTo(io.Writer) (int64, error) { return 0, s.cause }
+func (failedSnapshot) Close()                             {}

@@ -94,6 +94,7 @@ type Core struct {
 
 // Open reads the folder and starts the replica. It is called outside Do.
 func Open(config Config) (*Core, error) {
+	config.Machine = &haltingMachine{StateMachine: config.Machine}
 	c := &Core{Config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
 	c.life, c.election.timeout = c.random.Uint64(), newTimeout(config.ElectionTicks)
 	if err := c.loadIdentity(); err != nil {

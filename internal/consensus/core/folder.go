@@ -99,7 +99,9 @@ func Salvage(folder disk.Folder, machine StateMachine, segmentBytes int64, salt 
 		}
 		for _, e := range entries {
 			last = e.GetIndex()
-			machine.Apply(last, payload(e), nil)
+			if err := machine.Apply(last, payload(e), nil); err != nil {
+				return 0, err
+			}
 		}
 	}
 	return last, nil

@@ -43,8 +43,9 @@ func (e refusedError) Unwrap() []error { return []error{ErrRefused, e.error} }
 type StateMachine interface {
 	// Apply is called for every committed index, in order. data is nil for
 	// entries of Raft's own, and must not be changed. waiter is set only in the
-	// process that proposed the entry.
-	Apply(index uint64, data []byte, waiter any)
+	// process that proposed the entry. An error stops the replica before anyone
+	// can read or snapshot the state at that index.
+	Apply(index uint64, data []byte, waiter any) error
 	// Lost says that waiter's proposal was refused, or that its fate is unknown.
 	// Each waiter gets one call, of either Apply or Lost.
 	Lost(waiter any, err error)

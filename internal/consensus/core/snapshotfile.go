@@ -65,8 +65,11 @@ func RestoreFrom(r io.Reader, machine StateMachine) (uint64, error) {
 		return 0, fmt.Errorf("%w: it is not a snapshot", disk.ErrDamaged)
 	}
 	if header.Blank {
-		machine.Apply(header.Index, nil, nil)
-	} else if err := machine.Restore(header.Index, bufio.NewReaderSize(payload, restoreBufferBytes)); err != nil {
+		err = machine.Apply(header.Index, nil, nil)
+	} else {
+		err = machine.Restore(header.Index, bufio.NewReaderSize(payload, restoreBufferBytes))
+	}
+	if err != nil {
 		return 0, fmt.Errorf("restore the snapshot at index %d: %w", header.Index, err)
 	}
 	_, err = io.Copy(io.Discard, payload)

@@ -87,7 +87,7 @@ func newApplication(p *process) *application {
 
 func (a *application) close() { a.machine.Map.Close() }
 
-func (a *application) Apply(index uint64, data []byte, waiter any) {
+func (a *application) Apply(index uint64, data []byte, waiter any) error {
 	w := a.process.world
 	if index != a.index+1 {
 		w.fail("%s applies entry %d after %d", a.process.address, index, a.index)
@@ -104,6 +104,7 @@ func (a *application) Apply(index uint64, data []byte, waiter any) {
 	if waiter != nil {
 		w.acknowledge(a.settle(waiter), index, results)
 	}
+	return nil
 }
 
 func (a *application) Lost(waiter any, _ error) {
@@ -152,7 +153,7 @@ func (w *world) write(r *replica) {
 	for i, kind := range allocations {
 		entry, req.issued[i] = state.AppendCommand(entry, kind, wire.AppendUints(nil, 1)), w.oracle.issued[kind]
 	}
-	state.Stamp(entry, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
+	state.Stamp(entry, state.Newest, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
 	p.app.open++
 	req.entry = entry
 	p.do(func() { p.core.Propose(entry, req) })

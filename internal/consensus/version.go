@@ -1,0 +1,46 @@
+package consensus
+
+import (
+	"sync/atomic"
+
+	"quarry.example/quarry/internal/consensus/core"
+)
+
+// firstVersion is the cluster version of a replica that names none.
+const firstVersion = 1
+
+// versions is what this replica has heard of the other members' binaries.
+type versions struct {
+	// newest is, by member, the last cluster version that it knew when it last
+	// connected. The Node's lock guards it.
+	newest map[uint64]int
+	agreed atomic.Int64
+}
+
+// meetVersion records what a member knows, and refuses one that could not apply the log.
+func (n *Node) meetVersion(id uint64, newest int) error {
+	newest = max(newest, firstVersion)
+	n.notify(func() { n.versions.newest[id] = newest })
+	if reached := n.app.Version(); newest < reached {
+		return core.Refused("replica %d knows cluster version %d, and the cluster is at %d: run the newer version of Quarry on it", id, newest, reached)
+	}
+	return nil
+}
+
+// agreeVersion raises the agreed version, on a leader, to what every member knows.
+func (n *Node) agreeVersion() {
+	common, view := n.config.NewestVersion, n.view.Load()
+	if n.AgreedVersion() == common || view.Leader == 0 || view.Leader != view.ID {
+		return
+	}
+	for _, m := range n.core.Membership().Members {
+		if m.ID != view.ID {
+			common = min(common, n.versions.newest[m.ID])
+		}
+	}
+	n.versions.agreed.Store(int64(max(common, n.AgreedVersion())))
+}
+
+// AgreedVersion is the newest cluster version that every member has been found
+// to know while this replica led, or 0. It never falls, and takes no lock.
+func (n *Node) AgreedVersion() int { return int(n.versions.agreed.Load()) }

@@ -1,0 +1,28 @@
+package state
+
+import "fmt"
+
+// Version is a cluster version: the commands and rules that every replica applies the log with.
+//
+// The leader writes into each entry the newest version that every member's binary knows, and the
+// version in force is the highest in the log so far. So all replicas change rules at one position,
+// and an old log is replayed under the rules that it was written for.
+type Version uint8
+
+// The versions. Each is also the format of the entries and snapshots written under it.
+const (
+	Version1 Version = 1
+	Version2 Version = 2
+	// Newest is the last version that this binary knows.
+	Newest = Version2
+)
+
+func (v Version) check() error {
+	if v < Version1 || v > Newest {
+		return fmt.Errorf("it has format %d, and this version of Quarry reads formats %d to %d", v, Version1, Newest)
+	}
+	return nil
+}
+
+// Version returns the cluster version in force. It takes no lock.
+func (m *Machine) Version() Version { return max(Version(m.publishedVersion.Load()), Version1) }
