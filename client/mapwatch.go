@@ -12,6 +12,8 @@ import (
 )
 
 // watchSilence is how long a watch may go without a response before its replica counts as lost.
+// Each try that runs out of time doubles it, up to Config.Timeout: on a link so slow that one
+// response takes longer, the watch would otherwise ask for the same one for ever.
 const watchSilence = time.Second
 
 // MapWatch says where a watch of the map starts.
@@ -42,23 +44,31 @@ type MapUpdate struct {
 func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpdate) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	limit := watchSilence
 	err := c.persist(ctx, anyReplica, func(ctx context.Context, conn *grpc.ClientConn) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		silence := time.AfterFunc(watchSilence, cancel)
+		silence := time.AfterFunc(limit, cancel)
 		defer silence.Stop()
 		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, &quarryv1.WatchRequest{After: from.After, ChangesOnly: from.ChangesOnly})
 		for err == nil {
 			var response *quarryv1.WatchResponse
+			asked := time.Now()
 			if response, err = stream.Recv(); err != nil {
 				break
 			}
 			silence.Stop()
+			if from.After > 0 && time.Since(asked) < watchSilence/2 {
+				limit = watchSilence
+			}
 			if err = apply(updateFromProto(response)); err != nil {
 				stop(err)
 			}
 			from.After = response.GetPosition()
-			silence.Reset(watchSilence)
+			silence.Reset(limit)
+		}
+		if ctx.Err() != nil {
+			limit = max(min(2*limit, c.config.Timeout), watchSilence)
 		}
 		return err
 	})

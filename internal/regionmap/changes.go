@@ -39,13 +39,13 @@ func (l *changeLog) at(i int) change { return l.ring[(l.oldest+i)%maxChanges] }
 // Changes returns, sorted and without repeats, the IDs whose range, epoch, leader, term, peers or
 // presence changed in the positions (after, upTo]. It takes whole positions until it has seen limit
 // changes, so the last position may take it past limit. ok is false if the changes since after are
-// no longer all known. The IDs stay valid while spans are looked up.
+// no longer all known. The IDs are the caller's to keep.
 func (r *Reader) Changes(after uint64, limit int) (ids []uint64, upTo uint64, ok bool) {
 	log := &r.m.changes
 	if after < log.completeAfter {
 		return nil, after, false
 	}
-	ids, upTo = r.ids[:0], max(after, r.Position())
+	upTo = max(after, r.Position())
 	first := sort.Search(len(log.ring), func(i int) bool { return log.at(i).position > after })
 	for i := first; i < len(log.ring); i++ {
 		next := log.at(i)
@@ -55,7 +55,6 @@ func (r *Reader) Changes(after uint64, limit int) (ids []uint64, upTo uint64, ok
 		}
 		ids = append(ids, next.id)
 	}
-	r.ids = ids
 	slices.Sort(ids)
 	return slices.Compact(ids), upTo, true
 }

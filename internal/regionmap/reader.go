@@ -5,13 +5,12 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Reader reads the map at one position, without allocating. The slices that it returns, in spans
-// or by themselves, are valid until its next call of the same kind or the end of the hold.
+// Reader reads the map at one position. The slices in its spans are only lent: they are valid until
+// it reads another span, or the hold ends.
 type Reader struct {
 	m    *Map
 	view regiontree.View
 	span region.Span
-	ids  []uint64
 }
 
 // maxReaders is how many calls of Read may hold or await the tree's lock. Applying an entry waits

@@ -1,0 +1,161 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+var errCaughtUp = errors.New("caught up")
+
+// Every region changes once, so that no later change can make up for one that was lost.
+func TestManyWatchesAndRouteCachesMissNoChange(t *testing.T) {
+	const regions, perEntry, watches, caches = 6000, 150, 24, 4
+	s := newStore(t, 1)
+	pieces := tiles(regions)
+	start := s.announce(pieces...)[0].Position
+	var routes []*client.RouteCache
+	for range caches {
+		routes = append(routes, s.NewRouteCache(t.Context(), regions))
+	}
+	var last atomic.Uint64
+	var running sync.WaitGroup
+	told := make([]map[uint64]uint64, watches)
+	for i := range told {
+		told[i] = map[uint64]uint64{}
+		running.Go(func() {
+			err := s.cluster.Client().WatchMap(t.Context(), client.MapWatch{After: start}, func(update client.MapUpdate) error {
+				for _, r := range update.Regions {
+					told[i][r.ID] = r.Leader
+				}
+				if end := last.Load(); end > 0 && update.Position >= end {
+					return errCaughtUp
+				}
+				return nil
+			})
+			if !errors.Is(err, errCaughtUp) {
+				t.Error(err)
+			}
+		})
+	}
+	want, position := map[uint64]uint64{}, start
+	for first := 0; first < regions; first += perEntry {
+		moved := pieces[first : first+perEntry]
+		var filling sync.WaitGroup
+		for i := range moved {
+			moved[i].Leader, moved[i].Term, want[moved[i].ID] = 2, 2, 2
+			// These lookups race with the change.
+			filling.Go(func() { _, _ = routes[i%caches].Locate(t.Context(), moved[i].Range.Start) })
+		}
+		position = s.announce(moved...)[0].Position
+		filling.Wait()
+	}
+	last.Store(position)
+	running.Wait()
+	for i := range told {
+		require.True(t, maps.Equal(want, told[i]), "watch %d was told of %d of %d changes", i, len(told[i]), regions)
+	}
+	for i := range pieces {
+		awaitLeader(t, routes[i%perEntry%caches], pieces[i].Range.Start, 2)
+	}
+}
+
+func awaitLeader(t *testing.T, cache *client.RouteCache, key []byte, leader uint64) {
+	t.Helper()
+	leads := func() bool {
+		r, err := cache.Locate(t.Context(), key)
+		return err == nil && r.Leader == leader
+	}
+	if !leads() {
+		require.Eventually(t, leads, 30*time.Second, time.Millisecond, "the route to %q stays stale", key)
+	}
+}
+
+func TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown(t *testing.T) {
+	s := newStore(t, 3)
+	pieces := tiles(2)
+	s.save(pieces...)
+	cache := s.cluster.Client(0).NewRouteCache(t.Context(), 10)
+	require.Eventually(t, func() bool {
+		first, _ := cache.Locate(t.Context(), nil)
+		again, _ := cache.Locate(t.Context(), nil)
+		return first != nil && first == again
+	}, time.Minute, time.Millisecond)
+
+	s.cluster.Stop(0)
+	pieces[0].Leader, pieces[0].Term = 2, 2
+	require.NoError(t, s.RegisterStore(t.Context(), client.Store{ID: 2, Address: "moved:1"}))
+	s.save(pieces[0])
+	s.cluster.Restart(0)
+	awaitLeader(t, cache, nil, 2)
+	address, err := cache.Address(t.Context(), 2)
+	require.NoError(t, err)
+	require.Equal(t, "moved:1", address)
+}
+
+// slowLink forwards connections to address, and passes on about bytesPerSecond of each one's answers.
+func slowLink(t *testing.T, address string, bytesPerSecond int64) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	forward := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		defer far.Close()
+		go func() { _, _ = io.Copy(far, near) }()
+		buf := make([]byte, 4096)
+		for err == nil {
+			var n int
+			if n, err = far.Read(buf); err == nil {
+				time.Sleep(time.Duration(int64(n) * int64(time.Second) / bytesPerSecond))
+				_, err = near.Write(buf[:n])
+			}
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go forward(near)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestWatchGetsThroughWhenOneResponseTakesOverASecond(t *testing.T) {
+	s := newStore(t, 1)
+	pieces := tiles(20)
+	for i := 1; i < len(pieces); i++ {
+		boundary := append([]byte(key(i)), make([]byte, region.MaxKeyBytes/2)...)
+		pieces[i-1].Range.End, pieces[i].Range.Start = boundary, boundary
+	}
+	s.save(pieces...)
+	far, err := client.New(client.Config{Endpoints: []string{slowLink(t, s.cluster.Endpoints[0], 200<<10)}, OnlyEndpoints: true})
+	require.NoError(t, err)
+	defer far.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	regions := 0
+	require.ErrorIs(t, far.WatchMap(ctx, client.MapWatch{}, func(update client.MapUpdate) error {
+		if update.Clear {
+			regions = 0
+		}
+		if regions += len(update.Regions); update.Position > 0 {
+			return errCaughtUp
+		}
+		return nil
+	}), errCaughtUp)
+	require.Equal(t, len(pieces), regions)
+}
