@@ -17,6 +17,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [elections.md](elections.md) | An election timeout that follows the network |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
+| [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
 | [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |

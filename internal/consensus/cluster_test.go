@@ -115,6 +115,9 @@ type replica struct {
 	config  Config
 	address string
 	padding int64
+	// reached and unknown are for the application of the next start.
+	reached int
+	unknown string
 
 	mu   sync.Mutex
 	node *Node
@@ -163,7 +166,7 @@ func (r *replica) running() (*Node, *counter) {
 }
 
 func (r *replica) start() *replica {
-	app := &counter{padding: r.padding}
+	app := &counter{padding: r.padding, version: r.reached, unknown: r.unknown}
 	node, err := Open(r.config, app)
 	require.NoError(r.t, err)
 	r.run(node, app)

@@ -63,6 +63,8 @@ type Config struct {
 	Dir string
 	// Replicas is the number of metadata replicas. The default is 3.
 	Replicas int
+	// Binary is the program that processes run at first. The default is the running one.
+	Binary string
 	// TLS makes an authority in Dir and gives every process a certificate for its role.
 	TLS bool
 	// UsualPorts prefers the ports that commands use by default to random ones.
@@ -97,7 +99,6 @@ type Cluster struct {
 	Client *client.Client
 
 	config    Config
-	binary    string
 	authority *security.Authority
 	ctx       context.Context
 	fail      context.CancelCauseFunc
@@ -128,8 +129,10 @@ func New(ctx context.Context, config Config) (c *Cluster, err error) {
 		return nil, err
 	}
 	c = &Cluster{config: config}
-	if c.binary, err = os.Executable(); err != nil {
-		return nil, err
+	if config.Binary == "" {
+		if c.config.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
 	}
 	if c.book, err = openAddressBook(filepath.Join(config.Dir, "addresses.json")); err != nil {
 		return nil, err
@@ -222,7 +225,7 @@ func (c *Cluster) newProcess(role string) (p *Process, err error) {
 		}
 	}
 	name := fmt.Sprintf("%s-%d", role, index+1)
-	p = &Process{Name: name, Role: role, cluster: c, env: childEnv()}
+	p = &Process{Name: name, Role: role, cluster: c, binary: c.config.Binary, env: childEnv()}
 	p.DataDir, p.LogPath = filepath.Join(c.config.Dir, name), filepath.Join(c.config.Dir, name+".log")
 	kind := kinds[role]
 	if p.Addr, err = c.book.reserve(name, c.usualPort(kind.port, index)); err != nil {

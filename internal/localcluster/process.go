@@ -38,9 +38,10 @@ type Process struct {
 	env     []string
 	cpus    []int
 
-	mu   sync.Mutex
-	life *life // nil while the process is not running
-	past Usage // of the lives that have ended
+	mu     sync.Mutex
+	binary string
+	life   *life // nil while the process is not running
+	past   Usage // of the lives that have ended
 }
 
 // life is one run of a process.
@@ -73,7 +74,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.cluster.binary, p.args...)
+	cmd := exec.Command(p.binary, p.args...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, p.env
 	run := &life{ended: make(chan struct{})}
 	started := make(chan error)
@@ -88,6 +89,13 @@ func (p *Process) Start() error {
 	}
 	run.os, p.life = cmd.Process, run
 	return nil
+}
+
+// SetBinary names the program that the next Start runs.
+func (p *Process) SetBinary(path string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.binary = path
 }
 
 func (p *Process) reap(cmd *exec.Cmd, run *life) {

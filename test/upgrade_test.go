@@ -1,0 +1,80 @@
+//go:build upgrade
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/state"
+)
+
+// releasedCommit is the last release. These tests need a clone that has it.
+const releasedCommit = "8bd4cbb"
+
+func buildReleased(t *testing.T) (binary string) {
+	dir := t.TempDir()
+	build := exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath ./cmd/quarry`, "sh", releasedCommit, dir)
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(dir, "quarry")
+}
+
+func (c *cluster) restartAs(p *localcluster.Process, binary string, l *load) {
+	c.t.Helper()
+	p.Stop()
+	l.waitForProgress()
+	p.SetBinary(binary)
+	require.NoError(c.t, p.Start())
+	c.quarry("status", "--wait", patience.String())
+	l.waitForProgress()
+}
+
+func (c *cluster) clusterVersion() (version state.Version) {
+	for _, replica := range c.waitHealthy() {
+		version = max(version, state.Version(replica.Status.GetClusterVersion()))
+	}
+	return version
+}
+
+func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
+	released := buildReleased(t)
+	current, err := os.Executable()
+	require.NoError(t, err)
+	c := startCluster(t, localcluster.Config{Binary: released, TLS: true})
+	load := c.startLoad()
+
+	// While one member is old, either version can lead, and the log stays at the old version.
+	for i, p := range c.Replicas[:2] {
+		c.restartAs(p, current, load)
+		for _, leader := range []int{3, i + 1} {
+			c.quarry("member", "transfer", fmt.Sprint(leader))
+			load.waitForProgress()
+		}
+		require.Equal(t, state.Version1, c.clusterVersion())
+	}
+
+	// An old replica can be refilled from a new one's snapshot, which a backup makes it take.
+	c.quarry("backup", filepath.Join(t.TempDir(), "backup"))
+	require.NoError(t, c.Replicas[2].Wipe())
+	c.restartAs(c.Replicas[2], released, load)
+	// And there is still a way back.
+	c.restartAs(c.Replicas[1], released, load)
+	c.restartAs(c.Replicas[1], current, load)
+	require.Equal(t, state.Version1, c.clusterVersion())
+
+	c.restartAs(c.Replicas[2], current, load)
+	require.Equal(t, state.Newest, c.clusterVersion())
+
+	// Each replica replays a log that has both versions in it.
+	for _, p := range c.Replicas {
+		c.restartAs(p, current, load)
+	}
+	load.finish(c, c.Endpoints()...)
+}
