@@ -15,9 +15,9 @@ import (
 // crash such files are rubbish.
 const PartialSuffix = ".partial"
 
-// spareFile is a retired file whose space the next large one takes over. Freeing
+// SpareFile is a retired file whose space the next large one takes over. Freeing
 // and allocating that much space would stall the log's syncs.
-const spareFile = "spare"
+const SpareFile = "spare"
 
 // Retire disposes of a large file that is no longer read. Calls must not overlap.
 func Retire(folder disk.Folder, name string, pace disk.Pace) error {
@@ -25,10 +25,10 @@ func Retire(folder disk.Folder, name string, pace disk.Pace) error {
 	if err != nil {
 		return err
 	}
-	if slices.Contains(names, spareFile) {
+	if slices.Contains(names, SpareFile) {
 		return disk.RemoveSlowly(folder, name, pace)
 	}
-	return folder.Rename(name, spareFile)
+	return folder.Rename(name, SpareFile)
 }
 
 // Save makes what write produces durable under name, whole or not at all, and
@@ -43,7 +43,7 @@ func Save(folder disk.Folder, name string, pace disk.Pace, write func(io.Writer)
 
 // SaveLarge is Save into the space of a retired file, if there is one.
 func SaveLarge(folder disk.Folder, name string, pace disk.Pace, write func(io.Writer) error) (int64, error) {
-	err := folder.Rename(spareFile, name+PartialSuffix)
+	err := folder.Rename(SpareFile, name+PartialSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Save(folder, name, pace, write)
 	}

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"quarry.example/quarry/internal/consensus/core"
 	"quarry.example/quarry/internal/disk"
@@ -39,25 +40,46 @@ func ReadBackup(r io.Reader, machine StateMachine) (uint64, error) {
 }
 
 // Salvage loads all that a stopped replica's data folder holds into a fresh
-// machine, and returns the last index. It is for when a majority is lost.
+// machine, and returns the last index. It is for when a majority is lost, and
+// leaves the folder exactly as it is.
 func Salvage(dir string, machine StateMachine) (uint64, error) {
-	if _, err := os.Stat(dir); err != nil {
-		return 0, err
-	}
-	folder, err := disk.Lock(dir)
+	folder, err := disk.LockForReading(dir)
 	if err != nil {
 		return 0, err
 	}
-	index, err := core.Salvage(folder, machine, defaultSegmentBytes, rand.Uint64())
+	index, err := core.Salvage(folder, machine)
 	return index, errors.Join(err, folder.Unlock())
 }
 
 // Seed puts an application's snapshot at index into an unused data folder. Init
 // then founds a new cluster on it, with the other replicas empty.
 func Seed(dir string, index uint64, state io.WriterTo) error {
+	// Locking would leave a file in a folder that is then refused.
+	if err := CheckUnused(dir); err != nil {
+		return err
+	}
 	folder, err := disk.Lock(dir)
 	if err != nil {
 		return err
 	}
 	return errors.Join(core.Seed(folder, index, state), folder.Unlock())
+}
+
+// CheckUnused says why Seed would refuse dir, if it would. It writes nothing.
+func CheckUnused(dir string) error {
+	folder, err := disk.LockForReading(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(core.CheckUnused(folder), folder.Unlock())
+}
+
+// OwnsFile reports whether path is in a replica's data folder, under a name that
+// the replica reads, replaces or removes.
+func OwnsFile(path string) bool {
+	_, err := os.Stat(filepath.Join(filepath.Dir(path), disk.LockFile))
+	return err == nil && core.OwnsName(filepath.Base(path))
 }

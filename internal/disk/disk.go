@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -45,26 +46,49 @@ type File interface {
 	Sync() error
 }
 
+// LockFile is the file by which processes exclude each other from a Dir.
+const LockFile = "lock"
+
 // Dir is a Folder on a real disk, locked against other processes.
 type Dir struct {
 	path string
 	lock *flock.Flock
+	// access is os.O_RDWR or os.O_RDONLY.
+	access int
 }
 
 // Lock creates the directory if need be and takes it for this process.
 func Lock(path string) (*Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := MakeDir(path); err != nil {
 		return nil, fmt.Errorf("create the data folder: %w", err)
 	}
-	lock := flock.New(filepath.Join(path, "lock"))
-	held, err := lock.TryLock()
+	d := &Dir{path: path, lock: flock.New(filepath.Join(path, LockFile)), access: os.O_RDWR}
+	return d, d.take(d.lock.TryLock)
+}
+
+// LockForReading keeps writers out of a directory without changing it, so it works on a full or
+// read-only disk. Files open read-only, and the caller must only Open and List.
+func LockForReading(path string) (*Dir, error) {
+	if _, err := os.ReadDir(path); err != nil {
+		return nil, err
+	}
+	d := &Dir{path: path, lock: flock.New(filepath.Join(path, LockFile), flock.SetFlag(os.O_RDONLY)), access: os.O_RDONLY}
+	// A copy of a folder may lack the lock file, and then no replica is running on it.
+	if err := d.take(d.lock.TryRLock); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *Dir) take(try func() (bool, error)) error {
+	held, err := try()
 	if err != nil {
-		return nil, fmt.Errorf("lock the data folder %s: %w", path, err)
+		return fmt.Errorf("lock the data folder %s: %w", d.path, err)
 	}
 	if !held {
-		return nil, fmt.Errorf("the data folder %s is in use by another process", path)
+		return fmt.Errorf("the data folder %s is in use by another process", d.path)
 	}
-	return &Dir{path: path, lock: lock}, nil
+	return nil
 }
 
 // Unlock gives the directory up.
@@ -77,7 +101,7 @@ func (d *Dir) Create(name string) (File, error) { return d.open(name, os.O_CREAT
 func (d *Dir) Open(name string) (File, error) { return d.open(name, 0) }
 
 func (d *Dir) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|flags, 0o600)
+	f, err := os.OpenFile(filepath.Join(d.path, name), d.access|flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -103,13 +127,7 @@ func (d *Dir) List() ([]string, error) {
 }
 
 // Sync implements Folder.
-func (d *Dir) Sync() error {
-	f, err := os.Open(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
-}
+func (d *Dir) Sync() error { return SyncDir(d.path) }
 
 type osFile struct{ *os.File }
 

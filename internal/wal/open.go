@@ -43,7 +43,17 @@ type Contents struct {
 // Open replays the folder's log, creating it if there is none. A torn last
 // write is dropped silently, since nobody was told that it was saved.
 func Open(folder disk.Folder, options Options) (*Log, Contents, error) {
-	r := &replay{Log: &Log{folder: folder, options: options}}
+	return open(&replay{Log: &Log{folder: folder, options: options}})
+}
+
+// OpenReadOnly is Open for a log that will only be read. It changes nothing in
+// the folder, so damage is an error.
+func OpenReadOnly(folder disk.Folder, snapshot Position) (*Log, Contents, error) {
+	options := Options{Snapshot: snapshot, OnDamage: func(cause error) error { return cause }}
+	return open(&replay{Log: &Log{folder: folder, options: options}, readOnly: true})
+}
+
+func open(r *replay) (*Log, Contents, error) {
 	if err := r.run(); err != nil {
 		return nil, Contents{}, errors.Join(err, r.Close())
 	}
@@ -55,6 +65,7 @@ type replay struct {
 	*Log
 	contents Contents
 	data     []byte // the segment being replayed
+	readOnly bool
 }
 
 func (r *replay) run() error {
@@ -76,11 +87,7 @@ func (r *replay) run() error {
 		update.Reset = &snapshot
 		r.contents = Contents{Segments: r.contents.Segments}
 	}
-	// A new segment, with a new salt, puts the remains of a torn write out of reach.
-	if err := r.beginSegment(); err != nil {
-		return err
-	}
-	if err := r.write([]Update{update}); err != nil {
+	if err := r.resume(update); err != nil {
 		return err
 	}
 	r.Release(snapshot.Index)
@@ -88,6 +95,21 @@ func (r *replay) run() error {
 	r.contents.Terms = r.contents.Terms.From(snapshot)
 	r.contents.ConfChanges = slices.DeleteFunc(r.contents.ConfChanges, func(e *pb.Entry) bool { return e.GetIndex() <= snapshot.Index })
 	return nil
+}
+
+// resume makes the first update after replay.
+func (r *replay) resume(update Update) error {
+	if r.readOnly {
+		if update.Reset != nil {
+			r.note(record{kind: kindReset, Position: *update.Reset}, nil, 0)
+		}
+		return nil
+	}
+	// A new segment, with a new salt, puts the remains of a torn write out of reach.
+	if err := r.beginSegment(); err != nil {
+		return err
+	}
+	return r.write([]Update{update})
 }
 
 // openFiles sorts the files into the segments to replay and free ones.
@@ -173,6 +195,9 @@ func (r *replay) replaySegments() error {
 			if err := r.dropAfter(i); err != nil {
 				return err
 			}
+		}
+		if r.readOnly {
+			return nil
 		}
 		// The last write may be readable yet not on the disk, even after a sync,
 		// if an earlier sync of it failed. Writing it again settles that.

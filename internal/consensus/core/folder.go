@@ -34,11 +34,18 @@ func keepNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 	if err := folder.Sync(); err != nil {
 		return newest, err
 	}
-	names, err := folder.List()
+	newest, rubbish, err := findNewestSnapshot(folder, onDamage)
 	if err != nil {
 		return newest, err
 	}
-	var rubbish []string
+	return newest, removeAll(folder, rubbish)
+}
+
+func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest SnapshotFile, rubbish []string, err error) {
+	names, err := folder.List()
+	if err != nil {
+		return newest, nil, err
+	}
 	for _, name := range slices.Backward(names) {
 		switch {
 		case strings.HasSuffix(name, blockfile.PartialSuffix):
@@ -54,15 +61,21 @@ func keepNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 			}
 			// The identity file has already vouched for the folder's format.
 			if !errors.Is(err, disk.ErrDamaged) && !errors.Is(err, disk.ErrNewerFormat) {
-				return newest, err
+				return newest, nil, err
 			}
 			if err := onDamage(err); err != nil {
-				return newest, err
+				return newest, nil, err
 			}
 			rubbish = append(rubbish, name)
 		}
 	}
-	return newest, removeAll(folder, rubbish)
+	return newest, rubbish, nil
+}
+
+// OwnsName reports whether a replica takes a file of that name for its own.
+func OwnsName(name string) bool {
+	return slices.Contains([]string{identityFile, seedFile, disk.LockFile, blockfile.SpareFile}, name) ||
+		strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, wal.FilePrefix) || strings.HasSuffix(name, blockfile.PartialSuffix)
 }
 
 func removeAll(folder disk.Folder, names []string) error {
@@ -76,24 +89,28 @@ func removeAll(folder disk.Folder, names []string) error {
 
 // Salvage applies all that a stopped replica's folder holds to machine, even
 // entries not known to be committed, since they may have been acknowledged. It
-// returns the last index. Damage is an error, and is left as it is.
-func Salvage(folder disk.Folder, machine StateMachine, segmentBytes int64, salt uint64) (last uint64, err error) {
+// returns the last index. It writes nothing, and damage is an error.
+func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) {
 	if _, err := blockfile.Check(folder, identityFile, &identity{}); err != nil {
 		return 0, fmt.Errorf("this is not a replica's data folder: %w", err)
 	}
-	s, err := openStored(folder, segmentBytes, salt, func(cause error) error { return cause })
+	snapshot, _, err := findNewestSnapshot(folder, func(cause error) error { return cause })
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, s.log.Close()) }()
-	if s.snapshot.name == "" {
+	if snapshot.name == "" {
 		return 0, errors.New("the replica never received any state")
 	}
-	if err := s.snapshot.restoreInto(machine, folder); err != nil {
+	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position)
+	if err != nil {
 		return 0, err
 	}
-	for last = s.snapshot.Index; last < s.Last.Index; {
-		entries, err := s.log.Read(last+1, s.Last.Index+1, maxApplyingBytes)
+	defer func() { err = errors.Join(err, log.Close()) }()
+	if err := snapshot.restoreInto(machine, folder); err != nil {
+		return 0, err
+	}
+	for last = snapshot.Index; last < contents.Last.Index; {
+		entries, err := log.Read(last+1, contents.Last.Index+1, maxApplyingBytes)
 		if err != nil {
 			return 0, err
 		}

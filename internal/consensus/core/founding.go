@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"quarry.example/quarry/internal/blockfile"
 	"quarry.example/quarry/internal/disk"
@@ -66,6 +67,18 @@ func (c *Core) saveFoundingSnapshot(header snapshotHeader) error {
 // Seed puts a state machine's snapshot at index into an unused folder, for
 // Found to start a new cluster from.
 func Seed(folder disk.Folder, index uint64, state io.WriterTo) error {
+	if err := CheckUnused(folder); err != nil {
+		return err
+	}
+	_, err := blockfile.Save(folder, seedFile, disk.Unpaced, func(w io.Writer) error {
+		return blockfile.Write(w, snapshotHeader{Position: wal.Position{Index: max(index, 1)}}, state)
+	})
+	return err
+}
+
+// CheckUnused refuses a folder that holds more than a file system or an earlier
+// Seed leaves there.
+func CheckUnused(folder disk.Folder) error {
 	names, err := folder.List()
 	if err != nil {
 		return err
@@ -73,8 +86,11 @@ func Seed(folder disk.Folder, index uint64, state io.WriterTo) error {
 	if slices.Contains(names, identityFile) {
 		return fmt.Errorf("%w: the folder belongs to a replica; choose an empty one", ErrAlreadyInitialised)
 	}
-	_, err = blockfile.Save(folder, seedFile, disk.Unpaced, func(w io.Writer) error {
-		return blockfile.Write(w, snapshotHeader{Position: wal.Position{Index: max(index, 1)}}, state)
-	})
-	return err
+	harmless := []string{disk.LockFile, seedFile, seedFile + blockfile.PartialSuffix, "lost+found"}
+	for _, name := range names {
+		if !slices.Contains(harmless, name) && !strings.HasPrefix(name, ".") {
+			return fmt.Errorf("the folder holds %q; choose an empty one", name)
+		}
+	}
+	return nil
 }

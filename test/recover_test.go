@@ -1,0 +1,58 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// sampleCopy returns a copy of the first format's backup and data folder.
+func sampleCopy(t *testing.T) (backup, data string) {
+	dir := t.TempDir()
+	require.NoError(t, os.CopyFS(dir, os.DirFS(filepath.Join(formatsDir, "v1"))))
+	return filepath.Join(dir, "backup"), filepath.Join(dir, "data")
+}
+
+// contentsOf describes a folder and its files closely enough to show any write.
+func contentsOf(t *testing.T, dir string) map[string]string {
+	paths, err := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(t, err)
+	contents := map[string]string{}
+	for _, path := range append(paths, dir) {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		contents[path] = fmt.Sprint(info.Size(), info.ModTime())
+	}
+	return contents
+}
+
+func TestRecoverLeavesTheSurvivorAsItIs(t *testing.T) {
+	_, survivor := sampleCopy(t)
+	require.NoError(t, os.Remove(filepath.Join(survivor, "lock")))
+	require.NoError(t, os.WriteFile(filepath.Join(survivor, "snapshot-9.partial"), []byte("unfinished"), 0o600))
+	before := contentsOf(t, survivor)
+
+	dir := t.TempDir()
+	fails(t, "nothing is written", "recover", survivor, "--data", firstReplica(dir))
+	fails(t, "empty", "recover", survivor, "--yes", "--data", survivor)
+	succeeds(t, "recover", survivor, "--yes", "--data", firstReplica(dir))
+	require.Equal(t, before, contentsOf(t, survivor))
+	requireSample(t, dir, true, sampleRegions)
+
+	empty := t.TempDir()
+	fails(t, "not a replica's data folder", "recover", empty, "--yes", "--data", t.TempDir())
+	require.Len(t, contentsOf(t, empty), 1)
+}
+
+func TestSlipsInABackupsNameAreRefused(t *testing.T) {
+	_, data := sampleCopy(t)
+	for path, cause := range map[string]string{
+		"": "is empty", "-": "standard output", data: "is a folder", data + "/new/": "is a folder",
+		data + "/identity": "save the backup elsewhere", data + "/snapshot-monday": "save the backup elsewhere",
+	} {
+		fails(t, cause, "backup", path, "--endpoints=127.0.0.1:1", "--timeout=1s")
+	}
+}
