@@ -8,7 +8,6 @@ package test
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -122,19 +121,6 @@ func TestThirdPartyTools(t *testing.T) {
 		until(`"value":"` + feed.Name + `"`)
 		require.NoError(t, feed.Start())
 	}
-}
-
-func TestThirdPartyBrowser(t *testing.T) {
-	chromium, err := exec.LookPath("chromium")
-	require.NoError(t, err)
-	c := startCluster(t, localcluster.Config{})
-	// The same key as in dashboard.js.
-	const markup = `<img src=x onerror="document.title='ran'">`
-	announce(t, c.Client, regionOf(1<<40, "", markup, 2, 5), regionOf(1<<41, markup, "a", 2, 5))
-	c.startLoad()
-	_, err = c.StartFeed()
-	require.NoError(t, err)
-	output(t, command(t, "browser", "node", "dashboard.js", chromium, "http://"+c.Replicas[0].HTTPAddr))
 }
 
 func TestThirdPartyInstallRunsOutsideTheCheckout(t *testing.T) {

@@ -32,7 +32,7 @@ const (
 	maxScrapes    = 8
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// askTimeout is how long a scrape or the dashboard waits for a server's figures.
+	// askTimeout is how long a scrape waits for a server's figures.
 	askTimeout = 2 * time.Second
 )
 

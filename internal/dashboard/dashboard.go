@@ -1,5 +1,5 @@
-// Package dashboard holds the web page that shows a cluster at a glance. Its files are served as
-// they are written, with no build step; CI checks their JSDoc types.
+// Package dashboard holds the web page that shows a cluster at a glance, and the overview that
+// it polls. Its files are served as they are written, with no build step; CI checks their JSDoc types.
 //
 // The page must be served from the same origin as the JSON routes that it reads: /v1/ and /overview.
 package dashboard

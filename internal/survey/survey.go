@@ -33,6 +33,8 @@ type Replica struct {
 	// Status is nil if the replica did not answer, and Err then says why.
 	Status *quarryv1.StatusResponse
 	Err    error
+	// AnsweredAt is when Status arrived, which a frozen replica can make long before the survey ends.
+	AnsweredAt time.Time
 }
 
 // Leads reports whether the replica answers clients as their leader.
@@ -60,14 +62,18 @@ func (r Replica) State() string {
 
 // Trouble says why the replica does not serve. It is empty if it does.
 func (r Replica) Trouble() string {
-	switch {
-	case r.Err == nil:
+	if r.Err == nil {
 		return r.Status.GetReason()
-	case strings.Contains(r.Err.Error(), "reading server preface"):
-		return "it hung up at once, as a server with TLS does when --tls is missing or the certificate is not from its authority"
-	default:
-		return grpcWrapping.ReplaceAllString(r.Err.Error(), "$1")
 	}
+	return explain(r.Err)
+}
+
+// explain says why a server gave no answer, without gRPC's wrapping.
+func explain(err error) string {
+	if strings.Contains(err.Error(), "reading server preface") {
+		return "it hung up at once, as a server with TLS does when --tls is missing or the certificate is not from its authority"
+	}
+	return grpcWrapping.ReplaceAllString(err.Error(), "$1")
 }
 
 var grpcWrapping = regexp.MustCompile(`^.*connection error: desc = "(?:transport: )?(?:Error while dialing: )?(.*)"$`)
@@ -88,7 +94,7 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 	for _, member := range newest.GetMembers() {
 		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner()}
 		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || r.Status.GetId() == replica.ID }); i >= 0 {
-			replica.Status, replica.Err = asked[i].Status, asked[i].Err
+			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
 			asked = slices.Delete(asked, i, i+1)
 		}
 		found = append(found, replica)
@@ -118,7 +124,10 @@ func (rs Replicas) ask(ctx context.Context, c *client.Client) {
 	var asking sync.WaitGroup
 	for i := range rs {
 		if r := &rs[i]; r.Status == nil && r.Err == nil {
-			asking.Go(func() { r.Status, r.Err = c.Status(ctx, r.Address) })
+			asking.Go(func() {
+				r.Status, r.Err = c.Status(ctx, r.Address)
+				r.AnsweredAt = time.Now()
+			})
 		}
 	}
 	asking.Wait()

@@ -1,31 +1,18 @@
 // Drives the dashboard in headless Chromium: node dashboard.js CHROMIUM URL
-// The cluster must be under load, with a region that starts at the key below.
+// The cluster must be under load, with a gap, and a region that starts at the key below.
 
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import { locate, page, run, sees, url } from "./page.js";
 
 const markup = `<img src=x onerror="document.title='ran'">`;
-const [executablePath, url] = process.argv.slice(2);
 
-const browser = await chromium.launch({ executablePath });
-try {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
-  /** @type {string[]} */
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || problems.push(`fetched ${request.url()}`));
-  await page.goto(url);
+/** @type {string[]} */
+const problems = [];
+page.on("console", (message) => message.type() === "error" && problems.push(message.text()));
+page.on("request", (request) => request.url().startsWith(url) || problems.push(`fetched ${request.url()}`));
 
-  /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
-  const sees = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  /** @type {(key: string) => Promise<void>} */
-  const locate = async (key) => {
-    await page.fill("#lookup-key", key);
-    await page.press("#lookup-key", "Enter");
-  };
-
-  await sees("#health", "healthy");
+await run(async () => {
+  await sees("#problems", "gap");
   await sees("#replicas", "leader");
   assert.equal(await page.locator("#replicas tr").count(), 3);
   await sees("#rate", /^[1-9]/);
@@ -49,6 +36,4 @@ try {
   assert.equal(await page.locator("main img").count(), 0);
   assert.equal(await page.title(), "Quarry");
   assert.deepEqual(problems, []);
-} finally {
-  await browser.close();
-}
+});

@@ -12,11 +12,12 @@
  * @typedef {{clusterId: string, term: string, applied: string, regions: string, gaps: string, stores: string,
  *   indexReady: boolean, indexBacklog: string, reports: string, reportLatency: Bucket[]}} Status
  * @typedef {{id: number, address: string, state: string, trouble: string, status: Status | null}} Replica
- * @typedef {{address: string, trouble: string, subscribers: number, lagMillis: number, heldBy: string}} Feed
- * @typedef {{healthy: boolean, replicas: Replica[], feeds: Feed[]}} Overview
+ * @typedef {{address: string, trouble: string, subscribers: number | null, lagMillis: number | null, heldBy: string}} Feed
+ * @typedef {{status: Status, ageMillis: number}} Leader
+ * @typedef {{healthy: boolean, problems: string[], leader: Leader | null, replicas: Replica[], feeds: Feed[] | null}} Overview
  */
 
-const timeoutMillis = 5000;
+const timeoutMillis = 3000;
 
 /**
  * @param {string} path
@@ -24,10 +25,12 @@ const timeoutMillis = 5000;
  */
 async function call(path, request) {
   const post = request && { method: "POST", body: JSON.stringify(request) };
-  const response = await fetch(path, { ...post, signal: AbortSignal.timeout(timeoutMillis) });
-  const answer = await response.json().catch(() => ({ message: response.statusText }));
-  if (!response.ok) throw new Error(answer.message);
-  return answer;
+  const response = await fetch(path, { ...post, signal: AbortSignal.timeout(timeoutMillis) }).catch(() => {
+    throw new Error("This replica does not answer.");
+  });
+  if (response.ok) return response.json();
+  const refusal = await response.json().catch(() => ({ message: response.statusText }));
+  throw new Error(refusal.message);
 }
 
 /** @returns {Promise<Overview>} */

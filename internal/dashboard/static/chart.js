@@ -87,10 +87,28 @@ export class Chart {
     this.svg.append(shape("text", { x: left, y }, first), shape("text", { x: this.#x(1), y, "text-anchor": "end" }, last));
   }
 
-  /** @param {{at: number, value: number}[]} points */
+  /**
+   * Draws a line, with a break at each point that has no value.
+   * @param {{at: number, value?: number}[]} points
+   */
   trace(points) {
+    let segment = [];
+    for (const { at, value } of points) {
+      if (value === undefined) {
+        this.#segment(segment);
+        segment = [];
+      } else {
+        segment.push({ at, value });
+      }
+    }
+    this.#segment(segment);
+  }
+
+  /** @param {{at: number, value: number}[]} points */
+  #segment(points) {
     if (points.length === 0) return;
-    const line = points.map((p) => `${this.#x(p.at)},${this.#y(p.value)}`).join(" ");
+    // The first point is repeated so that a lone one shows, as a dot.
+    const line = [points[0], ...points].map((p) => `${this.#x(p.at)},${this.#y(p.value)}`).join(" ");
     const under = `${this.#x(points[points.length - 1].at)},${this.floor} ${this.#x(points[0].at)},${this.floor}`;
     this.svg.append(shape("polygon", { class: "area", points: `${line} ${under}` }), shape("polyline", { class: "trace", points: line }));
   }

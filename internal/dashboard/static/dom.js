@@ -43,16 +43,43 @@ export function show(id, text, bad = false) {
 }
 
 /**
- * Runs work, and shows in the section whatever stopped it.
- * @param {string} section
- * @param {() => Promise<void>} work
+ * A section that shows the answer to its latest request, or else why there is none.
+ * @template Answer
  */
-export async function attempt(section, work) {
-  let problem = "";
-  try {
-    await work();
-  } catch (error) {
-    problem = error instanceof Error ? error.message : String(error);
+export class Panel {
+  #latest = 0;
+
+  /**
+   * @param {string} id
+   * @param {(answer: Answer) => void} draw
+   * @param {() => void} erase
+   */
+  constructor(id, draw, erase) {
+    this.problem = byId(id).querySelector(".problem");
+    this.draw = draw;
+    this.erase = erase;
   }
-  byId(section).querySelector(".problem")?.replaceChildren(problem);
+
+  /** @param {() => Promise<Answer>} request */
+  async load(request) {
+    const mine = ++this.#latest;
+    try {
+      const answer = await request();
+      if (mine !== this.#latest) return;
+      this.problem?.replaceChildren();
+      this.draw(answer);
+    } catch (error) {
+      if (mine === this.#latest) this.clear(messageOf(error));
+    }
+  }
+
+  /** Erases the answer shown, and discards those on their way. */
+  clear(problem = "") {
+    this.#latest++;
+    this.erase();
+    this.problem?.replaceChildren(problem);
+  }
 }
+
+/** @param {unknown} error */
+export const messageOf = (error) => (error instanceof Error ? error.message : String(error));

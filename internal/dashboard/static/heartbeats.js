@@ -10,13 +10,14 @@ const shownSeconds = 60;
 
 /** @typedef {{time: number, status: import("./api.js").Status}} Reading */
 
-/** The last window's readings, all from one term. @type {Reading[]} */
+/** The last window's readings, all from one term and with none missed. @type {Reading[]} */
 let readings = [];
-/** @type {{time: number, rate: number, p99: number}[]} */
+/** Figures that were not measured are undefined. @type {{time: number, rate?: number, p99?: number}[]} */
 let history = [];
 
 /**
  * The p99 between two readings, in milliseconds, interpolated within its bucket.
+ * It is undefined if there was no heartbeat.
  * @param {Reading} first
  * @param {Reading} last
  */
@@ -32,23 +33,25 @@ function p99(first, last) {
     rank -= count;
     lower = upper;
   }
-  return 0;
+  return undefined;
 }
 
-/** @param {import("./api.js").Status | null | undefined} status The leader's, if there is one. */
-export function showHeartbeats(status) {
-  const time = performance.now() / 1000;
-  readings = readings.filter((r) => r.time > time - windowSeconds && r.status.term === status?.term);
+/** @param {import("./api.js").Leader | null} leader */
+export function showHeartbeats(leader) {
+  const time = (performance.now() - (leader?.ageMillis ?? 0)) / 1000;
+  readings = readings.filter((r) => r.time > time - windowSeconds && r.status.term === leader?.status.term);
   history = history.filter((point) => point.time > time - shownSeconds);
   const previous = readings.at(-1);
-  if (status) readings.push({ time, status });
-  if (status && previous) {
-    const rate = (Number(status.reports) - Number(previous.status.reports)) / (time - previous.time);
-    history.push({ time, rate, p99: p99(previous, { time, status }) });
-    const overWindow = p99(readings[0], { time, status });
+  if (leader) readings.push({ time, status: leader.status });
+  if (leader && previous) {
+    const reading = { time, status: leader.status };
+    const rate = (Number(reading.status.reports) - Number(previous.status.reports)) / (time - previous.time);
+    history.push({ time, rate, p99: p99(previous, reading) });
+    const overWindow = p99(readings[0], reading);
     show("rate", format.count(rate));
-    show("p99", overWindow > 0 ? format.millis(overWindow) : "–", overWindow > promiseMillis);
+    show("p99", overWindow ? format.millis(overWindow) : "–", (overWindow ?? 0) > promiseMillis);
   } else {
+    history.push({ time });
     show("rate", "–");
     show("p99", "–");
   }
@@ -63,7 +66,7 @@ export function showHeartbeats(status) {
  * @param {(value: number) => string} label
  */
 function draw(figure, now, least, label) {
-  const chart = new Chart(`${figure}-chart`, { max: Math.max(least, ...history.map((point) => point[figure])), label, foot: 20 });
+  const chart = new Chart(`${figure}-chart`, { max: Math.max(least, ...history.map((point) => point[figure] ?? 0)), label, foot: 20 });
   chart.trace(history.map((point) => ({ at: 1 - (now - point.time) / shownSeconds, value: point[figure] })));
   chart.ends("a minute ago", "now");
   return chart;

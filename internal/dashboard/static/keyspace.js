@@ -3,7 +3,7 @@
 
 import * as api from "./api.js";
 import { Chart } from "./chart.js";
-import { attempt, byId, show } from "./dom.js";
+import { byId, Panel, show } from "./dom.js";
 import * as format from "./format.js";
 
 const partsDrawn = 256;
@@ -19,27 +19,35 @@ let chart;
 /** Where the pointer is, and where it was pressed. @type {{at?: number, pressed?: number}} */
 let pointer = {};
 
-export function refreshKeyspace() {
-  return attempt("keyspace", async () => {
-    const asked = zoom.at(-1);
-    const range = asked ?? { start: "", end: "" };
-    const parts = await api.cut(range, partsDrawn);
-    if (asked !== zoom.at(-1) || pointer.pressed !== undefined) return;
-    const regions = sum(parts, "regions") || 1;
-    let before = 0;
-    bars = parts.map((part) => ({
-      from: before / regions,
-      to: (before += Number(part.regions)) / regions,
-      value: Number(part.bytes) / (Number(part.regions) || 1),
-      part,
-    }));
-    chart = new Chart("keyspace-chart", { max: Math.max(2, ...bars.map((bar) => bar.value)), label: format.bytes, base: 1024 });
-    chart.bars(bars);
-    const [start, end] = format.bounds(range);
-    show("keyspace-start", start);
-    show("keyspace-end", end);
-    describe();
-  });
+export const keyspace = new Panel("keyspace", draw, erase);
+
+const zoomedRange = () => zoom.at(-1) ?? { start: "", end: "" };
+
+export const refreshKeyspace = () => keyspace.load(() => api.cut(zoomedRange(), partsDrawn));
+
+/** @param {api.Part[]} parts */
+function draw(parts) {
+  if (pointer.pressed !== undefined) return;
+  const regions = sum(parts, "regions") || 1;
+  let before = 0;
+  bars = parts.map((part) => ({
+    from: before / regions,
+    to: (before += Number(part.regions)) / regions,
+    value: Number(part.bytes) / (Number(part.regions) || 1),
+    part,
+  }));
+  chart = new Chart("keyspace-chart", { max: Math.max(2, ...bars.map((bar) => bar.value)), label: format.bytes, base: 1024 });
+  chart.bars(bars);
+  const [start, end] = format.bounds(zoomedRange());
+  show("keyspace-start", start);
+  show("keyspace-end", end);
+  describe();
+}
+
+function erase() {
+  bars = [];
+  chart = undefined;
+  for (const id of ["keyspace-chart", "keyspace-start", "keyspace-end", "keyspace-note"]) show(id, "");
 }
 
 /**
@@ -60,11 +68,12 @@ function chosenBars() {
 const rangeOf = (chosen) => ({ start: chosen[0].part.range.start, end: chosen[chosen.length - 1].part.range.end });
 
 function describe() {
+  if (!chart) return;
   const chosen = chosenBars();
   const parts = (chosen.length > 0 ? chosen : bars).map((bar) => bar.part);
   const where = chosen.length > 0 ? `: ${format.bounds(rangeOf(chosen)).join(" .. ")}` : ". Click or drag to zoom in.";
   show("keyspace-note", `${format.bytes(sum(parts, "bytes"))} in ${format.count(sum(parts, "regions"))} regions${where}`);
-  chart?.choose(chosen[0]?.from ?? 0, chosen.at(-1)?.to ?? 0);
+  chart.choose(chosen[0]?.from ?? 0, chosen.at(-1)?.to ?? 0);
 }
 
 /** @param {number} depth */

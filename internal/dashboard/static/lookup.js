@@ -1,7 +1,7 @@
 // The box that finds a key's region.
 
 import * as api from "./api.js";
-import { attempt, byId, element } from "./dom.js";
+import { byId, element, Panel, show } from "./dom.js";
 import * as format from "./format.js";
 
 /** @param {api.Span} span */
@@ -18,14 +18,20 @@ function facts({ region, gap }) {
   };
 }
 
+/** @param {api.Span} span */
+function draw(span) {
+  byId("lookup-result").replaceChildren(...Object.entries(facts(span)).flatMap(([name, value]) => [element("dt", name), element("dd", value ?? "")]));
+}
+
+const panel = new Panel("lookup", draw, () => show("lookup-result", ""));
+const input = /** @type {HTMLInputElement} */ (byId("lookup-key"));
+
+// An answer is shown only under the key that it is for.
+input.addEventListener("input", () => panel.clear());
+
 /** @param {Event} event */
 export function locate(event) {
   event.preventDefault();
-  const result = byId("lookup-result");
-  result.replaceChildren();
-  void attempt("lookup", async () => {
-    const typed = /** @type {HTMLInputElement} */ (byId("lookup-key")).value;
-    const span = await api.lookup(format.parseKey(typed));
-    result.replaceChildren(...Object.entries(facts(span)).flatMap(([name, value]) => [element("dt", name), element("dd", value ?? "")]));
-  });
+  panel.clear();
+  void panel.load(() => api.lookup(format.parseKey(input.value)));
 }

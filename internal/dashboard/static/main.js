@@ -1,20 +1,29 @@
-import { refreshBalance } from "./balance.js";
+import { balance, refreshBalance } from "./balance.js";
 import { byId } from "./dom.js";
-import { refreshKeyspace } from "./keyspace.js";
+import { keyspace, refreshKeyspace } from "./keyspace.js";
 import { locate } from "./lookup.js";
-import { refreshOverview } from "./overview.js";
+import { clearOverview, refreshOverview } from "./overview.js";
 
 /**
- * Refreshes a part of the page for ever, one request at a time, and not while nobody is looking.
+ * Refreshes a part of the page for ever, one request at a time. While nobody is looking it clears
+ * the part instead, so that nobody comes back to old figures.
  * @param {number} pauseMillis
  * @param {() => Promise<void>} refresh
+ * @param {() => void} clear
  */
-async function poll(pauseMillis, refresh) {
-  if (!document.hidden) await refresh();
-  setTimeout(poll, pauseMillis, pauseMillis, refresh);
+async function poll(pauseMillis, refresh, clear) {
+  if (document.hidden) clear();
+  else await refresh();
+  setTimeout(poll, pauseMillis, pauseMillis, refresh, clear);
+}
+
+/** Without a leader the sizes are out of date too, which their own slower polls would find later. */
+async function refreshCluster() {
+  const outage = await refreshOverview();
+  if (outage) for (const panel of [keyspace, balance]) panel.clear(`Unknown: ${outage}.`);
 }
 
 byId("lookup-form").addEventListener("submit", locate);
-void poll(1000, refreshOverview);
-void poll(3000, refreshKeyspace);
-void poll(3000, refreshBalance);
+void poll(1000, refreshCluster, clearOverview);
+void poll(3000, refreshKeyspace, () => keyspace.clear());
+void poll(3000, refreshBalance, () => balance.clear());
