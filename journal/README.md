@@ -42,6 +42,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 
 | Measuring | |
 |---|---|
+| [dashboard.md](dashboard.md) | What the dashboard may claim about a failing cluster |
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs.md](runs.md) | The runs behind the published figures, failures included |
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
