@@ -3,7 +3,6 @@ package client
 import (
 	"fmt"
 
-	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -33,7 +32,7 @@ func (a *Answer) except(e *wire.Exception) {
 		a.Held = new(e.Held.CloneSpan())
 		a.Err = outdatedError{a.Held}
 	case region.Invalid:
-		a.Err = refusal.Invalid.Because("%s", e.Cause)
+		a.Err = e.Err()
 	default:
 	}
 }

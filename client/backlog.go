@@ -26,14 +26,21 @@ type queued struct {
 	retried bool
 }
 
+// series names the reports that can stand for each other: they differ only in order and size.
+type series struct {
+	id, leader uint64
+	epoch      region.Epoch
+}
+
+func (q *queued) series() series { return series{id: q.ID, leader: q.Leader, epoch: q.Epoch} }
+
 // backlog is the reports that wait to be sent. They go in the order given, unless they have to be
-// retried: then only each region's newest heartbeat is kept.
+// retried: then only the newest of each series is kept, and the newest that has a size.
 type backlog struct {
-	// again holds the reports of failed messages, which go before the queue.
-	again [][]queued
-	queue []queued
-	// superseded holds, by region ID, the reports that a newer one in the queue stands for.
-	superseded map[uint64][]queued
+	// again holds the reports that have to be sent again, which go before the queue.
+	again, queue []queued
+	// superseded holds the reports that a newer one in the queue stands for.
+	superseded map[series][]queued
 	// released holds the tags of superseded reports that no longer wait.
 	released []uint64
 	// coalesced is how many reports were left by the last coalescing, and added how many came since.
@@ -50,58 +57,74 @@ func (b *backlog) empty() bool { return len(b.queue) == 0 && len(b.again) == 0 }
 // fillsMessage reports whether the next message would gain nothing from waiting.
 func (b *backlog) fillsMessage() bool { return len(b.queue) >= frameReports || len(b.again) > 0 }
 
-// take moves one message's worth from the front of the queue into an empty buffer.
-func (b *backlog) take(buffer []queued) []queued {
+// peek returns the reports of the next message, in place.
+func (b *backlog) peek() []queued {
+	from := b.queue
 	if len(b.again) > 0 {
-		buffer = b.again[0]
-		b.again = slices.Delete(b.again, 0, 1)
-		return buffer
+		from = b.again
 	}
 	n, size := 0, 0
-	for n < len(b.queue) {
+	for n < len(from) {
 		end, more := n, 0
-		for ; end < len(b.queue) && (end == n || b.queue[end].piece > 0); end++ {
-			more += wire.MaxReportBytes(&b.queue[end].Report)
+		for ; end < len(from) && (end == n || from[end].piece > 0); end++ {
+			more += wire.MaxReportBytes(&from[end].Report)
 		}
 		if n > 0 && (end > frameReports || size+more > frameBytes) {
 			break
 		}
 		n, size = end, size+more
 	}
-	if n == len(b.queue) {
+	return from[:n]
+}
+
+// take moves the n reports that peek returned into an empty buffer.
+func (b *backlog) take(n int, buffer []queued) []queued {
+	switch {
+	case len(b.again) == n:
+		buffer, b.again = b.again, nil
+	case len(b.again) > 0:
+		buffer, b.again = append(buffer, b.again[:n]...), b.again[n:]
+	case len(b.queue) == n:
 		buffer, b.queue = b.queue, buffer
-		return buffer
+	default:
+		buffer, b.queue = append(buffer, b.queue[:n]...), b.queue[n:]
 	}
-	buffer = append(buffer, b.queue[:n]...)
-	b.queue = b.queue[n:]
 	return buffer
 }
 
-// putBack returns a failed message's reports to the front. If it may have been saved, they say so.
+// putBack returns reports to the front. If they may have been saved, they say so.
 func (b *backlog) putBack(reports []queued, maybeSaved bool) {
-	for i := range reports {
-		reports[i].retried = reports[i].retried || maybeSaved
+	for _, q := range reports {
+		q.retried = q.retried || maybeSaved
+		b.again = append(b.again, q)
 	}
-	b.again = append(b.again, reports)
 }
 
-// coalesce sets aside each lone report that has a newer one in the queue, and returns how many.
-// The pieces of a split or merge stay together. It does the work only when half as many reports
-// have come as it left last time, or a few if pressed, so that retrying costs linear time.
+// coalesce sets aside each lone report that a newer one in the queue makes needless, and returns how
+// many. The pieces of a split or merge stay together. It does the work only when half as many
+// reports have come as it left last time, or a few if pressed, so that retrying costs linear time.
 func (b *backlog) coalesce(pressed bool) int {
 	if b.added <= b.coalesced/2 && (!pressed || b.added <= b.coalesced/16) {
 		return 0
 	}
-	b.queue, b.again = slices.Concat(append(b.again, b.queue)...), nil
-	newest := make(map[uint64]*region.Report, len(b.queue))
+	b.queue, b.again = slices.Concat(b.again, b.queue), nil
+	type latest struct{ report, measured *region.Report }
+	newest := make(map[series]latest, len(b.queue))
 	for i := range b.queue {
-		if r := &b.queue[i].Report; newest[r.ID] == nil || r.Compare(newest[r.ID]) > 0 {
-			newest[r.ID] = r
+		q := &b.queue[i]
+		l := newest[q.series()]
+		if l.report == nil || q.Compare(l.report) > 0 {
+			l.report = &q.Report
 		}
+		if !q.Unmeasured && (l.measured == nil || q.Compare(l.measured) > 0) {
+			l.measured = &q.Report
+		}
+		newest[q.series()] = l
 	}
 	kept := make([]queued, 0, len(newest))
 	for i := range b.queue {
-		if q := &b.queue[i]; q.inGroup || q.Compare(newest[q.ID]) == 0 {
+		q := &b.queue[i]
+		if l := newest[q.series()]; q.inGroup || q.Compare(l.report) == 0 || !q.Unmeasured && q.Compare(l.measured) == 0 {
 			kept = append(kept, *q)
 		} else {
 			b.supersede(q)
@@ -114,22 +137,23 @@ func (b *backlog) coalesce(pressed bool) int {
 
 func (b *backlog) supersede(q *queued) {
 	if b.superseded == nil {
-		b.superseded = map[uint64][]queued{}
+		b.superseded = map[series][]queued{}
 	}
-	waiting := b.superseded[q.ID]
+	waiting := b.superseded[q.series()]
 	waiting = append(waiting, *q)
 	if len(waiting) > maxSuperseded {
 		b.released = append(b.released, waiting[0].tag)
 		waiting = slices.Delete(waiting, 0, 1)
 	}
-	b.superseded[q.ID] = waiting
+	b.superseded[q.series()] = waiting
 }
 
-// appendSuperseded appends the answers of the reports that answered stood for. They share the
-// position of its answer, which is the last in answers.
-func (b *backlog) appendSuperseded(answers []Answer, answered *region.Report) []Answer {
+// settleSuperseded deals with the reports that answered stood for. Its answer is the last in
+// answers, and theirs are appended with the same position. If it was refused they are sent after
+// all, and revived is how many.
+func (b *backlog) settleSuperseded(answers []Answer, answered *queued) (_ []Answer, revived int) {
 	if len(b.superseded) == 0 {
-		return answers
+		return answers, 0
 	}
 	last := answers[len(answers)-1]
 	add := func(tag uint64) {
@@ -140,15 +164,19 @@ func (b *backlog) appendSuperseded(answers []Answer, answered *region.Report) []
 	}
 	b.released = nil
 	var still []queued
-	for _, q := range b.superseded[answered.ID] {
-		if q.Compare(answered) < 0 {
-			add(q.tag)
-		} else {
+	for _, q := range b.superseded[answered.series()] {
+		switch {
+		case q.Compare(&answered.Report) >= 0:
 			still = append(still, q)
+		case last.Verdict == region.Invalid:
+			b.again = append(b.again, q)
+			revived++
+		default:
+			add(q.tag)
 		}
 	}
-	if b.superseded[answered.ID] = still; len(still) == 0 {
-		delete(b.superseded, answered.ID)
+	if b.superseded[answered.series()] = still; len(still) == 0 {
+		delete(b.superseded, answered.series())
 	}
-	return answers
+	return answers, revived
 }

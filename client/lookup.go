@@ -42,6 +42,9 @@ func (c *Client) lookupOne(ctx context.Context, query region.Query) (region.Span
 
 // Lookup answers up to region.MaxBatch queries in one message, with one span for each.
 func (c *Client) Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error) {
+	if err := wire.ValidateQueries(queries); err != nil {
+		return nil, err
+	}
 	lane, request := c.encodeLookup(queries)
 	body, err := lane.do(ctx, wire.OpLookup, request)
 	if err != nil {
@@ -56,6 +59,10 @@ var spanLists = sync.Pool{New: func() any { return new(wire.SpanList) }}
 // once with each outcome. The queries may be reused as soon as LookupFunc returns. The spans are
 // valid only until done returns.
 func (c *Client) LookupFunc(ctx context.Context, queries []region.Query, done func([]region.Span, error)) {
+	if err := wire.ValidateQueries(queries); err != nil {
+		done(nil, err)
+		return
+	}
 	count := len(queries)
 	lane, request := c.encodeLookup(queries)
 	lane.start(ctx, wire.OpLookup, request, func(body []byte, err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,8 +48,9 @@ type Reporter struct {
 
 	mu      sync.Mutex
 	backlog backlog
-	// pending counts the reports without an answer, and frames the messages without one.
-	pending, frames int
+	// pending counts the reports without an answer, and frames holds the messages without one.
+	pending int
+	frames  []*frame
 	// due says that the backlog should go as soon as there is room.
 	due bool
 	// recovering holds the backlog back until a leader is found; failures rises with each
@@ -64,7 +66,7 @@ type Reporter struct {
 	delivering sync.Mutex
 }
 
-// NewReporter returns a Reporter, which must be closed.
+// NewReporter returns a Reporter, which must be closed. With a negative setting it refuses every report.
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, defaultMaxDelay), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
@@ -114,12 +116,8 @@ func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
 	if err := region.ValidatePieces(pieces); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	size := 0
-	for i := range pieces {
-		size += wire.MaxReportBytes(&pieces[i])
-	}
-	if size > region.MaxMessageBytes {
-		return refusal.Invalid.Because("the pieces take %d bytes, past the limit of %d", size, region.MaxMessageBytes)
+	if err := wire.CheckPiecesFit(pieces); err != nil {
+		return err
 	}
 
 	r.mu.Lock()
@@ -156,8 +154,13 @@ func (r *Reporter) expire() {
 var errBacklogFull = refusal.Overloaded.Because("the reporter has its limit of reports waiting for answers")
 
 func (r *Reporter) admit(count int) error {
-	if r.route.life.Err() != nil {
+	switch {
+	case r.route.life.Err() != nil:
 		return ErrClosed
+	case r.config.MaxDelay < 0:
+		return refusal.Invalid.Because("the reporter's MaxDelay is negative: %v", r.config.MaxDelay)
+	case count > r.config.MaxPending:
+		return refusal.Invalid.Because("the reporter's MaxPending is %d, so it can never take %d at once", r.config.MaxPending, count)
 	}
 	if r.failures > 0 {
 		r.pending -= r.backlog.coalesce(r.pending+count > r.config.MaxPending)
@@ -189,7 +192,7 @@ func (r *Reporter) nextFrame() *frame {
 	defer r.mu.Unlock()
 	r.due = r.due && !r.backlog.empty()
 	// After a failure one message tests the way, so that a leaderless cluster is not flooded.
-	if !r.due || r.recovering || r.frames >= maxFrames || r.failures > 0 && r.frames > 0 {
+	if !r.due || r.recovering || len(r.frames) >= maxFrames || r.failures > 0 && len(r.frames) > 0 {
 		return nil
 	}
 	now := time.Now()
@@ -198,14 +201,22 @@ func (r *Reporter) nextFrame() *frame {
 		r.timer.Reset(wait)
 		return nil
 	}
+	reports := r.backlog.peek()
+	if !keepSizesAhead(reports, r.frames) {
+		return nil
+	}
 	f := r.next
 	if r.next = nil; f == nil {
 		f = spareFrames.Get().(*frame)
 	}
-	f.reporter, f.reports = r, r.backlog.take(f.reports)
+	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
 	f.sent, r.pacer.lastSent = now, now
-	r.frames++
+	r.frames = append(r.frames, f)
 	return f
+}
+
+func (r *Reporter) removeFrame(f *frame) {
+	r.frames = slices.DeleteFunc(r.frames, func(other *frame) bool { return other == f })
 }
 
 // failed puts a message's reports back, or refuses them if retrying cannot help.
@@ -224,7 +235,7 @@ func (r *Reporter) failed(f *frame, err error, sent bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.backlog.putBack(f.reports, sent && !errors.Is(err, ErrOverloaded))
-	r.frames--
+	r.removeFrame(f)
 	r.failures++
 	r.due = true
 	if !r.recovering {
@@ -262,13 +273,15 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 		last := len(answers) - 1
 		if judge(i, &answers[last]); answers[last].Verdict == region.SendInFull {
 			answers, q.Short, r.due = answers[:last], false, true
-			r.backlog.add(q)
+			r.backlog.putBack(f.reports[i:i+1], false)
 			continue
 		}
-		r.pending--
-		answers = r.backlog.appendSuperseded(answers, &q.Report)
+		var revived int
+		answers, revived = r.backlog.settleSuperseded(answers, q)
+		r.pending += revived - 1
+		r.due = r.due || revived > 0
 	}
-	r.frames--
+	r.removeFrame(f)
 	r.failures /= 2
 	r.pacer.answered(f.sent, time.Now())
 	r.mu.Unlock()

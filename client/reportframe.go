@@ -30,6 +30,34 @@ func (f *frame) encode() []byte {
 	return f.body
 }
 
+// keepSizesAhead readies the next message so that none of its unmeasured reports can overtake a
+// measured one of the same region, which would then be outdated and its size lost. It reports
+// whether the message may go before those in flight are answered.
+func keepSizesAhead(next []queued, inFlight []*frame) (mayGo bool) {
+	unmeasured := map[uint64]bool{}
+	for i := range next {
+		if next[i].Unmeasured {
+			unmeasured[next[i].ID] = true
+		}
+	}
+	if len(unmeasured) == 0 {
+		return true
+	}
+	atRisk := func(q *queued) bool { return !q.Unmeasured && unmeasured[q.ID] }
+	for _, f := range inFlight {
+		for i := range f.reports {
+			if atRisk(&f.reports[i]) {
+				return false
+			}
+		}
+	}
+	// A short one might have to be sent again in full.
+	for i := range next {
+		next[i].Short = next[i].Short && !atRisk(&next[i])
+	}
+	return true
+}
+
 // recycle empties f and keeps it for another message, unless it is unusually large.
 func (f *frame) recycle() {
 	if max(cap(f.reports), cap(f.answers)) <= keptReports {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
@@ -32,7 +31,10 @@ func decodeSize(body []byte, err error) (region.Size, error) {
 // Cut divides keys, at region boundaries, into n parts of nearly equal bytes, or fewer if there
 // are too few regions. It also returns the log position at which the parts are exact.
 func (c *Client) Cut(ctx context.Context, keys region.Range, n int) (parts []region.Part, position uint64, err error) {
-	request := &quarryv1.CutRequest{Range: wire.RangeToProto(keys), Parts: uint32(min(max(n, 0), math.MaxInt32))}
+	if err := wire.ValidateCut(keys, n); err != nil {
+		return nil, 0, err
+	}
+	request := &quarryv1.CutRequest{Range: wire.RangeToProto(keys), Parts: uint32(n)}
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.Cut, request)
 	for _, p := range response.GetParts() {
 		parts = append(parts, region.Part{Range: wire.RangeFromProto(p.GetRange()), Bytes: p.GetBytes(), Keys: p.GetKeys(), Regions: p.GetRegions()})

@@ -2,6 +2,7 @@ package region
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -31,6 +32,8 @@ func (q Query) Validate() error {
 		return errors.New("a lookup is by key, before a key, or by ID")
 	case q.By == ByID && q.ID == 0:
 		return errors.New("region ID 0 is not allowed")
+	case q.By == ByID && len(q.Key) > 0, q.By != ByID && q.ID != 0:
+		return errors.New("a query has an ID only if it is ByID, and a key only if it is not")
 	default:
 		return ValidateKey(q.Key)
 	}
@@ -46,6 +49,22 @@ type Filter struct {
 	HeardBeforeMillis int64
 	// Gaps keeps only gaps.
 	Gaps bool
+}
+
+// A time in Unix milliseconds lies between these, in 1973 and 5138. The present in seconds is below
+// the first, and in microseconds above the second.
+const earliestMillis, latestMillis = 1e11, 1e14
+
+// Validate says what is wrong with f, if anything is.
+func (f Filter) Validate() error {
+	switch heard := f.HeardBeforeMillis; {
+	case heard != 0 && (heard < earliestMillis || heard > latestMillis):
+		return fmt.Errorf("the filter's heard-before time, %d, is not a date in Unix milliseconds", heard)
+	case f.Gaps && f != Filter{Gaps: true}:
+		return errors.New("a gap has no store, size or time, so a filter for gaps can have no other condition")
+	default:
+		return nil
+	}
 }
 
 // Keeps reports whether s passes the filter.

@@ -2,7 +2,6 @@ package framed
 
 import (
 	"net"
-	"sync"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
@@ -43,25 +42,4 @@ func (g *Guard) Admit(op wire.Op) error {
 		return refusal.Invalid.Because("this version of Quarry has no operation %d", op)
 	}
 	return g.denied[op]
-}
-
-var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
-
-// CheckReports refuses a batch of reports that is malformed, or has one that is not the caller's own.
-func CheckReports(caller security.Identity, payload []byte) error {
-	batch, _ := reportBatches.Get().(*wire.ReportBatch)
-	defer reportBatches.Put(batch)
-	if err := batch.Decode(payload); err != nil {
-		return refusal.Invalid.If(err)
-	}
-	var allowed uint64 // store 0 is invalid, which is for the state to say
-	for i := range batch.Reports {
-		if leader := batch.Reports[i].Leader; leader != allowed && leader != 0 {
-			if err := caller.SpeaksFor(leader); err != nil {
-				return err
-			}
-			allowed = leader
-		}
-	}
-	return nil
 }

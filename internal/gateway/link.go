@@ -15,7 +15,8 @@ import (
 const (
 	// writeGap is the longest that a request waits for others to share its packet.
 	writeGap = time.Millisecond
-	// linkBytes is how much a replica may leave unanswered before requests for it are refused.
+	// linkBytes is how much of small requests, or of large ones, a replica may leave unanswered
+	// before more are refused.
 	linkBytes = 16 << 20
 )
 
@@ -23,13 +24,15 @@ const (
 type link struct {
 	conn *framed.Conn
 	// requests and bytes count what the replica has not answered.
-	requests, bytes atomic.Int64
+	requests atomic.Int64
+	bytes    framed.Backlog
 }
 
-// forward sends a request, whose answer will go to outbox, unless the replica owes too much.
-func (l *link) forward(frame wire.Frame, outbox *framed.Outbox) error {
-	r := &request{link: l, outbox: outbox, id: frame.ID, bytes: int64(len(frame.Body))}
-	if requests, bytes := l.requests.Add(1), l.bytes.Add(r.bytes); requests > framed.GatewayRequests || bytes > linkBytes {
+// forward sends a request, whose answer goes to the replier, unless the replica owes too much.
+func (l *link) forward(frame wire.Frame, to framed.Replier) error {
+	r := &request{link: l, to: to, id: frame.ID, bytes: len(frame.Body)}
+	requests, bytes := l.requests.Add(1), l.bytes.Of(r.bytes).Add(int64(r.bytes))
+	if ahead := bytes - int64(r.bytes); requests > framed.GatewayRequests || ahead >= linkBytes {
 		r.release()
 		return refusal.Overloaded.Because("%s has yet to answer %d requests or %d MiB from this gateway", l.conn.Target, framed.GatewayRequests, linkBytes>>20)
 	}
@@ -39,20 +42,20 @@ func (l *link) forward(frame wire.Frame, outbox *framed.Outbox) error {
 
 // request is a client's request on its way.
 type request struct {
-	link   *link
-	outbox *framed.Outbox
-	id     uint32
-	bytes  int64
+	link  *link
+	to    framed.Replier
+	id    uint32
+	bytes int
 }
 
 func (r *request) release() {
 	r.link.requests.Add(-1)
-	r.link.bytes.Add(-r.bytes)
+	r.link.bytes.Of(r.bytes).Add(int64(-r.bytes))
 }
 
 func (r *request) Answered(_ *framed.Conn, body []byte, err error) {
 	r.release()
-	r.outbox.Reply(r.id, body, err)
+	r.to.Reply(r.id, body, err)
 }
 
 // announce tells the replica where clients reach this gateway, and returns its status. It travels

@@ -33,6 +33,6 @@ func TestALinkHoldsABoundedBacklogAndAnswersAllOfItWhenItFails(t *testing.T) {
 			require.ErrorIs(t, frames[0].Err(), refusal.Unavailable)
 			room -= len(frames)
 		}
-		require.Zero(t, l.bytes.Load()+l.requests.Load())
+		require.Zero(t, l.bytes.Of(bodyBytes).Load()+l.requests.Load())
 	}
 }

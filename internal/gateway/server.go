@@ -127,7 +127,12 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 	if c.outbox.Reserve(ctx) != nil {
 		return false
 	}
-	if err := c.check(frame); err != nil {
+	var to framed.Replier = c.outbox
+	err := c.check(frame)
+	if err == nil && frame.Op == wire.OpReport {
+		frame.Body, to, err = framed.ScreenReports(c.guard.Caller, frame.Body, to)
+	}
+	if err != nil {
 		c.outbox.Reply(frame.ID, nil, err)
 		return true
 	}
@@ -140,7 +145,7 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 		c.outbox.Reply(frame.ID, nil, nil)
 		return true
 	}
-	if err := c.link.forward(frame, c.outbox); err != nil {
+	if err := c.link.forward(frame, to); err != nil {
 		c.server.overloads.Add(1)
 		c.outbox.Reply(frame.ID, nil, err)
 		return true
@@ -159,10 +164,10 @@ func (c *session) check(frame wire.Frame) (err error) {
 		return refusal.Invalid.Because("%s is a gateway, and endpoints must be replicas", c.server.replicas.config.Advertise)
 	}
 	switch frame.Op {
-	case wire.OpStatus, wire.OpIDs, wire.OpTimestamps:
+	case wire.OpStatus, wire.OpReport:
 		return nil
-	case wire.OpReport:
-		return framed.CheckReports(c.guard.Caller, frame.Body)
+	case wire.OpIDs, wire.OpTimestamps:
+		return wire.CheckCount(frame.Body)
 	case wire.OpLookup:
 		c.queries, err = wire.DecodeSmallLookup(c.queries[:0], frame.Body)
 		return err

@@ -3,6 +3,8 @@ package meta
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
@@ -47,16 +49,23 @@ func (s mapService) Lookup(ctx context.Context, request *quarryv1.LookupRequest)
 func (s mapService) answerLookup(request *quarryv1.LookupRequest) (*quarryv1.LookupResponse, error) {
 	queries := make([]region.Query, len(request.GetQueries()))
 	for i, q := range request.GetQueries() {
+		if q.GetBy() == nil {
+			return nil, refusal.Invalid.Because("query %d names nothing: set its key, before_key or id", i)
+		}
 		queries[i] = wire.QueryFromProto(q)
 	}
 	response := new(quarryv1.LookupResponse)
-	return response, s.lookup(queries, func(span *region.Span) {
+	err := s.lookup(queries, func(span *region.Span) {
 		found := new(quarryv1.Span)
 		if span != nil {
 			found = wire.SpanToProto(owned(span))
 		}
 		response.Spans = append(response.Spans, found)
 	})
+	if !wire.SmallLookup(len(queries), 0) && proto.Size(response) > region.MaxMessageBytes {
+		return nil, errLongAnswer
+	}
+	return response, err
 }
 
 func (s mapService) Scan(ctx context.Context, request *quarryv1.ScanRequest) (*quarryv1.ScanResponse, error) {
@@ -96,11 +105,8 @@ func (s mapService) Size(ctx context.Context, request *quarryv1.SizeRequest) (*q
 
 func (s mapService) Cut(ctx context.Context, request *quarryv1.CutRequest) (*quarryv1.CutResponse, error) {
 	keys := wire.RangeFromProto(request.GetRange())
-	if err := keys.Validate(); err != nil {
-		return nil, refusal.Invalid.If(err)
-	}
-	if n := request.GetParts(); n == 0 || n > region.MaxParts {
-		return nil, refusal.Invalid.Because("a range is cut into 1 to %d parts, not %d", region.MaxParts, n)
+	if err := wire.ValidateCut(keys, int(request.GetParts())); err != nil {
+		return nil, err
 	}
 	position, err := s.barrier(ctx)
 	if err != nil {
@@ -110,6 +116,10 @@ func (s mapService) Cut(ctx context.Context, request *quarryv1.CutRequest) (*qua
 	response := &quarryv1.CutResponse{Position: position}
 	for _, p := range parts {
 		response.Parts = append(response.Parts, &quarryv1.Part{Range: wire.RangeToProto(p.Range), Bytes: p.Bytes, Keys: p.Keys, Regions: p.Regions})
+	}
+	// gRPC's own refusal of an answer that clients will not take would invite a retry.
+	if proto.Size(response) > 2*region.MaxMessageBytes {
+		return nil, refusal.Invalid.Because("the keys of %d parts are too long for one answer: ask for fewer", len(parts))
 	}
 	return response, refused(err)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/consensus"
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/state"
 	"quarry.example/quarry/internal/wire"
@@ -22,11 +23,8 @@ const (
 	commandOverhead = 64
 )
 
-// replier receives the result of a command. Results may come in any order, and several at
-// once. Others wait meanwhile, so it must not block, and the body is only lent.
-type replier interface {
-	Reply(ticket uint32, body []byte, err error)
-}
+// replier receives the result of a command.
+type replier = framed.Replier
 
 // proposals gathers commands into log entries, applies committed entries to the state, and routes
 // each result to whoever asked. It is the consensus node's application.
@@ -37,7 +35,7 @@ type proposals struct {
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
 	// bytes is the cost of the commands accepted and not yet answered.
-	bytes atomic.Int64
+	bytes framed.Backlog
 
 	mu      sync.Mutex
 	waiting []*batch
@@ -47,7 +45,9 @@ type proposals struct {
 type batch struct {
 	entry  []byte
 	askers []asker
-	cost   int
+	// cost is its part of account, which is one of the counts in proposals.bytes.
+	cost    int
+	account *atomic.Int64
 	// results has the indexes of askers once the entry is applied, and bodies holds their bytes.
 	results []state.Result
 	bodies  []byte
@@ -65,8 +65,9 @@ type asker struct {
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
 
 // admit refuses a command if too much is waiting.
-func (p *proposals) admit(kind state.Kind) error {
-	if waiting := p.bytes.Load(); waiting > 2*reportQueueBytes || waiting > reportQueueBytes && kind == state.Reports {
+func (p *proposals) admit(kind state.Kind, length int) error {
+	waiting := p.bytes.Of(length).Load()
+	if waiting > 2*reportQueueBytes || waiting > reportQueueBytes && kind == state.Reports {
 		p.metrics.overloads.Add(1)
 		return errOverloaded
 	}
@@ -75,17 +76,18 @@ func (p *proposals) admit(kind state.Kind) error {
 
 // submit queues an admitted command, copying its payload. The replier gets exactly one reply.
 func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) {
-	cost, arrived := len(payload)+commandOverhead, time.Now()
-	p.bytes.Add(int64(cost))
+	cost, account, arrived := len(payload)+commandOverhead, p.bytes.Of(len(payload)), time.Now()
+	account.Add(int64(cost))
 	p.mu.Lock()
 	idle := len(p.waiting) == 0
-	if idle || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
+	// A large command has an entry to itself, since it may fill one.
+	if idle || len(payload) > framed.LargeBytes || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
 		p.waiting = append(p.waiting, spareBatches.Get().(*batch))
 	}
 	b := p.waiting[len(p.waiting)-1]
 	b.entry = state.AppendCommand(b.entry, kind, payload)
 	b.askers = append(b.askers, asker{replier: to, ticket: ticket, arrived: arrived})
-	b.cost += cost
+	b.cost, b.account = b.cost+cost, account
 	p.mu.Unlock()
 	if idle {
 		p.wake()
@@ -128,7 +130,7 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 }
 
 func (p *proposals) answer(b *batch) {
-	p.bytes.Add(int64(-b.cost))
+	b.account.Add(int64(-b.cost))
 	now := time.Now()
 	for i, a := range b.askers {
 		a.replier.Reply(a.ticket, b.results[i].Body, b.results[i].Err)
@@ -143,7 +145,7 @@ func (p *proposals) answer(b *batch) {
 // Lost tells a batch's askers that its fate is unknown.
 func (p *proposals) Lost(waiter any, err error) {
 	b, _ := waiter.(*batch)
-	p.bytes.Add(int64(-b.cost))
+	b.account.Add(int64(-b.cost))
 	for _, a := range b.askers {
 		a.replier.Reply(a.ticket, nil, refused(err))
 	}

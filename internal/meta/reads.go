@@ -29,7 +29,8 @@ func (s *Server) barrier(ctx context.Context) (position uint64, err error) {
 	return position, refused(err)
 }
 
-// lookup calls emit for each query in order, with nil if it found nothing.
+// lookup calls emit for each query in order, with nil if it found nothing. It gives up once the
+// keys alone are too long for an answer, and leaves the exact limit to whoever encodes that.
 func (s *Server) lookup(queries []region.Query, emit func(*region.Span)) error {
 	if err := wire.ValidateQueries(queries); err != nil {
 		return err
@@ -44,12 +45,12 @@ func (s *Server) lookupValid(queries []region.Query, emit func(*region.Span)) er
 		s.state.Map.Read(func(r *regionmap.Reader) {
 			r.Lookup(chunk, func(span *region.Span) {
 				if emit(span); span != nil {
-					size += spanBytes(span)
+					size += len(span.Range.Start) + len(span.Range.End)
 				}
 			})
 		})
 		if size > region.MaxMessageBytes {
-			return refusal.Invalid.Because("the answer is past the limit of %d bytes: send fewer queries at once", region.MaxMessageBytes)
+			return errLongAnswer
 		}
 	}
 	return nil
@@ -60,10 +61,12 @@ func spanBytes(span *region.Span) int {
 	return wire.MaxReportBytes(&region.Report{Region: span.Region})
 }
 
+var errLongAnswer = refusal.Invalid.Because("the answer is past the limit of %d bytes: ask for less at once", region.MaxMessageBytes)
+
 // scan calls emit for one page of spans, and returns where the next page starts.
 func (s *Server) scan(request *quarryv1.ScanRequest, emit func(*region.Span)) (next []byte, err error) {
 	keys, filter := wire.RangeFromProto(request.GetRange()), wire.FilterFromProto(request.GetFilter())
-	if err := keys.Validate(); err != nil {
+	if err := cmp.Or(keys.Validate(), filter.Validate()); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
 	spans, bytes, skips := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch), pageBytes, pageSkips

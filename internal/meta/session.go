@@ -169,7 +169,12 @@ func (c *session) lookup(body []byte) (err error) {
 	if c.queries, err = wire.DecodeQueries(c.queries[:0], body); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	return c.server.lookup(c.queries, func(span *region.Span) { c.out = appendFound(c.out, span) })
+	start := len(c.out)
+	err = c.server.lookup(c.queries, func(span *region.Span) { c.out = appendFound(c.out, span) })
+	if len(c.out)-start > region.MaxMessageBytes {
+		return errLongAnswer
+	}
+	return err
 }
 
 func (c *session) scan(body []byte) error {

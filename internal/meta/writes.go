@@ -15,7 +15,10 @@ import (
 
 // propose sends a command to the log, if this replica leads.
 func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uint32) error {
-	err := s.admit(kind)
+	if len(payload) > framed.LargeBytes {
+		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
+	}
+	err := s.admit(kind, len(payload))
 	if err == nil {
 		s.proposals.submit(kind, payload, to, ticket)
 	}
@@ -24,12 +27,12 @@ func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uin
 
 // admit says why a command cannot be taken now, if it cannot. It costs next to nothing, so that a
 // flood of retries takes no time from the commands that were accepted.
-func (s *Server) admit(kind state.Kind) error {
+func (s *Server) admit(kind state.Kind, length int) error {
 	switch id, address, self := s.node.Leader(); {
 	case self && !kind.KnownAt(s.proposals.version()):
 		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
 	case self:
-		return s.proposals.admit(kind)
+		return s.proposals.admit(kind, length)
 	case id == 0:
 		return refusal.Unavailable.Because("this replica knows of no leader")
 	default:
@@ -37,17 +40,17 @@ func (s *Server) admit(kind state.Kind) error {
 	}
 }
 
-// proposeReports is propose for a batch of reports, each of which must be the caller's own. They
-// are judged when they are applied.
+// proposeReports is propose for a batch of reports, of which only the caller's own reach the log.
+// Those are judged when they are applied.
 func (s *Server) proposeReports(caller security.Identity, payload []byte, to replier, ticket uint32) error {
-	if err := s.admit(state.Reports); err != nil {
+	if err := s.admit(state.Reports, len(payload)); err != nil {
 		return err
 	}
-	if err := framed.CheckReports(caller, payload); err != nil {
-		return err
+	payload, to, err := framed.ScreenReports(caller, payload, to)
+	if err == nil {
+		s.proposals.submit(state.Reports, payload, to, ticket)
 	}
-	s.proposals.submit(state.Reports, payload, to, ticket)
-	return nil
+	return err
 }
 
 // future is a replier for a caller that waits.

@@ -40,7 +40,7 @@ func SpanToProto(s *region.Span) *quarryv1.Span {
 	return &quarryv1.Span{Kind: &quarryv1.Span_Region{Region: RegionToProto(s)}}
 }
 
-// QueryFromProto converts q. A query that names nothing asks for the empty key.
+// QueryFromProto converts q.
 func QueryFromProto(q *quarryv1.Query) region.Query {
 	switch by := q.GetBy().(type) {
 	case *quarryv1.Query_Id:

@@ -12,6 +12,15 @@ const SmallLookupQueries, smallLookupBytes = 128, 16 << 10
 
 var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
 
+// CheckCount refuses the body of an allocation unless it is one number.
+func CheckCount(body []byte) error {
+	d := Decode(body)
+	if d.Uint(); d.More() {
+		d.Fail()
+	}
+	return refusal.Invalid.If(d.Err())
+}
+
 // AppendRange appends r.
 func AppendRange(buf []byte, r region.Range) []byte {
 	return AppendBytes(AppendBytes(buf, r.Start), r.End)
@@ -57,6 +66,14 @@ func ValidateQueries(queries []region.Query) error {
 		}
 	}
 	return nil
+}
+
+// ValidateCut refuses a cut that no replica can make.
+func ValidateCut(keys region.Range, parts int) error {
+	if parts < 1 || parts > region.MaxParts {
+		return refusal.Invalid.Because("a range is cut into 1 to %d parts, not %d", region.MaxParts, parts)
+	}
+	return refusal.Invalid.If(keys.Validate())
 }
 
 // SmallLookup reports whether a lookup may share a gateway's connection, and a replica's round of

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
+	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/region"
 )
 
@@ -16,6 +18,30 @@ const (
 	flagJoined     // a further piece of the previous report's split or merge
 	flagsEnd
 )
+
+// MaxBatchBytes is the longest batch of reports that fits in a log entry. Valid reports that make
+// the longest gRPC message take less: it has over 500 of them, each at least 7 bytes shorter here.
+const MaxBatchBytes = region.MaxMessageBytes - 1<<10 - 16
+
+// CheckBatchBytes refuses a batch of this length, if it is too long.
+func CheckBatchBytes(length int) error {
+	if length > MaxBatchBytes {
+		return refusal.Invalid.Because("the reports are past the limit of %d MiB for one message", region.MaxMessageBytes>>20)
+	}
+	return nil
+}
+
+// CheckPiecesFit refuses a split or merge that is too long for a batch.
+func CheckPiecesFit(pieces []region.Report) error {
+	var encoder ReportEncoder
+	length := 0
+	for i := range pieces {
+		encoder.Buf = encoder.Buf[:0]
+		encoder.Add(&pieces[i], i > 0)
+		length += len(encoder.Buf)
+	}
+	return CheckBatchBytes(length)
+}
 
 // ReportEncoder builds a batch of reports. A short heartbeat takes about 15 bytes.
 type ReportEncoder struct {
@@ -115,6 +141,17 @@ type Exception struct {
 	// Held is set for an Outdated report, and Cause for an Invalid one.
 	Held  region.Span
 	Cause string
+}
+
+// deniedPrefix opens the cause of a report that the sender's certificate does not allow.
+const deniedPrefix = "denied: "
+
+// Err returns the refusal of an Invalid report.
+func (e *Exception) Err() error {
+	if cause, denied := strings.CutPrefix(e.Cause, deniedPrefix); denied {
+		return refusal.Denied.Because("%s", cause)
+	}
+	return refusal.Invalid.Because("%s", e.Cause)
 }
 
 // AppendException appends e to an answer.

@@ -1,0 +1,41 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/region"
+)
+
+func TestADeniedReportFailsAlone(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	announce(t, c.Client, regionOf(1, "", "m", 1, 10), regionOf(2, "m", "", 2, 10))
+	var counter uint64
+	check := func() {
+		counter += 10
+		answers := make(chan client.Answer, 2)
+		reporter := c.holder(security.Store).NewReporter(client.ReporterConfig{MaxDelay: time.Hour, OnAnswers: func(batch []client.Answer) {
+			for _, a := range batch {
+				answers <- a
+			}
+		}})
+		defer reporter.Close()
+		require.NoError(t, reporter.Heartbeat(&region.Report{Region: regionOf(2, "m", "", 2, counter+1), Counter: counter}, 0))
+		require.NoError(t, reporter.Heartbeat(&region.Report{Region: regionOf(1, "", "m", 1, counter+1), Counter: counter}, 0))
+		reporter.Flush()
+		require.ErrorIs(t, (<-answers).Err, client.ErrDenied)
+		require.NoError(t, (<-answers).Err)
+		size, err := c.Client.Size(t.Context(), region.Range{})
+		require.NoError(t, err)
+		require.Equal(t, 10+counter+1, size.Bytes)
+	}
+	check()
+	gateway := c.startGateway()
+	check()
+	c.awaitTraffic(gateway)
+}
