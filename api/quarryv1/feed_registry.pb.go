@@ -244,11 +244,18 @@ type Subscription struct {
 	// Every change at or before this timestamp has been consumed. 0 means now when creating, and
 	// no change when renewing.
 	Checkpoint uint64 `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// The subscription is dropped if it goes this long without a save. 0 means a day when creating,
-	// and no change when renewing.
+	// The subscription is dropped if the cluster serves for this long without a save. At least 1,000.
+	// 0 means a day when creating, and no change when renewing.
 	TtlMillis int64 `protobuf:"varint,4,opt,name=ttl_millis,json=ttlMillis,proto3" json:"ttl_millis,omitempty"`
 	// In answers: when that will be, in Unix milliseconds.
 	ExpiresMillis int64 `protobuf:"varint,5,opt,name=expires_millis,json=expiresMillis,proto3" json:"expires_millis,omitempty"`
+	// Changes when the subscription is created and each time it is resumed. A save with an earlier
+	// one is refused with ABORTED. A save with none may not raise the checkpoint of a subscription
+	// that a subscriber holds, or that was made again under a used name and has yet to be resumed.
+	FencingToken uint64 `protobuf:"fixed64,6,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	// With TLS, the common name of the certificate that may save it, besides administrators. Only
+	// they can set it. If it is empty, the first to resume the subscription becomes its owner.
+	Owner         string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,11 +325,31 @@ func (x *Subscription) GetExpiresMillis() int64 {
 	return 0
 }
 
+func (x *Subscription) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
+}
+
+func (x *Subscription) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type SaveSubscriptionRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Subscription *Subscription          `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
 	// Refuse with NOT_FOUND rather than create it, if it was dropped or has expired.
-	MustExist     bool `protobuf:"varint,2,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	MustExist bool `protobuf:"varint,2,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	// Take the subscription over, with this random number as its fencing token. Implies must_exist.
+	ResumeToken uint64 `protobuf:"fixed64,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// This is the subscriber's last save, so it no longer holds the subscription.
+	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
+	// The server overwrites this with the name in the caller's certificate.
+	Caller        string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +396,27 @@ func (x *SaveSubscriptionRequest) GetMustExist() bool {
 		return x.MustExist
 	}
 	return false
+}
+
+func (x *SaveSubscriptionRequest) GetResumeToken() uint64 {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return 0
+}
+
+func (x *SaveSubscriptionRequest) GetRelease() bool {
+	if x != nil {
+		return x.Release
+	}
+	return false
+}
+
+func (x *SaveSubscriptionRequest) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
 }
 
 type SaveSubscriptionResponse struct {
@@ -787,7 +835,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x1aRegisterFeedServerResponse\"\x18\n" +
 	"\x16ListFeedServersRequest\"J\n" +
 	"\x17ListFeedServersResponse\x12/\n" +
-	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\"\xb3\x01\n" +
+	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\"\xee\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -796,11 +844,16 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"checkpoint\x12\x1d\n" +
 	"\n" +
 	"ttl_millis\x18\x04 \x01(\x03R\tttlMillis\x12%\n" +
-	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\"u\n" +
+	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
+	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\"\xca\x01\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\x02 \x01(\bR\tmustExist\"W\n" +
+	"must_exist\x18\x02 \x01(\bR\tmustExist\x12!\n" +
+	"\fresume_token\x18\x03 \x01(\x06R\vresumeToken\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\bR\arelease\x12\x16\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\"W\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\"F\n" +
 	"\x18ListSubscriptionsRequest\x12\x14\n" +

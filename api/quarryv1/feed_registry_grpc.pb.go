@@ -40,6 +40,7 @@ type FeedRegistryServiceClient interface {
 	// Lists the feed servers, in order of address.
 	ListFeedServers(ctx context.Context, in *ListFeedServersRequest, opts ...grpc.CallOption) (*ListFeedServersResponse, error)
 	// Creates a named subscription, or raises its checkpoint and renews it. A checkpoint never falls.
+	// A subscriber first calls it with resume_token, and then gives that token in each save.
 	SaveSubscription(ctx context.Context, in *SaveSubscriptionRequest, opts ...grpc.CallOption) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
 	ListSubscriptions(ctx context.Context, in *ListSubscriptionsRequest, opts ...grpc.CallOption) (*ListSubscriptionsResponse, error)
@@ -141,6 +142,7 @@ type FeedRegistryServiceServer interface {
 	// Lists the feed servers, in order of address.
 	ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error)
 	// Creates a named subscription, or raises its checkpoint and renews it. A checkpoint never falls.
+	// A subscriber first calls it with resume_token, and then gives that token in each save.
 	SaveSubscription(context.Context, *SaveSubscriptionRequest) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
 	ListSubscriptions(context.Context, *ListSubscriptionsRequest) (*ListSubscriptionsResponse, error)

@@ -81,8 +81,12 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 }
 
 type RegisterStoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	// A random number that the process keeps for its life. With it, the process that registered a
+	// store can change the address at once. Any other is refused with UNAVAILABLE until the store
+	// has been silent for 3 seconds.
+	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +126,13 @@ func (x *RegisterStoreRequest) GetStore() *Store {
 		return x.Store
 	}
 	return nil
+}
+
+func (x *RegisterStoreRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
 }
 
 type RegisterStoreResponse struct {
@@ -1726,9 +1737,10 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\">\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"X\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
-	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\"\x17\n" +
+	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\"\x17\n" +
 	"\x15RegisterStoreResponse\"\x89\x01\n" +
 	"\fRegionReport\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x18\n" +

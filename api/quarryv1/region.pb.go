@@ -42,6 +42,8 @@ const (
 	Refusal_REASON_NOT_FOUND Refusal_Reason = 7
 	// The timestamp is before the retention point. OUT_OF_RANGE.
 	Refusal_REASON_EXPIRED Refusal_Reason = 8
+	// Another process has taken over the caller's subscription or store. ABORTED.
+	Refusal_REASON_FENCED Refusal_Reason = 9
 )
 
 // Enum value maps for Refusal_Reason.
@@ -56,6 +58,7 @@ var (
 		6: "REASON_DENIED",
 		7: "REASON_NOT_FOUND",
 		8: "REASON_EXPIRED",
+		9: "REASON_FENCED",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -67,6 +70,7 @@ var (
 		"REASON_DENIED":        6,
 		"REASON_NOT_FOUND":     7,
 		"REASON_EXPIRED":       8,
+		"REASON_FENCED":        9,
 	}
 )
 
@@ -620,9 +624,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +
 	"\aRefusal\x121\n" +
-	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\"\xd0\x01\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\"\xe3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x16\n" +
@@ -632,7 +636,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x14REASON_WRONG_CLUSTER\x10\x05\x12\x11\n" +
 	"\rREASON_DENIED\x10\x06\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\a\x12\x12\n" +
-	"\x0eREASON_EXPIRED\x10\bB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x0eREASON_EXPIRED\x10\b\x12\x11\n" +
+	"\rREASON_FENCED\x10\tB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_region_proto_rawDescOnce sync.Once

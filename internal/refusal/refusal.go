@@ -27,6 +27,7 @@ const (
 	Denied       = Reason(quarryv1.Refusal_REASON_DENIED)
 	NotFound     = Reason(quarryv1.Refusal_REASON_NOT_FOUND)
 	Expired      = Reason(quarryv1.Refusal_REASON_EXPIRED)
+	Fenced       = Reason(quarryv1.Refusal_REASON_FENCED)
 )
 
 var reasons = map[Reason]struct {
@@ -41,6 +42,7 @@ var reasons = map[Reason]struct {
 	Denied:       {"denied", codes.PermissionDenied},
 	NotFound:     {"not found", codes.NotFound},
 	Expired:      {"expired", codes.OutOfRange},
+	Fenced:       {"fenced", codes.Aborted},
 }
 
 func (r Reason) Error() string { return reasons[r].words }
