@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -115,7 +116,7 @@ func (s *Subscription) Next() (Batch, error) {
 	for s.ctx.Err() == nil {
 		var batch Batch
 		var err error
-		if s.changes, batch.Resolved, err = s.conn.read(s.changes[:0]); err != nil {
+		if s.changes, batch.Resolved, err = s.conn.read(spoil.Slice(s.changes)); err != nil {
 			s.recover(err)
 			continue
 		}

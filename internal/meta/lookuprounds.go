@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/consensus"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -85,7 +86,7 @@ func (l *lookupRounds) answer(round *lookupRound) {
 
 // answerSome looks up several requests' queries in one go, and replies once the tree is unlocked.
 func (l *lookupRounds) answerSome(round *lookupRound, queries []region.Query, requests []lookupRequest) {
-	round.answers, round.ends = round.answers[:0], append(round.ends[:0], 0)
+	round.answers, round.ends = spoil.Slice(round.answers), append(round.ends[:0], 0)
 	err := l.server.lookupValid(queries, func(span *region.Span) {
 		round.answers = appendFound(round.answers, span)
 		round.ends = append(round.ends, len(round.answers))

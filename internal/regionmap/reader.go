@@ -28,6 +28,7 @@ func (m *Map) Read(read func(*Reader)) {
 	defer m.mu.RUnlock()
 	r.view.Of(m.tree)
 	read(r)
+	r.view.Release()
 }
 
 // Position returns the last position applied.

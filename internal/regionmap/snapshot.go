@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"quarry.example/quarry/internal/regiontree"
+	"quarry.example/quarry/internal/spoil"
 )
 
 // writeBytes is how much of a snapshot is gathered for one write.
@@ -54,7 +55,7 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 		if err != nil {
 			return written, err
 		}
-		buffer = buffer[:0]
+		buffer = spoil.Slice(buffer)
 	}
 	return written, nil
 }

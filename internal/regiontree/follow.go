@@ -3,6 +3,7 @@ package regiontree
 import (
 	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/internal/slab"
+	"quarry.example/quarry/internal/spoil"
 )
 
 // A slot is in the dirty set while it has any of these marks.
@@ -58,7 +59,7 @@ type Batch struct {
 
 func (b *Batch) reset(t *Tree) {
 	b.Slots = t.records.Len()
-	b.Extents, b.Sizes, b.keys, b.peers = b.Extents[:0], b.Sizes[:0], b.keys[:0], b.peers[:0]
+	b.Extents, b.Sizes, b.keys, b.peers = spoil.Slice(b.Extents), spoil.Slice(b.Sizes), spoil.Slice(b.keys), spoil.Slice(b.peers)
 }
 
 func (b *Batch) hasRoom(limit int) bool { return len(b.Extents)+len(b.keys)/keyBytesPerSlot < limit }

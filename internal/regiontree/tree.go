@@ -12,6 +12,7 @@ package regiontree
 import (
 	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/internal/slab"
+	"quarry.example/quarry/internal/spoil"
 )
 
 // Tree is the region map.
@@ -64,7 +65,7 @@ func (t *Tree) Free() { t.pool.Free() }
 // Begin starts the log entry at position, which the leader stamped with nowMillis. An entry
 // without a stamp passes 0, and must hold no reports.
 func (t *Tree) Begin(position uint64, nowMillis int64) {
-	t.position, t.now, t.rerouted = position, nowMillis, t.rerouted[:0]
+	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
 	t.stamp = heardAt(nowMillis, t.memory.round)
 	if len(t.invalid) > 0 {
 		clear(t.invalid)

@@ -3,6 +3,7 @@ package regiontree
 import (
 	"quarry.example/quarry/internal/keytree"
 	"quarry.example/quarry/internal/slab"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
 
@@ -17,6 +18,12 @@ type View struct {
 
 // Of points the view at t.
 func (v *View) Of(t *Tree) { v.tree = t }
+
+// Release takes back the slices that the view has lent in spans.
+func (v *View) Release() {
+	v.start, v.cursor.Key = spoil.Slice(v.start), spoil.Slice(v.cursor.Key)
+	spoil.Slice(v.peers[:])
+}
 
 // Lookup calls visit with the answer to each query in order, or with nil where there is none.
 // visit must not use the View.

@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/regionmap"
 	"quarry.example/quarry/internal/regiontree"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -78,7 +79,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 		return nil, nil
 	}
 	version, now, commands, err := openEntry(entry)
-	m.results, m.replies = m.results[:0], wire.Recycle(m.replies)
+	m.results, m.replies = spoil.Slice(m.results), wire.Recycle(m.replies)
 	if err == nil {
 		version = max(version, m.version)
 		err = m.prepare(version, &commands)

@@ -18,6 +18,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/internal/spoil"
 )
 
 // maxKeptBuffer is the largest write buffer that is kept for the next write.
@@ -80,7 +81,7 @@ func (l *Log) write(updates []Update) error {
 	start := current.end
 	l.mu.Unlock()
 
-	b := l.buffer[:0]
+	b := spoil.Slice(l.buffer)
 	if start == 0 {
 		b = current.header.appendTo(b)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
 
@@ -43,7 +44,7 @@ func (b *Builder) Size() int { return len(b.data) }
 // Seal empties the builder into one block.
 func (b *Builder) Seal() *Block {
 	block := b.block(b.changes, byArrival)
-	b.data, b.changes = b.data[:0], b.changes[:0]
+	b.data, b.changes = spoil.Slice(b.data), spoil.Slice(b.changes)
 	return block
 }
 

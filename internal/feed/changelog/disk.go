@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
 
@@ -98,8 +99,8 @@ func (d *disk) appendTo(ctx context.Context, buf []byte, s spill, keys region.Ra
 	case <-ctx.Done():
 		return buf, ctx.Err()
 	}
-	data = slices.Grow(data[:0], int(s.size))[:s.size]
-	defer func() { d.turns <- data }()
+	data = slices.Grow(data, int(s.size))[:s.size]
+	defer func() { d.turns <- spoil.Slice(data) }()
 	if _, err := s.file.ReadAt(data, s.offset); err != nil {
 		return buf, err
 	}

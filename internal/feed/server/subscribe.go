@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -122,8 +123,11 @@ func (s *subscriber) serve(ctx context.Context) error {
 
 func (s *subscriber) flush(ctx context.Context) (more bool, err error) {
 	borrowed := buffers.Get().(*[]byte)
-	defer buffers.Put(borrowed)
-	buf, progress, err := s.next(ctx, append((*borrowed)[:0], make([]byte, feedwire.HeaderBytes)...))
+	defer func() {
+		*borrowed = spoil.Slice(*borrowed)
+		buffers.Put(borrowed)
+	}()
+	buf, progress, err := s.next(ctx, append(*borrowed, make([]byte, feedwire.HeaderBytes)...))
 	if *borrowed = buf; err != nil {
 		return false, err
 	}

@@ -1,0 +1,6 @@
+//go:build !race
+
+package spoil
+
+// Enabled says that this build spoils memory.
+const Enabled = false
