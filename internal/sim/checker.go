@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/sim/ledger"
+	"quarry.example/quarry/internal/sim/mapwatch"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/report"
 	"quarry.example/quarry/internal/sim/routers"
@@ -44,6 +45,8 @@ type checker struct {
 	mu      sync.Mutex
 	history *truth.History
 	sheet   *measure.Sheet
+	// watches is nil until they have started, and in a demo.
+	watches *mapwatch.Group
 	// hosts are those whose ledgers can be asked, and frozen how many more will be again.
 	hosts  []*process
 	frozen int
@@ -130,6 +133,9 @@ func (c *checker) round() error {
 	}
 	if c.started {
 		err = c.syncLoads(ctx, news, marks)
+	}
+	if c.watches != nil && c.crew.whole() {
+		c.watches.Check(news, c.complete, c.slack(), c.sheet)
 	}
 	c.checkGaps()
 	c.history.Forget(c.horizon)

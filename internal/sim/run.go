@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.Listen != "" {
 		gather = r.gatherFleet
 	}
-	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.loadMap, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
+	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.loadMap, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
 		return nil, err
 	}
 	return r.result.Report(), nil
@@ -305,9 +305,10 @@ func (r *run) finish() error {
 		return r.crew.tolerate(r.crew.loads, func(p *process) error { return p.call(r.ctx, "WaitForRouters", none, nil) })
 	})
 	if err != nil {
-		r.skip(err, string(measure.AckedLost), report.SizeExactWithin)
+		r.skip(err, string(measure.AckedLost), report.SizeExactWithin, string(measure.StaleWatches), string(measure.StaleRoutes))
 	} else {
 		r.checkQuiesce(r.ctx, new(quiet))
+		r.checker.checkWatches()
 	}
 	err = errors.Join(checks.Wait(), r.crew.tolerate(r.crew.hosts, func(p *process) error { return p.call(r.ctx, "GiveUp", none, nil) }))
 	if !r.crew.whole() {

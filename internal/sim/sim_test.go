@@ -75,7 +75,10 @@ func requireRight(t *testing.T, outcome report.Report, said string) {
 	for _, limit := range outcome.Limits {
 		require.True(t, limit.Held, "%s:\n%s", limit.Name, said)
 	}
-	for _, counter := range []measure.Counter{measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges} {
+	for _, counter := range []measure.Counter{
+		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges,
+		measure.CheckedWatchedChanges, measure.CheckedReplacedRoutes,
+	} {
 		require.NotZero(t, outcome.Checked[counter], said)
 	}
 	require.Empty(t, outcome.LostHosts, said)
@@ -100,6 +103,16 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 	require.Len(t, outcome.Events, 12)
 	require.NotZero(t, outcome.Elections)
 	require.Greater(t, outcome.Events[11].AckPauseMS, 100.0)
+}
+
+func TestCrowdedWatchesAndRouteCachesEndWithThePresentMap(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 4, "cluster": {"replicas": 1, "stores": 6, "store_hosts": 2, "regions": 8000},
+		"heartbeats": {"interval_s": 1, "tick_ms": 50}, "watches": {"count": 40, "route_caches": 4},
+		"load": [{"kind": "split", "per_s": 20, "batch": 100}, {"kind": "merge", "per_s": 100}, {"kind": "move", "per_s": 300}]}`)
+	for _, limit := range outcome.Limits {
+		require.True(t, limit.Held, "%s:\n%s", limit.Name, said)
+	}
+	require.NotZero(t, outcome.Checked[measure.CheckedReplacedRoutes], said)
 }
 
 func TestOverlappingEventsLeaveTheChecksPossible(t *testing.T) {

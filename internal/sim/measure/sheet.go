@@ -33,6 +33,8 @@ const (
 	FeedMissing        Counter = "feed_missing"
 	FeedOutOfOrder     Counter = "feed_out_of_order"
 	FeedAfterResolved  Counter = "feed_after_resolved"
+	StaleWatches       Counter = "stale_watches"
+	StaleRoutes        Counter = "stale_routes"
 	// WrongAnswers counts the verdicts and answers that are wrong in any other way.
 	WrongAnswers Counter = "wrong_answers"
 	// GraceOverruns counts the excused reports that were answered too long after their grace.
@@ -41,18 +43,22 @@ const (
 
 // The traffic that is counted.
 const (
-	CheckedReports     Counter = "reports"
-	CheckedLookups     Counter = "lookups"
-	CheckedSizes       Counter = "sizes"
-	CheckedChanges     Counter = "changes"
-	CheckedScanned     Counter = "scanned_regions"
-	CheckedOutdated    Counter = "outdated_verdicts"
-	CheckedSizeSums    Counter = "size_sums"
-	CheckedExactSums   Counter = "size_sums_without_doubt"
-	CheckedMapRegions  Counter = "map_regions"
-	Deliveries         Counter = "deliveries"
-	RepeatedDeliveries Counter = "repeated_deliveries"
-	Reconnects         Counter = "reconnects"
+	CheckedReports        Counter = "reports"
+	CheckedLookups        Counter = "lookups"
+	CheckedSizes          Counter = "sizes"
+	CheckedChanges        Counter = "changes"
+	CheckedScanned        Counter = "scanned_regions"
+	CheckedOutdated       Counter = "outdated_verdicts"
+	CheckedSizeSums       Counter = "size_sums"
+	CheckedExactSums      Counter = "size_sums_without_doubt"
+	CheckedMapRegions     Counter = "map_regions"
+	CheckedWatchedRegions Counter = "watched_regions"
+	CheckedWatchedChanges Counter = "watched_changes"
+	CheckedRoutes         Counter = "cached_routes"
+	CheckedReplacedRoutes Counter = "replaced_routes"
+	Deliveries            Counter = "deliveries"
+	RepeatedDeliveries    Counter = "repeated_deliveries"
+	Reconnects            Counter = "reconnects"
 	// Subscribers only has examples, of any of the feeds' faults.
 	Subscribers Counter = "subscribers"
 	// FailedCalls counts the reads that ended in an error.

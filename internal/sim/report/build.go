@@ -64,6 +64,7 @@ func (r *Run) Report() *Report {
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedScanned,
 		measure.CheckedOutdated, measure.CheckedSizeSums, measure.CheckedExactSums, measure.CheckedMapRegions,
+		measure.CheckedWatchedRegions, measure.CheckedWatchedChanges, measure.CheckedRoutes, measure.CheckedReplacedRoutes,
 	} {
 		report.Checked[counter] = counts[counter]
 	}

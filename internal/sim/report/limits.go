@@ -67,6 +67,9 @@ func (r *Run) limits() (all []Limit) {
 	count(measure.FeedMissing, limits.FeedMissing, noChanges)
 	count(measure.FeedOutOfOrder, limits.FeedOutOfOrder, noChanges)
 	count(measure.FeedAfterResolved, limits.FeedAfterResolved, noChanges)
+	count(measure.StaleWatches, 0, cmp.Or(none(true, counts[measure.CheckedWatchedRegions], "watched regions"),
+		none(r.changedRoutes(), counts[measure.CheckedWatchedChanges], "watched changes")))
+	count(measure.StaleRoutes, 0, none(true, counts[measure.CheckedRoutes], "cached routes"))
 	count(measure.WrongAnswers, 0, cmp.Or(none(r.asksFor(workload.Scan), counts[measure.CheckedScanned], "scans"),
 		none(r.asksFor(workload.Size), counts[measure.CheckedSizes], "size answers")))
 	count(measure.GraceOverruns, 0, "")
@@ -76,6 +79,16 @@ func (r *Run) limits() (all []Limit) {
 func (r *Run) unanswered(metric measure.Metric) float64 {
 	whole := r.whole(metric)
 	return float64(whole.Unanswered) / float64(max(whole.Judged.Count(), 1))
+}
+
+// changedRoutes reports whether the stores did any split, merge or move.
+func (r *Run) changedRoutes() bool {
+	for i := range r.Workload.Load {
+		if l := &r.Workload.Load[i]; !l.IsRead() && l.Kind != workload.Write && r.Sheet.Counts[measure.Done(i)] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // asksForHeartbeats reports whether the stores ran through some whole period.

@@ -31,7 +31,7 @@ func goodRun(t *testing.T) *report.Run {
 	}
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedSizeSums, measure.CheckedChanges,
-		measure.CheckedMapRegions, measure.Offered(0), measure.Done(0),
+		measure.CheckedMapRegions, measure.Offered(0), measure.Done(0), measure.CheckedWatchedRegions, measure.CheckedWatchedChanges, measure.CheckedRoutes,
 	} {
 		r.Sheet.Counts[counter] = 1000
 	}
@@ -59,6 +59,10 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 	}{
 		{"nothing wrong", "", func(*report.Run) {}},
 		{"slow in a grace period", "", func(r *report.Run) { record(r, measure.Heartbeat, 51*second, second, 1e6) }},
+		{"a stale watch", "stale_watches", func(r *report.Run) { r.Sheet.Counts[measure.StaleWatches] = 1 }},
+		{"splits that no watch was checked for", "stale_watches", func(r *report.Run) { r.Sheet.Counts[measure.CheckedWatchedChanges] = 0 }},
+		{"a stale route", "stale_routes", func(r *report.Run) { r.Sheet.Counts[measure.StaleRoutes] = 1 }},
+		{"no cached routes", "stale_routes", func(r *report.Run) { r.Sheet.Counts[measure.CheckedRoutes] = 0 }},
 		{"one bad window", "heartbeat_p99_ms", func(r *report.Run) { record(r, measure.Heartbeat, 31*second, 21*time.Millisecond, 150) }},
 		{"late deliveries", "delivery_p99_ms", func(r *report.Run) { record(r, measure.Delivery, 0, second, 150) }},
 		{"one refusal", "unanswered_fraction", func(r *report.Run) { r.Sheet.Series(measure.Size).RecordFailure(r.Schedule, 0, 1, 1) }},

@@ -65,6 +65,8 @@ func (r *Report) writeVerdict(w io.Writer) {
 	fmt.Fprintf(w, "\nChecked %s reports, %s lookups, %s size answers (the sums of %s), %s scanned regions and %s changes.\n",
 		checked(measure.CheckedReports), checked(measure.CheckedLookups), checked(measure.CheckedSizes),
 		checked(measure.CheckedSizeSums), checked(measure.CheckedScanned), checked(measure.CheckedChanges))
+	fmt.Fprintf(w, "Map watches were sent %s regions, and checked for %s changes. Route caches replaced %s answers, and ended with %s.\n",
+		checked(measure.CheckedWatchedRegions), checked(measure.CheckedWatchedChanges), checked(measure.CheckedReplacedRoutes), checked(measure.CheckedRoutes))
 	var slowestSync float64
 	for _, window := range r.Windows {
 		slowestSync = max(slowestSync, window.SlowestSyncMS)

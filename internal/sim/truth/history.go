@@ -196,7 +196,9 @@ func (h *History) TakeNews() (news []News) {
 		ofID.Merge(l.fate)
 		onID[l.name.ID] = ofID
 		if l.end.Merge(end) || l.changed {
-			news = append(news, News{Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.fate.Sent, End: l.end})
+			news = append(news, News{
+				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.fate.Sent, Position: l.fate.Position, End: l.end,
+			})
 		}
 		l.changed = false
 	}

@@ -88,8 +88,10 @@ type News struct {
 	Store uint64
 	Slot  int
 	Start []byte
-	Sent  time.Duration
-	End   Fate
+	// Sent and Position are those of the life's own fate. Position stays with the coordinator.
+	Sent     time.Duration
+	Position uint64
+	End      Fate
 }
 
 // Mark says that a log position had been acknowledged to some store by a certain time.

@@ -13,6 +13,7 @@ import (
 const (
 	maxRegions = 1 << 30
 	maxCount   = 1 << 20 // of stores, clients or subscribers
+	maxWatches = 1000    // of each kind, since one process runs them all
 	maxSkew    = 20
 	maxSeconds = 30 * 24 * 3600
 	maxRate    = 1e9
@@ -61,6 +62,8 @@ func (w *Workload) Validate() error {
 		w.Subscribers[i].validate(p.in("subscribers[%d]", i))
 	}
 	p.refuse(len(w.Subscribers) > 0 && w.Cluster.FeedServers == 0, "cluster.feed_servers", "subscribers need at least 1")
+	between(p, "watches.count", w.Watches.Count, 1, maxWatches)
+	between(p, "watches.route_caches", w.Watches.RouteCaches, 1, maxWatches)
 	for i := range w.Events {
 		w.Events[i].validate(p.in("events[%d]", i), w)
 	}

@@ -22,6 +22,7 @@ type Workload struct {
 	Delivery    Delivery   `json:"delivery"`
 	Load        []Load     `json:"load"`
 	Subscribers []Cohort   `json:"subscribers"`
+	Watches     Watches    `json:"watches"`
 	Events      []Event    `json:"events"`
 	Limits      Limits     `json:"limits"`
 }
@@ -91,6 +92,12 @@ type Delivery struct {
 	LateFraction      float64 `json:"late_fraction"`
 	DuplicateFraction float64 `json:"duplicate_fraction"`
 	LateMillis        Dist    `json:"late_ms"`
+}
+
+// Watches is how many clients follow the map, each in one of the two ways.
+type Watches struct {
+	Count       int `json:"count"`
+	RouteCaches int `json:"route_caches"`
 }
 
 // Span is a stretch of the initial regions in key order, as two fractions.
@@ -280,6 +287,7 @@ func Default() *Workload {
 		Keys:       Keys{Groups: 1, GroupPrefixBytes: Fixed(4), Suffix: SuffixRandom, SuffixBytes: Fixed(16)},
 		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread},
 		Delivery:   Delivery{LateMillis: Fixed(200)},
+		Watches:    Watches{Count: 12, RouteCaches: 3},
 		Limits:     Limits{Window: 10, SizeExactWithin: 5},
 	}
 }

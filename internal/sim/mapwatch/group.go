@@ -1,0 +1,104 @@
+// Package mapwatch runs map watches and route caches through the public client, and checks them
+// against what the stores reported and were told was saved.
+//
+// The caller gives Check all the history's news, a few times a second, and calls the Group from one
+// goroutine at a time.
+package mapwatch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/sim/keyspace"
+	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/internal/sim/truth"
+	"quarry.example/quarry/internal/sim/workload"
+)
+
+// Config says what to run.
+type Config struct {
+	Workload *workload.Workload
+	Keys     *keyspace.Map
+	Clock    *measure.Clock
+	Client   client.Config
+}
+
+// Group is a run's watches and route caches, each with a client of its own.
+type Group struct {
+	Config
+	lives   *lives
+	watches []*watch
+	caches  []*cache
+}
+
+// Start opens the watches and fills the caches, and waits for that until patience is over. The map
+// must hold just its initial regions. The first watch follows the whole map, and the others its
+// changes. All run until ctx ends.
+func Start(ctx context.Context, config Config, patience time.Duration) (*Group, error) {
+	g := &Group{Config: config, lives: newLives(config.Keys)}
+	setup, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var starting errgroup.Group
+	for i := range config.Workload.Watches.Count + config.Workload.Watches.RouteCaches {
+		c, err := client.New(config.Client)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, c.Close)
+		if i < config.Workload.Watches.Count {
+			w := newWatch(g, i)
+			g.watches = append(g.watches, w)
+			go w.follow(ctx, c)
+			starting.Go(func() error { return w.awaitStart(setup) })
+		} else {
+			routes := newCache(ctx, g, len(g.caches), c)
+			g.caches = append(g.caches, routes)
+			starting.Go(func() error {
+				defer func() { go routes.keepAsking(ctx) }()
+				return routes.askAll(setup)
+			})
+		}
+	}
+	if err := starting.Wait(); err != nil {
+		return nil, fmt.Errorf("starting the map watches and route caches: %w", err)
+	}
+	return g, nil
+}
+
+// Check takes in news, which is complete up to a time, and judges the updates that had arrived by
+// then. slack is how far two clocks may differ.
+func (g *Group) Check(news []truth.News, complete, slack time.Duration, sheet *measure.Sheet) {
+	due := g.lives.learn(news, complete)
+	for _, w := range g.watches {
+		w.check(due, complete-slack, slack, sheet)
+	}
+}
+
+// Settled reports whether every watch has been checked up to a log position, and every cache has
+// been right since a time. The stores must have stopped changing the map by then.
+func (g *Group) Settled(position uint64, since time.Duration) bool {
+	sheet := measure.NewSheet()
+	g.checkEnds(position, since, sheet)
+	return sheet.Counts[measure.StaleWatches]+sheet.Counts[measure.StaleRoutes] == 0
+}
+
+// Finish counts whatever has not Settled, and holds the watched copy of the whole map against the truth.
+func (g *Group) Finish(position uint64, since, slack time.Duration, sheet *measure.Sheet) {
+	g.checkEnds(position, since, sheet)
+	if whole := g.watches[0]; whole.position >= position {
+		whole.checkWholeMap(slack, sheet)
+	}
+}
+
+func (g *Group) checkEnds(position uint64, since time.Duration, sheet *measure.Sheet) {
+	for _, w := range g.watches {
+		w.checkReached(position, sheet)
+	}
+	for _, c := range g.caches {
+		c.check(since, sheet)
+	}
+}
