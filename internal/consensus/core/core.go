@@ -162,6 +162,7 @@ func (c *Core) Do(event func()) (stopped error) {
 	for c.raft != nil && c.stopped == nil {
 		c.drainReady()
 		c.settleProposals()
+		c.settleHandover()
 		c.settleReads()
 		if !c.raft.HasReady() {
 			c.startWrite()

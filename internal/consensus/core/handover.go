@@ -12,7 +12,11 @@ import (
 const maxSuccessorLag = 256
 
 type handover struct {
+	// to is 0 until a voter has passed liveness, unless the caller named one.
 	to       uint64
+	liveness livenessCheck
+	// started says that the successor has passed. Proposals wait from then on.
+	started  bool
 	deadline int
 	done     []func(error)
 }
@@ -28,15 +32,33 @@ func (c *Core) Transfer(to uint64, done func(error)) {
 		done(nil)
 		return
 	}
+	likely := to
 	if to == raft.None && c.role == raft.StateLeader {
-		to, _ = c.bestSuccessor()
+		likely, _ = c.bestSuccessor()
 	}
-	if err := c.checkSuccessor(to); err != nil {
+	if err := c.checkSuccessor(likely); err != nil {
 		done(err)
 		return
 	}
-	c.handover = &handover{to: to, deadline: c.now + c.PatienceTicks(), done: []func(error){done}}
-	c.raft.TransferLeader(to)
+	c.handover = &handover{to: to, liveness: c.beginLivenessCheck(), deadline: c.now + c.PatienceTicks(), done: []func(error){done}}
+}
+
+func (c *Core) handingOver() bool { return c.handover != nil && c.handover.started }
+
+// settleHandover starts the handover once its successor has proved alive.
+func (c *Core) settleHandover() {
+	h := c.handover
+	if h == nil || h.started || c.role != raft.StateLeader {
+		return
+	}
+	alive, to := c.alive(h.liveness), h.to
+	if to == raft.None {
+		to, _ = c.bestSuccessor()
+	}
+	if alive(to) {
+		h.to, h.started, h.deadline = to, true, c.now+c.PatienceTicks()
+		c.raft.TransferLeader(to)
+	}
 }
 
 func (c *Core) checkSuccessor(id uint64) error {
@@ -44,7 +66,7 @@ func (c *Core) checkSuccessor(id uint64) error {
 	case c.role != raft.StateLeader:
 		return ErrNotLeader
 	case c.handover != nil:
-		return Refused("a handover to replica %d is under way", c.handover.to)
+		return Refused("another handover is under way")
 	case id == raft.None:
 		return Refused("no other voter is answering")
 	case !c.members.current.votes(id):
@@ -80,10 +102,13 @@ func (c *Core) bestSuccessor() (id, match uint64) {
 
 // noteSuccessor ends a handover when a new leader is known.
 func (c *Core) noteSuccessor() {
-	if h := c.handover; h != nil && h.to != c.leader {
+	switch h := c.handover; {
+	case h == nil, !h.started && c.leader == c.identity.ID:
+	case h.to == raft.None, h.to == c.leader:
+		c.endHandover(nil)
+	default:
 		c.endHandover(fmt.Errorf("%w: replica %d was elected instead of replica %d", ErrUnavailable, c.leader, h.to))
 	}
-	c.endHandover(nil)
 }
 
 func (c *Core) tickHandover() {
@@ -91,10 +116,19 @@ func (c *Core) tickHandover() {
 	if h == nil || c.now < h.deadline {
 		return
 	}
-	if c.role == raft.StateLeader {
-		c.raft.TransferLeader(c.identity.ID) // calls it off
+	switch {
+	case h.started:
+		if c.role == raft.StateLeader {
+			c.raft.TransferLeader(c.identity.ID) // calls it off
+		}
+		c.endHandover(fmt.Errorf("%w: replica %d did not take over in time", ErrUnavailable, h.to))
+	case c.role != raft.StateLeader:
+		c.endHandover(ErrNotLeader)
+	case h.to == raft.None:
+		c.endHandover(Refused("no other voter is answering: none saved a new entry in time"))
+	default:
+		c.endHandover(Refused("replica %d is not answering: it did not save a new entry in time", h.to))
 	}
-	c.endHandover(fmt.Errorf("%w: replica %d did not take over in time", ErrUnavailable, h.to))
 }
 
 func (c *Core) endHandover(result error) {

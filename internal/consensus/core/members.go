@@ -22,6 +22,8 @@ type members struct {
 	// recentCommit is the commit index a tick ago: a learner that has reached
 	// it is keeping up.
 	recentCommit uint64
+	// promotion is the check that precedes giving a learner its vote.
+	promotion *livenessCheck
 }
 
 type change struct {
@@ -32,6 +34,8 @@ type change struct {
 	index    uint64 // of its entry, once proposed
 	term     uint64
 	deadline int
+	// liveness must be passed by a majority, both before and after the change.
+	liveness livenessCheck
 	// sealed says that an entry follows the committed change. Commit indexes are
 	// saved only with entries, and a restart must not need a removed replica.
 	committed, sealed bool
@@ -123,8 +127,6 @@ func (c *Core) RemoveMember(id uint64, done func(error)) {
 			return m, id, nil
 		case id == c.identity.ID:
 			return m, id, ErrNotLeader
-		case !m.without(id).hasMajority(c.responsive):
-			return m, id, Refused("without replica %d too few voters are answering to form a majority", id)
 		}
 		return m.without(id), id, nil
 	})
@@ -137,7 +139,7 @@ func (c *Core) beginChange(done func(uint64, error), plan func() (Membership, ui
 	case c.members.change != nil:
 		done(0, Refused("another change of membership is under way"))
 	default:
-		c.members.change = &change{plan: plan, done: done, deadline: c.now + changeTicks}
+		c.members.change = &change{plan: plan, done: done, deadline: c.now + changeTicks, liveness: c.beginLivenessCheck()}
 	}
 }
 
@@ -192,23 +194,49 @@ func (c *Core) mayChangeMembership() bool {
 func (c *Core) proposePlan(ch *change) {
 	next, id, err := ch.plan()
 	ch.id = id
-	if err == nil && next.Version != c.members.current.Version {
-		if err = c.proposeMembership(next, id); err == nil {
-			ch.term, ch.index = c.state.Term, c.members.settledAt
-			return
-		}
+	if err != nil || next.Version == c.members.current.Version {
+		c.endChange(err)
+		return
 	}
-	c.endChange(err)
+	alive := c.alive(ch.liveness)
+	if !next.hasMajority(alive) || !c.members.current.hasMajority(alive) {
+		// A voter that answers heartbeats has until the deadline to save the entry.
+		silent := c.now >= ch.liveness.began+c.PatienceTicks() && !next.hasMajority(c.responsive)
+		if silent || c.now+1 >= ch.deadline {
+			failed := c.members.current.voters(func(id uint64) bool { return !alive(id) })
+			c.endChange(Refused("too few voters are answering to form a majority after this change: replicas %v did not save a new entry", failed))
+		}
+		return
+	}
+	if err := c.proposeMembership(next, id); err != nil {
+		c.endChange(err)
+		return
+	}
+	ch.term, ch.index = c.state.Term, c.members.settledAt
 }
 
+// promoteLearner gives a vote to a joining learner that keeps up. That can raise the size of a
+// majority, so the learner and a majority of the present voters must first prove alive.
 func (c *Core) promoteLearner() {
-	for _, m := range c.members.current.Members {
-		if m.Joining && c.responsive(m.ID) && c.matches()[m.ID] >= c.members.recentCommit {
-			if err := c.proposeMembership(c.members.current.with(Member{ID: m.ID, Address: m.Address}), m.ID); err != nil {
-				c.Logger.Warn("cannot promote a learner", "replica", m.ID, "error", err)
-			}
+	ms := &c.members
+	keepsUp := func(m Member) bool { return m.Joining && c.responsive(m.ID) && c.matches()[m.ID] >= ms.recentCommit }
+	if ms.promotion != nil && c.now >= ms.promotion.began+changeTicks {
+		ms.promotion = nil
+	}
+	if ms.promotion == nil {
+		if !slices.ContainsFunc(ms.current.Members, keepsUp) {
 			return
 		}
+		ms.promotion = new(c.beginLivenessCheck())
+	}
+	alive := c.alive(*ms.promotion)
+	i := slices.IndexFunc(ms.current.Members, func(m Member) bool { return m.Joining && alive(m.ID) })
+	if i < 0 || !ms.current.hasMajority(alive) {
+		return
+	}
+	m := ms.current.Members[i]
+	if err := c.proposeMembership(ms.current.with(Member{ID: m.ID, Address: m.Address}), m.ID); err != nil {
+		c.Logger.Warn("cannot promote a learner", "replica", m.ID, "error", err)
 	}
 }
 
@@ -221,7 +249,7 @@ func (c *Core) proposeMembership(next Membership, changed uint64) error {
 		return fmt.Errorf("%w: %w", ErrNotLeader, err)
 	}
 	c.drainReady()
-	c.members.settledAt = c.log.last.Index
+	c.members.settledAt, c.members.promotion = c.log.last.Index, nil
 	return nil
 }
 

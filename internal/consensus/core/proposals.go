@@ -59,7 +59,7 @@ func (c *Core) room() Gate {
 			return Hold
 		}
 		return Refuse
-	case c.handover != nil, c.writer.full(), c.pipelineFull():
+	case c.handingOver(), c.writer.full(), c.pipelineFull():
 		return Hold
 	case len(c.log.confChanges) > 0:
 		// Whoever holds an entry after a change then knows that it is committed.

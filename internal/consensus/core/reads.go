@@ -23,6 +23,8 @@ type reads struct {
 	// asked is the newest read whose index has been requested, of whom and when.
 	asked   readRequest
 	askedAt int
+	// confirmed is the highest read index that a leader has given.
+	confirmed uint64
 }
 
 type readRequest struct{ id, term, leader uint64 }
@@ -94,6 +96,7 @@ func (c *Core) confirmReads(states []raft.ReadState) {
 		if len(state.RequestCtx) != labelBytes || binary.LittleEndian.Uint64(state.RequestCtx) != c.life {
 			continue
 		}
+		c.reads.confirmed = max(c.reads.confirmed, state.Index)
 		id := binary.LittleEndian.Uint64(state.RequestCtx[8:])
 		c.timeRoundTrip(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])))
 		for i := range c.reads.waiting {

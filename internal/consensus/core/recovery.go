@@ -113,7 +113,7 @@ func (c *Core) receiveAsk(from uint64, ask Ask) {
 	c.drainReady()
 	fenced := c.role == raft.StateLeader && ask.Term > c.state.Term || c.deposedBy(ask.Term)
 	c.raiseTerm(ask.Term)
-	if fenced && c.handover == nil {
+	if fenced && !c.handingOver() {
 		// The leader takes up the new term at once, and keeps its proposals.
 		c.campaign()
 		c.election.campaignAt = c.now + turnTicks

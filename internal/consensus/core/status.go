@@ -38,7 +38,11 @@ type Status struct {
 	// Reason says why the replica does not serve, and what an operator can do.
 	Reason                string
 	Term, Commit, Applied uint64
-	Members               []MemberStatus
+	// ReadIndex is the highest that a leader has given this replica. Reads wait while Applied is lower.
+	ReadIndex uint64
+	// WriteTicks is how long the write of the log that is in progress has taken.
+	WriteTicks int
+	Members    []MemberStatus
 	// Elections counts the leaderships that this process has seen begin.
 	Elections               uint64
 	LogBytes, SnapshotBytes int64
@@ -92,6 +96,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		View: c.View(), Reason: c.reason(), Life: c.life, Seeded: c.seeded && c.raft == nil,
 		Term: c.state.Term, Commit: c.state.Commit, Applied: c.applied.Index, Elections: c.election.count,
+		ReadIndex: c.reads.confirmed, WriteTicks: c.writer.stalledFor(c.now),
 		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
 	}
 	if c.raft == nil {

@@ -99,11 +99,28 @@ func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 					}
 				}
 				w.run(50 * ms)
+				// They pass the removal's liveness check, but their answers are late, and they miss the writes made meanwhile.
+				var answers []func()
+				w.network.hold = func(m core.Message, deliver func()) bool {
+					late := slices.ContainsFunc(behind, func(r *replica) bool { return r.status().ID == m.From })
+					if late {
+						answers = append(answers, deliver)
+					}
+					return late
+				}
+				leader.command(func(c *core.Core) { c.RemoveMember(leaving.status().ID, func(error) {}) })
+				w.run(30 * ms)
+				for _, r := range behind {
+					w.network.cut[[2]*replica{leader, r}] = true
+				}
+				w.commit()
+				w.network.hold = nil
+				for _, deliver := range answers {
+					deliver()
+				}
 				for _, r := range behind {
 					w.isolate(r)
 				}
-				w.commit()
-				leader.command(func(c *core.Core) { c.RemoveMember(leaving.status().ID, func(error) {}) })
 				w.await("word of the removal", func() bool { return leaving.status().Phase == core.Removed })
 
 				intact := leader.disk
