@@ -18,11 +18,26 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: QuarryReplicaNotServing
-        expr: quarry_serving == 0
-        for: 2m
+        # An average, so that a replica which catches up now and then does not reset the wait.
+        expr: avg_over_time(quarry_serving[1m]) <= 0.5
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is not catching up, so the cluster has one failure less to spare."
+          summary: "{{ $labels.instance }} does not serve, so the cluster has one failure less to spare. \"quarry status\" says why."
+
+      - alert: QuarryReplicasDisconnected
+        expr: quarry_unreachable_voters > 0 unless on () (quarry_serving == 0 or up{job="quarry-meta"} == 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a voter that serves, so losing the leader may leave no majority."
+
+      - alert: QuarryGatewayCutOff
+        expr: quarry_gateway_replicas < scalar(count(quarry_serving == 1))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot reach every replica that serves."
 
       - alert: QuarryHeartbeatsSlow
         expr: |
@@ -66,7 +81,7 @@ groups:
           summary: "The audit found the size index of {{ $labels.instance }} wrong, and rebuilt it. Suspect its memory, or a bug."
 
       - alert: QuarryMapHasGaps
-        expr: min(quarry_gaps) > 0
+        expr: min(quarry_gaps and quarry_serving == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -92,8 +92,10 @@ func TestThirdPartyTools(t *testing.T) {
 	require.Regexp(t, `"regions": ?"1"`, curl(replica.HTTPAddr+"/v1/size?range.start=YQ=="))
 	require.Contains(t, curl(feed.HTTPAddr+"/v1/lag"), "holders")
 
+	gateway, err := c.StartGateway()
+	require.NoError(t, err)
 	var metrics string
-	for _, p := range []*localcluster.Process{replica, feed} {
+	for _, p := range []*localcluster.Process{replica, feed, gateway} {
 		scraped := curl("--fail", p.HTTPAddr+"/metrics")
 		check := command(t, "", "promtool", "check", "metrics")
 		check.Stdin = strings.NewReader(scraped)

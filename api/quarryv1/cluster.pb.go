@@ -250,12 +250,14 @@ type StatusResponse struct {
 	// The member that leads, or 0.
 	Leader uint64 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	// Whether this replica answers clients.
+	// Whether this replica completed a linearizable read during this call, and its disk answers.
 	Serving bool `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
 	// What the replica is doing, in a word or two.
 	Phase string `protobuf:"bytes,6,opt,name=phase,proto3" json:"phase,omitempty"`
-	// If it is not serving: why, and what an operator can do.
+	// What is wrong, and what an operator can do. Empty if it serves and reaches every voter.
 	Reason string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The voters to which it has no connection.
+	Unreachable []uint64 `protobuf:"varint,50,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Reads here are slow for now, as while it catches up. Prefer a replica that is not behind.
 	Behind bool `protobuf:"varint,28,opt,name=behind,proto3" json:"behind,omitempty"`
 	// Worse than behind: reads here fail, or take most of a second. Use any replica that is not stuck.
@@ -374,6 +376,13 @@ func (x *StatusResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetUnreachable() []uint64 {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetBehind() bool {
@@ -1068,7 +1077,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xb2\b\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xd4\b\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1077,7 +1086,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x18\n" +
 	"\aserving\x18\x05 \x01(\bR\aserving\x12\x14\n" +
 	"\x05phase\x18\x06 \x01(\tR\x05phase\x12\x16\n" +
-	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12 \n" +
+	"\vunreachable\x182 \x03(\x04R\vunreachable\x12\x16\n" +
 	"\x06behind\x18\x1c \x01(\bR\x06behind\x12\x14\n" +
 	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +

@@ -34,7 +34,8 @@ const (
 //
 // The replicas themselves.
 type ClusterServiceClient interface {
-	// Describes the replica that is asked. It always answers, with or without a majority.
+	// Describes the replica that is asked. It always answers, with or without a majority, after
+	// trying a read for half a second at most.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
 	// Founds a cluster on replicas whose disks are empty. Call it on one of them, once.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
@@ -144,7 +145,8 @@ type ClusterService_BackupClient = grpc.ServerStreamingClient[BackupResponse]
 //
 // The replicas themselves.
 type ClusterServiceServer interface {
-	// Describes the replica that is asked. It always answers, with or without a majority.
+	// Describes the replica that is asked. It always answers, with or without a majority, after
+	// trying a read for half a second at most.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// Founds a cluster on replicas whose disks are empty. Call it on one of them, once.
 	Init(context.Context, *InitRequest) (*InitResponse, error)

@@ -66,7 +66,8 @@ func (m *meter) latency(name string, buckets []*quarryv1.LatencyBucket, sumMicro
 }
 
 func measureReplica(m *meter, s *quarryv1.StatusResponse) {
-	m.flag("serving", s.GetServing(), "1 if this replica answers clients.")
+	m.flag("serving", s.GetServing(), "1 if this replica completed a linearizable read during the scrape, and its disk answers.")
+	m.gauge("unreachable_voters", float64(len(s.GetUnreachable())), "Voters to which this replica has no connection.")
 	m.flag("leader", s.GetServing() && s.GetLeader() == s.GetId(), "1 if this replica leads.")
 	m.gauge("term", float64(s.GetTerm()), "The Raft term.")
 	m.counter("elections_total", s.GetElections(), "Changes of leader seen.")

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/internal/consensus"
 	"quarry.example/quarry/internal/survey"
 )
 
@@ -19,6 +20,11 @@ type initCmd struct {
 func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 	// They may be written as --endpoints are, with commas.
 	addresses := strings.Fields(strings.ReplaceAll(strings.Join(cmd.Addresses, " "), ",", " "))
+	for _, address := range addresses {
+		if err := consensus.CheckAddress(address); err != nil {
+			return err
+		}
+	}
 	c, err := connect(env, addresses, cmd.Timeout)
 	if err != nil {
 		return err

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/consensus"
 	"quarry.example/quarry/internal/survey"
 )
 
@@ -44,9 +44,10 @@ func (cmd *memberAddCmd) Run(ctx context.Context, env *Env) error {
 	})
 }
 
-// add takes up where an interrupted run left off, if the address is already a member's.
+// add takes up where an interrupted run left off, if the address is already a member's,
+// and gives a learner its vote.
 func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (uint64, error) {
-	if _, _, err := net.SplitHostPort(cmd.Address); err != nil {
+	if err := consensus.CheckAddress(cmd.Address); err != nil {
 		return 0, err
 	}
 	starting, started := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica answers there: start "quarry meta" first`))
@@ -55,11 +56,9 @@ func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (u
 	if err != nil {
 		return 0, err
 	}
-	id := survey.Take(ctx, c, cmd.Endpoints).IDAt(cmd.Address)
-	if id == 0 {
-		if id, err = c.AddMember(ctx, cmd.Address, cmd.Learner); err != nil {
-			return 0, err
-		}
+	id, err := c.AddMember(ctx, cmd.Address, cmd.Learner)
+	if err != nil {
+		return 0, err
 	}
 	fmt.Fprintf(env.Stderr, "%s is member %d. Waiting for it to catch up.\n", cmd.Address, id)
 	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("gave up waiting; \"quarry member add\" waits again"))
@@ -119,12 +118,19 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 
 type memberTransferCmd struct {
 	clusterFlags
-	ID uint64 `arg:"" optional:"" help:"The member that is to lead. Default: the voter that is furthest ahead."`
+	ID *uint64 `arg:"" optional:"" help:"The member that is to lead. Default: the voter that is furthest ahead."`
 }
 
 func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
-		if err := c.TransferLeader(ctx, cmd.ID); err != nil {
+		var to uint64
+		if cmd.ID != nil {
+			to = *cmd.ID
+			if err := checkSuccessor(survey.Take(ctx, c, cmd.Endpoints), to); err != nil {
+				return err
+			}
+		}
+		if err := c.TransferLeader(ctx, to); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("no replica leads since the handover"))
@@ -140,12 +146,30 @@ func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
 	})
 }
 
+// checkSuccessor refuses a member that would lead badly. The leader sees what it has saved, but
+// not how far behind it is in applying that.
+func checkSuccessor(replicas survey.Replicas, id uint64) error {
+	_, led := replicas.Leader()
+	switch member, found := replicas.Member(id); {
+	case id == 0, led && !found:
+		return fmt.Errorf(`there is no member %d: see "quarry status"`, id)
+	case !led, member.Status == nil: // The leader decides, once there is one.
+		return nil
+	case !member.Status.GetServing():
+		return fmt.Errorf("member %d is %s: %s", id, member.State(), member.Trouble())
+	}
+	return nil
+}
+
 type memberForceRecoverCmd struct {
 	Address        string `arg:"" help:"HOST:PORT of the replica that is stuck recovering."`
 	AcceptDataLoss bool   `env:"-" help:"Accept that acknowledged writes are lost if its disk is an old copy."`
 }
 
 func (cmd *memberForceRecoverCmd) Run(ctx context.Context, env *Env) error {
+	if err := consensus.CheckAddress(cmd.Address); err != nil {
+		return err
+	}
 	if !cmd.AcceptDataLoss {
 		return errors.New("this is safe only if the replica's disk is the one it last ran with, not an older copy or an empty one; " +
 			"otherwise acknowledged writes can be lost. To go ahead, add --accept-data-loss")

@@ -23,6 +23,9 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 	}
 	var replies []reply
 	for _, address := range addresses {
+		if err := CheckAddress(address); err != nil {
+			return err
+		}
 		r, err := n.probe(ctx, address)
 		if err != nil {
 			return err
@@ -86,6 +89,9 @@ func (n *Node) command(ctx context.Context, start func(done func(error))) error 
 // it becomes a voter once it has caught up; that also promotes an existing
 // learner. Only the leader can do it, and repeating it is harmless.
 func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64, error) {
+	if err := CheckAddress(addr); err != nil {
+		return 0, err
+	}
 	if _, _, isSelf := n.Leader(); !isSelf {
 		return 0, ErrNotLeader
 	}

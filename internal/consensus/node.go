@@ -270,11 +270,5 @@ func (n *Node) Leader() (id uint64, addr string, isSelf bool) {
 func (n *Node) Status() Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	status := n.core.Status()
-	for _, m := range status.Members {
-		if l := n.links[m.ID]; l != nil && l.failure != nil && status.Reason != "" {
-			status.Reason += fmt.Sprintf(" (replica %d at %s: %v)", m.ID, m.Address, l.failure)
-		}
-	}
-	return status
+	return n.core.Status()
 }

@@ -139,7 +139,7 @@ func TestAFolderOfAnotherClusterIsRefused(t *testing.T) {
 	ours[1].start()
 	ours[0].start()
 	eventually(t, func() bool {
-		return strings.Contains(ours[0].node.Status().Reason, "its data folder belongs to cluster")
+		return strings.Contains(ours[0].node.CheckHealth(t.Context()).Reason, "its data folder belongs to cluster")
 	})
 	require.Equal(t, Recovering, ours[0].node.Phase())
 }

@@ -26,7 +26,8 @@ type clusterService struct {
 }
 
 // role returns the part of the replica's status that clients probe for: cheap, and needing no
-// lock that applying takes.
+// lock that applying takes. Its Serving says only that the replica has caught up since it started:
+// clients go by Behind and Stuck as well.
 func (s *Server) role() *quarryv1.StatusResponse {
 	node := s.node.Status()
 	status := &quarryv1.StatusResponse{
@@ -41,8 +42,13 @@ func (s *Server) role() *quarryv1.StatusResponse {
 	return status
 }
 
-func (s clusterService) Status(_ context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
+func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
+	health := s.node.CheckHealth(ctx)
 	status, stats := s.role(), s.state.Map.Stats()
+	status.Serving, status.Phase, status.Reason, status.Unreachable = health.Serving, health.State, health.Reason, health.Unreachable
+	if !status.Serving && status.Leader == status.Id {
+		status.Leader = 0 // It may have been deposed without hearing of it.
+	}
 	status.ClusterVersion, status.NewestVersion = uint32(s.state.Version()), uint32(state.Newest)
 	status.Regions, status.Gaps, status.Stores = stats.Regions, stats.Gaps, uint64(s.state.StoreCount())
 	status.DepartedIds, status.MapMemoryBytes = uint64(stats.DepartedIDs), uint64(stats.MemoryBytes)

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-
 	"quarry.example/quarry/region"
 )
 
@@ -31,18 +29,15 @@ func (p *pulse) stuck() bool  { return passed(p.unstuckUntil.Load()) }
 
 func passed(until *time.Time) bool { return until == nil || time.Until(*until) < 0 }
 
-// takePulse makes trial reads until ctx ends, and answers gRPC health checks from them too.
+// takePulse makes trial reads until ctx ends.
 func (s *Server) takePulse(ctx context.Context) {
 	prompt := 0
 	for tick := time.Tick(pulseEvery); ; {
 		began := time.Now()
 		position, err := s.barrier(ctx)
-		health := healthpb.HealthCheckResponse_NOT_SERVING
 		if err == nil {
-			health = healthpb.HealthCheckResponse_SERVING
 			_, err = s.state.Map.Size(ctx, position, region.Range{})
 		}
-		s.port.Health.SetServingStatus("", health)
 		if err == nil {
 			s.pulse.unstuckUntil.Store(new(began.Add(stuckAfter)))
 		}

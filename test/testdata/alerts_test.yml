@@ -31,3 +31,37 @@ tests:
           - {labels: '{alertname="QuarryHeartbeatsSlow"}', value: 1}
           - {labels: '{alertname="QuarryIndexStuck"}', value: 1}
           - {labels: '{alertname="QuarryFeedBehind"}', value: 1}
+
+  - name: a replica that serves only now and then, and has a stale map, hides nothing
+    interval: 15s
+    input_series:
+      - {series: quarry_leader, values: 1x40}
+      - {series: 'quarry_serving{instance="a"}', values: 1x40}
+      - {series: 'quarry_serving{instance="b"}', values: 0x4 1 0x4 1 0x4 1 0x4 1 0x20}
+      - {series: 'quarry_unreachable_voters{instance="a"}', values: 1x40}
+      - {series: 'quarry_gaps{instance="a"}', values: 1x40}
+      - {series: 'quarry_gaps{instance="b"}', values: 1x23 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QuarryReplicaNotServing"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="QuarryReplicaNotServing"}', value: 1}
+          - {labels: '{alertname="QuarryMapHasGaps"}', value: 1}
+
+  - name: cuts that leave every replica serving
+    interval: 15s
+    input_series:
+      - {series: quarry_leader, values: 1x40}
+      - {series: quarry_serving, values: 1x40}
+      - {series: quarry_unreachable_voters, values: 1x40}
+      - {series: quarry_gateway_replicas, values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="QuarryReplicasDisconnected"}', value: 1}
+          - {labels: '{alertname="QuarryGatewayCutOff"}', value: 1}

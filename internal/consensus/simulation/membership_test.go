@@ -60,6 +60,10 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 						w.commit()
 					}
 				}
+				// With fresh snapshots, no other falls due while the founders are replaced.
+				for _, r := range founders {
+					w.must(r.request(func(c *core.Core, done func(error)) { c.Pin(func(_ string, err error) { done(err) }) }))
+				}
 				var voters []*replica
 				for _, r := range founders {
 					voters = append(voters, w.replace(r))

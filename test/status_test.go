@@ -1,0 +1,153 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+
+	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/sim/keeper"
+)
+
+// link is the direction in which one member sends to another.
+type link struct{ from, to uint64 }
+
+// startCuttableCluster returns three replicas, led by the first, and a switch for their links.
+func startCuttableCluster(t *testing.T) (c *cluster, setCut func(cut bool, links ...link)) {
+	proxies := map[link]*keeper.Proxy{}
+	c = startCluster(t, localcluster.Config{PeerVia: func(from, to uint64, address string) (string, error) {
+		proxy, err := keeper.NewProxy(t.Context(), address)
+		if err != nil {
+			return "", err
+		}
+		proxies[link{from, to}] = proxy
+		return proxy.Address(), nil
+	}})
+	c.quarry("member", "transfer", "1")
+	return c, func(cut bool, links ...link) {
+		for _, l := range links {
+			proxies[l].SetCut(cut)
+		}
+	}
+}
+
+func scrape(t *testing.T, p *localcluster.Process) string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+p.HTTPAddr+"/metrics", nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(body)
+}
+
+func awaitHealthCheck(t *testing.T, p *localcluster.Process, want healthpb.HealthCheckResponse_ServingStatus) {
+	conn, err := port.DialGRPC(p.Addr, nil)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.Eventually(t, func() bool {
+		response, _ := healthpb.NewHealthClient(conn).Check(t.Context(), &healthpb.HealthCheckRequest{})
+		return response.GetStatus() == want
+	}, patience, 20*time.Millisecond)
+}
+
+func TestAReplicaThatIsCutOffSaysSoAtOnce(t *testing.T) {
+	for name, fault := range map[string]struct {
+		victim int
+		cut    []link
+	}{
+		"a follower":                 {3, []link{{3, 1}, {3, 2}, {1, 3}, {2, 3}}},
+		"a follower that only hears": {3, []link{{3, 1}, {3, 2}}},
+		"a follower that only sends": {3, []link{{1, 3}, {2, 3}}},
+		"the leader":                 {1, []link{{1, 2}, {1, 3}, {2, 1}, {3, 1}}},
+		"a leader that only sends":   {1, []link{{2, 1}, {3, 1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, setCut := startCuttableCluster(t)
+			victim := c.Replicas[fault.victim-1]
+			setCut(true, fault.cut...)
+			metrics := scrape(t, victim)
+			require.Contains(t, metrics, "\nquarry_serving 0\n")
+			require.Contains(t, metrics, "\nquarry_leader 0\n")
+			code, table, _ := run(t, c.aimed("status", "--wait=100ms")...)
+			require.NotZero(t, code)
+			require.Regexp(t, fmt.Sprintf(`(?m)^%d +\S+ +cut off`, fault.victim), table)
+			awaitHealthCheck(t, victim, healthpb.HealthCheckResponse_NOT_SERVING)
+
+			setCut(false, fault.cut...)
+			c.quarry("status", "--wait", patience.String())
+			awaitHealthCheck(t, victim, healthpb.HealthCheckResponse_SERVING)
+		})
+	}
+}
+
+// Both followers serve, but stopping the leader would leave no majority.
+func TestACutBetweenFollowersStopsARollingRestart(t *testing.T) {
+	c, setCut := startCuttableCluster(t)
+	setCut(true, link{2, 3})
+	require.Eventually(t, func() bool {
+		return strings.Contains(scrape(t, c.Replicas[1]), "\nquarry_unreachable_voters 1\n")
+	}, patience, 50*time.Millisecond)
+	code, table, _ := run(t, c.aimed("status", "--wait=100ms")...)
+	require.NotZero(t, code)
+	require.Contains(t, table, "cannot reach replica 3")
+	setCut(false, link{2, 3})
+	c.quarry("status", "--wait", patience.String())
+}
+
+func TestARemovalJustAfterADeathKeepsTheMajority(t *testing.T) {
+	c, _ := startCuttableCluster(t)
+	c.Replicas[2].Kill()
+	fails(t, "too few voters", c.aimed("member", "remove", "2")...)
+	fails(t, "not answering", c.aimed("member", "transfer", "3")...)
+	c.quarry("member", "remove", "3")
+	require.Len(t, c.memberAddresses(), 2)
+}
+
+func TestStatusShowsAFrozenFeedServer(t *testing.T) {
+	c := startCluster(t, localcluster.Config{Replicas: 1})
+	feed, err := c.StartFeed()
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, table, _ := run(t, c.aimed("status")...)
+		return strings.Contains(table, feed.Addr)
+	}, patience, 50*time.Millisecond)
+	require.NotContains(t, c.quarry("status"), "unreachable")
+	fails(t, "no replica answers", "status", "--endpoints", feed.Addr)
+	feed.Pause()
+	defer feed.Resume()
+	require.Regexp(t, feed.Addr+" +unreachable", c.quarry("status"))
+}
+
+func TestSlipsInMembershipCommandsAreRefused(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	spare := c.startSpare()
+	_, sparePort, _ := strings.Cut(spare.Addr, ":")
+	for address, cause := range map[string]string{
+		"127.0.0.1":            "not HOST:PORT",
+		"http://" + spare.Addr: "not HOST:PORT",
+		"127.0.0.1:0":          "from 1 to 65535",
+		"127.0.0.1:74000":      "from 1 to 65535",
+		":" + sparePort:        "an address to listen on",
+		"0.0.0.0:" + sparePort: "an address to listen on",
+	} {
+		fails(t, cause, "init", address)
+		fails(t, cause, c.aimed("member", "add", address)...)
+		fails(t, cause, c.aimed("member", "replace", "3", address)...)
+	}
+	fails(t, "no member 0", c.aimed("member", "transfer", "0")...)
+	fails(t, "no member 9", c.aimed("member", "transfer", "9")...)
+	fails(t, "already the voting replica", c.aimed("member", "add", "--learner", c.Replicas[1].Addr)...)
+
+	c.quarry("member", "add", "--learner", spare.Addr)
+	c.quarry("member", "add", spare.Addr)
+	require.Regexp(t, `(?m)^4 +\S+ +follower`, c.quarry("status"))
+}
