@@ -16,22 +16,22 @@ import (
 	"quarry.example/quarry/internal/sim/keeper"
 )
 
-// link is the direction in which one member sends to another.
-type link struct{ from, to uint64 }
+// peerLink is the direction in which one member sends to another.
+type peerLink struct{ from, to uint64 }
 
 // startCuttableCluster returns three replicas, led by the first, and a switch for their links.
-func startCuttableCluster(t *testing.T) (c *cluster, setCut func(cut bool, links ...link)) {
-	proxies := map[link]*keeper.Proxy{}
+func startCuttableCluster(t *testing.T) (c *cluster, setCut func(cut bool, links ...peerLink)) {
+	proxies := map[peerLink]*keeper.Proxy{}
 	c = startCluster(t, localcluster.Config{PeerVia: func(from, to uint64, address string) (string, error) {
 		proxy, err := keeper.NewProxy(t.Context(), address)
 		if err != nil {
 			return "", err
 		}
-		proxies[link{from, to}] = proxy
+		proxies[peerLink{from, to}] = proxy
 		return proxy.Address(), nil
 	}})
 	c.quarry("member", "transfer", "1")
-	return c, func(cut bool, links ...link) {
+	return c, func(cut bool, links ...peerLink) {
 		for _, l := range links {
 			proxies[l].SetCut(cut)
 		}
@@ -62,13 +62,13 @@ func awaitHealthCheck(t *testing.T, p *localcluster.Process, want healthpb.Healt
 func TestAReplicaThatIsCutOffSaysSoAtOnce(t *testing.T) {
 	for name, fault := range map[string]struct {
 		victim int
-		cut    []link
+		cut    []peerLink
 	}{
-		"a follower":                 {3, []link{{3, 1}, {3, 2}, {1, 3}, {2, 3}}},
-		"a follower that only hears": {3, []link{{3, 1}, {3, 2}}},
-		"a follower that only sends": {3, []link{{1, 3}, {2, 3}}},
-		"the leader":                 {1, []link{{1, 2}, {1, 3}, {2, 1}, {3, 1}}},
-		"a leader that only sends":   {1, []link{{2, 1}, {3, 1}}},
+		"a follower":                 {3, []peerLink{{3, 1}, {3, 2}, {1, 3}, {2, 3}}},
+		"a follower that only hears": {3, []peerLink{{3, 1}, {3, 2}}},
+		"a follower that only sends": {3, []peerLink{{1, 3}, {2, 3}}},
+		"the leader":                 {1, []peerLink{{1, 2}, {1, 3}, {2, 1}, {3, 1}}},
+		"a leader that only sends":   {1, []peerLink{{2, 1}, {3, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, setCut := startCuttableCluster(t)
@@ -92,14 +92,14 @@ func TestAReplicaThatIsCutOffSaysSoAtOnce(t *testing.T) {
 // Both followers serve, but stopping the leader would leave no majority.
 func TestACutBetweenFollowersStopsARollingRestart(t *testing.T) {
 	c, setCut := startCuttableCluster(t)
-	setCut(true, link{2, 3})
+	setCut(true, peerLink{2, 3})
 	require.Eventually(t, func() bool {
 		return strings.Contains(scrape(t, c.Replicas[1]), "\nquarry_unreachable_voters 1\n")
 	}, patience, 50*time.Millisecond)
 	code, table, _ := run(t, c.aimed("status", "--wait=100ms")...)
 	require.NotZero(t, code)
 	require.Contains(t, table, "cannot reach replica 3")
-	setCut(false, link{2, 3})
+	setCut(false, peerLink{2, 3})
 	c.quarry("status", "--wait", patience.String())
 }
 

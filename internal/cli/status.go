@@ -8,13 +8,17 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/survey"
 )
 
+// feedListTimeout is how long the list of feed servers may take. It needs a majority, and the rest does not.
+const feedListTimeout = time.Second
+
 type statusCmd struct {
 	clusterFlags
-	Wait time.Duration `placeholder:"DURATION" help:"First wait, this long at most, until every member serves. Use it between the steps of a rolling restart."`
+	Wait time.Duration `placeholder:"DURATION" help:"First wait, this long at most, until every member serves and reaches every voter. Use it between the steps of a rolling restart."`
 }
 
 type statusResult struct {
@@ -28,6 +32,15 @@ type statusResult struct {
 	Replicas  []replicaResult `json:"replicas"`
 	// Gateways are those that can reach the leader.
 	Gateways []string `json:"gateways,omitempty"`
+	// Feeds are the feed servers that have registered lately. They are not known without a leader.
+	Feeds []feedResult `json:"feed_servers,omitempty"`
+}
+
+type feedResult struct {
+	Address string `json:"address"`
+	Behind  *lag   `json:"behind_ms"`
+	// Trouble says why it gave no answer.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 type replicaResult struct {
@@ -43,10 +56,13 @@ type replicaResult struct {
 
 func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
-		ctx, cancel := context.WithTimeout(ctx, cmd.Wait)
+		waiting, cancel := context.WithTimeout(ctx, cmd.Wait)
 		defer cancel()
-		replicas, _ := survey.Until(ctx, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
+		replicas, _ := survey.Until(waiting, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
 		result := newStatusResult(replicas)
+		if result.Leader != 0 {
+			result.Feeds = surveyFeeds(ctx, env, c)
+		}
 		switch err := env.Print(result, result.write); {
 		case err != nil:
 			return err
@@ -55,10 +71,27 @@ func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 		case result.Leader == 0:
 			return errors.New("no replica leads")
 		case cmd.Wait > 0 && !result.Healthy:
-			return fmt.Errorf("not every member serves after %v", cmd.Wait)
+			return fmt.Errorf("not every member serves and reaches every voter after %v", cmd.Wait)
 		}
 		return nil
 	})
+}
+
+func surveyFeeds(ctx context.Context, env *Env, c *client.Client) (results []feedResult) {
+	listing, cancel := context.WithTimeout(ctx, feedListTimeout)
+	defer cancel()
+	addresses, err := c.FeedServers(listing)
+	if err != nil {
+		fmt.Fprintf(env.Stderr, "Cannot list the feed servers: %v\n", err)
+	}
+	for _, feed := range survey.Feeds(ctx, addresses, env.TLS, &quarryv1.LagRequest{Limit: 1}) {
+		result := feedResult{Address: feed.Address, Trouble: feed.Trouble()}
+		if behind, known := feed.Behind(); known {
+			result.Behind = new(lag(behind.Milliseconds()))
+		}
+		results = append(results, result)
+	}
+	return results
 }
 
 func newStatusResult(replicas survey.Replicas) *statusResult {
@@ -96,6 +129,18 @@ func (s *statusResult) write(w io.Writer) {
 			progress = fmt.Sprintf("%d\t%d\t%s", r.Term, r.Applied, index)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", id, text(r.Address), r.State, progress)
+	}
+	if len(s.Feeds) > 0 {
+		fmt.Fprintln(w, "\nFEED SERVER\tSTATE")
+	}
+	for _, f := range s.Feeds {
+		state := "has not yet heard from every store"
+		if f.Trouble != "" {
+			state = "unreachable: " + text(f.Trouble)
+		} else if f.Behind != nil {
+			state = f.Behind.String() + " behind"
+		}
+		fmt.Fprintf(w, "%s\t%s\n", text(f.Address), state)
 	}
 	if len(s.Gateways) > 0 {
 		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))

@@ -12,7 +12,7 @@ import (
 func CheckAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
-		return core.Refused("%.100q is not HOST:PORT", address)
+		return core.Refused("%w, so it is not HOST:PORT", err)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return core.Refused("%.100q is not HOST:PORT: a port is a number from 1 to 65535", address)

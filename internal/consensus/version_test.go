@@ -62,6 +62,8 @@ func TestAReplicaTooOldForTheLogIsToldSo(t *testing.T) {
 		r.read()
 	}
 	c[0].restartAt(1, 1)
-	eventually(t, func() bool { return strings.Contains(c[0].node.Status().Reason, "run the newer version") })
+	eventually(t, func() bool {
+		return strings.Contains(c[0].node.CheckHealth(t.Context()).Reason, "run the newer version")
+	})
 	require.NotEqual(t, Serving, c[0].node.Phase())
 }

@@ -60,7 +60,7 @@ func (r Replica) State() string {
 	}
 }
 
-// Trouble says why the replica does not serve. It is empty if it does.
+// Trouble says why the replica does not serve, or which voters it cannot reach. It is empty if all is well.
 func (r Replica) Trouble() string {
 	if r.Err == nil {
 		return r.Status.GetReason()
@@ -153,7 +153,7 @@ func Until(ctx context.Context, c *client.Client, endpoints []string, good func(
 func (rs Replicas) troubles() string {
 	var lines strings.Builder
 	for _, r := range rs {
-		if !r.Status.GetServing() {
+		if !r.Status.GetServing() || r.Trouble() != "" {
 			fmt.Fprintf(&lines, "\n  %s is %s: %s", r.Address, r.State(), r.Trouble())
 		}
 	}
@@ -202,10 +202,11 @@ func (rs Replicas) Answered() bool {
 	return !slices.ContainsFunc(rs, func(r Replica) bool { return errors.Is(r.Err, client.ErrUnavailable) })
 }
 
-// Healthy reports whether there is a leader, and every member answers lookups and size queries.
+// Healthy reports whether there is a leader, and every member answers lookups and size queries
+// and reaches every voter. Any one replica can then be restarted.
 func (rs Replicas) Healthy() bool {
 	_, led := rs.Leader()
 	return led && !slices.ContainsFunc(rs, func(r Replica) bool {
-		return r.ID != 0 && (!r.Status.GetServing() || !r.Status.GetIndexReady())
+		return r.ID != 0 && (!r.Status.GetServing() || !r.Status.GetIndexReady() || r.Trouble() != "")
 	})
 }
