@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,8 +30,11 @@ func (p *pulse) stuck() bool  { return passed(p.unstuckUntil.Load()) }
 
 func passed(until *time.Time) bool { return until == nil || time.Until(*until) < 0 }
 
-// takePulse makes trial reads until ctx ends.
+// takePulse makes trial reads until ctx ends, and keeps gRPC health up to date.
 func (s *Server) takePulse(ctx context.Context) {
+	var health sync.WaitGroup
+	defer health.Wait()
+	health.Go(func() { s.publishHealth(ctx) })
 	prompt := 0
 	for tick := time.Tick(pulseEvery); ; {
 		began := time.Now()
