@@ -14,7 +14,7 @@ import (
 	"errors"
 	"time"
 
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/refusal"
 )
 
@@ -75,7 +75,7 @@ type Client struct {
 
 // New returns a client, without waiting for the cluster.
 func New(config Config) (*Client, error) {
-	if err := port.CheckEndpoints(config.Endpoints); err != nil {
+	if err := dial.CheckEndpoints(config.Endpoints); err != nil {
 		return nil, err
 	}
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)

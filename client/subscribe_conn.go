@@ -13,9 +13,10 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -138,7 +139,7 @@ func (s *Subscription) dial(address string) (*feedConn, error) {
 	}
 	dialing, cancel := context.WithTimeout(s.ctx, feedSilence)
 	defer cancel()
-	conn, err := port.Dial(dialing, address, s.client.config.TLS, feedwire.Protocol)
+	conn, err := dial.Framed(dialing, address, s.client.config.TLS, security.Feed, feedwire.Protocol)
 	if err != nil {
 		return nil, fmt.Errorf("feed server %s: %w", address, err)
 	}

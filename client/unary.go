@@ -11,9 +11,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (c *Client) grpcConn(address string) (*grpc.ClientConn, error) {
 	if conn := p.conns[address]; conn != nil {
 		return conn, nil
 	}
-	conn, err := port.DialGRPC(address, c.config.TLS)
+	conn, err := dial.GRPC(address, c.config.TLS, security.Replica)
 	if err != nil {
 		return nil, refusal.Invalid.If(err)
 	}

@@ -24,6 +24,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
+| [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 
 | Feeds | |
 |---|---|

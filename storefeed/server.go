@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/accept"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
@@ -60,18 +60,54 @@ func (s *Server) Listen(ctx context.Context, config ListenConfig) (string, error
 	if err := security.CheckListen(config.Address, config.TLS != nil, config.Insecure); err != nil {
 		return "", err
 	}
-	server, err := port.Listen(config.Address, config.TLS)
+	server, err := accept.Listen(config.Address, config.TLS)
 	if err != nil {
 		return "", err
 	}
-	server.Handle(Protocol, s.ServeConn)
+	server.Handle(Protocol, func(ctx context.Context, conn net.Conn) { s.serve(ctx, conn, mayCapture(security.PeerOf(ctx))) })
 	go server.Serve(ctx)
 	return server.Address(), nil
 }
 
 // ServeConn is for a node that shares its port with other protocols. It serves a connection from
 // which Protocol has been read, until either end stops or ctx ends, and closes it.
+//
+// It must be able to see who is calling. So conn is a *tls.Conn, or a wrapper that has its
+// ConnectionState method, or a *net.TCPConn on loopback, where Listen too allows plain TCP. Any other
+// is refused: pass it to ServeTLS or ServeInsecure.
 func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
+	switch seen := conn.(type) {
+	case interface{ ConnectionState() tls.ConnectionState }:
+		s.ServeTLS(ctx, conn, seen.ConnectionState())
+	case *net.TCPConn:
+		s.serve(ctx, conn, checkLoopback(seen))
+	default:
+		s.serve(ctx, conn, refusal.Denied.Because("this store cannot see who calls on a %T: it must use storefeed's ServeTLS or ServeInsecure", conn))
+	}
+}
+
+// ServeTLS is ServeConn for a TLS connection inside a wrapper, such as a port multiplexer's. state is
+// that of its finished handshake, which must have verified the caller's certificate.
+func (s *Server) ServeTLS(ctx context.Context, conn net.Conn, state tls.ConnectionState) {
+	s.serve(ctx, conn, mayCapture(security.Verified(&state)))
+}
+
+// ServeInsecure is ServeConn with no check of the caller, who can then read every change.
+func (s *Server) ServeInsecure(ctx context.Context, conn net.Conn) {
+	s.serve(ctx, conn, nil)
+}
+
+func mayCapture(caller security.Identity) error { return caller.May(security.OpCapture) }
+
+func checkLoopback(conn *net.TCPConn) error {
+	if from, ok := conn.RemoteAddr().(*net.TCPAddr); ok && from.IP.IsLoopback() {
+		return nil
+	}
+	return refusal.Denied.Because("this store serves plain TCP on loopback only: it must use TLS, or storefeed's ServeInsecure")
+}
+
+// serve answers the hello with denied, unless that is nil.
+func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	ctx, stop := context.WithCancel(ctx)
 	var reading sync.WaitGroup
 	defer reading.Wait()
@@ -83,7 +119,7 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 		defer close(requests)
 		readRequests(ctx, conn, requests)
 	})
-	if err := s.converse(conn, requests); err != nil {
+	if err := s.converse(conn, requests, denied); err != nil {
 		if reason, ok := errors.AsType[refusal.Reason](err); ok && !errors.As(err, new(*refusal.Error)) {
 			err = reason.If(err)
 		}
@@ -91,15 +127,15 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 	}
 }
 
-func (s *Server) converse(conn net.Conn, requests <-chan []storewire.Message) error {
+func (s *Server) converse(conn net.Conn, requests <-chan []storewire.Message, denied error) error {
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	first := <-requests
 	_ = conn.SetReadDeadline(time.Time{})
 	if len(first) == 0 || first[0].Op != storewire.Hello {
 		return refusal.Invalid.Because("the connection did not start with a hello")
 	}
-	if err := security.PeerOfConn(conn).May(security.OpCapture); err != nil {
-		return err
+	if denied != nil {
+		return denied
 	}
 	if first[0].Cluster != s.cluster {
 		return refusal.WrongCluster.Because("this store is in cluster %d, not %d", s.cluster, first[0].Cluster)

@@ -9,8 +9,9 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 )
 
 func TestKillingTheLeaderLosesNothingAcknowledged(t *testing.T) {
@@ -41,7 +42,7 @@ func TestALoneReplicaAcknowledgesNothing(t *testing.T) {
 	c := startCluster(t, localcluster.Config{})
 	load := c.startLoad()
 	lone := c.leader()
-	conn, err := port.DialGRPC(lone.Addr, nil)
+	conn, err := dial.GRPC(lone.Addr, nil, security.Replica)
 	require.NoError(t, err)
 	defer conn.Close()
 	// Plain gRPC reaches the replica whatever a client's own view of the cluster is.

@@ -1,18 +1,27 @@
 package test
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -129,4 +138,144 @@ func TestListeningBeyondLoopbackNeedsTLS(t *testing.T) {
 		fails(t, "--advertise must name one host", "gateway", "--advertise="+address)
 	}
 	require.NoDirExists(t, data)
+}
+
+// wrongServer listens with a certificate of the cluster, and counts the handshakes that diallers
+// break off and those that they finish.
+type wrongServer struct {
+	address            string
+	refused, completed atomic.Int32
+}
+
+func (c *cluster) wrongServer(address string, role security.Role) *wrongServer {
+	config := c.holder(role).tls
+	config.NextProtos = []string{"h2"}
+	listener, err := net.Listen("tcp", address)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = listener.Close() })
+	s := &wrongServer{address: listener.Addr().String()}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			if err := tls.Server(conn, config).Handshake(); err == nil {
+				s.completed.Add(1)
+			} else if strings.Contains(err.Error(), "bad certificate") {
+				s.refused.Add(1)
+			}
+			_ = conn.Close()
+		}
+	}()
+	return s
+}
+
+func (s *wrongServer) requireRefused(t *testing.T) {
+	t.Helper()
+	require.Eventually(t, func() bool { return s.refused.Load()+s.completed.Load() > 0 }, patience, 10*time.Millisecond)
+	require.Zero(t, s.completed.Load())
+}
+
+func TestEveryDiallerChecksWhomItReached(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	ctx, anywhere := t.Context(), "127.0.0.1:0"
+
+	notReplica := c.wrongServer(anywhere, security.Feed)
+	_, table, _ := run(t, "status", "--tls", c.TLSDir, "--endpoints", notReplica.address)
+	require.Contains(t, table, "must have the role replica")
+	lost, err := client.New(client.Config{Endpoints: []string{notReplica.address}, TLS: c.TLS, Timeout: time.Second})
+	require.NoError(t, err)
+	defer lost.Close()
+	_, err = lost.Timestamp(ctx)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	notReplica.requireRefused(t)
+
+	notGateway := c.wrongServer(anywhere, security.Replica)
+	_, err = framed.Dial(ctx, framed.Target{Gateway: notGateway.address}, framed.Options{TLS: c.TLS}).Call(wire.OpStatus, nil)
+	require.ErrorContains(t, err, "must have the role gateway")
+
+	notFeed := c.wrongServer(anywhere, security.Store)
+	require.ErrorContains(t, survey.Feeds(ctx, []string{notFeed.address}, c.TLS, nil)[0].Err, "must have the role feed")
+	notFeed = c.wrongServer(anywhere, security.Store)
+	require.NoError(t, c.Client.RegisterFeedServer(ctx, notFeed.address))
+	subscribing, stop := context.WithCancel(ctx)
+	go func() { _, _ = c.Client.Subscribe(subscribing, client.SubscribeOptions{}) }()
+	notFeed.requireRefused(t)
+	stop()
+
+	// The first holds the certificate of store 1, and a gateway may report for any store.
+	notStores := []*wrongServer{c.wrongServer(anywhere, security.Store), c.wrongServer(anywhere, security.Gateway)}
+	for i, s := range notStores {
+		require.NoError(t, c.Client.RegisterStore(ctx, client.Store{ID: uint64(2 + i), Address: s.address}))
+	}
+	notPeer := c.wrongServer(anywhere, security.Subscriber)
+	require.NoError(t, c.Client.RegisterFeedServer(ctx, notPeer.address))
+	_, err = c.StartFeed()
+	require.NoError(t, err)
+	for _, s := range append(notStores, notPeer) {
+		s.requireRefused(t)
+	}
+}
+
+func TestReplicasAndGatewaysCheckTheReplicaThatTheyReach(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	c.Client.Close()
+	c.Replicas[2].Kill()
+	notReplica := c.wrongServer(c.Replicas[2].Addr, security.Gateway)
+	notReplica.requireRefused(t)
+
+	c.Replicas[0].Kill()
+	c.Replicas[1].Kill()
+	notReplica = c.wrongServer(c.Replicas[0].Addr, security.Gateway)
+	_, err := c.StartGateway()
+	require.NoError(t, err)
+	notReplica.requireRefused(t)
+}
+
+// The steps are those of docs/operations.md, with one replica down at a time.
+func TestMovingToANewAuthorityShutsAHolderOut(t *testing.T) {
+	dir := t.TempDir()
+	c := startCluster(t, localcluster.Config{TLS: true, Dir: dir})
+	announce(t, c.Client, regionOf(1, "", "", 1, 10))
+	folder := func(name string) string { return filepath.Join(dir, "certs", name) }
+	trust := func(holder string, authorities ...string) {
+		var text []byte
+		for _, name := range authorities {
+			certificate, err := os.ReadFile(filepath.Join(folder(name), "ca.crt"))
+			require.NoError(t, err)
+			text = append(text, certificate...)
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(holder, "ca.crt"), text, 0o644))
+	}
+	eachReplica := func(change func(holder string)) {
+		for _, replica := range c.Replicas {
+			change(folder(replica.Name))
+			replica.Kill()
+			require.NoError(t, replica.Start())
+			require.Eventually(t, func() bool {
+				code, _, _ := run(t, c.aimed("status")...)
+				return code == 0
+			}, patience, 20*time.Millisecond)
+			c.quarry("locate", "a")
+		}
+	}
+	unwanted := c.holder(security.Reader).dir
+	succeeds(t, "certs", "reader", folder("first"), "--ca", folder("ca2"))
+	trust(unwanted, "ca", "ca2")
+	status := []string{"status", "--tls", unwanted, "--endpoints", strings.Join(c.Endpoints(), ",")}
+
+	trust(c.TLSDir, "ca", "ca2")
+	eachReplica(func(holder string) { trust(holder, "ca", "ca2") })
+	succeeds(t, "certs", "admin", c.TLSDir, "--ca", folder("ca2"))
+	eachReplica(func(holder string) {
+		succeeds(t, "certs", "replica", holder, "--hosts=127.0.0.1", "--ca", folder("ca2"))
+	})
+	succeeds(t, status...)
+
+	trust(c.TLSDir, "ca2")
+	eachReplica(func(holder string) { trust(holder, "ca2") })
+	fails(t, "--tls", status...)
+	config, err := tlsfolder.Load(unwanted)
+	require.NoError(t, err)
+	for _, replica := range c.Replicas {
+		code, _ := get(t, config, "https://"+replica.HTTPAddr+"/metrics")
+		require.Zero(t, code)
+	}
 }

@@ -11,8 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/sim/keeper"
 )
 
@@ -50,7 +51,7 @@ func scrape(t *testing.T, p *localcluster.Process) string {
 }
 
 func awaitHealthCheck(t *testing.T, p *localcluster.Process, want healthpb.HealthCheckResponse_ServingStatus) {
-	conn, err := port.DialGRPC(p.Addr, nil)
+	conn, err := dial.GRPC(p.Addr, nil, security.Replica)
 	require.NoError(t, err)
 	defer conn.Close()
 	require.Eventually(t, func() bool {

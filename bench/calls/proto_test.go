@@ -16,14 +16,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
 
 func (f *fixture) dial(server *localcluster.Process) *grpc.ClientConn {
-	conn, err := port.DialGRPC(server.Addr, nil)
+	conn, err := dial.GRPC(server.Addr, nil, security.Replica)
 	require.NoError(f.tb, err)
 	f.tb.Cleanup(func() { _ = conn.Close() })
 	return conn

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc"
 
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
@@ -60,7 +61,7 @@ type Server struct {
 }
 
 func listen(config Config) (*Server, error) {
-	self, err := port.DialGRPC(config.Server, selfTLS(config.TLS))
+	self, err := dial.GRPC(config.Server, selfTLS(config.TLS), security.Own(config.TLS).Role)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +104,7 @@ func selfTLS(config *tls.Config) *tls.Config {
 
 func (s *Server) handle(pattern, operation string, handler http.Handler) {
 	host, _, _ := net.SplitHostPort(s.config.Listen)
-	s.routes.Handle(pattern, security.GuardHTTP(operation, host, handler))
+	s.routes.Handle(pattern, port.GuardHTTP(operation, host, s.config.TLS != nil, handler))
 }
 
 func (s *Server) limited(next http.Handler) http.Handler {

@@ -10,12 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"quarry.example/quarry/internal/authority"
 	"quarry.example/quarry/internal/security"
 )
 
 type certsCmd struct {
 	Role   security.Role   `arg:"" enum:"replica,store,feed,gateway,reader,subscriber,admin" help:"replica, store, feed, gateway, reader, subscriber or admin."`
-	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate there is replaced."`
+	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate there is replaced, and a ca.crt with several authorities is kept."`
 	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
 	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways and stores that serve feeds."`
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
@@ -50,19 +51,26 @@ func absolute(path string) string {
 }
 
 func (c *certsCmd) Run(env *Env) error {
-	authority, created, err := security.OpenAuthority(c.CA)
+	signer, created, err := authority.Open(c.CA)
 	if err != nil {
 		return err
 	}
 	life := time.Duration(c.Days) * 24 * time.Hour
-	if err := authority.Issue(c.Folder, security.Identity{Role: c.Role, Stores: c.Store}, c.Hosts, life); err != nil {
+	if err := signer.Issue(c.Folder, security.Identity{Role: c.Role, Stores: c.Store}, c.Hosts, life); err != nil {
 		return err
 	}
-	expires := authority.Expiry(life).Format(time.DateOnly)
-	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created}, func(w io.Writer) {
+	trusted, err := authority.CountTrusted(c.Folder)
+	if err != nil {
+		return err
+	}
+	expires := signer.Expiry(life).Format(time.DateOnly)
+	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created, "authorities": trusted}, func(w io.Writer) {
 		if created {
 			fmt.Fprintf(w, "Created an authority in %s. Whoever reads its ca.key can take any role: keep it off the servers.\n", c.CA)
 		}
 		fmt.Fprintf(w, "Wrote %s for the role %s, valid until %s. Use it with --tls.\n", c.Folder, c.Role, expires)
+		if trusted > 1 {
+			fmt.Fprintf(w, "Its ca.crt trusts %d authorities. Nobody is shut out until every ca.crt holds only the new one.\n", trusted)
+		}
 	})
 }

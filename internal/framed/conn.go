@@ -12,8 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
 )
 
@@ -97,11 +98,11 @@ func Dial(life context.Context, to Target, options Options) *Conn {
 }
 
 func (c *Conn) run(ctx context.Context) error {
-	address, protocol := c.Target.Address, wire.Protocol
+	address, role, protocol := c.Target.Address, security.Replica, wire.Protocol
 	if c.Target.Gateway != "" {
-		address, protocol = c.Target.Gateway, wire.GatewayProtocol
+		address, role, protocol = c.Target.Gateway, security.Gateway, wire.GatewayProtocol
 	}
-	socket, err := port.Dial(ctx, address, c.options.TLS, protocol)
+	socket, err := dial.Framed(ctx, address, c.options.TLS, role, protocol)
 	if err != nil {
 		return err
 	}

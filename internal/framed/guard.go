@@ -1,7 +1,7 @@
 package framed
 
 import (
-	"net"
+	"context"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/refusal"
@@ -27,9 +27,9 @@ type Guard struct {
 	denied [len(operations)]error
 }
 
-// NewGuard returns the Guard of a connection that has been read from.
-func NewGuard(conn net.Conn) *Guard {
-	g := &Guard{Caller: security.PeerOfConn(conn)}
+// NewGuard returns the Guard of the connection whose handler was given ctx.
+func NewGuard(ctx context.Context) *Guard {
+	g := &Guard{Caller: security.PeerOf(ctx)}
 	for op := wire.OpStatus; int(op) < len(operations); op++ {
 		g.denied[op] = g.Caller.May(operations[op])
 	}

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
@@ -57,7 +58,7 @@ type Stats struct {
 
 // Listen opens a gateway's port.
 func Listen(config Config) (*Server, error) {
-	if err := port.CheckEndpoints(config.Endpoints); err != nil {
+	if err := dial.CheckEndpoints(config.Endpoints); err != nil {
 		return nil, err
 	}
 	listener, err := port.Listen(config.Listen, config.TLS)
@@ -102,7 +103,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	s.clients.Add(1)
 	defer s.clients.Add(-1)
-	c := &session{server: s, guard: framed.NewGuard(conn), outbox: framed.NewOutbox(ctx, conn, clientRequests)}
+	c := &session{server: s, guard: framed.NewGuard(ctx), outbox: framed.NewOutbox(ctx, conn, clientRequests)}
 	for reader := wire.NewFrameReader(conn); ; {
 		frames, err := reader.Next()
 		if err != nil {

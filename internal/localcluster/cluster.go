@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/authority"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -99,7 +100,7 @@ type Cluster struct {
 	Client *client.Client
 
 	config    Config
-	authority *security.Authority
+	authority *authority.Authority
 	ctx       context.Context
 	fail      context.CancelCauseFunc
 
@@ -138,7 +139,7 @@ func New(ctx context.Context, config Config) (c *Cluster, err error) {
 		return nil, err
 	}
 	if config.TLS {
-		if c.authority, _, err = security.OpenAuthority(filepath.Join(config.Dir, "certs", "ca")); err != nil {
+		if c.authority, _, err = authority.Open(filepath.Join(config.Dir, "certs", "ca")); err != nil {
 			return nil, err
 		}
 		if c.TLSDir, err = c.Issue("admin", security.Identity{Role: security.Admin}); err != nil {

@@ -13,13 +13,14 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/meta/metatest"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
 func mapService(t *testing.T, address string) quarryv1.MapServiceClient {
-	conn, err := port.DialGRPC(address, nil)
+	conn, err := dial.GRPC(address, nil, security.Replica)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return quarryv1.NewMapServiceClient(conn)

@@ -18,6 +18,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/consensus"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/regionmap"
@@ -27,7 +28,7 @@ import (
 )
 
 // peerProtocol opens a connection between two replicas.
-const peerProtocol port.Protocol = "QMR1"
+const peerProtocol = "QMR1"
 
 // Config sets up a replica.
 type Config struct {
@@ -89,8 +90,8 @@ func Open(config Config) (*Server, error) {
 	quarryv1.RegisterFeedRegistryServiceServer(s.port.GRPC, feedRegistryService{Server: s})
 	quarryv1.RegisterClusterServiceServer(s.port.GRPC, clusterService{Server: s})
 	s.port.Handle(wire.Protocol, s.serveFrames)
-	s.port.Handle(peerProtocol, func(_ context.Context, conn net.Conn) {
-		if err := security.PeerOfConn(conn).May(security.OpRaft); err != nil {
+	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
+		if err := security.PeerOf(ctx).May(security.OpRaft); err != nil {
 			config.Logger.Warn("refused a replica's connection", "from", conn.RemoteAddr(), "cause", err)
 			return
 		}
@@ -103,7 +104,7 @@ func (c Config) dialPeer(ctx context.Context, id uint64, address string) (net.Co
 	if via, ok := c.PeerVia[id]; ok {
 		address = via
 	}
-	return port.Dial(ctx, address, c.TLS, peerProtocol)
+	return dial.Framed(ctx, address, c.TLS, security.Replica, peerProtocol)
 }
 
 // Address returns the host and port that the replica listens on.

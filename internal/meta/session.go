@@ -47,7 +47,7 @@ type session struct {
 func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &session{server: s, conn: conn, guard: framed.NewGuard(conn)}
+	c := &session{server: s, conn: conn, guard: framed.NewGuard(ctx)}
 	defer s.gateways.leave(c)
 	reader := wire.NewFrameReader(conn)
 	for {

@@ -2,52 +2,45 @@ package port
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
-	"quarry.example/quarry/region"
+	"quarry.example/quarry/internal/accept"
+	"quarry.example/quarry/internal/security"
 )
 
-// DialGRPC returns a gRPC connection to a Server. It connects on first use, and reconnects
-// promptly after a restart.
-func DialGRPC(address string, tlsConfig *tls.Config, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	creds := insecure.NewCredentials()
-	if tlsConfig != nil {
-		creds = credentials.NewTLS(tlsConfig)
+func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := security.PeerOf(ctx).May(info.FullMethod); err != nil {
+		return nil, err
 	}
-	defaults := []grpc.DialOption{
-		grpc.WithTransportCredentials(creds),
-		grpc.WithNoProxy(),
-		// An answer is cut off once it passes the message limit, so it may end a little past it.
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2 * region.MaxMessageBytes)),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-			MinConnectTimeout: 5 * time.Second,
-		}),
+	return handle(ctx, request)
+}
+
+func guardStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if err := security.PeerOf(stream.Context()).May(info.FullMethod); err != nil {
+		return err
 	}
-	return grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
+	return handle(server, stream)
 }
 
 // handoff is the listener from which the gRPC server takes its share of the port's connections.
 type handoff struct {
-	net.Listener
+	*accept.Listener
 	conns chan net.Conn
 	done  <-chan struct{}
 }
 
-func (h *handoff) give(conn net.Conn) bool {
+// serve lends conn to the gRPC server, until that closes it or the port stops.
+func (h *handoff) serve(ctx context.Context, conn net.Conn) {
+	ctx, closed := context.WithCancel(ctx)
+	defer closed()
 	select {
-	case h.conns <- conn:
-		return true
-	case <-h.done:
-		return false
+	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), closed: closed}:
+		<-ctx.Done()
+	case <-ctx.Done():
 	}
 }
 
@@ -60,13 +53,21 @@ func (h *handoff) Accept() (net.Conn, error) {
 	}
 }
 
-// replayed gives back the bytes that were read to choose the protocol.
-type replayed struct {
+// lentConn is a connection as gRPC sees it.
+type lentConn struct {
 	net.Conn
-	head []byte
+	// head is what was read to choose the protocol, and is read again.
+	head   []byte
+	caller security.Identity
+	closed func()
 }
 
-func (r *replayed) Read(p []byte) (int, error) {
+func (r *lentConn) Close() error {
+	defer r.closed()
+	return r.Conn.Close()
+}
+
+func (r *lentConn) Read(p []byte) (int, error) {
 	if len(r.head) == 0 {
 		return r.Conn.Read(p)
 	}
@@ -75,17 +76,15 @@ func (r *replayed) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// handshakeDone tells gRPC about a TLS handshake that the port has already made.
+// handshakeDone tells gRPC whom the port found to be calling.
 type handshakeDone struct{}
 
 func (handshakeDone) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	var info credentials.TLSInfo
-	if r, ok := conn.(*replayed); ok {
-		if secured, ok := r.Conn.(*tls.Conn); ok {
-			info.State = secured.ConnectionState()
-		}
+	lent, ok := conn.(*lentConn)
+	if !ok {
+		return nil, nil, errors.New("the connection did not come through the port")
 	}
-	return conn, info, nil
+	return conn, lent.caller, nil
 }
 
 func (handshakeDone) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {

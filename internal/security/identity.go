@@ -1,19 +1,16 @@
 // Package security decides who may do what. A caller's role comes from its certificate, and one
 // table (policy.go) lists the roles that may perform each operation.
 //
-// Every listener must pass its address to CheckListen. A gRPC server installs ServerOptions, an
-// HTTP server wraps its handler in GuardHTTP, and any other protocol calls Identity.May before it
-// serves a connection. Code that accepts a store's word must also call Identity.SpeaksFor.
-//
-// Without TLS there are no identities, and every caller may do everything.
+// Every listener must pass its address to CheckListen. It then establishes each caller's Identity:
+// Verified with TLS, or Unchecked if it was configured without. A handler gets that from PeerOf and
+// calls Identity.May, and Identity.SpeaksFor before it accepts a store's word. A dialler passes its
+// TLS config through Expect.
 package security
 
 import (
-	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"math"
-	"net"
 	"net/url"
 	"slices"
 	"strconv"
@@ -73,39 +70,20 @@ type Identity struct {
 	Role Role
 	// Stores are the stores that a holder of the Store role speaks for.
 	Stores Stores
-	// plaintext marks a caller on a listener without TLS.
-	plaintext bool
+	// unchecked marks a caller on a listener without TLS.
+	unchecked bool
 }
 
 // A certificate names its role in a URI, such as quarry://reader or quarry://store/7.
 const uriScheme = "quarry"
 
-func (id Identity) uri() *url.URL {
+// URI returns the name by which a certificate carries the identity.
+func (id Identity) URI() *url.URL {
 	uri := &url.URL{Scheme: uriScheme, Host: string(id.Role)}
 	if id.Role == Store {
 		uri.Path = "/" + id.Stores.String()
 	}
 	return uri
-}
-
-// PeerOfConn returns the identity of the other end of a connection that has been read from.
-func PeerOfConn(conn net.Conn) Identity {
-	if secured, ok := conn.(*tls.Conn); ok {
-		return Peer(new(secured.ConnectionState()))
-	}
-	return Peer(nil)
-}
-
-// Peer returns the identity of a connection's other end, given the state after its handshake, or
-// nil for a connection without TLS.
-func Peer(state *tls.ConnectionState) Identity {
-	if state == nil {
-		return Identity{plaintext: true}
-	}
-	if len(state.VerifiedChains) == 0 {
-		return Identity{}
-	}
-	return identityIn(state.VerifiedChains[0][0])
 }
 
 func identityIn(certificate *x509.Certificate) Identity {
@@ -124,10 +102,14 @@ func identityIn(certificate *x509.Certificate) Identity {
 // SpeaksFor says why the holder may not act as the given store, if it may not. It is cheap enough
 // to call for every report. A gateway speaks for any, having made this check of its own clients.
 func (id Identity) SpeaksFor(store uint64) error {
-	if id.plaintext || id.Role == Admin || id.Role == Gateway || id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last {
+	if id.unchecked || id.Role == Admin || id.Role == Gateway || id.isStore(store) {
 		return nil
 	}
 	return refusal.Denied.Because("%s cannot speak for store %d", id, store)
+}
+
+func (id Identity) isStore(store uint64) bool {
+	return id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last
 }
 
 // String describes the identity for a refusal.

@@ -5,12 +5,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
-	"net/url"
 	"strings"
-
-	"quarry.example/quarry/internal/refusal"
 )
 
 // CheckListen refuses an address that other machines can reach, unless the listener is secured
@@ -20,7 +16,7 @@ func CheckListen(address string, secured, insecure bool) error {
 	if err != nil {
 		return fmt.Errorf("%q is not an address of the form HOST:PORT", address)
 	}
-	if secured || insecure || isLoopback(host) {
+	if secured || insecure || IsLoopback(host) {
 		return nil
 	}
 	return fmt.Errorf("refusing to listen on %s without TLS, since anyone who can reach it could change the cluster: "+
@@ -43,46 +39,8 @@ func CheckOwnRole(config *tls.Config, role Role) error {
 	return nil
 }
 
-func isLoopback(host string) bool {
+// IsLoopback reports whether only this machine can reach host.
+func IsLoopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
-}
-
-// GuardHTTP serves only callers that may perform operation, and nothing to a page from another
-// origin. Without TLS, it also refuses requests for a host name other than localhost and
-// ownHost: a page could have pointed its own name at this server.
-func GuardHTTP(operation, ownHost string, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for _, err := range []error{checkHost(r, ownHost), checkOrigin(r), Peer(r.TLS).May(operation)} {
-			if err != nil {
-				http.Error(w, err.Error(), http.StatusForbidden)
-				return
-			}
-		}
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		next.ServeHTTP(w, r)
-	})
-}
-
-func checkHost(r *http.Request, ownHost string) error {
-	host := (&url.URL{Host: r.Host}).Hostname()
-	if r.TLS != nil || net.ParseIP(host) != nil || isLoopback(host) || strings.EqualFold(host, ownHost) {
-		return nil
-	}
-	return refusal.Denied.Because("without TLS, ask for this server by its IP address or by the name it listens on, not as %q", host)
-}
-
-// checkOrigin covers GET too, unlike http.CrossOriginProtection: a GET here can start a profile or
-// a long scan. Following a link to the dashboard's front page is harmless, and allowed.
-func checkOrigin(r *http.Request) error {
-	if r.Method == http.MethodGet && r.URL.Path == "/" {
-		return nil
-	}
-	asPost := *r
-	asPost.Method = http.MethodPost
-	if http.NewCrossOriginProtection().Check(&asPost) != nil {
-		return refusal.Denied.Because("the request comes from a page on another origin")
-	}
-	return nil
 }

@@ -74,7 +74,7 @@ func (id Identity) May(operation string) error {
 	if !listed {
 		allowed = policy[operation[:strings.LastIndexByte(operation, '/')+1]]
 	}
-	if id.plaintext || id.Role == Admin || slices.Contains(allowed, id.Role) {
+	if id.unchecked || id.Role == Admin || slices.Contains(allowed, id.Role) {
 		return nil
 	}
 	if !slices.Contains(allowed, Admin) {

@@ -12,25 +12,30 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/authority"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/tlsfolder"
 )
 
-func newAuthority(t *testing.T) *security.Authority {
-	authority, created, err := security.OpenAuthority(t.TempDir())
+func newAuthority(t *testing.T) *authority.Authority {
+	signer, created, err := authority.Open(t.TempDir())
 	require.NoError(t, err)
 	require.True(t, created)
-	return authority
+	return signer
 }
 
-func issue(t *testing.T, authority *security.Authority, id security.Identity, hosts ...string) *tls.Config {
+func issue(t *testing.T, signer *authority.Authority, id security.Identity, hosts ...string) *tls.Config {
 	dir := filepath.Join(t.TempDir(), "holder")
-	require.NoError(t, authority.Issue(dir, id, hosts, time.Hour))
+	require.NoError(t, signer.Issue(dir, id, hosts, time.Hour))
 	config, err := tlsfolder.Load(dir)
 	require.NoError(t, err)
 	return config
@@ -53,7 +58,7 @@ func serveRegistry(t *testing.T, config *tls.Config) (register func(*tls.Config,
 	serving.Go(func() { server.Serve(t.Context()) })
 	t.Cleanup(serving.Wait)
 	return func(caller *tls.Config, store uint64) codes.Code {
-		conn, err := port.DialGRPC(server.Address(), caller)
+		conn, err := dial.GRPC(server.Address(), caller, security.Replica)
 		require.NoError(t, err)
 		defer conn.Close()
 		_, err = quarryv1.NewMapServiceClient(conn).RegisterStore(t.Context(), &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: store}})
@@ -62,16 +67,16 @@ func serveRegistry(t *testing.T, config *tls.Config) (register func(*tls.Config,
 }
 
 func TestRolesComeFromCertificates(t *testing.T) {
-	authority := newAuthority(t)
-	register := serveRegistry(t, issue(t, authority, security.Identity{Role: security.Replica}, "127.0.0.1"))
+	signer := newAuthority(t)
+	register := serveRegistry(t, issue(t, signer, security.Identity{Role: security.Replica}, "127.0.0.1"))
 
-	store := issue(t, authority, security.Identity{Role: security.Store, Stores: security.Stores{First: 7, Last: 9}})
+	store := issue(t, signer, security.Identity{Role: security.Store, Stores: security.Stores{First: 7, Last: 9}})
 	for id, want := range map[uint64]codes.Code{6: codes.PermissionDenied, 7: codes.OK, 9: codes.OK, 10: codes.PermissionDenied} {
 		require.Equal(t, want, register(store, id), "store %d", id)
 	}
-	require.Equal(t, codes.OK, register(issue(t, authority, security.Identity{Role: security.Admin}), 1))
+	require.Equal(t, codes.OK, register(issue(t, signer, security.Identity{Role: security.Admin}), 1))
 	for _, role := range []security.Role{security.Replica, security.Feed, security.Reader, security.Subscriber, "owner"} {
-		require.Equal(t, codes.PermissionDenied, register(issue(t, authority, security.Identity{Role: role}), 7), role)
+		require.Equal(t, codes.PermissionDenied, register(issue(t, signer, security.Identity{Role: role}), 7), role)
 	}
 
 	foreign := issue(t, newAuthority(t), security.Identity{Role: security.Admin})
@@ -107,7 +112,7 @@ func TestCheckListen(t *testing.T) {
 }
 
 func TestGuardHTTP(t *testing.T) {
-	guarded := security.GuardHTTP(security.OpRead, "meta.example", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	guarded := port.GuardHTTP(security.OpRead, "meta.example", false, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	for _, test := range []struct {
 		url, header, value string
 		want               int
@@ -140,4 +145,48 @@ func FuzzStores(f *testing.F) {
 		require.NoError(t, again.UnmarshalText([]byte(read.String())))
 		require.Equal(t, read, again)
 	})
+}
+
+func TestAnUnknownCallerMayDoNothing(t *testing.T) {
+	for _, ctx := range []context.Context{
+		t.Context(),
+		peer.NewContext(t.Context(), &peer.Peer{}),
+		peer.NewContext(t.Context(), &peer.Peer{AuthInfo: credentials.TLSInfo{}}),
+	} {
+		require.ErrorIs(t, security.PeerOf(ctx).May(security.OpRead), refusal.Denied)
+		require.ErrorIs(t, security.PeerOf(ctx).SpeaksFor(7), refusal.Denied)
+	}
+
+	// net/http leaves Request.TLS nil on a wrapped TLS connection.
+	response := httptest.NewRecorder()
+	port.GuardHTTP(security.OpRead, "", true, http.NotFoundHandler()).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/", nil))
+	require.Equal(t, http.StatusForbidden, response.Code)
+}
+
+func TestADiallerReachesOnlyTheServerThatItNames(t *testing.T) {
+	signer := newAuthority(t)
+	caller := issue(t, signer, security.Identity{Role: security.Admin})
+	for _, role := range append([]security.Role{"owner"}, security.Roles...) {
+		server, err := port.Listen("127.0.0.1:0", issue(t, signer, security.Identity{Role: role, Stores: security.Stores{First: 7, Last: 9}}, "127.0.0.1"))
+		require.NoError(t, err)
+		var serving sync.WaitGroup
+		serving.Go(func() { server.Serve(t.Context()) })
+		t.Cleanup(serving.Wait)
+
+		for expected, reached := range map[security.Server]bool{
+			security.Replica: role == security.Replica, security.Feed: role == security.Feed, security.Role(""): false,
+			security.StoreID(6): false, security.StoreID(7): role == security.Store, security.StoreID(10): false,
+		} {
+			framed, err := dial.Framed(t.Context(), server.Address(), caller, expected, "TEST")
+			require.Equal(t, reached, err == nil, "%s as %v: %v", role, expected, err)
+			if reached {
+				require.NoError(t, framed.Close())
+			}
+			conn, err := dial.GRPC(server.Address(), caller, expected)
+			require.NoError(t, err)
+			_, err = grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+			require.Equal(t, reached, err == nil, "%s as %v: %v", role, expected, err)
+			require.NoError(t, conn.Close())
+		}
+	}
 }

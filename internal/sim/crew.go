@@ -149,7 +149,7 @@ func (c *crew) listen(address string) (err error) {
 func (c *crew) greet(ctx context.Context, conn net.Conn) {
 	l := newLink(conn)
 	defer l.hangUp()
-	if security.PeerOfConn(conn).May(security.OpRead) != nil || l.call(ctx, "Identify", none, &l.Identity) != nil {
+	if security.PeerOf(ctx).May(security.OpRead) != nil || l.call(ctx, "Identify", none, &l.Identity) != nil {
 		return
 	}
 	arrivals := c.keepers

@@ -7,7 +7,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/internal/sim/report"
 	"quarry.example/quarry/internal/sim/worker"
@@ -49,7 +50,7 @@ func (r *run) feedServers(ctx context.Context) (resolved []region.Timestamp, err
 }
 
 func (r *run) resolvedAt(ctx context.Context, feedServer string) (region.Timestamp, error) {
-	conn, err := port.DialGRPC(feedServer, r.TLS)
+	conn, err := dial.GRPC(feedServer, r.TLS, security.Feed)
 	if err != nil {
 		return 0, err
 	}

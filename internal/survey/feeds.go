@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
@@ -51,7 +52,7 @@ func Feeds(ctx context.Context, addresses []string, tlsConfig *tls.Config, reque
 	for i, address := range addresses {
 		asking.Go(func() {
 			feed := Feed{Address: address}
-			conn, err := port.DialGRPC(address, tlsConfig)
+			conn, err := dial.GRPC(address, tlsConfig, security.Feed)
 			if err == nil {
 				defer conn.Close()
 				feed.Lag, err = quarryv1.NewFeedServiceClient(conn).Lag(ctx, request)

@@ -11,17 +11,16 @@ import (
 	"io"
 	"time"
 
-	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/region"
 )
 
 // Protocol opens a client's framed connection to a replica.
-const Protocol port.Protocol = "QMC1"
+const Protocol = "QMC1"
 
 // GatewayProtocol opens one through a gateway. The frames are the same, but any other server hangs up,
 // and is not taken for the replica that was meant. A gateway answers OpStatus itself, with nothing.
-const GatewayProtocol port.Protocol = "QMG1"
+const GatewayProtocol = "QMG1"
 
 // ClusterHeader is the gRPC metadata in which a client names its cluster, in decimal.
 const ClusterHeader = "quarry-cluster-id"

@@ -16,9 +16,10 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
@@ -93,11 +94,11 @@ func (c *Capture) Holders(keys region.Range, limit int) []Holder {
 	return c.frontier.Holders(keys, limit)
 }
 
-// dial opens a connection to a store. The store's refusal, if any, is its first frame.
-func dial(ctx context.Context, cluster Cluster, tlsConfig *tls.Config, store uint64, address string) (net.Conn, error) {
+// dialStore opens a connection to a store. The store's refusal, if any, is its first frame.
+func dialStore(ctx context.Context, cluster Cluster, tlsConfig *tls.Config, store uint64, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	conn, err := port.Dial(ctx, address, tlsConfig, storewire.Protocol)
+	conn, err := dial.Framed(ctx, address, tlsConfig, security.StoreID(store), storewire.Protocol)
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func TestDiscardedHistoryIsAnErrorAndNotAGap(t *testing.T) {
 func TestStoreSaysWhyItRefuses(t *testing.T) {
 	c := newTestCluster(t, 1, 1)
 	for hello, reason := range map[[2]uint64]error{{testClusterID + 1, 1}: refusal.WrongCluster, {testClusterID, 2}: refusal.NotFound} {
-		conn, err := dial(t.Context(), otherCluster{c, hello[0]}, nil, hello[1], c.address)
+		conn, err := dialStore(t.Context(), otherCluster{c, hello[0]}, nil, hello[1], c.address)
 		require.NoError(t, err)
 		frames, err := wire.NewFrameReader(conn).Next()
 		require.NoError(t, err)

@@ -88,7 +88,7 @@ func (l *link) run(ctx context.Context) error {
 
 func (l *link) connect(ctx context.Context, exact bool) (*stream, error) {
 	c := l.capture
-	conn, err := dial(ctx, c.config.Cluster, c.config.TLS, l.store, l.address)
+	conn, err := dialStore(ctx, c.config.Cluster, c.config.TLS, l.store, l.address)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (c *readConn) send(ctx context.Context, r *Reader, store uint64) {
 	c.ready, c.requests = ready, nil
 	go func() {
 		if c.conn == nil {
-			if c.conn, c.err = r.dial(ctx, store); c.err != nil {
+			if c.conn, c.err = r.dialStore(ctx, store); c.err != nil {
 				close(ready)
 				return
 			}
@@ -144,7 +144,7 @@ func (r *Reader) closeIdle(store uint64) {
 	delete(r.idle, store)
 }
 
-func (r *Reader) dial(ctx context.Context, store uint64) (net.Conn, error) {
+func (r *Reader) dialStore(ctx context.Context, store uint64) (net.Conn, error) {
 	if _, known := r.addresses.Load(store); !known {
 		if _, err, _ := r.listing.Do("", func() (any, error) { return nil, r.listStores(context.WithoutCancel(ctx)) }); err != nil {
 			return nil, err
@@ -155,7 +155,7 @@ func (r *Reader) dial(ctx context.Context, store uint64) (net.Conn, error) {
 	if !known {
 		return nil, refusal.Unavailable.Because("store %d is not registered", store)
 	}
-	return dial(ctx, r.cluster, r.tls, store, address)
+	return dialStore(ctx, r.cluster, r.tls, store, address)
 }
 
 func (r *Reader) listStores(ctx context.Context) error {

@@ -4,14 +4,13 @@ import (
 	"encoding/binary"
 	"time"
 
-	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
 
 // Protocol opens a subscriber's framed connection to a feed server. The subscriber sends one
 // OpSubscribe frame. The server sends OpBatch frames, and ends with a refusal if it has to.
-const Protocol port.Protocol = "QFS1"
+const Protocol = "QFS1"
 
 // The ops of Protocol, besides wire.OpRefused.
 const (

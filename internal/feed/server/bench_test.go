@@ -10,8 +10,9 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/changelog"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
@@ -58,7 +59,7 @@ func overFrames(w *world, _ *feedServer) func() (region.Timestamp, error) {
 }
 
 func overGRPC(w *world, s *feedServer) func() (region.Timestamp, error) {
-	conn, err := port.DialGRPC(s.address, nil)
+	conn, err := dial.GRPC(s.address, nil, security.Feed)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { _ = conn.Close() })
 	stream, err := quarryv1.NewFeedServiceClient(conn).Subscribe(w.ctx, &quarryv1.SubscribeRequest{After: uint64(w.start)})

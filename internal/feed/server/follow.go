@@ -10,8 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -36,7 +37,7 @@ type follower struct {
 
 // follow fills the log from another feed server until that fails.
 func (s *Server) follow(ctx context.Context, address string, after region.Timestamp) error {
-	conn, err := port.DialGRPC(address, s.config.TLS, grpc.WithStaticStreamWindowSize(relayWindow), grpc.WithStaticConnWindowSize(relayWindow))
+	conn, err := dial.GRPC(address, s.config.TLS, security.Feed, grpc.WithStaticStreamWindowSize(relayWindow), grpc.WithStaticConnWindowSize(relayWindow))
 	if err != nil {
 		return err
 	}

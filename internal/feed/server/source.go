@@ -9,8 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
@@ -136,7 +137,7 @@ func (s *Server) findElder(ctx context.Context) *quarryv1.FeedStatusResponse {
 
 // probe returns nil if the peer does not answer, or serves another cluster.
 func (s *Server) probe(ctx context.Context, address string) *quarryv1.FeedStatusResponse {
-	conn, err := port.DialGRPC(address, s.config.TLS)
+	conn, err := dial.GRPC(address, s.config.TLS, security.Feed)
 	if err != nil {
 		return nil
 	}

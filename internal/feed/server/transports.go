@@ -60,7 +60,7 @@ func (s *Server) subscribeFramed(ctx context.Context, conn net.Conn) error {
 	if err != nil {
 		return err
 	}
-	if err := security.PeerOfConn(conn).May(security.OpSubscribe); err != nil {
+	if err := security.PeerOf(ctx).May(security.OpSubscribe); err != nil {
 		return err
 	}
 	var request quarryv1.SubscribeRequest

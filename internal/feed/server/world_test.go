@@ -15,13 +15,14 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/capture"
 	"quarry.example/quarry/internal/feed/changelog"
 	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/internal/feed/server"
 	"quarry.example/quarry/internal/meta/metatest"
-	"quarry.example/quarry/internal/port"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
 )
 
@@ -237,7 +238,7 @@ func (w *world) serve(limits changelog.Limits) *feedServer {
 		Cluster: w.client, Stores: w, Listen: "127.0.0.1:0", Dir: w.t.TempDir(), Limits: limits, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(w.t, err)
-	conn, err := port.DialGRPC(s.Address(), nil)
+	conn, err := dial.GRPC(s.Address(), nil, security.Feed)
 	require.NoError(w.t, err)
 	ctx, cancel := context.WithCancel(w.ctx)
 	stopped := make(chan error)

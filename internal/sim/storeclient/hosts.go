@@ -10,8 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/security"
 )
 
 // Window is gRPC's flow-control window between hosts. One that adapts costs a ping and its answer
@@ -75,7 +76,7 @@ func (c *Client) connection(store uint64) (conn *grpc.ClientConn, err error) {
 		return nil, refusal.Unavailable.Because("store %d has not registered", store)
 	}
 	if conn = c.conns[address]; conn == nil {
-		if conn, err = port.DialGRPC(address, c.tls, grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window)); err == nil {
+		if conn, err = dial.GRPC(address, c.tls, security.Store, grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window)); err == nil {
 			c.conns[address] = conn
 		}
 	}

@@ -27,7 +27,11 @@ func (h *Host) openFeeds() (err error) {
 		return err
 	}
 	h.feeds.server = storefeed.NewServer(h.cfg.Client.ClusterID())
-	h.cfg.Port.Handle(storefeed.Protocol, h.feeds.server.ServeConn)
+	serve := h.feeds.server.ServeConn
+	if h.cfg.TLS == nil {
+		serve = h.feeds.server.ServeInsecure
+	}
+	h.cfg.Port.Handle(storefeed.Protocol, serve)
 	for _, s := range h.ordered {
 		h.startFeed(s)
 	}

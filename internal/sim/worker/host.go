@@ -20,7 +20,7 @@ import (
 )
 
 // journalProtocol asks a store host for its journal of writes.
-const journalProtocol port.Protocol = "QSJ1"
+const journalProtocol = "QSJ1"
 
 // Host is a worker that runs simulated stores, and keeps the ledger of their reports.
 type Host struct {
@@ -86,8 +86,8 @@ func (h *Host) Open(None, *None) error {
 	return nil
 }
 
-func (h *Host) exportJournal(_ context.Context, conn net.Conn) {
-	err := security.PeerOfConn(conn).May("read a store host's journal")
+func (h *Host) exportJournal(ctx context.Context, conn net.Conn) {
+	err := security.PeerOf(ctx).May("read a store host's journal")
 	if err == nil {
 		err = h.journal.Export(conn)
 	}

@@ -9,7 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/sim/alarm"
 	"quarry.example/quarry/internal/sim/ledger"
 	"quarry.example/quarry/internal/sim/measure"
@@ -210,7 +211,7 @@ func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
 	var sources []subscribers.Journal
 	for _, j := range journals {
 		sources = append(sources, subscribers.Journal{Ahead: j.Ahead, Open: func(ctx context.Context) (io.ReadCloser, error) {
-			return port.Dial(ctx, j.Address, l.config.TLS, journalProtocol)
+			return dial.Framed(ctx, j.Address, l.config.TLS, security.Store, journalProtocol)
 		}})
 	}
 	result, err := l.subscribers.Check(l.ctx, sources, feedRecorder{l, sheet})

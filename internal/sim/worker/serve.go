@@ -10,7 +10,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"quarry.example/quarry/internal/port"
+	"quarry.example/quarry/internal/dial"
+	"quarry.example/quarry/internal/security"
 )
 
 // coordinatorWait is how long a worker keeps dialling a coordinator that has yet to start.
@@ -19,7 +20,7 @@ const coordinatorWait = 10 * time.Minute
 // Serve dials the coordinator and serves it service's methods until it hangs up. If ctx ends
 // first, with a cause of its own, Serve returns that.
 func Serve(ctx context.Context, coordinator string, tlsConfig *tls.Config, service any) error {
-	conn, err := backoff.Retry(ctx, func() (net.Conn, error) { return port.Dial(ctx, coordinator, tlsConfig, Protocol) },
+	conn, err := backoff.Retry(ctx, func() (net.Conn, error) { return dial.Framed(ctx, coordinator, tlsConfig, security.Admin, Protocol) },
 		backoff.WithBackOff(backoff.NewConstantBackOff(200*time.Millisecond)), backoff.WithMaxElapsedTime(coordinatorWait))
 	if err != nil {
 		return fmt.Errorf("reaching the coordinator at %s: %w", coordinator, err)

@@ -23,7 +23,7 @@ import (
 
 const (
 	// Protocol opens a connection to the coordinator.
-	Protocol port.Protocol = "QSW1"
+	Protocol = "QSW1"
 	// Service is the name under which workers and keepers serve their methods.
 	Service = "Sim"
 )

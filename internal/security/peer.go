@@ -1,0 +1,40 @@
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"google.golang.org/grpc/peer"
+)
+
+// Unchecked is the identity of every caller of a listener whose owner chose to run without TLS. It
+// may do everything, so it must come from configuration, and never from a failure to find TLS.
+func Unchecked() Identity { return Identity{unchecked: true} }
+
+// Verified returns the identity in the certificate that a TLS handshake verified, if there is one.
+func Verified(state *tls.ConnectionState) Identity {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return Identity{}
+	}
+	return identityIn(state.VerifiedChains[0][0])
+}
+
+// AuthType makes an Identity gRPC's credentials.AuthInfo.
+func (Identity) AuthType() string { return uriScheme }
+
+// WithPeer returns a context from which PeerOf reads the caller on conn.
+func WithPeer(ctx context.Context, conn net.Conn, caller Identity) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr(), AuthInfo: caller})
+}
+
+// PeerOf returns the caller of a gRPC handler or a framed protocol's handler. If the listener did
+// not say who that is, it may do nothing.
+func PeerOf(ctx context.Context) Identity {
+	caller, ok := peer.FromContext(ctx)
+	if !ok {
+		return Identity{}
+	}
+	id, _ := caller.AuthInfo.(Identity)
+	return id
+}

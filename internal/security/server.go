@@ -1,0 +1,55 @@
+package security
+
+import (
+	"crypto/tls"
+	"fmt"
+)
+
+// Server is whom a dialler means to reach: the holder of a Role, or the store with a StoreID.
+//
+// A host name proves too little. Machines run several roles, and one holder can listen at the
+// address of another that is down.
+type Server interface {
+	check(reached Identity) error
+}
+
+func (r Role) check(reached Identity) error {
+	if r != "" && reached.Role == r {
+		return nil
+	}
+	return fmt.Errorf("the server presents %s, and must have the role %s", reached, r)
+}
+
+// StoreID is the Server that has a store's certificate for this ID.
+type StoreID uint64
+
+func (s StoreID) check(reached Identity) error {
+	if reached.isStore(uint64(s)) {
+		return nil
+	}
+	return fmt.Errorf("the server presents %s, and must be store %d", reached, s)
+}
+
+// Expect returns a copy of config whose handshakes fail with anyone but server. That is before the
+// dialler has sent a request, or its own certificate.
+func Expect(config *tls.Config, server Server) *tls.Config {
+	expecting := config.Clone()
+	expecting.VerifyConnection = func(state tls.ConnectionState) error {
+		if config.VerifyConnection != nil {
+			if err := config.VerifyConnection(state); err != nil {
+				return err
+			}
+		}
+		// VerifiedChains would be empty for a config that verifies chains in callbacks of its own.
+		return server.check(identityIn(state.PeerCertificates[0]))
+	}
+	return expecting
+}
+
+// Own returns the identity in a process's own credentials, or the zero Identity for a nil config.
+func Own(config *tls.Config) Identity {
+	if config == nil {
+		return Identity{}
+	}
+	return identityIn(config.Certificates[0].Leaf)
+}
