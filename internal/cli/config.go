@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,8 +23,11 @@ const envPrefix = "QUARRY"
 // configFile is the path of a file of settings, given by flag or in the environment.
 type configFile string
 
-// BeforeResolve lets the config file supply the flags that were not given.
+// BeforeResolve checks the flags that were given, and lets the config file supply the others.
 func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
+	if err := refuseRepeats(ctx); err != nil {
+		return err
+	}
 	for _, flag := range ctx.Flags() {
 		if path, ok := ctx.FlagValue(flag).(configFile); ok && path != "" {
 			file, err := readSettings(string(path), ctx.Model)
@@ -35,11 +40,11 @@ func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
 	return nil
 }
 
-// settings holds a config file's values as they would be typed after their flags. One file may
-// serve several commands, so each takes the settings that it has flags for.
+// settings holds a config file's values by flag name. One file may serve several commands, so each
+// takes the settings that it has flags for.
 type settings struct {
 	path   string
-	values map[string]string
+	values map[string]any
 }
 
 func readSettings(path string, app *kong.Application) (*settings, error) {
@@ -53,7 +58,7 @@ func readSettings(path string, app *kong.Application) (*settings, error) {
 		return nil, err
 	}
 	flags := allFlags(app)
-	s := &settings{path: path, values: map[string]string{}}
+	s := &settings{path: path, values: map[string]any{}}
 	for _, written := range slices.Sorted(maps.Keys(raw)) {
 		name := strings.ReplaceAll(strings.ToLower(written), "_", "-")
 		if _, isTable := raw[written].(map[string]any); isTable {
@@ -65,34 +70,65 @@ func readSettings(path string, app *kong.Application) (*settings, error) {
 		if _, twice := s.values[name]; twice {
 			return nil, fmt.Errorf("the setting %q is there twice", name)
 		}
-		s.values[name] = asTyped(raw[written])
+		if name == "config" || name == "help" {
+			return nil, fmt.Errorf("%q is a flag that has no meaning in a config file", written)
+		}
+		s.values[name] = raw[written]
 	}
 	return s, nil
 }
 
-func asTyped(value any) string {
+// asTyped returns a value as it would be typed after a flag of the given type.
+func asTyped(value any, target reflect.Type) (string, error) {
+	if target.Kind() == reflect.Pointer {
+		target = target.Elem()
+	}
+	isText := target.Kind() == reflect.String || target == reflect.TypeFor[Key]()
+	switch value := value.(type) {
+	case string:
+		return value, nil
+	case []any:
+		return listAsTyped(value, target)
+	case map[string]any, []map[string]any:
+		return "", errors.New("the value is a table, and no setting takes one")
+	}
+	// TOML has dropped the spelling by now: 0x61, 97 and 9_7 are all one number.
+	if isText {
+		return "", errors.New("the value is text, so it must be in quotes")
+	}
 	switch value := value.(type) {
 	case time.Time:
-		return value.Format(time.RFC3339Nano)
-	case []any:
-		words := make([]string, len(value))
-		for i, item := range value {
-			words[i] = fmt.Sprint(item)
-		}
-		return kong.JoinEscaped(words, ',')
+		return value.Format(time.RFC3339Nano), nil
+	case float64:
+		return strconv.FormatFloat(value, 'f', -1, 64), nil
 	default:
-		return fmt.Sprint(value)
+		return fmt.Sprint(value), nil
 	}
 }
 
+func listAsTyped(items []any, target reflect.Type) (_ string, err error) {
+	if !takesSeveral(target) {
+		return "", errors.New("the setting takes one value, not a list")
+	}
+	words := make([]string, len(items))
+	for i := 0; i < len(items) && err == nil; i++ {
+		words[i], err = asTyped(items[i], target.Elem())
+	}
+	return kong.JoinEscaped(words, ','), err
+}
+
 func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
-	value, inFile := s.values[flag.Name]
+	written, inFile := s.values[flag.Name]
 	if !inFile || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
-	// Trying the value here lets a mistake name the file, which kong's own message would not.
-	trial := reflect.New(flag.Target.Type()).Elem()
-	if err := flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: kong.Scan().PushTyped(value, kong.FlagValueToken)}, trial); err != nil {
+	value, err := asTyped(written, flag.Target.Type())
+	if err == nil {
+		// Trying the value here lets a mistake name the file, which kong's own message would not.
+		trial := reflect.New(flag.Target.Type()).Elem()
+		err = flag.Mapper.Decode(&kong.DecodeContext{Value: flag.Value, Scan: kong.Scan().PushTyped(value, kong.FlagValueToken)}, trial)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("set in %s: %w", s.path, err)
 	}
 	return value, nil

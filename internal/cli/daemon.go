@@ -1,18 +1,17 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"runtime"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/admin"
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/port"
 )
 
@@ -38,12 +37,11 @@ func limitCores() {
 
 // checkAdvertise refuses a server that would give its clients an address they cannot dial.
 func checkAdvertise(listen, advertise string) error {
-	host, typedPort, err := net.SplitHostPort(cmp.Or(advertise, listen))
-	number, portErr := strconv.ParseUint(typedPort, 10, 16)
-	switch anyHost := host == "" || net.ParseIP(host).IsUnspecified(); {
-	case advertise == "" && anyHost:
+	host, _, _ := net.SplitHostPort(listen)
+	switch {
+	case advertise == "" && hostport.IsAnyHost(host):
 		return errors.New("--listen names no one host, so --advertise must say where clients reach this server")
-	case advertise != "" && (err != nil || anyHost || portErr != nil || number == 0):
+	case advertise != "" && hostport.CheckAdvertised(advertise) != nil:
 		return fmt.Errorf("--advertise must name one host and a port from 1 to 65535, such as host1:7300, not %q", advertise)
 	}
 	return nil

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -33,38 +31,6 @@ func (k *Key) Decode(ctx *kong.DecodeContext) error {
 
 // MarshalText writes the key as it would be typed.
 func (k Key) MarshalText() ([]byte, error) { return []byte(keytext.Format(k)), nil }
-
-// decodePath expands ~/, which no shell does in a config file. Unlike kong's own decoder, it does
-// not take an empty path for the current folder.
-func decodePath(ctx *kong.DecodeContext, target reflect.Value) error {
-	token, err := ctx.Scan.PopValue("path")
-	if err != nil {
-		return err
-	}
-	path := token.String()
-	if strings.HasPrefix(path, "~/") {
-		path = kong.ExpandPath(path)
-	}
-	if path == "" && ctx.Value.Required {
-		return errors.New("the path is empty")
-	}
-	target.SetString(path)
-	return nil
-}
-
-// decodeDuration refuses a negative one, which would make --silent list everything.
-func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
-	token, err := ctx.Scan.PopValue("duration")
-	if err != nil {
-		return err
-	}
-	duration, err := time.ParseDuration(token.String())
-	if err != nil || duration < 0 {
-		return fmt.Errorf("%q is not a length of time, such as 30s or 24h", token.String())
-	}
-	target.SetInt(int64(duration))
-	return nil
-}
 
 // rangeFlags are for commands that take a range of keys.
 type rangeFlags struct {
@@ -104,7 +70,7 @@ type endpointFlags struct {
 // clusterFlags are for those that do so as its clients.
 type clusterFlags struct {
 	endpointFlags
-	Timeout time.Duration `default:"10s" help:"How long to keep trying each call."`
+	Timeout time.Duration `default:"10s" positive:"" help:"How long to keep trying each call."`
 }
 
 // connect returns a client, which the caller must close.

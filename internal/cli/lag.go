@@ -20,7 +20,7 @@ import (
 type lagCmd struct {
 	clusterFlags
 	rangeFlags
-	Limit uint32 `default:"5" help:"Most causes, and most subscribers, to list."`
+	Limit uint32 `default:"5" positive:"" help:"Most causes, and most subscribers, to list."`
 }
 
 // lagReport gives every lag in milliseconds. Where nothing is resolved yet it is null.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -16,15 +15,8 @@ import (
 type largestCmd struct {
 	clusterFlags
 	rangeFlags
-	Store uint64 `placeholder:"ID" help:"Only the regions that this store holds a copy of."`
-	Limit uint16 `default:"20" help:"How many to list."`
-}
-
-func (cmd *largestCmd) Validate() error {
-	if cmd.Limit == 0 {
-		return errors.New("--limit must be at least 1")
-	}
-	return nil
+	Store uint64 `placeholder:"ID" positive:"" help:"Only the regions that this store holds a copy of."`
+	Limit uint16 `default:"20" positive:"" help:"How many to list."`
 }
 
 func (cmd *largestCmd) Run(ctx context.Context, env *Env) error {

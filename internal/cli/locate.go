@@ -12,7 +12,7 @@ type locateCmd struct {
 	clusterFlags
 	Key    *Key   `arg:"" optional:"" help:"Text, or hex after 0x."`
 	Before bool   `help:"Find the region before the one that holds the key."`
-	Region uint64 `placeholder:"ID" help:"Find a region by its ID instead."`
+	Region uint64 `placeholder:"ID" positive:"" help:"Find a region by its ID instead."`
 }
 
 func (cmd *locateCmd) Validate() error {

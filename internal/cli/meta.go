@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"quarry.example/quarry/internal/admin"
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/meta"
 	"quarry.example/quarry/internal/security"
 )
@@ -14,6 +17,18 @@ type metaCmd struct {
 	httpFlags
 	listenFlags
 	PeerVia map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this member through another address, such as a proxy's."`
+}
+
+func (cmd *metaCmd) Validate() error {
+	for id, address := range cmd.PeerVia {
+		if id == 0 {
+			return errors.New("--peer-via: members are numbered from 1")
+		}
+		if err := hostport.Check(address); err != nil {
+			return fmt.Errorf("--peer-via: %w", err)
+		}
+	}
+	return nil
 }
 
 func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {

@@ -24,10 +24,10 @@ const shownRows = 10
 type rebalanceCmd struct {
 	clusterFlags
 	rangeFlags
-	Drain     []uint64      `placeholder:"STORE" help:"Move away all that these stores lead in the range, instead of evening out the stores."`
+	Drain     []uint64      `placeholder:"STORE" positive:"" help:"Move away all that these stores lead in the range, instead of evening out the stores."`
 	Tolerance float64       `default:"5" placeholder:"PERCENT" help:"How far a store may stay from the mean. Default: 5."`
-	Silence   time.Duration `default:"1m" help:"Leave out the stores that have not reported for this long."`
-	MaxMoves  int           `default:"100000" help:"End the plan at this many moves."`
+	Silence   time.Duration `default:"1m" positive:"" help:"Leave out the stores that have not reported for this long."`
+	MaxMoves  int           `default:"100000" positive:"" help:"End the plan at this many moves."`
 	Apply     bool          `help:"Carry the plan out. The stores must be simulated ones."`
 	Rate      float64       `default:"200" help:"Most moves a second."`
 }
@@ -38,8 +38,6 @@ func (cmd *rebalanceCmd) Validate() error {
 		return errors.New("--tolerance is a percentage, from 0 to 100")
 	case !(cmd.Rate > 0):
 		return errors.New("--rate must be above 0")
-	case cmd.MaxMoves < 1:
-		return errors.New("--max-moves must be at least 1")
 	default:
 		return nil
 	}

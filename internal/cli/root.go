@@ -15,10 +15,8 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"reflect"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
@@ -105,8 +103,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		kong.ExplicitGroups(groups),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 110}),
 		kong.Vars{"usual_endpoints": usualEndpoints},
-		kong.NamedMapper("path", kong.MapperFunc(decodePath)),
-		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)),
+		decoders(),
 		kong.BindFor(ctx),
 	)
 	if kongplete.Complete(parser); helped {

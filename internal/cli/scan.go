@@ -21,7 +21,7 @@ const tableRows, tablesAtOnce = 1024, 16
 type scanCmd struct {
 	clusterFlags
 	rangeFlags
-	Store  uint64        `placeholder:"ID" help:"Only the regions that this store holds a copy of."`
+	Store  uint64        `placeholder:"ID" positive:"" help:"Only the regions that this store holds a copy of."`
 	Silent time.Duration `placeholder:"DURATION" help:"Only the regions not heard from for this long, such as 30s."`
 	Gaps   bool          `help:"Only the stretches that no region covers."`
 	Limit  uint          `default:"50" help:"Most rows to list; 0 lists them all."`
@@ -42,6 +42,9 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 	filter := region.Filter{Store: cmd.Store, Gaps: cmd.Gaps}
 	if cmd.Silent != 0 {
 		filter.HeardBeforeMillis = time.Now().Add(-cmd.Silent).UnixMilli()
+	}
+	if filter.Validate() != nil {
+		return fmt.Errorf("--silent: %v is longer than any cluster has run", cmd.Silent)
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
 		var rows []region.Span

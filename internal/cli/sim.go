@@ -6,12 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"strconv"
 	"strings"
 	"time"
 
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/internal/sim"
 	"quarry.example/quarry/internal/sim/keeper"
@@ -67,9 +67,9 @@ type simRunCmd struct {
 	scratchFlags
 
 	Fleet       string        `placeholder:"HOST:PORT" xor:"fleet" help:"Start nothing here, and wait at this address for \"quarry sim worker\" on other machines."`
-	FleetWait   time.Duration `default:"5m" help:"How long to wait for them. Default: ${default}."`
-	StoreHosts  uint16        `placeholder:"N" help:"Share the stores among this many processes instead of the file's number."`
-	FeedServers uint16        `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
+	FleetWait   time.Duration `default:"5m" positive:"" help:"How long to wait for them. Default: ${default}."`
+	StoreHosts  uint16        `placeholder:"N" positive:"" help:"Share the stores among this many processes instead of the file's number."`
+	FeedServers *uint16       `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
 	Gateways    uint16        `placeholder:"N" help:"Also run this many gateways."`
 	LoadWorkers uint16        `placeholder:"N" help:"Share the routers and subscribers among this many processes. Default: as the workload needs."`
 	listenFlags
@@ -97,7 +97,9 @@ func (cmd *simRunCmd) workload() (*workload.Workload, error) {
 	w.Seed = *cmp.Or(cmd.Seed, &w.Seed)
 	w.Duration = cmp.Or(workload.Seconds(cmd.Duration), w.Duration)
 	w.Cluster.StoreHosts = cmp.Or(int(cmd.StoreHosts), w.Cluster.StoreHosts)
-	w.Cluster.FeedServers = cmp.Or(int(cmd.FeedServers), w.Cluster.FeedServers)
+	if cmd.FeedServers != nil {
+		w.Cluster.FeedServers = int(*cmd.FeedServers)
+	}
 	return w, w.Validate()
 }
 
@@ -113,7 +115,7 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 	}
 	return cmd.withScratch(env, func(dir string) error {
 		outcome, err := sim.Run(ctx, sim.Config{
-			Workload: w, Dir: dir, Endpoints: cmd.Endpoints, TLS: env.TLS, TLSDir: env.TLSDir, Secure: cmd.Secure,
+			Workload: w, Dir: dir, Endpoints: trimmed(cmd.Endpoints), TLS: env.TLS, TLSDir: env.TLSDir, Secure: cmd.Secure,
 			Listen: cmd.Fleet, FleetWait: cmd.FleetWait, Gateways: int(cmd.Gateways), LoadWorkers: int(cmd.LoadWorkers), ProfileDir: cmd.Profile,
 			Progress: func(line string) { fmt.Fprintln(env.Stderr, line) },
 		})
@@ -147,13 +149,13 @@ type simWorkerCmd struct {
 }
 
 func (cmd *simWorkerCmd) Run(ctx context.Context, env *Env) error {
-	if _, _, err := net.SplitHostPort(cmd.Coordinator); err != nil {
+	if err := hostport.Check(cmd.Coordinator); err != nil {
 		return fmt.Errorf("--coordinator: %w", err)
 	}
 	name, err := os.Hostname()
 	if cmd.Role != localcluster.RoleLoad {
-		host, port, _ := net.SplitHostPort(cmd.Listen)
-		if name = cmd.Listen; host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		name = cmd.Listen
+		if hostport.CheckAdvertised(cmd.Listen) != nil {
 			return fmt.Errorf("--listen must name the host and port at which others reach this %s", cmd.Role)
 		}
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -20,16 +19,9 @@ const restartPause = 5 * time.Second
 type upCmd struct {
 	Demo        bool   `help:"Put the cluster under a simulated load sized to this machine, and print live figures."`
 	Keep        string `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
-	Replicas    uint8  `default:"3" help:"Metadata replicas."`
+	Replicas    uint8  `default:"3" positive:"" help:"Metadata replicas."`
 	FeedServers uint8  `default:"2" help:"Feed servers."`
 	Secure      bool   `help:"Use mutual TLS, with certificates made on the spot."`
-}
-
-func (cmd *upCmd) Validate() error {
-	if cmd.Replicas == 0 {
-		return errors.New("--replicas must be at least 1")
-	}
-	return nil
 }
 
 func (cmd *upCmd) Run(ctx context.Context, env *Env) (err error) {

@@ -131,7 +131,9 @@ func TestSlipsInCallsAreRefused(t *testing.T) {
 		{"Unix milliseconds", scan(region.Filter{HeardBeforeMillis: -1})},
 		{"no other condition", scan(region.Filter{Gaps: true, Store: 1})},
 		{"not -3", negativeCut},
-		{"longer than any valid one", c.RegisterStore(ctx, client.Store{ID: 2, Address: strings.Repeat("a", region.MaxMessageBytes-100)})},
+		{"longer than any valid one", c.RegisterStore(ctx, client.Store{ID: 2, Address: strings.Repeat("a", region.MaxMessageBytes-100) + ":1"})},
+		{"needs a port", c.RegisterStore(ctx, client.Store{ID: 2, Address: "store:0"})},
+		{"names no host", c.RegisterStore(ctx, client.Store{ID: 2, Address: ":7600"})},
 	} {
 		require.ErrorContains(t, slip.err, slip.cause)
 		require.ErrorIs(t, refusal.From(slip.err), refusal.Invalid)

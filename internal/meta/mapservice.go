@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/state"
@@ -23,6 +24,9 @@ type mapService struct {
 
 func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
 	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore().GetId()); err != nil {
+		return nil, err
+	}
+	if err := hostport.CheckAdvertised(request.GetStore().GetAddress()); err != nil {
 		return nil, err
 	}
 	return writeMessage(ctx, s.Server, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
