@@ -25,6 +25,12 @@ const (
 	MaxTimestamps = 1 << logicalBits
 	// MaxParts is the most parts that a range is cut into.
 	MaxParts = 4096
+	// MaxSequence is the highest version, conf_ver, term or counter. Unix nanoseconds fit.
+	MaxSequence = 1<<62 - 1
+	// MaxEpochJump is how far a version or conf_ver may be ahead of what the map has seen.
+	MaxEpochJump = 1 << 30
+	// MaxRegionSize is the most bytes, and the most keys, in one region.
+	MaxRegionSize = 1 << 50
 )
 
 // ValidateKey says why key cannot be used, if it cannot.
@@ -72,6 +78,19 @@ func (r *Report) Validate() error {
 		}
 	}
 	return r.Range.Validate()
+}
+
+// ValidateNumbers says which of r's numbers no real region could have reached, if any. They come
+// of a negative number or of uninitialised memory, and once saved they would outrank every true one.
+func (r *Report) ValidateNumbers() error {
+	if max(r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter) > MaxSequence {
+		return fmt.Errorf("one of version %d, conf_ver %d, term %d and counter %d is past the limit of %d",
+			r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter, uint64(MaxSequence))
+	}
+	if max(r.Bytes, r.Keys) > MaxRegionSize && !r.Unmeasured {
+		return fmt.Errorf("a size of %d bytes and %d keys is past the limit of %d for one region", r.Bytes, r.Keys, uint64(MaxRegionSize))
+	}
+	return nil
 }
 
 // ValidatePieces says what is wrong with a split or merge: each piece must be a valid, full

@@ -54,6 +54,7 @@ func (r *replica) deliver(message regionmodel.Message) []region.Verdict {
 	r.position++
 	verdicts := make([]region.Verdict, len(message.Reports))
 	r.Apply(r.position, r.now, func(w *Writer) {
+		w.Upgrade()
 		if message.Pieces {
 			w.Pieces(message.Reports, verdicts)
 		} else {

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 
+	"quarry.example/quarry/internal/keytext"
 	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/internal/sizeindex"
 	"quarry.example/quarry/region"
@@ -25,6 +26,7 @@ type Map struct {
 	tree    *regiontree.Tree
 	changes changeLog
 
+	logger  *slog.Logger
 	index   *sizeindex.Index
 	changed signal
 	writer  Writer
@@ -32,9 +34,10 @@ type Map struct {
 	turns   chan struct{}
 }
 
-// New returns an empty map at position 0. logger receives the audit's findings.
+// New returns an empty map at position 0. logger receives the audit's findings, mass evictions
+// and resets.
 func New(logger *slog.Logger) *Map {
-	m := &Map{turns: make(chan struct{}, maxReaders), tree: regiontree.New()}
+	m := &Map{logger: logger, turns: make(chan struct{}, maxReaders), tree: regiontree.New()}
 	m.index = sizeindex.New(m.hold, logger)
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m
@@ -56,6 +59,18 @@ func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
 // region.Report.Validate or region.ValidatePieces, and are only borrowed.
 type Writer struct {
 	tree *regiontree.Tree
+	// resets are this entry's, to be logged once the lock is free.
+	resets []regiontree.Reset
+}
+
+// Upgrade turns on the rules and the snapshot format of cluster version 2, for good.
+func (w *Writer) Upgrade() { w.tree.Upgrade() }
+
+// Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
+func (w *Writer) Reset(keys region.Range) regiontree.Reset {
+	done := w.tree.Reset(keys)
+	w.resets = append(w.resets, done)
+	return done
 }
 
 // Hinted judges and applies independent reports, short or full, in order, and fills in one verdict
@@ -86,13 +101,23 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 	}
 	rerouted := m.tree.End()
 	m.changes.add(position, rerouted)
-	backlog := m.tree.Backlog()
+	backlog, evictions := m.tree.Backlog(), m.tree.MassEvictions()
 	m.mu.Unlock()
 
 	m.index.Applied(backlog)
 	if len(rerouted) > 0 {
 		m.changed.raise()
 	}
+	for i := range evictions {
+		by := &evictions[i].By
+		m.logger.Warn(`one report evicted many regions; if it was wrong, stop its store and run "quarry reset-range"`,
+			"evicted", evictions[i].Regions, "store", by.Leader, "region", by.ID, "version", by.Epoch.Version,
+			"range", keytext.Range(by.Range), "position", position)
+	}
+	for _, done := range m.writer.resets {
+		m.logger.Warn("an administrator reset a range", "evicted", done.Regions, "range", keytext.Range(done.Range), "position", position)
+	}
+	m.writer.resets = nil
 }
 
 // Restore replaces the whole map by a snapshot taken at position, and reads nothing past its end.
@@ -137,8 +162,7 @@ type Stats struct {
 	Bytes, Keys uint64
 	// Position is the last position applied.
 	Position uint64
-	// DepartedIDs counts the IDs remembered as having left the map. It keeps growing while some
-	// key goes unreported.
+	// DepartedIDs counts the tombstones of IDs that have left the map, and the runs of older ones.
 	DepartedIDs int
 	// MemoryBytes is what the tree and the index take, most of it outside the Go heap.
 	MemoryBytes int

@@ -149,13 +149,46 @@ func TestMapMatchesModelWhenStoresLie(t *testing.T) {
 			if t.rng.IntN(6) == 0 {
 				return t.world.Lie()
 			}
-			return t.world.Next()
+			message := t.world.Next()
+			if t.rng.IntN(10) == 0 {
+				t.deliver(message)
+				message.Reports = slices.Clone(message.Reports)
+				message.Reports[0].Bytes++
+				message.Reports[0].Counter *= t.rng.Uint64N(2)
+			}
+			return message
 		})
 	})
 }
 
-// The rounds pass quickly here, while the model never forgets. It also checks P2 directly.
-func TestEpochsNeverFallEvenWhenIDsAreForgotten(t *testing.T) {
+func TestResetMatchesModelAndLetsTheTruthBackIn(t *testing.T) {
+	forEachSeed(t, func(t *trial) {
+		reset := func(keys region.Range) {
+			t.model.Reset(keys)
+			t.real.position++
+			t.real.Apply(t.real.position, t.real.now, func(w *Writer) { require.False(t, w.Reset(keys).More) })
+		}
+		t.storm(300, func() regionmodel.Message {
+			if t.rng.IntN(30) == 0 {
+				reset(t.world.Range())
+			}
+			return t.world.Next()
+		})
+		t.deliver(t.world.Settle())
+		wrong := t.world.Regions[0]
+		wrong.ID, wrong.Range, wrong.Epoch.Version = 1<<40, t.world.Range(), 1<<20
+		t.deliver(regionmodel.Message{Reports: []region.Report{wrong}})
+		reset(wrong.Range)
+		t.storm(1, t.world.Settle)
+		for i, span := range t.real.spans(everything) {
+			require.Equal(t, t.world.Regions[i].Range, span.Range)
+			require.Equal(t, t.world.Regions[i].ID, span.ID)
+		}
+	})
+}
+
+// This checks P2 directly, by key and by ID.
+func TestEpochsNeverFall(t *testing.T) {
 	forEachSeed(t, func(t *trial) {
 		byID, before, peak := map[uint64]region.Epoch{}, t.real.spans(everything), 0
 		for i := range 600 {
@@ -175,11 +208,7 @@ func TestEpochsNeverFallEvenWhenIDsAreForgotten(t *testing.T) {
 			}
 			before, peak = after, max(peak, t.real.Stats().DepartedIDs)
 			if i%200 == 199 {
-				for range 3 {
-					t.real.now += 60_000
-					t.deliver(t.world.Settle())
-				}
-				require.Zero(t, t.real.Stats().DepartedIDs)
+				t.deliver(t.world.Settle())
 			}
 		}
 		require.Positive(t, peak)

@@ -15,7 +15,8 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Model is a list of spans. It never forgets a departed ID.
+// Model is a list of spans. It keeps the exact version of every departed ID, and has no limit on
+// how far an epoch jumps.
 type Model struct {
 	spans []region.Span
 	// newest is the last report saved for each ID, in the map or not.
@@ -89,17 +90,54 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			return region.Invalid
 		}
 		if r.Compare(&newest) == 0 {
-			return region.Saved
+			switch {
+			case r.Leader != held.Leader:
+				return region.Invalid
+			case r.Bytes == held.Bytes && r.Keys == held.Keys:
+				return region.Saved
+			case r.Counter != 0:
+				return region.Invalid
+			}
 		}
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
 	spans := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis})
-	if overflows(spans) {
+	if overflows(spans) || m.overgrown(&r, &held) {
 		return region.Invalid
 	}
 	m.spans, m.newest[r.ID] = spans, r
 	return region.Saved
+}
+
+// overgrown reports whether a large region grows on a store whose large regions hold too much.
+func (m *Model) overgrown(r *region.Report, held *region.Span) bool {
+	const large, limit = 1 << 31, 1 << 54
+	var size, keys uint64
+	for _, s := range m.spans {
+		if s.Leader == r.Leader && max(s.Bytes, s.Keys) >= large {
+			size, keys = size+s.Bytes, keys+s.Keys
+		}
+	}
+	return max(size, keys) > limit && max(r.Bytes, r.Keys) >= large && (r.Bytes > held.Bytes || r.Keys > held.Keys)
+}
+
+// Reset makes one gap of the spans that touch r and of the gaps beside them, and forgets the IDs
+// that are not in the map.
+func (m *Model) Reset(r region.Range) {
+	from := slices.IndexFunc(m.spans, func(s region.Span) bool { return s.Range.Overlaps(r) })
+	to := from + len(m.Spans(r))
+	for from > 0 && m.spans[from-1].IsGap() {
+		from--
+	}
+	for to < len(m.spans) && m.spans[to].IsGap() {
+		to++
+	}
+	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
+	maps.DeleteFunc(m.newest, func(id uint64, _ region.Report) bool {
+		_, live := m.ByID(id)
+		return !live
+	})
 }
 
 // with returns the spans that result from putting a region in.

@@ -92,12 +92,14 @@ func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
 // update takes in a newer report with an unchanged range.
 func (t *Tree) update(r *region.Report, slot uint32) {
 	held := t.edit(slot)
+	t.refund(held)
 	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
 		t.route(r, slot, held)
 	}
 	if !r.Unmeasured {
 		t.resize(slot, held, r.Bytes, r.Keys)
 	}
+	t.charge(held)
 	t.hear(r, held)
 }
 
@@ -142,13 +144,9 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	if own != 0 {
 		t.vacate(own)
 	}
+	t.evict(r)
+	t.trust(r.Epoch.Version)
 	covered := t.overlap.slots
-	for _, slot := range covered {
-		if evicted := t.records.At(slot); evicted.kind() == Region {
-			t.memory.current.add(departure{evicted.id, evicted.version})
-			t.vacate(slot)
-		}
-	}
 	var left, right uint32
 	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
 		right = t.addGap(r.Range.End, last.version, last.heard.round())
@@ -164,6 +162,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	for _, gap := range [...]uint32{left, right, own} {
 		t.joinGaps(gap)
 	}
+	t.compact(compactionsPerReshape)
 }
 
 // occupy turns a gap into the region reported.
@@ -175,12 +174,14 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	t.ids.add(r.ID, slot)
 	t.route(r, slot, held)
 	t.resize(slot, held, bytes, keys)
+	t.charge(held)
 	t.hear(r, held)
 }
 
 // vacate turns a region into a gap that remembers its version.
 func (t *Tree) vacate(slot uint32) {
 	held := t.edit(slot)
+	t.refund(held)
 	t.rerouted = append(t.rerouted, held.id)
 	t.ids.remove(held.id, slot)
 	t.peers.ReleaseList(held.peers)

@@ -31,8 +31,9 @@ type Capture struct {
 	// dropped orders the states of the spans that have lost their slots.
 	dropped *keytree.Tree
 
-	memory memory
-	spans  uint64
+	memory         memory
+	upgraded       bool
+	trusted, spans uint64
 	// departures counts those written, and written the spans.
 	departures int
 	written    uint64
@@ -76,7 +77,8 @@ func (t *Tree) Capture() *Capture {
 		}
 		t.lastFate = 0
 	}
-	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, spans: t.total.Regions + t.total.Gaps}
+	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, upgraded: t.upgraded, trusted: t.trusted, spans: t.spans()}
+	c.memory.runs.byLast = *t.memory.runs.byLast.Copy()
 	c.peers = slab.NewArena(&c.pool)
 	c.states.Table = slab.NewTable[record](&c.pool)
 	c.dropped = keytree.New(&c.pool, &c.states)
@@ -100,16 +102,11 @@ func (c *Capture) Free() { c.pool.Free() }
 func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
 	if !c.started {
 		c.started = true
-		return appendSnapshotHeader(dst, &c.memory, c.spans), true
+		return c.appendHeader(dst), true
 	}
-	previous, current := &c.memory.previous, &c.memory.current
-	if end := min(c.departures+maxStepSpans, previous.count+current.count); c.departures < end {
+	if end := min(c.departures+maxStepSpans, c.memory.records()); c.departures < end {
 		for ; c.departures < end; c.departures++ {
-			if c.departures < previous.count {
-				dst = appendDeparture(dst, previous.at(c.departures))
-			} else {
-				dst = appendDeparture(dst, current.at(c.departures-previous.count))
-			}
+			dst = c.appendDeparture(dst, c.departures)
 		}
 		return dst, true
 	}

@@ -50,9 +50,13 @@ func (c *Checker) next() error {
 	switch d := c.decoder; {
 	case d.spans == 0:
 		return d.header()
-	case c.departures < d.previous+d.current:
+	case c.departures < d.older+d.recent:
 		c.departures++
 		_, err := d.departure()
+		return err
+	case c.departures < d.older+d.recent+d.runs:
+		c.departures++
+		_, err := d.run()
 		return err
 	default:
 		var r record

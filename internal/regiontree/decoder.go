@@ -19,7 +19,7 @@ type Source interface {
 	io.ByteReader
 }
 
-// decoder reads a snapshot's header, then its departures, then its spans. It refuses whatever can
+// decoder reads a snapshot's header, then its tombstones, runs and spans. It refuses whatever can
 // be seen to be wrong without remembering the spans before the last.
 type decoder struct {
 	source Source
@@ -27,9 +27,13 @@ type decoder struct {
 	fields fields
 
 	// The header.
-	round                    bool
-	began                    int64
-	previous, current, spans uint64
+	upgraded, round            bool
+	began                      int64
+	older, recent, runs, spans uint64
+	trusted, beforeRound, ripe uint64
+
+	// lastID is where the last run read ends.
+	lastID uint64
 
 	// key and peers are those of the last span read, and total is the weight of all so far.
 	key   []byte
@@ -55,22 +59,42 @@ func (d *decoder) header() error {
 	if err := d.numbers(&format); err != nil {
 		return err
 	}
-	if format != snapshotFormat {
-		return fmt.Errorf("it has format %d, and this version of Quarry reads only format %d", format, snapshotFormat)
+	if format != legacyFormat && format != snapshotFormat {
+		return fmt.Errorf("it has format %d, and this version of Quarry reads formats %d to %d", format, legacyFormat, snapshotFormat)
 	}
-	if err := d.numbers(&round, &began, &d.previous, &d.current, &d.spans); err != nil {
+	if err := d.numbers(&round, &began, &d.older, &d.recent, &d.spans); err != nil {
 		return err
 	}
 	if d.spans == 0 || d.spans >= math.MaxUint32 {
 		return fmt.Errorf("it claims %d spans", d.spans)
 	}
-	d.round, d.began = round != 0, int64(began)
-	return nil
+	d.upgraded, d.round, d.began = format != legacyFormat, round != 0, int64(began)
+	if !d.upgraded {
+		return nil
+	}
+	return d.numbers(&d.runs, &d.trusted, &d.beforeRound, &d.ripe)
 }
 
 func (d *decoder) departure() (gone departure, err error) {
+	var partial uint64
 	err = d.numbers(&gone.id, &gone.version)
+	if err == nil && d.upgraded {
+		err = d.numbers(&partial)
+	}
+	gone.partial = partial != 0
 	return gone, err
+}
+
+func (d *decoder) run() (r run, err error) {
+	if err := d.numbers(&r.first, &r.last, &r.version); err != nil {
+		return r, err
+	}
+	r.last += r.first
+	if r.first <= d.lastID || r.last < r.first {
+		return r, fmt.Errorf("the run of IDs from %d is out of order", r.first)
+	}
+	d.lastID = r.last
+	return r, nil
 }
 
 // span reads the next span into an empty record, all but its key and peers.

@@ -17,7 +17,7 @@ import (
 const formatOne = "0100e8070001040101040000010011000161060202010704f4030000020102030500016d00010500017a0100"
 
 func TestFirstFormatIsStillRead(t *testing.T) {
-	s := newScene(t)
+	s := newLegacyScene(t)
 	s.send(at(1, "a-z", 1))
 	s.send(at(2, "a-m", 2, led(3, 7), sized(4, 500)))
 	encoded, err := hex.DecodeString(formatOne)
@@ -33,9 +33,9 @@ func TestFirstFormatIsStillRead(t *testing.T) {
 		_, err := Restore(2, bytes.NewReader(encoded[:length]))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
-	encoded[0] = 2
+	encoded[0] = 3
 	_, err = Restore(2, bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "it has format 2")
+	require.ErrorContains(t, err, "it has format 3")
 }
 
 func play(t *Tree, message regionmodel.Message) {
@@ -138,6 +138,7 @@ func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	for seed := range uint64(3) {
 		world, tree := regionmodel.NewWorld(seed, 6), New()
+		tree.upgraded, tree.limits = seed > 0, harsh
 		for range 40 {
 			play(tree, world.Next())
 		}

@@ -35,11 +35,20 @@ type overlap struct {
 	slots []uint32
 	// sameStart and sameEnd say that the range starts and ends where a span does.
 	sameStart, sameEnd bool
+	// highest is the highest of their versions and floors.
+	highest uint64
 }
 
 func outdatedBy(slot uint32) ruling { return ruling{verdict: region.Outdated, obstacle: slot} }
 
 func invalid(cause error) ruling { return ruling{verdict: region.Invalid, cause: cause} }
+
+func savedUnless(cause error, change effect) ruling {
+	if cause != nil {
+		return invalid(cause)
+	}
+	return ruling{verdict: region.Saved, effect: change}
+}
 
 // judge rules on a report without changing the map. own is the slot that holds its ID, or 0.
 func (t *Tree) judge(r *region.Report, own uint32) ruling {
@@ -75,13 +84,27 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
 			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
-	case order == 0:
+	case order == 0 && (!t.upgraded || t.repeats(r, held)):
 		return ruling{verdict: region.Saved}
+	case order == 0 && r.Leader != t.leaderOf(held):
+		return invalid(fmt.Errorf("region %d is led by store %d in term %d: a change of leader must raise the term", r.ID, t.leaderOf(held), r.Term))
+	case order == 0 && r.Counter != 0:
+		// Saving it would let a late repeat of the other report undo it. A store that leaves its counter
+		// at 0 has asked for no order, so there the last to arrive counts.
+		return invalid(fmt.Errorf("region %d has %d bytes and %d keys at counter %d: a change of size must raise the counter",
+			r.ID, held.bytes, held.keys, r.Counter))
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys):
 		return invalid(errOverflow)
+	case t.upgraded && (!sameEpoch || isLarge(r.Bytes, r.Keys)):
+		return savedUnless(t.checkGrowth(r, held), inPlace)
 	default:
 		return ruling{verdict: region.Saved, effect: inPlace}
 	}
+}
+
+// repeats reports whether held has the leader and the size that r gives.
+func (t *Tree) repeats(r *region.Report, held *record) bool {
+	return r.Leader == t.leaderOf(held) && (r.Unmeasured || r.Bytes == held.bytes && r.Keys == held.keys)
 }
 
 // judgeReshape rules on a full report of a new ID or a higher version. Its version must be above
@@ -97,7 +120,7 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 		if span.version >= r.Epoch.Version {
 			return outdatedBy(c.Slot)
 		}
-		o.slots = append(o.slots, c.Slot)
+		o.slots, o.highest = append(o.slots, c.Slot), max(o.highest, span.version)
 		if c.Slot != own {
 			rest = rest.Minus(span.weight())
 		}
@@ -115,6 +138,8 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 		return outdatedBy(0)
 	case overflows(r, rest.Bytes, rest.Keys):
 		return invalid(errOverflow)
+	case t.upgraded:
+		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, t.records.At(own))), reshapes)
 	default:
 		return ruling{verdict: region.Saved, effect: reshapes}
 	}
@@ -161,7 +186,7 @@ func nameOf(r *region.Report) reportName {
 // Explain gives the grounds of a verdict passed in the current entry: for an Outdated report a
 // copy of the span that the map holds against it, and for an Invalid one the cause. If only the
 // memory of a departed ID stands against a report, the span is a gap over the report's range whose
-// floor is the version at which the ID left.
+// floor is the version that the ID must exceed.
 func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
 	if verdict == region.Invalid {
 		return held, t.invalid[nameOf(r)]

@@ -27,11 +27,8 @@ func (t *Tree) restore(d *decoder) error {
 	if err := d.header(); err != nil {
 		return err
 	}
-	t.memory.round, t.memory.began = d.round, d.began
-	if err := t.memory.previous.restore(d, d.previous); err != nil {
-		return err
-	}
-	if err := t.memory.current.restore(d, d.current); err != nil {
+	t.upgraded, t.trusted = d.upgraded, d.trusted
+	if err := t.memory.restore(d); err != nil {
 		return err
 	}
 	order := keytree.NewBuilder(t.order)
@@ -44,6 +41,10 @@ func (t *Tree) restore(d *decoder) error {
 			}
 			r.peers = t.peers.PutList(d.peers)
 			t.count(r)
+			t.charge(r)
+			if !t.upgraded {
+				t.trust(r.version)
+			}
 			order.Add(d.key, slot)
 		}
 		if err := t.fileIDs(first); err != nil {
@@ -54,13 +55,31 @@ func (t *Tree) restore(d *decoder) error {
 	return nil
 }
 
+func (m *memory) restore(d *decoder) error {
+	m.round, m.began, m.beforeRound, m.ripe = d.round, d.began, int(d.beforeRound), int(d.ripe)
+	if err := m.older.restore(d, d.older); err != nil {
+		return err
+	}
+	if err := m.recent.restore(d, d.recent); err != nil {
+		return err
+	}
+	for range d.runs {
+		r, err := d.run()
+		if err != nil {
+			return err
+		}
+		m.runs.byLast.Load(r.last, r)
+	}
+	return nil
+}
+
 func (d *departures) restore(from *decoder, count uint64) error {
 	for range count {
 		gone, err := from.departure()
 		if err != nil {
 			return err
 		}
-		d.add(gone)
+		d.push(gone)
 	}
 	return nil
 }

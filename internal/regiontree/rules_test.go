@@ -20,6 +20,12 @@ type scene struct {
 }
 
 func newScene(t *testing.T) *scene {
+	s := newLegacyScene(t)
+	s.tree.Upgrade()
+	return s
+}
+
+func newLegacyScene(t *testing.T) *scene {
 	s := &scene{T: t, tree: New(), now: 1000}
 	t.Cleanup(func() { s.tree.Free() })
 	return s
@@ -85,14 +91,21 @@ func (s *scene) expect(answer string, reports ...region.Report) {
 	require.Equal(s, answer, s.send(reports...))
 }
 
+func (s *scene) spans() (spans []region.Span) {
+	view := View{tree: s.tree}
+	view.Scan(region.Range{}, &region.Span{}, func(span *region.Span) bool {
+		spans = append(spans, span.CloneSpan())
+		return true
+	})
+	return spans
+}
+
 func (s *scene) expectMap(want string) {
 	s.Helper()
 	var spans []string
-	view := View{tree: s.tree}
-	view.Scan(region.Range{}, &region.Span{}, func(span *region.Span) bool {
-		spans = append(spans, describe(span))
-		return true
-	})
+	for _, span := range s.spans() {
+		spans = append(spans, describe(&span))
+	}
 	require.Equal(s, want, strings.Join(spans, ", "))
 }
 
@@ -115,7 +128,7 @@ func (s *scene) restart() {
 	restored, err := Restore(s.tree.Position(), bytes.NewReader(finish(s.tree.Capture())))
 	require.NoError(s, err)
 	s.tree.Free()
-	s.tree = restored
+	s.tree, restored.limits = restored, s.tree.limits
 }
 
 func TestMergedRegionDoesNotReappearAfterARestart(t *testing.T) {
@@ -221,44 +234,21 @@ func TestContradictionsAreInvalidAndChangeNothing(t *testing.T) {
 		require.Contains(t, s.send(report), cause)
 	}
 	require.Equal(t, before, finish(s.tree.Capture()))
-	s.expect("saved", at(3, "-", 2, sized(1, math.MaxUint64)))
+	s.expect("saved", at(3, "-", 2, sized(1, math.MaxUint64), led(2, 1)))
 }
 
-func TestDepartedIDIsRememberedUntilEveryKeyIsReportedAfresh(t *testing.T) {
+func TestDepartedIDDoesNotReturnToKeysThatAreOutOfDate(t *testing.T) {
 	s := newScene(t)
-	// Region 1 once had the keys before c, at a version that the map has not caught up with.
+	s.tree.limits = harsh
+	// Region 9's reports are all late. Region 1 has had its keys since, and region 8 has them now.
 	s.send(at(9, "-c", 1), at(1, "c-", 6))
 	s.expect("saved", at(2, "c-", 7))
 	for counter := range uint64(5) {
-		s.now += minRoundMillis
-		s.expect("saved", at(2, "c-", 7, sized(counter+1, 1)))
+		s.now += legacyRoundMillis
+		s.expect("saved, saved", at(9, "-c", 1, sized(counter+1, 1)), at(2, "c-", 7, sized(counter+1, 1)))
 		s.restart()
 		s.expect("outdated by gap -c v6", at(1, "-c", 4))
 	}
-	s.expect("saved", at(8, "-c", 5))
-	require.Equal(t, 1, s.tree.Departed(), "only region 9 has left since the last round began")
-	s.expect("outdated by #8 -c v5", at(1, "-c", 4))
-}
-
-// The one limit of P2. Once region 1 is forgotten, the map is the same as one that never heard of
-// it, where the same report may come from a live region and has to be saved.
-func TestForgottenIDIsLikeANewOneUntilItsKeysAreUpToDate(t *testing.T) {
-	var snapshots [][]byte
-	for _, departed := range []uint64{1, 3} {
-		s := newScene(t)
-		// Region 9's reports are all late. Region 1 has had its keys since, and region 8 has them now.
-		s.send(at(9, "-c", 1), at(departed, "c-", 6))
-		s.expect("saved", at(2, "c-", 7))
-		for counter := range uint64(2) {
-			s.expect("outdated by gap -c v6", at(departed, "-c", 4))
-			s.now += minRoundMillis
-			s.expect("saved, saved", at(9, "-c", 1, sized(counter+1, 1)), at(2, "c-", 7, sized(counter+1, 1)))
-		}
-		snapshots = append(snapshots, finish(s.tree.Capture()))
-		s.expect("saved", at(1, "-c", 4))
-		s.expect("saved", at(8, "-c", 6))
-		s.expect("outdated by #8 -c v6", at(1, "-c", 4))
-		s.expectMap("#8 -c v6, #2 c- v7")
-	}
-	require.Equal(t, snapshots[0], snapshots[1])
+	require.Zero(t, s.tree.memory.exactVersion(1), "the tombstone was never compacted")
+	s.expect("saved", at(8, "-c", 6))
 }

@@ -2,7 +2,7 @@
 // goroutine or I/O, and the same log gives the same map on every replica.
 //
 // The map is a sequence of spans, regions and gaps, that covers every key once. For any one key
-// the version only rises, from which the rules in judge.go follow.
+// the version only rises, short of a Reset, and from that the rules in judge.go follow.
 //
 // The caller brackets each log entry with Begin and End, passes only reports that have passed
 // their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
@@ -24,16 +24,24 @@ type Tree struct {
 	ids     idTable
 	total   keytree.Weight
 	memory  memory
+	limits  memoryLimits
+
+	upgraded bool
+	// trusted is the highest version that the map's history accounts for.
+	trusted uint64
+	// largeLoads has, by store, the sum of the large regions that it leads.
+	largeLoads map[uint64]load
 
 	position uint64
 	now      int64
 	// stamp is what a region reported in this entry is given.
 	stamp heard
 
-	dirty    slab.Array[uint32]
-	rerouted []uint64
-	invalid  map[reportName]error
-	capture  *Capture
+	dirty     slab.Array[uint32]
+	rerouted  []uint64
+	evictions []Eviction
+	invalid   map[reportName]error
+	capture   *Capture
 	// lastFate is at least the fate of every record, while no capture is attached.
 	lastFate fate
 
@@ -50,7 +58,7 @@ func New() *Tree {
 }
 
 func newEmpty() *Tree {
-	t := &Tree{invalid: map[reportName]error{}}
+	t := &Tree{limits: usualLimits, largeLoads: map[uint64]load{}, invalid: map[reportName]error{}}
 	t.records.Table = slab.NewTable[record](&t.pool)
 	t.peers = slab.NewArena(&t.pool)
 	t.order = keytree.New(&t.pool, &t.records)
@@ -62,11 +70,15 @@ func newEmpty() *Tree {
 // Free releases the tree's memory. Neither the tree nor anything borrowed from it may be used again.
 func (t *Tree) Free() { t.pool.Free() }
 
+// Upgrade turns on the rules and the snapshot format of cluster version 2, for good. Until then a
+// tree follows those of version 1. It counts as a change.
+func (t *Tree) Upgrade() { t.upgraded = true }
+
 // Begin starts the log entry at position, which the leader stamped with nowMillis. An entry
 // without a stamp passes 0, and must hold no reports.
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
-	t.stamp = heardAt(nowMillis, t.memory.round)
+	t.stamp, t.evictions = heardAt(nowMillis, t.memory.round), nil
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
 	}
@@ -76,7 +88,8 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 // it changed, perhaps with repeats. They are valid until the next Begin.
 func (t *Tree) End() (rerouted []uint64) {
 	if t.now != 0 {
-		t.memory.endRoundIfDue(t.now, t.total.Regions+t.total.Gaps)
+		t.endRoundIfDue()
+		t.compact(compactionsPerEntry)
 	}
 	return t.rerouted
 }
@@ -87,8 +100,10 @@ func (t *Tree) Position() uint64 { return t.position }
 // Total returns the sums of the whole map.
 func (t *Tree) Total() keytree.Weight { return t.total }
 
-// Departed returns how many departures of IDs the tree remembers.
-func (t *Tree) Departed() int { return t.memory.current.count + t.memory.previous.count }
+func (t *Tree) spans() uint64 { return t.total.Regions + t.total.Gaps }
+
+// Departed returns how many tombstones, and runs of them, the tree keeps.
+func (t *Tree) Departed() int { return t.memory.records() }
 
 // Bytes returns how much memory the spans take.
 func (t *Tree) Bytes() int { return t.pool.Bytes() }

@@ -110,6 +110,9 @@ type step struct {
 }
 
 func (m *Machine) runAll(s step) {
+	if s.version >= Version2 {
+		s.writer.Upgrade()
+	}
 	if m.feeds.sweepDue(s.now) {
 		m.mu.Lock()
 		m.feeds.sweep(s.now)

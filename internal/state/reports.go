@@ -70,6 +70,9 @@ func (m *Machine) check(s step, pieces []region.Report) error {
 	}
 	for i := range pieces {
 		piece := &pieces[i]
+		if err := piece.ValidateNumbers(); err != nil && s.version >= Version2 {
+			return err
+		}
 		if piece.Leader != m.judge.heard {
 			if !m.stores.hear(piece.Leader, s.now) {
 				return unknownStore(piece.Leader)

@@ -105,16 +105,21 @@ func encode(groups ...[]region.Report) (body []byte, count int) {
 
 func TestBadReportsAreNamedAndSpareTheGoodOnes(t *testing.T) {
 	for cause, bad := range map[string][]region.Report{
-		"reversed":                  {report(9, "n", "m")},
-		"empty":                     {report(9, "m", "m")},
-		"region ID 0":               {report(0, "m", "n")},
-		"store 7 is not registered": {report(9, "m", "n", func(r *region.Report) { r.Peers = []uint64{1, 7} })},
-		"store 8 is not registered": {report(9, "m", "n", func(r *region.Report) { r.Leader, r.Short = 8, true })},
-		"not among the peers":       {report(9, "m", "n", func(r *region.Report) { r.Leader = 3 })},
-		"do not tile":               {report(9, "m", "n"), report(10, "o", "p")},
-		"used twice":                {report(9, "m", "n"), report(9, "n", "p")},
-		"overflow":                  {report(9, "m", "n", func(r *region.Report) { r.Bytes = math.MaxUint64 })},
-		"past the limit of 16384":   {report(9, "m", "m"+string(make([]byte, region.MaxKeyBytes)))},
+		"reversed":                     {report(9, "n", "m")},
+		"empty":                        {report(9, "m", "m")},
+		"region ID 0":                  {report(0, "m", "n")},
+		"store 7 is not registered":    {report(9, "m", "n", func(r *region.Report) { r.Peers = []uint64{1, 7} })},
+		"store 8 is not registered":    {report(9, "m", "n", func(r *region.Report) { r.Leader, r.Short = 8, true })},
+		"not among the peers":          {report(9, "m", "n", func(r *region.Report) { r.Leader = 3 })},
+		"do not tile":                  {report(9, "m", "n"), report(10, "o", "p")},
+		"used twice":                   {report(9, "m", "n"), report(9, "n", "p")},
+		"for one region":               {report(9, "m", "n", func(r *region.Report) { r.Bytes = math.MaxUint64 })},
+		"version 18446744073709551615": {report(9, "", "", func(r *region.Report) { r.Epoch.Version = math.MaxUint64 })},
+		"conf_ver 4611686018427387904": {report(9, "m", "n", func(r *region.Report) { r.Epoch.ConfVer = 1 << 62 })},
+		"term 9223372036854775807":     {report(9, "m", "n", func(r *region.Report) { r.Term = math.MaxInt64 })},
+		"counter 9223372036854775807":  {report(9, "m", "n", func(r *region.Report) { r.Counter = math.MaxInt64 })},
+		"too far ahead":                {report(9, "", "", func(r *region.Report) { r.Epoch.Version = 1 << 32 })},
+		"past the limit of 16384":      {report(9, "m", "m"+string(make([]byte, region.MaxKeyBytes)))},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			l := newLog(t)

@@ -1,0 +1,34 @@
+package regiontree
+
+import "quarry.example/quarry/region"
+
+// A report is a mass eviction if it replaces massEviction other regions, or else all that the map
+// has, and more than a merge of two would.
+const (
+	massEviction = 16
+	wholeMap     = 3
+)
+
+// Eviction is a report that replaced many regions at once.
+type Eviction struct {
+	By      region.Region
+	Regions uint64
+}
+
+// MassEvictions returns those of the last entry begun.
+func (t *Tree) MassEvictions() []Eviction { return t.evictions }
+
+// evict vacates the regions in t.overlap, which r replaces, and leaves a tombstone for each.
+func (t *Tree) evict(r *region.Report) {
+	o, before := &t.overlap, t.total.Regions
+	for i, slot := range o.slots {
+		if evicted := t.records.At(slot); evicted.kind() == Region {
+			partial := i == 0 && !o.sameStart || i == len(o.slots)-1 && !o.sameEnd
+			t.memory.recent.push(departure{id: evicted.id, version: evicted.version, partial: partial && t.upgraded})
+			t.vacate(slot)
+		}
+	}
+	if count := before - t.total.Regions; count >= massEviction || count == before && count >= wholeMap {
+		t.evictions = append(t.evictions, Eviction{By: r.Clone(), Regions: count})
+	}
+}

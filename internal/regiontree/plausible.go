@@ -1,0 +1,84 @@
+package regiontree
+
+import (
+	"fmt"
+
+	"quarry.example/quarry/region"
+)
+
+// These rules refuse what no honest history could produce. They start with Upgrade.
+
+const (
+	// versionStep is how far one report can raise the trusted version, so that a store cannot creep
+	// to the limit by one jump after another.
+	versionStep = 1 << 10
+	// largeSize is the size, in bytes or keys, from which a region counts against its leader. The map
+	// has fewer than 2^32 spans, so all smaller regions together fit in half of a 64-bit total.
+	largeSize = 1 << 31
+	// maxLargeLoad is how much one store's large regions may hold before they cannot grow.
+	maxLargeLoad = 1 << 54
+)
+
+// checkVersion refuses a version that is far above every trusted one. highest is that of the spans
+// that the report touches. Keys that were never reported can start at any version.
+func (t *Tree) checkVersion(r *region.Report, highest uint64) error {
+	version := r.Epoch.Version
+	if highest == 0 || version-highest <= versionStep || version-min(version, t.trusted) <= region.MaxEpochJump {
+		return nil
+	}
+	return fmt.Errorf("version %d is too far ahead: its keys are at version %d, and the map takes none above %d",
+		version, highest, max(t.trusted+region.MaxEpochJump, highest+versionStep))
+}
+
+// trust moves the trusted version towards that of a report that is being saved over t.overlap.
+func (t *Tree) trust(version uint64) {
+	if version <= t.trusted {
+		return
+	}
+	if t.upgraded && t.overlap.highest != 0 && version-t.trusted > versionStep {
+		version = t.trusted + versionStep
+	}
+	t.trusted = version
+}
+
+// checkGrowth refuses a report whose conf_ver or size has grown beyond belief. held is the record of
+// its ID, which is empty for a new one.
+func (t *Tree) checkGrowth(r *region.Report, held *record) error {
+	if confVer := r.Epoch.ConfVer; held.id != 0 && confVer > held.confVer && confVer-held.confVer > region.MaxEpochJump {
+		return fmt.Errorf("conf_ver %d is too far ahead: region %d is at conf_ver %d", confVer, r.ID, held.confVer)
+	}
+	if r.Unmeasured || !isLarge(r.Bytes, r.Keys) || r.Bytes <= held.bytes && r.Keys <= held.keys {
+		return nil
+	}
+	if load := t.largeLoads[r.Leader]; max(load.bytes, load.keys) > maxLargeLoad {
+		return fmt.Errorf("store %d already leads %d bytes and %d keys in large regions, past the limit of %d",
+			r.Leader, load.bytes, load.keys, uint64(maxLargeLoad))
+	}
+	return nil
+}
+
+// load is the sum of the large regions that one store leads.
+type load struct {
+	bytes, keys uint64
+}
+
+func isLarge(bytes, keys uint64) bool { return bytes|keys >= largeSize }
+
+// charge counts a region against its leader if it is large, and refund undoes that.
+func (t *Tree) charge(r *record) {
+	if isLarge(r.bytes, r.keys) {
+		t.addLoad(r, r.bytes, r.keys)
+	}
+}
+
+func (t *Tree) refund(r *record) {
+	if isLarge(r.bytes, r.keys) {
+		t.addLoad(r, -r.bytes, -r.keys)
+	}
+}
+
+func (t *Tree) addLoad(r *record, bytes, keys uint64) {
+	store := t.leaderOf(r)
+	sum := t.largeLoads[store]
+	t.largeLoads[store] = load{bytes: sum.bytes + bytes, keys: sum.keys + keys}
+}

@@ -1,0 +1,65 @@
+package regiontree
+
+import (
+	"bytes"
+
+	"quarry.example/quarry/region"
+)
+
+// resetSpans is the most spans that one Reset takes on either side of its range's start.
+const resetSpans = 1024
+
+// Reset is what one call of Tree.Reset did.
+type Reset struct {
+	// Range is the keys that became a gap, and Regions how many regions were there.
+	Range   region.Range
+	Regions uint64
+	// More says that the keys from Range.End on have yet to be reset.
+	More bool
+}
+
+// Reset makes the map forget what it knew of some keys, so that any report of them is saved. The
+// spans that touch keys become one gap with floor 0, and so do the gaps beside them, which may be
+// what is left of regions that a wrong report cut through. Tombstones do not say which keys they
+// had, so all of them go.
+func (t *Tree) Reset(keys region.Range) (done Reset) {
+	c := &t.cursor
+	c.Floor(t.order, keys.Start)
+	start := bytes.Clone(c.Key)
+	for n := 0; n < resetSpans && c.Below(t.order, start) && t.records.At(c.Slot).kind() == Gap; n++ {
+		start = append(start[:0], c.Key...)
+	}
+	done.Range.Start = start
+
+	c.Floor(t.order, start)
+	slots := []uint32{c.Slot}
+	for taken := 0; c.Next(); slots = append(slots, c.Slot) {
+		if bytes.Compare(c.Key, keys.Start) > 0 {
+			taken++
+		}
+		inside := keys.EndsAfter(c.Key)
+		if taken == resetSpans || !inside && t.records.At(c.Slot).kind() != Gap {
+			done.Range.End, done.More = bytes.Clone(c.Key), inside
+			break
+		}
+	}
+
+	for i, slot := range slots {
+		span := t.records.At(slot)
+		if span.version >= t.trusted {
+			// The trust may have come from a wrong report. Those that fill the gap set it again.
+			t.trusted = 0
+		}
+		if span.kind() == Region {
+			t.vacate(slot)
+			done.Regions++
+		}
+		if i > 0 {
+			t.dropGap(slot)
+		}
+	}
+	t.edit(slots[0]).version = 0
+	t.joinGaps(slots[0])
+	t.memory.forget()
+	return done
+}
