@@ -72,6 +72,7 @@ func (c *Client) LookupFunc(ctx context.Context, queries []region.Query, done fu
 		}
 		list, _ := spanLists.Get().(*wire.SpanList)
 		done(decodeSpans(list, body, count))
+		list.Reset()
 		spanLists.Put(list)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/internal/spoil"
 )
 
 // Options say how to open a log.
@@ -219,7 +220,7 @@ func (r *replay) replaySegment(s *segment, limit int64) (lastWrite int64, err er
 		size = min(size, limit)
 	}
 	size = max(size, segmentHeaderBytes)
-	r.data = slices.Grow(r.data[:0], int(size))[:size]
+	r.data = slices.Grow(spoil.Slice(r.data), int(size))[:size]
 	if _, err := s.file.ReadAt(r.data, 0); err != nil {
 		return 0, fmt.Errorf("read %s: %w", s.name, err)
 	}

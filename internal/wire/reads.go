@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
 
@@ -121,9 +122,12 @@ type SpanList struct {
 	peers []uint64
 }
 
+// Reset empties the list, and takes back its spans.
+func (l *SpanList) Reset() { l.Spans, l.peers = spoil.Slice(l.Spans), spoil.Slice(l.peers) }
+
 // Decode replaces the list with the spans that remain in d.
 func (l *SpanList) Decode(d *Decoder) error {
-	l.Spans, l.peers = l.Spans[:0], l.peers[:0]
+	l.Reset()
 	for d.More() {
 		l.Spans = append(l.Spans, region.Span{})
 		d.span(&l.Spans[len(l.Spans)-1], &l.peers)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
 
@@ -99,7 +100,7 @@ func (b *ReportBatch) Decode(body []byte) error {
 
 // Reset empties the batch.
 func (b *ReportBatch) Reset() {
-	b.Reports, b.Joined, b.peers = b.Reports[:0], b.Joined[:0], b.peers[:0]
+	b.Reports, b.Joined, b.peers = spoil.Slice(b.Reports), spoil.Slice(b.Joined), spoil.Slice(b.peers)
 }
 
 // Append adds the reports in body. After an error, those that it added mean nothing.
