@@ -89,8 +89,10 @@ func (g *Group) Settled(position uint64, since time.Duration) bool {
 // Finish counts whatever has not Settled, and holds the watched copy of the whole map against the truth.
 func (g *Group) Finish(position uint64, since, slack time.Duration, sheet *measure.Sheet) {
 	g.checkEnds(position, since, sheet)
-	if whole := g.watches[0]; whole.position >= position {
-		whole.checkWholeMap(slack, sheet)
+	for _, w := range g.watches {
+		if w.whole && w.position >= position {
+			w.checkWholeMap(slack, sheet)
+		}
 	}
 }
 
