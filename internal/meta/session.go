@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/framed"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/state"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
@@ -63,7 +64,7 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 				if _, err := conn.Write(c.out); err != nil {
 					return
 				}
-				c.out = c.out[:0]
+				c.out = spoil.Slice(c.out)
 			}
 		}
 		if cap(c.out) > 2*pageBytes {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 )
 
@@ -117,6 +118,11 @@ func NewFrameReader(from io.Reader) *FrameReader {
 // Next waits for a frame and returns it with all others that have arrived, so that they can be
 // handled together. They are valid until the next call.
 func (r *FrameReader) Next() ([]Frame, error) {
+	if spoil.Enabled {
+		for _, frame := range r.frames {
+			spoil.Slice(frame.Body)
+		}
+	}
 	clear(r.frames)
 	r.frames = r.frames[:0]
 	for {
@@ -173,8 +179,9 @@ func (r *FrameReader) fill(need int) error {
 
 // Recycle empties a buffer for reuse, and lets go of one that a rare large message grew.
 func Recycle(buf []byte) []byte {
+	buf = spoil.Slice(buf)
 	if cap(buf) > keptBufferBytes {
 		return nil
 	}
-	return buf[:0]
+	return buf
 }

@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/wire"
 )
 
@@ -154,7 +155,7 @@ func (s *stream) apply(frames []wire.Frame, event *storewire.Message) error {
 func (c *Capture) deliver() {
 	if len(c.batch) > 0 {
 		c.config.OnChanges(c.batch)
-		c.batch = c.batch[:0]
+		c.batch = spoil.Slice(c.batch)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -108,7 +109,7 @@ func (f *follower) receive(watchdog *time.Timer) error {
 		}
 		watchdog.Reset(upstreamSilence)
 		ids, resolved := response.GetRangeIds(), response.GetRangeResolved()
-		if changes, err = feedwire.ReadChanges(changes[:0], response.GetChanges()); err != nil || len(ids) != len(resolved) {
+		if changes, err = feedwire.ReadChanges(spoil.Slice(changes), response.GetChanges()); err != nil || len(ids) != len(resolved) {
 			return wire.ErrMalformed
 		}
 		if skippedTo := region.Timestamp(response.GetSkippedTo()); skippedTo != 0 {
