@@ -6,7 +6,7 @@ With 300 watchers and 800 leader changes a second, a trial from outside found 16
 cached routes stale for good. No fault was needed. `Reader.Changes` returned IDs in a slice that belonged to a pooled
 reader, and the watcher used them after its hold had ended, when another watcher could overwrite them.
 
-Three things had hidden it. The tests ran one watcher at a time, so nobody else took the reader. The slice stayed
+Three things had hidden it. It takes several watchers on one replica at once. The slice stayed
 intact until somebody did. And the simulator ran no watch that it checked.
 
 `TestManyWatchesAndRouteCachesMissNoChange` changes each of 6,000 regions once, under 24 watches. Before the fix it failed
