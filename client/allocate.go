@@ -10,6 +10,7 @@ import (
 )
 
 // AllocateIDs reserves the region IDs from first to first+count-1, which no one else ever gets.
+// While callers ask for over a billion a second, the largest calls wait, and may get ErrOverloaded.
 func (c *Client) AllocateIDs(ctx context.Context, count uint64) (first uint64, err error) {
 	return c.ids.await(ctx, count)
 }
@@ -19,7 +20,8 @@ func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) {
 	return c.Timestamps(ctx, 1)
 }
 
-// Timestamps is Timestamp for the count timestamps that start at first.
+// Timestamps is Timestamp for the count timestamps that start at first. While callers ask for
+// more than 2^18 a millisecond, the largest calls wait, and may get ErrOverloaded.
 func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Timestamp, err error) {
 	n, err := c.timestamps.await(ctx, count)
 	return region.Timestamp(n), err

@@ -4,7 +4,7 @@ import "time"
 
 // Timestamp orders commits across a cluster. Its high bits are Unix milliseconds and its low 18
 // bits count within the millisecond. The service never repeats one or goes back, so the time it
-// shows runs ahead of the clock after a clock is set back.
+// shows runs ahead of the clock after a clock is set back, and for some seconds after a restore.
 type Timestamp uint64
 
 const logicalBits = 18

@@ -56,3 +56,23 @@ func TestSlipsInABackupsNameAreRefused(t *testing.T) {
 		fails(t, cause, "backup", path, "--endpoints=127.0.0.1:1", "--timeout=1s")
 	}
 }
+
+func TestSlipsInTheFlagsOfRestoreAndRecoverAreRefused(t *testing.T) {
+	backup, survivor := sampleCopy(t)
+	data := firstReplica(t.TempDir())
+	for cause, args := range map[string][]string{
+		"too low":               {"restore", backup, "--yes", "--data", data, "--id-floor=0"},
+		"too few IDs":           {"restore", backup, "--yes", "--data", data, "--id-floor=18446744073709551615"},
+		"add --yes if you mean": {"restore", backup, "--data", data, "--id-floor=9000000000000000000"},
+		"too early":             {"restore", backup, "--yes", "--data", data, "--time-floor=0001-01-01T00:00:00Z"},
+		"ten years":             {"restore", backup, "--yes", "--data", data, "--time-floor=9999-01-01T00:00:00Z"},
+		"--time-floor":          {"restore", backup, "--yes", "--data", data, "--time-floor=1800000000"},
+		"choose an empty one":   {"restore", backup, "--yes", "--data", filepath.Dir(backup)},
+		`"quarry recover"`:      {"restore", survivor, "--yes", "--data", data},
+		`"quarry restore"`:      {"recover", backup, "--yes", "--data", data},
+		"inside the survivor's": {"recover", survivor, "--yes", "--data", filepath.Join(survivor, "new")},
+	} {
+		fails(t, cause, args...)
+	}
+	require.NoDirExists(t, data)
+}

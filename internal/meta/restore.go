@@ -4,10 +4,10 @@ import (
 	"bufio"
 	"io"
 	"log/slog"
+	"time"
 
 	"quarry.example/quarry/internal/consensus"
 	"quarry.example/quarry/internal/state"
-	"quarry.example/quarry/region"
 )
 
 // Rescued is the state of a cluster that no longer runs, from which a new one can be founded. It
@@ -18,10 +18,7 @@ type Rescued struct {
 }
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
-type Floors struct {
-	ID        uint64
-	Timestamp region.Timestamp
-}
+type Floors = state.Floors
 
 // ReadBackup loads a backup.
 func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
@@ -47,18 +44,35 @@ func rescue(logger *slog.Logger, load func(consensus.StateMachine) (uint64, erro
 func (r *Rescued) Position() uint64 { return r.position }
 
 // Issued returns the highest ID and timestamp that the state knows to have been handed out.
-func (r *Rescued) Issued() (issued Floors) {
-	issued.ID, issued.Timestamp = r.state.Issued()
-	return issued
+func (r *Rescued) Issued() Floors { return r.state.Issued() }
+
+// LastClock returns a recent reading of the old leader's clock.
+func (r *Rescued) LastClock() time.Time { return r.state.LastClock() }
+
+// SafeFloors returns floors of at least least, above all that the old cluster, or one restored from
+// it, can have handed out while its clock showed up to now.
+func (r *Rescued) SafeFloors(least Floors, now time.Time) Floors {
+	return r.state.SafeFloors(least, now)
 }
 
 // Seed writes the state to an unused data folder. A cluster founded on that folder hands out only
 // IDs and timestamps above floors.
-func (r *Rescued) Seed(dir string, floors Floors) error {
-	r.state.RaiseFloors(floors.ID, floors.Timestamp)
+func (r *Rescued) Seed(dir string, floors Floors, now time.Time) error {
+	r.state.Refound(floors, now)
 	snapshot := r.state.Snapshot()
 	defer snapshot.Close()
-	return consensus.Seed(dir, r.position, snapshot)
+	return consensus.Seed(dir, foundingPosition(r.position, now), snapshot)
+}
+
+// foundingPosition is past every position of every earlier life, as no log grows by an entry a
+// microsecond. So a watch that resumes from one of those is told to start again.
+func foundingPosition(last uint64, now time.Time) uint64 {
+	micros := uint64(max(now.UnixMicro()-1000*state.EpochMillis, 1))
+	if last >= micros {
+		// An earlier restore's clock was ahead of this one.
+		return last + micros
+	}
+	return micros
 }
 
 // Close frees the state.

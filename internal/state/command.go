@@ -19,6 +19,7 @@ const (
 	SaveSubscription   Kind = 6
 	DropSubscription   Kind = 7
 	SetRetention       Kind = 8
+	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
@@ -35,6 +36,7 @@ var commandTable = map[Kind]struct {
 	SaveSubscription:   {Version1, (*Machine).saveSubscription},
 	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
 	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
+	SkipAhead:          {Version2, (*Machine).skipAhead},
 }
 
 // KnownAt says whether the log may hold commands of this kind at a cluster version.

@@ -87,10 +87,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	if err != nil {
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
-	if version != m.version {
-		m.version = version
-		m.publishedVersion.Store(uint32(version))
-	}
+	m.enterVersion(version)
 	m.Map.Apply(position, now, func(w *regionmap.Writer) {
 		m.runAll(step{position: position, version: version, now: now, writer: w, explain: explain})
 	})
@@ -132,6 +129,9 @@ func (m *Machine) runAll(s step) {
 func (m *Machine) run(s step, c *command) Result {
 	if c.kind == Reports {
 		count, err := m.applyReports(s, c)
+		if s.version >= Version2 {
+			m.noteReportedIDs(m.batch.Reports[c.first:c.end])
+		}
 		return Result{Reports: count, Err: err}
 	}
 	m.mu.Lock()

@@ -26,7 +26,9 @@ import (
 var sections = map[uint64]struct {
 	save func(t *tables) []byte
 	load func(t *tables, d *wire.Decoder)
-}{}
+}{
+	1: {saveCounters, loadCounters},
+}
 
 // Snapshot is the state at one log position, which can be written while applying goes on.
 type Snapshot struct {

@@ -199,7 +199,7 @@ func TestRestoredStateGoesOnAlike(t *testing.T) {
 	require.Len(t, restored.FeedServers(), 1)
 	for _, l := range []*log{original, restored} {
 		l.pass(time.Minute)
-		require.EqualValues(t, 52, l.allocate(AllocateIDs, 1))
+		require.EqualValues(t, 54, l.allocate(AllocateIDs, 1))
 		require.Empty(t, l.FeedServers())
 	}
 	require.Equal(t, original.snapshot(), restored.snapshot())

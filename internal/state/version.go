@@ -26,3 +26,15 @@ func (v Version) check() error {
 
 // Version returns the cluster version in force. It takes no lock.
 func (m *Machine) Version() Version { return max(Version(m.publishedVersion.Load()), Version1) }
+
+// enterVersion puts a version in force, between two entries.
+func (m *Machine) enterVersion(version Version) {
+	if version == m.version {
+		return
+	}
+	if m.version < Version2 {
+		m.noteIDsInMap()
+	}
+	m.version = version
+	m.publishedVersion.Store(uint32(version))
+}
