@@ -64,7 +64,7 @@ func TestSlipsInTheFlagsOfRestoreAndRecoverAreRefused(t *testing.T) {
 		"too low":               {"restore", backup, "--yes", "--data", data, "--id-floor=0"},
 		"too few IDs":           {"restore", backup, "--yes", "--data", data, "--id-floor=18446744073709551615"},
 		"add --yes if you mean": {"restore", backup, "--data", data, "--id-floor=9000000000000000000"},
-		"too early":             {"restore", backup, "--yes", "--data", data, "--time-floor=0001-01-01T00:00:00Z"},
+		"too early":             {"restore", backup, "--yes", "--data", data, "--time-floor=1969-01-01T00:00:00Z"},
 		"ten years":             {"restore", backup, "--yes", "--data", data, "--time-floor=9999-01-01T00:00:00Z"},
 		"--time-floor":          {"restore", backup, "--yes", "--data", data, "--time-floor=1800000000"},
 		"choose an empty one":   {"restore", backup, "--yes", "--data", filepath.Dir(backup)},

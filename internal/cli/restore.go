@@ -98,10 +98,10 @@ func within(path string, folder os.FileInfo) bool {
 
 // seedFlags are for the commands that start a new cluster from an old one's state.
 type seedFlags struct {
-	Data      string     `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
-	IDFloor   *uint64    `name:"id-floor" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
-	TimeFloor *time.Time `placeholder:"TIME" help:"Later than every timestamp that the old cluster handed out, written as 2027-01-31T12:00:00Z."`
-	Yes       bool       `env:"-" help:"Accept the suggested floors where none are given."`
+	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
+	IDFloor   *uint64   `name:"id-floor" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
+	TimeFloor time.Time `placeholder:"TIME" help:"Later than every timestamp that the old cluster handed out, written as 2027-01-31T12:00:00Z."`
+	Yes       bool      `env:"-" help:"Accept the suggested floors where none are given."`
 }
 
 // check refuses what it can before the state is read, which may take a while.
@@ -125,7 +125,7 @@ func (f *seedFlags) seed(env *Env, rescued *meta.Rescued, ahead time.Duration) e
 	if err != nil {
 		return err
 	}
-	if known := rescued.LastClock(); f.TimeFloor == nil && known.Sub(now) > state.ClockMargin {
+	if known := rescued.LastClock(); f.TimeFloor.IsZero() && known.Sub(now) > state.ClockMargin {
 		env.Logger.Warn("the old leader's clock was ahead of this machine's: if it went on past the floor, do this again with --time-floor",
 			"leader_clock", known.UTC(), "time_floor", clock(floors.Timestamp))
 	}
@@ -146,15 +146,15 @@ func (f *seedFlags) floors(rescued *meta.Rescued, now time.Time) (meta.Floors, e
 	if err := errors.Join(f.checkIDFloor(issued, suggested), f.checkTimeFloor(issued, suggested)); err != nil {
 		return meta.Floors{}, err
 	}
-	if !f.Yes && (f.IDFloor == nil || f.TimeFloor == nil) {
+	if !f.Yes && (f.IDFloor == nil || f.TimeFloor.IsZero()) {
 		return meta.Floors{}, fmt.Errorf(floorsAdvice, rescued.Position(), issued.ID, clock(issued.Timestamp), suggested.ID, clock(suggested.Timestamp))
 	}
 	var given meta.Floors
 	if f.IDFloor != nil {
 		given.ID = *f.IDFloor
 	}
-	if f.TimeFloor != nil {
-		given.Timestamp = region.TimestampAt(*f.TimeFloor)
+	if !f.TimeFloor.IsZero() {
+		given.Timestamp = region.TimestampAt(f.TimeFloor)
 	}
 	return rescued.SafeFloors(given, now), nil
 }
@@ -171,7 +171,7 @@ func (f *seedFlags) checkIDFloor(issued, suggested meta.Floors) error {
 }
 
 func (f *seedFlags) checkTimeFloor(issued, suggested meta.Floors) error {
-	if f.TimeFloor == nil {
+	if f.TimeFloor.IsZero() {
 		return nil
 	}
 	given := f.TimeFloor.Format(time.RFC3339)

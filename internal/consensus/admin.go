@@ -143,3 +143,7 @@ func (n *Node) AcceptRisk(ctx context.Context) error {
 	}
 	return cmp.Or(ctx.Err(), core.Refused("fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup"))
 }
+
+// ForcedTerm is above 0 once this process has taken part in a forced recovery,
+// its own or another replica's, and rises with each. It takes no lock.
+func (n *Node) ForcedTerm() uint64 { return n.view.Load().ForcedTerm }

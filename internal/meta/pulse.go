@@ -37,6 +37,7 @@ func (s *Server) takePulse(ctx context.Context) {
 	health.Go(func() { s.publishHealth(ctx) })
 	prompt := 0
 	for tick := time.Tick(pulseEvery); ; {
+		_ = s.skipAheadIfForced() // only the leader can, and the next pulse tries again
 		began := time.Now()
 		position, err := s.barrier(ctx)
 		if err == nil {

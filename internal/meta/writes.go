@@ -19,6 +19,9 @@ func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uin
 		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
 	}
 	err := s.admit(kind, len(payload))
+	if err == nil && (kind == state.AllocateIDs || kind == state.AllocateTimestamps) {
+		err = s.skipAheadIfForced()
+	}
 	if err == nil {
 		s.proposals.submit(kind, payload, to, ticket)
 	}

@@ -39,6 +39,8 @@ type recovery struct {
 	// riskUntil ends a force-recover; riskHere says the operator gave it here.
 	riskUntil int
 	riskHere  bool
+	// forcedTerm is the highest term that a forced recovery has asked this life to save.
+	forcedTerm uint64
 }
 
 func (r *recovery) mayVoteFor(last wal.Position, term uint64) bool {
@@ -107,6 +109,9 @@ func (c *Core) askAll() {
 }
 
 func (c *Core) receiveAsk(from uint64, ask Ask) {
+	if ask.AcceptRisk {
+		c.recovery.forcedTerm = max(c.recovery.forcedTerm, ask.Term)
+	}
 	if r := &c.recovery; ask.AcceptRisk && !r.admitted && c.now >= r.riskUntil {
 		r.riskUntil, r.riskHere = c.now+RiskTicks, false
 	}

@@ -30,6 +30,8 @@ type View struct {
 	Leader        uint64
 	LeaderAddress string
 	Phase         Phase
+	// ForcedTerm is the fence of the last forced recovery that this life took part in, or 0.
+	ForcedTerm uint64
 }
 
 // Status describes a replica.
@@ -77,7 +79,7 @@ func (c *Core) phase() Phase {
 
 // View may be called outside Do, though not during it.
 func (c *Core) View() View {
-	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.leader, Phase: c.phase()}
+	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.leader, Phase: c.phase(), ForcedTerm: c.recovery.forcedTerm}
 	if c.leader == raft.None && c.room() == Hold {
 		v.Leader = v.ID // it is taking up a new term, and still takes proposals
 	}
