@@ -176,7 +176,8 @@ func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
 type RegionReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region *Region                `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	// Rises with each report that this leader makes of the region in this term.
+	// Rises with each report that this leader makes of the region in this term. Another size at the
+	// same counter is invalid, except at 0: if it is never set, the last report to arrive counts.
 	Counter uint64 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The size is unknown, so the map keeps the one it has. Zero is a real size.
 	Unmeasured bool `protobuf:"varint,3,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`

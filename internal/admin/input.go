@@ -78,7 +78,11 @@ var jsonFormat = bomTolerant{&runtime.JSONPb{MarshalOptions: protojson.MarshalOp
 type bomTolerant struct{ *runtime.JSONPb }
 
 func (b bomTolerant) NewDecoder(r io.Reader) runtime.Decoder {
-	return b.JSONPb.NewDecoder(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	return b.JSONPb.NewDecoder(withoutBOM(r))
+}
+
+func withoutBOM(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 }
 
 type strictQuery struct{ runtime.DefaultQueryParser }

@@ -78,7 +78,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 
 	m.gauge("regions", float64(s.GetRegions()), "Regions in the map.")
 	m.gauge("gaps", float64(s.GetGaps()), "Stretches of keys that no region covers.")
-	m.gauge("departed_ids", float64(s.GetDepartedIds()), "IDs remembered as having left the map. They accumulate while some key stays unreported.")
+	m.gauge("departed_ids", float64(s.GetDepartedIds()), "Tombstones of IDs that have left the map, and runs of older ones.")
 	m.gauge("map_memory_bytes", float64(s.GetMapMemoryBytes()), "Memory taken by the region tree and the size index.")
 	m.gauge("stores", float64(s.GetStores()), "Registered stores.")
 

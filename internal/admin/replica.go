@@ -33,6 +33,7 @@ func ListenReplica(ctx context.Context, config Config) (*Server, error) {
 		return err
 	}))
 	s.handle("/overview", security.OpRead, s.limited(&dashboard.Overview{Address: config.Server, Self: s.self, Client: c, TLS: config.TLS}))
+	s.handleReset()
 	s.handle("/", security.OpRead, dashboard.Handler())
 	return s, errors.Join(
 		routes.RegisterClusterServiceHandler(ctx, s.json, s.self),

@@ -46,13 +46,14 @@ type commands struct {
 	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
 	Stores  storesCmd  `cmd:"" group:"map" help:"List the stores, what they hold and when they were last heard from."`
 
-	Status    statusCmd    `cmd:"" group:"operate" help:"Show the replicas, and who leads."`
-	Member    memberCmd    `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
-	Rebalance rebalanceCmd `cmd:"" group:"operate" help:"Plan the moves that even out the stores or drain one, and carry them out."`
-	Backup    backupCmd    `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
-	Restore   restoreCmd   `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
-	Recover   recoverCmd   `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
-	Certs     certsCmd     `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
+	Status     statusCmd     `cmd:"" group:"operate" help:"Show the replicas, and who leads."`
+	Member     memberCmd     `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
+	Rebalance  rebalanceCmd  `cmd:"" group:"operate" help:"Plan the moves that even out the stores or drain one, and carry them out."`
+	ResetRange resetRangeCmd `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
+	Backup     backupCmd     `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
+	Restore    restoreCmd    `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
+	Recover    recoverCmd    `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
+	Certs      certsCmd      `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the line that turns on tab completion in a shell."`

@@ -88,6 +88,7 @@ func Open(config Config) (*Server, error) {
 
 	quarryv1.RegisterMapServiceServer(s.port.GRPC, mapService{Server: s})
 	quarryv1.RegisterFeedRegistryServiceServer(s.port.GRPC, feedRegistryService{Server: s})
+	quarryv1.RegisterRepairServiceServer(s.port.GRPC, repairService{Server: s})
 	quarryv1.RegisterClusterServiceServer(s.port.GRPC, clusterService{Server: s})
 	s.port.Handle(wire.Protocol, s.serveFrames)
 	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {

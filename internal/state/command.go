@@ -19,6 +19,7 @@ const (
 	SaveSubscription   Kind = 6
 	DropSubscription   Kind = 7
 	SetRetention       Kind = 8
+	ResetRange         Kind = 12
 	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
 )
 
@@ -35,6 +36,7 @@ var commandTable = map[Kind]struct {
 	RegisterFeedServer: {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.registerServer) }},
 	SaveSubscription:   {Version1, (*Machine).saveSubscription},
 	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
+	ResetRange:         {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, resetRange) }},
 	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
 	SkipAhead:          {Version2, (*Machine).skipAhead},
 }
