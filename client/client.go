@@ -79,6 +79,9 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	if config.Timeout < time.Millisecond {
+		return nil, refusal.Invalid.Because("no call can finish in a Timeout of %v: give a duration such as 10*time.Second", config.Timeout)
+	}
 	c := &Client{config: config}
 	c.life, c.stop = context.WithCancelCause(context.Background())
 	c.directory = newDirectory(c.life, config)

@@ -53,14 +53,21 @@ func retryable(err error) bool { return !errors.Is(err, ErrClosed) && refusal.Re
 // start sends a request, and calls done once with its answer, which is only lent.
 func (l *lane) start(ctx context.Context, op wire.Op, body []byte, done func([]byte, error)) {
 	c := &call{ctx: ctx, lane: l, op: op, body: body, done: done, deadline: time.Now().Add(l.timeout)}
-	switch {
+	switch err := checkRequestBytes(len(body)); {
 	case l.calls.Add(1) > maxCalls:
 		c.finish(nil, refusal.Overloaded.Because("%d calls are already waiting for answers", maxCalls))
-	case len(body) > region.MaxMessageBytes:
-		c.finish(nil, refusal.Invalid.Because("a request of %d bytes is past the limit of %d", len(body), region.MaxMessageBytes))
+	case err != nil:
+		c.finish(nil, err)
 	default:
 		c.send()
 	}
+}
+
+func checkRequestBytes(length int) error {
+	if length > region.MaxMessageBytes {
+		return refusal.Invalid.Because("a request of %d bytes is past the limit of %d", length, region.MaxMessageBytes)
+	}
+	return nil
 }
 
 // do is start for a caller that waits. The answer is the caller's to keep.

@@ -16,6 +16,8 @@ import (
 // milliseconds old, or older while the cluster is out of reach: when a store turns a request away,
 // call Forget and ask again.
 type RouteCache struct {
+	// invalid is set if the cache was made with a capacity that cannot be.
+	invalid  error
 	client   *Client
 	capacity int
 
@@ -42,6 +44,9 @@ func (c *Client) NewRouteCache(ctx context.Context, capacity int) *RouteCache {
 		}, btree.Options{NoLocks: true}),
 		byID: map[uint64]*region.Region{}, addresses: map[uint64]string{}, fills: map[*fill]struct{}{},
 	}
+	if capacity < 0 {
+		rc.invalid = refusal.Invalid.Because("the route cache's capacity is negative: %d", capacity)
+	}
 	go func() {
 		_ = c.WatchMap(ctx, MapWatch{ChangesOnly: true}, rc.apply)
 		// Without its watch the cache would go stale, so from here on it only passes lookups through.
@@ -61,6 +66,9 @@ func (rc *RouteCache) Locate(ctx context.Context, key []byte) (*region.Region, e
 	rc.mu.RUnlock()
 	if cached != nil {
 		return cached, nil
+	}
+	if rc.invalid != nil {
+		return nil, rc.invalid
 	}
 	f := &fill{changed: map[uint64]struct{}{}}
 	rc.mu.Lock()

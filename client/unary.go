@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/framed"
@@ -103,10 +104,14 @@ func (c *Client) persist(ctx context.Context, who audience, try rpc) error {
 type method[S, Request, Response any] func(S, context.Context, Request, ...grpc.CallOption) (Response, error)
 
 // unary makes a quick call that is safe to repeat.
-func unary[S, Request, Response any](
+func unary[S any, Request proto.Message, Response any](
 	ctx context.Context, c *Client, who audience,
 	service func(grpc.ClientConnInterface) S, call method[S, Request, Response], request Request,
 ) (response Response, err error) {
+	// gRPC's own refusal would pass for overload, and be retried.
+	if err := checkRequestBytes(proto.Size(request)); err != nil {
+		return response, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	limit := firstTryLimit

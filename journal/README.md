@@ -20,6 +20,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
+| [shared-messages.md](shared-messages.md) | Keeping one report or message from spoiling others, and a retry from losing sizes |
 | [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |

@@ -78,7 +78,7 @@ func TestSlipsAreRefusedBeforeTheClusterIsAsked(t *testing.T) {
 		`--silent: "-5s" is not a length of time`: {"scan", "--silent=-5s"},
 		`"7d" is not a length of time`:            {"subscription", "retention", "7d"},
 		"a backup is a file":                      {"backup", t.TempDir()},
-		"quarry: address 127.0.0.1: missing port": {"member", "add", "127.0.0.1"},
+		`"127.0.0.1" is not HOST:PORT`:            {"member", "add", "127.0.0.1"},
 	} {
 		code, output := run(t, append(args, endpoints)...)
 		require.NotZero(t, code)

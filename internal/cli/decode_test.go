@@ -25,7 +25,7 @@ func TestFlagsThatCanOnlyBeSlips(t *testing.T) {
 		require.NotZero(t, code, cause)
 		require.Contains(t, output, cause)
 	}
-	require.ErrorContains(t, (&metaCmd{PeerVia: map[uint64]string{2: "proxy"}}).Validate(), "not host:port")
+	require.ErrorContains(t, (&metaCmd{PeerVia: map[uint64]string{2: "proxy"}}).Validate(), "not HOST:PORT")
 }
 
 func TestASettingMeansWhatIsWrittenOrIsRefused(t *testing.T) {

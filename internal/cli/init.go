@@ -14,7 +14,7 @@ import (
 
 type initCmd struct {
 	Addresses []string      `arg:"" help:"HOST:PORT of each replica, as the others reach it. They become members 1, 2 and so on."`
-	Timeout   time.Duration `default:"30s" help:"How long to wait for the replicas."`
+	Timeout   time.Duration `default:"30s" positive:"" help:"How long to wait for the replicas."`
 }
 
 func (cmd *initCmd) Run(ctx context.Context, env *Env) error {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/region"
@@ -47,8 +48,8 @@ func CheckEndpoints(endpoints []string) error {
 		return refusal.Invalid.Because("no endpoints are given")
 	}
 	for _, endpoint := range endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return refusal.Invalid.Because("the endpoint %q is not host:port", endpoint)
+		if err := hostport.Check(endpoint); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -36,3 +36,17 @@ func TestALinkHoldsABoundedBacklogAndAnswersAllOfItWhenItFails(t *testing.T) {
 		require.Zero(t, l.bytes.Of(bodyBytes).Load()+l.requests.Load())
 	}
 }
+
+func TestTheLongestMessageNeitherWaitsForSmallOnesNorShutsThemOut(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	near, _ := net.Pipe()
+	defer near.Close()
+	outbox := framed.NewOutbox(t.Context(), near, 3)
+	l := &link{conn: framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})}
+	for _, length := range []int{64 << 10, wire.MaxBatchBytes, 64 << 10} {
+		require.True(t, outbox.TryReserve())
+		require.NoError(t, l.forward(wire.Frame{Op: wire.OpReport, Body: make([]byte, length)}, outbox))
+	}
+}

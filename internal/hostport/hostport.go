@@ -14,7 +14,7 @@ import (
 func Check(address string) error {
 	host, port, err := net.SplitHostPort(address)
 	if err != nil || strings.ContainsFunc(host, notInHost) {
-		return refusal.Invalid.Because("the address %.64q is not host:port", address)
+		return refusal.Invalid.Because("the address %.64q is not HOST:PORT", address)
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return refusal.Invalid.Because("the address %.64q needs a port from 1 to 65535", address)
@@ -27,7 +27,7 @@ func notInHost(r rune) bool { return !unicode.IsPrint(r) || strings.ContainsRune
 // CheckAdvertised is Check for an address that is handed to other machines, and so must name a host.
 func CheckAdvertised(address string) error {
 	if host, _, err := net.SplitHostPort(address); err == nil && IsAnyHost(host) {
-		return refusal.Invalid.Because("the address %.64q names no host at which others can reach it", address)
+		return refusal.Invalid.Because("%.64q is an address to listen on: it names no host at which others can reach the server", address)
 	}
 	return Check(address)
 }

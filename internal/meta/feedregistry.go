@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/state"
 )
 
@@ -16,6 +17,9 @@ type feedRegistryService struct {
 }
 
 func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *quarryv1.RegisterFeedServerRequest) (*quarryv1.RegisterFeedServerResponse, error) {
+	if err := hostport.CheckAdvertised(request.GetAddress()); err != nil {
+		return nil, err
+	}
 	return writeMessage(ctx, s.Server, state.RegisterFeedServer, request, new(quarryv1.RegisterFeedServerResponse))
 }
 

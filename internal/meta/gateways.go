@@ -2,11 +2,11 @@ package meta
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/hostport"
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
 )
@@ -35,7 +35,7 @@ type gateway struct {
 
 // announce lists a gateway, or keeps it listed.
 func (g *gateways) announce(from *session, address string) error {
-	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxGatewayAddressBytes {
+	if hostport.CheckAdvertised(address) != nil || len(address) > maxGatewayAddressBytes {
 		return refusal.Invalid.Because("the gateway's address %.64q is not host:port", address)
 	}
 	g.mu.Lock()

@@ -132,6 +132,12 @@ func TestSlipsInCallsAreRefused(t *testing.T) {
 		{"no other condition", scan(region.Filter{Gaps: true, Store: 1})},
 		{"not -3", negativeCut},
 		{"longer than any valid one", c.RegisterStore(ctx, client.Store{ID: 2, Address: strings.Repeat("a", region.MaxMessageBytes-100) + ":1"})},
+		{"past the limit", c.RegisterStore(ctx, client.Store{ID: 2, Address: strings.Repeat("a", region.MaxMessageBytes)})},
+		{"names no host", c.RegisterFeedServer(ctx, "0.0.0.0:7500")},
+		{"needs a port", failure(client.New(client.Config{Endpoints: []string{"127.0.0.1:0"}}))},
+		{"Timeout of 10ns", failure(client.New(client.Config{Endpoints: []string{"127.0.0.1:1"}, Timeout: 10}))},
+		{"Timeout of -1s", failure(client.New(client.Config{Endpoints: []string{"127.0.0.1:1"}, Timeout: -time.Second}))},
+		{"capacity is negative", failure(c.NewRouteCache(ctx, -1).Locate(ctx, nil))},
 		{"needs a port", c.RegisterStore(ctx, client.Store{ID: 2, Address: "store:0"})},
 		{"names no host", c.RegisterStore(ctx, client.Store{ID: 2, Address: ":7600"})},
 	} {

@@ -94,6 +94,9 @@ func decodeObject(data []byte, target any) error {
 	if json.Unmarshal(data, &given) != nil {
 		return fmt.Errorf("want an object, not %.40s", data)
 	}
+	if name, twice := repeatedField(data); twice {
+		return fmt.Errorf("the field %q is there twice", name)
+	}
 	object := reflect.ValueOf(target).Elem()
 	known := map[string][]int{}
 	for _, field := range reflect.VisibleFields(object.Type()) {
@@ -111,6 +114,21 @@ func decodeObject(data []byte, target any) error {
 		}
 	}
 	return nil
+}
+
+// repeatedField finds a name that a well-formed object has twice. The standard decoder keeps the last.
+func repeatedField(object []byte) (name json.Token, twice bool) {
+	tokens, seen := json.NewDecoder(bytes.NewReader(object)), map[json.Token]bool{}
+	_, _ = tokens.Token()
+	for tokens.More() {
+		name, _ = tokens.Token()
+		if seen[name] {
+			return name, true
+		}
+		seen[name] = true
+		_ = tokens.Decode(new(json.RawMessage))
+	}
+	return nil, false
 }
 
 func decodeValue(data []byte, value reflect.Value) error {

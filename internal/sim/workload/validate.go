@@ -160,7 +160,7 @@ func (e *Event) validate(p problems, w *Workload) {
 	p.oneOf("do", e.Do, Kill, Wipe, Rollback, Pause, Isolate, Resize, Quiesce)
 	if targets, ok := targetsOf[e.Do]; ok {
 		p.oneOf("target", e.Target, targets...)
-	} else {
+	} else if e.Do == Resize || e.Do == Quiesce {
 		p.refuse(e.Target != "" && e.Target != TargetStores, "target", "%s acts on all stores, not on %q", e.Do, e.Target)
 	}
 	stops := e.Do == Kill || e.Do == Pause

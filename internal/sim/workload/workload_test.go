@@ -107,3 +107,8 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAFieldGivenTwiceIsRefused(t *testing.T) {
+	_, err := workload.Parse([]byte(`{"cluster": {"stores": 6, "regions": 100, "stores": 60}}`))
+	require.EqualError(t, err, `cluster: the field "stores" is there twice`)
+}
