@@ -62,3 +62,10 @@ The coordinator runs both. It already has the history, and unlike a load worker 
 
 The caches did not catch the old fault in those runs: they were three or four of many watchers, and a lost change must hit one
 of their keys and be its last.
+
+### What it costs
+
+In `map` for 20 s, one run each, the coordinator used 0.08 cores and 94 MiB without the check, and 0.54 cores and 231 MiB with
+it. The machine was overloaded by other work and both runs were void, so they say nothing about the effect on latency.
+A whole `faults`, void for the same reason, checked 16,042,420 changes and found no stale watch or route. Its
+coordinator used 1.14 cores and 2.2 GiB, the history included.
