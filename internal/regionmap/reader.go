@@ -48,3 +48,7 @@ func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id
 func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
 	r.view.Scan(keys, &r.span, visit)
 }
+
+// DepartedAbove returns, in order, the IDs above floor that have left the map and are remembered
+// one by one. It takes long, and is meant for an upgrade.
+func (r *Reader) DepartedAbove(floor uint64) []uint64 { return r.m.tree.DepartedAbove(floor) }

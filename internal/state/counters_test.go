@@ -112,6 +112,10 @@ func TestRestoringTwiceWhenTheCountersAreAhead(t *testing.T) {
 			l.Refound(Floors{math.MaxInt64, ahead(l, 25*time.Hour)}, time.UnixMilli(l.now))
 			return Floors{}
 		},
+		"the floor is among reported IDs": func(l *log) Floors {
+			l.reported = reportedIDs{{1 << 50, 1 << 60}, {1<<60 + 5, 1 << 61}}
+			return Floors{}
+		},
 		"the last leader's clock was fast": func(l *log) Floors {
 			l.now += 25 * time.Hour.Milliseconds()
 			l.allocate(AllocateTimestamps, 1)
@@ -166,6 +170,11 @@ func TestReportedIDsAreNotHandedOut(t *testing.T) {
 		l := newLogAt(t, version)
 		body, _ := encode([]region.Report{report(1, "a", "b"), report(2, "b", "c"), report(5, "c", "d"), report(math.MaxUint64, "d", "e")})
 		l.command(Reports, body)
+		merged := report(5, "b", "d")
+		merged.Epoch.Version++
+		body, _ = encode([]region.Report{merged})
+		l.command(Reports, body)
+		require.EqualValues(t, 3, l.Map.Stats().Regions)
 		l.version = Newest
 		require.EqualValues(t, 3, l.allocate(AllocateIDs, 1))
 

@@ -51,7 +51,7 @@ func (m *Machine) SafeFloors(least Floors, now time.Time) Floors {
 }
 
 func (c *counters) safeFloors(least Floors, now int64) Floors {
-	return Floors{c.idFloor(least.ID, now), c.timestampFloor(least.Timestamp, now)}
+	return Floors{c.reported.leave(c.idFloor(least.ID, now)), c.timestampFloor(least.Timestamp, now)}
 }
 
 func (c *counters) idFloor(least uint64, now int64) uint64 {

@@ -36,6 +36,9 @@ func (m *Machine) noteIDsInMap() {
 			}
 			return true
 		})
+		for _, id := range r.DepartedAbove(m.lastID) {
+			m.reported.add(id)
+		}
 	})
 }
 
@@ -92,6 +95,20 @@ func (s reportedIDs) skip(last, count uint64) uint64 {
 		last = max(last, r.last)
 	}
 	return last
+}
+
+// leave moves a floor that lies within a range past it, by as many unreported IDs as it was into
+// the range. Skipping alone would take two different floors to the same ID.
+func (s reportedIDs) leave(floor uint64) uint64 {
+	i := sort.Search(len(s), func(i int) bool { return s[i].last >= floor })
+	if i == len(s) || floor < s[i].first {
+		return floor
+	}
+	rest := floor - s[i].first
+	for ; i+1 < len(s) && rest >= s[i+1].first-s[i].last; i++ {
+		rest -= s[i+1].first - s[i].last - 1
+	}
+	return add(s[i].last, rest)
 }
 
 func (s *reportedIDs) forgetUpTo(id uint64) {

@@ -1,0 +1,17 @@
+package regiontree
+
+import "slices"
+
+// DepartedAbove returns, in order, the IDs above floor that have an exact tombstone. Before Upgrade
+// those are all that the tree remembers.
+func (t *Tree) DepartedAbove(floor uint64) (ids []uint64) {
+	for _, queue := range []*departures{&t.memory.older, &t.memory.recent} {
+		for id := range queue.versions {
+			if id > floor {
+				ids = append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
