@@ -48,11 +48,11 @@ func (cmd *restoreCmd) Run(env *Env) error {
 		return fmt.Errorf("%s cannot be read as a backup: %w", cmd.File, err)
 	}
 	defer rescued.Close()
-	return cmd.seed(env, rescued, leaderAhead(rescued.LastClock(), info.ModTime()))
+	return cmd.seed(env, rescued, info.ModTime())
 }
 
 // leaderAhead returns how far the old leader's clock was ahead of that of the machine that wrote the
-// backup, where that shows and is more than the floors allow for anyway.
+// state, where that shows and is more than the floors allow for anyway.
 func leaderAhead(leaderClock, written time.Time) time.Duration {
 	if ahead := leaderClock.Sub(written); ahead > state.ClockMargin/2 && written.UnixMilli() > state.EpochMillis {
 		return ahead
@@ -84,7 +84,22 @@ func (cmd *recoverCmd) Run(env *Env) error {
 		return fmt.Errorf("reading %s: %w", cmd.Survivor, err)
 	}
 	defer rescued.Close()
-	return cmd.seed(env, rescued, 0)
+	written, err := lastWritten(cmd.Survivor)
+	if err != nil {
+		return err
+	}
+	return cmd.seed(env, rescued, written)
+}
+
+// lastWritten returns when a file in dir was last changed.
+func lastWritten(dir string) (last time.Time, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+			last = info.ModTime()
+		}
+	}
+	return last, err
 }
 
 // within reports whether an absolute path, which need not exist, is folder or lies below it.
@@ -118,9 +133,9 @@ func (f *seedFlags) check() error {
 	return nil
 }
 
-// seed takes the old cluster's clock to be ahead of this machine's by so much.
-func (f *seedFlags) seed(env *Env, rescued *meta.Rescued, ahead time.Duration) error {
-	now := time.Now().Add(ahead)
+// seed is given the time at which the state was written to disk.
+func (f *seedFlags) seed(env *Env, rescued *meta.Rescued, written time.Time) error {
+	now := time.Now().Add(leaderAhead(rescued.LastClock(), written))
 	floors, err := f.floors(rescued, now)
 	if err != nil {
 		return err

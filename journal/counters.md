@@ -1,0 +1,67 @@
+# IDs, timestamps and log positions across restores
+
+## The problem
+
+A backup does not know what was handed out after it, so `restore` guessed: the highest known ID plus
+10¹², and the clock plus 10 s, cut to the second. Nothing made the guess true. Two restores of one
+backup picked the same ID floor. One call may take a whole millisecond's timestamps, so a loop outran
+the clock. `force-recover` raised no floor at all: in `TestAForcedRecoveryRepeatsNothingThatItLost`
+the next ID was 4.3×10¹⁰ after 2.2×10¹² had been handed out. A restored log went on from the backup's
+position, so a watch could not tell its lives apart.
+
+## The rule
+
+The clock is all that two lives share. So each counter has a bounded rate, in the replicated state,
+and a floor is a function of the clock that rises at least twice as fast.
+
+| | Rate | Usual floor |
+|---|---|---|
+| IDs | 2²⁰ a millisecond, after a burst of 2⁴¹ | 2²¹ for each millisecond since 2020 |
+| Timestamps | Free up to 1 s ahead of the clock; beyond, 2¹² a millisecond after a burst of 2²⁴ | The clock plus 10 s |
+| Log positions | None is enforced: an entry a microsecond is out of reach | Microseconds since 2020 |
+
+A restored cluster starts with empty buckets, and so stays under the floor of the next restore,
+whichever backup that uses. A counter that is already past the usual floor, through a fast clock or a
+typed floor, gets a floor that rises from where it stood. So does a typed floor, or the same command
+given twice would repeat numbers. That costs a time floor within the next hour up to 113 s more.
+
+A call must leave a quarter of its own size in the bucket. A loop of large calls then always leaves
+enough for small ones, and no caller need be identified, which a gateway would prevent.
+
+A forced recovery keeps the cluster, so the log must carry its jump. Every replica in the forced
+majority hears the question that accepts the risk, so the next leader knows. It proposes `SkipAhead`
+before any allocation, named by the fence's term so that repeats do nothing.
+
+## Measured
+
+One replica on loopback, on a shared machine at a load average near 90. For 6 s, 16 clients looped on
+the largest calls of both kinds, and one other asked for 100 timestamps and then 1,000 IDs. One run each.
+
+| | Timestamps' lead | IDs used | The small caller's pair of calls |
+|---|---|---|---|
+| 8bd4cbb | 31 s | 1.6×10¹⁴ | p50 4.4 ms, p99 15 ms, no errors |
+| With rates | 0.99 s | 2.2×10¹², which is the burst | p50 2.4 ms, p99 8.1 ms, no errors |
+
+## Rejected by argument, and not built
+
+- **A random floor.** It makes a repeat unlikely, but IDs go back half the time.
+- **A ceiling with no bucket.** A leader whose clock is behind, or a high typed floor, would stop all calls.
+- **A bucket on the leader, outside the log.** Each election would refill it.
+- **A thousandth of the ID rate.** IDs would stay under 2⁵³ after a restore, which suits JSON readers,
+  but the largest documented call would be refused for 87 minutes after one, and not 5 s.
+- **Raising the counter to each reported ID.** One report of 2⁶⁴−1 would use up every ID. The state
+  keeps the reported IDs above the counter as at most 4,096 ranges, and steps over them on arrival.
+
+## Wrong guesses
+
+- A backup with no clock reading, as 8bd4cbb writes them, first got the usual ID floor plus its burst.
+  That is 17 minutes ahead of the floor that a newer backup of the same cluster gets, so restoring one
+  and then the other would have gone back. A counter far below the usual floor now gets exactly that.
+- Two floors inside one range of reported IDs both stepped to its end, and so to the same ID.
+
+## What cannot be known
+
+- A clock that ran over 10 s fast, unless the state shows it against the time at which its file was written.
+- A higher floor typed at an earlier restore, unless this state descends from that one.
+- What a cluster at version 1 handed out after its backup, since it has no rates.
+- After a forced recovery the log reuses the positions that it lost, and a watch that had seen them is not told.
