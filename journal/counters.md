@@ -42,6 +42,9 @@ the largest calls of both kinds, and one other asked for 100 timestamps and then
 | 8bd4cbb | 31 s | 1.6×10¹⁴ | p50 4.4 ms, p99 15 ms, no errors |
 | With rates | 0.99 s | 2.2×10¹², which is the burst | p50 2.4 ms, p99 8.1 ms, no errors |
 
+In a profile of `BenchmarkContended`, looking for unallocated IDs among the reports took 0.55 s of the
+39 s spent in `Apply`.
+
 ## Rejected by argument, and not built
 
 - **A random floor.** It makes a repeat unlikely, but IDs go back half the time.
