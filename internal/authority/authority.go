@@ -20,6 +20,7 @@ import (
 	"slices"
 	"time"
 
+	"quarry.example/quarry/internal/disk"
 	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -133,7 +134,7 @@ func (a *Authority) writeTrusted(path string) error {
 	default:
 		trusted = append(trusted, a.pair.Leaf.Raw)
 	}
-	return os.WriteFile(path, encodePEM(certificateBlock, trusted...), 0o644)
+	return disk.WriteFile(path, encodePEM(certificateBlock, trusted...), 0o644)
 }
 
 // CountTrusted returns how many authorities the holder of the TLS folder dir trusts.
@@ -160,13 +161,13 @@ func writePair(certPath, keyPath string, template *x509.Certificate, signer *tls
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(keyPath), 0o700); err != nil {
+	if err := disk.MakeDir(filepath.Dir(keyPath)); err != nil {
 		return err
 	}
-	if err := os.WriteFile(keyPath, encodePEM("PRIVATE KEY", keyDER), 0o600); err != nil {
+	if err := disk.WriteFile(keyPath, encodePEM("PRIVATE KEY", keyDER), 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(certPath, encodePEM(certificateBlock, certDER), 0o644)
+	return disk.WriteFile(certPath, encodePEM(certificateBlock, certDER), 0o644)
 }
 
 func encodePEM(kind string, blocks ...[]byte) (text []byte) {

@@ -26,7 +26,7 @@ func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 	if err := checkBackupPath(cmd.File); err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(cmd.File, renameio.WithPermissions(0o600))
+	file, err := renameio.NewPendingFile(cmd.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(cmd.File)))
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", cmd.File, err)
 	}

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 )
 
 // SyncDir makes the names in a directory durable.
@@ -31,4 +33,13 @@ func MakeDir(path string) error {
 		return err
 	}
 	return SyncDir(parent)
+}
+
+// WriteFile is os.WriteFile, but whole or not at all, and durable once it returns.
+func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	dir := filepath.Dir(path)
+	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	return SyncDir(dir)
 }
