@@ -1,4 +1,4 @@
-# What the region tree remembers, and when it forgets
+# What the region tree remembers, and what it refuses
 
 ## Gaps and departed IDs
 
@@ -10,62 +10,98 @@ evicted, its late version-4 report meets no obstacle. So the tree also remembers
 One number is enough, the version at which it left. A report at that same version has the same
 range, all of which is now covered or floored at that version or above.
 
-## Forgetting
+## Bounding that memory
 
-At 415 merges a second the memory cannot be kept for ever, and every replica must forget alike.
+At 415 merges a second exact tombstones cannot be kept for ever, and every replica must drop them alike.
 
-| Option | Verdict |
+### The first design, and a wrong conclusion
+
+Cluster version 1 forgets. A round ends when every span has been reported in it, which takes one parity bit a
+span and a counter, and a minute has passed; IDs are kept for the round they left in and the next. A fixed time
+was wrong while any region is silent, and the oldest "last heard" time needs a scan or a heap. A gap inherits the
+bit of the region it was cut from, or the short-lived gaps of late splits would nearly always hold a round open.
+
+It had two faults. One silent region or gap stopped all forgetting. And an out-of-date report counts for a round
+like a fresh one: region 9 has `[,c)` at version 1 and its heartbeats are late; region 1 takes those keys, moves to
+`[c,)`, is saved there at version 6 and is evicted; 9's heartbeats end two rounds; 1's late report of `[,c)` at
+version 4 is saved.
+
+I wrote here that no map of bounded size can close that. The argument was that the map must tell any set of N departed
+IDs out of 2N from any other, which takes about 2N bits. That much holds, but **the conclusion was wrong**, twice over.
+Departed IDs are not any set: they are the allocated ones less the live and the unused. And I took refusing a
+live region to be final, though its store can answer by raising the version.
+
+### Options
+
+The histories are those of `TestNoIDReturnsAtAnOlderVersion` with `-histories 100000`: three possible boundaries, merges into either
+neighbour, and whatever the map holds goes on reporting. The usual random histories are too mild: in 5.4 million messages
+no ID returned even with no memory of IDs at all.
+
+| Option | An ID's version fell in | Asks of existing stores |
+|---|---|---|
+| Forget after two rounds (version 1) | 67 | Nothing |
+| An ID keeps one key for life | Not built here; none in the search that reported the fault | Another way of merging. 89,722 of these histories, all within the documented rules, break it. The map cannot check it, so a store that does gets no warning |
+| A report of an ID that is not in the map shows that its epoch was confirmed after the oldest departure remembered | The same | A new field, and a confirmation of leadership, from every store. Until then each new ID, and so each split, is refused or unprotected |
+| **Compact old tombstones into runs** | 0, and no live region was kept out | That IDs come from `AllocateIDs` |
+| The same, compacting at once into two runs | 0, but a live region was kept out in 56 | A higher version from that region |
+
+Runs ship. A run has the highest version among its IDs, so it never lets an old report in, whenever it is made. What can go
+wrong is that it keeps a live region out, and the rest of the design makes that rare:
+
+- **Rounds stay, without their clock,** and only say when compacting is harmless. If one is held open, a tombstone waits for as
+  many others as the map has spans. A fixed number is not enough after a restore, when one round of heartbeats evicts most of the map,
+  live regions included: `TestLiveRegionsReturnToAMapThatIsFarBehind` fails with one.
+- **A region that left a gap behind** is probably the silent half of a split, and waits in a second queue.
+- **A run spans live IDs,** which are never looked up in it. Otherwise there would be about a run for each region.
+- **A run spans an unused ID only past 2²⁰ runs,** lowest first, because stores take IDs ahead of use. Stores that make up sparse IDs
+  get there after a million merges, and some of their new regions are then outdated. I chose that over an older epoch.
+
+A region that is kept out is told the floor. Raising its version above it is the second option's confirmation, asked only of that region.
+
+`BenchmarkChurn` has 200,000 regions, a lasting gap, and one ID in a hundred unused. One run each, on a busy machine, of 5 million
+splits and merges, which is over three hours of the rated load:
+
+| | Records kept | Snapshot | A split and a merge |
+|---|---|---|---|
+| Version 1 | 10,000,000 | 55.7 MB | 8.9 µs |
+| Runs | 314,441, of which 48,905 runs | 11.9 MB | 10.9 µs |
+
+Compaction takes two steps for each reshape and 64 for each entry, so a mass eviction, or what version 1 piled up, drains
+without a long hold. My first version ended a round whenever it could, which made the state depend on how reports were
+grouped into entries. Now a round ends only when there is something to compact.
+
+## An unchanged counter
+
+A report equal in order to the one held, but with another size or leader, was answered *saved* and dropped.
+
+| Option | Trouble |
 |---|---|
-| Forget after a fixed time | Wrong while any region is silent: its keys still bear an old version. Planted, and caught by `TestDepartedIDIsRememberedUntilEveryKeyIsReportedAfresh` |
-| Compare with the oldest "last heard" time | Needs a scan or a heap, and one leader with a wrong clock stalls it |
-| Rounds, with one parity bit a span and a counter | Ships: constant work, and the clock sets only the shortest round |
+| Store it | A late repeat of the first then undoes the second, though both were acknowledged |
+| Refuse it | A gRPC store that never sets its counter never gets a size in again |
+| Ships: refuse it, but store a size at counter 0 | Such a store's late repeat does win, until its next heartbeat. Nothing could order the two |
 
-A round ends when every span has been reported in it and a minute of log time has passed. IDs are
-kept for the round they left in and the next, in two tables, so forgetting drops one table. A gap
-inherits the bit of the region it was cut from. Otherwise, by my estimate, the short-lived gaps of
-late splits would nearly always hold a round open at ten times the rated load.
+Another leader at the same term and counter is always refused.
 
-Two limits remain. A gap or silent region that lasts holds the round open, so the tables grow by an
-entry for each eviction until it is reported; `Stats.DepartedIDs` shows that. I chose memory over a
-possible older epoch. And an out-of-date report counts for a round like a fresh one.
+## Wrong reports
 
-## Why the limit cannot be closed
+No rule can refuse every wrong report, since a merge of everything at the next version is also what an honest store might
+say after an outage. So the limits only keep numbers away from the ends of their range, and the cure is `reset-range`.
 
-**It can happen.** Region 9 has `[,c)` at version 1, and its heartbeats are late, or come from a deposed
-leader. Region 1 takes those keys, moves to `[c,)`, is saved there at version 6, and is evicted. Region 9's
-heartbeats end two rounds, and 1 is forgotten. Its late report of `[,c)` at version 4 is then saved.
+- **Terms and counters** have only an absolute limit, 2⁶², because a store may use its clock for them.
+- **A limit on each jump of version** lets a store creep: at 2³⁰ a report and the rated load it reaches 2⁶² in six hours. So jumps are measured
+  from one trusted version, which a report raises by 1,024 at most. It is one number, and needs no walk. 2³⁰ covers a backup that is
+  15 days old with every split and merge of the rated load on one key.
+- **A limit on each region's size** alone would have to be 4 GiB, for 2³² spans to fit in 64 bits. So regions under 2 GiB are free, and
+  larger ones count against their leader. One store can then fill at most about half of the total; it takes some 480 together to fill the rest.
+- **Wide merges are not refused,** only logged.
 
-**Closing it takes memory for every ID that ever left.** Take any set S of N IDs out of 2N. Let the log hold
-region 9's heartbeats for `[,c)` at version 1, while the IDs of S take `[c,)` in turn and evict each other, and a
-last region evicts the last of them. The spans come out the same for every S. Now reports arrive, with rising
-counters, of some ID Z at `[,c)` and version 3.
+A reset also clears the gaps beside its range: a wrong report that cuts through a region leaves a gap whose floor is that region's own version,
+which would keep it out. It drops every tombstone, because they hold no keys and the owners' are among them. I considered waiving tombstones only
+for reports that land in the reset gap, but a late report that fills the gap first would shut the owner out again. One entry takes 1,024 spans:
+2 million regions took 1,954 entries, with a median of 0.5 ms and a p99 of 2 ms on a busy machine.
 
-- If Z is in S, an honest cluster can have made them: 9 split off Z and merged into it, and later Z moved to `[c,)`.
-  They are older than what was acknowledged for Z, so P2 says that none may be saved.
-- If Z is not in S, an honest cluster can have made them too: the same, but Z stayed. They are the heartbeats of the
-  live owner, so one must be saved, or the map never reaches the truth.
-
-So the state must tell every S from every other, which takes about 2N bits, and N grows by 36 million a day at the rated load.
-Time does not help, because region 9's heartbeats can be late by any amount. `TestForgottenIDIsLikeANewOneUntilItsKeysAreUpToDate`
-shows two such logs that end in the same bytes.
-
-| Way out | What it breaks |
-|---|---|
-| Never forget, in any encoding | Bounded memory and snapshots |
-| Refuse unknown IDs below the highest forgotten, or those that a fixed-size sketch suspects | The second case. Stores take IDs ahead of use, so live regions would be shut out until their versions rose, perhaps for good |
-| Save a suspect, but refuse lookups of its ID | The same regions could not be found by ID, and a lookup by key would still give the older epoch |
-| Longer or more rounds | Nothing, and it closes nothing: the reports only have to be later |
-| Count a report for a round only if it proves that its region was alive after the round began | It closes the limit, but every store would have to confirm its leadership after hearing of each round. Stores that follow today's API would hold every round open |
-| Require an ID to keep its start key | It closes the limit, but refuses stores that merge into either neighbour |
-
-None was taken, so the rules and the formats are as they were, and guarantees.md gives the exact conditions. I had
-written that only a report under way for over a minute could pass for a fresh one, and that only lookups by ID were
-affected. Any out-of-date report can, and a lookup by key shows the same region.
-
-**The conditions are held against the model**, which never forgets. A first search used the usual random histories, with
-a minute between messages. It found no returning ID in 5.4 million messages, but then found none with the memory of IDs removed
-either: stale spans are replaced too soon. `TestForgettingDiffersFromTheModelOnlyWithinItsLimit` has three
-possible boundaries, and lets whatever the map holds go on reporting. An ID returned in 28 of 30,000 histories, each time within the conditions.
+A short heartbeat took 91 to 114 ns in the tree before these rules and 89 to 118 ns after, in six alternating runs on a busy machine
+(`BenchmarkMap`, 200,000 regions). A split and a merge took 6.0 to 8.3 µs before and 7.0 to 10.4 µs after.
 
 ## Smaller decisions
 
@@ -75,6 +111,7 @@ possible boundaries, and lets whatever the map holds go on reporting. An ID retu
 - **The same epoch with other peers is invalid**, like the same version with another range. A short
   report relies on an ID and epoch fixing both.
 - **Only the map's total is checked for overflow.** Every range's and store's sum is a part of it.
+- **Version 1's rules stay** until the cluster is upgraded. A digest taken at 8bd4cbb holds the tree to them, snapshots included.
 
 ## Can the tests fail?
 
@@ -90,4 +127,6 @@ which proves little until faults are planted. Each of these was caught:
 | IDs are forgotten on a timer | yes | yes |
 | IDs are forgotten a round early | not tried | yes |
 
-The last three need the search for returning IDs. The usual histories catch only the first of them, when stores lie.
+The last three were planted in version 1, and needed the search for returning IDs. Of four faults planted in the compaction, two
+passed at first, as that search is too small for them: a run that takes the last version instead of the highest, and an earlier
+tombstone that hides a later run. Each now has a test.

@@ -125,6 +125,18 @@ func TestSilentRegionAndGapDoNotLetTombstonesPileUp(t *testing.T) {
 	s.expect("saved", at(100+merges, "b-c", 2))
 }
 
+func TestEarlierTombstoneDoesNotHideALaterOne(t *testing.T) {
+	s := newScene(t)
+	s.tree.limits.tombstones = 2
+	s.send(at(3, "c-m", 2), at(1, "x-", 1))
+	s.expect("saved", at(4, "c-f", 3))
+	s.churn(100, 10, 1)
+	s.expect("saved", at(3, "f-m", 8))
+	s.expect("saved", at(4, "c-m", 9))
+	s.churn(200, 10, 1)
+	s.expect("outdated by gap a-b v8", at(3, "a-b", 5))
+}
+
 func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
 	s := newScene(t)
 	s.tree.limits = memoryLimits{tombstones: 10, runs: 100}
@@ -142,7 +154,7 @@ func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
 	s.expect("saved", at(103, "b-c", floor+1))
 }
 
-func TestCompactionGoesOnAlikeAfterARestore(t *testing.T) {
+func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
 	for seed := range uint64(6) {
 		world, s, twin := regionmodel.NewWorld(seed, 20), newScene(t), newScene(t)
 		s.tree.limits = memoryLimits{tombstones: int(seed), runs: 3 * int(seed+1)}
@@ -162,8 +174,30 @@ func TestCompactionGoesOnAlikeAfterARestore(t *testing.T) {
 				s.restart()
 			}
 			for _, span := range s.spans() {
-				require.True(t, span.IsGap() || span.Epoch.Version >= highest[span.ID])
-				highest[span.ID] = span.Epoch.Version
+				highest[span.ID] = max(highest[span.ID], span.Epoch.Version)
+			}
+			for id, version := range highest {
+				if id != 0 && s.tree.ids.find(id) == 0 && s.tree.memory.lastVersion(id) < version {
+					t.Fatalf("seed %d, message %d: region %d could return below version %d", seed, i, id, version)
+				}
+			}
+		}
+		require.Positive(t, s.tree.memory.runs.byLast.Len())
+	}
+}
+
+// After a restore the map is far behind, so that one round of heartbeats evicts most of it, live
+// regions included.
+func TestLiveRegionsReturnToAMapThatIsFarBehind(t *testing.T) {
+	for seed := range uint64(3) {
+		world, s := regionmodel.NewWorld(seed, 300), newScene(t)
+		s.tree.limits.tombstones = 30
+		for range 10 {
+			for range 200 << (2 * seed) {
+				world.Next()
+			}
+			for _, r := range world.Settle().Reports {
+				s.expect("saved", r)
 			}
 		}
 		require.Positive(t, s.tree.memory.runs.byLast.Len())
