@@ -19,6 +19,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |
+| [counters.md](counters.md) | IDs, timestamps and log positions across restores |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
 | [shared-messages.md](shared-messages.md) | Keeping one report or message from spoiling others, and a retry from losing sizes |
 | [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
