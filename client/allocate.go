@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
@@ -33,6 +34,8 @@ type allocator struct {
 	lane *lane
 	op   wire.Op
 	most uint64
+	// session, once the client has registered a store, goes with each request for timestamps.
+	session atomic.Uint64
 
 	mu       sync.Mutex
 	waiting  []*allocation
@@ -83,7 +86,11 @@ func (a *allocator) sendNext() {
 	if len(batch) == 0 {
 		return
 	}
-	a.lane.start(a.lane.life, a.op, wire.AppendUints(nil, total), func(body []byte, err error) {
+	request := wire.AppendUints(nil, total)
+	if session := a.session.Load(); session != 0 {
+		request = wire.AppendUints(request, session)
+	}
+	a.lane.start(a.lane.life, a.op, request, func(body []byte, err error) {
 		d := wire.Decode(body)
 		next := d.Uint()
 		if err == nil {

@@ -37,6 +37,8 @@ var (
 	ErrNotFound error = refusal.NotFound
 	// ErrExpired means that a timestamp is before the retention point.
 	ErrExpired error = refusal.Expired
+	// ErrFenced means that another process has taken over the caller's subscription or store.
+	ErrFenced error = refusal.Fenced
 	// ErrOutdated means that the map holds something newer than a report.
 	ErrOutdated = errors.New("outdated")
 	// ErrClosed means that the Client or Reporter was closed.

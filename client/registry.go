@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
+	"unicode/utf8"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/wire"
 	"quarry.example/quarry/region"
 )
@@ -36,36 +39,59 @@ type NamedSubscription struct {
 	// Checkpoint says that every change at or before it has been consumed. It never falls. Zero
 	// means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
-	// TTL is how long the subscription lasts without a save. Zero means a day when creating, and
-	// no change when renewing.
+	// TTL is how long the cluster may serve without a save before the subscription expires: a second
+	// or more. Zero means a day when creating, and no change when renewing.
 	TTL time.Duration
 	// Expires is set in answers.
 	Expires time.Time
+	// FencingToken changes when the subscription is created and each time it is resumed. A save with
+	// an earlier one is ErrFenced. One with none is ErrDenied if it would raise the checkpoint while a
+	// subscriber holds the subscription, or after it was dropped and made again.
+	FencingToken uint64
+	// Owner is the name of the only certificate, besides administrators', that may save it. Only they
+	// can set it. If it is empty, the first to resume the subscription becomes its owner.
+	Owner string
 }
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	return NamedSubscription{
 		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
+		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(),
 	}
 }
 
 // SaveSubscription creates s or renews it, and returns it as it now stands. Creating one before
 // the retention point is ErrExpired.
 func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
-	return c.saveSubscription(ctx, s, false)
+	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{})
 }
 
 // RenewSubscription is SaveSubscription for one that should exist. If it was dropped or has
 // expired, that is ErrNotFound.
 func (c *Client) RenewSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
-	return c.saveSubscription(ctx, s, true)
+	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{MustExist: true})
 }
 
-func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, mustExist bool) (NamedSubscription, error) {
-	request := &quarryv1.SaveSubscriptionRequest{MustExist: mustExist, Subscription: &quarryv1.Subscription{
+func checkName(name string) error {
+	if name == "" || !utf8.ValidString(name) {
+		return refusal.Invalid.Because("a subscription's name must be UTF-8 text and not empty, and %.256q is not", name)
+	}
+	return nil
+}
+
+// saveSubscription sends request with s in it.
+func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, request *quarryv1.SaveSubscriptionRequest) (NamedSubscription, error) {
+	if err := checkName(s.Name); err != nil {
+		return NamedSubscription{}, err
+	}
+	if s.TTL != 0 && s.TTL.Milliseconds() == 0 {
+		return NamedSubscription{}, refusal.Invalid.Because("a subscription's TTL is at least a second, not %v", s.TTL)
+	}
+	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
-	}}
+		FencingToken: s.FencingToken, Owner: s.Owner,
+	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
 	return subscriptionFromProto(response.GetSubscription()), err
 }
@@ -87,8 +113,24 @@ func (c *Client) Subscriptions(ctx context.Context) ([]NamedSubscription, error)
 	}
 }
 
+// Subscription returns one named subscription without renewing it, or ErrNotFound.
+func (c *Client) Subscription(ctx context.Context, name string) (NamedSubscription, error) {
+	all, err := c.Subscriptions(ctx)
+	if err != nil {
+		return NamedSubscription{}, err
+	}
+	at := slices.IndexFunc(all, func(s NamedSubscription) bool { return s.Name == name })
+	if at < 0 {
+		return NamedSubscription{}, refusal.NotFound.Because("there is no subscription %.256q: it was never created, was dropped, or has expired", name)
+	}
+	return all[at], nil
+}
+
 // DropSubscription deletes a named subscription, or returns ErrNotFound.
 func (c *Client) DropSubscription(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
 	request := &quarryv1.DropSubscriptionRequest{Name: name}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.DropSubscription, request)
 	return err

@@ -23,8 +23,16 @@ func storeFromProto(s *quarryv1.Store) Store {
 
 // RegisterStore adds a store, or replaces its address and labels. A store must be registered
 // before any report names it as a peer.
+//
+// A store that another client registered can be given a new address only once it has sent no report,
+// and that client has taken no timestamp, for 3 seconds. The call waits for that, and is
+// ErrUnavailable if the store stays live. From then on, the other client's calls for timestamps are
+// ErrFenced until it registers a store again.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
-	request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels}}
+	c.timestamps.session.CompareAndSwap(0, newToken())
+	request := &quarryv1.RegisterStoreRequest{
+		Session: c.timestamps.session.Load(), Store: &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels},
+	}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
 	return err
 }

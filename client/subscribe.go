@@ -25,8 +25,13 @@ type SubscribeOptions struct {
 	After region.Timestamp
 	// Name resumes a named subscription, which gives the range and the timestamp, and saves its
 	// checkpoint as batches are consumed. SaveSubscription creates one. If it was dropped or has
-	// expired, that is ErrNotFound, never a fresh start.
+	// expired, that is ErrNotFound, never a fresh start. An earlier subscriber gets ErrFenced.
 	Name string
+	// ManualCheckpoint is for a consumer that finishes with batches later, or elsewhere. Next and
+	// Close then save nothing: Checkpoint does, or RenewSubscription with the FencingToken.
+	ManualCheckpoint bool
+	// Peek reads a named subscription from its checkpoint, without moving that or disturbing its subscriber.
+	Peek bool
 	// Contents first delivers the range as it stood at the starting timestamp: each live key's last
 	// change, once, in key order. The first resolved timestamp marks their end.
 	Contents bool
@@ -78,6 +83,9 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if err := options.Range.Validate(); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
+	if options.Name == "" && (options.Peek || options.ManualCheckpoint) {
+		return nil, refusal.Invalid.Because("Peek and ManualCheckpoint are for a named subscription, and Name is empty")
+	}
 	options.Range = options.Range.Clone()
 	s := &Subscription{client: c, options: options, resolved: options.After, inContents: options.Contents}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
@@ -112,7 +120,9 @@ func (s *Subscription) Reconnects() uint64 { return s.reconnects.Load() }
 // help, so an error is final: ErrExpired, for one, if the subscriber has fallen behind the
 // retention point. For a named subscription, calling Next says that the last batch is consumed.
 func (s *Subscription) Next() (Batch, error) {
-	s.markConsumed()
+	if !s.options.ManualCheckpoint {
+		s.markConsumed()
+	}
 	for s.ctx.Err() == nil {
 		var batch Batch
 		var err error
@@ -187,6 +197,5 @@ func (s *Subscription) Close() error {
 	if s.named == nil {
 		return nil
 	}
-	<-s.named.stopped
-	return s.named.save(context.WithoutCancel(s.ctx))
+	return s.named.close(context.WithoutCancel(s.ctx))
 }

@@ -2,6 +2,7 @@ package storefeed_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"time"
@@ -52,6 +53,9 @@ func serve(ctx context.Context, cluster *client.Client, id uint64, disk engine) 
 // tick takes a timestamp, confirms ownership, and only then promises.
 func tick(ctx context.Context, cluster *client.Client, store *storefeed.Store, disk engine) error {
 	now, err := cluster.Timestamp(ctx)
+	if errors.Is(err, client.ErrFenced) {
+		store.Release(region.Range{})
+	}
 	if err != nil {
 		return err
 	}

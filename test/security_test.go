@@ -108,7 +108,7 @@ func (c *cluster) checkRoles() {
 		allowedTo("take IDs", err, security.Store, security.Gateway)
 		_, err = h.Timestamp(ctx)
 		allowedTo("take a timestamp", err, security.Store, security.Feed, security.Gateway, security.Subscriber)
-		_, err = h.SaveSubscription(ctx, client.NamedSubscription{Name: "search"})
+		_, err = h.SaveSubscription(ctx, client.NamedSubscription{Name: string(role)})
 		allowedTo("save a subscription", err, security.Feed, security.Subscriber)
 		allowedTo("list a feed server", h.RegisterFeedServer(ctx, "127.0.0.1:1"), security.Feed)
 		allowedTo("move the leadership", h.TransferLeader(ctx, 0))

@@ -9,6 +9,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"errors"
 	"flag"
 	"log"
 	"os"
@@ -109,8 +110,11 @@ func (n *node) report(regionID uint64) {
 // still owns them, after taking the timestamp and before calling Tick.
 func (n *node) tick(ctx context.Context) {
 	for range time.Tick(storefeed.TickInterval) {
-		if now, err := n.cluster.Timestamp(ctx); err == nil {
+		switch now, err := n.cluster.Timestamp(ctx); {
+		case err == nil:
 			n.feed.Tick(now)
+		case errors.Is(err, client.ErrFenced):
+			log.Fatal(err)
 		}
 	}
 }

@@ -20,7 +20,8 @@ type watchCmd struct {
 	rangeFlags
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now."`
 	Until         moment        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
-	Name          string        `help:"Resume a named subscription, and save its checkpoint while printing."`
+	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
+	Consume       bool          `help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
 	Contents      bool          `help:"First print the range as it stands."`
 	ResolvedEvery time.Duration `default:"1s" placeholder:"DURATION" help:"Least time between two resolved timestamps. Default: ${default}."`
 	ChangesOnly   bool          `help:"Print no resolved timestamps."`
@@ -36,6 +37,23 @@ type watchLine struct {
 	Timestamp region.Timestamp `json:"timestamp,omitempty,string"`
 	Resolved  region.Timestamp `json:"resolved,omitempty,string"`
 	Time      time.Time        `json:"time"`
+	Receipt   *receipt         `json:"receipt,omitempty"`
+}
+
+func (cmd *watchCmd) Validate() error {
+	start := cmp.Or(cmd.After, moment(region.TimestampAt(time.Now())))
+	switch {
+	case cmd.Name != nil && *cmd.Name == "":
+		return errors.New("--name is empty")
+	case cmd.Consume && cmd.Name == nil:
+		return errors.New("--consume needs --name")
+	case cmd.Consume && cmd.ChangesOnly:
+		return errors.New("--consume cannot be used with --changes-only, because the resolved lines carry the receipts")
+	case cmd.Name == nil && cmd.Until != 0 && cmd.Until <= start && !cmd.Contents:
+		return errors.New("--until is not later than --after, which is now unless given; a duration means that long ago")
+	default:
+		return nil
+	}
 }
 
 func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
@@ -43,23 +61,23 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	if cmd.Until != 0 && cmd.Name != "" {
-		return errors.New("--until cannot be used with --name, whose checkpoint would pass the changes left out")
+	options := client.SubscribeOptions{
+		Range: keys, After: region.Timestamp(cmd.After), Contents: cmd.Contents, ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
+		OnLost: func(err error) { env.Logger.Warn("lost the feed server; trying again", "error", err) },
 	}
-	start := cmp.Or(cmd.After, moment(region.TimestampAt(time.Now())))
-	if cmd.Until != 0 && cmd.Until <= start && !cmd.Contents {
-		return errors.New("--until is not later than --after, which is now unless given; a duration means that long ago")
+	if cmd.Name != nil {
+		// A line that has been written may never be read, so printing confirms nothing.
+		options.Name, options.ManualCheckpoint, options.Peek = *cmd.Name, true, !cmd.Consume
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
-		feed, err := c.Subscribe(ctx, client.SubscribeOptions{
-			Range: keys, After: region.Timestamp(cmd.After), Name: cmd.Name, Contents: cmd.Contents,
-			ResolvedEvery: cmd.ResolvedEvery, Deduplicate: !cmd.Repeats,
-			OnLost: func(err error) { env.Logger.Warn("lost the feed server; trying again", "error", err) },
-		})
+		feed, err := c.Subscribe(ctx, options)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(env.Stderr, "Watching for changes after %d.\n", feed.After())
+		if options.Peek {
+			fmt.Fprintln(env.Stderr, "The checkpoint stays where it is. To move it, use --consume and \"quarry subscription confirm\".")
+		}
 		if err = cmd.print(env, feed); ctx.Err() != nil {
 			err = nil
 		}
@@ -74,7 +92,7 @@ func (cmd *watchCmd) print(env *Env, feed *client.Subscription) error {
 	until := region.Timestamp(cmd.Until)
 	if until == 0 {
 		until--
-	} else if cmd.Contents {
+	} else if cmd.Contents || cmd.Name != nil {
 		until = max(until, feed.After())
 	}
 	for {
@@ -90,7 +108,11 @@ func (cmd *watchCmd) print(env *Env, feed *client.Subscription) error {
 		}
 		resolved := min(batch.Resolved, until)
 		if resolved != 0 && !cmd.ChangesOnly {
-			_ = lines.Encode(watchLine{Resolved: resolved, Time: resolved.Time().UTC()})
+			line := watchLine{Resolved: resolved, Time: resolved.Time().UTC()}
+			if cmd.Consume {
+				line.Receipt = &receipt{checkpoint: resolved, token: feed.FencingToken()}
+			}
+			_ = lines.Encode(line)
 		}
 		if err := out.Flush(); err != nil || resolved == until {
 			return err
@@ -112,6 +134,9 @@ type moment region.Timestamp
 func (m *moment) UnmarshalText(typed []byte) error {
 	word := strings.TrimSpace(string(typed))
 	if n, err := strconv.ParseUint(word, 10, 64); err == nil {
+		if at := region.Timestamp(n).Time(); n != 0 && (at.Year() < 2000 || at.After(time.Now().AddDate(10, 0, 0))) {
+			return fmt.Errorf("%d as a timestamp is in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", n, at.UTC().Year())
+		}
 		// As an option, timestamp 0 would mean now.
 		*m = moment(max(n, 1))
 	} else if at, err := time.Parse(time.RFC3339, word); err == nil {

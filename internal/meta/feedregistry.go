@@ -5,6 +5,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/hostport"
+	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/state"
 )
 
@@ -24,6 +25,10 @@ func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *qu
 }
 
 func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
+	var err error
+	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
+		return nil, err
+	}
 	return writeMessage(ctx, s.Server, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
 }
 

@@ -123,6 +123,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.state.Map.Run(serving) })
 	running.Go(func() { s.takePulse(serving) })
 	running.Go(func() { s.gateways.expire(serving) })
+	running.Go(func() { s.countUptime(serving) })
 	return s.node.Run(ctx)
 }
 

@@ -70,6 +70,8 @@ type Identity struct {
 	Role Role
 	// Stores are the stores that a holder of the Store role speaks for.
 	Stores Stores
+	// name is the certificate's common name.
+	name string
 	// unchecked marks a caller on a listener without TLS.
 	unchecked bool
 }
@@ -88,7 +90,7 @@ func (id Identity) URI() *url.URL {
 
 func identityIn(certificate *x509.Certificate) Identity {
 	for _, uri := range certificate.URIs {
-		id := Identity{Role: Role(uri.Host)}
+		id := Identity{Role: Role(uri.Host), name: certificate.Subject.CommonName}
 		if uri.Scheme != uriScheme || !slices.Contains(Roles, id.Role) {
 			continue
 		}
@@ -106,6 +108,19 @@ func (id Identity) SpeaksFor(store uint64) error {
 		return nil
 	}
 	return refusal.Denied.Because("%s cannot speak for store %d", id, store)
+}
+
+// OwnerName returns the name under which the holder owns subscriptions. It is empty for a caller
+// that may act on anyone's.
+func (id Identity) OwnerName() (string, error) {
+	switch {
+	case id.unchecked || id.Role == Admin:
+		return "", nil
+	case id.name == "":
+		return "", refusal.Denied.Because("%s has no common name, so it cannot own a subscription", id)
+	default:
+		return id.name, nil
+	}
 }
 
 func (id Identity) isStore(store uint64) bool {

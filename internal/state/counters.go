@@ -54,6 +54,9 @@ func (m *Machine) allocateIDs(s step, payload []byte) error {
 }
 
 func (m *Machine) allocateTimestamps(s step, payload []byte) error {
+	if err := m.stores.renewSession(s, payload); err != nil {
+		return err
+	}
 	m.catchUpTimestamps(s.now)
 	count, err := decodeCount(payload, region.MaxTimestamps)
 	if err != nil {

@@ -110,9 +110,9 @@ func (m *Machine) runAll(s step) {
 	if s.version >= Version2 {
 		s.writer.Upgrade()
 	}
-	if m.feeds.sweepDue(s.now) {
+	if m.feeds.sweepDue(s) {
 		m.mu.Lock()
-		m.feeds.sweep(s.now)
+		m.feeds.sweepByClock(s.now)
 		m.mu.Unlock()
 	}
 	for i := range m.commands {

@@ -74,7 +74,7 @@ func (m *Machine) check(s step, pieces []region.Report) error {
 			return err
 		}
 		if piece.Leader != m.judge.heard {
-			if !m.stores.hear(piece.Leader, s.now) {
+			if !m.stores.hear(s, piece.Leader) {
 				return unknownStore(piece.Leader)
 			}
 			m.judge.heard = piece.Leader

@@ -27,7 +27,9 @@ var sections = map[uint64]struct {
 	save func(t *tables) []byte
 	load func(t *tables, d *wire.Decoder)
 }{
-	1: {saveCounters, loadCounters},
+	1:  {saveCounters, loadCounters},
+	30: {saveFeeds, loadFeeds},
+	31: {saveSessions, loadSessions},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.
@@ -149,11 +151,11 @@ func readTables(r *bufio.Reader) (tables, error) {
 }
 
 func readRecords[T any, Pointer message[T]](d *wire.Decoder, keep func(Pointer)) {
-	for n := d.Uint(); n > 0 && d.Err() == nil; n-- {
+	readEach(d, func() {
 		record := Pointer(new(T))
 		if proto.Unmarshal(d.Bytes(), record) != nil {
 			d.Fail()
 		}
 		keep(record)
-	}
+	})
 }

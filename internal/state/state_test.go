@@ -67,7 +67,11 @@ func (l *log) subscribe(name string, checkpoint uint64, ttl time.Duration) error
 
 // pass moves the clock, applies an entry, and returns the retention point.
 func (l *log) pass(d time.Duration) uint64 {
-	l.now += d.Milliseconds()
+	if l.version >= Version2 && d > 0 {
+		l.serve(d)
+	} else {
+		l.now += d.Milliseconds()
+	}
 	l.allocate(AllocateIDs, 1)
 	point, _ := l.Retention()
 	return uint64(point)
@@ -168,7 +172,12 @@ func TestRacingCheckpointsKeepTheHigher(t *testing.T) {
 }
 
 func TestSubscriptionHoldsRetentionUntilItExpires(t *testing.T) {
-	l := newLog(t)
+	for _, version := range []Version{Version1, Version2} {
+		holdsRetentionUntilItExpires(t, newLogAt(t, version))
+	}
+}
+
+func holdsRetentionUntilItExpires(t *testing.T, l *log) {
 	start := l.allocate(AllocateTimestamps, 1)
 	require.NoError(t, l.subscribe("s", start, 2*time.Hour))
 	require.Equal(t, start, l.pass(time.Hour))

@@ -6,6 +6,8 @@ import (
 	"net"
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 	"sync/atomic"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -24,38 +26,58 @@ type storeTable struct {
 	sorted []*store
 	// changed is the last position at which any store's address or labels changed.
 	changed uint64
+	sessionTable
 }
 
 type store struct {
 	// record is replaced, never changed, so that readers and snapshots can share it.
 	record *quarryv1.Store
 	heard  atomic.Int64
+	// leasedUntil is the uptime until which its last report shows it to be live.
+	leasedUntil int64
+	// sessions have registered it at its present address.
+	sessions []uint64
 }
 
-func newStoreTable() storeTable { return storeTable{byID: map[uint64]*store{}} }
+func newStoreTable() storeTable {
+	return storeTable{byID: map[uint64]*store{}, sessionTable: sessionTable{leases: map[uint64]int64{}, fenced: map[uint64]uint64{}}}
+}
 
 // hear notes that a store has reported, and says whether it is registered.
-func (t *storeTable) hear(id uint64, now int64) bool {
+func (t *storeTable) hear(at step, id uint64) bool {
 	s := t.byID[id]
 	if s != nil {
-		s.heard.Store(now)
+		s.heard.Store(at.now)
+		if at.version >= Version2 {
+			s.leasedUntil = t.uptime + storeLease
+		}
 	}
 	return s != nil
 }
 
 func (t *storeTable) register(s step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
 	record := request.GetStore()
-	if err := validateStore(record); err != nil {
+	if err := validateStore(s.version, record); err != nil {
 		return nil, err
 	}
 	old := t.byID[record.GetId()]
 	if old == nil && len(t.sorted) == maxStores {
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
 	}
-	if old == nil || old.record.GetAddress() != record.GetAddress() || !maps.Equal(old.record.GetLabels(), record.GetLabels()) {
+	moved := old != nil && old.record.GetAddress() != record.GetAddress()
+	if moved && s.version >= Version2 {
+		if err := t.checkMove(old, request.GetSession()); err != nil {
+			return nil, err
+		}
+	}
+	if old == nil || moved || !maps.Equal(old.record.GetLabels(), record.GetLabels()) {
 		t.put(&quarryv1.Store{Id: record.GetId(), Address: record.GetAddress(), Labels: record.GetLabels(), Position: s.position})
 	}
-	t.hear(record.GetId(), s.now)
+	registered := t.byID[record.GetId()]
+	registered.heard.Store(s.now)
+	if s.version >= Version2 {
+		t.bind(registered, request.GetSession(), moved)
+	}
 	return &quarryv1.RegisterStoreResponse{}, nil
 }
 
@@ -71,7 +93,7 @@ func (t *storeTable) put(record *quarryv1.Store) {
 	s.heard.Store(record.GetHeardMillis())
 }
 
-func validateStore(record *quarryv1.Store) error {
+func validateStore(version Version, record *quarryv1.Store) error {
 	if record.GetId() == 0 {
 		return refusal.Invalid.Because("store ID 0 is not allowed")
 	}
@@ -83,12 +105,17 @@ func validateStore(record *quarryv1.Store) error {
 			return refusal.Invalid.Because("a label has a name of 1 to %d bytes and a value of at most as many", maxTextBytes)
 		}
 	}
-	return validateAddress(record.GetAddress())
+	return validateAddress(version, record.GetAddress())
 }
 
-func validateAddress(address string) error {
-	if _, _, err := net.SplitHostPort(address); err != nil || len(address) > maxTextBytes {
+func validateAddress(version Version, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || len(address) > maxTextBytes {
 		return refusal.Invalid.Because("the address %.64q is not a host:port of at most %d bytes", address, maxTextBytes)
+	}
+	number, err := strconv.ParseUint(port, 10, 16)
+	if version >= Version2 && (err != nil || number == 0 || strings.ContainsAny(host, " \t\r\n/")) {
+		return refusal.Invalid.Because("the address %.64q needs a host name or IP address, and a port from 1 to 65535", address)
 	}
 	return nil
 }

@@ -37,7 +37,7 @@ const (
 	OpStatus               // empty; a protobuf StatusResponse
 	OpReport               // reports; verdicts
 	OpIDs                  // a count; the first ID
-	OpTimestamps           // a count; the first timestamp
+	OpTimestamps           // a count, and perhaps a store's session; the first timestamp
 	OpLookup               // queries; spans
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size

@@ -13,10 +13,13 @@ const SmallLookupQueries, smallLookupBytes = 128, 16 << 10
 
 var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
 
-// CheckCount refuses the body of an allocation unless it is one number.
+// CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session.
 func CheckCount(body []byte) error {
 	d := Decode(body)
 	if d.Uint(); d.More() {
+		d.Uint()
+	}
+	if d.More() {
 		d.Fail()
 	}
 	return refusal.Invalid.If(d.Err())
