@@ -44,7 +44,7 @@ linters:
       - node_modules
     rules:
       # Reasons read as words, as in refusal.Invalid.Because(...).
-      - path: internal/refusal/
+      - path: sdk/internal/transport/refusal/
         linters: [errname]
       - path: _test\.go
         linters: [gocognit, unparam]

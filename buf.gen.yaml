@@ -1,14 +1,16 @@
 version: v2
+inputs:
+  - directory: proto
 plugins:
   - local: protoc-gen-go
-    out: .
+    out: sdk
     opt: module=quarry.example/quarry
   - local: protoc-gen-go-grpc
-    out: .
+    out: sdk
     opt: module=quarry.example/quarry
   # The HTTP routes stand apart, so that users of the API do not depend on grpc-gateway.
   - local: [go, tool, protoc-gen-grpc-gateway]
-    out: internal/admin
+    out: internal/ops/admin
     opt:
       - module=quarry.example/quarry/api
       - standalone=true

@@ -1,6 +1,7 @@
 version: v2
 modules:
   - path: proto
+  - path: internal/sim/proto
 lint:
   use: [STANDARD]
   # A call and its streaming twin share their messages.

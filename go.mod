@@ -1,4 +1,4 @@
-module quarry.example/quarry
+module quarry.example/quarry/server
 
 go 1.26.0
 
@@ -64,6 +64,9 @@ require (
 	golang.org/x/term v0.47.0 // indirect
 	google.golang.org/genproto/googleapis/api v0.0.0-20261110000943-09e21b237f2c // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261214173527-5f09e1c32006 // indirect
+	quarry.example/quarry v0.0.0
 )
 
 tool github.com/grpc-ecosystem/grpc-gateway/v2/protoc-gen-grpc-gateway
+
+replace quarry.example/quarry => ./sdk

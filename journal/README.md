@@ -27,6 +27,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
+| [modules.md](modules.md) | A module of their own for the public packages |
 
 | Feeds | |
 |---|---|

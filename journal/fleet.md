@@ -47,7 +47,7 @@ None of the four faults below was guessed.
    every few milliseconds, counted any that took 40 ms as silent, and sent its reads again. With 600
    clients that never ended: run 6 answered a quarter of its lookups, nearly all seconds late. Rounds of
    probes now thin out with the age of the trouble, their patience follows the last round trips, and a
-   Reporter spaces its messages while answers stay slow (`client/pacing.go`). The price is up to a quarter
+   Reporter spaces its messages while answers stay slow (`sdk/client/pacing.go`). The price is up to a quarter
    more on a pause for an election.
 2. **Readers never went back.** One failed call moved a reader to the next replica for good, so after any
    slow moment one follower had them all: 70,000 packets a second against 11,000 in run 11. They now

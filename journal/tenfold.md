@@ -9,7 +9,7 @@ The figures of the first half are from one 32-core virtual machine that other wo
 from 12 to 66. The same code was up to twice as slow at the top of that range, so only pairs that
 ran side by side are fair comparisons. Every simulator run was void, because its stores were late.
 
-    go test ./internal/state -run '^$' -bench Contended -regions 20000000
+    go test ./internal/replica/state -run '^$' -bench Contended -regions 20000000
 
 applies entries on a schedule, while the index's worker, size queries, a scanner, lookups and
 snapshots share the tree's lock. It has no sockets or disk.

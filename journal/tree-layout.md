@@ -67,7 +67,7 @@ heartbeats and 300 MB of garbage a second (one run), p99 was 2.8 ms against 217 
 My first sketch was a B-tree of slot numbers with whole keys in an arena. On paper that came to 247
 bytes a region with the index, so I never built it. Instead:
 
-- A leaf is one block of **front-coded keys**, sized to its contents (`internal/keytree`). Tree and
+- A leaf is one block of **front-coded keys**, sized to its contents (`internal/replica/keytree`). Tree and
   index use the same code. Because a sparse leaf costs only what it holds, leaves are never merged,
   only dropped when empty, and that removed the hardest part of a B-tree.
 - A span is an **80-byte record** with no keys: it names its leaf, and ends where the next one starts.
@@ -80,7 +80,7 @@ I had estimated 186 bytes; the ID table is only half full at 2 million, and I le
 
 ## Bottlenecks, in the order met
 
-`go test ./internal/regionmap -run '^$' -bench .` takes `-regions` and `-prefix`.
+`go test ./internal/replica/regionmap -run '^$' -bench .` takes `-regions` and `-prefix`.
 
 1. **Growth stalled, though nothing is copied.** An entry of 64 first reports took 4.8 ms at p99.9.
    I had guessed 0.1 ms for zeroing a huge page; here its first touch takes milliseconds. A goroutine

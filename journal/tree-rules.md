@@ -115,7 +115,7 @@ A short heartbeat took 91 to 114 ns in the tree before these rules and 89 to 118
 
 ## Can the tests fail?
 
-The naive model (`internal/regionmodel`) agreed with the tree at the first run, and for 200 seeds,
+The naive model (`internal/replica/regionmodel`) agreed with the tree at the first run, and for 200 seeds,
 which proves little until faults are planted. Each of these was caught:
 
 | Planted | By a scenario | Against the model |

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // firstReplica is where a local cluster in dir keeps its first replica's data.

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // column returns one field of each line of a command's JSON.

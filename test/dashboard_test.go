@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim"
 )
 
 func TestThirdPartyBrowser(t *testing.T) {

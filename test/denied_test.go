@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 func TestADeniedReportFailsAlone(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/cli"
+	"quarry.example/quarry/server/internal/ops/cli"
 )
 
 // inDocs is set for the quarry commands that come from the docs.

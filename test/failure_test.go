@@ -9,9 +9,9 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 func TestKillingTheLeaderLosesNothingAcknowledged(t *testing.T) {

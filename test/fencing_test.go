@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/tlsfolder"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // Each folder in testdata/formats has a replica's data and a backup, as one version wrote them.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // startGateway returns once every replica lists it.

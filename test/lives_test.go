@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // flood asks for the most IDs and timestamps from many callers for a while.

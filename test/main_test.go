@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // patience bounds every wait. It is far above what any should take, on a busy machine too.

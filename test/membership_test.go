@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 func (c *cluster) startSpare() *localcluster.Process {

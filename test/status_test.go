@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/keeper"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/keeper"
 )
 
 // peerLink is the direction in which one member sends to another.

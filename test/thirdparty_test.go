@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // storeCluster is a cluster whose one region belongs to examples/store.
@@ -28,13 +28,8 @@ type storeCluster struct {
 
 // startWithOutsideStore builds examples/store as a module of its own, outside this repository.
 func startWithOutsideStore(t *testing.T, config localcluster.Config) *storeCluster {
-	root, err := filepath.Abs("..")
-	require.NoError(t, err)
-	module := t.TempDir()
-	require.NoError(t, os.CopyFS(module, os.DirFS("../examples/store")))
-	for _, args := range []string{"mod init example.com/store", "mod edit -replace quarry.example/quarry=" + root, "mod tidy", "build"} {
-		output(t, command(t, module, "go", strings.SplitN(args, " ", 4)...))
-	}
+	module := outsideModule(t, "../examples/store")
+	output(t, command(t, module, "go", "build", "-o", "store"))
 
 	c := &storeCluster{cluster: startCluster(t, config)}
 	for range 2 {

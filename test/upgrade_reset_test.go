@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 func TestUpgradeThenResetAMapThatWasWrecked(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/state"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
 )
 
 // releasedCommit is the last release. These tests need a clone that has it.

@@ -18,14 +18,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/storehost"
-	"quarry.example/quarry/internal/sim/workload"
-	"quarry.example/quarry/internal/survey"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/storehost"
+	"quarry.example/quarry/server/internal/sim/workload"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // Given a command in place of flags, the test binary stands in for quarry.

@@ -13,8 +13,8 @@ import (
 	"strings"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // output keeps the start of what a command prints, and counts its lines.

@@ -16,11 +16,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 func (f *fixture) dial(server *localcluster.Process) *grpc.ClientConn {

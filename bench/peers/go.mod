@@ -1,4 +1,4 @@
-module quarry.example/quarry/bench/peers
+module quarry.example/quarry/server/bench/peers
 
 go 1.26.0
 
@@ -13,6 +13,7 @@ require (
 
 require (
 	github.com/gofrs/flock v0.13.2 // indirect
+	github.com/google/renameio/v2 v2.0.2 // indirect
 	github.com/stretchr/testify v1.12.1 // indirect
 	go.etcd.io/raft/v3 v3.7.0 // indirect
 	go.yaml.in/yaml/v3 v3.0.5 // indirect
@@ -31,6 +32,9 @@ require (
 	golang.org/x/text v0.45.0 // indirect
 	google.golang.org/genproto/googleapis/api v0.0.0-20261110000943-09e21b237f2c // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261214173527-5f09e1c32006 // indirect
+	quarry.example/quarry/server v0.0.0
 )
 
-replace quarry.example/quarry => ../..
+replace quarry.example/quarry => ../../sdk
+
+replace quarry.example/quarry/server => ../..

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // clock gives every due time and answer time.

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
-	"quarry.example/quarry/internal/meta/metatest"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
 func TestTruthIsEachRegionsLastTurn(t *testing.T) {
@@ -41,7 +41,7 @@ func TestTruthIsEachRegionsLastTurn(t *testing.T) {
 }
 
 func TestScanNoticesALostReport(t *testing.T) {
-	ctx, cluster := t.Context(), metatest.Start(t, 1)
+	ctx, cluster := t.Context(), replicatest.Start(t, 1)
 	b := &bench{options: &options{Endpoints: cluster.Endpoints, Regions: 100, Stores: 3}, atlas: newAtlas(100, 3)}
 	var err error
 	if b.service, err = openQuarry(ctx, b.options, b.atlas); err != nil {

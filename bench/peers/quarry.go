@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/survey"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // settleTimeout is how long a cluster has to get every member serving.

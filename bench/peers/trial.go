@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 const (

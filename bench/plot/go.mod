@@ -1,4 +1,4 @@
-module quarry.example/quarry/bench/plot
+module quarry.example/quarry/server/bench/plot
 
 go 1.26.0
 

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"quarry.example/quarry/internal/cli"
+	"quarry.example/quarry/server/internal/ops/cli"
 )
 
 func main() {

@@ -22,9 +22,9 @@ import (
 	"syscall"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/feed/server"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/ops/cli"
 )
 
 func main() {

@@ -1,4 +1,4 @@
-module quarry.example/quarry/experiments/logstores
+module quarry.example/quarry/server/experiments/logstores
 
 go 1.26.0
 
@@ -10,7 +10,11 @@ require (
 	go.uber.org/zap v1.27.1
 	golang.org/x/sync v0.25.0
 	golang.org/x/time v0.16.0
-	quarry.example/quarry v0.0.0
+)
+
+require (
+	github.com/google/renameio/v2 v2.0.2 // indirect
+	quarry.example/quarry v0.0.0 // indirect
 )
 
 require (
@@ -54,6 +58,9 @@ require (
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261214173527-5f09e1c32006 // indirect
 	google.golang.org/grpc v1.85.0 // indirect
 	google.golang.org/protobuf v1.36.12 // indirect
+	quarry.example/quarry/server v0.0.0
 )
 
-replace quarry.example/quarry => ../..
+replace quarry.example/quarry => ../../sdk
+
+replace quarry.example/quarry/server => ../..

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 type segments struct {

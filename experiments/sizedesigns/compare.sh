@@ -15,15 +15,15 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 # The other designs take the index's place by way of one changed import, in a copy of one file.
-sed 's|"quarry.example/quarry/internal/sizeindex"|sizeindex "quarry.example/quarry/experiments/sizedesigns"|' \
-  internal/regionmap/map.go >"$work/map.go"
+sed 's|"quarry.example/quarry/server/internal/replica/sizeindex"|sizeindex "quarry.example/quarry/server/experiments/sizedesigns"|' \
+  internal/replica/regionmap/map.go >"$work/map.go"
 # A replica's trial reads ask for the whole keyspace, which to a scanning design is one more client.
-sed 's|position, region.Range{})|position, region.Range{End: []byte{0}})|' internal/meta/pulse.go >"$work/pulse.go"
-if cmp -s internal/regionmap/map.go "$work/map.go" || cmp -s internal/meta/pulse.go "$work/pulse.go"; then
+sed 's|position, region.Range{})|position, region.Range{End: []byte{0}})|' internal/replica/pulse.go >"$work/pulse.go"
+if cmp -s internal/replica/regionmap/map.go "$work/map.go" || cmp -s internal/replica/pulse.go "$work/pulse.go"; then
   echo "compare.sh: a line that this script replaces is no longer in the product" >&2 && exit 2
 fi
 jq -n --arg from "$PWD/internal" --arg to "$work" \
-  '{Replace: {"\($from)/regionmap/map.go": "\($to)/map.go", "\($from)/meta/pulse.go": "\($to)/pulse.go"}}' >"$work/overlay.json"
+  '{Replace: {"\($from)/replica/regionmap/map.go": "\($to)/map.go", "\($from)/replica/pulse.go": "\($to)/pulse.go"}}' >"$work/overlay.json"
 go build -o "$work/shipped" ./cmd/quarry
 go build -overlay "$work/overlay.json" -o "$work/others" ./cmd/quarry
 

@@ -9,8 +9,8 @@ import (
 	"log/slog"
 	"os"
 
-	"quarry.example/quarry/internal/sizeindex"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/sizeindex"
 )
 
 type design interface {

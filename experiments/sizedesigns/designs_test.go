@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/regionmodel"
-	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
 func TestEachDesignMatchesTheModelAtRest(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 
-	"quarry.example/quarry/internal/regiontree"
-	"quarry.example/quarry/internal/sizeindex"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regiontree"
+	"quarry.example/quarry/server/internal/replica/sizeindex"
 )
 
 // scan adds up the tree itself under its lock. If holdSpans is set it lets go after that many

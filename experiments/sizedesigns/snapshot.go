@@ -9,10 +9,10 @@ import (
 	"strings"
 	"sync"
 
-	"quarry.example/quarry/internal/keytree"
-	"quarry.example/quarry/internal/regiontree"
-	"quarry.example/quarry/internal/sizeindex"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/regiontree"
+	"quarry.example/quarry/server/internal/replica/sizeindex"
 )
 
 // snapshotScan keeps the sizes in copy-on-write pages, as a part of applying each entry. A query

@@ -17,9 +17,9 @@ import (
 	"syscall"
 	"time"
 
-	"quarry.example/quarry/internal/regionmodel"
-	"quarry.example/quarry/internal/regiontree"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/regionmodel"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
 func TestPointerTreeMatchesTheModel(t *testing.T) {

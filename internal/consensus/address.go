@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/hostport"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // CheckAddress refuses what cannot be a member's address. An address is kept for life,

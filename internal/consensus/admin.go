@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // foundingTimeout allows for copying a large seed.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
 // Backup writes to w a checksummed snapshot that holds everything acknowledged

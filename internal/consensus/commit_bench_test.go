@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/alarm"
 )
 
 // BenchmarkCommit offers three replicas, which share this process and its disk,

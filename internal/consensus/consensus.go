@@ -15,7 +15,7 @@ import (
 	"net"
 	"time"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 type (

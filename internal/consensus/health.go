@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 const (

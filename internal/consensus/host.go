@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // host is the Node as the core sees it. Apart from Run and Pace, its methods

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
 // farewellTimeout bounds a stopping leader's handover.

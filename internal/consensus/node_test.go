@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/disk/memdisk"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
 
 func TestWritesReachEveryReplicaAndSurviveARestart(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // ServePeer serves a connection from another replica until it ends, and closes it.

@@ -3,7 +3,7 @@ package consensus
 import (
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // firstVersion is the cluster version of a replica that names none.

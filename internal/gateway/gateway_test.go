@@ -11,15 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/gateway"
-	"quarry.example/quarry/internal/meta/metatest"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/gateway"
+	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
 const patience = time.Minute
 
 // start runs a gateway that is told of one replica, and waits until all of them list it.
-func start(t *testing.T, cluster *metatest.Cluster, advertise string) (server *gateway.Server, stop func()) {
+func start(t *testing.T, cluster *replicatest.Cluster, advertise string) (server *gateway.Server, stop func()) {
 	server, err := gateway.Listen(gateway.Config{
 		Endpoints: cluster.Endpoints[:1], Listen: "127.0.0.1:0", Advertise: advertise, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -40,7 +40,7 @@ func start(t *testing.T, cluster *metatest.Cluster, advertise string) (server *g
 	return server, stop
 }
 
-func awaitListing(t *testing.T, cluster *metatest.Cluster, address string, listed bool) {
+func awaitListing(t *testing.T, cluster *replicatest.Cluster, address string, listed bool) {
 	c := cluster.Client()
 	for _, replica := range cluster.Endpoints {
 		require.Eventually(t, func() bool {
@@ -76,7 +76,7 @@ func carries(t *testing.T, server *gateway.Server, call func()) {
 
 func TestClientsFindAGatewayAndSendItOnlyWhatItCarries(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 3)
+	cluster := replicatest.Start(t, 3)
 	server, _ := start(t, cluster, "")
 	c, ctx := cluster.Client(), t.Context()
 	var bytes uint64
@@ -105,7 +105,7 @@ func TestClientsFindAGatewayAndSendItOnlyWhatItCarries(t *testing.T) {
 
 func TestOnlyEndpointsLeavesGatewaysOut(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 1)
+	cluster := replicatest.Start(t, 1)
 	server, _ := start(t, cluster, "")
 	resize(t, cluster.Client(0), 1)
 	require.Zero(t, server.Stats().Requests)
@@ -113,7 +113,7 @@ func TestOnlyEndpointsLeavesGatewaysOut(t *testing.T) {
 
 func TestAGatewayFollowsTheLeaderPastTheLossOfItsOnlyEndpoint(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 3)
+	cluster := replicatest.Start(t, 3)
 	server, _ := start(t, cluster, "")
 	c := cluster.Client()
 	require.NoError(t, c.TransferLeader(t.Context(), 1))
@@ -128,7 +128,7 @@ func TestAGatewayFollowsTheLeaderPastTheLossOfItsOnlyEndpoint(t *testing.T) {
 
 func TestClientsGoOnWhenTheirGatewayStops(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 1)
+	cluster := replicatest.Start(t, 1)
 	server, stop := start(t, cluster, "")
 	c := cluster.Client()
 	resize(t, c, 1)
@@ -139,7 +139,7 @@ func TestClientsGoOnWhenTheirGatewayStops(t *testing.T) {
 
 func TestClientsReturnToTheGatewaysThatTheyCanReach(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 1)
+	cluster := replicatest.Start(t, 1)
 	for range 8 {
 		silent, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -156,14 +156,14 @@ func TestClientsReturnToTheGatewaysThatTheyCanReach(t *testing.T) {
 
 func TestClientsGoRoundAReplicaThatIsListedAsAGateway(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 3)
+	cluster := replicatest.Start(t, 3)
 	start(t, cluster, cluster.Endpoints[(cluster.Leader()+1)%3])
 	resize(t, cluster.Client(), 1)
 }
 
 func TestClientsGoRoundAListedGatewayThatTheyCannotReach(t *testing.T) {
 	t.Parallel()
-	cluster := metatest.Start(t, 3)
+	cluster := replicatest.Start(t, 3)
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
@@ -175,8 +175,8 @@ func TestClientsGoRoundAListedGatewayThatTheyCannotReach(t *testing.T) {
 
 func TestClientsGoRoundAGatewayThatCannotReachTheirReplica(t *testing.T) {
 	t.Parallel()
-	stranger, _ := start(t, metatest.Start(t, 1), "")
-	cluster := metatest.Start(t, 3)
+	stranger, _ := start(t, replicatest.Start(t, 1), "")
+	cluster := replicatest.Start(t, 3)
 	start(t, cluster, stranger.Address())
 	resize(t, cluster.Client(), 1)
 	require.Zero(t, stranger.Stats().Requests)
@@ -184,7 +184,7 @@ func TestClientsGoRoundAGatewayThatCannotReachTheirReplica(t *testing.T) {
 
 func TestAGatewayGivenAsAnEndpointSaysWhatItIs(t *testing.T) {
 	t.Parallel()
-	server, _ := start(t, metatest.Start(t, 1), "")
+	server, _ := start(t, replicatest.Start(t, 1), "")
 	c, err := client.New(client.Config{Endpoints: []string{server.Address()}, Timeout: patience})
 	require.NoError(t, err)
 	defer c.Close()

@@ -7,9 +7,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
 const (
@@ -25,16 +26,16 @@ type link struct {
 	conn *framed.Conn
 	// requests and bytes count what the replica has not answered.
 	requests atomic.Int64
-	bytes    framed.Backlog
+	bytes    framedserver.Backlog
 }
 
 // forward sends a request, whose answer goes to the replier, unless the replica owes too much.
-func (l *link) forward(frame wire.Frame, to framed.Replier) error {
+func (l *link) forward(frame wire.Frame, to framedserver.Replier) error {
 	r := &request{link: l, to: to, id: frame.ID, bytes: len(frame.Body)}
 	requests, bytes := l.requests.Add(1), l.bytes.Of(r.bytes).Add(int64(r.bytes))
-	if ahead := bytes - int64(r.bytes); requests > framed.GatewayRequests || ahead >= linkBytes {
+	if ahead := bytes - int64(r.bytes); requests > framedserver.GatewayRequests || ahead >= linkBytes {
 		r.release()
-		return refusal.Overloaded.Because("%s has yet to answer %d requests or %d MiB from this gateway", l.conn.Target, framed.GatewayRequests, linkBytes>>20)
+		return refusal.Overloaded.Because("%s has yet to answer %d requests or %d MiB from this gateway", l.conn.Target, framedserver.GatewayRequests, linkBytes>>20)
 	}
 	l.conn.Send(frame.Op, frame.Body, r)
 	return nil
@@ -43,7 +44,7 @@ func (l *link) forward(frame wire.Frame, to framed.Replier) error {
 // request is a client's request on its way.
 type request struct {
 	link  *link
-	to    framed.Replier
+	to    framedserver.Replier
 	id    uint32
 	bytes int
 }

@@ -6,18 +6,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
 func TestALinkHoldsABoundedBacklogAndAnswersAllOfItWhenItFails(t *testing.T) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer silent.Close()
-	for bodyBytes, room := range map[int]int{1: framed.GatewayRequests, 1 << 20: linkBytes >> 20} {
+	for bodyBytes, room := range map[int]int{1: framedserver.GatewayRequests, 1 << 20: linkBytes >> 20} {
 		near, far := net.Pipe()
-		outbox := framed.NewOutbox(t.Context(), near, room)
+		outbox := framedserver.NewOutbox(t.Context(), near, room)
 		l := &link{conn: framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})}
 		frame := wire.Frame{Op: wire.OpReport, Body: make([]byte, bodyBytes)}
 		for range room {
@@ -43,7 +44,7 @@ func TestTheLongestMessageNeitherWaitsForSmallOnesNorShutsThemOut(t *testing.T) 
 	defer silent.Close()
 	near, _ := net.Pipe()
 	defer near.Close()
-	outbox := framed.NewOutbox(t.Context(), near, 3)
+	outbox := framedserver.NewOutbox(t.Context(), near, 3)
 	l := &link{conn: framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})}
 	for _, length := range []int{64 << 10, wire.MaxBatchBytes, 64 << 10} {
 		require.True(t, outbox.TryReserve())

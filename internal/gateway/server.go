@@ -16,12 +16,12 @@ import (
 	"net"
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // clientRequests is how many of a connection's requests may await their answer, or the client's
@@ -91,8 +91,8 @@ func (s *Server) Stats() Stats {
 // session serves one client's connection, which is meant for one replica.
 type session struct {
 	server  *Server
-	guard   *framed.Guard
-	outbox  *framed.Outbox
+	guard   *framedserver.Guard
+	outbox  *framedserver.Outbox
 	replica replicaID
 	link    *link
 	queries []region.Query
@@ -103,7 +103,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	s.clients.Add(1)
 	defer s.clients.Add(-1)
-	c := &session{server: s, guard: framed.NewGuard(ctx), outbox: framed.NewOutbox(ctx, conn, clientRequests)}
+	c := &session{server: s, guard: framedserver.NewGuard(ctx), outbox: framedserver.NewOutbox(ctx, conn, clientRequests)}
 	for reader := wire.NewFrameReader(conn); ; {
 		frames, err := reader.Next()
 		if err != nil {
@@ -128,10 +128,10 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 	if c.outbox.Reserve(ctx) != nil {
 		return false
 	}
-	var to framed.Replier = c.outbox
+	var to framedserver.Replier = c.outbox
 	err := c.check(frame)
 	if err == nil && frame.Op == wire.OpReport {
-		frame.Body, to, err = framed.ScreenReports(c.guard.Caller, frame.Body, to)
+		frame.Body, to, err = framedserver.ScreenReports(c.guard.Caller, frame.Body, to)
 	}
 	if err != nil {
 		c.outbox.Reply(frame.ID, nil, err)

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/worker"
 )
 
 const (

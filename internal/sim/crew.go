@@ -11,11 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/report"
-	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // connectWait is how long a worker that has been started may take to connect.

@@ -10,9 +10,9 @@ import (
 	"runtime"
 	"time"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // demoPeriod is how often a demo gives its figures.

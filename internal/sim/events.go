@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/ledger"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/report"
-	"quarry.example/quarry/internal/sim/worker"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/ledger"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // director brings on a workload's events, and undoes them.

@@ -8,13 +8,13 @@ import (
 	"sync"
 	"time"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/keeper"
-	"quarry.example/quarry/internal/sim/ledger"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/worker"
-	"quarry.example/quarry/internal/sim/workload"
-	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/keeper"
+	"quarry.example/quarry/server/internal/sim/ledger"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // electionWait is how long replicas that are able to elect a leader may take over it.

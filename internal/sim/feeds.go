@@ -7,13 +7,13 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/report"
-	"quarry.example/quarry/internal/sim/worker"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // waitForFeeds waits until the feed servers are listed, and have heard from every store.

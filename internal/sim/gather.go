@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/keeper"
-	"quarry.example/quarry/internal/sim/worker"
-	"quarry.example/quarry/internal/sim/workload"
-	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/keeper"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // besideReplicas are the roles of a run's other processes, in the order that they start.

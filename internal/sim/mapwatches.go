@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/mapwatch"
-	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/mapwatch"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // staleForGood is how long after the map's last change a watch or a route cache may still be behind.

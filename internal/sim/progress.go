@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/report"
 )
 
 const (

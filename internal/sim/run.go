@@ -20,14 +20,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/report"
-	"quarry.example/quarry/internal/sim/storehost"
-	"quarry.example/quarry/internal/sim/worker"
-	"quarry.example/quarry/internal/sim/workload"
-	"quarry.example/quarry/internal/survey"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/storehost"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const (

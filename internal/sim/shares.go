@@ -3,8 +3,8 @@ package sim
 import (
 	"math"
 
-	"quarry.example/quarry/internal/sim/worker"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // Workers are kept small, and each does one kind of work. In a big Go process most of the time goes

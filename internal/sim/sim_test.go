@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/meta/metatest"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/replicatest"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/report"
 )
 
 func TestMain(m *testing.M) {
@@ -189,7 +189,7 @@ func TestAMissingWorkerIsNamed(t *testing.T) {
 }
 
 func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
-	cluster := metatest.Start(t, 1)
+	cluster := replicatest.Start(t, 1)
 	coordinator, stops := startFleet(t, "store_host", "store_host", "load")
 	// The first split shows that the load has begun.
 	go func() {
@@ -211,7 +211,7 @@ func TestALostHostIsNamedAndVoidsTheRun(t *testing.T) {
 }
 
 func TestARunningClusterCanBeUsedAgainUnlessItHasRealStores(t *testing.T) {
-	cluster := metatest.Start(t, 1)
+	cluster := replicatest.Start(t, 1)
 	flags := []string{"--endpoints", strings.Join(cluster.Endpoints, ","), "--duration", "1.5"}
 	for _, seed := range []string{"1", "2"} {
 		outcome, said := simRun(t.Context(), t, small+`"name": "again"}`, append(flags, "--seed", seed)...)

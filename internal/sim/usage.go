@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/report"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/report"
 )
 
 // longestProfile is the most of a load that is profiled.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/sim/report"
-	"quarry.example/quarry/internal/survey"
+	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/sim/report"
 )
 
 const statusPeriod = time.Second

@@ -20,7 +20,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // replica is one member, with a plain gRPC connection that reaches it and no other.

@@ -13,9 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/keyspace"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
 // feedClients are the writers and subscribers of a run, and the processes that only feeds need.
@@ -23,7 +24,7 @@ type feedClients struct {
 	*cluster
 	servers, hosts []*localcluster.Process
 	feeds          []quarryv1.FeedServiceClient
-	stores         map[string]quarryv1.SimStoreServiceClient
+	stores         map[string]simpb.SimStoreServiceClient
 	addresses      map[uint64]string
 	// keys are few and sorted, so that each is written often and by several writers at once.
 	keys      []string
@@ -75,7 +76,7 @@ func (f *feedClients) check(faults []fault) {
 }
 
 func startFeeds(t *testing.T, gateways int) *feedClients {
-	f := &feedClients{cluster: startCluster(t, 3, gateways), stores: map[string]quarryv1.SimStoreServiceClient{}, addresses: map[uint64]string{}}
+	f := &feedClients{cluster: startCluster(t, 3, gateways), stores: map[string]simpb.SimStoreServiceClient{}, addresses: map[uint64]string{}}
 	f.acknowledged = func() int { return int(f.committed.Load()) }
 	f.locate = f.client.Locate
 	f.first, f.readers = f.timestamp(), newCrowd(f.ctx, t)
@@ -85,7 +86,7 @@ func startFeeds(t *testing.T, gateways int) *feedClients {
 		host := f.spawn(localcluster.RoleStoreHost, func(p *localcluster.Process) []string {
 			return []string{storeHostCommand, p.DataDir, p.Addr, f.settingsPath, fmt.Sprint(i), fmt.Sprint(*seed), fmt.Sprint(firstID)}
 		})
-		f.hosts, f.stores[host.Addr] = append(f.hosts, host), quarryv1.NewSimStoreServiceClient(dial(t, host.Addr))
+		f.hosts, f.stores[host.Addr] = append(f.hosts, host), simpb.NewSimStoreServiceClient(dial(t, host.Addr))
 	}
 	f.await("the stores register", func() bool {
 		registered, _ := f.client.Stores(f.ctx)
@@ -127,9 +128,9 @@ func (f *feedClients) write(rng *rand.Rand) {
 	store, w := f.stores[f.addresses[span.Leader]], write{change: changeOf(key, value, 0, deleted), sent: now()}
 	var answer interface{ GetCommitTimestamp() uint64 }
 	if deleted {
-		answer, err = store.Delete(ctx, &quarryv1.DeleteRequest{Key: key})
+		answer, err = store.Delete(ctx, &simpb.DeleteRequest{Key: key})
 	} else {
-		answer, err = store.Put(ctx, &quarryv1.PutRequest{Key: key, Value: value})
+		answer, err = store.Put(ctx, &simpb.PutRequest{Key: key, Value: value})
 	}
 	if w.back = now(); err == nil {
 		w.stamp = region.Timestamp(answer.GetCommitTimestamp())

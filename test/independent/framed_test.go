@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 

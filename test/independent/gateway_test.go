@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // gateway is one gateway's process, through all its restarts.

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/cli"
 )
 
 // TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants.

@@ -12,13 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/framed"
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/survey"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/tlsfolder"
 )
 

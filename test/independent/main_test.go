@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"quarry.example/quarry/internal/cli"
-	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 var (

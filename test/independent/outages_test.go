@@ -3,7 +3,7 @@ package independent
 import (
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/localcluster"
+	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
 // outage is a way for gateways to fail. It gets the members, the leader first.

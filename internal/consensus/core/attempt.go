@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // Ask is a recovering replica's question.

@@ -18,8 +18,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // TickInterval is the unit of every timeout. Time is counted in ticks, not read

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"quarry.example/quarry/internal/blockfile"
-	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/blockfile"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // MaxMembers bounds the voters and learners of a cluster together.

@@ -3,7 +3,7 @@ package core
 import (
 	"go.etcd.io/raft/v3"
 
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // graceTicks is how long a replica that has just stopped leading keeps its

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"io"
 
-	"quarry.example/quarry/internal/blockfile"
-	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/blockfile"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"quarry.example/quarry/internal/blockfile"
-	"quarry.example/quarry/internal/disk"
+	"quarry.example/quarry/server/internal/consensus/blockfile"
+	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
 type snapshots struct {

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // maxRestores lets a snapshot arrive while another is loading, as one is after a start.

@@ -5,7 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // maxUnsyncedBytes bounds the entries that wait for the disk. Past it a

@@ -11,11 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/regionmap"
-	"quarry.example/quarry/internal/state"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/state"
 )
 
 // keys is how many one-byte keys the regions are cut from.

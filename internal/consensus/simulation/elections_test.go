@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/core"
 )
 
 // settle is how long a healthy cluster needs to reach its shortest timeout after a start.

@@ -12,9 +12,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/disk"
-	"quarry.example/quarry/internal/disk/memdisk"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/disk/memdisk"
-	"quarry.example/quarry/internal/wal"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 // scenario runs a story on serving clusters of a size, with several seeds.

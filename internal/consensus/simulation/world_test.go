@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"quarry.example/quarry/internal/consensus/core"
-	"quarry.example/quarry/internal/disk/memdisk"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
 
 const (

@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 // dialTimeout bounds one attempt to reach a store.

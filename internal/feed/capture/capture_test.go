@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
 )
 

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/transport/refusal"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/refusal"
 	"quarry.example/quarry/internal/spoil"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/feed/frontier"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 // admitBudget is how long one Advance may hold up the capture for new and ended watches.

@@ -10,10 +10,10 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/feed/changelog"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // BenchmarkTransports delivers 2,000 writes a second to 750 subscribers, and gives the CPU time of

@@ -5,7 +5,7 @@ import (
 	"errors"
 
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 

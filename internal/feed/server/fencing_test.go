@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 func TestAResumeFencesTheSubscriberBefore(t *testing.T) {

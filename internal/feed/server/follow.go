@@ -10,11 +10,11 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/dial"
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/security"
 	"quarry.example/quarry/internal/spoil"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"quarry.example/quarry/internal/feed/changelog"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 const (

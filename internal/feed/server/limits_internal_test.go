@@ -13,11 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/changelog"
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // logBase is where a bench's log begins, and how far it starts out resolved.

@@ -21,11 +21,11 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/changelog"
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // The default limits on the log.

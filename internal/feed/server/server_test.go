@@ -13,10 +13,10 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/changelog"
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // TestPromisesHoldWhileServersComeAndGo stops servers at random, the capturing one too, under writes

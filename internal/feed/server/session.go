@@ -5,9 +5,9 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/feed/changelog"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // flushBytes is about the most that a subscriber is sent at once.

@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 )
 

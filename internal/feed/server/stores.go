@@ -5,8 +5,8 @@ import (
 	"crypto/tls"
 	"log/slog"
 
-	"quarry.example/quarry/internal/feed/capture"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/capture"
 )
 
 // Stores is where changes come from. Package capture describes each method.

@@ -15,15 +15,15 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/feed/capture"
-	"quarry.example/quarry/internal/feed/changelog"
-	"quarry.example/quarry/internal/feed/frontier"
-	"quarry.example/quarry/internal/feed/server"
-	"quarry.example/quarry/internal/meta/metatest"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/frontier"
+	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
 // patience bounds every wait. No test depends on how much of it is used.
@@ -50,7 +50,7 @@ type world struct {
 func newWorld(t testing.TB) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	w := &world{t: t, ctx: ctx, client: metatest.Start(t, 1).Client(), open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
+	w := &world{t: t, ctx: ctx, client: replicatest.Start(t, 1).Client(), open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
 	var err error
 	w.start, err = w.client.Timestamps(ctx, 1<<16)
 	require.NoError(t, err)

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/worker"
 )
 
 // Place is what a process's own machine decides about it.

@@ -15,8 +15,8 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/localcluster"
-	"quarry.example/quarry/internal/sim/worker"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim/worker"
 )
 
 // Keeper looks after one process.

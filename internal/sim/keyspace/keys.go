@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // alphabet is the consecutive bytes that keys are made of. Keys are treated as numbers with these

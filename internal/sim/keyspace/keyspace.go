@@ -13,8 +13,8 @@ import (
 	"slices"
 	"sort"
 
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const (

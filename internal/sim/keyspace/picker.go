@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // tailDigits is the length of the number that makes a tail's keys grow.

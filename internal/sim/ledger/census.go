@@ -3,11 +3,11 @@ package ledger
 import (
 	"bytes"
 
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // Districts is how many parts the keyspace is cut into to compare the map with the ledgers. Only

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"slices"
 
-	"quarry.example/quarry/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/alarm"
 )
 
 const pageItems = 1024

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // Sample is a size answer that was chosen to be checked.

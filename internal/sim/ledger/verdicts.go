@@ -3,10 +3,10 @@ package ledger
 import (
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
 )
 
 // Cutoff is a period in which a replica could not reach a majority.

@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
 )
 
 const (

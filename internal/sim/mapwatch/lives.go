@@ -3,10 +3,10 @@ package mapwatch
 import (
 	"time"
 
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
 )
 
 // remembered is how long an ended life is kept. After that, it cannot be told from one that was made up.

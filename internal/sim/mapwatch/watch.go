@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
 )
 
 // watch is one map watch, and the copy of the map that its updates make.

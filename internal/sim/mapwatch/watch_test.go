@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // merged is a map of three regions, of which the first took over the second at position 10, in a

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // Patience is how long work may wait before it counts as unanswered, and how long after the end of

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // Report is the outcome of a run. Its JSON form is documented in docs/simulator.md.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/report"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const second = time.Second

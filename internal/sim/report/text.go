@@ -9,7 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"quarry.example/quarry/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // WriteText writes the report for a person, in columns separated by tabs.

@@ -7,11 +7,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/ledger"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/ledger"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // router is one client, and its notes of the answers that it got.

@@ -8,13 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/meta/metatest"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/routers"
-	"quarry.example/quarry/internal/sim/truth"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/replicatest"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/routers"
+	"quarry.example/quarry/server/internal/sim/truth"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const regions, spoilt = 20, 7
@@ -24,7 +24,7 @@ const regions, spoilt = 20, 7
 func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), news func(*region.Region) []truth.News) routers.Findings {
 	w, err := workload.Parse(fmt.Appendf(nil, `{"duration_s":0.3,"cluster":{"regions":%d,"stores":1},"load":[%s]}`, regions, entry))
 	require.NoError(t, err)
-	keys, cluster := keyspace.New(w, 1), metatest.Start(t, 1)
+	keys, cluster := keyspace.New(w, 1), replicatest.Start(t, 1)
 	c := cluster.Client()
 	require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: 1, Address: "127.0.0.1:1"}))
 	answers := make(chan []client.Answer, regions)

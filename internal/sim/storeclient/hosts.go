@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 )
 
 // Window is gRPC's flow-control window between hosts. One that adapts costs a ping and its answer

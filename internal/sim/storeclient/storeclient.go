@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
 // retryPause is about how long a handover takes to show in the map.
@@ -24,8 +24,8 @@ const retryPause = 20 * time.Millisecond
 
 // Put writes a key, and returns its commit timestamp.
 func (c *Client) Put(ctx context.Context, key, value []byte) (committed region.Timestamp, err error) {
-	err = c.callLeader(ctx, key, func(store quarryv1.SimStoreServiceClient) error {
-		response, err := store.Put(ctx, &quarryv1.PutRequest{Key: key, Value: value})
+	err = c.callLeader(ctx, key, func(store simpb.SimStoreServiceClient) error {
+		response, err := store.Put(ctx, &simpb.PutRequest{Key: key, Value: value})
 		committed = region.Timestamp(response.GetCommitTimestamp())
 		return err
 	})
@@ -34,8 +34,8 @@ func (c *Client) Put(ctx context.Context, key, value []byte) (committed region.T
 
 // Delete deletes a key, and returns the commit timestamp.
 func (c *Client) Delete(ctx context.Context, key []byte) (committed region.Timestamp, err error) {
-	err = c.callLeader(ctx, key, func(store quarryv1.SimStoreServiceClient) error {
-		response, err := store.Delete(ctx, &quarryv1.DeleteRequest{Key: key})
+	err = c.callLeader(ctx, key, func(store simpb.SimStoreServiceClient) error {
+		response, err := store.Delete(ctx, &simpb.DeleteRequest{Key: key})
 		committed = region.Timestamp(response.GetCommitTimestamp())
 		return err
 	})
@@ -45,13 +45,13 @@ func (c *Client) Delete(ctx context.Context, key []byte) (committed region.Times
 // Move has a store lead the region with exactly these keys. If there is none any more, the error is
 // client.ErrNotFound.
 func (c *Client) Move(ctx context.Context, keys region.Range, to uint64) error {
-	return c.callLeader(ctx, keys.Start, func(store quarryv1.SimStoreServiceClient) error {
-		_, err := store.Move(ctx, &quarryv1.MoveRequest{Range: wire.RangeToProto(keys), Store: to})
+	return c.callLeader(ctx, keys.Start, func(store simpb.SimStoreServiceClient) error {
+		_, err := store.Move(ctx, &simpb.MoveRequest{Range: wire.RangeToProto(keys), Store: to})
 		return err
 	})
 }
 
-func (c *Client) callLeader(ctx context.Context, key []byte, call func(quarryv1.SimStoreServiceClient) error) error {
+func (c *Client) callLeader(ctx context.Context, key []byte, call func(simpb.SimStoreServiceClient) error) error {
 	var last error
 	for {
 		err := c.tryLeader(ctx, key, call)
@@ -70,7 +70,7 @@ func (c *Client) callLeader(ctx context.Context, key []byte, call func(quarryv1.
 	}
 }
 
-func (c *Client) tryLeader(ctx context.Context, key []byte, call func(quarryv1.SimStoreServiceClient) error) error {
+func (c *Client) tryLeader(ctx context.Context, key []byte, call func(simpb.SimStoreServiceClient) error) error {
 	span, err := c.cluster.Locate(ctx, key)
 	if err != nil {
 		return err
@@ -79,7 +79,7 @@ func (c *Client) tryLeader(ctx context.Context, key []byte, call func(quarryv1.S
 		return refusal.Unavailable.Because("no store has reported a region that holds the key %.64q", key)
 	}
 	err = c.Call(ctx, span.Leader, func(conn grpc.ClientConnInterface) error {
-		err := call(quarryv1.NewSimStoreServiceClient(conn))
+		err := call(simpb.NewSimStoreServiceClient(conn))
 		switch {
 		case status.Code(err) != codes.Unimplemented:
 			return err

@@ -7,21 +7,21 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/storefeed"
 )
 
 // hostService answers other hosts.
 type hostService struct {
-	quarryv1.UnimplementedSimHostServiceServer
+	simpb.UnimplementedSimHostServiceServer
 	host *Host
 }
 
-func (s hostService) Offer(_ context.Context, request *quarryv1.OfferRequest) (*quarryv1.OfferResponse, error) {
+func (s hostService) Offer(_ context.Context, request *simpb.OfferRequest) (*simpb.OfferResponse, error) {
 	h := s.host
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -31,15 +31,15 @@ func (s hostService) Offer(_ context.Context, request *quarryv1.OfferRequest) (*
 	if len(request.GetMergeAt()) > 0 && h.rightOf(request.GetMergeAt()) == nil {
 		return nil, refusal.NotReady.Because("the right neighbour is busy, or has left")
 	}
-	return &quarryv1.OfferResponse{}, nil
+	return &simpb.OfferResponse{}, nil
 }
 
-func (s hostService) Copy(ctx context.Context, request *quarryv1.CopyRequest) (*quarryv1.CopyResponse, error) {
+func (s hostService) Copy(ctx context.Context, request *simpb.CopyRequest) (*simpb.CopyResponse, error) {
 	h := s.host
 	if !h.cfg.Feeds {
 		return nil, errNoWrites
 	}
-	return &quarryv1.CopyResponse{}, h.saving(ctx, func() error {
+	return &simpb.CopyResponse{}, h.saving(ctx, func() error {
 		h.raiseTrimmed(request.GetTrimmed())
 		for i, version := range request.GetVersions() {
 			change := versionFromProto(version)
@@ -50,13 +50,13 @@ func (s hostService) Copy(ctx context.Context, request *quarryv1.CopyRequest) (*
 	})
 }
 
-func (s hostService) Adopt(ctx context.Context, request *quarryv1.AdoptRequest) (*quarryv1.AdoptResponse, error) {
+func (s hostService) Adopt(ctx context.Context, request *simpb.AdoptRequest) (*simpb.AdoptResponse, error) {
 	h := s.host
 	report := region.Report{Region: wire.RegionFromProto(request.GetRegion())}
 	if err := errors.Join(report.Validate(), h.checkArrival(&report.Region, request.GetOpenWrites())); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
-	response := &quarryv1.AdoptResponse{}
+	response := &simpb.AdoptResponse{}
 	return response, h.saving(ctx, func() (err error) {
 		response.SinceNanos = int64(time.Since(h.clock.zero))
 		from, number := uint64(request.GetFromHost()), request.GetHandover().GetNumber()
@@ -69,14 +69,14 @@ func (s hostService) Adopt(ctx context.Context, request *quarryv1.AdoptRequest) 
 		}
 		settled := max(receipts.GetSettledBelow(), request.GetSettledBelow())
 		numbers := slices.DeleteFunc(receipts.GetNumbers(), func(n uint64) bool { return n < settled })
-		receipts = &quarryv1.SimReceipts{SettledBelow: settled, Numbers: append(numbers, number)}
+		receipts = &simpb.SimReceipts{SettledBelow: settled, Numbers: append(numbers, number)}
 		h.handovers.receipts[from] = receipts
 		h.saver.batch.SetReceipts(from, receipts)
 		return nil
 	})
 }
 
-func (h *Host) checkArrival(r *region.Region, open []*quarryv1.SimOpenWrite) error {
+func (h *Host) checkArrival(r *region.Region, open []*simpb.SimOpenWrite) error {
 	if len(r.Peers) > table.MaxPeers {
 		return errors.New("the region has more peers than a simulated one can")
 	}
@@ -91,7 +91,7 @@ func (h *Host) checkArrival(r *region.Region, open []*quarryv1.SimOpenWrite) err
 // arrive takes a region. If its store has stopped, or its neighbour has gone, since the offer, any
 // live store takes it as it is: the sender cannot have it back. If none is live, it shares the fate
 // of the stopped store's other regions.
-func (h *Host) arrive(r *region.Region, request *quarryv1.AdoptRequest) (merged bool, err error) {
+func (h *Host) arrive(r *region.Region, request *simpb.AdoptRequest) (merged bool, err error) {
 	if h.table.Overlaps(r.Range) {
 		return false, refusal.NotReady.Because("these keys have come back before the host heard that they had left")
 	}
@@ -118,7 +118,7 @@ func (h *Host) arrive(r *region.Region, request *quarryv1.AdoptRequest) (merged 
 	return merged, nil
 }
 
-func (s hostService) Delegate(_ context.Context, request *quarryv1.DelegateRequest) (*quarryv1.DelegateResponse, error) {
+func (s hostService) Delegate(_ context.Context, request *simpb.DelegateRequest) (*simpb.DelegateResponse, error) {
 	h := s.host
 	for _, work := range request.GetWork() {
 		i := slices.IndexFunc(h.load.streams, func(s *stream) bool { return s.index == int(work.GetEntry()) })
@@ -130,5 +130,5 @@ func (s hostService) Delegate(_ context.Context, request *quarryv1.DelegateReque
 		}
 		h.locked(func() { h.attempt(&task{stream: h.load.streams[i], key: append([]byte{}, work.GetKey()...)}) })
 	}
-	return &quarryv1.DelegateResponse{}, nil
+	return &simpb.DelegateResponse{}, nil
 }

@@ -6,8 +6,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/sim/storeclient"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storeclient"
 )
 
 const (
@@ -24,12 +24,12 @@ var ServerOptions = []grpc.ServerOption{
 
 // call makes one call to a store's host.
 func call[Request, Response any](h *Host, store uint64, timeout time.Duration,
-	method func(quarryv1.SimHostServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+	method func(simpb.SimHostServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
 ) (response Response, err error) {
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	err = h.peers.Call(ctx, store, func(conn grpc.ClientConnInterface) (err error) {
-		response, err = method(quarryv1.NewSimHostServiceClient(conn), ctx, request)
+		response, err = method(simpb.NewSimHostServiceClient(conn), ctx, request)
 		return err
 	})
 	return response, err

@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const (

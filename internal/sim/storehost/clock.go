@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 const (

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/feed/capture"
-	"quarry.example/quarry/internal/meta/metatest"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/replica/replicatest"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/workload"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // patience bounds every wait. Nothing is expected to come near it.
@@ -42,7 +42,7 @@ func startCluster(t *testing.T, fields string) *cluster {
 	w.Duration = 0
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	c := &cluster{t: t, ctx: ctx, client: metatest.Start(t, 1).Client(), hosts: make([]*Host, w.Cluster.StoreHosts)}
+	c := &cluster{t: t, ctx: ctx, client: replicatest.Start(t, 1).Client(), hosts: make([]*Host, w.Cluster.StoreHosts)}
 	first, err := c.client.AllocateIDs(ctx, uint64(w.Cluster.Regions))
 	require.NoError(t, err)
 	keys := keyspace.New(w, first)

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/sim/storehost/disk"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // A region goes to another host in three steps, and either host may be killed at any of them.
@@ -42,14 +42,14 @@ const (
 type handovers struct {
 	leaving map[table.Slot]*departure
 	// unsettled holds the handovers that might be sent again after a restart.
-	unsettled []*quarryv1.SimHandover
+	unsettled []*simpb.SimHandover
 	numbered  uint64
-	receipts  map[uint64]*quarryv1.SimReceipts
+	receipts  map[uint64]*simpb.SimReceipts
 }
 
 // departure is one region's way to another store.
 type departure struct {
-	handover *quarryv1.SimHandover
+	handover *simpb.SimHandover
 	// cause is the task that it carries out, and result takes the outcome. Either may be nil.
 	cause  *task
 	result func(error)
@@ -116,7 +116,7 @@ func (h *Host) resumeDeparture(d *departure) {
 func (h *Host) offerRegion(d *departure) error {
 	ctx, cancel := context.WithTimeout(h.ctx, quickCall)
 	defer cancel()
-	request := &quarryv1.OfferRequest{Store: d.handover.GetStore()}
+	request := &simpb.OfferRequest{Store: d.handover.GetStore()}
 	if d.handover.GetMerge() {
 		right, err := h.cfg.Client.Locate(ctx, d.keys.End)
 		if err != nil {
@@ -127,7 +127,7 @@ func (h *Host) offerRegion(d *departure) error {
 		}
 		d.handover.Store, request.Store, request.MergeAt = right.Leader, right.Leader, d.keys.End
 	}
-	_, err := call(h, request.GetStore(), quickCall, quarryv1.SimHostServiceClient.Offer, request)
+	_, err := call(h, request.GetStore(), quickCall, simpb.SimHostServiceClient.Offer, request)
 	return err
 }
 
@@ -149,11 +149,11 @@ func (h *Host) copyAhead(d *departure) error {
 // copyHistory sends the region's versions that are later than d.copied, and calls rest after each
 // full message.
 func (h *Host) copyHistory(d *departure, rest func()) error {
-	request, size := &quarryv1.CopyRequest{}, 0
+	request, size := &simpb.CopyRequest{}, 0
 	send := func() error {
 		request.Trimmed = h.feeds.trimmed.Load()
-		_, err := call(h, d.handover.GetStore(), slowCall, quarryv1.SimHostServiceClient.Copy, request)
-		request, size = &quarryv1.CopyRequest{}, 0
+		_, err := call(h, d.handover.GetStore(), slowCall, simpb.SimHostServiceClient.Copy, request)
+		request, size = &simpb.CopyRequest{}, 0
 		return err
 	}
 	if !h.mayHave(d.keys, d.copied) {
@@ -216,15 +216,15 @@ func (h *Host) handOver(d *departure) {
 	if !h.insist(d, func() error { return h.copyHistory(d, func() {}) }) {
 		return
 	}
-	request := &quarryv1.AdoptRequest{FromHost: uint32(h.cfg.Index), Handover: d.handover}
+	request := &simpb.AdoptRequest{FromHost: uint32(h.cfg.Index), Handover: d.handover}
 	h.locked(func() {
 		request.Region, request.SettledBelow = h.regionToProto(d.row), h.settledBelow(d.handover)
 		request.Promised = uint64(h.release(d.row).Promised)
 		request.OpenWrites, d.released = h.takeWrites(d.keys), true
 	})
-	var response *quarryv1.AdoptResponse
+	var response *simpb.AdoptResponse
 	arrived := h.insist(d, func() (err error) {
-		response, err = call(h, d.handover.GetStore(), slowCall, quarryv1.SimHostServiceClient.Adopt, request)
+		response, err = call(h, d.handover.GetStore(), slowCall, simpb.SimHostServiceClient.Adopt, request)
 		return err
 	})
 	if arrived {
@@ -250,7 +250,7 @@ func (h *Host) insist(d *departure, step func() error) bool {
 }
 
 // settledBelow returns the lowest number that the host might yet send to a handover's host.
-func (h *Host) settledBelow(handover *quarryv1.SimHandover) uint64 {
+func (h *Host) settledBelow(handover *simpb.SimHandover) uint64 {
 	lowest := handover.GetNumber()
 	for _, other := range h.handovers.unsettled {
 		if h.cfg.Keys.HostOf(other.GetStore()) == h.cfg.Keys.HostOf(handover.GetStore()) {
@@ -261,13 +261,13 @@ func (h *Host) settledBelow(handover *quarryv1.SimHandover) uint64 {
 }
 
 // departed forgets a region that has arrived, and sends its waiting work after it.
-func (h *Host) departed(d *departure, response *quarryv1.AdoptResponse) {
+func (h *Host) departed(d *departure, response *simpb.AdoptResponse) {
 	h.markLed(d.row)
 	h.saveGone(d.row.ID)
 	delete(h.handovers.leaving, d.row.Slot())
 	h.removeRegion(d.row)
 	h.afterSave(func() {
-		h.handovers.unsettled = slices.DeleteFunc(h.handovers.unsettled, func(o *quarryv1.SimHandover) bool { return o == d.handover })
+		h.handovers.unsettled = slices.DeleteFunc(h.handovers.unsettled, func(o *simpb.SimHandover) bool { return o == d.handover })
 	})
 	var follow []*task
 	if d.cause != nil && d.handover.GetMerge() && !response.GetMerged() {
@@ -289,11 +289,11 @@ func (h *Host) departed(d *departure, response *quarryv1.AdoptResponse) {
 }
 
 func (h *Host) delegate(store uint64, tasks []*task) {
-	request := &quarryv1.DelegateRequest{}
+	request := &simpb.DelegateRequest{}
 	for _, t := range tasks {
-		request.Work = append(request.Work, &quarryv1.SimWork{Entry: uint32(t.index), Key: t.key})
+		request.Work = append(request.Work, &simpb.SimWork{Entry: uint32(t.index), Key: t.key})
 	}
-	if _, err := call(h, store, slowCall, quarryv1.SimHostServiceClient.Delegate, request); err != nil {
+	if _, err := call(h, store, slowCall, simpb.SimHostServiceClient.Delegate, request); err != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		for _, t := range tasks {

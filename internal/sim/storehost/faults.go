@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // takeoverRetry is the wait before a takeover that could not be made is tried again.
@@ -95,7 +95,7 @@ func (h *Host) takeOver(row *table.Row, stopped *stop, tries int) {
 	if s := h.liveStore(); s != nil {
 		to = s.id
 	}
-	h.move(row, &departure{handover: &quarryv1.SimHandover{Store: to}, takeover: true, result: retry})
+	h.move(row, &departure{handover: &simpb.SimHandover{Store: to}, takeover: true, result: retry})
 }
 
 // ReturnStores undoes one StopStores. A store that comes back sends its outdated reports over one

@@ -3,8 +3,8 @@ package storehost
 import (
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/sim/storehost/table"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/storefeed"
 )
 

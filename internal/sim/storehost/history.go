@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/storehost/disk"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/storehost/disk"
 	"quarry.example/quarry/storefeed"
 )
 

@@ -23,16 +23,16 @@ import (
 	"sync"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/storeclient"
-	"quarry.example/quarry/internal/sim/storehost/disk"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storeclient"
+	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // Label marks a store in the registry as a simulated one. Its value is the index of the store's host.
@@ -136,7 +136,7 @@ func (c *Config) identity() string {
 		c.Index, cluster.StoreHosts, cluster.Stores, cluster.Regions, c.Keys.ID(0), c.Workload.Seed)
 }
 
-func (h *Host) open(ctx context.Context, record *quarryv1.SimHostRecord) (err error) {
+func (h *Host) open(ctx context.Context, record *simpb.SimHostRecord) (err error) {
 	if h.alarm, err = alarm.New(); err != nil {
 		return err
 	}
@@ -154,8 +154,8 @@ func (h *Host) open(ctx context.Context, record *quarryv1.SimHostRecord) (err er
 	if err := h.openFeeds(); err != nil {
 		return err
 	}
-	quarryv1.RegisterSimStoreServiceServer(h.cfg.Port.GRPC, storeService{host: h})
-	quarryv1.RegisterSimHostServiceServer(h.cfg.Port.GRPC, hostService{host: h})
+	simpb.RegisterSimStoreServiceServer(h.cfg.Port.GRPC, storeService{host: h})
+	simpb.RegisterSimHostServiceServer(h.cfg.Port.GRPC, hostService{host: h})
 	h.running.Go(func() { h.cfg.Port.Serve(h.ctx) })
 	h.running.Go(h.keepSaving)
 	h.locked(func() {

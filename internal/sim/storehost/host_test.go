@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/storeclient"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/storeclient"
+	"quarry.example/quarry/server/internal/sim/workload"
+	"quarry.example/quarry/server/internal/transport/port"
 	"quarry.example/quarry/storefeed"
 )
 

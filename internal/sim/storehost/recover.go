@@ -5,20 +5,20 @@ import (
 	"errors"
 	"slices"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // recover fills the table from the initial map and the records of what has changed since, with
 // every term raised by the restarts in between. It returns the handovers that were under way.
 func (h *Host) recover() ([]*departure, error) {
-	records := map[uint64]*quarryv1.SimRegionRecord{}
-	h.handovers = handovers{leaving: map[table.Slot]*departure{}, receipts: map[uint64]*quarryv1.SimReceipts{}}
+	records := map[uint64]*simpb.SimRegionRecord{}
+	h.handovers = handovers{leaving: map[table.Slot]*departure{}, receipts: map[uint64]*simpb.SimReceipts{}}
 	err := errors.Join(
-		h.disk.Regions(func(id uint64, record *quarryv1.SimRegionRecord) { records[id] = record }),
-		h.disk.Receipts(func(from uint64, receipts *quarryv1.SimReceipts) { h.handovers.receipts[from] = receipts }),
+		h.disk.Regions(func(id uint64, record *simpb.SimRegionRecord) { records[id] = record }),
+		h.disk.Receipts(func(from uint64, receipts *simpb.SimReceipts) { h.handovers.receipts[from] = receipts }),
 	)
 	if err != nil {
 		return nil, err
@@ -43,7 +43,7 @@ func (h *Host) recover() ([]*departure, error) {
 
 // recoverInitial adds the host's initial regions that have no record. They lie in memory in the
 // order of their heartbeats, which is no order of their keys.
-func (h *Host) recoverInitial(records map[uint64]*quarryv1.SimRegionRecord) {
+func (h *Host) recoverInitial(records map[uint64]*simpb.SimRegionRecord) {
 	type placed struct {
 		slot int32
 		row  table.Slot

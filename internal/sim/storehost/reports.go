@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/storehost/rota"
-	"quarry.example/quarry/internal/sim/storehost/table"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/storehost/rota"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // maxUnansweredFirst is how far ReportAll runs ahead of its answers.

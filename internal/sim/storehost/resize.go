@@ -3,9 +3,9 @@ package storehost
 import (
 	"slices"
 
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // resize gives some keys' regions sizes of their own.

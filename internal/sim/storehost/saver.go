@@ -10,10 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/sim/storehost/disk"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/disk"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // syncGap is the least time between two syncs. On one machine the hosts share a disk with the
@@ -23,7 +24,7 @@ const syncGap = 10 * time.Millisecond
 // saver gathers everything that the host must save into batches, and saves them one at a time.
 type saver struct {
 	// record goes with every batch. Its number is that of the last batch to have been closed.
-	record *quarryv1.SimHostRecord
+	record *simpb.SimHostRecord
 	batch  *disk.Batch
 	// changes are the commits in the open batch, and then is what to do once it is saved.
 	changes []region.Change
@@ -36,7 +37,7 @@ type saver struct {
 
 func (s *saver) idle() bool { return len(s.then) == 0 && s.saved == s.record.GetBatch() }
 
-func (h *Host) openSaver(record *quarryv1.SimHostRecord) {
+func (h *Host) openSaver(record *simpb.SimHostRecord) {
 	s := &h.saver
 	s.record, s.saved, s.batch, s.wake = record, record.GetBatch(), h.disk.NewBatch(), make(chan struct{}, 1)
 	s.newest.Store(record.GetNewest())
@@ -135,16 +136,16 @@ func (h *Host) saveVersion(change *region.Change) {
 	raise(h.feeds.recency.cell(change.Key), change.Timestamp)
 }
 
-func (h *Host) saveRegion(row *table.Row, handover *quarryv1.SimHandover) {
+func (h *Host) saveRegion(row *table.Row, handover *simpb.SimHandover) {
 	row.SavedBy = h.saver.record.GetBatch() + 1
-	h.saver.batch.SetRegion(row.ID, &quarryv1.SimRegionRecord{Region: h.regionToProto(row), Life: h.life, Handover: handover})
+	h.saver.batch.SetRegion(row.ID, &simpb.SimRegionRecord{Region: h.regionToProto(row), Life: h.life, Handover: handover})
 }
 
 // saveGone records that the host no longer leads a region. One from the initial map needs a record
 // to say so.
 func (h *Host) saveGone(id uint64) {
 	if id-h.cfg.Keys.ID(0) < uint64(h.cfg.Keys.Regions()) {
-		h.saver.batch.SetRegion(id, &quarryv1.SimRegionRecord{})
+		h.saver.batch.SetRegion(id, &simpb.SimRegionRecord{})
 	} else {
 		h.saver.batch.DeleteRegion(id)
 	}

@@ -3,11 +3,11 @@ package storehost
 import (
 	"context"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // maxPutBytes is the longest value that a user may write.
@@ -15,21 +15,21 @@ const maxPutBytes = 1 << 20
 
 // storeService answers the stores' users.
 type storeService struct {
-	quarryv1.UnimplementedSimStoreServiceServer
+	simpb.UnimplementedSimStoreServiceServer
 	host *Host
 }
 
-func (s storeService) Put(ctx context.Context, request *quarryv1.PutRequest) (*quarryv1.PutResponse, error) {
+func (s storeService) Put(ctx context.Context, request *simpb.PutRequest) (*simpb.PutResponse, error) {
 	if length := len(request.GetValue()); length > maxPutBytes {
 		return nil, refusal.Invalid.Because("a value of %d bytes is past the limit of %d", length, maxPutBytes)
 	}
 	committed, err := s.commit(ctx, region.Change{Key: request.GetKey(), Value: request.GetValue()})
-	return &quarryv1.PutResponse{CommitTimestamp: uint64(committed)}, err
+	return &simpb.PutResponse{CommitTimestamp: uint64(committed)}, err
 }
 
-func (s storeService) Delete(ctx context.Context, request *quarryv1.DeleteRequest) (*quarryv1.DeleteResponse, error) {
+func (s storeService) Delete(ctx context.Context, request *simpb.DeleteRequest) (*simpb.DeleteResponse, error) {
 	committed, err := s.commit(ctx, region.Change{Key: request.GetKey(), Deleted: true})
-	return &quarryv1.DeleteResponse{CommitTimestamp: uint64(committed)}, err
+	return &simpb.DeleteResponse{CommitTimestamp: uint64(committed)}, err
 }
 
 func (s storeService) commit(ctx context.Context, change region.Change) (_ region.Timestamp, err error) {
@@ -44,7 +44,7 @@ func (s storeService) commit(ctx context.Context, change region.Change) (_ regio
 	return w.Timestamp, nil
 }
 
-func (s storeService) Move(ctx context.Context, request *quarryv1.MoveRequest) (*quarryv1.MoveResponse, error) {
+func (s storeService) Move(ctx context.Context, request *simpb.MoveRequest) (*simpb.MoveResponse, error) {
 	h, result := s.host, make(chan error, 1)
 	keys, to := wire.RangeFromProto(request.GetRange()), request.GetStore()
 	if stores := uint64(h.cfg.Workload.Cluster.Stores); to == 0 || to > stores {
@@ -60,11 +60,11 @@ func (s storeService) Move(ctx context.Context, request *quarryv1.MoveRequest) (
 		case uint64(row.Leader) == to:
 			finish(nil)
 		default:
-			h.move(row, &departure{handover: &quarryv1.SimHandover{Store: to}, result: finish})
+			h.move(row, &departure{handover: &simpb.SimHandover{Store: to}, result: finish})
 		}
 	})
 	if err := h.outcome(ctx, result); err != nil {
 		return nil, refusal.From(err)
 	}
-	return &quarryv1.MoveResponse{}, nil
+	return &simpb.MoveResponse{}, nil
 }

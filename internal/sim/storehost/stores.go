@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/sim/storehost/rota"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/rota"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
 	"quarry.example/quarry/storefeed"
 )
 

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/sim/storehost/table"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // A region's ID stays with its end key: the last piece of a split keeps it, and so does the right
@@ -99,7 +99,7 @@ func (h *Host) merge(t *task, left *table.Row) {
 	case len(end) == 0:
 		h.redraw(t)
 	case right == nil:
-		h.depart(left, &departure{handover: &quarryv1.SimHandover{Merge: true}, cause: t})
+		h.depart(left, &departure{handover: &simpb.SimHandover{Merge: true}, cause: t})
 	case h.mergeable(right):
 		h.relead(left, h.leaderOf(right))
 		h.join(left, right)
@@ -135,7 +135,7 @@ func (h *Host) join(left, right *table.Row) {
 }
 
 func (h *Host) moveAnywhere(t *task, row *table.Row) {
-	h.move(row, &departure{handover: &quarryv1.SimHandover{Store: h.otherStore(row)}, cause: t})
+	h.move(row, &departure{handover: &simpb.SimHandover{Store: h.otherStore(row)}, cause: t})
 }
 
 // otherStore returns any store of the cluster but the region's leader, unless that is the only one.

@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/sim/storehost/table"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // A transaction of several keys is run by the host of its first. It registers every key with its
@@ -46,7 +46,7 @@ type round struct {
 
 type transaction struct {
 	task      *task
-	writes    []*quarryv1.SimOpenWrite
+	writes    []*simpb.SimOpenWrite
 	leaders   []uint64
 	failed    bool
 	timestamp region.Timestamp
@@ -55,7 +55,7 @@ type transaction struct {
 // share is the part of a round that one host owns.
 type share struct {
 	store   uint64
-	writes  []*quarryv1.SimOpenWrite
+	writes  []*simpb.SimOpenWrite
 	parents []*transaction
 	tickets []uint64
 }
@@ -89,7 +89,7 @@ func (h *Host) drawChange(t *task, key []byte) region.Change {
 func (h *Host) gather(t *task, first *write, count int) {
 	first.txn = h.newNumber()
 	t.unplaced++
-	txn := &transaction{task: t, writes: []*quarryv1.SimOpenWrite{writeToProto(first)}}
+	txn := &transaction{task: t, writes: []*simpb.SimOpenWrite{writeToProto(first)}}
 	seen, size := map[string]bool{string(first.Key): true}, first.bytes()
 	keys := t.further
 	for t.further = nil; len(keys) < count-1; {
@@ -193,7 +193,7 @@ func eachShare(shares map[int]*share, do func(*share)) {
 
 func (h *Host) openShare(s *share) {
 	// A failure leaves the share without tickets.
-	response, _ := call(h, s.store, quickCall, quarryv1.SimHostServiceClient.OpenWrites, &quarryv1.OpenWritesRequest{Writes: s.writes})
+	response, _ := call(h, s.store, quickCall, simpb.SimHostServiceClient.OpenWrites, &simpb.OpenWritesRequest{Writes: s.writes})
 	s.tickets = response.GetTickets()
 }
 
@@ -201,15 +201,15 @@ func (h *Host) stampShare(s *share) {
 	if len(s.tickets) != len(s.parents) {
 		return
 	}
-	request := &quarryv1.StampWritesRequest{Tickets: s.tickets}
+	request := &simpb.StampWritesRequest{Tickets: s.tickets}
 	for _, txn := range s.parents {
 		request.Timestamps = append(request.Timestamps, uint64(txn.timestamp))
 	}
 	// An owner that does not hear lets the tickets run out.
-	_, _ = call(h, s.store, slowCall, quarryv1.SimHostServiceClient.StampWrites, request)
+	_, _ = call(h, s.store, slowCall, simpb.SimHostServiceClient.StampWrites, request)
 }
 
-func (s hostService) OpenWrites(ctx context.Context, request *quarryv1.OpenWritesRequest) (*quarryv1.OpenWritesResponse, error) {
+func (s hostService) OpenWrites(ctx context.Context, request *simpb.OpenWritesRequest) (*simpb.OpenWritesResponse, error) {
 	h := s.host
 	tickets := make([]uint64, len(request.GetWrites()))
 	lapse := func() { h.redeem(tickets, make([]uint64, len(tickets))) }
@@ -229,15 +229,15 @@ func (s hostService) OpenWrites(ctx context.Context, request *quarryv1.OpenWrite
 		})
 	}
 	time.AfterFunc(ticketLife, lapse)
-	return &quarryv1.OpenWritesResponse{Tickets: tickets}, nil
+	return &simpb.OpenWritesResponse{Tickets: tickets}, nil
 }
 
-func (s hostService) StampWrites(_ context.Context, request *quarryv1.StampWritesRequest) (*quarryv1.StampWritesResponse, error) {
+func (s hostService) StampWrites(_ context.Context, request *simpb.StampWritesRequest) (*simpb.StampWritesResponse, error) {
 	if len(request.GetTickets()) != len(request.GetTimestamps()) {
 		return nil, refusal.Invalid.Because("each ticket needs one timestamp")
 	}
 	s.host.redeem(request.GetTickets(), request.GetTimestamps())
-	return &quarryv1.StampWritesResponse{}, nil
+	return &simpb.StampWritesResponse{}, nil
 }
 
 // redeem stamps or aborts the writes that still hold these tickets.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -65,7 +65,7 @@ func (h *Host) holdWrites(keys region.Range) bool {
 }
 
 // takeWrites removes the held writes of a range, for them to travel.
-func (h *Host) takeWrites(keys region.Range) (open []*quarryv1.SimOpenWrite) {
+func (h *Host) takeWrites(keys region.Range) (open []*simpb.SimOpenWrite) {
 	for _, q := range slices.Collect(h.queuesIn(keys)) {
 		for len(q.writes) > 0 {
 			w := q.writes[0]
@@ -78,7 +78,7 @@ func (h *Host) takeWrites(keys region.Range) (open []*quarryv1.SimOpenWrite) {
 }
 
 // receiveWrites takes the open writes that came with a region. They wait for rehome.
-func (h *Host) receiveWrites(open []*quarryv1.SimOpenWrite) {
+func (h *Host) receiveWrites(open []*simpb.SimOpenWrite) {
 	now := time.Now()
 	for _, message := range open {
 		w := writeFromProto(message)
@@ -88,18 +88,18 @@ func (h *Host) receiveWrites(open []*quarryv1.SimOpenWrite) {
 	}
 }
 
-func versionToProto(c *region.Change) *quarryv1.SimVersion {
-	return &quarryv1.SimVersion{Key: c.Key, Value: c.Value, Deleted: c.Deleted, Timestamp: uint64(c.Timestamp)}
+func versionToProto(c *region.Change) *simpb.SimVersion {
+	return &simpb.SimVersion{Key: c.Key, Value: c.Value, Deleted: c.Deleted, Timestamp: uint64(c.Timestamp)}
 }
 
-func versionFromProto(v *quarryv1.SimVersion) region.Change {
+func versionFromProto(v *simpb.SimVersion) region.Change {
 	return region.Change{Key: v.GetKey(), Value: v.GetValue(), Deleted: v.GetDeleted(), Timestamp: region.Timestamp(v.GetTimestamp())}
 }
 
-func writeToProto(w *write) *quarryv1.SimOpenWrite {
-	return &quarryv1.SimOpenWrite{Version: versionToProto(&w.Change), HoldNanos: int64(w.hold), Credit: w.credit, Txn: w.txn}
+func writeToProto(w *write) *simpb.SimOpenWrite {
+	return &simpb.SimOpenWrite{Version: versionToProto(&w.Change), HoldNanos: int64(w.hold), Credit: w.credit, Txn: w.txn}
 }
 
-func writeFromProto(m *quarryv1.SimOpenWrite) *write {
+func writeFromProto(m *simpb.SimOpenWrite) *write {
 	return &write{Change: versionFromProto(m.GetVersion()), hold: time.Duration(m.GetHoldNanos()), credit: m.GetCredit(), txn: m.GetTxn()}
 }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"quarry.example/quarry/internal/refusal"
-	"quarry.example/quarry/internal/sim/storehost/table"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 const (

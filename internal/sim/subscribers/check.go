@@ -12,8 +12,8 @@ import (
 	"sort"
 	"time"
 
-	"quarry.example/quarry/internal/sim/writetruth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/writetruth"
 )
 
 const maxExamples = 5

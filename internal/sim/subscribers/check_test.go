@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/sim/writetruth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/writetruth"
 )
 
 // The epoch is ahead of the clock, since a journal never dates a commit before its own recording.

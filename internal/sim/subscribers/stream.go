@@ -3,9 +3,9 @@ package subscribers
 import (
 	"fmt"
 
-	"quarry.example/quarry/internal/keytext"
-	"quarry.example/quarry/internal/sim/writetruth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
+	"quarry.example/quarry/server/internal/sim/writetruth"
 )
 
 // digest stands for a set of changes, in any order.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/keytext"
-	"quarry.example/quarry/internal/refusal"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
 // subscriber is one connection to the feeds, and the checks on it. Only its own goroutine touches

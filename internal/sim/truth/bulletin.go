@@ -4,9 +4,9 @@ import (
 	"iter"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
 )
 
 // Bulletin is News packed for the workers. A host that restarts makes news of all its regions at

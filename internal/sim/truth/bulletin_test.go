@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/sim/truth"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/truth"
 )
 
 func TestABulletinCarriesEveryField(t *testing.T) {

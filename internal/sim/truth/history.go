@@ -9,9 +9,9 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // History finds each life's end, from records that may arrive in any order. It keeps the lives

@@ -17,9 +17,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/workload"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // Name identifies a life.

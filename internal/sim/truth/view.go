@@ -6,10 +6,10 @@ import (
 	"sort"
 	"time"
 
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/keyspace"
-	"quarry.example/quarry/internal/sim/measure"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/measure"
 )
 
 // remembered is how long a View keeps ended lives and marks. An answer older than that is still a

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/truth"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/truth"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 func TestPositionsAreHeldAgainstMarksToldInAnyOrder(t *testing.T) {

@@ -8,15 +8,15 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/port"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/ledger"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/storehost"
-	"quarry.example/quarry/internal/sim/workload"
-	"quarry.example/quarry/internal/sim/writetruth"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/ledger"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/storehost"
+	"quarry.example/quarry/server/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/writetruth"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // journalProtocol asks a store host for its journal of writes.

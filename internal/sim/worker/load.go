@@ -9,15 +9,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/security"
-	"quarry.example/quarry/internal/sim/alarm"
-	"quarry.example/quarry/internal/sim/ledger"
-	"quarry.example/quarry/internal/sim/measure"
-	"quarry.example/quarry/internal/sim/routers"
-	"quarry.example/quarry/internal/sim/subscribers"
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
+	"quarry.example/quarry/server/internal/sim/ledger"
+	"quarry.example/quarry/server/internal/sim/measure"
+	"quarry.example/quarry/server/internal/sim/routers"
+	"quarry.example/quarry/server/internal/sim/subscribers"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // Load is a worker that runs routers or subscribers, and scans the map at a quiesce.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"quarry.example/quarry/internal/dial"
-	"quarry.example/quarry/internal/security"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
 )
 
 // coordinatorWait is how long a worker keeps dialling a coordinator that has yet to start.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/sim/workload"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 func TestBuiltInWorkloadsSurviveAWindowsEditorAndARoundTrip(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"io"
 
-	"quarry.example/quarry/internal/wire"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
 // Batch is a set of updates that reach the disk together or not at all. It copies what it is given,
@@ -24,7 +24,7 @@ type Batch struct {
 func (d *Disk) NewBatch() *Batch { return &Batch{disk: d, batch: d.db.NewBatch()} }
 
 // SetRegion replaces a region's record.
-func (b *Batch) SetRegion(id uint64, record *quarryv1.SimRegionRecord) {
+func (b *Batch) SetRegion(id uint64, record *simpb.SimRegionRecord) {
 	b.setRecord(regionPrefix, id, record)
 }
 
@@ -34,7 +34,7 @@ func (b *Batch) DeleteRegion(id uint64) {
 }
 
 // SetReceipts replaces the receipts for one host's handovers.
-func (b *Batch) SetReceipts(fromHost uint64, receipts *quarryv1.SimReceipts) {
+func (b *Batch) SetReceipts(fromHost uint64, receipts *simpb.SimReceipts) {
 	b.setRecord(receiptsPrefix, fromHost, receipts)
 }
 
@@ -54,7 +54,7 @@ func (b *Batch) AddVersion(change *region.Change) {
 }
 
 // Commit saves the batch and the host's record with one sync. The batch cannot be used again.
-func (b *Batch) Commit(host *quarryv1.SimHostRecord) error {
+func (b *Batch) Commit(host *simpb.SimHostRecord) error {
 	b.setRecord(hostPrefix, 0, host)
 	if b.err == nil {
 		b.disk.committing.Lock()

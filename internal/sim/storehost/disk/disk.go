@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
 const (
@@ -44,7 +44,7 @@ type Disk struct {
 
 // Open opens or creates the folder of the host with this identity, and returns the record of the
 // life that now begins.
-func Open(dir, identity string, logger *slog.Logger) (*Disk, *quarryv1.SimHostRecord, error) {
+func Open(dir, identity string, logger *slog.Logger) (*Disk, *simpb.SimHostRecord, error) {
 	db, err := pebble.Open(dir, &pebble.Options{
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		MemTableSize:          memtableBytes,
@@ -62,9 +62,9 @@ func Open(dir, identity string, logger *slog.Logger) (*Disk, *quarryv1.SimHostRe
 	return d, host, nil
 }
 
-func (d *Disk) beginLife(identity string) (*quarryv1.SimHostRecord, error) {
-	host := &quarryv1.SimHostRecord{Format: format, Identity: identity}
-	err := records(d, hostPrefix, func(_ uint64, saved *quarryv1.SimHostRecord) {
+func (d *Disk) beginLife(identity string) (*simpb.SimHostRecord, error) {
+	host := &simpb.SimHostRecord{Format: format, Identity: identity}
+	err := records(d, hostPrefix, func(_ uint64, saved *simpb.SimHostRecord) {
 		host = saved
 		host.Life++
 	})
@@ -83,12 +83,12 @@ func (d *Disk) beginLife(identity string) (*quarryv1.SimHostRecord, error) {
 func (d *Disk) Close() error { return d.db.Close() }
 
 // Regions visits the saved region records.
-func (d *Disk) Regions(visit func(id uint64, record *quarryv1.SimRegionRecord)) error {
+func (d *Disk) Regions(visit func(id uint64, record *simpb.SimRegionRecord)) error {
 	return records(d, regionPrefix, visit)
 }
 
 // Receipts visits the saved receipts.
-func (d *Disk) Receipts(visit func(fromHost uint64, receipts *quarryv1.SimReceipts)) error {
+func (d *Disk) Receipts(visit func(fromHost uint64, receipts *simpb.SimReceipts)) error {
 	return records(d, receiptsPrefix, visit)
 }
 

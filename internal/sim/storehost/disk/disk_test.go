@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
 )
 
 var discard = slog.New(slog.DiscardHandler)
@@ -23,8 +23,8 @@ func TestRecordsSurviveARestartOfTheSameHostOnly(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, host.GetLife())
 	batch := d.NewBatch()
-	batch.SetRegion(7, &quarryv1.SimRegionRecord{Life: 3})
-	batch.SetRegion(8, &quarryv1.SimRegionRecord{})
+	batch.SetRegion(7, &simpb.SimRegionRecord{Life: 3})
+	batch.SetRegion(8, &simpb.SimRegionRecord{})
 	batch.DeleteRegion(8)
 	host.Batch = 41
 	require.NoError(t, batch.Commit(host))
@@ -37,7 +37,7 @@ func TestRecordsSurviveARestartOfTheSameHostOnly(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1, 41}, []uint64{host.GetLife(), host.GetBatch()})
 	lives := map[uint64]uint64{}
-	require.NoError(t, d.Regions(func(id uint64, r *quarryv1.SimRegionRecord) { lives[id] = r.GetLife() }))
+	require.NoError(t, d.Regions(func(id uint64, r *simpb.SimRegionRecord) { lives[id] = r.GetLife() }))
 	require.Equal(t, map[uint64]uint64{7: 3}, lives)
 
 	host.Format++

@@ -1,0 +1,40 @@
+package admin
+
+import (
+	"context"
+	"math"
+
+	"quarry.example/quarry/api/quarryv1"
+	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
+)
+
+// ListenFeed opens the HTTP port of a feed server.
+func ListenFeed(ctx context.Context, config Config) (*Server, error) {
+	s, err := listen(config)
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
+		status, err := quarryv1.NewFeedServiceClient(s.self).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
+		if err == nil {
+			measureFeed(m, status)
+		}
+		return err
+	}))
+	return s, routes.RegisterFeedServiceHandler(ctx, s.json, s.self)
+}
+
+func measureFeed(m *meter, s *quarryv1.FeedStatusResponse) {
+	lag := math.Inf(1)
+	if s.GetResolved() != 0 {
+		lag = behind(s.GetResolved()).Seconds()
+	}
+	m.gauge("feed_resolved_lag_seconds", lag, "How far the whole keyspace's resolved timestamp trails the clock.")
+	m.flag("feed_capturing", s.GetUpstream() == "", "1 if this server captures from the stores, 0 if it relays from another.")
+	m.gauge("feed_subscribers", float64(s.GetSubscribers()), "Connected subscribers.")
+	m.gauge("feed_log_memory_bytes", float64(s.GetLogMemoryBytes()), "The change log's size in memory.")
+	m.gauge("feed_log_disk_bytes", float64(s.GetLogDiskBytes()), "The change log's size on disk.")
+	m.counter("feed_changes_total", s.GetChanges(), "Changes taken into the log.")
+	m.counter("feed_sent_bytes_total", s.GetSentBytes(), "Bytes of changes sent to subscribers.")
+	m.counter("feed_history_reads_total", s.GetHistoryReads(), "Reads of the stores' history, for subscribers behind the log.")
+}

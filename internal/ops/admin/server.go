@@ -1,0 +1,137 @@
+// Package admin is a server's HTTP port: JSON for the reads, metrics, profiles and the dashboard.
+//
+// It is a gRPC client of its own server, like any other, so nothing that it does is on a
+// heartbeat's path. The caller checks the address with security.CheckListen first.
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc"
+
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+const (
+	// maxRequests is the most JSON requests in progress, watches included. More are refused with 429.
+	maxRequests   = 256
+	maxScrapes    = 8
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// askTimeout is how long a scrape waits for a server's figures.
+	askTimeout = 2 * time.Second
+)
+
+// Config describes an HTTP port.
+type Config struct {
+	// Listen is the address of the HTTP port, and Server that of the process's gRPC port.
+	Listen, Server string
+	// TLS holds the process's own credentials, or is nil.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Server is an open HTTP port.
+type Server struct {
+	config   Config
+	listener net.Listener
+	self     *grpc.ClientConn
+	routes   *http.ServeMux
+	json     *runtime.ServeMux
+	metrics  *prometheus.Registry
+	// running has an element for each JSON request in progress.
+	running chan struct{}
+	// release frees what the routes hold.
+	release func()
+}
+
+func listen(config Config) (*Server, error) {
+	self, err := dial.GRPC(config.Server, selfTLS(config.TLS), security.Own(config.TLS).Role)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the HTTP port: %w", err), self.Close())
+	}
+	if config.TLS != nil {
+		listener = tls.NewListener(listener, config.TLS)
+	}
+	s := &Server{
+		config: config, listener: listener, self: self, routes: http.NewServeMux(), json: newJSONRoutes(),
+		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: func() {},
+	}
+	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if config.TLS != nil {
+		s.metrics.MustRegister(certificateExpiry(config.TLS))
+	}
+	s.handle("/metrics", security.OpRead, promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
+	s.handle("/v1/", security.OpRead, s.limited(s.json))
+	s.handle("/debug/pprof/", security.OpProfile, http.HandlerFunc(pprof.Index))
+	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
+	s.handle("/debug/pprof/trace", security.OpProfile, http.HandlerFunc(pprof.Trace))
+	return s, nil
+}
+
+// selfTLS lets a process dial itself at an address, such as 0.0.0.0, that is not in its certificate.
+func selfTLS(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	config = config.Clone()
+	if leaf := config.Certificates[0].Leaf; len(leaf.DNSNames) > 0 {
+		config.ServerName = leaf.DNSNames[0]
+	} else if len(leaf.IPAddresses) > 0 {
+		config.ServerName = leaf.IPAddresses[0].String()
+	}
+	return config
+}
+
+func (s *Server) handle(pattern, operation string, handler http.Handler) {
+	host, _, _ := net.SplitHostPort(s.config.Listen)
+	s.routes.Handle(pattern, port.GuardHTTP(operation, host, s.config.TLS != nil, handler))
+}
+
+func (s *Server) limited(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case s.running <- struct{}{}:
+			defer func() { <-s.running }()
+			next.ServeHTTP(w, r)
+		default:
+			http.Error(w, fmt.Sprintf("overloaded: %d requests are in progress", maxRequests), http.StatusTooManyRequests)
+		}
+	})
+}
+
+// Serve answers requests until ctx ends, and then releases the port.
+func (s *Server) Serve(ctx context.Context) error {
+	defer s.release()
+	defer s.self.Close()
+	server := &http.Server{
+		Handler:           http.MaxBytesHandler(s.routes, region.MaxMessageBytes),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package authority signs a cluster's certificates, and writes the folders that tlsfolder loads.
+package authority
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/tlsfolder"
+)
+
+const (
+	authorityKeyFile = "ca.key"
+	certificateBlock = "CERTIFICATE"
+	authorityLife    = 10 * 365 * 24 * time.Hour
+	// backdate lets a machine whose clock is a little behind accept a new certificate.
+	backdate = time.Hour
+)
+
+// Authority signs a cluster's certificates.
+type Authority struct {
+	pair tls.Certificate
+	// trusted are the certificates in its ca.crt: its own, and another's during a move between them.
+	trusted [][]byte
+}
+
+// Open loads the authority in dir, creating one if dir holds neither of its files.
+func Open(dir string) (authority *Authority, created bool, err error) {
+	certPath, keyPath := filepath.Join(dir, tlsfolder.AuthorityFile), filepath.Join(dir, authorityKeyFile)
+	if created = missing(certPath) && missing(keyPath); created {
+		template := &x509.Certificate{
+			Subject:  pkix.Name{CommonName: "Quarry CA " + rand.Text()[:8]},
+			NotAfter: time.Now().Add(authorityLife),
+			KeyUsage: x509.KeyUsageCertSign,
+			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		}
+		if err := writePair(certPath, keyPath, template, nil); err != nil {
+			return nil, false, err
+		}
+	}
+	authority, err = load(certPath, keyPath)
+	if err != nil {
+		return nil, false, fmt.Errorf("cannot sign with the authority in %s: %w", dir, err)
+	}
+	return authority, created, nil
+}
+
+func load(certPath, keyPath string) (*Authority, error) {
+	trusted, err := readCertificates(certPath)
+	if err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return nil, err
+	}
+	err = fmt.Errorf("%s holds no PEM certificate", certPath)
+	for _, certificate := range trusted {
+		var pair tls.Certificate
+		pair, err = tls.X509KeyPair(encodePEM(certificateBlock, certificate), key)
+		if err == nil {
+			return &Authority{pair: pair, trusted: trusted}, nil
+		}
+	}
+	return nil, err
+}
+
+func missing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// Expiry returns when a certificate issued now will expire: after life, or with the authority.
+func (a *Authority) Expiry(life time.Duration) time.Time {
+	return time.Now().Add(min(life, time.Until(a.pair.Leaf.NotAfter)))
+}
+
+// Issue writes a TLS folder for id, replacing any certificate in dir. Hosts are the names and
+// addresses at which others reach the holder; a certificate without any cannot be used to listen.
+func (a *Authority) Issue(dir string, id security.Identity, hosts []string, life time.Duration) error {
+	if !missing(filepath.Join(dir, authorityKeyFile)) {
+		return fmt.Errorf("%s is an authority's folder, whose %s must not be handed out: choose another", dir, authorityKeyFile)
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: filepath.Base(dir)},
+		URIs:        []*url.URL{id.URI()},
+		NotAfter:    a.Expiry(life),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if len(hosts) > 0 {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	if err := writePair(filepath.Join(dir, tlsfolder.CertificateFile), filepath.Join(dir, tlsfolder.KeyFile), template, &a.pair); err != nil {
+		return err
+	}
+	return a.writeTrusted(filepath.Join(dir, tlsfolder.AuthorityFile))
+}
+
+// writeTrusted gives a holder the authority's own ca.crt. A holder that trusts several authorities
+// is moving between them, and keeps them all: only the operator knows when the move is over.
+func (a *Authority) writeTrusted(path string) error {
+	trusted, err := readCertificates(path)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case len(trusted) < 2:
+		trusted = a.trusted
+	case slices.ContainsFunc(trusted, func(der []byte) bool { return bytes.Equal(der, a.pair.Leaf.Raw) }):
+		return nil
+	default:
+		trusted = append(trusted, a.pair.Leaf.Raw)
+	}
+	return disk.WriteFile(path, encodePEM(certificateBlock, trusted...), 0o644)
+}
+
+// CountTrusted returns how many authorities the holder of the TLS folder dir trusts.
+func CountTrusted(dir string) (int, error) {
+	trusted, err := readCertificates(filepath.Join(dir, tlsfolder.AuthorityFile))
+	return len(trusted), err
+}
+
+// writePair makes a key and a certificate for it. Without a signer, the certificate signs itself.
+func writePair(certPath, keyPath string, template *x509.Certificate, signer *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-backdate)
+	certDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := disk.MakeDir(filepath.Dir(keyPath)); err != nil {
+		return err
+	}
+	if err := disk.WriteFile(keyPath, encodePEM("PRIVATE KEY", keyDER), 0o600); err != nil {
+		return err
+	}
+	return disk.WriteFile(certPath, encodePEM(certificateBlock, certDER), 0o644)
+}
+
+func encodePEM(kind string, blocks ...[]byte) (text []byte) {
+	for _, der := range blocks {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
+	}
+	return text
+}
+
+// readCertificates returns the DER of each certificate in a PEM file.
+func readCertificates(path string) (certificates [][]byte, err error) {
+	text, err := os.ReadFile(path)
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == certificateBlock {
+			certificates = append(certificates, block.Bytes)
+		}
+	}
+	return certificates, err
+}

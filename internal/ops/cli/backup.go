@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/google/renameio/v2"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/consensus/disk"
+)
+
+type backupCmd struct {
+	clusterFlags
+	File string `arg:"" help:"File to write. An earlier one is replaced only once the new one is whole."`
+}
+
+func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
+	if err := checkBackupPath(cmd.File); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(cmd.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(cmd.File)))
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", cmd.File, err)
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := cmd.withClient(env, func(c *client.Client) error { return c.Backup(ctx, file) }); err != nil {
+		return err
+	}
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	if err := disk.SyncDir(filepath.Dir(cmd.File)); err != nil {
+		return fmt.Errorf("%s may not outlast a loss of power: %w", cmd.File, err)
+	}
+	return env.Print(map[string]any{"file": cmd.File, "bytes": size}, func(w io.Writer) {
+		fmt.Fprintf(w, "Saved %s to %s.\n", humanize.IBytes(uint64(size)), cmd.File)
+	})
+}
+
+func checkBackupPath(path string) error {
+	info, err := os.Stat(path)
+	switch {
+	case strings.TrimSpace(path) == "":
+		return errors.New("the backup's file name is empty")
+	case path == "-":
+		return errors.New(`a backup is written to a file, not to standard output: name one, or write "./-"`)
+	case strings.HasSuffix(path, "/") || err == nil && !info.Mode().IsRegular():
+		return fmt.Errorf("%s is a folder or a device, and a backup is a file", path)
+	case consensus.OwnsFile(path):
+		return fmt.Errorf("%s is a name that the replica in that folder uses; save the backup elsewhere", path)
+	default:
+		return nil
+	}
+}

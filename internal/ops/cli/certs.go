@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/authority"
+)
+
+type certsCmd struct {
+	Role   security.Role   `arg:"" enum:"replica,store,feed,gateway,reader,subscriber,admin" help:"replica, store, feed, gateway, reader, subscriber or admin."`
+	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate there is replaced, and a ca.crt with several authorities is kept."`
+	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
+	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways and stores that serve feeds."`
+	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
+	Days   uint16          `default:"825" help:"Days until the certificate expires."`
+}
+
+func (c *certsCmd) Validate() error {
+	switch {
+	case (c.Role == security.Store) != (c.Store != security.Stores{}):
+		return errors.New("--store goes with the role store, which needs it")
+	case len(c.Hosts) == 0 && slices.Contains([]security.Role{security.Replica, security.Feed, security.Gateway}, c.Role):
+		return fmt.Errorf("the role %s needs --hosts: the names or IP addresses at which it is reached", c.Role)
+	case c.Days == 0:
+		return errors.New("--days must be at least 1")
+	case absolute(c.Folder) == absolute(c.CA):
+		return errors.New("the folder must differ from --ca, so that the authority's key is not handed out with it")
+	}
+	for i, host := range c.Hosts {
+		c.Hosts[i] = strings.TrimSpace(host)
+		if name, _, err := net.SplitHostPort(c.Hosts[i]); err == nil {
+			c.Hosts[i] = name
+		}
+	}
+	return nil
+}
+
+func absolute(path string) string {
+	if whole, err := filepath.Abs(path); err == nil {
+		return whole
+	}
+	return path
+}
+
+func (c *certsCmd) Run(env *Env) error {
+	signer, created, err := authority.Open(c.CA)
+	if err != nil {
+		return err
+	}
+	life := time.Duration(c.Days) * 24 * time.Hour
+	if err := signer.Issue(c.Folder, security.Identity{Role: c.Role, Stores: c.Store}, c.Hosts, life); err != nil {
+		return err
+	}
+	trusted, err := authority.CountTrusted(c.Folder)
+	if err != nil {
+		return err
+	}
+	expires := signer.Expiry(life).Format(time.DateOnly)
+	return env.Print(map[string]any{"folder": c.Folder, "role": c.Role, "expires": expires, "ca_created": created, "authorities": trusted}, func(w io.Writer) {
+		if created {
+			fmt.Fprintf(w, "Created an authority in %s. Whoever reads its ca.key can take any role: keep it off the servers.\n", c.CA)
+		}
+		fmt.Fprintf(w, "Wrote %s for the role %s, valid until %s. Use it with --tls.\n", c.Folder, c.Role, expires)
+		if trusted > 1 {
+			fmt.Fprintf(w, "Its ca.crt trusts %d authorities. Nobody is shut out until every ca.crt holds only the new one.\n", trusted)
+		}
+	})
+}

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/dustin/go-humanize"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/ops/admin"
+)
+
+type feedCmd struct {
+	clusterFlags
+	listenFlags
+	httpFlags
+	Data      string   `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
+	Listen    string   `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
+	Advertise string   `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
+	LogMemory byteSize `default:"256MiB" placeholder:"SIZE" help:"Most recent changes to keep in memory. Default: ${default}."`
+	LogDisk   byteSize `default:"4GiB" placeholder:"SIZE" help:"Most to keep on disk behind that. Default: ${default}."`
+}
+
+func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
+	if err := cmp.Or(cmd.checkServer(env, security.Feed, cmd.Listen, cmd.HTTP), checkAdvertise(cmd.Listen, cmd.Advertise)); err != nil {
+		return err
+	}
+	limitCores()
+	return cmd.withClient(env, func(c *client.Client) error {
+		stores := server.ConnectStores(c, env.TLS, env.Logger)
+		defer stores.Close()
+		feed, err := server.Listen(server.Config{
+			Cluster: c, Stores: stores, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
+			Limits: changelog.Limits{MemoryBytes: int64(cmd.LogMemory), DiskBytes: int64(cmd.LogDisk)},
+		})
+		if err != nil {
+			return err
+		}
+		return cmd.serve(ctx, env, feed, admin.ListenFeed)
+	})
+}
+
+// byteSize is typed as 64MiB or 2GB.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(typed []byte) error {
+	n, err := humanize.ParseBytes(string(typed))
+	if err != nil || n < humanize.MiByte || n > math.MaxInt64/4 {
+		return fmt.Errorf("%q is not a size of 1MiB or more, such as 256MiB", typed)
+	}
+	*b = byteSize(n)
+	return nil
+}

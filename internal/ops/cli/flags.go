@@ -1,0 +1,125 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
+)
+
+// Key is a key typed as text or hex. It is written the same way in JSON.
+type Key []byte
+
+// Decode reads the argument's own bytes, which kong would first force into UTF-8.
+func (k *Key) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("key")
+	if err != nil {
+		return err
+	}
+	if *k, err = keytext.Parse(token.String()); err != nil {
+		return err
+	}
+	return region.ValidateKey(*k)
+}
+
+// MarshalText writes the key as it would be typed.
+func (k Key) MarshalText() ([]byte, error) { return []byte(keytext.Format(k)), nil }
+
+// rangeFlags are for commands that take a range of keys.
+type rangeFlags struct {
+	From   Key `placeholder:"KEY" xor:"from" help:"First key of the range. Default: the start of the keyspace."`
+	To     Key `placeholder:"KEY" xor:"to" help:"Key at which the range ends, itself left out. Default: the end of the keyspace."`
+	Prefix Key `placeholder:"KEY" xor:"from,to" help:"The range of all keys that start with this."`
+}
+
+func (f *rangeFlags) keyRange() (region.Range, error) {
+	if len(f.Prefix) > 0 {
+		return prefixRange(f.Prefix), nil
+	}
+	keys := region.Range{Start: f.From, End: f.To}
+	if err := keys.Validate(); err != nil {
+		return keys, fmt.Errorf("--from and --to: %w", err)
+	}
+	return keys, nil
+}
+
+func prefixRange(prefix []byte) region.Range {
+	for i, b := range slices.Backward(prefix) {
+		if b != 0xff {
+			return region.Range{Start: prefix, End: append(prefix[:i:i], b+1)}
+		}
+	}
+	return region.Range{Start: prefix}
+}
+
+// usualEndpoints are where "quarry up" puts its replicas if the ports are free.
+const usualEndpoints = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"
+
+// endpointFlags are for commands that talk to a running cluster.
+type endpointFlags struct {
+	Endpoints []string `placeholder:"HOST:PORT" default:"${usual_endpoints}" help:"Addresses of one or more replicas. Default: those of \"quarry up\"."`
+}
+
+// clusterFlags are for those that do so as its clients.
+type clusterFlags struct {
+	endpointFlags
+	Timeout time.Duration `default:"10s" positive:"" help:"How long to keep trying each call."`
+}
+
+// connect returns a client, which the caller must close.
+func (f *clusterFlags) connect(env *Env) (*client.Client, error) {
+	return connect(env, f.Endpoints, f.Timeout)
+}
+
+func connect(env *Env, endpoints []string, timeout time.Duration) (*client.Client, error) {
+	return client.New(client.Config{Endpoints: trimmed(endpoints), TLS: env.TLS, Timeout: timeout})
+}
+
+// trimmed removes, in place, the spaces that people type after commas.
+func trimmed(endpoints []string) []string {
+	for i, endpoint := range endpoints {
+		endpoints[i] = strings.TrimSpace(endpoint)
+	}
+	return endpoints
+}
+
+// withClient runs work with a client that lasts as long as it does.
+func (f *clusterFlags) withClient(env *Env, work func(*client.Client) error) error {
+	c, err := f.connect(env)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return work(c)
+}
+
+// listenFlags are for commands that listen.
+type listenFlags struct {
+	Insecure bool `help:"Allow listening beyond loopback without TLS. Anyone who can reach the port can then do anything."`
+}
+
+// check refuses an address that would be open to the network. An empty one is not listened on.
+func (f *listenFlags) check(env *Env, address string) error {
+	if address == "" {
+		return nil
+	}
+	return security.CheckListen(address, env.TLS != nil, f.Insecure)
+}
+
+// checkServer refuses the addresses or credentials of a server that always listens, and may serve HTTP.
+func (f *listenFlags) checkServer(env *Env, role security.Role, listen, http string) error {
+	if err := security.CheckListen(listen, env.TLS != nil, f.Insecure); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	if err := f.check(env, http); err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	return security.CheckOwnRole(env.TLS, role)
+}

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+type initCmd struct {
+	Addresses []string      `arg:"" help:"HOST:PORT of each replica, as the others reach it. They become members 1, 2 and so on."`
+	Timeout   time.Duration `default:"30s" positive:"" help:"How long to wait for the replicas."`
+}
+
+func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
+	// They may be written as --endpoints are, with commas.
+	addresses := strings.Fields(strings.ReplaceAll(strings.Join(cmd.Addresses, " "), ",", " "))
+	for _, address := range addresses {
+		if err := consensus.CheckAddress(address); err != nil {
+			return err
+		}
+	}
+	c, err := connect(env, addresses, cmd.Timeout)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("gave up waiting for the replicas"))
+	defer cancel()
+	if _, err := survey.Until(ctx, c, addresses, survey.Replicas.Answered); err != nil {
+		return err
+	}
+	id, err := c.Init(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := survey.Until(ctx, c, addresses, survey.Replicas.Healthy); err != nil {
+		return fmt.Errorf("cluster %d is founded but does not serve yet: %w", id, err)
+	}
+	return env.Print(map[string]string{"cluster_id": fmt.Sprint(id)}, func(w io.Writer) {
+		fmt.Fprintf(w, "Founded cluster %d. Reach it with --endpoints %s\n", id, strings.Join(addresses, ","))
+	})
+}

@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+// catchUpTimeout is how long a command waits for a new member to copy the map.
+const catchUpTimeout = 10 * time.Minute
+
+type memberCmd struct {
+	Add          memberAddCmd          `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
+	Remove       memberRemoveCmd       `cmd:"" help:"Remove a replica for good."`
+	Replace      memberReplaceCmd      `cmd:"" help:"Add a replica at a new address, then remove an old one."`
+	Transfer     memberTransferCmd     `cmd:"" help:"Hand the leadership to another replica."`
+	ForceRecover memberForceRecoverCmd `cmd:"" help:"Tell a replica to trust a disk that it cannot prove current."`
+}
+
+// done reports a change to one member.
+func done(env *Env, id uint64, what string) error {
+	return env.Print(map[string]uint64{"id": id}, func(w io.Writer) { fmt.Fprintf(w, "Member %d %s.\n", id, what) })
+}
+
+type memberAddCmd struct {
+	clusterFlags
+	Address string `arg:"" help:"HOST:PORT at which the others reach it."`
+	Learner bool   `help:"It answers reads and never votes."`
+}
+
+func (cmd *memberAddCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		id, err := cmd.add(ctx, env, c)
+		if err != nil {
+			return err
+		}
+		return done(env, id, "has caught up and serves")
+	})
+}
+
+// add takes up where an interrupted run left off, if the address is already a member's,
+// and gives a learner its vote.
+func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (uint64, error) {
+	if err := consensus.CheckAddress(cmd.Address); err != nil {
+		return 0, err
+	}
+	starting, started := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica answers there: start "quarry meta" first`))
+	defer started()
+	_, err := survey.Until(starting, c, []string{cmd.Address}, func(found survey.Replicas) bool { return found.Newest() != nil })
+	if err != nil {
+		return 0, err
+	}
+	id, err := c.AddMember(ctx, cmd.Address, cmd.Learner)
+	if err != nil {
+		return 0, err
+	}
+	fmt.Fprintf(env.Stderr, "%s is member %d. Waiting for it to catch up.\n", cmd.Address, id)
+	ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("gave up waiting; \"quarry member add\" waits again"))
+	defer cancel()
+	_, err = survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) bool {
+		member, _ := replicas.Member(id)
+		return member.Status.GetServing() && (cmd.Learner || !member.Learner)
+	})
+	return id, err
+}
+
+type memberRemoveCmd struct {
+	clusterFlags
+	ID uint64 `arg:"" help:"The member, as \"quarry status\" numbers it."`
+}
+
+func (cmd *memberRemoveCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		if err := c.RemoveMember(ctx, cmd.ID); err != nil {
+			return err
+		}
+		return done(env, cmd.ID, "is removed. Stop its process and delete its data folder")
+	})
+}
+
+type memberReplaceCmd struct {
+	clusterFlags
+	ID      uint64 `arg:"" help:"The member to remove, running or not."`
+	Address string `arg:"" help:"HOST:PORT of the new replica, whose disk is empty."`
+}
+
+func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		replicas := survey.Take(ctx, c, cmd.Endpoints)
+		old, found := replicas.Member(cmd.ID)
+		switch _, led := replicas.Leader(); {
+		case !led:
+			return errors.New(`no replica leads: see "quarry status"`)
+		case !found:
+			return fmt.Errorf(`there is no member %d: see "quarry status"`, cmd.ID)
+		case old.Address == cmd.Address:
+			return fmt.Errorf("%s is member %d's own address: a replica started there with an empty disk is refilled by itself", cmd.Address, cmd.ID)
+		case replicas.IDAt(cmd.Address) != 0:
+			return fmt.Errorf(`%s is already a member, so this would only shrink the cluster: "quarry member remove" does that`, cmd.Address)
+		}
+		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner}
+		id, err := adding.add(ctx, env, c)
+		if err != nil {
+			return err
+		}
+		if err := c.RemoveMember(ctx, cmd.ID); err != nil {
+			return fmt.Errorf("member %d is added, but member %d is not removed: %w", id, cmd.ID, err)
+		}
+		return done(env, id, fmt.Sprintf("has replaced member %d. Stop the old process and delete its data folder", cmd.ID))
+	})
+}
+
+type memberTransferCmd struct {
+	clusterFlags
+	ID *uint64 `arg:"" optional:"" help:"The member that is to lead. Default: the voter that is furthest ahead."`
+}
+
+func (cmd *memberTransferCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		var to uint64
+		if cmd.ID != nil {
+			to = *cmd.ID
+			if err := checkSuccessor(survey.Take(ctx, c, cmd.Endpoints), to); err != nil {
+				return err
+			}
+		}
+		if err := c.TransferLeader(ctx, to); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("no replica leads since the handover"))
+		defer cancel()
+		var leader survey.Replica
+		if _, err := survey.Until(ctx, c, cmd.Endpoints, func(replicas survey.Replicas) (found bool) {
+			leader, found = replicas.Leader()
+			return found
+		}); err != nil {
+			return err
+		}
+		return done(env, leader.ID, "leads")
+	})
+}
+
+// checkSuccessor refuses a member that would lead badly. The leader sees what it has saved, but
+// not how far behind it is in applying that.
+func checkSuccessor(replicas survey.Replicas, id uint64) error {
+	_, led := replicas.Leader()
+	switch member, found := replicas.Member(id); {
+	case id == 0, led && !found:
+		return fmt.Errorf(`there is no member %d: see "quarry status"`, id)
+	case !led, member.Status == nil: // The leader decides, once there is one.
+		return nil
+	case !member.Status.GetServing():
+		return fmt.Errorf("member %d is %s: %s", id, member.State(), member.Trouble())
+	}
+	return nil
+}
+
+type memberForceRecoverCmd struct {
+	Address        string `arg:"" help:"HOST:PORT of the replica that is stuck recovering."`
+	AcceptDataLoss bool   `env:"-" help:"Accept that acknowledged writes are lost if its disk is an old copy."`
+}
+
+func (cmd *memberForceRecoverCmd) Run(ctx context.Context, env *Env) error {
+	if err := consensus.CheckAddress(cmd.Address); err != nil {
+		return err
+	}
+	if !cmd.AcceptDataLoss {
+		return errors.New("this is safe only if the replica's disk is the one it last ran with, not an older copy or an empty one; " +
+			"otherwise acknowledged writes can be lost. To go ahead, add --accept-data-loss")
+	}
+	c, err := connect(env, []string{cmd.Address}, 0)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if err := c.ForceRecover(ctx, cmd.Address); err != nil {
+		return err
+	}
+	return env.Print(map[string]string{"address": cmd.Address}, func(w io.Writer) {
+		fmt.Fprintf(w, "%s now trusts its disk.\n", cmd.Address)
+	})
+}

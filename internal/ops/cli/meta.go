@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/admin"
+	"quarry.example/quarry/server/internal/replica"
+)
+
+type metaCmd struct {
+	Data   string `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the log and snapshots. If it is empty, the replica waits for \"quarry init\" or \"quarry member add\"."`
+	Listen string `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Address for clients and the other replicas. Default: ${default}."`
+	httpFlags
+	listenFlags
+	PeerVia map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this member through another address, such as a proxy's."`
+}
+
+func (cmd *metaCmd) Validate() error {
+	for id, address := range cmd.PeerVia {
+		if id == 0 {
+			return errors.New("--peer-via: members are numbered from 1")
+		}
+		if err := hostport.Check(address); err != nil {
+			return fmt.Errorf("--peer-via: %w", err)
+		}
+	}
+	return nil
+}
+
+func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
+	if err := cmd.checkServer(env, security.Replica, cmd.Listen, cmd.HTTP); err != nil {
+		return err
+	}
+	server, err := replica.Open(replica.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
+	if err != nil {
+		return err
+	}
+	return cmd.serve(ctx, env, server, admin.ListenReplica)
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// A floor can never be lowered again. A time floor past farAhead is a likely slip, and one past
+// tooFarAhead can be nothing else.
+const (
+	farAhead    = time.Hour
+	tooFarAhead = 10 * 365 * 24 * time.Hour
+)
+
+type restoreCmd struct {
+	File string `arg:"" help:"What \"quarry backup\" wrote."`
+	seedFlags
+}
+
+func (cmd *restoreCmd) Run(env *Env) error {
+	if err := cmd.check(); err != nil {
+		return err
+	}
+	info, err := os.Stat(cmd.File)
+	if err != nil {
+		return err
+	}
+	if info.IsDir() {
+		return fmt.Errorf(`%s is a folder, and a backup is a file: "quarry recover" reads a replica's data folder`, cmd.File)
+	}
+	file, err := os.Open(cmd.File)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	rescued, err := replica.ReadBackup(file, env.Logger)
+	if err != nil {
+		return fmt.Errorf("%s cannot be read as a backup: %w", cmd.File, err)
+	}
+	defer rescued.Close()
+	return cmd.seed(env, rescued, info.ModTime())
+}
+
+// leaderAhead returns how far the old leader's clock was ahead of that of the machine that wrote the
+// state, where that shows and is more than the floors allow for anyway.
+func leaderAhead(leaderClock, written time.Time) time.Duration {
+	if ahead := leaderClock.Sub(written); ahead > state.ClockMargin/2 && written.UnixMilli() > state.EpochMillis {
+		return ahead
+	}
+	return 0
+}
+
+type recoverCmd struct {
+	Survivor string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
+	seedFlags
+}
+
+func (cmd *recoverCmd) Run(env *Env) error {
+	if err := cmd.check(); err != nil {
+		return err
+	}
+	info, err := os.Stat(cmd.Survivor)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		return fmt.Errorf(`%s is not a folder: "quarry restore" reads a backup`, cmd.Survivor)
+	}
+	if within(cmd.Data, info) {
+		return fmt.Errorf("--data is inside the survivor's folder, which must stay as it is: choose an empty folder outside %s", cmd.Survivor)
+	}
+	rescued, err := replica.ReadSurvivor(cmd.Survivor, env.Logger)
+	if err != nil {
+		return fmt.Errorf("reading %s: %w", cmd.Survivor, err)
+	}
+	defer rescued.Close()
+	written, err := lastWritten(cmd.Survivor)
+	if err != nil {
+		return err
+	}
+	return cmd.seed(env, rescued, written)
+}
+
+// lastWritten returns when a file in dir was last changed.
+func lastWritten(dir string) (last time.Time, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
+			last = info.ModTime()
+		}
+	}
+	return last, err
+}
+
+// within reports whether an absolute path, which need not exist, is folder or lies below it.
+func within(path string, folder os.FileInfo) bool {
+	if info, err := os.Stat(path); err == nil && os.SameFile(info, folder) {
+		return true
+	}
+	parent := filepath.Dir(path)
+	return parent != path && within(parent, folder)
+}
+
+// seedFlags are for the commands that start a new cluster from an old one's state.
+type seedFlags struct {
+	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
+	IDFloor   *uint64   `name:"id-floor" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
+	TimeFloor time.Time `placeholder:"TIME" help:"Later than every timestamp that the old cluster handed out, written as 2027-01-31T12:00:00Z."`
+	Yes       bool      `env:"-" help:"Accept the suggested floors where none are given."`
+}
+
+// check refuses what it can before the state is read, which may take a while.
+func (f *seedFlags) check() error {
+	if now := time.Now(); now.UnixMilli() < state.EpochMillis {
+		return fmt.Errorf("this machine's clock shows %s, and the floors are taken from it: set it first", now.Format(time.RFC3339))
+	}
+	if f.IDFloor != nil && *f.IDFloor > math.MaxInt64 {
+		return fmt.Errorf("--id-floor would leave too few IDs: the most is %d", math.MaxInt64)
+	}
+	if err := consensus.CheckUnused(f.Data); err != nil {
+		return fmt.Errorf("--data %s: %w", f.Data, err)
+	}
+	return nil
+}
+
+// seed is given the time at which the state was written to disk.
+func (f *seedFlags) seed(env *Env, rescued *replica.Rescued, written time.Time) error {
+	now := time.Now().Add(leaderAhead(rescued.LastClock(), written))
+	floors, err := f.floors(rescued, now)
+	if err != nil {
+		return err
+	}
+	if known := rescued.LastClock(); f.TimeFloor.IsZero() && known.Sub(now) > state.ClockMargin {
+		env.Logger.Warn("the old leader's clock was ahead of this machine's: if it went on past the floor, do this again with --time-floor",
+			"leader_clock", known.UTC(), "time_floor", clock(floors.Timestamp))
+	}
+	if err := rescued.Seed(f.Data, floors, now); err != nil {
+		return fmt.Errorf("writing %s: %w", f.Data, err)
+	}
+	result := map[string]any{"data": f.Data, "position": rescued.Position(), "id_floor": floors.ID, "time_floor": clock(floors.Timestamp)}
+	return env.Print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "Wrote the state at log position %d to %s. New IDs will be above %d, and timestamps after %s.\n",
+			rescued.Position(), f.Data, floors.ID, clock(floors.Timestamp))
+		fmt.Fprintln(w, `Start "quarry meta" on that folder and the other replicas on empty ones, then run "quarry init".`)
+	})
+}
+
+// floors lets the flags raise the suggested floors, and never lower them.
+func (f *seedFlags) floors(rescued *replica.Rescued, now time.Time) (replica.Floors, error) {
+	issued, suggested := rescued.Issued(), rescued.SafeFloors(replica.Floors{}, now)
+	if err := errors.Join(f.checkIDFloor(issued, suggested), f.checkTimeFloor(issued, suggested)); err != nil {
+		return replica.Floors{}, err
+	}
+	if !f.Yes && (f.IDFloor == nil || f.TimeFloor.IsZero()) {
+		return replica.Floors{}, fmt.Errorf(floorsAdvice, rescued.Position(), issued.ID, clock(issued.Timestamp), suggested.ID, clock(suggested.Timestamp))
+	}
+	var given replica.Floors
+	if f.IDFloor != nil {
+		given.ID = *f.IDFloor
+	}
+	if !f.TimeFloor.IsZero() {
+		given.Timestamp = region.TimestampAt(f.TimeFloor)
+	}
+	return rescued.SafeFloors(given, now), nil
+}
+
+func (f *seedFlags) checkIDFloor(issued, suggested replica.Floors) error {
+	switch {
+	case f.IDFloor == nil:
+	case *f.IDFloor < issued.ID:
+		return fmt.Errorf("--id-floor is too low: ID %d was already handed out", issued.ID)
+	case *f.IDFloor > suggested.ID && !f.Yes:
+		return fmt.Errorf("--id-floor is above %d, the most that can have been handed out, and IDs never go back: add --yes if you mean %d", suggested.ID, *f.IDFloor)
+	}
+	return nil
+}
+
+func (f *seedFlags) checkTimeFloor(issued, suggested replica.Floors) error {
+	if f.TimeFloor.IsZero() {
+		return nil
+	}
+	given := f.TimeFloor.Format(time.RFC3339)
+	switch ahead := f.TimeFloor.Sub(suggested.Timestamp.Time()); {
+	case f.TimeFloor.Before(issued.Timestamp.Time()):
+		return fmt.Errorf("--time-floor is too early: a timestamp of %s was already handed out", clock(issued.Timestamp))
+	case ahead > tooFarAhead:
+		return fmt.Errorf("--time-floor is far in the future, and timestamps never go back: %s is more than ten years away", given)
+	case ahead > farAhead && !f.Yes:
+		return fmt.Errorf("--time-floor is far in the future, and timestamps never go back: add --yes if you mean %s", given)
+	}
+	return nil
+}
+
+const floorsAdvice = `nothing is written until you confirm the floors.
+This state ends at log position %d. It knows of IDs up to %d and timestamps up to %s,
+but the old cluster may have handed out later ones. First make sure that it is stopped for good.
+The floors below allow for that. Give higher ones if an old replica's clock ran more than 10 s ahead
+of this machine's, or if this same state has been restored with higher ones before.
+Give both, or add --yes to accept: --id-floor %d --time-floor %s`
+
+func clock(ts region.Timestamp) string { return ts.Time().UTC().Format(time.RFC3339Nano) }

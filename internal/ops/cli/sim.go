@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim"
+	"quarry.example/quarry/server/internal/sim/keeper"
+	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/worker"
+	"quarry.example/quarry/server/internal/sim/workload"
+)
+
+type simCmd struct {
+	Run    simRunCmd    `cmd:"" help:"Run a workload on real processes, check every answer and report."`
+	Worker simWorkerCmd `cmd:"" help:"Offer this machine to a run on a fleet."`
+	Child  simChildCmd  `cmd:"" hidden:"" help:"Be one of a run's store hosts or load workers. The simulator starts these itself."`
+}
+
+// scratchFlags are for commands whose processes need a disk for the length of a run.
+type scratchFlags struct {
+	Scratch string `placeholder:"FOLDER" help:"Where to make the folder for the processes' data and logs. It must be on a real disk. Default: the temporary folder."`
+	Keep    bool   `help:"Keep that folder. Otherwise only the logs are kept, and only after a failure."`
+}
+
+// withScratch runs work in a new folder.
+func (f *scratchFlags) withScratch(env *Env, work func(dir string) error) error {
+	if f.Scratch != "" {
+		if err := os.MkdirAll(f.Scratch, 0o750); err != nil {
+			return err
+		}
+	}
+	dir, err := os.MkdirTemp(f.Scratch, "quarry-sim-")
+	if err != nil {
+		return err
+	}
+	err = work(dir)
+	entries, _ := os.ReadDir(dir) // What cannot be listed cannot be tidied either.
+	for _, entry := range entries {
+		if failed := err != nil && !errors.Is(err, context.Canceled); !f.Keep && (!failed || !strings.HasSuffix(entry.Name(), ".log")) {
+			err = errors.Join(err, os.RemoveAll(dir+"/"+entry.Name()))
+		}
+	}
+	if os.Remove(dir) != nil {
+		fmt.Fprintln(env.Stderr, "The processes' logs are in", dir)
+	}
+	return err
+}
+
+type simRunCmd struct {
+	Workload  string   `arg:"" help:"A workload file, or a built-in one: map, rated, rated-ticked, routers, fanout, firehose, faults or tenfold."`
+	Report    string   `placeholder:"FILE" help:"Write the full report here, as JSON."`
+	Seed      *uint64  `help:"Use this seed instead of the file's."`
+	Duration  seconds  `placeholder:"SECONDS" help:"Run the load this long instead, such as 20 or 30m."`
+	Endpoints []string `placeholder:"HOST:PORT" xor:"own" help:"Use this running cluster instead of starting one. Its map is replaced, so it must have no real stores."`
+	Secure    bool     `xor:"own,fleet" help:"Run the cluster with mutual TLS, under an authority made for the run."`
+	Profile   string   `placeholder:"FOLDER" help:"Save each process's CPU profile of the load here."`
+	scratchFlags
+
+	Fleet       string        `placeholder:"HOST:PORT" xor:"fleet" help:"Start nothing here, and wait at this address for \"quarry sim worker\" on other machines."`
+	FleetWait   time.Duration `default:"5m" positive:"" help:"How long to wait for them. Default: ${default}."`
+	StoreHosts  uint16        `placeholder:"N" positive:"" help:"Share the stores among this many processes instead of the file's number."`
+	FeedServers *uint16       `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
+	Gateways    uint16        `placeholder:"N" help:"Also run this many gateways."`
+	LoadWorkers uint16        `placeholder:"N" help:"Share the routers and subscribers among this many processes. Default: as the workload needs."`
+	listenFlags
+}
+
+// seconds is typed as a number of them, or as a duration such as 2m.
+type seconds float64
+
+func (s *seconds) UnmarshalText(typed []byte) error {
+	number, err := strconv.ParseFloat(string(typed), 64)
+	if duration, durationErr := time.ParseDuration(string(typed)); durationErr == nil {
+		number, err = duration.Seconds(), nil
+	}
+	if *s = seconds(number); err != nil || !(number > 0) {
+		return fmt.Errorf("%q is not a time above 0, such as 20 or 30m", typed)
+	}
+	return nil
+}
+
+func (cmd *simRunCmd) workload() (*workload.Workload, error) {
+	w, err := workload.Open(cmd.Workload)
+	if err != nil {
+		return nil, err
+	}
+	w.Seed = *cmp.Or(cmd.Seed, &w.Seed)
+	w.Duration = cmp.Or(workload.Seconds(cmd.Duration), w.Duration)
+	w.Cluster.StoreHosts = cmp.Or(int(cmd.StoreHosts), w.Cluster.StoreHosts)
+	if cmd.FeedServers != nil {
+		w.Cluster.FeedServers = int(*cmd.FeedServers)
+	}
+	return w, w.Validate()
+}
+
+func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
+	w, err := cmd.workload()
+	if err := cmp.Or(err, cmd.check(env, cmd.Fleet)); err != nil {
+		return err
+	}
+	// A report that cannot be written should be known before the run, and an earlier one must not
+	// pass for this run's.
+	if err := cmd.saveReport(nil); err != nil {
+		return err
+	}
+	return cmd.withScratch(env, func(dir string) error {
+		outcome, err := sim.Run(ctx, sim.Config{
+			Workload: w, Dir: dir, Endpoints: trimmed(cmd.Endpoints), TLS: env.TLS, TLSDir: env.TLSDir, Secure: cmd.Secure,
+			Listen: cmd.Fleet, FleetWait: cmd.FleetWait, Gateways: int(cmd.Gateways), LoadWorkers: int(cmd.LoadWorkers), ProfileDir: cmd.Profile,
+			Progress: func(line string) { fmt.Fprintln(env.Stderr, line) },
+		})
+		if err != nil {
+			return errors.Join(err, cmd.saveReport(&report.Report{Workload: w.Name, Seed: w.Seed, Void: true, VoidReasons: []string{err.Error()}}))
+		}
+		if err := errors.Join(cmd.saveReport(outcome), env.Print(outcome, outcome.WriteText)); err != nil || outcome.Passed {
+			return err
+		}
+		return fmt.Errorf("%q did not pass", w.Name)
+	})
+}
+
+func (cmd *simRunCmd) saveReport(outcome *report.Report) error {
+	if cmd.Report == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(cmp.Or(outcome, &report.Report{Void: true, VoidReasons: []string{"the run did not end"}}), "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(cmd.Report, append(text, '\n'), 0o644)
+}
+
+type simWorkerCmd struct {
+	Coordinator string `required:"" placeholder:"HOST:PORT" help:"Address that \"quarry sim run --fleet\" waits at. It may start later."`
+	Role        string `required:"" enum:"meta,feed,gateway,store_host,load" help:"What this machine runs: meta, feed, gateway, store_host or load."`
+	Listen      string `placeholder:"HOST:PORT" help:"Address at which its process listens, and the other machines reach it. A load worker needs none."`
+	scratchFlags
+	listenFlags
+}
+
+func (cmd *simWorkerCmd) Run(ctx context.Context, env *Env) error {
+	if err := hostport.Check(cmd.Coordinator); err != nil {
+		return fmt.Errorf("--coordinator: %w", err)
+	}
+	name, err := os.Hostname()
+	if cmd.Role != localcluster.RoleLoad {
+		name = cmd.Listen
+		if hostport.CheckAdvertised(cmd.Listen) != nil {
+			return fmt.Errorf("--listen must name the host and port at which others reach this %s", cmd.Role)
+		}
+	}
+	if err := cmp.Or(err, cmd.check(env, cmd.Listen)); err != nil {
+		return err
+	}
+	return cmd.withScratch(env, func(dir string) error {
+		place := keeper.Place{Role: cmd.Role, Coordinator: cmd.Coordinator, Listen: cmd.Listen, Insecure: cmd.Insecure, TLSDir: env.TLSDir}
+		return keeper.Serve(ctx, place, name, dir, env.TLS)
+	})
+}
+
+type simChildCmd struct {
+	Coordinator string `required:"" help:"Address of the coordinator."`
+	Role        string `required:"" enum:"store_host,load" help:"Kind of worker."`
+	Index       int    `help:"Place among the workers of its role."`
+	Data        string `required:"" help:"Folder for a store host's disk."`
+	Listen      string `help:"Address of a store host."`
+	listenFlags
+}
+
+func (cmd *simChildCmd) Run(ctx context.Context, env *Env) error {
+	if err := cmd.check(env, cmd.Listen); err != nil {
+		return err
+	}
+	return worker.Run(ctx, worker.Config{
+		Coordinator: cmd.Coordinator, Role: cmd.Role, Index: cmd.Index, Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, Logger: env.Logger,
+	})
+}

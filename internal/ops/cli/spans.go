@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
+)
+
+// spanResult is a region or gap in JSON. A gap's version is its floor.
+type spanResult struct {
+	ID      uint64    `json:"id"`
+	Gap     bool      `json:"gap,omitempty"`
+	Start   Key       `json:"start"`
+	End     Key       `json:"end"`
+	Version uint64    `json:"version"`
+	ConfVer uint64    `json:"conf_ver"`
+	Leader  uint64    `json:"leader"`
+	Term    uint64    `json:"term"`
+	Peers   []uint64  `json:"peers,omitempty"`
+	Bytes   uint64    `json:"bytes"`
+	Keys    uint64    `json:"keys"`
+	Heard   time.Time `json:"heard,omitzero"`
+}
+
+func newSpanResult(s *region.Span) spanResult {
+	result := spanResult{
+		ID: s.ID, Gap: s.IsGap(), Start: s.Range.Start, End: s.Range.End, Version: s.Epoch.Version, ConfVer: s.Epoch.ConfVer,
+		Leader: s.Leader, Term: s.Term, Peers: s.Peers, Bytes: s.Bytes, Keys: s.Keys,
+	}
+	if !s.IsGap() {
+		result.Heard = time.UnixMilli(s.HeardMillis).UTC()
+	}
+	return result
+}
+
+// printRows writes a table, or under --json one line for each row.
+func printRows[Row any](env *Env, header string, rows []Row, value func(*Row) any, line func(io.Writer, *Row)) error {
+	if env.JSON {
+		return env.buffered(func(out io.Writer) (err error) {
+			for i, lines := 0, json.NewEncoder(out); i < len(rows) && err == nil; i++ {
+				err = lines.Encode(value(&rows[i]))
+			}
+			return err
+		})
+	}
+	return env.Print(nil, func(w io.Writer) {
+		fmt.Fprintln(w, header)
+		for i := range rows {
+			line(w, &rows[i])
+		}
+	})
+}
+
+func printSpans(env *Env, spans []region.Span) error {
+	const header = "REGION\tEPOCH\tLEADER\tPEERS\tSIZE\tKEYS\tHEARD\tSTART\tEND"
+	return printRows(env, header, spans, func(s *region.Span) any { return newSpanResult(s) }, func(w io.Writer, s *region.Span) {
+		start, end := keytext.Bounds(s.Range)
+		if s.IsGap() {
+			fmt.Fprintf(w, "gap\t%d\t-\t-\t-\t-\t-\t%s\t%s\n", s.Epoch.Version, start, end)
+			return
+		}
+		fmt.Fprintf(w, "%d\t%d.%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, s.Epoch.Version, s.Epoch.ConfVer, s.Leader, list(s.Peers),
+			humanize.IBytes(s.Bytes), count(s.Keys), ago(time.UnixMilli(s.HeardMillis)), start, end)
+	})
+}

@@ -1,0 +1,178 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/keytext"
+)
+
+type subscriptionCmd struct {
+	Create    subscriptionCreateCmd    `cmd:"" help:"Create a named subscription, for \"quarry watch --name\" or a client to resume."`
+	List      subscriptionListCmd      `cmd:"" help:"List the named subscriptions and their checkpoints."`
+	Confirm   subscriptionConfirmCmd   `cmd:"" help:"Move a checkpoint, once everything before a receipt from \"quarry watch --consume\" has been dealt with."`
+	Drop      subscriptionDropCmd      `cmd:"" help:"Delete a named subscription, so that it no longer holds back the retention point."`
+	Retention subscriptionRetentionCmd `cmd:"" help:"Show the retention point, or set the least history that is kept."`
+}
+
+type subscriptionCreateCmd struct {
+	clusterFlags
+	rangeFlags
+	Name  string        `arg:""`
+	After moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time, or how long ago. Default: now."`
+	TTL   time.Duration `name:"ttl" default:"24h" placeholder:"DURATION" help:"Drop it after this long without a subscriber. Default: ${default}."`
+	Owner string        `placeholder:"NAME" help:"With TLS, the name of the certificate that may consume it, which is that of the folder it was issued to. Default: the first to do so."`
+}
+
+func (cmd *subscriptionCreateCmd) Validate() error {
+	switch {
+	case cmd.TTL < time.Second:
+		return fmt.Errorf("--ttl is at least 1s, not %v", cmd.TTL)
+	case strings.TrimSpace(cmd.Name) == "":
+		return errors.New("the name is empty")
+	default:
+		return nil
+	}
+}
+
+func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
+	keys, err := cmd.keyRange()
+	if err != nil {
+		return err
+	}
+	return cmd.withClient(env, func(c *client.Client) error {
+		// Saving over one that exists could raise its checkpoint past changes that nobody has read.
+		switch _, err := c.Subscription(ctx, cmd.Name); {
+		case err == nil:
+			return fmt.Errorf("the subscription %q exists already", cmd.Name)
+		case !errors.Is(err, client.ErrNotFound):
+			return err
+		}
+		saved, err := c.SaveSubscription(ctx, client.NamedSubscription{
+			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner,
+		})
+		if err != nil {
+			return err
+		}
+		return printSubscriptions(env, []client.NamedSubscription{saved})
+	})
+}
+
+type subscriptionListCmd struct {
+	clusterFlags
+	AfterName string `placeholder:"NAME" help:"Only the names that sort after this one."`
+	Limit     uint   `default:"50" help:"Most rows to list; 0 lists them all."`
+}
+
+func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		all, err := c.Subscriptions(ctx)
+		if err != nil {
+			return err
+		}
+		all = slices.DeleteFunc(all, func(s client.NamedSubscription) bool { return s.Name <= cmd.AfterName })
+		if cmd.Limit > 0 && uint(len(all)) > cmd.Limit {
+			all = all[:cmd.Limit]
+			defer fmt.Fprintf(env.Stderr, "There are more. For the next page: --after-name=%s\n", shellWord(all[len(all)-1].Name))
+		}
+		return printSubscriptions(env, all)
+	})
+}
+
+func printSubscriptions(env *Env, all []client.NamedSubscription) error {
+	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER", all, func(s *client.NamedSubscription) any {
+		return map[string]any{
+			"name": s.Name, "start": Key(s.Range.Start), "end": Key(s.Range.End), "checkpoint": fmt.Sprint(s.Checkpoint),
+			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner,
+		}
+	}, func(w io.Writer, s *client.NamedSubscription) {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
+			behind(s.Checkpoint, region.TimestampAt(time.Now())), time.Until(s.Expires).Round(time.Second), text(cmp.Or(s.Owner, "-")))
+	})
+}
+
+// receipt is a checkpoint, with the fencing token of the subscriber that printed it.
+type receipt struct {
+	checkpoint region.Timestamp
+	token      uint64
+}
+
+func (r *receipt) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%d-%016x", r.checkpoint, r.token), nil
+}
+
+func (r *receipt) UnmarshalText(typed []byte) error {
+	// jq leaves the quotes on unless it is given -r.
+	first, second, _ := strings.Cut(strings.Trim(string(typed), "\" \t\r\n"), "-")
+	checkpoint, errCheckpoint := strconv.ParseUint(first, 10, 64)
+	token, errToken := strconv.ParseUint(second, 16, 64)
+	if errCheckpoint != nil || errToken != nil || checkpoint == 0 || token == 0 {
+		return fmt.Errorf("%q is not a receipt, which \"quarry watch --consume\" prints on each resolved line", typed)
+	}
+	*r = receipt{region.Timestamp(checkpoint), token}
+	return nil
+}
+
+type subscriptionConfirmCmd struct {
+	clusterFlags
+	Name    string  `arg:""`
+	Receipt receipt `arg:""`
+}
+
+func (cmd *subscriptionConfirmCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		named, err := c.Subscription(ctx, cmd.Name)
+		if err == nil {
+			_, err = c.RenewSubscription(ctx, client.NamedSubscription{
+				Name: cmd.Name, Range: named.Range, Checkpoint: cmd.Receipt.checkpoint, FencingToken: cmd.Receipt.token,
+			})
+		}
+		return err
+	})
+}
+
+type subscriptionDropCmd struct {
+	clusterFlags
+	Name string `arg:""`
+}
+
+func (cmd *subscriptionDropCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		if err := c.DropSubscription(ctx, cmd.Name); err != nil {
+			return err
+		}
+		return env.Print(map[string]any{"dropped": cmd.Name}, func(w io.Writer) { fmt.Fprintf(w, "Dropped %s.\n", text(cmd.Name)) })
+	})
+}
+
+type subscriptionRetentionCmd struct {
+	clusterFlags
+	Window *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
+}
+
+func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		if cmd.Window != nil {
+			if err := c.SetRetention(ctx, *cmd.Window); err != nil {
+				return err
+			}
+		}
+		point, window, err := c.Retention(ctx)
+		if err != nil {
+			return err
+		}
+		return env.Print(map[string]any{"point": fmt.Sprint(point), "window_ms": window.Milliseconds()}, func(w io.Writer) {
+			fmt.Fprintf(w, "Stores keep every change after %d (%s).\n", point, point.Time().UTC().Format(time.RFC3339))
+			fmt.Fprintf(w, "That point trails by %s, or by more while a named subscription needs it.\n", window)
+		})
+	})
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/sim"
+)
+
+// restartPause leaves a killed server down long enough to see the others cope.
+const restartPause = 5 * time.Second
+
+type upCmd struct {
+	Demo        bool   `help:"Put the cluster under a simulated load sized to this machine, and print live figures."`
+	Keep        string `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
+	Replicas    uint8  `default:"3" positive:"" help:"Metadata replicas."`
+	FeedServers uint8  `default:"2" help:"Feed servers."`
+	Secure      bool   `help:"Use mutual TLS, with certificates made on the spot."`
+}
+
+func (cmd *upCmd) Run(ctx context.Context, env *Env) (err error) {
+	dir := cmd.Keep
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "quarry-up-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+	}
+	fmt.Fprintf(env.Stderr, "Starting a local cluster. Its data and logs are in %s\n", dir)
+	if err := cmd.run(ctx, env, dir); ctx.Err() == nil {
+		return err
+	}
+	fmt.Fprintln(env.Stderr, "Stopped.")
+	return nil
+}
+
+func (cmd *upCmd) run(ctx context.Context, env *Env, dir string) error {
+	cluster, err := localcluster.Start(ctx, localcluster.Config{
+		Dir: dir, Replicas: int(cmd.Replicas), TLS: cmd.Secure, UsualPorts: true,
+		OnStopped: func(p *localcluster.Process) {
+			fmt.Fprintf(env.Stderr, "%s was stopped. Restarting it in %v.\n", p.Name, restartPause)
+			time.Sleep(restartPause)
+			if err := p.Start(); err != nil {
+				fmt.Fprintln(env.Stderr, err)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	var feeds []string
+	for range cmd.FeedServers {
+		feed, err := cluster.StartFeed()
+		if err != nil {
+			return err
+		}
+		feeds = append(feeds, feed.Addr)
+	}
+	err = sim.Demo(cluster.Context(), cluster, sim.DemoConfig{Dir: dir, Load: cmd.Demo},
+		func() { printWelcome(env, cluster, feeds) },
+		func(line string) { fmt.Fprintln(env.Stderr, line) })
+	return cmp.Or(context.Cause(cluster.Context()), err)
+}
+
+func printWelcome(env *Env, cluster *localcluster.Cluster, feeds []string) {
+	endpoints, dashboard := strings.Join(cluster.Endpoints(), ","), "http://"+cluster.Replicas[0].HTTPAddr
+	if cluster.TLS != nil {
+		dashboard = "https://" + cluster.Replicas[0].HTTPAddr
+	}
+	result := map[string]any{"endpoints": cluster.Endpoints(), "feeds": feeds, "dashboard": dashboard, "tls": cluster.TLSDir}
+	_ = env.Print(result, func(w io.Writer) {
+		fmt.Fprintln(w)
+		for _, p := range cluster.Processes() {
+			fmt.Fprintf(w, "  %s\t%s\tprocess %d\n", p.Name, p.Addr, p.PID())
+		}
+		fmt.Fprintf(w, "\nThe cluster is up, until Ctrl-C. Its dashboard is at %s\nTry these in another terminal:\n\n", dashboard)
+		if !strings.HasPrefix(usualEndpoints, endpoints) && !strings.HasPrefix(endpoints, usualEndpoints) {
+			fmt.Fprintf(w, "  export QUARRY_ENDPOINTS=%s\n", endpoints)
+		}
+		if cluster.TLS != nil {
+			fmt.Fprintf(w, "  export QUARRY_TLS=%s\n", shellWord(cluster.TLSDir))
+		}
+		for _, command := range []string{"status", "locate hello", "size", "watch --prefix hello", "put hello world"} {
+			fmt.Fprintf(w, "  %s %s\n", program(), command)
+		}
+		fmt.Fprintln(w)
+	})
+}
+
+// program is how the user started this binary.
+func program() string {
+	if strings.Contains(os.Args[0], "go-build") {
+		return "go run ./cmd/quarry"
+	}
+	return os.Args[0]
+}

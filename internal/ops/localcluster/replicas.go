@@ -1,0 +1,102 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+// waitTimeout is long enough for replicas to load tens of millions of regions.
+const waitTimeout = 2 * time.Minute
+
+func replicaArgs(p *Process) []string {
+	return []string{"meta", "--data", p.DataDir, "--listen", p.Addr, "--http", p.HTTPAddr}
+}
+
+func (c *Cluster) startReplicas() error {
+	for range c.config.Replicas {
+		p, err := c.newProcess(RoleMeta)
+		if err != nil {
+			return err
+		}
+		c.Replicas = append(c.Replicas, p)
+	}
+	for i, p := range c.Replicas {
+		detours, err := c.detours(uint64(i + 1))
+		if err != nil {
+			return err
+		}
+		p.args = append(replicaArgs(p), detours...)
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	for _, p := range c.Replicas {
+		if err := p.WaitListening(c.ctx); err != nil {
+			return err
+		}
+	}
+	return c.found()
+}
+
+// detours returns the flags that make a replica dial its peers through Config.PeerVia.
+func (c *Cluster) detours(from uint64) ([]string, error) {
+	var flags []string
+	for i, peer := range c.Replicas {
+		to := uint64(i + 1)
+		if c.config.PeerVia == nil || to == from {
+			continue
+		}
+		via, err := c.config.PeerVia(from, to, peer.Addr)
+		if err != nil {
+			return nil, err
+		}
+		flags = append(flags, fmt.Sprintf("--peer-via=%d=%s", to, via))
+	}
+	return flags, nil
+}
+
+func (c *Cluster) found() (err error) {
+	if c.Client, err = client.New(client.Config{Endpoints: c.Endpoints(), TLS: c.TLS}); err != nil {
+		return err
+	}
+	replicas, err := c.WaitUntil(survey.Replicas.Answered)
+	if err != nil {
+		return err
+	}
+	if replicas.Newest().GetClusterId() == 0 {
+		if _, err := c.Client.Init(c.ctx); err != nil {
+			return fmt.Errorf("founding the cluster: %w", err)
+		}
+	}
+	_, err = c.WaitUntil(survey.Replicas.Healthy)
+	return err
+}
+
+// WaitUntil surveys the replicas until they are as wanted, for example survey.Replicas.Healthy.
+func (c *Cluster) WaitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, error) {
+	ctx, cancel := context.WithTimeoutCause(c.ctx, waitTimeout, errors.New("gave up waiting for the replicas"))
+	defer cancel()
+	return survey.Until(ctx, c.Client, c.Endpoints(), wanted)
+}
+
+// Leader waits until a replica leads, and returns it.
+func (c *Cluster) Leader() (*Process, error) {
+	var leader survey.Replica
+	if _, err := c.WaitUntil(func(replicas survey.Replicas) (found bool) {
+		leader, found = replicas.Leader()
+		return found
+	}); err != nil {
+		return nil, err
+	}
+	for _, p := range c.Processes() {
+		if p.Addr == leader.Address {
+			return p, nil
+		}
+	}
+	return nil, fmt.Errorf("the leader, at %s, is not one of this cluster's processes", leader.Address)
+}

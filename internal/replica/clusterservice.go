@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+const (
+	backupChunkBytes = 256 << 10
+	// backupPatience is how long a backup's reader may stop reading. The log cannot be truncated
+	// during a backup, so a stuck one would fill the disk.
+	backupPatience = 30 * time.Second
+)
+
+// clusterService is the gRPC face of the consensus node.
+type clusterService struct {
+	quarryv1.UnimplementedClusterServiceServer
+	*Server
+}
+
+// role returns the part of the replica's status that clients probe for: cheap, and needing no
+// lock that applying takes. Its Serving says only that the replica has caught up since it started:
+// clients go by Behind and Stuck as well.
+func (s *Server) role() *quarryv1.StatusResponse {
+	node := s.node.Status()
+	status := &quarryv1.StatusResponse{
+		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
+		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
+		Commit: node.Commit, Applied: node.Applied, Elections: node.Elections,
+		Behind: s.pulse.behind(), Stuck: s.pulse.stuck(), Gateways: s.gateways.list(),
+	}
+	for _, m := range node.Members {
+		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Match: m.Match})
+	}
+	return status
+}
+
+func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
+	health := s.node.CheckHealth(ctx)
+	status, stats := s.role(), s.state.Map.Stats()
+	status.Serving, status.Phase, status.Reason, status.Unreachable = health.Serving, health.State, health.Reason, health.Unreachable
+	if !status.Serving && status.Leader == status.Id {
+		status.Leader = 0 // It may have been deposed without hearing of it.
+	}
+	status.ClusterVersion, status.NewestVersion = uint32(s.state.Version()), uint32(state.Newest)
+	status.Regions, status.Gaps, status.Stores = stats.Regions, stats.Gaps, uint64(s.state.StoreCount())
+	status.DepartedIds, status.MapMemoryBytes = uint64(stats.DepartedIDs), uint64(stats.MemoryBytes)
+	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)
+	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
+	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.metrics.overloads.Load(), s.metrics.lookups.Load(), s.metrics.sizes.Load()
+	if request.GetSyncs() {
+		status.ReportLatency, status.ReportLatencySumMicros = s.metrics.latency.buckets(), s.metrics.latency.sumMicros.Load()
+		for _, second := range s.node.SyncTimes() {
+			status.SlowestSyncs = append(status.SlowestSyncs, &quarryv1.SlowestSync{UnixSeconds: second.Unix, Micros: second.Slowest.Microseconds()})
+		}
+	}
+	return status, nil
+}
+
+func (s clusterService) Init(ctx context.Context, request *quarryv1.InitRequest) (*quarryv1.InitResponse, error) {
+	err := s.node.Init(ctx, request.GetAddresses())
+	return &quarryv1.InitResponse{ClusterId: s.node.ClusterID()}, refused(err)
+}
+
+func (s clusterService) AddMember(ctx context.Context, request *quarryv1.AddMemberRequest) (*quarryv1.AddMemberResponse, error) {
+	id, err := s.node.AddMember(ctx, request.GetAddress(), request.GetLearner())
+	return &quarryv1.AddMemberResponse{Id: id}, refused(err)
+}
+
+func (s clusterService) RemoveMember(ctx context.Context, request *quarryv1.RemoveMemberRequest) (*quarryv1.RemoveMemberResponse, error) {
+	return &quarryv1.RemoveMemberResponse{}, refused(s.node.RemoveMember(ctx, request.GetId()))
+}
+
+func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.TransferLeaderRequest) (*quarryv1.TransferLeaderResponse, error) {
+	return &quarryv1.TransferLeaderResponse{}, refused(s.node.Transfer(ctx, request.GetId()))
+}
+
+func (s clusterService) ForceRecover(ctx context.Context, _ *quarryv1.ForceRecoverRequest) (*quarryv1.ForceRecoverResponse, error) {
+	return &quarryv1.ForceRecoverResponse{}, refused(s.node.AcceptRisk(ctx))
+}
+
+func (s clusterService) Backup(_ *quarryv1.BackupRequest, stream quarryv1.ClusterService_BackupServer) error {
+	stuck := time.NewTimer(backupPatience)
+	stuck.Stop()
+	done := make(chan error, 1)
+	// Only returning from the handler ends a Send that is blocked, so another goroutine sends.
+	go func() {
+		out := bufio.NewWriterSize(backupWriter{stream: stream, stuck: stuck}, backupChunkBytes)
+		_, err := s.node.Backup(stream.Context(), out)
+		if err == nil {
+			err = out.Flush()
+		}
+		done <- refused(err)
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-stuck.C:
+		return refusal.Unavailable.Because("the backup was not read for %v", backupPatience)
+	}
+}
+
+type backupWriter struct {
+	stream quarryv1.ClusterService_BackupServer
+	stuck  *time.Timer
+}
+
+func (w backupWriter) Write(p []byte) (int, error) {
+	defer w.stuck.Stop()
+	for chunk := range slices.Chunk(p, backupChunkBytes) {
+		w.stuck.Reset(backupPatience)
+		if err := w.stream.Send(&quarryv1.BackupResponse{Chunk: slices.Clone(chunk)}); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"context"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+const subscriptionsPerPage = 256
+
+// feedRegistryService is the gRPC face of what is kept for feeds.
+type feedRegistryService struct {
+	quarryv1.UnimplementedFeedRegistryServiceServer
+	*Server
+}
+
+func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *quarryv1.RegisterFeedServerRequest) (*quarryv1.RegisterFeedServerResponse, error) {
+	if err := hostport.CheckAdvertised(request.GetAddress()); err != nil {
+		return nil, err
+	}
+	return writeMessage(ctx, s.Server, state.RegisterFeedServer, request, new(quarryv1.RegisterFeedServerResponse))
+}
+
+func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
+	var err error
+	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
+		return nil, err
+	}
+	return writeMessage(ctx, s.Server, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
+}
+
+func (s feedRegistryService) DropSubscription(ctx context.Context, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
+	return writeMessage(ctx, s.Server, state.DropSubscription, request, new(quarryv1.DropSubscriptionResponse))
+}
+
+func (s feedRegistryService) SetRetention(ctx context.Context, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
+	return writeMessage(ctx, s.Server, state.SetRetention, request, new(quarryv1.SetRetentionResponse))
+}
+
+func (s feedRegistryService) ListFeedServers(ctx context.Context, _ *quarryv1.ListFeedServersRequest) (*quarryv1.ListFeedServersResponse, error) {
+	if _, err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	return &quarryv1.ListFeedServersResponse{Servers: s.state.FeedServers()}, nil
+}
+
+func (s feedRegistryService) ListSubscriptions(ctx context.Context, request *quarryv1.ListSubscriptionsRequest) (*quarryv1.ListSubscriptionsResponse, error) {
+	if _, err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	page, more := s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage))
+	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}, nil
+}
+
+func (s feedRegistryService) GetRetention(ctx context.Context, _ *quarryv1.GetRetentionRequest) (*quarryv1.GetRetentionResponse, error) {
+	if _, err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	point, window := s.state.Retention()
+	return &quarryv1.GetRetentionResponse{Point: uint64(point), WindowMillis: window}, nil
+}

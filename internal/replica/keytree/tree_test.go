@@ -1,0 +1,155 @@
+package keytree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/replica/slab"
+)
+
+// fixture owns a tree's slots. Slot i has keys[i], and a weight while it is in the tree.
+type fixture struct {
+	*testing.T
+	pool    slab.Pool
+	tree    *Tree
+	keys    [][]byte
+	leaves  []Leaf
+	weights []Weight
+}
+
+// newFixture numbers the keys in order, from 1.
+func newFixture(t *testing.T, keys [][]byte) *fixture {
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.Insert(slices.CompactFunc(keys, bytes.Equal), 0, nil)
+	f := &fixture{T: t, keys: keys, leaves: make([]Leaf, len(keys)), weights: make([]Weight, len(keys))}
+	f.tree = New(&f.pool, f)
+	t.Cleanup(f.pool.Free)
+	return f
+}
+
+func (f *fixture) Place(slot uint32, leaf Leaf) { f.leaves[slot] = leaf }
+
+func (f *fixture) Weigh(slot uint32) Weight { return f.weights[slot] }
+
+func weightOf(slot uint32) Weight { return Weight{Bytes: uint64(slot % 7), Regions: 1} }
+
+// set puts a slot in the tree or takes it out.
+func (f *fixture) set(slot uint32, present bool) {
+	switch was := f.weights[slot].Regions == 1; {
+	case present && was:
+		require.Equal(f, slot, f.tree.Insert(f.keys[slot], 0))
+	case present:
+		f.weights[slot] = weightOf(slot)
+		require.Zero(f, f.tree.Insert(f.keys[slot], slot))
+	case was:
+		f.tree.Remove(f.leaves[slot], slot)
+		f.weights[slot] = Weight{}
+	}
+}
+
+// check asks every question about every key, present or not.
+func (f *fixture) check() {
+	var walk, c Cursor
+	var last uint32
+	var total Weight
+	walk.Below(f.tree, nil)
+	must := func(ok bool, what string, slot uint32) {
+		if !ok {
+			f.Fatalf("%s is wrong at slot %d", what, slot)
+		}
+	}
+	on := func(c *Cursor, slot uint32) bool {
+		return c.Slot == slot && c.Leaf == f.leaves[slot] && bytes.Equal(c.Key, f.keys[slot])
+	}
+	for slot := uint32(1); int(slot) < len(f.keys); slot++ {
+		key, present := f.keys[slot], f.weights[slot].Regions == 1
+		must(c.Below(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "Below", slot)
+		if present {
+			must(walk.Next() && on(&walk, slot), "Next", slot)
+			must(c.Find(f.tree, f.leaves[slot], slot) && on(&c, slot), "Find", slot)
+			must(c.Select(f.tree, func(w Weight) uint64 { return w.Regions }, total.Regions) == total && on(&c, slot), "Select", slot)
+			before, _ := f.tree.Neighbours(f.leaves[slot], slot)
+			must(before == last, "Neighbours", slot)
+			if last != 0 {
+				_, after := f.tree.Neighbours(f.leaves[last], last)
+				must(after == slot && f.tree.AddsUp(f.leaves[slot]), "Neighbours or AddsUp", slot)
+			}
+			last, total = slot, total.Plus(f.weights[slot])
+		}
+		must(c.Floor(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "Floor", slot)
+		for _, near := range []Leaf{0, f.leaves[last], walk.Leaf} {
+			must(c.FloorNear(f.tree, key, near) == (last != 0) && (last == 0 || on(&c, last)), "FloorNear", slot)
+		}
+		if last != 0 {
+			floor, before, exact := f.tree.Rank(key)
+			must(floor == last && before == total.Minus(f.weights[last]) && exact == present, "Rank", slot)
+		}
+	}
+	require.False(f, walk.Next())
+	require.Equal(f, total, f.tree.Total())
+}
+
+func TestTreeMatchesASortedList(t *testing.T) {
+	for name, style := range map[string]struct{ keys, prefix, letters, length int }{
+		"prefixes of each other": {12_000, 0, 2, 20},
+		"random":                 {12_000, 0, 256, 12},
+		"long shared prefix":     {1_500, 16_000, 3, 12},
+		"long and all different": {300, 0, 256, 16_384},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rng, keys := rand.New(rand.NewPCG(1, 1)), [][]byte{{}}
+			for range style.keys {
+				key := bytes.Repeat([]byte{1}, style.prefix)
+				for range 1 + rng.IntN(style.length) {
+					key = append(key, byte(rng.IntN(style.letters)))
+				}
+				keys = append(keys, key)
+			}
+			f := newFixture(t, keys)
+			slots := uint32(len(f.keys) - 1)
+			builder := NewBuilder(f.tree)
+			for slot := uint32(1); slot <= slots; slot += 3 {
+				f.weights[slot] = weightOf(slot)
+				builder.Add(f.keys[slot], slot)
+			}
+			builder.Flush()
+			f.check()
+			for _, share := range []float64{0.9, 0.02} {
+				for range 2 * slots {
+					f.set(1+rng.Uint32N(slots), rng.Float64() < share)
+				}
+				f.check()
+			}
+			for _, present := range []bool{false, true} {
+				for slot := range slots {
+					f.set(slots-slot, present)
+				}
+				f.check()
+			}
+		})
+	}
+}
+
+func TestMemoryIsReusedAsKeysMoveOn(t *testing.T) {
+	const keys, window = 300_000, 30_000
+	all := make([][]byte, keys)
+	for i := range all {
+		all[i] = binary.BigEndian.AppendUint64(nil, uint64(i))
+	}
+	f, early := newFixture(t, all), 0
+	for slot := uint32(1); slot <= keys; slot++ {
+		if f.set(slot, true); slot > window {
+			f.set(slot-window, false)
+		}
+		if slot == 2*window {
+			early = f.pool.Bytes()
+		}
+	}
+	require.LessOrEqual(t, f.pool.Bytes(), early*5/4)
+}

@@ -1,0 +1,54 @@
+package regionmap
+
+import (
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regiontree"
+)
+
+// Reader reads the map at one position. The slices in its spans are only lent: they are valid until
+// it reads another span, or the hold ends.
+type Reader struct {
+	m    *Map
+	view regiontree.View
+	span region.Span
+}
+
+// maxReaders is how many calls of Read may hold or await the tree's lock. Applying an entry waits
+// for every reader that was queued behind the one before, so hundreds would starve it.
+const maxReaders = 6
+
+// Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
+// must be divided into holds of a few hundred spans.
+func (m *Map) Read(read func(*Reader)) {
+	r := m.readers.Get().(*Reader)
+	defer m.readers.Put(r)
+	m.turns <- struct{}{}
+	defer func() { <-m.turns }()
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	r.view.Of(m.tree)
+	read(r)
+	r.view.Release()
+}
+
+// Position returns the last position applied.
+func (r *Reader) Position() uint64 { return r.m.tree.Position() }
+
+// Lookup calls visit with the answer to each query in order, or with nil where there is none. It
+// is faster than asking one by one. visit must not look up other spans.
+func (r *Reader) Lookup(queries []region.Query, visit func(*region.Span)) {
+	r.view.Lookup(queries, &r.span, visit)
+}
+
+// ByID finds a region by its ID, if the map holds it.
+func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id, span) }
+
+// Scan calls visit with each region and gap that touches keys, whole and in key order, until it
+// returns false. visit must not look up other spans, and keys must not be borrowed from the Reader.
+func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
+	r.view.Scan(keys, &r.span, visit)
+}
+
+// DepartedAbove returns, in order, the IDs above floor that have left the map and are remembered
+// one by one. It takes long, and is meant for an upgrade.
+func (r *Reader) DepartedAbove(floor uint64) []uint64 { return r.m.tree.DepartedAbove(floor) }

@@ -1,0 +1,30 @@
+package regionmap
+
+import (
+	"context"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/sizeindex"
+)
+
+// ErrNotReady refuses a size query while the index is being built.
+var ErrNotReady = sizeindex.ErrNotReady
+
+// Size totals the regions that touch the valid range r. Like Cut and StoreTotals it touches only
+// the index, and waits until that has published minPosition or ctx ends. A ctx that has already
+// ended thus gets an answer only if no wait is needed.
+func (m *Map) Size(ctx context.Context, minPosition uint64, r region.Range) (region.Size, error) {
+	return m.index.Size(ctx, minPosition, r)
+}
+
+// Cut divides the valid range r at region boundaries into n parts of nearly equal bytes, or into
+// its regions if they are fewer. It also returns the position that the parts describe.
+func (m *Map) Cut(ctx context.Context, minPosition uint64, r region.Range, n int) ([]region.Part, uint64, error) {
+	return m.index.Cut(ctx, minPosition, r, n)
+}
+
+// StoreTotals returns the total of each store that holds a region, in order of ID, and the
+// position that they describe.
+func (m *Map) StoreTotals(ctx context.Context, minPosition uint64) ([]region.StoreTotal, uint64, error) {
+	return m.index.StoreTotals(ctx, minPosition)
+}

@@ -1,0 +1,259 @@
+package regiontree
+
+import (
+	"slices"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/slab"
+)
+
+// warmGroup is how many spans have their memory fetched together.
+const warmGroup = 64
+
+// Hint is a guess at the slot of a report's region. A wrong one costs only time.
+type Hint = uint32
+
+// Heartbeats judges and applies independent reports in order, and fills in their verdicts.
+func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
+	var hints [warmGroup]Hint
+	for group := range slices.Chunk(reports, warmGroup) {
+		t.Guess(group, hints[:])
+		t.Hinted(group, hints[:], verdicts)
+		verdicts = verdicts[len(group):]
+	}
+}
+
+// Guess fills in a hint for each report. It counts as a read. A heartbeat is two dependent cache
+// misses and little else, and this is the first.
+func (t *Tree) Guess(reports []region.Report, hints []Hint) {
+	hints = hints[:len(reports)]
+	for i := range hints {
+		hints[i] = t.ids.hash(reports[i].ID)
+	}
+	for start := 0; start < len(hints); start += 4 * warmGroup {
+		group := hints[start:min(start+4*warmGroup, len(hints))]
+		for _, hash := range group {
+			t.ids.warm(hash)
+		}
+		for i, hash := range group {
+			group[i] = t.ids.guess(hash)
+		}
+	}
+}
+
+// Hinted is Heartbeats with a hint for each report, which it may overwrite.
+func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.Verdict) {
+	last := t.records.Len() - 1
+	for start := 0; start < len(reports); start += 2 * warmGroup {
+		slots := hints[start:min(start+2*warmGroup, len(reports))]
+		for i := range slots {
+			slots[i] = min(slots[i], last)
+			slab.Prefetch(t.records.At(slots[i]))
+		}
+		for i, own := range slots {
+			r := &reports[start+i]
+			if t.records.At(own).id != r.ID {
+				own = t.ids.find(r.ID)
+			}
+			verdicts[start+i] = t.apply(r, own)
+		}
+	}
+}
+
+// Pieces judges and applies the regions that result from one split or merge, and fills in their
+// verdicts. Each piece stands by itself, since one may already have split again.
+func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
+		// A piece may evict the region whose size a later piece is to keep.
+		pieces = slices.Clone(pieces)
+		for i := range pieces {
+			if piece := &pieces[i]; piece.Unmeasured {
+				held := t.records.At(t.ids.find(piece.ID))
+				piece.Bytes, piece.Keys, piece.Unmeasured = held.bytes, held.keys, false
+			}
+		}
+	}
+	t.Heartbeats(pieces, verdicts)
+}
+
+func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
+	ruling := t.judge(r, own)
+	switch {
+	case ruling.effect == inPlace:
+		t.update(r, own)
+	case ruling.effect == reshapes:
+		t.reshape(r, own)
+	case ruling.cause != nil:
+		t.invalid[nameOf(r)] = ruling.cause
+	}
+	return ruling.verdict
+}
+
+// update takes in a newer report with an unchanged range.
+func (t *Tree) update(r *region.Report, slot uint32) {
+	held := t.edit(slot)
+	t.refund(held)
+	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
+		t.route(r, slot, held)
+	}
+	if !r.Unmeasured {
+		t.resize(slot, held, r.Bytes, r.Keys)
+	}
+	t.charge(held)
+	t.hear(r, held)
+}
+
+// route takes in a report's epoch, peers, leader and term.
+func (t *Tree) route(r *region.Report, slot uint32, held *record) {
+	if r.Epoch != (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
+		t.peers.ReleaseList(held.peers)
+		held.peers = t.peers.PutList(r.Peers)
+	}
+	held.version, held.confVer, held.term = r.Epoch.Version, r.Epoch.ConfVer, r.Term
+	held.leader = uint8(t.peers.IndexOf(held.peers, r.Leader))
+	t.markDirty(slot, held, dirtRouted)
+	t.rerouted = append(t.rerouted, r.ID)
+}
+
+func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
+	if bytes != held.bytes || keys != held.keys {
+		t.total.Bytes += bytes - held.bytes
+		t.total.Keys += keys - held.keys
+		held.bytes, held.keys = bytes, keys
+		t.markDirty(slot, held, dirtResized)
+	}
+}
+
+func (t *Tree) hear(r *region.Report, held *record) {
+	if !t.isFresh(held) {
+		t.memory.reported++
+	}
+	held.counter, held.heard = r.Counter, t.stamp
+}
+
+// isFresh reports whether a span's keys have been reported in this round.
+func (t *Tree) isFresh(span *record) bool { return span.heard.round() == t.memory.round }
+
+// reshape puts a report in place of the spans in t.overlap. Whatever it leaves uncovered of them,
+// and of its own former range, becomes a gap.
+func (t *Tree) reshape(r *region.Report, own uint32) {
+	bytes, keys := r.Bytes, r.Keys
+	if r.Unmeasured {
+		bytes, keys = t.records.At(own).bytes, t.records.At(own).keys
+	}
+	if own != 0 {
+		t.vacate(own)
+	}
+	t.evict(r)
+	t.trust(r.Epoch.Version)
+	covered := t.overlap.slots
+	var left, right uint32
+	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
+		right = t.addGap(r.Range.End, last.version, last.heard.round())
+	}
+	slot := covered[0]
+	if !t.overlap.sameStart {
+		left, slot = slot, t.addGap(r.Range.Start, 0, t.memory.round)
+	}
+	for _, inner := range covered[1:] {
+		t.dropGap(inner)
+	}
+	t.occupy(r, slot, bytes, keys)
+	for _, gap := range [...]uint32{left, right, own} {
+		t.joinGaps(gap)
+	}
+	t.compact(compactionsPerReshape)
+}
+
+// occupy turns a gap into the region reported.
+func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
+	held := t.edit(slot)
+	held.id = r.ID
+	t.total.Gaps--
+	t.total.Regions++
+	t.ids.add(r.ID, slot)
+	t.route(r, slot, held)
+	t.resize(slot, held, bytes, keys)
+	t.charge(held)
+	t.hear(r, held)
+}
+
+// vacate turns a region into a gap that remembers its version.
+func (t *Tree) vacate(slot uint32) {
+	held := t.edit(slot)
+	t.refund(held)
+	t.rerouted = append(t.rerouted, held.id)
+	t.ids.remove(held.id, slot)
+	t.peers.ReleaseList(held.peers)
+	t.total = t.total.Minus(held.weight())
+	t.total.Gaps++
+	*held = record{version: held.version, heard: heardAt(0, held.heard.round()), leaf: held.leaf, fate: held.fate, dirt: held.dirt}
+	t.markDirty(slot, held, dirtRouted)
+}
+
+// addGap starts a gap at a key where no span starts.
+func (t *Tree) addGap(start []byte, floor uint64, round bool) uint32 {
+	slot, gap := t.records.Alloc()
+	*gap = record{version: floor, heard: heardAt(0, round), dirt: gap.dirt}
+	t.count(gap)
+	t.order.Insert(start, slot)
+	t.markDirty(slot, gap, dirtMoved)
+	if t.capture != nil {
+		gap.fate = t.capture.done
+	}
+	return slot
+}
+
+// count adds a new span to the sums.
+func (t *Tree) count(span *record) {
+	t.total = t.total.Plus(span.newWeight())
+	if t.isFresh(span) {
+		t.memory.reported++
+	}
+}
+
+// dropGap gives a gap's keys to the span before it.
+func (t *Tree) dropGap(slot uint32) {
+	gap := t.edit(slot)
+	if t.capture != nil {
+		t.capture.dropping(slot, gap)
+	}
+	t.total.Gaps--
+	if t.isFresh(gap) {
+		t.memory.reported--
+	}
+	t.order.Remove(gap.leaf, slot)
+	*gap = record{dirt: gap.dirt}
+	t.markDirty(slot, gap, dirtMoved)
+	t.records.Release(slot)
+}
+
+// joinGaps makes one gap of slot, if it is a gap, and its neighbours with the same floor. Gaps
+// with different floors stay apart: the higher floor could shut a live region out of the other.
+func (t *Tree) joinGaps(slot uint32) {
+	gap := t.records.At(slot)
+	if gap.kind() != Gap {
+		return
+	}
+	before, after := t.order.Neighbours(gap.leaf, slot)
+	for _, pair := range [...][2]uint32{{slot, after}, {before, slot}} {
+		first, second := t.records.At(pair[0]), t.records.At(pair[1])
+		if first.kind() != Gap || second.kind() != Gap || first.version != second.version {
+			continue
+		}
+		if t.isFresh(first) && !t.isFresh(second) {
+			t.edit(pair[0]).heard = second.heard
+			t.memory.reported--
+		}
+		t.dropGap(pair[1])
+	}
+}
+
+// edit returns a record that is about to change.
+func (t *Tree) edit(slot uint32) *record {
+	r := t.records.At(slot)
+	if t.capture != nil {
+		t.capture.preserve(r)
+	}
+	return r
+}

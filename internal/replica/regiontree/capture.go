@@ -1,0 +1,208 @@
+package regiontree
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/slab"
+)
+
+const (
+	// stepSpans is the usual work of one Capture.Step. However seldom it is called, it does a span
+	// for every editsPerSpan changes since the last, up to maxStepSpans and stepBytes. Otherwise a
+	// busy tree could hold off the snapshot, and with it the truncation of the log.
+	stepSpans    = 128
+	editsPerSpan = 8
+	maxStepSpans = 2048
+	stepBytes    = 128 << 10
+)
+
+// Capture encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
+// changing. A span that changes before its turn has its record copied aside until then. That
+// happens once to a span at most, so even a capture that stalls holds less memory than the tree.
+type Capture struct {
+	tree *Tree
+	pool slab.Pool
+	done fate
+	// states holds the records that have been set aside, and peers their long lists of peers.
+	states states
+	peers  *slab.Arena
+	// dropped orders the states of the spans that have lost their slots.
+	dropped *keytree.Tree
+
+	memory         memory
+	upgraded       bool
+	trusted, spans uint64
+	// departures counts those written, and written the spans.
+	departures int
+	written    uint64
+	started    bool
+	// edits counts the changes to spans since the last step.
+	edits int
+	// from is the least key not yet passed, and last the last key written.
+	from, last []byte
+
+	live, gone    keytree.Cursor
+	state, fields []byte
+}
+
+// fate says what the capture needs of a record. Below the capture's done, the record is as it was
+// at the start. At done it has been written, or is newer than the snapshot. Above, its old state
+// has been set aside, and the difference is that state's number. Each capture counts from higher
+// up than the last, so that starting one touches no record.
+type fate uint32
+
+// maxLastFate leaves room above it for a state of every span.
+const maxLastFate = 1 << 31
+
+type states struct {
+	slab.Table[record]
+}
+
+func (*states) Place(uint32, keytree.Leaf) {}
+
+func (*states) Weigh(uint32) keytree.Weight { return keytree.Weight{} }
+
+// Capture starts a snapshot of the tree as it is, between entries. It counts as a change, and no
+// other capture may be attached.
+func (t *Tree) Capture() *Capture {
+	if t.capture != nil {
+		panic("regiontree: a snapshot is already being taken")
+	}
+	if t.lastFate >= maxLastFate {
+		// It takes hundreds of large captures, all abandoned late, to get here.
+		for slot := range t.records.Len() {
+			t.records.At(slot).fate = 0
+		}
+		t.lastFate = 0
+	}
+	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, upgraded: t.upgraded, trusted: t.trusted, spans: t.spans()}
+	c.memory.runs.byLast = *t.memory.runs.byLast.Copy()
+	c.peers = slab.NewArena(&c.pool)
+	c.states.Table = slab.NewTable[record](&c.pool)
+	c.dropped = keytree.New(&c.pool, &c.states)
+	t.capture = c
+	return c
+}
+
+// Detach stops the tree from keeping the capture informed. It counts as a change.
+func (c *Capture) Detach() {
+	c.tree.capture, c.tree.lastFate = nil, c.done
+	if c.written < c.spans {
+		c.tree.lastFate += fate(c.states.Len())
+	}
+}
+
+// Free releases the memory of a detached capture.
+func (c *Capture) Free() { c.pool.Free() }
+
+// Step appends the next part of the snapshot to dst, and reports whether more follows. It counts
+// as a read. The parts together are the same on every replica.
+func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
+	if !c.started {
+		c.started = true
+		return c.appendHeader(dst), true
+	}
+	if end := min(c.departures+maxStepSpans, c.memory.records()); c.departures < end {
+		for ; c.departures < end; c.departures++ {
+			dst = c.appendDeparture(dst, c.departures)
+		}
+		return dst, true
+	}
+	dst, more = c.appendSpans(dst)
+	return dst, more && c.written < c.spans
+}
+
+// appendSpans merges the spans still in the tree with those dropped from it, and reports whether
+// the walk can go on. In a damaged tree it may run out of spans early, or turn back.
+func (c *Capture) appendSpans(dst []byte) (_ []byte, more bool) {
+	t, limit := c.tree, len(dst)+stepBytes
+	spans := min(max(c.edits/editsPerSpan, stepSpans), maxStepSpans)
+	c.edits = 0
+	c.live.Below(t.order, c.from)
+	c.gone.Below(c.dropped, c.from)
+	hasLive, hasGone := c.live.Next(), c.gone.Next()
+	var warmed keytree.Leaf
+	for visits := 0; hasLive || hasGone; visits++ {
+		next := &c.live
+		// A live span at a dropped one's key is newer than the snapshot. It goes first, because a step
+		// that ends between the two leaves the next to meet both again.
+		if hasGone && (!hasLive || bytes.Compare(c.gone.Key, c.live.Key) < 0) {
+			next = &c.gone
+		}
+		if visits >= spans || len(dst) >= limit {
+			more = bytes.Compare(next.Key, c.from) > 0
+			c.from = append(c.from[:0], next.Key...)
+			break
+		}
+		if next == &c.gone {
+			dst = c.appendAside(dst, next.Key, next.Slot)
+			hasGone = next.Next()
+		} else {
+			if t.warm(&warmed, next.Leaf) {
+				c.warmAside(warmed)
+			}
+			dst = c.appendLive(dst, next.Key, next.Slot)
+			hasLive = next.Next()
+		}
+	}
+	return dst, more
+}
+
+// warmAside fetches the states set aside for a leaf's spans.
+func (c *Capture) warmAside(leaf keytree.Leaf) {
+	for slot := range c.tree.order.Slots(leaf) {
+		// State 0 stands in for those that have none, which spares a branch.
+		slab.Prefetch(c.states.At(uint32(max(c.tree.records.At(slot).fate, c.done) - c.done)))
+	}
+}
+
+func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
+	r := c.tree.records.At(slot)
+	if r.fate < c.done {
+		dst = c.appendSpan(dst, key, c.encode(r, c.tree.peers))
+	} else if number := uint32(r.fate - c.done); number != 0 {
+		dst = c.appendAside(dst, key, number)
+		c.states.Release(number)
+	}
+	r.fate = c.done
+	return dst
+}
+
+func (c *Capture) appendAside(dst, key []byte, number uint32) []byte {
+	return c.appendSpan(dst, key, c.encode(c.states.At(number), c.peers))
+}
+
+func (c *Capture) appendSpan(dst, key, state []byte) []byte {
+	shared := keytree.SharedPrefix(c.last, key)
+	c.last = append(c.last[:shared], key[shared:]...)
+	c.written++
+	c.fields = appendNumbers(c.fields[:0], uint64(shared), uint64(len(key)-shared))
+	dst = binary.AppendUvarint(dst, uint64(len(c.fields)+len(key)-shared+len(state)))
+	return append(append(append(dst, c.fields...), key[shared:]...), state...)
+}
+
+func (c *Capture) encode(r *record, peers *slab.Arena) []byte {
+	c.state = appendState(c.state[:0], r, peers, c.memory.began)
+	return c.state
+}
+
+// preserve sets aside the state of a span that is about to change.
+func (c *Capture) preserve(r *record) {
+	c.edits++
+	if r.fate < c.done {
+		number, state := c.states.Alloc()
+		*state = *r
+		state.peers, r.fate = c.peers.CopyList(c.tree.peers, r.peers), c.done+fate(number)
+		slab.Prefetch(c.states.At(c.states.Upcoming()))
+	}
+}
+
+// dropping keeps the key of a preserved span that is about to lose its slot.
+func (c *Capture) dropping(slot uint32, r *record) {
+	if r.fate != c.done {
+		c.live.Find(c.tree.order, r.leaf, slot)
+		c.dropped.Insert(c.live.Key, uint32(r.fate-c.done))
+	}
+}

@@ -1,0 +1,199 @@
+package regiontree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// Source is where a snapshot is read from.
+type Source interface {
+	io.Reader
+	io.ByteReader
+}
+
+// decoder reads a snapshot's header, then its tombstones, runs and spans. It refuses whatever can
+// be seen to be wrong without remembering the spans before the last.
+type decoder struct {
+	source Source
+	// fields holds the span being read.
+	fields fields
+
+	// The header.
+	upgraded, round            bool
+	began                      int64
+	older, recent, runs, spans uint64
+	trusted, beforeRound, ripe uint64
+
+	// lastID is where the last run read ends.
+	lastID uint64
+
+	// key and peers are those of the last span read, and total is the weight of all so far.
+	key   []byte
+	peers []uint64
+	total keytree.Weight
+}
+
+func newDecoder(source Source) *decoder {
+	return &decoder{source: source, fields: fields{data: make([]byte, maxSpanBytes)}}
+}
+
+func (d *decoder) numbers(targets ...*uint64) (err error) {
+	for _, target := range targets {
+		if *target, err = binary.ReadUvarint(d.source); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *decoder) header() error {
+	var format, round, began uint64
+	if err := d.numbers(&format); err != nil {
+		return err
+	}
+	if format != legacyFormat && format != snapshotFormat {
+		return fmt.Errorf("it has format %d, and this version of Quarry reads formats %d to %d", format, legacyFormat, snapshotFormat)
+	}
+	if err := d.numbers(&round, &began, &d.older, &d.recent, &d.spans); err != nil {
+		return err
+	}
+	if d.spans == 0 || d.spans >= math.MaxUint32 {
+		return fmt.Errorf("it claims %d spans", d.spans)
+	}
+	d.upgraded, d.round, d.began = format != legacyFormat, round != 0, int64(began)
+	if !d.upgraded {
+		return nil
+	}
+	return d.numbers(&d.runs, &d.trusted, &d.beforeRound, &d.ripe)
+}
+
+func (d *decoder) departure() (gone departure, err error) {
+	var partial uint64
+	err = d.numbers(&gone.id, &gone.version)
+	if err == nil && d.upgraded {
+		err = d.numbers(&partial)
+	}
+	gone.partial = partial != 0
+	return gone, err
+}
+
+func (d *decoder) run() (r run, err error) {
+	if err := d.numbers(&r.first, &r.last, &r.version); err != nil {
+		return r, err
+	}
+	r.last += r.first
+	if r.first <= d.lastID || r.last < r.first {
+		return r, fmt.Errorf("the run of IDs from %d is out of order", r.first)
+	}
+	d.lastID = r.last
+	return r, nil
+}
+
+// span reads the next span into an empty record, all but its key and peers.
+func (d *decoder) span(r *record) error {
+	number := d.total.Regions + d.total.Gaps
+	err := d.loadFields()
+	if err == nil {
+		err = d.startKey(number == 0)
+	}
+	if err == nil {
+		err = d.state(r)
+	}
+	if err == nil && (d.fields.broken || d.fields.at < len(d.fields.data)) {
+		err = errors.New("its fields do not match its length")
+	}
+	if err != nil {
+		return fmt.Errorf("span %d: %w", number, err)
+	}
+	d.total = d.total.Plus(r.newWeight())
+	return nil
+}
+
+// loadFields reads those of the next span that is not a repeat of the last.
+func (d *decoder) loadFields() error {
+	for f := &d.fields; ; {
+		length, err := binary.ReadUvarint(d.source)
+		if err != nil {
+			return err
+		}
+		if length > maxSpanBytes {
+			return fmt.Errorf("it claims %d bytes", length)
+		}
+		f.data, f.at, f.broken = f.data[:length], 0, false
+		if _, err := io.ReadFull(d.source, f.data); err != nil {
+			return err
+		}
+		if len(d.key) == 0 || f.number() != uint64(len(d.key)) || f.number() != 0 {
+			f.at = 0
+			return nil
+		}
+	}
+}
+
+func (d *decoder) startKey(first bool) error {
+	f := &d.fields
+	shared, length := f.number(), f.number()
+	if shared > uint64(len(d.key)) || length > uint64(len(f.data)-f.at) || shared+length > region.MaxKeyBytes {
+		return errors.New("its key has an impossible length")
+	}
+	remainder := f.data[f.at:][:length]
+	if first && length > 0 || !first && bytes.Compare(remainder, d.key[shared:]) <= 0 {
+		return errors.New("its key is out of order")
+	}
+	d.key = append(d.key[:shared], remainder...)
+	f.at += len(remainder)
+	return nil
+}
+
+func (d *decoder) state(r *record) error {
+	f := &d.fields
+	shape := f.number()
+	round, count := shape&1 != 0, shape/2
+	r.heard, r.version, d.peers = heardAt(0, round), f.number(), d.peers[:0]
+	if count == 0 {
+		return nil
+	}
+	r.id, r.confVer, r.term, r.counter = f.number(), f.number(), f.number(), f.number()
+	r.bytes, r.keys = f.number(), f.number()
+	heard, leader := f.number(), f.number()
+	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), round), uint8(leader)
+	switch {
+	case r.id == 0 || count > region.MaxPeers || leader >= count:
+		return fmt.Errorf("region %d is led by peer %d of %d", r.id, leader, count)
+	case r.bytes > math.MaxUint64-d.total.Bytes || r.keys > math.MaxUint64-d.total.Keys:
+		return errOverflow
+	}
+	for range count {
+		peer := f.number()
+		if slices.Contains(d.peers, peer) {
+			return fmt.Errorf("region %d has store %d twice", r.id, peer)
+		}
+		d.peers = append(d.peers, peer)
+	}
+	return nil
+}
+
+// fields reads varints from one span, and remembers whether any was missing.
+type fields struct {
+	data   []byte
+	at     int
+	broken bool
+}
+
+func (f *fields) number() uint64 {
+	n, size := binary.Uvarint(f.data[f.at:])
+	if size <= 0 {
+		f.broken = true
+		return 0
+	}
+	f.at += size
+	return n
+}

@@ -1,0 +1,152 @@
+package regiontree
+
+import (
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/slab"
+)
+
+// A slot is in the dirty set while it has any of these marks.
+const (
+	// dirtResized says that the slot's bytes or keys have changed.
+	dirtResized = 1 << iota
+	// dirtRouted says that its kind, peers or leader may have.
+	dirtRouted
+	// dirtMoved says that it has been given or relieved of a start key.
+	dirtMoved
+)
+
+// A batch's limit counts sizes. Whatever takes longer to copy counts as several.
+const (
+	// findCost is for finding the key of a slot.
+	findCost        = 8
+	keyBytesPerSlot = 512
+)
+
+// Size is the current size of a slot in which nothing else has changed since it was last taken.
+type Size struct {
+	Slot        uint32
+	Bytes, Keys uint64
+}
+
+// Extent is the current state of one slot, as far as sizes go.
+type Extent struct {
+	Slot uint32
+	Kind Kind
+	// Keyed says that Start is given. If not, the slot is Unused or has not moved since it was
+	// last taken.
+	Keyed bool
+	// Leader is the leader's place among Peers.
+	Leader      uint8
+	Bytes, Keys uint64
+	Start       []byte
+	Peers       []uint64
+}
+
+// Batch carries copies of slots to the tree's follower, the one derived structure that keeps up
+// with it through the dirty set. Each call that fills a Batch replaces its contents.
+type Batch struct {
+	Extents []Extent
+	// Sizes is filled only by TakeDirty, which puts no slot into both lists.
+	Sizes []Size
+	// Slots is above every slot in the batch.
+	Slots uint32
+
+	cursor keytree.Cursor
+	keys   []byte
+	peers  []uint64
+}
+
+func (b *Batch) reset(t *Tree) {
+	b.Slots = t.records.Len()
+	b.Extents, b.Sizes, b.keys, b.peers = spoil.Slice(b.Extents), spoil.Slice(b.Sizes), spoil.Slice(b.keys), spoil.Slice(b.peers)
+}
+
+func (b *Batch) hasRoom(limit int) bool { return len(b.Extents)+len(b.keys)/keyBytesPerSlot < limit }
+
+// add copies a slot. If keyed, the cursor must be on it.
+func (b *Batch) add(t *Tree, slot uint32, keyed bool) {
+	r, keys, peers := t.records.At(slot), len(b.keys), len(b.peers)
+	if keyed {
+		b.keys = append(b.keys, b.cursor.Key...)
+	}
+	b.peers = t.peers.AppendList(b.peers, r.peers)
+	b.Extents = append(b.Extents, Extent{
+		Slot: slot, Kind: r.kind(), Keyed: keyed, Leader: r.leader, Bytes: r.bytes, Keys: r.keys,
+		Start: b.keys[keys:], Peers: b.peers[peers:],
+	})
+}
+
+func (b *Batch) addWithKey(t *Tree, slot uint32) {
+	r := t.records.At(slot)
+	b.add(t, slot, r.kind() != Unused && b.cursor.Find(t.order, r.leaf, slot))
+}
+
+// markDirty puts a slot into the dirty set. The set holds a slot once, however often it changes,
+// so it is never larger than the tree.
+func (t *Tree) markDirty(slot uint32, r *record, dirt uint8) {
+	if r.dirt == 0 {
+		t.dirty.Push(slot)
+	}
+	r.dirt |= dirt
+}
+
+// Backlog returns the size of the dirty set. It counts as the follower's call.
+func (t *Tree) Backlog() int { return int(t.dirty.Len()) }
+
+// TakeDirty moves up to limit slots from the dirty set into b. If none are left, a follower that
+// has applied every batch in order matches the tree at its current position.
+func (t *Tree) TakeDirty(b *Batch, limit int) {
+	b.reset(t)
+	for t.dirty.Len() > 0 && limit > 0 {
+		var all [warmGroup]uint32
+		slots := all[:min(warmGroup, t.Backlog(), limit)]
+		for i := range slots {
+			slots[i] = t.dirty.Pop()
+			slab.Prefetch(t.records.At(slots[i]))
+		}
+		for _, slot := range slots {
+			limit -= b.take(t, slot)
+		}
+	}
+}
+
+// take copies as much of a dirty slot as has changed, and returns the cost.
+func (b *Batch) take(t *Tree, slot uint32) (cost int) {
+	r, keys := t.records.At(slot), len(b.keys)
+	dirt := r.dirt
+	r.dirt = 0
+	switch {
+	case dirt == dirtResized:
+		b.Sizes = append(b.Sizes, Size{Slot: slot, Bytes: r.bytes, Keys: r.keys})
+	case dirt&dirtMoved == 0:
+		b.add(t, slot, false)
+	default:
+		b.addWithKey(t, slot)
+		return findCost + (len(b.keys)-keys)/keyBytesPerSlot
+	}
+	return 1
+}
+
+// LoadInOrder copies into b up to limit spans that start at from or after, in key order. If more
+// follow, it returns where the next one starts, which is valid until b is filled again.
+func (t *Tree) LoadInOrder(b *Batch, from []byte, limit int) (next []byte, more bool) {
+	b.reset(t)
+	b.cursor.Below(t.order, from)
+	var warmed keytree.Leaf
+	for more = b.cursor.Next(); more && b.hasRoom(limit); more = b.cursor.Next() {
+		t.warm(&warmed, b.cursor.Leaf)
+		b.add(t, b.cursor.Slot, true)
+	}
+	return b.cursor.Key, more
+}
+
+// LoadSlots copies into b up to limit slots, used or not, from the given one on, and reports
+// whether more follow.
+func (t *Tree) LoadSlots(b *Batch, from uint32, limit int) (more bool) {
+	b.reset(t)
+	for ; from < t.records.Len() && b.hasRoom(limit); from++ {
+		b.addWithKey(t, from)
+	}
+	return from < t.records.Len()
+}

@@ -1,0 +1,176 @@
+package regiontree
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+)
+
+// formatOne is a snapshot as the first format wrote it.
+const formatOne = "0100e8070001040101040000010011000161060202010704f4030000020102030500016d00010500017a0100"
+
+func TestFirstFormatIsStillRead(t *testing.T) {
+	s := newLegacyScene(t)
+	s.send(at(1, "a-z", 1))
+	s.send(at(2, "a-m", 2, led(3, 7), sized(4, 500)))
+	encoded, err := hex.DecodeString(formatOne)
+	require.NoError(t, err)
+	source := bytes.NewReader(append(encoded, "rest"...))
+	restored, err := Restore(2, source)
+	require.NoError(t, err)
+	defer restored.Free()
+	require.Equal(t, finish(s.tree.Capture()), finish(restored.Capture()))
+	require.Equal(t, len("rest"), source.Len())
+
+	for length := range encoded {
+		_, err := Restore(2, bytes.NewReader(encoded[:length]))
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	}
+	encoded[0] = 3
+	_, err = Restore(2, bytes.NewReader(encoded))
+	require.ErrorContains(t, err, "it has format 3")
+}
+
+func play(t *Tree, message regionmodel.Message) {
+	t.Begin(t.Position()+1, int64(t.Position()+1)*1000)
+	defer t.End()
+	if verdicts := make([]region.Verdict, len(message.Reports)); message.Pieces {
+		t.Pieces(message.Reports, verdicts)
+	} else {
+		t.Heartbeats(message.Reports, verdicts)
+	}
+}
+
+// A twin that stops at the moment of each capture says what the snapshot must hold.
+func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
+	for seed := range uint64(3) {
+		world, tree, twin := regionmodel.NewWorld(seed+1, 2500), New(), New()
+		defer tree.Free()
+		defer twin.Free()
+		var owed []regionmodel.Message
+		advance := func(messages int) {
+			for range messages {
+				owed = append(owed, world.Next())
+				play(tree, owed[len(owed)-1])
+			}
+		}
+		advance(4000)
+		tree.lastFate = maxLastFate - 3
+		for round := range 8 {
+			for _, message := range owed {
+				play(twin, message)
+			}
+			owed = nil
+			capture, abandon := tree.Capture(), round%3 == 2
+			var encoded []byte
+			for steps, more := 0, true; more && (!abandon || steps < 6); steps++ {
+				advance(60)
+				encoded, more = capture.Step(encoded)
+			}
+			capture.Detach()
+			capture.Free()
+			if want := finish(twin.Capture()); !abandon {
+				require.True(t, bytes.Equal(want, encoded), "seed %d, round %d", seed, round)
+			}
+		}
+		require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the captures took too few steps")
+		require.Less(t, tree.lastFate, fate(maxLastFate), "the fates never started over")
+	}
+}
+
+// The old span and its successor start at the same key, and one of the steps ends between the two.
+func TestCaptureWritesAReplacedSpanOnce(t *testing.T) {
+	grid := regionmodel.Grid{Regions: 3 * stepSpans}
+	for at := stepSpans - 4; at < stepSpans+4; at++ {
+		tree := gridTree(grid)
+		want, capture := finish(tree.Capture()), tree.Capture()
+		left, right, merged := grid.Report(at-1), grid.Report(at), grid.Report(at-1)
+		merged.Range.End = right.Range.End
+		merged.Epoch.Version += 10
+		left.Epoch.Version += 20
+		right.Epoch.Version += 20
+		play(tree, regionmodel.Message{Reports: []region.Report{merged, left, right}})
+		require.True(t, bytes.Equal(want, finish(capture)), "region %d", at)
+		tree.Free()
+	}
+}
+
+func TestSnapshotWithARepeatedSpanIsRead(t *testing.T) {
+	const span = "11000161060202010704f403000002010203"
+	encoded, err := hex.DecodeString(strings.Replace(formatOne, span, span+"100100"+span[len("11000161"):], 1))
+	require.NoError(t, err)
+	require.Greater(t, 2*len(encoded), len(formatOne))
+	tree, err := Restore(2, bytes.NewReader(encoded))
+	require.NoError(t, err)
+	defer tree.Free()
+	require.Equal(t, formatOne, hex.EncodeToString(finish(tree.Capture())))
+}
+
+func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
+	grid, tree := regionmodel.Grid{Regions: 20_000}, New()
+	defer tree.Free()
+	reports := make([]region.Report, grid.Regions)
+	for i := range reports {
+		reports[i] = grid.Report(i)
+	}
+	play(tree, regionmodel.Message{Reports: reports})
+	want, capture, held := finish(tree.Capture()), tree.Capture(), 0
+	for counter := range uint64(4) {
+		for i := range reports {
+			reports[i] = grid.Heartbeat(i, counter+2)
+		}
+		if play(tree, regionmodel.Message{Reports: reports}); counter == 0 {
+			held = capture.pool.Bytes()
+		}
+	}
+	require.Equal(t, held, capture.pool.Bytes())
+	require.True(t, bytes.Equal(want, finish(capture)))
+}
+
+// Whatever Restore accepts must be a map that works.
+func FuzzRestore(f *testing.F) {
+	for seed := range uint64(3) {
+		world, tree := regionmodel.NewWorld(seed, 6), New()
+		tree.upgraded, tree.limits = seed > 0, harsh
+		for range 40 {
+			play(tree, world.Next())
+		}
+		f.Add(finish(tree.Capture()))
+		tree.Free()
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		tree, err := Restore(1, bytes.NewReader(encoded))
+		if err != nil {
+			return
+		}
+		defer tree.Free()
+		world := regionmodel.NewWorld(1, 6)
+		for range 10 {
+			play(tree, world.Next())
+		}
+		var end []byte
+		var spans uint64
+		view := View{tree: tree}
+		view.Scan(region.Range{}, &region.Span{}, func(span *region.Span) bool {
+			require.NoError(t, span.Range.Validate())
+			require.True(t, bytes.Equal(end, span.Range.Start))
+			end, spans = bytes.Clone(span.Range.End), spans+1
+			return true
+		})
+		require.Empty(t, end)
+		require.Equal(t, tree.Total().Regions+tree.Total().Gaps, spans)
+		require.NoError(t, check(t, tree, func() {}))
+		encoded = finish(tree.Capture())
+		again, err := Restore(1, bytes.NewReader(encoded))
+		require.NoError(t, err)
+		defer again.Free()
+		require.Equal(t, encoded, finish(again.Capture()))
+	})
+}

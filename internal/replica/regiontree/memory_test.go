@@ -1,0 +1,249 @@
+package regiontree
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+)
+
+var histories = flag.Uint64("histories", 1500, "how many histories are searched for IDs that return")
+
+// harsh compacts every tombstone as soon as the rules allow, into two runs.
+var harsh = memoryLimits{runs: 2}
+
+// A minute passes with every report, and regions that are long gone go on reporting.
+func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
+	search := func(upgraded bool, limits memoryLimits) (fell, shutOut int) {
+		for seed := range *histories {
+			s := &scene{T: t, tree: New()}
+			s.tree.upgraded, s.tree.limits = upgraded, limits
+			all, live := shapes(rand.New(rand.NewPCG(seed, 2)))
+			if s.replay(seed, all) {
+				fell++
+			}
+			for _, r := range live {
+				r.Counter = 1000
+				if s.send(r) != "saved" {
+					shutOut++
+					r.Epoch.Version += 100
+					s.expect("saved", r)
+					break
+				}
+			}
+			s.tree.Free()
+		}
+		t.Logf("upgraded %v, %+v: an ID's version fell in %d of %d histories, and a live region was kept out in %d",
+			upgraded, limits, fell, *histories, shutOut)
+		return fell, shutOut
+	}
+	fell, _ := search(false, usualLimits)
+	require.Positive(t, fell, "the histories are too mild to show what forgetting does")
+	fell, shutOut := search(true, usualLimits)
+	require.Zero(t, fell+shutOut)
+	for _, limits := range []memoryLimits{harsh, {runs: 100}} {
+		fell, _ = search(true, limits)
+		require.Zero(t, fell)
+	}
+}
+
+// shapes splits and merges regions at three keys, so that boundaries come back and IDs wander. It
+// returns every region that there has been, and those that there are at the end.
+func shapes(rng *rand.Rand) (all, live []region.Report) {
+	all, live = []region.Report{at(1, "-", 1)}, []region.Report{at(1, "-", 1)}
+	for range 12 {
+		key := []byte{'a' + byte(rng.IntN(3))}
+		i := slices.IndexFunc(live, func(r region.Report) bool { return r.Range.Contains(key) })
+		if left, right := live[i], live[i]; slices.Equal(left.Range.Start, key) {
+			left = live[i-1]
+			merged := live[i-rng.IntN(2)]
+			merged.Range = region.Range{Start: left.Range.Start, End: right.Range.End}
+			merged.Epoch.Version = max(left.Epoch.Version, right.Epoch.Version) + 1
+			all, live = append(all, merged), slices.Replace(live, i-1, i+1, merged)
+		} else {
+			left.Range.End, right.Range.Start = key, key
+			left.Epoch.Version++
+			right.Epoch.Version++
+			pieces := []region.Report{left, right}
+			pieces[rng.IntN(2)].ID = uint64(len(all) + 1)
+			all, live = append(all, pieces...), slices.Replace(live, i, i+1, pieces...)
+		}
+	}
+	return all, live
+}
+
+// replay sends reports of any of the shapes, and mostly of those that the map holds. It reports
+// whether an ID was saved at a lower version than before.
+func (s *scene) replay(seed uint64, all []region.Report) (fell bool) {
+	rng, highest := rand.New(rand.NewPCG(seed, 3)), map[uint64]uint64{}
+	for entry := range uint64(100) {
+		r := all[rng.IntN(len(all))]
+		held := slices.DeleteFunc(s.spans(), func(span region.Span) bool { return span.IsGap() })
+		if rng.IntN(4) != 0 && len(held) > 0 {
+			r.Region = held[rng.IntN(len(held))].Region
+		}
+		r.Counter = entry
+		s.now += legacyRoundMillis
+		if s.send(r) == "saved" {
+			fell = fell || r.Epoch.Version < highest[r.ID]
+			highest[r.ID] = r.Epoch.Version
+		}
+	}
+	return fell
+}
+
+// churn splits region 1, which holds the keys from x on, and merges it again, once for each ID.
+func (s *scene) churn(first, count, stride uint64) {
+	version := s.region(1).Epoch.Version
+	for i := range count {
+		play(s.tree, regionmodel.Message{Pieces: true, Reports: []region.Report{at(first+i*stride, "x-y", version+1), at(1, "y-", version+1)}})
+		version += 2
+		play(s.tree, regionmodel.Message{Reports: []region.Report{at(1, "x-", version)}})
+	}
+}
+
+func TestSilentRegionAndGapDoNotLetTombstonesPileUp(t *testing.T) {
+	const merges = 20_000
+	s := newScene(t)
+	s.tree.limits.tombstones = 1000
+	s.send(at(9, "-c", 1), at(3, "c-m", 6), at(4, "m-x", 2), at(1, "x-", 50))
+	// Region 3 had the keys before c at version 4, and is gone. Region 4 is alive, but silent.
+	s.expect("saved, saved", at(2, "c-m", 7), at(5, "m-p", 3))
+	s.churn(100, merges, 1)
+	s.restart()
+	require.Less(t, s.tree.Departed(), 1020)
+	require.Regexp(t, "^outdated by gap -c", s.send(at(3, "-c", 4)))
+	s.expect("saved", at(4, "p-x", 3))
+	s.expect("saved", at(99, "-b", 2))
+	s.expect("saved", at(100+merges, "b-c", 2))
+}
+
+func TestEarlierTombstoneDoesNotHideALaterOne(t *testing.T) {
+	s := newScene(t)
+	s.tree.limits.tombstones = 2
+	s.send(at(3, "c-m", 2), at(1, "x-", 1))
+	s.expect("saved", at(4, "c-f", 3))
+	s.churn(100, 10, 1)
+	s.expect("saved", at(3, "f-m", 8))
+	s.expect("saved", at(4, "c-m", 9))
+	s.churn(200, 10, 1)
+	s.expect("outdated by gap a-b v8", at(3, "a-b", 5))
+}
+
+func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
+	s := newScene(t)
+	s.tree.limits = memoryLimits{tombstones: 10, runs: 100}
+	s.send(at(2, "-x", 1), at(1, "x-", 50))
+	s.churn(100, 100, 2)
+	s.expect("saved", at(101, "-a", 2))
+	s.churn(300, 1000, 2)
+	require.LessOrEqual(t, s.tree.Departed(), 10+10+4+100)
+	s.expect("saved", at(2201, "a-b", 2))
+
+	// An ID that was handed out long ago gets in once its version passes the floor that it is told.
+	refusal := s.send(at(103, "b-c", 2))
+	floor := s.tree.memory.lastVersion(103)
+	require.Equal(t, fmt.Sprint("outdated by gap b-c v", floor), refusal)
+	s.expect("saved", at(103, "b-c", floor+1))
+}
+
+func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
+	for seed := range uint64(6) {
+		world, s, twin := regionmodel.NewWorld(seed, 20), newScene(t), newScene(t)
+		s.tree.limits = memoryLimits{tombstones: int(seed), runs: 3 * int(seed+1)}
+		twin.tree.limits = s.tree.limits
+		highest := map[uint64]uint64{}
+		for i := range 1000 {
+			message := world.Next()
+			if i%100 == 0 {
+				message = world.Settle()
+			}
+			want, capture := finish(twin.tree.Capture()), s.tree.Capture()
+			play(s.tree, message)
+			play(twin.tree, message)
+			require.True(t, bytes.Equal(want, finish(capture)), "seed %d, message %d", seed, i)
+			if i%37 == 0 {
+				require.NoError(t, check(t, s.tree, func() {}))
+				s.restart()
+			}
+			for _, span := range s.spans() {
+				highest[span.ID] = max(highest[span.ID], span.Epoch.Version)
+			}
+			for id, version := range highest {
+				if id != 0 && s.tree.ids.find(id) == 0 && s.tree.memory.lastVersion(id) < version {
+					t.Fatalf("seed %d, message %d: region %d could return below version %d", seed, i, id, version)
+				}
+			}
+		}
+		require.Positive(t, s.tree.memory.runs.byLast.Len())
+	}
+}
+
+// After a restore the map is far behind, so that one round of heartbeats evicts most of it, live
+// regions included.
+func TestLiveRegionsReturnToAMapThatIsFarBehind(t *testing.T) {
+	for seed := range uint64(3) {
+		world, s := regionmodel.NewWorld(seed, 300), newScene(t)
+		s.tree.limits.tombstones = 30
+		for range 10 {
+			for range 200 << (2 * seed) {
+				world.Next()
+			}
+			for _, r := range world.Settle().Reports {
+				s.expect("saved", r)
+			}
+		}
+		require.Positive(t, s.tree.memory.runs.byLast.Len())
+	}
+}
+
+func TestTombstonesThatPiledUpAreCompactedAfterTheUpgrade(t *testing.T) {
+	s := newLegacyScene(t)
+	s.tree.limits.tombstones = 100
+	s.send(at(1, "x-", 1))
+	s.churn(2, 5000, 1)
+	require.Equal(t, 10_000, s.tree.Departed())
+	s.tree.Upgrade()
+	for counter := range uint64(10_000 / compactionsPerEntry) {
+		s.expect("saved", at(1, "x-", 10_001, sized(counter+1, 1)))
+	}
+	require.Less(t, s.tree.Departed(), 110)
+	require.Regexp(t, "^outdated", s.send(at(2, "a-b", 2)))
+}
+
+// BenchmarkChurn splits and merges at random in a map with a lasting gap, for as many pairs as
+// -benchtime says. One ID in a hundred is never used.
+func BenchmarkChurn(b *testing.B) {
+	for _, upgraded := range []bool{false, true} {
+		b.Run(fmt.Sprint("upgraded=", upgraded), func(b *testing.B) {
+			grid, rng := regionmodel.Grid{Regions: 200_000}, rand.New(rand.NewPCG(1, 2))
+			tree, regions := New(), make([]region.Report, grid.Regions-1)
+			defer tree.Free()
+			tree.upgraded = upgraded
+			for i := range regions {
+				regions[i] = grid.Report(i)
+			}
+			play(tree, regionmodel.Message{Reports: regions})
+			for id := uint64(grid.Regions); b.Loop(); id += 1 + bit(rng.IntN(100) == 0) {
+				parent := &regions[rng.IntN(len(regions))]
+				pieces := []region.Report{*parent, *parent}
+				pieces[0].ID, pieces[0].Range.End = id, append(slices.Clone(parent.Range.Start), 0)
+				pieces[1].Range.Start = pieces[0].Range.End
+				pieces[0].Epoch.Version++
+				pieces[1].Epoch.Version++
+				parent.ID, parent.Epoch.Version = pieces[rng.IntN(2)].ID, parent.Epoch.Version+2
+				play(tree, regionmodel.Message{Reports: append(pieces, *parent)})
+			}
+			b.ReportMetric(float64(tree.Departed()), "records")
+			b.ReportMetric(float64(tree.memory.runs.byLast.Len()), "runs")
+			b.ReportMetric(float64(len(finish(tree.Capture())))/1e6, "snapshot-MB")
+		})
+	}
+}

@@ -1,0 +1,91 @@
+package regiontree
+
+import (
+	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/slab"
+)
+
+// Kind says what a slot holds. A slot is the tree's dense number for a span, which keeps its
+// start key for as long as it keeps its slot.
+type Kind uint8
+
+// The kinds of slot.
+const (
+	Unused Kind = iota
+	Gap
+	Region
+)
+
+// Weight returns what a span of this kind and size adds to the map's sums.
+func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
+	switch k {
+	case Region:
+		return keytree.Weight{Bytes: bytes, Keys: keys, Regions: 1}
+	case Gap:
+		return keytree.Weight{Gaps: 1}
+	default:
+		return keytree.Weight{}
+	}
+}
+
+// record is one span, in 80 bytes. Its start key is in the order, and it ends where the next one
+// starts. A gap has only a version, its floor, and a round.
+//
+// The follower writes dirt and the capture writes fate while others read, so readers must take
+// the fields that they need and never copy a whole record.
+type record struct {
+	id, version, confVer, term, counter uint64
+	bytes, keys                         uint64
+	peers                               slab.List
+	leaf                                keytree.Leaf
+	fate                                fate
+	heard                               heard
+	// leader is the leader's place among the peers.
+	leader uint8
+	dirt   uint8
+}
+
+func (r *record) kind() Kind {
+	switch {
+	case r.id != 0:
+		return Region
+	case r.leaf != 0:
+		return Gap
+	default:
+		return Unused
+	}
+}
+
+func (r *record) weight() keytree.Weight { return r.kind().Weight(r.bytes, r.keys) }
+
+// newWeight is weight for a span that has no leaf yet, and would pass for unused if it is a gap.
+func (r *record) newWeight() keytree.Weight { return max(r.kind(), Gap).Weight(r.bytes, r.keys) }
+
+// heard is when a span's keys were last reported: the Unix milliseconds, in 47 bits, and the
+// parity of the round (see memory).
+type heard [3]uint16
+
+func heardAt(millis int64, round bool) heard {
+	packed := uint64(millis)<<1 | bit(round)
+	return heard{uint16(packed), uint16(packed >> 16), uint16(packed >> 32)}
+}
+
+func (h *heard) millis() int64 { return (int64(h[0]) | int64(h[1])<<16 | int64(h[2])<<32) >> 1 }
+
+func (h *heard) round() bool { return h[0]&1 != 0 }
+
+func bit(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// records tells the order about the spans. They weigh nothing there: sums are the size index's job.
+type records struct {
+	slab.Table[record]
+}
+
+func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.At(slot).leaf = leaf }
+
+func (r *records) Weigh(uint32) keytree.Weight { return keytree.Weight{} }

@@ -1,0 +1,102 @@
+package regiontree
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// Restore builds the tree that a Capture encoded at position. It reads nothing past the
+// snapshot's end.
+func Restore(position uint64, source Source) (*Tree, error) {
+	t := newEmpty()
+	t.position = position
+	if err := t.restore(newDecoder(source)); err != nil {
+		t.Free()
+		if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
+		return nil, fmt.Errorf("reading the region map's snapshot: %w", err)
+	}
+	return t, nil
+}
+
+func (t *Tree) restore(d *decoder) error {
+	if err := d.header(); err != nil {
+		return err
+	}
+	t.upgraded, t.trusted = d.upgraded, d.trusted
+	if err := t.memory.restore(d); err != nil {
+		return err
+	}
+	order := keytree.NewBuilder(t.order)
+	for left := d.spans; left > 0; left -= min(left, warmGroup) {
+		first := t.records.Len()
+		for range min(left, warmGroup) {
+			slot, r := t.records.Alloc()
+			if err := d.span(r); err != nil {
+				return err
+			}
+			r.peers = t.peers.PutList(d.peers)
+			t.count(r)
+			t.charge(r)
+			if !t.upgraded {
+				t.trust(r.version)
+			}
+			order.Add(d.key, slot)
+		}
+		if err := t.fileIDs(first); err != nil {
+			return err
+		}
+	}
+	order.Flush()
+	return nil
+}
+
+func (m *memory) restore(d *decoder) error {
+	m.round, m.began, m.beforeRound, m.ripe = d.round, d.began, int(d.beforeRound), int(d.ripe)
+	if err := m.older.restore(d, d.older); err != nil {
+		return err
+	}
+	if err := m.recent.restore(d, d.recent); err != nil {
+		return err
+	}
+	for range d.runs {
+		r, err := d.run()
+		if err != nil {
+			return err
+		}
+		m.runs.byLast.Load(r.last, r)
+	}
+	return nil
+}
+
+func (d *departures) restore(from *decoder, count uint64) error {
+	for range count {
+		gone, err := from.departure()
+		if err != nil {
+			return err
+		}
+		d.push(gone)
+	}
+	return nil
+}
+
+// fileIDs enters the regions from slot first on in the ID table, together so that the cache misses
+// overlap.
+func (t *Tree) fileIDs(first uint32) error {
+	for slot := first; slot < t.records.Len(); slot++ {
+		t.ids.warm(t.ids.hash(t.records.At(slot).id))
+	}
+	for slot := first; slot < t.records.Len(); slot++ {
+		if r := t.records.At(slot); r.kind() == Region {
+			if t.ids.find(r.id) != 0 {
+				return fmt.Errorf("region %d appears twice", r.id)
+			}
+			t.ids.add(r.id, slot)
+		}
+	}
+	return nil
+}

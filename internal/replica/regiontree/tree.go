@@ -1,0 +1,129 @@
+// Package regiontree is the authoritative region map, as a pure state machine: it has no clock,
+// goroutine or I/O, and the same log gives the same map on every replica.
+//
+// The map is a sequence of spans, regions and gaps, that covers every key once. For any one key
+// the version only rises, short of a Reset, and from that the rules in judge.go follow.
+//
+// The caller brackets each log entry with Begin and End, passes only reports that have passed
+// their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
+// Between them any number of Views may read, together with one follower (see Batch) and one Capture.
+package regiontree
+
+import (
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/slab"
+)
+
+// Tree is the region map.
+type Tree struct {
+	pool    slab.Pool
+	records records
+	peers   *slab.Arena
+	order   *keytree.Tree
+	ids     idTable
+	total   keytree.Weight
+	memory  memory
+	limits  memoryLimits
+
+	upgraded bool
+	// trusted is the highest version that the map's history accounts for.
+	trusted uint64
+	// largeLoads has, by store, the sum of the large regions that it leads.
+	largeLoads map[uint64]load
+
+	position uint64
+	now      int64
+	// stamp is what a region reported in this entry is given.
+	stamp heard
+
+	dirty     slab.Array[uint32]
+	rerouted  []uint64
+	evictions []Eviction
+	invalid   map[reportName]error
+	capture   *Capture
+	// lastFate is at least the fate of every record, while no capture is attached.
+	lastFate fate
+
+	// Working space for judging.
+	cursor  keytree.Cursor
+	overlap overlap
+}
+
+// New returns a map that is one gap.
+func New() *Tree {
+	t := newEmpty()
+	t.addGap(nil, 0, !t.memory.round)
+	return t
+}
+
+func newEmpty() *Tree {
+	t := &Tree{limits: usualLimits, largeLoads: map[uint64]load{}, invalid: map[reportName]error{}}
+	t.records.Table = slab.NewTable[record](&t.pool)
+	t.peers = slab.NewArena(&t.pool)
+	t.order = keytree.New(&t.pool, &t.records)
+	t.ids = newIDTable(&t.pool, &t.records)
+	t.dirty = slab.NewArray[uint32](&t.pool)
+	return t
+}
+
+// Free releases the tree's memory. Neither the tree nor anything borrowed from it may be used again.
+func (t *Tree) Free() { t.pool.Free() }
+
+// Upgrade turns on the rules and the snapshot format of cluster version 2, for good. Until then a
+// tree follows those of version 1. It counts as a change.
+func (t *Tree) Upgrade() { t.upgraded = true }
+
+// Begin starts the log entry at position, which the leader stamped with nowMillis. An entry
+// without a stamp passes 0, and must hold no reports.
+func (t *Tree) Begin(position uint64, nowMillis int64) {
+	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
+	t.stamp, t.evictions = heardAt(nowMillis, t.memory.round), nil
+	if len(t.invalid) > 0 {
+		clear(t.invalid)
+	}
+}
+
+// End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers or presence
+// it changed, perhaps with repeats. They are valid until the next Begin.
+func (t *Tree) End() (rerouted []uint64) {
+	if t.now != 0 {
+		t.endRoundIfDue()
+		t.compact(compactionsPerEntry)
+	}
+	return t.rerouted
+}
+
+// Position returns the position of the last entry begun.
+func (t *Tree) Position() uint64 { return t.position }
+
+// Total returns the sums of the whole map.
+func (t *Tree) Total() keytree.Weight { return t.total }
+
+func (t *Tree) spans() uint64 { return t.total.Regions + t.total.Gaps }
+
+// Departed returns how many tombstones, and runs of them, the tree keeps.
+func (t *Tree) Departed() int { return t.memory.records() }
+
+// Bytes returns how much memory the spans take.
+func (t *Tree) Bytes() int { return t.pool.Bytes() }
+
+// warm keeps the records fetched a leaf ahead of a walk that is at leaf. last is the leaf of the
+// walk's previous call, or 0. It reports whether the walk has entered another leaf.
+func (t *Tree) warm(last *keytree.Leaf, leaf keytree.Leaf) (entered bool) {
+	if leaf == *last {
+		return false
+	}
+	if *last == 0 {
+		t.warmLeaf(leaf)
+	}
+	t.warmLeaf(t.order.Ahead(leaf))
+	*last = leaf
+	return true
+}
+
+func (t *Tree) warmLeaf(leaf keytree.Leaf) {
+	for slot := range t.order.Slots(leaf) {
+		slab.Prefetch(t.records.At(slot))
+	}
+}

@@ -1,0 +1,18 @@
+package replica
+
+import (
+	"context"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// repairService is the gRPC face of the administrators' repairs to the map.
+type repairService struct {
+	quarryv1.UnimplementedRepairServiceServer
+	*Server
+}
+
+func (s repairService) ResetRange(ctx context.Context, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {
+	return writeMessage(ctx, s.Server, state.ResetRange, request, new(quarryv1.ResetRangeResponse))
+}

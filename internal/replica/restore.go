@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"bufio"
+	"io"
+	"log/slog"
+	"time"
+
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// Rescued is the state of a cluster that no longer runs, from which a new one can be founded. It
+// must be closed.
+type Rescued struct {
+	state    *state.Machine
+	position uint64
+}
+
+// Floors are a region ID and a timestamp above which a cluster hands out new ones.
+type Floors = state.Floors
+
+// ReadBackup loads a backup.
+func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
+	return rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(backup, machine) })
+}
+
+// ReadSurvivor loads everything in a stopped replica's data folder, committed or not.
+func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
+	return rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
+}
+
+func rescue(logger *slog.Logger, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
+	machine := &offline{state: state.New(logger)}
+	position, err := load(machine)
+	if err != nil {
+		machine.state.Map.Close()
+		return nil, err
+	}
+	return &Rescued{state: machine.state, position: position}, nil
+}
+
+// Position is the last log position that the state includes.
+func (r *Rescued) Position() uint64 { return r.position }
+
+// Issued returns the highest ID and timestamp that the state knows to have been handed out.
+func (r *Rescued) Issued() Floors { return r.state.Issued() }
+
+// LastClock returns a recent reading of the old leader's clock.
+func (r *Rescued) LastClock() time.Time { return r.state.LastClock() }
+
+// SafeFloors returns floors of at least least, above all that the old cluster, or one restored from
+// it, can have handed out while its clock showed up to now.
+func (r *Rescued) SafeFloors(least Floors, now time.Time) Floors {
+	return r.state.SafeFloors(least, now)
+}
+
+// Seed writes the state to an unused data folder. A cluster founded on that folder hands out only
+// IDs and timestamps above floors.
+func (r *Rescued) Seed(dir string, floors Floors, now time.Time) error {
+	r.state.Refound(floors, now)
+	snapshot := r.state.Snapshot()
+	defer snapshot.Close()
+	return consensus.Seed(dir, foundingPosition(r.position, now), snapshot)
+}
+
+// foundingPosition is past every position of every earlier life, as no log grows by an entry a
+// microsecond. So a watch that resumes from one of those is told to start again.
+func foundingPosition(last uint64, now time.Time) uint64 {
+	micros := uint64(max(now.UnixMicro()-1000*state.EpochMillis, 1))
+	if last >= micros {
+		// An earlier restore's clock was ahead of this one.
+		return last + micros
+	}
+	return micros
+}
+
+// Close frees the state.
+func (r *Rescued) Close() { r.state.Map.Close() }
+
+// offline applies a log that nobody waits on.
+type offline struct {
+	state *state.Machine
+}
+
+func (o *offline) Apply(position uint64, entry []byte, _ any) error {
+	_, err := o.state.Apply(position, entry, false)
+	return err
+}
+
+func (o *offline) Lost(any, error)              {}
+func (o *offline) Snapshot() consensus.Snapshot { return o.state.Snapshot() }
+
+func (o *offline) Restore(position uint64, r *bufio.Reader) error {
+	return o.state.Restore(position, r)
+}

@@ -1,0 +1,165 @@
+// Package replica is one metadata replica: it joins the replicated state to the consensus node, and
+// serves both to clients, over gRPC and the framed protocol.
+//
+// Open binds the port and reads the disk. The caller must then call Run, once.
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"strconv"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+// peerProtocol opens a connection between two replicas.
+const peerProtocol = "QMR1"
+
+// Config sets up a replica.
+type Config struct {
+	// Dir is the data folder.
+	Dir string
+	// Listen is the host and port for clients and the other replicas.
+	Listen string
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// PeerVia gives, by member ID, addresses to dial instead of the ones the cluster has on record.
+	PeerVia map[uint64]string
+	Logger  *slog.Logger
+}
+
+// Server is one replica.
+type Server struct {
+	port      *port.Server
+	node      *consensus.Node
+	state     *state.Machine
+	proposals *proposals
+	metrics   metrics
+	lookups   lookupRounds
+	pulse     pulse
+	gateways  gateways
+}
+
+// Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
+func Open(config Config) (*Server, error) {
+	s := &Server{state: state.New(config.Logger)}
+	s.proposals = &proposals{state: s.state, metrics: &s.metrics}
+	s.lookups.server = s
+	var err error
+	s.port, err = port.Listen(config.Listen, config.TLS,
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			if err := s.checkCaller(ctx); err != nil {
+				return nil, err
+			}
+			return handle(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			if err := s.checkCaller(stream.Context()); err != nil {
+				return err
+			}
+			return handle(service, stream)
+		}))
+	if err != nil {
+		s.state.Map.Close()
+		return nil, err
+	}
+	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.proposals)
+	if err != nil {
+		s.state.Map.Close()
+		return nil, errors.Join(err, s.port.Close())
+	}
+	s.proposals.wake = s.node.Wake
+	s.proposals.version = func() state.Version { return max(state.Version(s.node.AgreedVersion()), s.state.Version()) }
+
+	quarryv1.RegisterMapServiceServer(s.port.GRPC, mapService{Server: s})
+	quarryv1.RegisterFeedRegistryServiceServer(s.port.GRPC, feedRegistryService{Server: s})
+	quarryv1.RegisterRepairServiceServer(s.port.GRPC, repairService{Server: s})
+	quarryv1.RegisterClusterServiceServer(s.port.GRPC, clusterService{Server: s})
+	s.port.Handle(wire.Protocol, s.serveFrames)
+	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
+		if err := security.PeerOf(ctx).May(security.OpRaft); err != nil {
+			config.Logger.Warn("refused a replica's connection", "from", conn.RemoteAddr(), "cause", err)
+			return
+		}
+		s.node.ServePeer(conn)
+	})
+	return s, nil
+}
+
+func (c Config) dialPeer(ctx context.Context, id uint64, address string) (net.Conn, error) {
+	if via, ok := c.PeerVia[id]; ok {
+		address = via
+	}
+	return dial.Framed(ctx, address, c.TLS, security.Replica, peerProtocol)
+}
+
+// Address returns the host and port that the replica listens on.
+func (s *Server) Address() string { return s.port.Address() }
+
+// Run serves until ctx ends or the replica cannot go on. A leader hands over before it stops.
+func (s *Server) Run(ctx context.Context) error {
+	defer s.state.Map.Close()
+	var running sync.WaitGroup
+	defer running.Wait()
+	// The port outlives ctx, because the handover needs it.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	running.Go(func() { s.port.Serve(serving) })
+	running.Go(func() { s.state.Map.Run(serving) })
+	running.Go(func() { s.takePulse(serving) })
+	running.Go(func() { s.gateways.expire(serving) })
+	running.Go(func() { s.countUptime(serving) })
+	return s.node.Run(ctx)
+}
+
+// checkCaller refuses a gRPC call that names another cluster.
+func (s *Server) checkCaller(ctx context.Context) error {
+	for _, named := range metadata.ValueFromIncomingContext(ctx, wire.ClusterHeader) {
+		id, err := strconv.ParseUint(named, 10, 64)
+		if err != nil {
+			return refusal.Invalid.Because("%s must be a decimal number, not %.64q", wire.ClusterHeader, named)
+		}
+		if err := s.checkCluster(id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCluster refuses a client of another cluster. A replica with an empty disk belongs to none
+// yet, and has no answers to give.
+func (s *Server) checkCluster(wanted uint64) error {
+	if own := s.node.ClusterID(); wanted != 0 && own != 0 && own != wanted {
+		return refusal.WrongCluster.Because("this replica belongs to cluster %d, not %d", own, wanted)
+	}
+	return nil
+}
+
+// refused gives an error of the consensus node or the map its reason.
+func refused(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, consensus.ErrNotReady), errors.Is(err, regionmap.ErrNotReady):
+		return refusal.NotReady.If(err)
+	case errors.Is(err, consensus.ErrRefused), errors.Is(err, consensus.ErrAlreadyInitialised):
+		return refusal.Invalid.If(err)
+	default:
+		return refusal.From(err)
+	}
+}

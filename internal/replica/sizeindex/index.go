@@ -1,0 +1,146 @@
+// Package sizeindex answers questions about the sizes of key ranges from a copy of the region
+// tree that has subtree sums and a lock of its own, so that no query can delay a report.
+//
+// A worker follows the tree's dirty set. It reloads the current state of each dirty slot in short
+// holds of the tree, and publishes only states that the tree really had: every answer is exact
+// for the log position that it names. A slow audit compares the two, and rebuilds on a mismatch.
+//
+// The caller either runs Run, or calls Step and Audit itself; calls Applied after every log
+// entry; and replaces the tree only inside Rebuild. Everything may be called concurrently.
+package sizeindex
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"quarry.example/quarry/server/internal/replica/regiontree"
+)
+
+// ErrNotReady refuses a query while the index is being built.
+var ErrNotReady = errors.New("the size index is being built")
+
+// Source lends the index the tree. It must keep the tree from changing during the call to read.
+type Source func(read func(*regiontree.Tree))
+
+// Index is the size index of one tree.
+type Index struct {
+	source Source
+	logger *slog.Logger
+
+	// mu guards sums, which is nil while the index is not ready. The worker holds it from the first
+	// change after one published state until the next.
+	mu   sync.RWMutex
+	sums *sums
+
+	// published is readable without mu, so that waiting for it delays nobody.
+	published atomic.Pointer[publication]
+	// wanted says that a query is waiting for the next publication.
+	wanted atomic.Bool
+	wake   chan struct{}
+
+	// working admits one of Step, Audit and Rebuild at a time.
+	working sync.Mutex
+	worker  worker
+
+	backlog, bytes atomic.Int64
+	mismatches     atomic.Uint64
+}
+
+// publication is the state of the index as queries see it.
+type publication struct {
+	ready    bool
+	position uint64
+	// replaced is closed by the next publication.
+	replaced chan struct{}
+}
+
+// Stats describes an index.
+type Stats struct {
+	Ready bool
+	// Position is the published log position.
+	Position uint64
+	// Backlog is the number of dirty slots, and Bytes the memory in use.
+	Backlog, Bytes int
+	// Mismatches counts the audit's findings.
+	Mismatches uint64
+}
+
+// New returns an index that is not yet built.
+func New(source Source, logger *slog.Logger) *Index {
+	x := &Index{source: source, logger: logger, wake: make(chan struct{}, 1), worker: worker{usualHold: reloadSlots}}
+	x.published.Store(&publication{replaced: make(chan struct{})})
+	return x
+}
+
+// Stats returns the index's figures without waiting for anything.
+func (x *Index) Stats() Stats {
+	p := x.published.Load()
+	return Stats{
+		Ready: p.ready, Position: p.position, Backlog: int(x.backlog.Load()), Bytes: int(x.bytes.Load()),
+		Mismatches: x.mismatches.Load(),
+	}
+}
+
+// Applied tells the index that the tree has taken an entry, and now has backlog dirty slots. It
+// never blocks. Waking the worker costs more than a few heartbeats do, so it does that only for a
+// waiting query or a few hundred slots.
+func (x *Index) Applied(backlog int) {
+	x.backlog.Store(int64(backlog))
+	if backlog >= holdSlots || x.wanted.Load() {
+		x.nudge()
+	}
+}
+
+func (x *Index) nudge() {
+	select {
+	case x.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (x *Index) publish(ready bool, position uint64) {
+	if p := x.published.Load(); p.ready != ready || p.position != position {
+		// Cleared first: a query that sets it afterwards is either woken below or leaves it set.
+		x.wanted.Store(false)
+		x.published.Store(&publication{ready: ready, position: position, replaced: make(chan struct{})})
+		close(p.replaced)
+	}
+}
+
+// read calls query on a state no older than minPosition, and returns that state's position. It
+// consults ctx only if it has to wait.
+func (x *Index) read(ctx context.Context, minPosition uint64, query func(*sums)) (uint64, error) {
+	for {
+		p := x.published.Load()
+		if !p.ready {
+			return 0, ErrNotReady
+		}
+		if p.position >= minPosition {
+			if position, ok := x.tryRead(minPosition, query); ok {
+				return position, nil
+			}
+			continue
+		}
+		x.wanted.Store(true)
+		x.nudge()
+		select {
+		case <-p.replaced:
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// tryRead fails only if the index was discarded since the caller looked.
+func (x *Index) tryRead(minPosition uint64, query func(*sums)) (position uint64, ok bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if x.sums == nil || x.sums.position < minPosition {
+		return 0, false
+	}
+	query(x.sums)
+	return x.sums.position, true
+}

@@ -1,0 +1,293 @@
+package sizeindex
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+	"quarry.example/quarry/server/internal/replica/regiontree"
+)
+
+var everything region.Range
+
+// rig is a tree, its lock and its index.
+type rig struct {
+	*testing.T
+	*Index
+	lock sync.RWMutex
+	tree *regiontree.Tree
+	// beforeHold runs whenever the index is about to read the tree.
+	beforeHold func()
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, tree: regiontree.New(), beforeHold: func() {}}
+	r.Index = New(func(read func(*regiontree.Tree)) {
+		r.beforeHold()
+		r.lock.RLock()
+		defer r.lock.RUnlock()
+		read(r.tree)
+	}, slog.New(slog.DiscardHandler))
+	r.worker.usualHold = holdSlots
+	t.Cleanup(func() { r.Rebuild(r.tree.Free) })
+	return r
+}
+
+func (r *rig) apply(reports ...region.Report) {
+	r.lock.Lock()
+	r.tree.Begin(r.tree.Position()+1, 1)
+	r.tree.Heartbeats(reports, make([]region.Verdict, len(reports)))
+	r.tree.End()
+	backlog := r.tree.Backlog()
+	r.lock.Unlock()
+	r.Applied(backlog)
+}
+
+func (r *rig) load(regions int) regionmodel.Grid {
+	grid, reports := regionmodel.Grid{Regions: regions}, make([]region.Report, regions)
+	for i := range reports {
+		reports[i] = grid.Report(i)
+	}
+	r.apply(reports...)
+	return grid
+}
+
+func (r *rig) build() {
+	for building := true; building; {
+		building = r.Step()
+	}
+}
+
+func (r *rig) startWorker() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	worker.Go(func() { r.Index.Run(ctx) })
+	return func() {
+		cancel()
+		worker.Wait()
+	}
+}
+
+// requireExact compares the index with the tree, which must be at rest.
+func (r *rig) requireExact() {
+	size, err := r.Size(r.Context(), r.tree.Position(), everything)
+	require.NoError(r, err)
+	total := r.tree.Total()
+	require.Equal(r, region.Size{
+		Position: r.tree.Position(), Bytes: total.Bytes, InsideBytes: total.Bytes, Keys: total.Keys, Regions: total.Regions, HasGaps: total.Gaps > 0,
+	}, size)
+}
+
+func (r *rig) requireRefusal() {
+	_, err := r.Size(r.Context(), 0, everything)
+	require.ErrorIs(r, err, ErrNotReady)
+	_, _, err = r.Cut(r.Context(), 0, everything, 2)
+	require.ErrorIs(r, err, ErrNotReady)
+	_, _, err = r.StoreTotals(r.Context(), 0)
+	require.ErrorIs(r, err, ErrNotReady)
+	require.False(r, r.Stats().Ready)
+}
+
+// auditPass audits until the pass ends or the index is discarded.
+func (r *rig) auditPass() {
+	for r.Audit(); r.sums != nil && r.sums.audited != 0; {
+		r.Audit()
+	}
+}
+
+func TestQueriesAreRefusedBeforeAndDuringEveryBuild(t *testing.T) {
+	r := newRig(t)
+	r.load(5 * holdSlots)
+	for range 2 {
+		steps := 0
+		for r.requireRefusal(); r.Step(); steps++ {
+			r.requireRefusal()
+		}
+		require.GreaterOrEqual(t, steps, 4)
+		r.requireExact()
+		r.Rebuild(r.requireRefusal)
+	}
+}
+
+// If applying needed the index's lock, this test would never end.
+func TestQueryThatHoldsTheLockDelaysNoReport(t *testing.T) {
+	r := newRig(t)
+	grid := r.load(2000)
+	r.build()
+	defer r.startWorker()()
+	_, err := r.read(t.Context(), 0, func(s *sums) {
+		before := s.size(everything)
+		for i := range 50 * grid.Regions {
+			r.apply(grid.Heartbeat(i%grid.Regions, uint64(i+2)))
+		}
+		require.Equal(t, before, s.size(everything))
+		require.LessOrEqual(t, r.Stats().Backlog, grid.Regions, "changes of one region are not coalesced")
+	})
+	require.NoError(t, err)
+	r.requireExact()
+}
+
+func TestQueryWaitsForItsPositionAndNotForATick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, start := newRig(t), time.Now()
+		defer r.startWorker()()
+		synctest.Wait()
+		answers := make(chan region.Size, 1)
+		go func() {
+			size, _ := r.Size(t.Context(), 2, everything)
+			answers <- size
+		}()
+		for range 2 {
+			synctest.Wait()
+			require.Empty(t, answers)
+			r.apply()
+		}
+		require.EqualValues(t, 2, (<-answers).Position, "the position must advance with nothing dirty")
+		require.Zero(t, time.Since(start))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := r.Size(ctx, 3, everything)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		refused := make(chan struct{})
+		defer close(refused)
+		time.AfterFunc(time.Second, func() { r.Rebuild(func() { <-refused }) })
+		_, err = r.Size(t.Context(), 3, everything)
+		require.ErrorIs(t, err, ErrNotReady)
+	})
+}
+
+// The tree changes between any two holds, of a build and of a long catch-up alike.
+func TestOnlyWholeStatesArePublished(t *testing.T) {
+	for seed := range uint64(3) {
+		r, rng, world := newRig(t), rand.New(rand.NewPCG(seed, 0)), regionmodel.NewWorld(seed+1, 2500)
+		storm := func(messages int) {
+			for range messages {
+				r.apply(world.Next().Reports...)
+			}
+		}
+		storm(4000)
+		holds := 0
+		r.beforeHold = func() {
+			holds++
+			storm(rng.IntN(60))
+		}
+		for round := range 6 {
+			if storm(600); round%2 == 0 {
+				r.Rebuild(func() {})
+			}
+			holds = 0
+			r.build()
+			require.Greater(t, holds, 1)
+			r.requireExact()
+			r.auditPass()
+			require.Zero(t, r.Stats().Mismatches)
+		}
+	}
+}
+
+func TestWorkerCatchesUpWithATreeThatOutrunsItsUsualHold(t *testing.T) {
+	r := newRig(t)
+	grid, next := r.load(20*holdSlots), 0
+	r.build()
+	r.beforeHold = func() {
+		for range 3 * holdSlots {
+			next++
+			r.apply(grid.Heartbeat(next%grid.Regions, uint64(next+1)))
+		}
+	}
+	r.Step()
+	r.requireExact()
+}
+
+func TestManySizesAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.worker.usualHold = reloadSlots
+	grid := r.load(48 * keytree.MaxResizes)
+	r.build()
+	for round := range uint64(3) {
+		for i := range grid.Regions {
+			r.apply(grid.Heartbeat(i, round+2))
+		}
+		// All but the first of these land in the middle of an audit's pass.
+		r.Audit()
+		r.requireExact()
+	}
+	r.auditPass()
+	require.Zero(t, r.Stats().Mismatches)
+}
+
+func TestAuditFindsAPlantedMismatchAndRebuilds(t *testing.T) {
+	const slot = 700
+	extent := func(r *rig) *regiontree.Extent {
+		var batch regiontree.Batch
+		r.tree.LoadSlots(&batch, slot, 1)
+		return &batch.Extents[0]
+	}
+	for name, plant := range map[string]func(*rig){
+		"lost change": func(r *rig) {
+			r.apply(regionmodel.Grid{}.Heartbeat(5, 2))
+			r.tree.TakeDirty(&regiontree.Batch{}, 1)
+		},
+		"size":       func(r *rig) { r.sums.entries.At(slot).bytes++ },
+		"leader":     func(r *rig) { r.sums.entries.At(slot).leader++ },
+		"lost span":  func(r *rig) { r.sums.remove(slot) },
+		"store sums": func(r *rig) { r.sums.stores[7].total.PeerBytes++ },
+		"start key": func(r *rig) {
+			x := extent(r)
+			x.Start = append(x.Start, 0)
+			r.sums.move(x)
+		},
+		"subtree sums that cancel out": func(r *rig) {
+			r.sums.order.Reweigh(r.sums.entries.At(slot).leaf, keytree.Weight{Bytes: 1})
+			r.sums.order.Reweigh(r.sums.entries.At(1).leaf, keytree.Weight{}.Minus(keytree.Weight{Bytes: 1}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.load(1000)
+			r.build()
+			r.auditPass()
+			require.Zero(t, r.Stats().Mismatches)
+
+			plant(r)
+			r.auditPass()
+			r.requireRefusal()
+			r.build()
+			r.requireExact()
+			r.auditPass()
+			require.EqualValues(t, 1, r.Stats().Mismatches)
+		})
+	}
+}
+
+func TestRunAuditsByItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.load(1000)
+		r.build()
+		r.sums.entries.At(900).keys++
+		defer r.startWorker()()
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.EqualValues(t, 1, r.Stats().Mismatches)
+		r.requireExact()
+	})
+}
+
+func TestCutNamesItsLimit(t *testing.T) {
+	for _, n := range []int{0, region.MaxParts + 1} {
+		_, _, err := newRig(t).Cut(t.Context(), 0, everything, n)
+		require.ErrorContains(t, err, "1 to 4096 parts")
+	}
+}

@@ -1,0 +1,117 @@
+package sizeindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// Size totals the regions that touch the valid range r, at minPosition or later.
+func (x *Index) Size(ctx context.Context, minPosition uint64, r region.Range) (size region.Size, err error) {
+	position, err := x.read(ctx, minPosition, func(s *sums) { size = s.size(r) })
+	size.Position = position
+	return size, err
+}
+
+// Cut divides the valid range r at region boundaries into n parts of nearly equal bytes, at
+// minPosition or later. If r has fewer than n regions, each is a part; if it has none, it is one
+// part. Regions of no size are shared out by number.
+func (x *Index) Cut(ctx context.Context, minPosition uint64, r region.Range, n int) (parts []region.Part, position uint64, err error) {
+	if n < 1 || n > region.MaxParts {
+		return nil, 0, fmt.Errorf("a range can be cut into 1 to %d parts, not %d", region.MaxParts, n)
+	}
+	position, err = x.read(ctx, minPosition, func(s *sums) { parts = s.cut(r.Clone(), uint64(n)) })
+	return parts, position, err
+}
+
+// StoreTotals returns the total of each store that holds a region, in order of ID, at minPosition
+// or later.
+func (x *Index) StoreTotals(ctx context.Context, minPosition uint64) (totals []region.StoreTotal, position uint64, err error) {
+	position, err = x.read(ctx, minPosition, func(s *sums) {
+		totals = make([]region.StoreTotal, 0, len(s.stores))
+		for i := range s.stores {
+			if total := s.stores[i].total; total.PeerRegions > 0 {
+				totals = append(totals, total)
+			}
+		}
+	})
+	slices.SortFunc(totals, func(a, b region.StoreTotal) int { return cmp.Compare(a.Store, b.Store) })
+	return totals, position, err
+}
+
+// edge places a key among the spans, by the weight of those that end by the key and of those that
+// start before it. The two differ by the span that the key cuts through.
+type edge struct {
+	ended, started keytree.Weight
+}
+
+func (s *sums) edges(r region.Range) (start, end edge) {
+	if len(r.Start) > 0 {
+		start = s.edgeAt(r.Start)
+	}
+	if len(r.End) > 0 {
+		return start, s.edgeAt(r.End)
+	}
+	return start, edge{s.order.Total(), s.order.Total()}
+}
+
+func (s *sums) edgeAt(key []byte) edge {
+	slot, before, exact := s.order.Rank(key)
+	if exact {
+		return edge{before, before}
+	}
+	return edge{before, before.Plus(s.entries.Weigh(slot))}
+}
+
+func (s *sums) size(r region.Range) region.Size {
+	start, end := s.edges(r)
+	touched := end.started.Minus(start.ended)
+	return region.Size{
+		Bytes: touched.Bytes, Keys: touched.Keys, Regions: touched.Regions, HasGaps: touched.Gaps > 0,
+		InsideBytes: end.ended.Bytes - min(start.started.Bytes, end.ended.Bytes),
+	}
+}
+
+// cut aims each part at an equal share of what is left, so that one huge region does not use up
+// the shares of several parts.
+func (s *sums) cut(r region.Range, n uint64) (parts []region.Part) {
+	start, end := s.edges(r)
+	from, to := start.ended, end.started
+	var cursor keytree.Cursor
+	for ; n > 1 && to.Regions-from.Regions > 1; n-- {
+		// The next part starts with the region of this rank, and leaves one for each later part.
+		rank := min(s.nearestRank(&cursor, from, to, n), to.Regions-min(n-1, to.Regions))
+		at := cursor.Select(s.order, regionsOf, max(rank, from.Regions+1))
+		key := bytes.Clone(cursor.Key)
+		parts = append(parts, partOf(region.Range{Start: r.Start, End: key}, at.Minus(from)))
+		r.Start, from = key, at
+	}
+	return append(parts, partOf(r, to.Minus(from)))
+}
+
+// nearestRank returns how many regions lie before the boundary that is nearest to one nth of the
+// way from one running total to another.
+func (s *sums) nearestRank(cursor *keytree.Cursor, from, to keytree.Weight, n uint64) uint64 {
+	if from.Bytes == to.Bytes {
+		return from.Regions + (to.Regions-from.Regions)/n
+	}
+	target := from.Bytes + (to.Bytes-from.Bytes)/n
+	before := cursor.Select(s.order, bytesOf, target)
+	if target-before.Bytes > s.entries.At(cursor.Slot).bytes/2 {
+		return before.Regions + 1
+	}
+	return before.Regions
+}
+
+func bytesOf(w keytree.Weight) uint64 { return w.Bytes }
+
+func regionsOf(w keytree.Weight) uint64 { return w.Regions }
+
+func partOf(r region.Range, w keytree.Weight) region.Part {
+	return region.Part{Range: r, Bytes: w.Bytes, Keys: w.Keys, Regions: w.Regions}
+}

@@ -1,0 +1,203 @@
+package state
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+)
+
+var benchRegions = flag.Int("regions", 2_000_000, "how many regions the benchmark loads")
+
+const (
+	benchStores  = 6000
+	frameReports = 80
+	// Every restless'th region of a store splits and merges, and the others send heartbeats.
+	restless = 16
+)
+
+// traffic makes the reports of a large cluster, in which store s leads every region i = s mod stores.
+type traffic struct {
+	grid    regionmodel.Grid
+	rng     *rand.Rand
+	counter uint64
+	// frames is how many stores' frames share a log entry.
+	frames int
+	// halved holds the regions that have split, as they will be when merged again.
+	halved []region.Report
+}
+
+func (t *traffic) full(i int) region.Report {
+	r := t.grid.Report(i)
+	r.Leader = uint64(i%benchStores) + 1
+	step := uint64(i/benchStores)%(benchStores/3) + 1
+	r.Peers = []uint64{r.Leader, (r.Leader+step)%benchStores + 1, (r.Leader+2*step)%benchStores + 1}
+	return r
+}
+
+// frame returns a store's heartbeats. One frame in three also holds a split or a merge.
+func (t *traffic) frame() []byte {
+	e := wire.ReportEncoder{Buf: make([]byte, 0, 32*frameReports)}
+	store, groups := t.rng.IntN(benchStores), t.grid.Regions/benchStores/restless
+	t.counter++
+	for range frameReports {
+		r := t.grid.Heartbeat((t.rng.IntN(groups)*restless+1+t.rng.IntN(restless-1))*benchStores+store, t.counter)
+		r.Leader = uint64(store) + 1
+		e.Add(&r, false)
+	}
+	switch {
+	case t.counter%6 == 0:
+		whole := t.full(t.rng.IntN(groups)*restless*benchStores + store)
+		whole.Epoch.Version = t.counter
+		left, right, middle := whole, whole, append(slices.Clone(whole.Range.Start), 0)
+		left.ID, left.Range.End, right.Range.Start = uint64(t.grid.Regions)+t.counter, middle, middle
+		e.Add(&left, false)
+		e.Add(&right, true)
+		whole.Epoch.Version++
+		t.halved = append(t.halved, whole)
+	case t.counter%6 == 3 && len(t.halved) > 1000:
+		e.Add(&t.halved[0], false)
+		t.halved = t.halved[1:]
+	}
+	return e.Buf
+}
+
+func (t *traffic) load(l *log) {
+	for id := range uint64(benchStores) {
+		require.NoError(l, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1"}}))
+	}
+	// Shuffling a stretch at a time scatters neighbours' records, and loads faster than a full shuffle.
+	const stretch = 100_000
+	for first := 0; first < t.grid.Regions; first += stretch {
+		for group := range slices.Chunk(t.rng.Perm(min(stretch, t.grid.Regions-first)), 1000) {
+			var e wire.ReportEncoder
+			for _, i := range group {
+				e.Add(new(t.full(first+i)), false)
+			}
+			require.NoError(l, l.command(Reports, e.Buf).Err)
+		}
+	}
+	for building := true; building; {
+		building = l.Map.Step()
+	}
+}
+
+// BenchmarkContended applies entries on a schedule while everything else that takes the tree's
+// lock runs too: the index's worker, size queries, a scanner, lookups and, in half the cases, snapshots.
+func BenchmarkContended(b *testing.B) {
+	l, t := newLog(b), &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1}
+	t.load(l)
+	for _, t.frames = range []int{6, 16, 44} {
+		for _, snapshots := range []bool{false, true} {
+			for _, millions := range []int{2, 4, 100} {
+				name := fmt.Sprintf("entry=%d/snapshots=%t/offered=%dM", t.frames*frameReports, snapshots, millions)
+				b.Run(name, func(b *testing.B) { contend(b, l, t, millions, snapshots) })
+			}
+		}
+	}
+}
+
+func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
+	ctx, stop := context.WithCancel(b.Context())
+	var others sync.WaitGroup
+	repeat := func(pause time.Duration, step func()) {
+		others.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(pause) {
+				step()
+			}
+		})
+	}
+	entries := make(chan []byte, 256)
+	repeat(0, func() { t.offer(ctx, entries, l.now) })
+	others.Go(func() { l.Map.Run(ctx) })
+	var waits, sizes []time.Duration
+	repeat(time.Millisecond, func() {
+		start := time.Now()
+		_, _ = l.Map.Size(ctx, l.Map.Stats().Position, region.Range{})
+		sizes = append(sizes, time.Since(start))
+	})
+	repeat(time.Millisecond, func() { scanAndLookUp(l.Map, t.grid) })
+	var snapshot sink
+	if snapshots {
+		repeat(0, func() { snapshot.take(ctx, l.Map) })
+	}
+
+	reports := t.frames * frameReports
+	due := time.Now()
+	for b.Loop() {
+		due = due.Add(time.Duration(reports) * time.Microsecond / time.Duration(millions))
+		time.Sleep(time.Until(due))
+		l.position++
+		if _, err := l.Apply(l.position, <-entries, true); err != nil {
+			b.Fatal(err)
+		}
+		waits = append(waits, time.Since(due))
+	}
+	stop()
+	others.Wait()
+	b.ReportMetric(float64(b.N*reports)/b.Elapsed().Seconds()/1e6, "M/s")
+	b.ReportMetric(p99(waits), "late-p99-ms")
+	b.ReportMetric(p99(sizes), "size-p99-ms")
+	b.ReportMetric(float64(snapshot.bytes)/b.Elapsed().Seconds()/1e6, "snapshot-MB/s")
+	require.Zero(b, l.Map.Stats().AuditMismatches)
+}
+
+func (t *traffic) offer(ctx context.Context, entries chan<- []byte, now int64) {
+	entry := make([]byte, 0, t.frames*frameReports*24)
+	for range t.frames {
+		entry = AppendCommand(entry, Reports, t.frame())
+	}
+	Stamp(entry, Newest, now)
+	select {
+	case entries <- entry:
+	case <-ctx.Done():
+	}
+}
+
+// scanAndLookUp reads a page of 1,024 spans and 32 single keys, in the holds that a server takes.
+func scanAndLookUp(m *regionmap.Map, grid regionmodel.Grid) {
+	first := rand.IntN(grid.Regions - 1024)
+	for at := first; at < first+1024; at += 128 {
+		keys := region.Range{Start: grid.Key(at), End: grid.Key(at + 128)}
+		m.Read(func(r *regionmap.Reader) { r.Scan(keys, func(*region.Span) bool { return true }) })
+	}
+	for range 32 {
+		queries := []region.Query{{Key: grid.Key(rand.IntN(grid.Regions))}}
+		m.Read(func(r *regionmap.Reader) { r.Lookup(queries, func(*region.Span) {}) })
+	}
+}
+
+// sink counts the bytes of snapshots, until its context ends.
+type sink struct {
+	ctx   context.Context
+	bytes int
+}
+
+func (s *sink) take(ctx context.Context, m *regionmap.Map) {
+	s.ctx = ctx
+	snapshot := m.Snapshot()
+	defer snapshot.Close()
+	_, _ = snapshot.WriteTo(s)
+}
+
+func (s *sink) Write(p []byte) (int, error) {
+	s.bytes += len(p)
+	return len(p), s.ctx.Err()
+}
+
+func p99(times []time.Duration) float64 {
+	slices.Sort(times)
+	return times[len(times)*99/100].Seconds() * 1000
+}

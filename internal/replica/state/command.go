@@ -1,0 +1,80 @@
+package state
+
+import (
+	"encoding/binary"
+
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// Kind says what a command does. The values are stored in the log.
+type Kind uint8
+
+// The kinds, with the payload of each command and its result.
+const (
+	Reports            Kind = 1 // a wire report batch; wire verdicts
+	AllocateIDs        Kind = 2 // a varint count; the first, as a varint
+	AllocateTimestamps Kind = 3 // likewise
+	RegisterStore      Kind = 4 // the rest take and give the gRPC messages of the same name
+	RegisterFeedServer Kind = 5
+	SaveSubscription   Kind = 6
+	DropSubscription   Kind = 7
+	SetRetention       Kind = 8
+	Tick               Kind = 30 // nothing; nothing
+	ResetRange         Kind = 12
+	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
+)
+
+// commandTable has each kind's first version, and the function that runs it with the tables locked
+// and appends its reply to Machine.replies. Reports take another path.
+var commandTable = map[Kind]struct {
+	since Version
+	run   func(m *Machine, s step, payload []byte) error
+}{
+	Reports:            {since: Version1},
+	AllocateIDs:        {Version1, (*Machine).allocateIDs},
+	AllocateTimestamps: {Version1, (*Machine).allocateTimestamps},
+	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.stores.register) }},
+	RegisterFeedServer: {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.registerServer) }},
+	SaveSubscription:   {Version1, (*Machine).saveSubscription},
+	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
+	ResetRange:         {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, resetRange) }},
+	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
+	Tick:               {Version2, (*Machine).tick},
+	SkipAhead:          {Version2, (*Machine).skipAhead},
+}
+
+// KnownAt says whether the log may hold commands of this kind at a cluster version.
+func (k Kind) KnownAt(version Version) bool {
+	if k == Reports {
+		return true
+	}
+	row, known := commandTable[k]
+	return known && row.since <= version
+}
+
+// An entry is a cluster version, the leader's clock in Unix milliseconds, and commands. A command
+// is its kind and a byte string.
+const entryHeaderBytes = 9
+
+// AppendCommand adds a command to an entry. An entry starts out empty.
+func AppendCommand(entry []byte, kind Kind, payload []byte) []byte {
+	if len(entry) == 0 {
+		entry = append(entry, make([]byte, entryHeaderBytes)...)
+	}
+	return wire.AppendBytes(append(entry, byte(kind)), payload)
+}
+
+// Stamp completes an entry that holds a command. Every member must know version, and each of the
+// entry's commands must be known at it.
+func Stamp(entry []byte, version Version, nowMillis int64) {
+	entry[0] = byte(version)
+	binary.LittleEndian.PutUint64(entry[1:], uint64(nowMillis))
+}
+
+func openEntry(entry []byte) (version Version, nowMillis int64, commands wire.Decoder, err error) {
+	if len(entry) < entryHeaderBytes {
+		return 0, 0, commands, wire.ErrMalformed
+	}
+	version = Version(entry[0])
+	return version, int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), version.check()
+}

@@ -1,0 +1,164 @@
+// Package state is everything that the replicas agree on: the region map, the stores, the counters
+// behind IDs and timestamps, and what is kept for feeds. It is a function of the log alone.
+//
+// Call Apply for every log position in order, and Apply, Snapshot and Restore from one goroutine.
+// Anything else may be called from any goroutine, and is as fresh as the last Apply: making a read
+// linearizable is the caller's job.
+package state
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/regiontree"
+)
+
+// Machine is the replicated state.
+type Machine struct {
+	// Map is the region map. Its Run must be running for size queries to be answered.
+	Map *regionmap.Map
+
+	// mu guards tables against readers. The applying goroutine reads them without it.
+	mu sync.RWMutex
+	tables
+
+	reportCount atomic.Uint64
+	// publishedVersion is the tables' version, for other goroutines.
+	publishedVersion atomic.Uint32
+
+	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
+	commands []command
+	batch    wire.ReportBatch
+	hints    []regiontree.Hint
+	verdicts []region.Verdict
+	judge    judge
+	results  []Result
+	replies  []byte
+}
+
+// tables is the state other than the map.
+type tables struct {
+	version Version
+	counters
+	stores storeTable
+	feeds  feedTable
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	Body []byte
+	Err  error
+	// Reports is how many reports the command held.
+	Reports int
+}
+
+// New returns the state before the first log entry.
+func New(logger *slog.Logger) *Machine {
+	return &Machine{Map: regionmap.New(logger), tables: newTables()}
+}
+
+func newTables() tables {
+	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable()}
+}
+
+// Apply runs the entry at position, which may be empty. If explain is set it returns each
+// command's result, valid until the next call. An error means that the entry cannot be read, so
+// the replica must stop.
+func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, error) {
+	if len(entry) == 0 {
+		m.Map.Apply(position, 0, nil)
+		return nil, nil
+	}
+	version, now, commands, err := openEntry(entry)
+	m.results, m.replies = spoil.Slice(m.results), wire.Recycle(m.replies)
+	if err == nil {
+		version = max(version, m.version)
+		err = m.prepare(version, &commands)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
+	}
+	m.enterVersion(version)
+	m.Map.Apply(position, now, func(w *regionmap.Writer) {
+		m.runAll(step{position: position, version: version, now: now, writer: w, explain: explain})
+	})
+	return m.results, nil
+}
+
+// step is what the commands of one entry have in common.
+type step struct {
+	position uint64
+	// version is the cluster version in force.
+	version Version
+	now     int64
+	writer  *regionmap.Writer
+	explain bool
+	// timestamp is set for the commands that need "now" as a timestamp.
+	timestamp region.Timestamp
+}
+
+func (m *Machine) runAll(s step) {
+	if s.version >= Version2 {
+		s.writer.Upgrade()
+	}
+	if m.feeds.sweepDue(s) {
+		m.mu.Lock()
+		m.feeds.sweepByClock(s.now)
+		m.mu.Unlock()
+	}
+	for i := range m.commands {
+		start := len(m.replies)
+		result := m.run(s, &m.commands[i])
+		if s.explain {
+			result.Body = m.replies[start:]
+			m.results = append(m.results, result)
+		}
+	}
+}
+
+// run appends the command's reply to m.replies.
+func (m *Machine) run(s step, c *command) Result {
+	if c.kind == Reports {
+		count, err := m.applyReports(s, c)
+		if s.version >= Version2 {
+			m.noteReportedIDs(m.batch.Reports[c.first:c.end])
+		}
+		return Result{Reports: count, Err: err}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return Result{Err: commandTable[c.kind].run(m, s, c.payload)}
+}
+
+// message is a pointer to the protobuf message T.
+type message[T any] interface {
+	*T
+	proto.Message
+}
+
+// runMessage runs a command whose payload and reply are protobuf messages.
+func runMessage[Request any, Pointer message[Request], Response proto.Message](
+	m *Machine, s step, payload []byte, handle func(step, Pointer) (Response, error),
+) error {
+	request := Pointer(new(Request))
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	response, err := handle(s, request)
+	if err == nil {
+		m.replies, err = proto.MarshalOptions{}.MarshalAppend(m.replies, response)
+	}
+	return err
+}
+
+// ReportCount returns how many reports this process has applied.
+func (m *Machine) ReportCount() uint64 { return m.reportCount.Load() }

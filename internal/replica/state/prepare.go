@@ -1,0 +1,46 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// command is one command of the entry being applied.
+type command struct {
+	kind    Kind
+	payload []byte
+	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
+	malformed  error
+	first, end int
+}
+
+// prepare reads an entry's commands into m.commands and its reports into m.batch, and does all
+// that needs no change to the map, whose readers go on meanwhile.
+func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
+	// A command keeps its whole entry alive.
+	clear(m.commands)
+	m.commands = m.commands[:0]
+	m.batch.Reset()
+	for entry.More() {
+		kind, payload := entry.Uint(), entry.Bytes()
+		if err := entry.Err(); err != nil {
+			return err
+		}
+		if kind > math.MaxUint8 || !Kind(kind).KnownAt(version) {
+			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know at cluster version %d", kind, version)
+		}
+		c := command{kind: Kind(kind), payload: payload, first: len(m.batch.Reports)}
+		if c.kind == Reports {
+			c.malformed = m.batch.Append(payload)
+		}
+		c.end = len(m.batch.Reports)
+		m.commands = append(m.commands, c)
+	}
+	count := len(m.batch.Reports)
+	m.hints, m.verdicts = slices.Grow(m.hints[:0], count)[:count], slices.Grow(m.verdicts[:0], count)[:count]
+	m.Map.Guess(m.batch.Reports, m.hints)
+	return nil
+}

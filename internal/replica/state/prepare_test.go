@@ -1,0 +1,60 @@
+package state
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+)
+
+// In a large entry most hints are stale, since earlier commands split and merge the same regions.
+func TestLargeEntryActsAsItsCommandsDoOneByOne(t *testing.T) {
+	together, apart, world := newLog(t), newLog(t), regionmodel.NewWorld(1, 300)
+	for _, l := range []*log{together, apart} {
+		for _, id := range []uint64{4, 5, 6, 1<<21 - 1, 1 << 21} {
+			require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}}))
+		}
+	}
+	for range 5 {
+		var entry []byte
+		var want []Result
+		together.position++
+		for len(entry) < 64<<10 {
+			kind, payload := Reports, encodeMessage(world.Next())
+			switch len(want) % 50 {
+			case 20:
+				payload = payload[:len(payload)-1]
+			case 40:
+				kind, payload = AllocateIDs, wire.AppendUints(nil, 1)
+			}
+			// Answers name their position, so these all get that of the large entry.
+			apart.position = together.position - 1
+			result := apart.command(kind, payload)
+			result.Body = bytes.Clone(result.Body)
+			entry, want = AppendCommand(entry, kind, payload), append(want, result)
+		}
+		Stamp(entry, Newest, together.now)
+		got, err := together.Apply(together.position, entry, true)
+		require.NoError(t, err)
+		require.Len(t, got, len(want))
+		for i := range want {
+			require.Equal(t, want[i].Err, got[i].Err)
+			require.Equal(t, want[i].Reports, got[i].Reports)
+			require.Equal(t, string(want[i].Body), string(got[i].Body))
+		}
+		require.Equal(t, apart.snapshot(), together.snapshot())
+	}
+	require.Greater(t, together.Map.Stats().Regions, uint64(50))
+}
+
+func encodeMessage(message regionmodel.Message) []byte {
+	var encoder wire.ReportEncoder
+	for i := range message.Reports {
+		encoder.Add(&message.Reports[i], message.Pieces && i > 0)
+	}
+	return encoder.Buf
+}

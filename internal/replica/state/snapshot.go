@@ -1,0 +1,161 @@
+package state
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+)
+
+// A snapshot is the cluster version and the tables as one byte string, then the map. The tables are
+// five numbers, then counted lists of stores, feed servers and subscriptions as protobuf messages.
+// From version 2 on, sections follow: each is a number and a byte string.
+
+// sections holds, by number, whatever else the tables keep. save is called between two entries and
+// must be quick. load is called after the lists have been read.
+var sections = map[uint64]struct {
+	save func(t *tables) []byte
+	load func(t *tables, d *wire.Decoder)
+}{
+	1:  {saveCounters, loadCounters},
+	30: {saveFeeds, loadFeeds},
+	31: {saveSessions, loadSessions},
+}
+
+// Snapshot is the state at one log position, which can be written while applying goes on.
+type Snapshot struct {
+	version       Version
+	sections      []byte
+	numbers       []uint64
+	stores        []*quarryv1.Store
+	servers       []*quarryv1.FeedServer
+	subscriptions []*quarryv1.Subscription
+	regions       *regionmap.Snapshot
+}
+
+// Snapshot captures the state. Only one may be open at a time, and it must be closed.
+func (m *Machine) Snapshot() *Snapshot {
+	s := &Snapshot{
+		version:       m.version,
+		numbers:       []uint64{m.lastID, uint64(m.lastTimestamp), uint64(m.feeds.retention), uint64(m.feeds.window), uint64(m.feeds.swept)},
+		servers:       slices.Collect(maps.Values(m.feeds.servers)),
+		subscriptions: m.feeds.subscriptions.Values(),
+		regions:       m.Map.Snapshot(),
+	}
+	for _, store := range m.stores.sorted {
+		s.stores = append(s.stores, store.describe())
+	}
+	if m.version >= Version2 {
+		for _, number := range slices.Sorted(maps.Keys(sections)) {
+			s.sections = wire.AppendBytes(wire.AppendUints(s.sections, number), sections[number].save(&m.tables))
+		}
+	}
+	return s
+}
+
+// WriteTo writes the snapshot. The caller adds a checksum.
+func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	body, err := appendRecords(wire.AppendUints(nil, s.numbers...), s.stores)
+	if err == nil {
+		body, err = appendRecords(body, byAddress(s.servers))
+	}
+	if err == nil {
+		body, err = appendRecords(body, s.subscriptions)
+	}
+	if err != nil {
+		return 0, err
+	}
+	head, err := w.Write(wire.AppendBytes([]byte{byte(s.version)}, append(body, s.sections...)))
+	if err != nil {
+		return int64(head), err
+	}
+	rest, err := s.regions.WriteTo(w)
+	return int64(head) + rest, err
+}
+
+// Close releases the snapshot.
+func (s *Snapshot) Close() { s.regions.Close() }
+
+func appendRecords[T proto.Message](buf []byte, records []T) ([]byte, error) {
+	buf = wire.AppendUints(buf, uint64(len(records)))
+	for _, record := range records {
+		encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(record)
+		if err != nil {
+			return nil, err
+		}
+		buf = wire.AppendBytes(buf, encoded)
+	}
+	return buf, nil
+}
+
+// Restore replaces the whole state with a snapshot that was taken at position.
+func (m *Machine) Restore(position uint64, r *bufio.Reader) error {
+	restored, err := readTables(r)
+	if err != nil {
+		return fmt.Errorf("reading the snapshot: %w", err)
+	}
+	// The tables go first, because a watch takes the map's position as the tables' too.
+	m.mu.Lock()
+	m.tables = restored
+	m.mu.Unlock()
+	m.publishedVersion.Store(uint32(restored.version))
+	return m.Map.Restore(position, r)
+}
+
+func readTables(r *bufio.Reader) (tables, error) {
+	t := newTables()
+	format, err := r.ReadByte()
+	if err != nil {
+		return t, err
+	}
+	t.version = Version(format)
+	if err := t.version.check(); err != nil {
+		return t, err
+	}
+	length, err := binary.ReadUvarint(r)
+	if err != nil {
+		return t, err
+	}
+	body, err := io.ReadAll(io.LimitReader(r, int64(min(length, math.MaxInt64))))
+	if err != nil {
+		return t, err
+	}
+	d := wire.Decode(body)
+	t.lastID, t.lastTimestamp = d.Uint(), region.Timestamp(d.Uint())
+	t.feeds.retention, t.feeds.window, t.feeds.swept = region.Timestamp(d.Uint()), int64(d.Uint()), int64(d.Uint())
+	readRecords(&d, t.stores.put)
+	readRecords(&d, func(s *quarryv1.FeedServer) { t.feeds.servers[s.GetAddress()] = s })
+	readRecords(&d, func(s *quarryv1.Subscription) { t.feeds.subscriptions.Set(s.GetName(), s) })
+	for d.More() && d.Err() == nil {
+		number, content := d.Uint(), wire.Decode(d.Bytes())
+		section, known := sections[number]
+		if !known {
+			return t, fmt.Errorf("it has a section %d, which this version of Quarry does not know", number)
+		}
+		section.load(&t, &content)
+		if err := content.Err(); err != nil {
+			return t, err
+		}
+	}
+	return t, d.Err()
+}
+
+func readRecords[T any, Pointer message[T]](d *wire.Decoder, keep func(Pointer)) {
+	readEach(d, func() {
+		record := Pointer(new(T))
+		if proto.Unmarshal(d.Bytes(), record) != nil {
+			d.Fail()
+		}
+		keep(record)
+	})
+}

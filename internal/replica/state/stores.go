@@ -1,0 +1,155 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"net"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// Limits on the store table.
+const (
+	maxStores    = 1 << 16
+	maxLabels    = 32
+	maxTextBytes = 256 // an address, a name, or either half of a label
+)
+
+type storeTable struct {
+	byID   map[uint64]*store
+	sorted []*store
+	// changed is the last position at which any store's address or labels changed.
+	changed uint64
+	sessionTable
+}
+
+type store struct {
+	// record is replaced, never changed, so that readers and snapshots can share it.
+	record *quarryv1.Store
+	heard  atomic.Int64
+	// leasedUntil is the uptime until which its last report shows it to be live.
+	leasedUntil int64
+	// sessions have registered it at its present address.
+	sessions []uint64
+}
+
+func newStoreTable() storeTable {
+	return storeTable{byID: map[uint64]*store{}, sessionTable: sessionTable{leases: map[uint64]int64{}, fenced: map[uint64]uint64{}}}
+}
+
+// hear notes that a store has reported, and says whether it is registered.
+func (t *storeTable) hear(at step, id uint64) bool {
+	s := t.byID[id]
+	if s != nil {
+		s.heard.Store(at.now)
+		if at.version >= Version2 {
+			s.leasedUntil = t.uptime + storeLease
+		}
+	}
+	return s != nil
+}
+
+func (t *storeTable) register(s step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
+	record := request.GetStore()
+	if err := validateStore(s.version, record); err != nil {
+		return nil, err
+	}
+	old := t.byID[record.GetId()]
+	if old == nil && len(t.sorted) == maxStores {
+		return nil, refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
+	}
+	moved := old != nil && old.record.GetAddress() != record.GetAddress()
+	if moved && s.version >= Version2 {
+		if err := t.checkMove(old, request.GetSession()); err != nil {
+			return nil, err
+		}
+	}
+	if old == nil || moved || !maps.Equal(old.record.GetLabels(), record.GetLabels()) {
+		t.put(&quarryv1.Store{Id: record.GetId(), Address: record.GetAddress(), Labels: record.GetLabels(), Position: s.position})
+	}
+	registered := t.byID[record.GetId()]
+	registered.heard.Store(s.now)
+	if s.version >= Version2 {
+		t.bind(registered, request.GetSession(), moved)
+	}
+	return &quarryv1.RegisterStoreResponse{}, nil
+}
+
+func (t *storeTable) put(record *quarryv1.Store) {
+	s := t.byID[record.GetId()]
+	if s == nil {
+		s = new(store)
+		t.byID[record.GetId()] = s
+		at, _ := slices.BinarySearchFunc(t.sorted, record.GetId(), func(s *store, id uint64) int { return cmp.Compare(s.record.GetId(), id) })
+		t.sorted = slices.Insert(t.sorted, at, s)
+	}
+	s.record, t.changed = record, max(t.changed, record.GetPosition())
+	s.heard.Store(record.GetHeardMillis())
+}
+
+func validateStore(version Version, record *quarryv1.Store) error {
+	if record.GetId() == 0 {
+		return refusal.Invalid.Because("store ID 0 is not allowed")
+	}
+	if len(record.GetLabels()) > maxLabels {
+		return refusal.Invalid.Because("%d labels are past the limit of %d", len(record.GetLabels()), maxLabels)
+	}
+	for name, value := range record.GetLabels() {
+		if name == "" || len(name) > maxTextBytes || len(value) > maxTextBytes {
+			return refusal.Invalid.Because("a label has a name of 1 to %d bytes and a value of at most as many", maxTextBytes)
+		}
+	}
+	return validateAddress(version, record.GetAddress())
+}
+
+func validateAddress(version Version, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || len(address) > maxTextBytes {
+		return refusal.Invalid.Because("the address %.64q is not a host:port of at most %d bytes", address, maxTextBytes)
+	}
+	number, err := strconv.ParseUint(port, 10, 16)
+	if version >= Version2 && (err != nil || number == 0 || strings.ContainsAny(host, " \t\r\n/")) {
+		return refusal.Invalid.Because("the address %.64q needs a host name or IP address, and a port from 1 to 65535", address)
+	}
+	return nil
+}
+
+// describe returns the store as it is now. The labels are shared.
+func (s *store) describe() *quarryv1.Store {
+	r := s.record
+	return &quarryv1.Store{Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard.Load()}
+}
+
+// Stores returns, in order, up to limit of the stores whose ID is above afterID and whose address
+// or labels changed after the position changedAfter, and whether there are more.
+func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarryv1.Store, more bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.stores.changed <= changedAfter {
+		return nil, false
+	}
+	sorted := m.stores.sorted
+	for _, s := range sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].record.GetId() > afterID }):] {
+		if s.record.GetPosition() <= changedAfter {
+			continue
+		}
+		if len(page) == limit {
+			return page, true
+		}
+		page = append(page, s.describe())
+	}
+	return page, false
+}
+
+// StoreCount returns how many stores are registered.
+func (m *Machine) StoreCount() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return len(m.stores.sorted)
+}

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	maxSubscriptions = 1 << 14
+	maxTombstones    = 1 << 12
+	defaultTTL       = 24 * 60 * 60_000
+)
+
+func (m *Machine) saveSubscription(s step, payload []byte) error {
+	m.catchUpTimestamps(s.now)
+	s.timestamp = m.lastTimestamp
+	return runMessage(m, s, payload, m.feeds.save)
+}
+
+func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
+	given := request.GetSubscription()
+	if err := validateSubscription(s, given); err != nil {
+		return nil, err
+	}
+	name, keys := given.GetName(), wire.RangeFromProto(given.GetRange())
+	old, _ := t.subscriptions.Get(name)
+	checkpoint := given.GetCheckpoint()
+	switch {
+	case old != nil && !keys.Equal(wire.RangeFromProto(old.GetRange())):
+		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
+	case old != nil:
+		checkpoint = max(checkpoint, old.GetCheckpoint())
+	case request.GetMustExist(), s.version >= Version2 && request.GetResumeToken() != 0:
+		return nil, noSubscription(name)
+	case t.subscriptions.Len() == maxSubscriptions:
+		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", maxSubscriptions)
+	case checkpoint == 0:
+		checkpoint = uint64(s.timestamp)
+	case region.Timestamp(checkpoint) < t.retention:
+		return nil, refusal.Expired.Because("the checkpoint %d is before the retention point %d", checkpoint, t.retention)
+	}
+	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
+	saved := &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.now + ttl}
+	if s.version >= Version2 {
+		if err := t.renewLease(s, request, old, saved); err != nil {
+			return nil, err
+		}
+	}
+	t.subscriptions.Set(name, saved)
+	return &quarryv1.SaveSubscriptionResponse{Subscription: saved}, nil
+}
+
+func validateSubscription(s step, given *quarryv1.Subscription) error {
+	switch ttl := given.GetTtlMillis(); {
+	case given.GetName() == "" || len(given.GetName()) > maxTextBytes:
+		return refusal.Invalid.Because("a subscription's name has 1 to %d bytes, not %d", maxTextBytes, len(given.GetName()))
+	case ttl < 0 || ttl > longestPeriod:
+		return refusal.Invalid.Because("a subscription's expiry cannot be negative, or more than ten years")
+	case s.version >= Version2 && ttl > 0 && ttl < tickMillis:
+		return refusal.Invalid.Because("a subscription's TTL is at least a second, not %d ms", ttl)
+	case s.version >= Version2 && len(given.GetOwner()) > maxTextBytes:
+		return refusal.Invalid.Because("an owner's name has at most %d bytes, not %d", maxTextBytes, len(given.GetOwner()))
+	case region.Timestamp(given.GetCheckpoint()) > s.timestamp:
+		return refusal.Invalid.Because("the checkpoint %d is in the future: the newest timestamp is %d", given.GetCheckpoint(), s.timestamp)
+	default:
+		return refusal.Invalid.If(wire.RangeFromProto(given.GetRange()).Validate())
+	}
+}
+
+func noSubscription(name string) error {
+	return refusal.NotFound.Because("there is no subscription named %.256q: it may have been dropped, or have expired", name)
+}
+
+func (t *feedTable) drop(s step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
+	name := request.GetName()
+	if _, found := t.subscriptions.Delete(name); !found {
+		return nil, noSubscription(name)
+	}
+	if s.version >= Version2 {
+		t.remove(name)
+	}
+	return &quarryv1.DropSubscriptionResponse{}, nil
+}
+
+// remove deletes a subscription and leaves a tombstone.
+func (t *feedTable) remove(name string) {
+	t.subscriptions.Delete(name)
+	delete(t.leases, name)
+	t.tombstones = append(t.tombstones[max(len(t.tombstones)+1-maxTombstones, 0):], name)
+}
+
+// takeTombstone forgets the name's tombstone, and says whether it had one.
+func (t *feedTable) takeTombstone(name string) bool {
+	at := slices.Index(t.tombstones, name)
+	if at >= 0 {
+		t.tombstones = slices.Delete(t.tombstones, at, at+1)
+	}
+	return at >= 0
+}
+
+// timeLeft is how much more uptime the subscription can go without a save.
+func (t *feedTable) timeLeft(s *quarryv1.Subscription) int64 {
+	return t.leases[s.GetName()].renewed + s.GetTtlMillis() - t.uptime
+}
+
+// Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given
+// one, and whether there are more.
+func (m *Machine) Subscriptions(after string, limit int) (page []*quarryv1.Subscription, more bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	m.feeds.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
+		if more = len(page) == limit; !more && name != after {
+			s = proto.CloneOf(s)
+			if m.feeds.uptime > 0 {
+				s.ExpiresMillis = m.feeds.swept + m.feeds.timeLeft(s)
+			}
+			page = append(page, s)
+		}
+		return !more
+	})
+	return page, more
+}

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// saving is a save of the subscription "s".
+type saving struct {
+	caller, owner             string
+	checkpoint, token, resume uint64
+	ttl                       time.Duration
+	release                   bool
+}
+
+func (l *log) save(s saving) error {
+	l.reload()
+	return l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{
+		Caller: s.caller, ResumeToken: s.resume, Release: s.release,
+		Subscription: &quarryv1.Subscription{Name: "s", Owner: s.owner, Checkpoint: s.checkpoint, FencingToken: s.token, TtlMillis: s.ttl.Milliseconds()},
+	})
+}
+
+func TestEachResumeFencesEarlierSubscribers(t *testing.T) {
+	l := newLog(t)
+	base := l.allocate(AllocateTimestamps, 100)
+	require.ErrorIs(t, l.save(saving{resume: 1}), refusal.NotFound)
+	require.NoError(t, l.save(saving{checkpoint: base}))
+	require.NoError(t, l.save(saving{resume: 1}))
+	require.NoError(t, l.save(saving{token: 1, checkpoint: base + 1}))
+	require.ErrorIs(t, l.save(saving{resume: 2, checkpoint: base + 9}), refusal.Invalid)
+	require.NoError(t, l.save(saving{resume: 2}))
+	require.ErrorIs(t, l.save(saving{token: 1, checkpoint: base + 9}), refusal.Fenced)
+	require.ErrorIs(t, l.save(saving{token: 1, release: true}), refusal.Fenced)
+	require.ErrorIs(t, l.save(saving{checkpoint: base + 9}), refusal.Denied)
+	require.Equal(t, base+1, l.subscription("s").GetCheckpoint())
+
+	require.NoError(t, l.save(saving{token: 2, checkpoint: base + 2, release: true}))
+	require.NoError(t, l.save(saving{checkpoint: base + 3}))
+	require.NoError(t, l.save(saving{token: 2, checkpoint: base + 4}), "a confirmation may outlast its subscriber")
+}
+
+func TestARemadeSubscriptionIsNotMovedByItsOldSubscriber(t *testing.T) {
+	for name, end := range map[string]func(*log){
+		"dropped": func(l *log) {
+			require.NoError(l, l.message(DropSubscription, &quarryv1.DropSubscriptionRequest{Name: "s"}))
+		},
+		"expired": func(l *log) { l.serve(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLog(t)
+			base := l.allocate(AllocateTimestamps, 100)
+			require.NoError(t, l.save(saving{checkpoint: base + 5, ttl: time.Second}))
+			token := l.subscription("s").GetFencingToken()
+			end(l)
+			require.NoError(t, l.save(saving{checkpoint: base}))
+			require.ErrorIs(t, l.save(saving{checkpoint: base + 9, token: token}), refusal.Fenced)
+			require.NoError(t, l.save(saving{}))
+			require.ErrorIs(t, l.save(saving{checkpoint: base + 9}), refusal.Denied)
+			require.Equal(t, base, l.subscription("s").GetCheckpoint())
+
+			// This is how a client without tokens starts.
+			require.NoError(t, l.save(saving{checkpoint: base}))
+			require.NoError(t, l.save(saving{checkpoint: base + 1}))
+		})
+	}
+}
+
+func TestOnlyItsOwnerSavesASubscription(t *testing.T) {
+	l := newLog(t)
+	base := l.allocate(AllocateTimestamps, 100)
+	require.ErrorIs(t, l.save(saving{caller: "ann", owner: "bob"}), refusal.Denied)
+	require.NoError(t, l.save(saving{caller: "ann", checkpoint: base}))
+	for _, s := range []saving{{}, {ttl: time.Second}, {checkpoint: base + 1}, {resume: 1}, {owner: "bob"}, {token: l.subscription("s").GetFencingToken()}} {
+		s.caller = "bob"
+		require.ErrorIs(t, l.save(s), refusal.Denied, "%+v", s)
+	}
+	require.ErrorIs(t, l.save(saving{caller: "ann", ttl: time.Millisecond}), refusal.Invalid)
+	require.NoError(t, l.save(saving{caller: "ann", ttl: time.Hour}))
+	require.NoError(t, l.save(saving{resume: 1}))
+	require.Equal(t, "ann", l.subscription("s").GetOwner())
+	require.NoError(t, l.save(saving{owner: "bob"}))
+	require.ErrorIs(t, l.save(saving{caller: "ann"}), refusal.Denied)
+}
+
+func TestTheFirstToResumeOwnsAnAdministratorsSubscription(t *testing.T) {
+	l := newLog(t)
+	require.NoError(t, l.save(saving{}))
+	require.NoError(t, l.save(saving{caller: "bob"}))
+	require.ErrorIs(t, l.save(saving{caller: "bob", ttl: time.Second}), refusal.Denied)
+	require.NoError(t, l.save(saving{caller: "ann", resume: 1}))
+	require.ErrorIs(t, l.save(saving{caller: "ann", token: 1, ttl: time.Second}), refusal.Denied)
+	require.ErrorIs(t, l.save(saving{caller: "bob", resume: 2}), refusal.Denied)
+}
+
+func TestASubscriberOutlastsTheUpgrade(t *testing.T) {
+	l := newLogAt(t, Version1)
+	base := l.allocate(AllocateTimestamps, 100)
+	require.NoError(t, l.save(saving{checkpoint: base, ttl: time.Minute}))
+	require.NoError(t, l.save(saving{caller: "ann", resume: 7}))
+	require.NoError(t, l.save(saving{caller: "ann", token: 7, checkpoint: base + 1}))
+	require.Zero(t, l.subscription("s").GetFencingToken())
+	require.Empty(t, l.subscription("s").GetOwner())
+
+	l.version = Version2
+	l.now += time.Hour.Milliseconds()
+	l.serve(59 * time.Second)
+	require.NoError(t, l.save(saving{caller: "ann", token: 7, checkpoint: base + 2}))
+	require.ErrorIs(t, l.save(saving{caller: "ann", token: 8, checkpoint: base + 3}), refusal.Fenced)
+}

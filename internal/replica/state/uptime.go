@@ -1,0 +1,67 @@
+package state
+
+import (
+	"time"
+
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// TickPeriod is how long a replica must have led since its last Tick before it proposes another.
+//
+// Uptime is the sum of the periods in the log, in milliseconds. Expiry, retention and stores' leases
+// are measured in it, so that neither a wrong wall clock nor an outage counts.
+const TickPeriod = time.Second
+
+const tickMillis = int64(TickPeriod / time.Millisecond)
+
+// samplesPerWindow bounds the timeline. The retention point trails by up to one sample more than the window.
+const samplesPerWindow = 1024
+
+func (m *Machine) tick(s step, _ []byte) error {
+	m.catchUpTimestamps(s.now)
+	m.feeds.tick(s.now, m.lastTimestamp)
+	m.stores.tick(m.feeds.uptime)
+	return nil
+}
+
+// timeline samples the newest timestamp against uptime, oldest first. The difference between two
+// timestamps says nothing about the time between them, since they follow a fast clock for good.
+type timeline []sample
+
+type sample struct {
+	uptime    int64
+	timestamp region.Timestamp
+}
+
+func (l *timeline) add(now sample, window int64) {
+	if n := len(*l); n == 0 || now.uptime-(*l)[n-1].uptime >= window/samplesPerWindow {
+		*l = append(*l, now)
+	}
+}
+
+// trim returns a timestamp that had been reached by the given uptime, or 0, and forgets what is older.
+func (l *timeline) trim(uptime int64) region.Timestamp {
+	for len(*l) > 1 && (*l)[1].uptime <= uptime {
+		*l = (*l)[1:]
+	}
+	if len(*l) == 0 || (*l)[0].uptime > uptime {
+		return 0
+	}
+	return (*l)[0].timestamp
+}
+
+func (l *timeline) appendTo(buf []byte) []byte {
+	buf = wire.AppendUints(buf, uint64(len(*l)))
+	for _, s := range *l {
+		buf = wire.AppendUints(buf, uint64(s.uptime), uint64(s.timestamp))
+	}
+	return buf
+}
+
+// readEach calls read once for each item of a counted list.
+func readEach(d *wire.Decoder, read func()) {
+	for n := d.Uint(); n > 0 && d.Err() == nil; n-- {
+		read()
+	}
+}

@@ -1,0 +1,45 @@
+package framedserver
+
+import (
+	"context"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// operations names each op as the security policy does.
+var operations = [...]string{
+	wire.OpStatus:     quarryv1.ClusterService_Status_FullMethodName,
+	wire.OpReport:     quarryv1.MapService_Report_FullMethodName,
+	wire.OpIDs:        quarryv1.MapService_AllocateIds_FullMethodName,
+	wire.OpTimestamps: quarryv1.MapService_AllocateTimestamps_FullMethodName,
+	wire.OpLookup:     quarryv1.MapService_Lookup_FullMethodName,
+	wire.OpScan:       quarryv1.MapService_Scan_FullMethodName,
+	wire.OpSize:       quarryv1.MapService_Size_FullMethodName,
+	wire.OpGateway:    security.OpGateway,
+}
+
+// Guard knows what the caller on one connection may do.
+type Guard struct {
+	Caller security.Identity
+	denied [len(operations)]error
+}
+
+// NewGuard returns the Guard of the connection whose handler was given ctx.
+func NewGuard(ctx context.Context) *Guard {
+	g := &Guard{Caller: security.PeerOf(ctx)}
+	for op := wire.OpStatus; int(op) < len(operations); op++ {
+		g.denied[op] = g.Caller.May(operations[op])
+	}
+	return g
+}
+
+// Admit says why the caller may not use op, if it may not.
+func (g *Guard) Admit(op wire.Op) error {
+	if op < wire.OpHello || int(op) >= len(g.denied) {
+		return refusal.Invalid.Because("this version of Quarry has no operation %d", op)
+	}
+	return g.denied[op]
+}

@@ -1,0 +1,110 @@
+package framedserver
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// Replier receives the answer to a request. Answers may come in any order, and several at once.
+// Others wait meanwhile, so it must not block, and the body is only lent.
+type Replier interface {
+	Reply(ticket uint32, body []byte, err error)
+}
+
+var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
+
+// ScreenReports takes out of a batch the reports that must not reach the log: those that are not
+// the caller's own and, if the batch is too long for a log entry, the invalid ones. It returns the
+// rest, and a Replier that turns the answer to those into the whole batch's and gives it to to.
+// A batch that is malformed, denied in full or still too long is refused.
+func ScreenReports(caller security.Identity, payload []byte, to Replier) ([]byte, Replier, error) {
+	batch, _ := reportBatches.Get().(*wire.ReportBatch)
+	defer reportBatches.Put(batch)
+	if err := batch.Decode(payload); err != nil {
+		return nil, nil, refusal.Invalid.If(err)
+	}
+	tooLong := len(payload) > wire.MaxBatchBytes
+	if !tooLong && speaksForAll(caller, batch.Reports) == nil {
+		return payload, to, nil
+	}
+
+	s := &screened{to: to}
+	var rest wire.ReportEncoder
+	denied := 0
+	for start, end := 0, 1; start < len(batch.Reports); start, end = end, end+1 {
+		for end < len(batch.Reports) && batch.Joined[end] {
+			end++
+		}
+		pieces := batch.Reports[start:end]
+		cause := speaksForAll(caller, pieces)
+		if cause != nil {
+			denied += len(pieces)
+		}
+		if denied == len(batch.Reports) {
+			return nil, nil, cause
+		}
+		for i := 0; tooLong && cause == nil && i < len(pieces); i++ {
+			cause = pieces[i].Validate()
+		}
+		for i := range pieces {
+			if cause != nil {
+				s.refused = append(s.refused, wire.Exception{Index: start + i, Verdict: region.Invalid, Cause: cause.Error()})
+			} else {
+				s.kept = append(s.kept, start+i)
+				rest.Add(&pieces[i], i > 0)
+			}
+		}
+	}
+	return rest.Buf, s, wire.CheckBatchBytes(len(rest.Buf))
+}
+
+func speaksForAll(caller security.Identity, reports []region.Report) error {
+	var allowed uint64 // store 0 is invalid, which is for the state to say
+	for i := range reports {
+		if leader := reports[i].Leader; leader != allowed && leader != 0 {
+			if err := caller.SpeaksFor(leader); err != nil {
+				return err
+			}
+			allowed = leader
+		}
+	}
+	return nil
+}
+
+// screened is a batch that some reports were taken out of.
+type screened struct {
+	to Replier
+	// kept holds the index in the whole batch of each report that went on.
+	kept    []int
+	refused []wire.Exception
+}
+
+func (s *screened) Reply(ticket uint32, body []byte, err error) {
+	if err == nil {
+		body, err = s.merge(body)
+	}
+	s.to.Reply(ticket, body, err)
+}
+
+func (s *screened) merge(body []byte) ([]byte, error) {
+	position, exceptions, err := wire.DecodeVerdicts(body, len(s.kept))
+	if err != nil {
+		return nil, err
+	}
+	for i := range exceptions {
+		exceptions[i].Index = s.kept[exceptions[i].Index]
+	}
+	exceptions = append(exceptions, s.refused...)
+	slices.SortFunc(exceptions, func(a, b wire.Exception) int { return cmp.Compare(a.Index, b.Index) })
+	merged := wire.AppendUints(nil, position)
+	for i := range exceptions {
+		merged = wire.AppendException(merged, &exceptions[i])
+	}
+	return merged, nil
+}

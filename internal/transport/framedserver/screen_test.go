@@ -1,0 +1,55 @@
+package framedserver
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+type recorded struct{ body []byte }
+
+func (r *recorded) Reply(_ uint32, body []byte, _ error) { r.body = body }
+
+// batchOf encodes groups of reports, given by their leaders. IDs count from 1.
+func batchOf(groups ...[]uint64) []byte {
+	var encoder wire.ReportEncoder
+	var id uint64
+	for _, leaders := range groups {
+		for i, leader := range leaders {
+			id++
+			encoder.Add(&region.Report{Region: region.Region{ID: id, Leader: leader}}, i > 0)
+		}
+	}
+	return encoder.Buf
+}
+
+func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
+	caller, to := security.Identity{Role: security.Store, Stores: security.Stores{First: 1, Last: 2}}, new(recorded)
+	rest, replier, err := ScreenReports(caller, batchOf([]uint64{9}, []uint64{1}, []uint64{1, 9}, []uint64{2, 1}), to)
+	require.NoError(t, err)
+	var batch wire.ReportBatch
+	require.NoError(t, batch.Decode(rest))
+	require.Equal(t, []bool{false, false, true}, batch.Joined)
+	for i, want := range [][2]uint64{{2, 1}, {5, 2}, {6, 1}} {
+		require.Equal(t, want, [2]uint64{batch.Reports[i].ID, batch.Reports[i].Leader})
+	}
+
+	replier.Reply(0, wire.AppendException(wire.AppendUints(nil, 42), &wire.Exception{Index: 1, Verdict: region.SendInFull}), nil)
+	position, exceptions, err := wire.DecodeVerdicts(to.body, 6)
+	require.NoError(t, err)
+	require.EqualValues(t, 42, position)
+	require.Len(t, exceptions, 4)
+	for i, index := range []int{0, 2, 3} {
+		require.Equal(t, index, exceptions[i].Index)
+		require.ErrorIs(t, exceptions[i].Err(), refusal.Denied)
+	}
+	require.Equal(t, wire.Exception{Index: 4, Verdict: region.SendInFull}, exceptions[3])
+
+	_, _, err = ScreenReports(caller, batchOf([]uint64{9}, []uint64{1, 9}), to)
+	require.ErrorIs(t, err, refusal.Denied)
+}

@@ -1,0 +1,96 @@
+package port
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"quarry.example/quarry/internal/transport/accept"
+	"quarry.example/quarry/internal/transport/security"
+)
+
+func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := security.PeerOf(ctx).May(info.FullMethod); err != nil {
+		return nil, err
+	}
+	return handle(ctx, request)
+}
+
+func guardStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if err := security.PeerOf(stream.Context()).May(info.FullMethod); err != nil {
+		return err
+	}
+	return handle(server, stream)
+}
+
+// handoff is the listener from which the gRPC server takes its share of the port's connections.
+type handoff struct {
+	*accept.Listener
+	conns chan net.Conn
+	done  <-chan struct{}
+}
+
+// serve lends conn to the gRPC server, until that closes it or the port stops.
+func (h *handoff) serve(ctx context.Context, conn net.Conn) {
+	ctx, closed := context.WithCancel(ctx)
+	defer closed()
+	select {
+	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), closed: closed}:
+		<-ctx.Done()
+	case <-ctx.Done():
+	}
+}
+
+func (h *handoff) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.done:
+		return nil, net.ErrClosed
+	}
+}
+
+// lentConn is a connection as gRPC sees it.
+type lentConn struct {
+	net.Conn
+	// head is what was read to choose the protocol, and is read again.
+	head   []byte
+	caller security.Identity
+	closed func()
+}
+
+func (r *lentConn) Close() error {
+	defer r.closed()
+	return r.Conn.Close()
+}
+
+func (r *lentConn) Read(p []byte) (int, error) {
+	if len(r.head) == 0 {
+		return r.Conn.Read(p)
+	}
+	n := copy(p, r.head)
+	r.head = r.head[n:]
+	return n, nil
+}
+
+// handshakeDone tells gRPC whom the port found to be calling.
+type handshakeDone struct{}
+
+func (handshakeDone) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	lent, ok := conn.(*lentConn)
+	if !ok {
+		return nil, nil, errors.New("the connection did not come through the port")
+	}
+	return conn, lent.caller, nil
+}
+
+func (handshakeDone) ClientHandshake(context.Context, string, net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return nil, nil, errors.ErrUnsupported
+}
+
+func (handshakeDone) Info() credentials.ProtocolInfo            { return credentials.ProtocolInfo{} }
+func (h handshakeDone) Clone() credentials.TransportCredentials { return h }
+func (handshakeDone) OverrideServerName(string) error           { return nil }

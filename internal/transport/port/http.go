@@ -1,0 +1,54 @@
+package port
+
+import (
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+)
+
+// GuardHTTP serves only callers that may perform operation, and nothing to a page from another
+// origin. Unless the listener is secured with TLS, it also refuses requests for a host name other
+// than localhost and ownHost: a page could have pointed its own name at this server.
+func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, wrongHost := security.Verified(r.TLS), error(nil)
+		if !secured {
+			caller, wrongHost = security.Unchecked(), checkHost(r, ownHost)
+		}
+		for _, err := range []error{wrongHost, checkOrigin(r), caller.May(operation)} {
+			if err != nil {
+				http.Error(w, err.Error(), http.StatusForbidden)
+				return
+			}
+		}
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		next.ServeHTTP(w, r)
+	})
+}
+
+func checkHost(r *http.Request, ownHost string) error {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if net.ParseIP(host) != nil || security.IsLoopback(host) || strings.EqualFold(host, ownHost) {
+		return nil
+	}
+	return refusal.Denied.Because("without TLS, ask for this server by its IP address or by the name it listens on, not as %q", host)
+}
+
+// checkOrigin covers GET too, unlike http.CrossOriginProtection: a GET here can start a profile or
+// a long scan. Following a link to the dashboard's front page is harmless, and allowed.
+func checkOrigin(r *http.Request) error {
+	if r.Method == http.MethodGet && r.URL.Path == "/" {
+		return nil
+	}
+	asPost := *r
+	asPost.Method = http.MethodPost
+	if http.NewCrossOriginProtection().Check(&asPost) != nil {
+		return refusal.Denied.Because("the request comes from a page on another origin")
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+// Package port serves gRPC and Quarry's framed protocols on one TCP port, with optional TLS.
+//
+// A connection's first four bytes, after the TLS handshake, choose its protocol. Register gRPC
+// services and protocol handlers before calling Serve. A handler owns its connection until it
+// returns, and must return once the connection is closed. gRPC calls are checked against the
+// security policy here; a framed protocol's handler must check its own. GuardHTTP does the same for
+// a server's second port, which speaks HTTP.
+package port
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"quarry.example/quarry/internal/transport/accept"
+	"quarry.example/quarry/region"
+)
+
+const (
+	// maxStreams is the most gRPC calls open on one connection.
+	maxStreams = 1024
+	// grpcPreface is how every HTTP/2 connection starts.
+	grpcPreface = "PRI "
+)
+
+// Server is one listening port.
+type Server struct {
+	*accept.Listener
+	// GRPC takes the connections that speak HTTP/2.
+	GRPC *grpc.Server
+	// Health answers gRPC health checks. It starts out as serving.
+	Health *health.Server
+}
+
+// Listen opens address. With a nil tlsConfig, connections are plain TCP.
+func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption) (*Server, error) {
+	if tlsConfig != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.NextProtos = []string{"h2"}
+	}
+	listener, err := accept.Listen(address, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	defaults := []grpc.ServerOption{
+		grpc.Creds(handshakeDone{}),
+		grpc.ChainUnaryInterceptor(guardUnary),
+		grpc.ChainStreamInterceptor(guardStream),
+		grpc.MaxRecvMsgSize(region.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreams),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+	}
+	server := grpc.NewServer(append(defaults, options...)...)
+	health := health.NewServer()
+	healthpb.RegisterHealthServer(server, health)
+	reflection.Register(server)
+	return &Server{Listener: listener, GRPC: server, Health: health}, nil
+}
+
+// Serve accepts connections until ctx ends, then closes them all and waits for their handlers.
+func (s *Server) Serve(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer s.GRPC.Stop()
+	toGRPC := &handoff{Listener: s.Listener, conns: make(chan net.Conn), done: ctx.Done()}
+	s.Handle(grpcPreface, toGRPC.serve)
+	running.Go(func() { _ = s.GRPC.Serve(toGRPC) })
+	s.Listener.Serve(ctx)
+}

@@ -1,0 +1,105 @@
+// Package client is the Go client of Quarry's metadata service, for stores, routers, rebalancers
+// and subscribers.
+//
+// A Client finds the leader for writes, spreads reads over the other replicas, uses the cluster's
+// gateways if it has any, and retries what may succeed later, until the call's context or
+// Config.Timeout ends. It is safe for concurrent use. Callbacks run on the client's own goroutines
+// and hold up later answers, so they must not wait for another call to this client.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"time"
+
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// The kinds of error, to be tested with errors.Is. The error's text gives the cause.
+var (
+	// ErrInvalid means that the request can never succeed as it is.
+	ErrInvalid error = refusal.Invalid
+	// ErrUnavailable means that no replica with a majority could be reached. A write may or may
+	// not have been saved.
+	ErrUnavailable error = refusal.Unavailable
+	// ErrNotReady means that the replicas are recovering, or building their size indexes.
+	ErrNotReady error = refusal.NotReady
+	// ErrOverloaded means that a queue, here or on the leader, is full.
+	ErrOverloaded error = refusal.Overloaded
+	// ErrWrongCluster means that an endpoint belongs to another cluster.
+	ErrWrongCluster error = refusal.WrongCluster
+	// ErrDenied means that the client's certificate does not allow the call.
+	ErrDenied error = refusal.Denied
+	// ErrNotFound means that the region or subscription asked for does not exist.
+	ErrNotFound error = refusal.NotFound
+	// ErrExpired means that a timestamp is before the retention point.
+	ErrExpired error = refusal.Expired
+	// ErrFenced means that another process has taken over the caller's subscription or store.
+	ErrFenced error = refusal.Fenced
+	// ErrOutdated means that the map holds something newer than a report.
+	ErrOutdated = errors.New("outdated")
+	// ErrClosed means that the Client or Reporter was closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+const defaultTimeout = 10 * time.Second
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Endpoints are the addresses of one or more replicas, as host:port.
+	Endpoints []string
+	// OnlyEndpoints stops the client from also using the other replicas, and the gateways, that it learns of.
+	OnlyEndpoints bool
+	// ClusterID is the only cluster to talk to. If it is 0, that is the first cluster reached.
+	ClusterID uint64
+	// TLS is nil for plain TCP.
+	TLS *tls.Config
+	// Timeout is how long a call retries before it returns its last error. The default is 10 s.
+	// Reporters and watches retry until they are stopped.
+	Timeout time.Duration
+}
+
+// Client is a handle on one cluster. Each kind of call opens its own connections when first used.
+type Client struct {
+	config    Config
+	life      context.Context
+	stop      context.CancelCauseFunc
+	directory *directory
+	grpc      grpcPool
+
+	lookups, largeLookups, scans, sizes, writes *lane
+	ids, timestamps                             *allocator
+	feeds                                       feedServers
+}
+
+// New returns a client, without waiting for the cluster.
+func New(config Config) (*Client, error) {
+	if err := dial.CheckEndpoints(config.Endpoints); err != nil {
+		return nil, err
+	}
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	if config.Timeout < time.Millisecond {
+		return nil, refusal.Invalid.Because("no call can finish in a Timeout of %v: give a duration such as 10*time.Second", config.Timeout)
+	}
+	c := &Client{config: config}
+	c.life, c.stop = context.WithCancelCause(context.Background())
+	c.directory = newDirectory(c.life, config)
+	c.largeLookups, c.scans, c.sizes = c.newLane(anyReplica), c.newLane(anyReplica), c.newLane(anyReplica)
+	c.lookups, c.writes = c.newLane(anyReplica), c.newLane(leaderOnly)
+	c.lookups.throughGateways()
+	c.writes.throughGateways()
+	c.ids, c.timestamps = newIDAllocator(c.writes), newTimestampAllocator(c.writes)
+	return c, nil
+}
+
+// Close ends every call, watch and Reporter of the client.
+func (c *Client) Close() {
+	c.stop(ErrClosed)
+	c.grpc.close()
+}
+
+// ClusterID returns the cluster that the client talks to, or 0 before it has reached one.
+func (c *Client) ClusterID() uint64 { return c.directory.view.Load().clusterID }

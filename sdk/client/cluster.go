@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/framed"
+)
+
+type clusterClient = quarryv1.ClusterServiceClient
+
+// direct makes one try of a call on the replica at address.
+func direct[Request, Response any](
+	ctx context.Context, c *Client, address string, call method[clusterClient, Request, Response], request Request,
+) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	err = c.callAt(ctx, framed.Target{Address: address, ClusterID: c.ClusterID()}, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		response, err = call(quarryv1.NewClusterServiceClient(conn), ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// Status describes the replica at address, with or without a majority. It tries once.
+func (c *Client) Status(ctx context.Context, address string) (*quarryv1.StatusResponse, error) {
+	return direct(ctx, c, address, clusterClient.Status, &quarryv1.StatusRequest{Syncs: true})
+}
+
+// Init founds a cluster on the replicas at the client's endpoints, whose disks must be empty. They
+// become members 1, 2 and so on, and reach each other at those addresses.
+func (c *Client) Init(ctx context.Context) (clusterID uint64, err error) {
+	response, err := direct(ctx, c, c.config.Endpoints[0], clusterClient.Init, &quarryv1.InitRequest{Addresses: c.config.Endpoints})
+	return response.GetClusterId(), err
+}
+
+// ForceRecover tells the replica at address to trust a disk that it cannot prove current. If the
+// disk is old, acknowledged writes can be lost.
+func (c *Client) ForceRecover(ctx context.Context, address string) error {
+	_, err := direct(ctx, c, address, clusterClient.ForceRecover, &quarryv1.ForceRecoverRequest{})
+	return err
+}
+
+// onLeader makes a call that may take long, so a try has no time limit of its own.
+func onLeader[Request, Response any](
+	ctx context.Context, c *Client, call method[clusterClient, Request, Response], request Request,
+) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	err = c.persist(ctx, leaderOnly, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		response, err = call(quarryv1.NewClusterServiceClient(conn), ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// AddMember adds the empty replica at address. Unless it is a learner, it gets a vote once it has
+// caught up.
+func (c *Client) AddMember(ctx context.Context, address string, learner bool) (id uint64, err error) {
+	response, err := onLeader(ctx, c, clusterClient.AddMember, &quarryv1.AddMemberRequest{Address: address, Learner: learner})
+	return response.GetId(), err
+}
+
+// RemoveMember removes a replica for good.
+func (c *Client) RemoveMember(ctx context.Context, id uint64) error {
+	_, err := onLeader(ctx, c, clusterClient.RemoveMember, &quarryv1.RemoveMemberRequest{Id: id})
+	return err
+}
+
+// TransferLeader hands leadership to a member, or to the voter furthest ahead if id is 0.
+func (c *Client) TransferLeader(ctx context.Context, id uint64) error {
+	_, err := onLeader(ctx, c, clusterClient.TransferLeader, &quarryv1.TransferLeaderRequest{Id: id})
+	return err
+}
+
+// Backup writes a consistent copy of the replicated state, no older than the call. After an
+// error, what was written is useless.
+func (c *Client) Backup(ctx context.Context, to io.Writer) error {
+	// A first read finds a replica that serves, within the usual time limit.
+	if _, _, err := c.Retention(ctx); err != nil {
+		return err
+	}
+	replica, err := c.directory.pick(anyReplica, 0)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var writeErr error
+	err = c.callAt(ctx, replica, func(ctx context.Context, conn *grpc.ClientConn) error {
+		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{})
+		for err == nil && writeErr == nil {
+			var response *quarryv1.BackupResponse
+			if response, err = stream.Recv(); err == nil {
+				_, writeErr = to.Write(response.GetChunk())
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	return errors.Join(err, writeErr)
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+type registryClient = quarryv1.FeedRegistryServiceClient
+
+// RegisterFeedServer lists a feed server for the next 30 seconds.
+func (c *Client) RegisterFeedServer(ctx context.Context, address string) error {
+	request := &quarryv1.RegisterFeedServerRequest{Address: address}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.RegisterFeedServer, request)
+	return err
+}
+
+// FeedServers returns the addresses of the listed feed servers, in order.
+func (c *Client) FeedServers(ctx context.Context) ([]string, error) {
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.ListFeedServers, &quarryv1.ListFeedServersRequest{})
+	addresses := make([]string, 0, len(response.GetServers()))
+	for _, server := range response.GetServers() {
+		addresses = append(addresses, server.GetAddress())
+	}
+	return addresses, err
+}
+
+// NamedSubscription is a subscriber's saved place, which holds back the retention point.
+type NamedSubscription struct {
+	Name string
+	// Range is fixed when the subscription is created.
+	Range region.Range
+	// Checkpoint says that every change at or before it has been consumed. It never falls. Zero
+	// means now when creating, and no change when renewing.
+	Checkpoint region.Timestamp
+	// TTL is how long the cluster may serve without a save before the subscription expires: a second
+	// or more. Zero means a day when creating, and no change when renewing.
+	TTL time.Duration
+	// Expires is set in answers.
+	Expires time.Time
+	// FencingToken changes when the subscription is created and each time it is resumed. A save with
+	// an earlier one is ErrFenced. One with none is ErrDenied if it would raise the checkpoint while a
+	// subscriber holds the subscription, or after it was dropped and made again.
+	FencingToken uint64
+	// Owner is the name of the only certificate, besides administrators', that may save it. Only they
+	// can set it. If it is empty, the first to resume the subscription becomes its owner.
+	Owner string
+}
+
+func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
+	return NamedSubscription{
+		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
+		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
+		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(),
+	}
+}
+
+// SaveSubscription creates s or renews it, and returns it as it now stands. Creating one before
+// the retention point is ErrExpired.
+func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
+	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{})
+}
+
+// RenewSubscription is SaveSubscription for one that should exist. If it was dropped or has
+// expired, that is ErrNotFound.
+func (c *Client) RenewSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
+	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{MustExist: true})
+}
+
+func checkName(name string) error {
+	if name == "" || !utf8.ValidString(name) {
+		return refusal.Invalid.Because("a subscription's name must be UTF-8 text and not empty, and %.256q is not", name)
+	}
+	return nil
+}
+
+// saveSubscription sends request with s in it.
+func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, request *quarryv1.SaveSubscriptionRequest) (NamedSubscription, error) {
+	if err := checkName(s.Name); err != nil {
+		return NamedSubscription{}, err
+	}
+	if s.TTL != 0 && s.TTL.Milliseconds() == 0 {
+		return NamedSubscription{}, refusal.Invalid.Because("a subscription's TTL is at least a second, not %v", s.TTL)
+	}
+	request.Subscription = &quarryv1.Subscription{
+		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
+		FencingToken: s.FencingToken, Owner: s.Owner,
+	}
+	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
+	return subscriptionFromProto(response.GetSubscription()), err
+}
+
+// Subscriptions returns every named subscription, in order of name.
+func (c *Client) Subscriptions(ctx context.Context) ([]NamedSubscription, error) {
+	var all []NamedSubscription
+	for request := new(quarryv1.ListSubscriptionsRequest); ; request.After = all[len(all)-1].Name {
+		page, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.ListSubscriptions, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range page.GetSubscriptions() {
+			all = append(all, subscriptionFromProto(s))
+		}
+		if !page.GetMore() {
+			return all, nil
+		}
+	}
+}
+
+// Subscription returns one named subscription without renewing it, or ErrNotFound.
+func (c *Client) Subscription(ctx context.Context, name string) (NamedSubscription, error) {
+	all, err := c.Subscriptions(ctx)
+	if err != nil {
+		return NamedSubscription{}, err
+	}
+	at := slices.IndexFunc(all, func(s NamedSubscription) bool { return s.Name == name })
+	if at < 0 {
+		return NamedSubscription{}, refusal.NotFound.Because("there is no subscription %.256q: it was never created, was dropped, or has expired", name)
+	}
+	return all[at], nil
+}
+
+// DropSubscription deletes a named subscription, or returns ErrNotFound.
+func (c *Client) DropSubscription(ctx context.Context, name string) error {
+	if err := checkName(name); err != nil {
+		return err
+	}
+	request := &quarryv1.DropSubscriptionRequest{Name: name}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.DropSubscription, request)
+	return err
+}
+
+// Retention returns the retention point, after which stores keep every change, and the least
+// history that is kept.
+func (c *Client) Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error) {
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
+	return region.Timestamp(response.GetPoint()), time.Duration(response.GetWindowMillis()) * time.Millisecond, err
+}
+
+// SetRetention sets how much history is kept when no subscription needs more.
+func (c *Client) SetRetention(ctx context.Context, window time.Duration) error {
+	request := &quarryv1.SetRetentionRequest{WindowMillis: window.Milliseconds()}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
+	return err
+}

@@ -1,0 +1,294 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	defaultMaxDelay   = 6 * time.Millisecond
+	defaultMaxPending = 1 << 18
+	// maxFrames is the most messages that a Reporter has unanswered. Later reports wait, and so
+	// share larger messages.
+	maxFrames = 8
+	// A leader that refuses has a quarter of a second's work waiting, or more. Thousands of stores
+	// that came back sooner would only keep it busy refusing.
+	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
+)
+
+// ReporterConfig sets up a Reporter.
+type ReporterConfig struct {
+	// OnAnswers is called with each batch of answers, one call at a time. The slice is only lent.
+	OnAnswers func([]Answer)
+	// MaxDelay is how long a heartbeat waits for others to share its message, unless Flush is
+	// called first. The default is 6 ms.
+	MaxDelay time.Duration
+	// MaxPending is the most reports that may be unanswered. The default is 262,144.
+	MaxPending int
+}
+
+// Reporter sends one store's reports, on a connection of its own, and retries each until it is
+// answered. None of its methods wait for the network. While answers keep taking over 10 ms it sends
+// fewer and larger messages, even if asked to send at once.
+//
+// It keeps the keys and peers of each report without copying them, so they must not change until
+// the report is answered.
+type Reporter struct {
+	config ReporterConfig
+	route  *route
+	stop   context.CancelCauseFunc
+
+	mu      sync.Mutex
+	backlog backlog
+	// pending counts the reports without an answer, and frames holds the messages without one.
+	pending int
+	frames  []*frame
+	// due says that the backlog should go as soon as there is room.
+	due bool
+	// recovering holds the backlog back until a leader is found; failures rises with each
+	// failed message and halves with each answer, and sets the pause before a retry.
+	recovering bool
+	failures   int
+	timer      *time.Timer
+	timing     bool
+	pacer      reportPacer
+	// next has lent its buffer to the backlog, and will carry the next message.
+	next *frame
+
+	delivering sync.Mutex
+}
+
+// NewReporter returns a Reporter, which must be closed. With a negative setting it refuses every report.
+func (c *Client) NewReporter(config ReporterConfig) *Reporter {
+	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, defaultMaxDelay), cmp.Or(config.MaxPending, defaultMaxPending)
+	life, stop := context.WithCancelCause(c.life)
+	r := &Reporter{config: config, route: newRoute(life, c.directory, leaderOnly).throughGateways(), stop: stop}
+	r.timer = time.AfterFunc(time.Hour, r.expire)
+	r.timer.Stop()
+	return r
+}
+
+// Close drops the connection. Reports that are still unanswered get no answer, and may or may not
+// be saved.
+func (r *Reporter) Close() { r.stop(ErrClosed) }
+
+// Heartbeat queues a report of a region that has been announced at this epoch. Its keys and peers
+// are sent only if the map turns out not to hold that epoch. The error is ErrInvalid,
+// ErrOverloaded or ErrClosed, and then no answer follows.
+func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
+	entry := queued{Report: *report, tag: tag}
+	entry.Short = false
+	if err := entry.Validate(); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	entry.Short = true
+
+	r.mu.Lock()
+	if err := r.admit(1); err != nil {
+		r.mu.Unlock()
+		return err
+	}
+	r.backlog.add(&entry)
+	full := !r.due && len(r.backlog.queue) >= frameReports
+	if !r.timing && !r.due {
+		r.timing = true
+		r.timer.Reset(r.config.MaxDelay)
+	}
+	r.mu.Unlock()
+	if full {
+		r.Flush()
+	}
+	return nil
+}
+
+// Announce sends at once, and in full, the regions that result from a split or merge, in key order;
+// or the one region that is new or has moved. Each piece gets its own answer. Errors are as for
+// Heartbeat.
+func (r *Reporter) Announce(pieces []region.Report, tag uint64) error {
+	if err := region.ValidatePieces(pieces); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	if err := wire.CheckPiecesFit(pieces); err != nil {
+		return err
+	}
+
+	r.mu.Lock()
+	err := r.admit(len(pieces))
+	if err == nil {
+		for i := range pieces {
+			r.backlog.add(&queued{Report: pieces[i], tag: tag, piece: int32(i), inGroup: len(pieces) > 1})
+		}
+	}
+	r.mu.Unlock()
+	r.Flush()
+	return err
+}
+
+// Flush sends the queued heartbeats now. A store that reports on a timer calls it after each tick.
+func (r *Reporter) Flush() {
+	r.mu.Lock()
+	if r.timing {
+		r.timing = false
+		r.timer.Stop()
+	}
+	r.due = true
+	r.mu.Unlock()
+	r.pump()
+}
+
+func (r *Reporter) expire() {
+	r.mu.Lock()
+	r.timing, r.due = false, true
+	r.mu.Unlock()
+	r.pump()
+}
+
+var errBacklogFull = refusal.Overloaded.Because("the reporter has its limit of reports waiting for answers")
+
+func (r *Reporter) admit(count int) error {
+	switch {
+	case r.route.life.Err() != nil:
+		return ErrClosed
+	case r.config.MaxDelay < 0:
+		return refusal.Invalid.Because("the reporter's MaxDelay is negative: %v", r.config.MaxDelay)
+	case count > r.config.MaxPending:
+		return refusal.Invalid.Because("the reporter's MaxPending is %d, so it can never take %d at once", r.config.MaxPending, count)
+	}
+	if r.failures > 0 {
+		r.pending -= r.backlog.coalesce(r.pending+count > r.config.MaxPending)
+	}
+	if r.pending+count > r.config.MaxPending {
+		return errBacklogFull
+	}
+	r.pending += count
+	if r.next == nil && r.backlog.empty() {
+		r.next = spareFrames.Get().(*frame)
+		r.backlog.queue, r.next.reports = r.next.reports, nil
+	}
+	return nil
+}
+
+// pump sends the backlog, if it is due, as far as there is room.
+func (r *Reporter) pump() {
+	for f := r.nextFrame(); f != nil; f = r.nextFrame() {
+		if to, err := r.route.conn(); err != nil {
+			r.failed(f, err, false)
+		} else {
+			to.Send(wire.OpReport, f.encode(), f)
+		}
+	}
+}
+
+func (r *Reporter) nextFrame() *frame {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.due = r.due && !r.backlog.empty()
+	// After a failure one message tests the way, so that a leaderless cluster is not flooded.
+	if !r.due || r.recovering || len(r.frames) >= maxFrames || r.failures > 0 && len(r.frames) > 0 {
+		return nil
+	}
+	now := time.Now()
+	if wait := r.pacer.wait(now); wait > 0 && !r.backlog.fillsMessage() {
+		r.timing = true
+		r.timer.Reset(wait)
+		return nil
+	}
+	reports := r.backlog.peek()
+	if !keepSizesAhead(reports, r.frames) {
+		return nil
+	}
+	f := r.next
+	if r.next = nil; f == nil {
+		f = spareFrames.Get().(*frame)
+	}
+	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
+	f.sent, r.pacer.lastSent = now, now
+	r.frames = append(r.frames, f)
+	return f
+}
+
+func (r *Reporter) removeFrame(f *frame) {
+	r.frames = slices.DeleteFunc(r.frames, func(other *frame) bool { return other == f })
+}
+
+// failed puts a message's reports back, or refuses them if retrying cannot help.
+func (r *Reporter) failed(f *frame, err error, sent bool) {
+	if r.route.life.Err() != nil {
+		return
+	}
+	if !retryable(err) {
+		// This may be the goroutine that called Flush, holding a lock that OnAnswers takes.
+		go func() {
+			r.deliver(f, func(_ int, a *Answer) { a.Verdict, a.Err = region.Invalid, err })
+			r.pump()
+		}()
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.backlog.putBack(f.reports, sent && !errors.Is(err, ErrOverloaded))
+	r.removeFrame(f)
+	r.failures++
+	r.due = true
+	if !r.recovering {
+		r.recovering = true
+		go r.recover(r.failures-1, errors.Is(err, ErrOverloaded))
+	}
+}
+
+// recover waits until sending is worth another try.
+func (r *Reporter) recover(attempt int, overloaded bool) {
+	if overloaded {
+		backOff(attempt, firstOverloadPause, longestOverloadPause)
+	}
+	for ; !overloaded && r.route.life.Err() == nil; attempt++ {
+		r.route.directory.pause(attempt)
+		if _, err := r.route.conn(); err == nil || !retryable(err) {
+			break
+		}
+	}
+	r.mu.Lock()
+	r.pending -= r.backlog.coalesce(false)
+	r.recovering = r.route.life.Err() != nil
+	r.mu.Unlock()
+	r.pump()
+}
+
+// deliver answers each of a message's reports as judge says, and requeues the ones wanted in full.
+func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
+	r.delivering.Lock()
+	answers := f.answers
+	r.mu.Lock()
+	for i := range f.reports {
+		q := &f.reports[i]
+		answers = append(answers, Answer{Tag: q.tag, Piece: int(q.piece), Retried: q.retried})
+		last := len(answers) - 1
+		if judge(i, &answers[last]); answers[last].Verdict == region.SendInFull {
+			answers, q.Short, r.due = answers[:last], false, true
+			r.backlog.putBack(f.reports[i:i+1], false)
+			continue
+		}
+		var revived int
+		answers, revived = r.backlog.settleSuperseded(answers, q)
+		r.pending += revived - 1
+		r.due = r.due || revived > 0
+	}
+	r.removeFrame(f)
+	r.failures /= 2
+	r.pacer.answered(f.sent, time.Now())
+	r.mu.Unlock()
+	if len(answers) > 0 && r.config.OnAnswers != nil {
+		r.config.OnAnswers(answers)
+	}
+	r.delivering.Unlock()
+	f.answers = answers
+	f.recycle()
+}

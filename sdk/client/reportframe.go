@@ -1,0 +1,90 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// frame is one message of reports.
+type frame struct {
+	reporter *Reporter
+	reports  []queued
+	body     []byte
+	answers  []Answer
+	sent     time.Time
+}
+
+// spareFrames is shared by all Reporters, so that an idle one holds no buffers and a busy one gets
+// those that are still in the cache.
+var spareFrames = sync.Pool{New: func() any { return new(frame) }}
+
+func (f *frame) encode() []byte {
+	encoder := wire.ReportEncoder{Buf: f.body[:0]}
+	for i := range f.reports {
+		encoder.Add(&f.reports[i].Report, f.reports[i].piece > 0)
+	}
+	f.body = encoder.Buf
+	return f.body
+}
+
+// keepSizesAhead readies the next message so that none of its unmeasured reports can overtake a
+// measured one of the same region, which would then be outdated and its size lost. It reports
+// whether the message may go before those in flight are answered.
+func keepSizesAhead(next []queued, inFlight []*frame) (mayGo bool) {
+	unmeasured := map[uint64]bool{}
+	for i := range next {
+		if next[i].Unmeasured {
+			unmeasured[next[i].ID] = true
+		}
+	}
+	if len(unmeasured) == 0 {
+		return true
+	}
+	atRisk := func(q *queued) bool { return !q.Unmeasured && unmeasured[q.ID] }
+	for _, f := range inFlight {
+		for i := range f.reports {
+			if atRisk(&f.reports[i]) {
+				return false
+			}
+		}
+	}
+	// A short one might have to be sent again in full.
+	for i := range next {
+		next[i].Short = next[i].Short && !atRisk(&next[i])
+	}
+	return true
+}
+
+// recycle empties f and keeps it for another message, unless it is unusually large.
+func (f *frame) recycle() {
+	if max(cap(f.reports), cap(f.answers)) <= keptReports {
+		clear(f.reports)
+		clear(f.answers)
+		*f = frame{reports: f.reports[:0], body: wire.Recycle(f.body), answers: f.answers[:0]}
+		spareFrames.Put(f)
+	}
+}
+
+func (f *frame) Answered(from *framed.Conn, body []byte, err error) {
+	r := f.reporter
+	var position uint64
+	var exceptions []wire.Exception
+	if err == nil {
+		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
+	}
+	if r.route.heard(from, err); err != nil {
+		r.failed(f, err, true)
+		return
+	}
+	r.deliver(f, func(index int, a *Answer) {
+		a.Position, a.Replica = position, from.Target.ID
+		if len(exceptions) > 0 && exceptions[0].Index == index {
+			a.except(&exceptions[0])
+			exceptions = exceptions[1:]
+		}
+	})
+	r.pump()
+}

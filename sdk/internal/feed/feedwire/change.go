@@ -1,0 +1,125 @@
+// Package feedwire is the encoding of changes, and the framed protocol that carries them to the
+// Go client.
+//
+// A run of encoded changes is also valid protobuf: the changes field of a SubscribeResponse. So a
+// feed server encodes each change once, and the same bytes go to gRPC subscribers, framed
+// subscribers, other feed servers and the disk.
+//
+// Decoded keys and values point into the bytes they were decoded from: copy what must outlive
+// those.
+package feedwire
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// The protobuf tags of SubscribeResponse.changes, and of the fields of Change.
+const (
+	tagChange    = 1<<3 | byte(protowire.BytesType)
+	tagTimestamp = 1<<3 | byte(protowire.Fixed64Type)
+	tagKey       = 2<<3 | byte(protowire.BytesType)
+	tagValue     = 3<<3 | byte(protowire.BytesType)
+	tagDeleted   = 4<<3 | byte(protowire.VarintType)
+
+	// keyAt is where a change's key length stands: after the timestamp and two tags.
+	keyAt = 10
+)
+
+// AppendChange appends one change.
+func AppendChange(buf []byte, c *region.Change) []byte {
+	size := keyAt + protowire.SizeBytes(len(c.Key)) + BytesAfterKey(c)
+	buf = binary.AppendUvarint(append(buf, tagChange), uint64(size))
+	buf = binary.LittleEndian.AppendUint64(append(buf, tagTimestamp), uint64(c.Timestamp))
+	buf = wire.AppendBytes(append(buf, tagKey), c.Key)
+	if c.Deleted {
+		return append(buf, tagDeleted, 1)
+	}
+	return wire.AppendBytes(append(buf, tagValue), c.Value)
+}
+
+// BytesAfterKey returns how many bytes of c's encoding follow its key.
+func BytesAfterKey(c *region.Change) int {
+	if c.Deleted {
+		return 2
+	}
+	return 1 + protowire.SizeBytes(len(c.Value))
+}
+
+// ReadChange decodes the change that data starts with, and returns its encoded length, or 0 if it
+// is malformed. It accepts only the field order that AppendChange writes.
+func ReadChange(data []byte, c *region.Change) int {
+	body, size := field(data, tagChange)
+	if len(body) < keyAt || body[0] != tagTimestamp {
+		return 0
+	}
+	c.Timestamp = region.Timestamp(binary.LittleEndian.Uint64(body[1:]))
+	key, n := field(body[keyAt-1:], tagKey)
+	rest := body[keyAt-1+n:]
+	if n == 0 || len(rest) < 2 {
+		return 0
+	}
+	c.Key, c.Value, c.Deleted = key, nil, rest[0] == tagDeleted
+	if c.Deleted {
+		n = 2
+	} else {
+		c.Value, n = field(rest, tagValue)
+	}
+	if n != len(rest) {
+		return 0
+	}
+	return size
+}
+
+// field reads a byte string with the given tag. It returns the length read, which is 0 on failure.
+func field(data []byte, tag byte) (body []byte, size int) {
+	if len(data) < 2 || data[0] != tag {
+		return nil, 0
+	}
+	length, start := uint64(data[1]), 2
+	if length >= 0x80 {
+		var n int
+		if length, n = binary.Uvarint(data[1:]); n <= 0 {
+			return nil, 0
+		}
+		start = 1 + n
+	}
+	if length > uint64(len(data)-start) {
+		return nil, 0
+	}
+	end := start + int(length)
+	return data[start:end:end], end
+}
+
+// ReadChanges decodes every change in data onto the end of changes.
+func ReadChanges(changes []region.Change, data []byte) ([]region.Change, error) {
+	for len(data) > 0 {
+		changes = append(changes, region.Change{})
+		n := ReadChange(data, &changes[len(changes)-1])
+		if n == 0 {
+			return changes[:len(changes)-1], wire.ErrMalformed
+		}
+		data = data[n:]
+	}
+	return changes, nil
+}
+
+// Prefix returns the length of the longest run of whole changes that data starts with and that fits
+// in limit bytes, or of its first change if that is longer. The data must be well formed.
+func Prefix(data []byte, limit int) int {
+	if len(data) <= limit {
+		return len(data)
+	}
+	_, end := field(data, tagChange)
+	for {
+		_, n := field(data[end:], tagChange)
+		if n == 0 || end+n > limit {
+			return end
+		}
+		end += n
+	}
+}

@@ -1,0 +1,102 @@
+// Package accept is the listening end of a TCP port: it makes the TLS handshake, establishes who is
+// calling, and reads the four bytes with which every connection names its protocol.
+//
+// It knows no protocol itself, so a storage node can listen without a gRPC server.
+package accept
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/transport/security"
+)
+
+const (
+	// helloTimeout is how long a new connection has to finish TLS and name its protocol.
+	helloTimeout = 10 * time.Second
+	// acceptPause is the wait after a failed accept, which usually means no file descriptors.
+	acceptPause = 50 * time.Millisecond
+)
+
+// Handler serves a connection whose protocol has been read, and must return once it is closed.
+// security.PeerOf(ctx) is the caller, whose rights the handler must check.
+type Handler func(ctx context.Context, conn net.Conn)
+
+// Listener is one listening port.
+type Listener struct {
+	socket   net.Listener
+	tls      *tls.Config
+	handlers map[string]Handler
+}
+
+// Listen opens address. A nil tlsConfig chooses plain TCP, on which every caller may do everything.
+func Listen(address string, tlsConfig *tls.Config) (*Listener, error) {
+	socket, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &Listener{socket: socket, tls: tlsConfig, handlers: map[string]Handler{}}, nil
+}
+
+// Addr returns where the port listens.
+func (l *Listener) Addr() net.Addr { return l.socket.Addr() }
+
+// Address returns the host and port of Addr.
+func (l *Listener) Address() string { return l.Addr().String() }
+
+// Handle gives the connections that open with protocol to handler, each on its own goroutine. A
+// protocol is four bytes, of which the last is by convention a version. Call it before Serve.
+func (l *Listener) Handle(protocol string, handler Handler) { l.handlers[protocol] = handler }
+
+// Close releases a port that will never Serve.
+func (l *Listener) Close() error { return l.socket.Close() }
+
+// Serve accepts connections until ctx ends, then closes them all and waits for their handlers.
+func (l *Listener) Serve(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	context.AfterFunc(ctx, func() { _ = l.socket.Close() })
+	for {
+		conn, err := l.socket.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(acceptPause)
+		default:
+			running.Go(func() { l.route(ctx, conn) })
+		}
+	}
+}
+
+func (l *Listener) route(ctx context.Context, raw net.Conn) {
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	_ = raw.SetDeadline(time.Now().Add(helloTimeout))
+	conn, caller, err := l.identify(raw)
+	if err != nil {
+		return
+	}
+	var protocol [4]byte
+	if _, err := io.ReadFull(conn, protocol[:]); err != nil {
+		return
+	}
+	_ = raw.SetDeadline(time.Time{})
+	if handler := l.handlers[string(protocol[:])]; handler != nil {
+		handler(security.WithPeer(ctx, conn, caller), conn)
+	}
+}
+
+func (l *Listener) identify(raw net.Conn) (net.Conn, security.Identity, error) {
+	if l.tls == nil {
+		return raw, security.Unchecked(), nil
+	}
+	secured := tls.Server(raw, l.tls)
+	err := secured.Handshake()
+	return secured, security.Verified(new(secured.ConnectionState())), err
+}

@@ -1,0 +1,73 @@
+// Package dial connects to Quarry's servers, for gRPC or for a framed protocol.
+//
+// The caller names the server that it means to reach, and with TLS no other gets past the
+// handshake. A nil TLS config chooses plain TCP, on which nothing can be checked.
+package dial
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/region"
+)
+
+// GRPC returns a gRPC connection. It connects on first use, and reconnects
+// promptly after a restart.
+func GRPC(address string, tlsConfig *tls.Config, server security.Server, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	creds := insecure.NewCredentials()
+	if tlsConfig != nil {
+		creds = credentials.NewTLS(security.Expect(tlsConfig, server))
+	}
+	defaults := []grpc.DialOption{
+		grpc.WithTransportCredentials(creds),
+		grpc.WithNoProxy(),
+		// An answer is cut off once it passes the message limit, so it may end a little past it.
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2 * region.MaxMessageBytes)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+	}
+	return grpc.NewClient("passthrough:///"+address, append(defaults, options...)...)
+}
+
+// CheckEndpoints refuses an empty list of addresses, or one that cannot be dialled.
+func CheckEndpoints(endpoints []string) error {
+	if len(endpoints) == 0 {
+		return refusal.Invalid.Because("no endpoints are given")
+	}
+	for _, endpoint := range endpoints {
+		if err := hostport.Check(endpoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Framed connects to a server and selects one of its framed protocols.
+func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server security.Server, protocol string) (net.Conn, error) {
+	dial := new(net.Dialer).DialContext
+	if tlsConfig != nil {
+		dial = (&tls.Dialer{Config: security.Expect(tlsConfig, server)}).DialContext
+	}
+	conn, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.WriteString(conn, protocol); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,140 @@
+// Package security decides who may do what. A caller's role comes from its certificate, and one
+// table (policy.go) lists the roles that may perform each operation.
+//
+// Every listener must pass its address to CheckListen. It then establishes each caller's Identity:
+// Verified with TLS, or Unchecked if it was configured without. A handler gets that from PeerOf and
+// calls Identity.May, and Identity.SpeaksFor before it accepts a store's word. A dialler passes its
+// TLS config through Expect.
+package security
+
+import (
+	"crypto/x509"
+	"fmt"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// Role is what a certificate's holder is to the cluster.
+type Role string
+
+// The roles.
+const (
+	Replica    Role = "replica"
+	Store      Role = "store"
+	Feed       Role = "feed"
+	Gateway    Role = "gateway"
+	Reader     Role = "reader"
+	Subscriber Role = "subscriber"
+	Admin      Role = "admin"
+)
+
+// Roles lists every role.
+var Roles = []Role{Replica, Store, Feed, Gateway, Reader, Subscriber, Admin}
+
+// Stores is an inclusive range of store IDs.
+type Stores struct{ First, Last uint64 }
+
+// AllStores holds every store ID.
+var AllStores = Stores{First: 1, Last: math.MaxUint64}
+
+// UnmarshalText reads "7" or "1-600".
+func (s *Stores) UnmarshalText(text []byte) error {
+	first, last, isRange := strings.Cut(string(text), "-")
+	if !isRange {
+		last = first
+	}
+	low, errLow := strconv.ParseUint(first, 10, 64)
+	high, errHigh := strconv.ParseUint(last, 10, 64)
+	if errLow != nil || errHigh != nil || low == 0 || high < low {
+		return fmt.Errorf("%q is neither a store ID, such as 7, nor a range of them, such as 1-600", text)
+	}
+	*s = Stores{First: low, Last: high}
+	return nil
+}
+
+// String writes the range as UnmarshalText reads it.
+func (s Stores) String() string {
+	if s.First == s.Last {
+		return strconv.FormatUint(s.First, 10)
+	}
+	return fmt.Sprintf("%d-%d", s.First, s.Last)
+}
+
+// Identity is who is at the other end of a connection. The zero Identity may do nothing.
+type Identity struct {
+	Role Role
+	// Stores are the stores that a holder of the Store role speaks for.
+	Stores Stores
+	// name is the certificate's common name.
+	name string
+	// unchecked marks a caller on a listener without TLS.
+	unchecked bool
+}
+
+// A certificate names its role in a URI, such as quarry://reader or quarry://store/7.
+const uriScheme = "quarry"
+
+// URI returns the name by which a certificate carries the identity.
+func (id Identity) URI() *url.URL {
+	uri := &url.URL{Scheme: uriScheme, Host: string(id.Role)}
+	if id.Role == Store {
+		uri.Path = "/" + id.Stores.String()
+	}
+	return uri
+}
+
+func identityIn(certificate *x509.Certificate) Identity {
+	for _, uri := range certificate.URIs {
+		id := Identity{Role: Role(uri.Host), name: certificate.Subject.CommonName}
+		if uri.Scheme != uriScheme || !slices.Contains(Roles, id.Role) {
+			continue
+		}
+		if id.Role != Store || id.Stores.UnmarshalText([]byte(strings.TrimPrefix(uri.Path, "/"))) == nil {
+			return id
+		}
+	}
+	return Identity{}
+}
+
+// SpeaksFor says why the holder may not act as the given store, if it may not. It is cheap enough
+// to call for every report. A gateway speaks for any, having made this check of its own clients.
+func (id Identity) SpeaksFor(store uint64) error {
+	if id.unchecked || id.Role == Admin || id.Role == Gateway || id.isStore(store) {
+		return nil
+	}
+	return refusal.Denied.Because("%s cannot speak for store %d", id, store)
+}
+
+// OwnerName returns the name under which the holder owns subscriptions. It is empty for a caller
+// that may act on anyone's.
+func (id Identity) OwnerName() (string, error) {
+	switch {
+	case id.unchecked || id.Role == Admin:
+		return "", nil
+	case id.name == "":
+		return "", refusal.Denied.Because("%s has no common name, so it cannot own a subscription", id)
+	default:
+		return id.name, nil
+	}
+}
+
+func (id Identity) isStore(store uint64) bool {
+	return id.Role == Store && id.Stores.First <= store && store <= id.Stores.Last
+}
+
+// String describes the identity for a refusal.
+func (id Identity) String() string {
+	switch id.Role {
+	case "":
+		return "a certificate that names no role"
+	case Store:
+		return "the certificate of store " + id.Stores.String()
+	default:
+		return "a certificate with the role " + string(id.Role)
+	}
+}

@@ -1,0 +1,88 @@
+package security
+
+import (
+	"slices"
+	"strings"
+
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// Operations other than gRPC methods, which go by their full names.
+const (
+	// OpRaft is the traffic between replicas.
+	OpRaft = "replicate"
+	// OpRead is any read of the map, its sizes or the cluster's state.
+	OpRead = "read"
+	// OpCapture is taking changes from a store.
+	OpCapture = "capture"
+	// OpSubscribe is taking changes from a feed server.
+	OpSubscribe = "subscribe"
+	// OpGateway is offering to carry other clients' requests.
+	OpGateway = "serve as a gateway"
+	// OpProfile is taking a profile of a running server.
+	OpProfile = "profile"
+	// OpRepair is changing the map through the HTTP port.
+	OpRepair = "repair the map"
+)
+
+// policy lists who, besides administrators, may perform each operation. A row that ends in a slash
+// covers the methods of a gRPC service that have no row of their own. Whatever is not listed is for
+// administrators alone.
+var policy = map[string][]Role{
+	OpRaft:      {Replica},
+	OpRead:      Roles,
+	OpCapture:   {Feed},
+	OpGateway:   {Gateway},
+	OpSubscribe: {Subscriber, Feed},
+
+	"/quarry.v1.MapService/RegisterStore":      {Store},
+	"/quarry.v1.MapService/Report":             {Store, Gateway},
+	"/quarry.v1.MapService/AllocateIds":        {Store, Gateway},
+	"/quarry.v1.MapService/AllocateTimestamps": {Store, Feed, Gateway, Subscriber},
+	"/quarry.v1.MapService/Lookup":             Roles,
+	"/quarry.v1.MapService/LookupStream":       Roles,
+	"/quarry.v1.MapService/Scan":               Roles,
+	"/quarry.v1.MapService/Watch":              Roles,
+	"/quarry.v1.MapService/ListStores":         Roles,
+	"/quarry.v1.MapService/Size":               Roles,
+	"/quarry.v1.MapService/Cut":                Roles,
+	"/quarry.v1.MapService/StoreTotals":        Roles,
+
+	"/quarry.v1.ClusterService/Status": Roles,
+	// A replica's HTTP port calls this for an administrator, with the replica's own certificate.
+	"/quarry.v1.RepairService/ResetRange": {Replica},
+
+	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
+	"/quarry.v1.FeedRegistryService/ListFeedServers":    Roles,
+	"/quarry.v1.FeedRegistryService/SaveSubscription":   {Subscriber, Feed},
+	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,
+	"/quarry.v1.FeedRegistryService/GetRetention":       Roles,
+
+	"/quarry.v1.FeedService/Subscribe":  {Subscriber, Feed},
+	"/quarry.v1.FeedService/FeedStatus": Roles,
+	"/quarry.v1.FeedService/Lag":        Roles,
+	"/quarry.v1.FeedService/Relay":      {Feed},
+
+	"/quarry.v1.SimStoreService/Put":    {Store},
+	"/quarry.v1.SimStoreService/Delete": {Store},
+	"/quarry.v1.SimHostService/":        {Store},
+
+	"/grpc.health.v1.Health/":                    Roles,
+	"/grpc.reflection.v1.ServerReflection/":      Roles,
+	"/grpc.reflection.v1alpha.ServerReflection/": Roles,
+}
+
+// May says why the holder may not perform operation, if it may not.
+func (id Identity) May(operation string) error {
+	allowed, listed := policy[operation]
+	if !listed {
+		allowed = policy[operation[:strings.LastIndexByte(operation, '/')+1]]
+	}
+	if id.unchecked || id.Role == Admin || slices.Contains(allowed, id.Role) {
+		return nil
+	}
+	if !slices.Contains(allowed, Admin) {
+		allowed = append(slices.Clone(allowed), Admin)
+	}
+	return refusal.Denied.Because("%s takes one of the roles %v, and this is %s", operation, allowed, id)
+}

@@ -1,0 +1,187 @@
+// Package wire is the compact encoding of the calls that are too frequent for gRPC, and the
+// conversions between package region's values and their protobuf form.
+//
+// Decoded keys point into the bytes they were decoded from: copy what must outlive those. A
+// report batch is stored in the log as it arrived, so its encoding is also a disk format.
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+)
+
+// Protocol opens a client's framed connection to a replica.
+const Protocol = "QMC1"
+
+// GatewayProtocol opens one through a gateway. The frames are the same, but any other server hangs up,
+// and is not taken for the replica that was meant. A gateway answers OpStatus itself, with nothing.
+const GatewayProtocol = "QMG1"
+
+// ClusterHeader is the gRPC metadata in which a client names its cluster, in decimal.
+const ClusterHeader = "quarry-cluster-id"
+
+// Op says what a frame holds. An answer has the ID of its request, and is OpDone or OpRefused.
+type Op uint8
+
+// The ops, with the body of each request and of its answer.
+const (
+	OpRefused    Op = iota // none; a reason byte and the cause
+	OpDone                 // none; as its request says below
+	OpHello                // the cluster's ID and the replica's, or 0 for either; never answered
+	OpStatus               // empty; a protobuf StatusResponse
+	OpReport               // reports; verdicts
+	OpIDs                  // a count; the first ID
+	OpTimestamps           // a count, and perhaps a store's session; the first timestamp
+	OpLookup               // queries; spans
+	OpScan                 // a protobuf ScanRequest; the next key and spans
+	OpSize                 // a range; a size
+	OpGateway              // where clients reach the gateway that sends it; a protobuf StatusResponse
+)
+
+// GatewayPeriod is how often a gateway sends OpGateway to each replica.
+const GatewayPeriod = 50 * time.Millisecond
+
+const (
+	headerBytes = 9 // length of the body, ID, op
+	// idleBufferBytes is what a connection holds between large frames. Replicas have thousands.
+	idleBufferBytes = 4 << 10
+	keptBufferBytes = 256 << 10
+)
+
+// Frame is one request or answer.
+type Frame struct {
+	ID   uint32
+	Op   Op
+	Body []byte
+}
+
+// BeginFrame appends a frame's header. Append the body, then call EndFrame with the length that
+// buf had before.
+func BeginFrame(buf []byte, id uint32, op Op) []byte {
+	return append(binary.LittleEndian.AppendUint32(append(buf, 0, 0, 0, 0), id), byte(op))
+}
+
+// EndFrame completes the frame that begins at buf[start].
+func EndFrame(buf []byte, start int) []byte {
+	binary.LittleEndian.PutUint32(buf[start:], uint32(len(buf)-start-headerBytes))
+	return buf
+}
+
+// AppendFrame appends a whole frame.
+func AppendFrame(buf []byte, id uint32, op Op, body []byte) []byte {
+	return EndFrame(append(BeginFrame(buf, id, op), body...), len(buf))
+}
+
+// AppendRefusal appends the frame that answers request id with err.
+func AppendRefusal(buf []byte, id uint32, err error) []byte {
+	refused := refusal.From(err)
+	return EndFrame(append(append(BeginFrame(buf, id, OpRefused), byte(refused.Reason)), refused.Cause...), len(buf))
+}
+
+// Err returns the refusal that f carries, or nil if it is an answer.
+func (f Frame) Err() error {
+	switch {
+	case f.Op != OpRefused:
+		return nil
+	case len(f.Body) == 0:
+		return refusal.Unavailable.If(ErrMalformed)
+	default:
+		return &refusal.Error{Reason: refusal.Reason(f.Body[0]), Cause: string(f.Body[1:])}
+	}
+}
+
+// FrameReader splits a connection's bytes into frames.
+type FrameReader struct {
+	// BacklogBytes is how far the buffer grows for a backlog of small frames, so that a busy
+	// connection gets more done in a turn. By default it grows only for a large frame.
+	BacklogBytes int
+
+	from   io.Reader
+	buf    []byte
+	unread []byte
+	frames []Frame
+	// filled says that the last read used all the room it had, so more is probably waiting.
+	filled bool
+}
+
+// NewFrameReader returns a reader of the frames in from.
+func NewFrameReader(from io.Reader) *FrameReader {
+	return &FrameReader{from: from, buf: make([]byte, idleBufferBytes)}
+}
+
+// Next waits for a frame and returns it with all others that have arrived, so that they can be
+// handled together. They are valid until the next call.
+func (r *FrameReader) Next() ([]Frame, error) {
+	if spoil.Enabled {
+		for _, frame := range r.frames {
+			spoil.Slice(frame.Body)
+		}
+	}
+	clear(r.frames)
+	r.frames = r.frames[:0]
+	for {
+		need, err := r.split()
+		if len(r.frames) > 0 || err != nil {
+			return r.frames, err
+		}
+		if err := r.fill(need); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// split moves every whole frame to r.frames, and returns the length of the one after them.
+func (r *FrameReader) split() (need int, err error) {
+	for len(r.unread) >= headerBytes {
+		length := binary.LittleEndian.Uint32(r.unread)
+		if length > region.MaxMessageBytes {
+			return 0, fmt.Errorf("a message of %d bytes is past the limit of %d", length, region.MaxMessageBytes)
+		}
+		end := headerBytes + int(length)
+		if len(r.unread) < end {
+			return end, nil
+		}
+		r.frames = append(r.frames, Frame{
+			ID: binary.LittleEndian.Uint32(r.unread[4:]), Op: Op(r.unread[8]), Body: r.unread[headerBytes:end:end],
+		})
+		r.unread = r.unread[end:]
+	}
+	return headerBytes, nil
+}
+
+// fill reads once. The buffer grows only as bytes arrive, so a length alone reserves nothing.
+func (r *FrameReader) fill(need int) error {
+	switch {
+	case len(r.unread) == len(r.buf):
+		r.buf = make([]byte, min(need+idleBufferBytes, 8*len(r.buf)))
+	case r.filled && len(r.buf) < r.BacklogBytes:
+		r.buf = make([]byte, min(4*len(r.buf), r.BacklogBytes))
+	case len(r.buf) > keptBufferBytes && len(r.unread) == 0:
+		r.buf = make([]byte, idleBufferBytes)
+	}
+	have := len(r.unread)
+	if have > 0 && &r.unread[0] != &r.buf[0] {
+		copy(r.buf, r.unread)
+	}
+	n, err := r.from.Read(r.buf[have:])
+	r.unread, r.filled = r.buf[:have+n], have+n == len(r.buf)
+	if n > 0 {
+		return nil
+	}
+	return err
+}
+
+// Recycle empties a buffer for reuse, and lets go of one that a rare large message grew.
+func Recycle(buf []byte) []byte {
+	buf = spoil.Slice(buf)
+	if cap(buf) > keptBufferBytes {
+		return nil
+	}
+	return buf
+}

@@ -1,0 +1,193 @@
+package wire
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+)
+
+// The flags that open each report.
+const (
+	flagShort      = 1 << iota
+	flagUnmeasured // no size follows
+	flagNewLeader  // the leader differs from the previous report's, and follows
+	flagJoined     // a further piece of the previous report's split or merge
+	flagsEnd
+)
+
+// MaxBatchBytes is the longest batch of reports that fits in a log entry. Valid reports that make
+// the longest gRPC message take less: it has over 500 of them, each at least 7 bytes shorter here.
+const MaxBatchBytes = region.MaxMessageBytes - 1<<10 - 16
+
+// CheckBatchBytes refuses a batch of this length, if it is too long.
+func CheckBatchBytes(length int) error {
+	if length > MaxBatchBytes {
+		return refusal.Invalid.Because("the reports are past the limit of %d MiB for one message", region.MaxMessageBytes>>20)
+	}
+	return nil
+}
+
+// CheckPiecesFit refuses a split or merge that is too long for a batch.
+func CheckPiecesFit(pieces []region.Report) error {
+	var encoder ReportEncoder
+	length := 0
+	for i := range pieces {
+		encoder.Buf = encoder.Buf[:0]
+		encoder.Add(&pieces[i], i > 0)
+		length += len(encoder.Buf)
+	}
+	return CheckBatchBytes(length)
+}
+
+// ReportEncoder builds a batch of reports. A short heartbeat takes about 15 bytes.
+type ReportEncoder struct {
+	Buf    []byte
+	leader uint64
+}
+
+// Add appends r. If joined, r is a further piece of the split or merge added last.
+func (e *ReportEncoder) Add(r *region.Report, joined bool) {
+	var flags byte
+	if r.Short {
+		flags |= flagShort
+	}
+	if r.Unmeasured {
+		flags |= flagUnmeasured
+	}
+	if r.Leader != e.leader {
+		flags |= flagNewLeader
+	}
+	if joined {
+		flags |= flagJoined
+	}
+	buf := AppendUints(append(e.Buf, flags), r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter)
+	if r.Leader != e.leader {
+		buf, e.leader = binary.AppendUvarint(buf, r.Leader), r.Leader
+	}
+	if !r.Unmeasured {
+		buf = AppendUints(buf, r.Bytes, r.Keys)
+	}
+	if !r.Short {
+		buf = appendCounted(AppendRange(buf, r.Range), r.Peers)
+	}
+	e.Buf = buf
+}
+
+// MaxReportBytes returns an upper bound on the encoded size of r.
+func MaxReportBytes(r *region.Report) int {
+	const varints = 12
+	return len(r.Range.Start) + len(r.Range.End) + binary.MaxVarintLen64*(varints+len(r.Peers))
+}
+
+// ReportBatch holds decoded reports, and is reused from one batch to the next.
+type ReportBatch struct {
+	Reports []region.Report
+	// Joined[i] says that Reports[i] is a further piece of the split or merge before it.
+	Joined []bool
+	peers  []uint64
+}
+
+// Decode replaces the batch with the reports in body.
+func (b *ReportBatch) Decode(body []byte) error {
+	b.Reset()
+	return b.Append(body)
+}
+
+// Reset empties the batch.
+func (b *ReportBatch) Reset() {
+	b.Reports, b.Joined, b.peers = spoil.Slice(b.Reports), spoil.Slice(b.Joined), spoil.Slice(b.peers)
+}
+
+// Append adds the reports in body. After an error, those that it added mean nothing.
+func (b *ReportBatch) Append(body []byte) error {
+	d, first := Decode(body), len(b.Reports)
+	var leader uint64
+	for d.More() {
+		if len(b.Reports)-first == region.MaxBatch {
+			return fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
+		}
+		flags := d.Uint()
+		if flags >= flagsEnd || flags&flagJoined != 0 && len(b.Reports) == first {
+			d.Fail()
+		}
+		b.Reports, b.Joined = slices.Grow(b.Reports, 1)[:len(b.Reports)+1], append(b.Joined, flags&flagJoined != 0)
+		r := &b.Reports[len(b.Reports)-1]
+		*r = region.Report{}
+		r.Short, r.Unmeasured = flags&flagShort != 0, flags&flagUnmeasured != 0
+		r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter = d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint()
+		if flags&flagNewLeader != 0 {
+			leader = d.Uint()
+		}
+		r.Leader = leader
+		if !r.Unmeasured {
+			r.Bytes, r.Keys = d.Uint(), d.Uint()
+		}
+		if !r.Short {
+			r.Range, r.Peers = d.Range(), d.uints(&b.peers)
+		}
+	}
+	return d.Err()
+}
+
+// Exception is the verdict on a report that was not saved. The answer to a batch is its log
+// position, then its exceptions in order of Index; every other report was saved.
+type Exception struct {
+	Index   int
+	Verdict region.Verdict
+	// Held is set for an Outdated report, and Cause for an Invalid one.
+	Held  region.Span
+	Cause string
+}
+
+// deniedPrefix opens the cause of a report that the sender's certificate does not allow.
+const deniedPrefix = "denied: "
+
+// Err returns the refusal of an Invalid report.
+func (e *Exception) Err() error {
+	if cause, denied := strings.CutPrefix(e.Cause, deniedPrefix); denied {
+		return refusal.Denied.Because("%s", cause)
+	}
+	return refusal.Invalid.Because("%s", e.Cause)
+}
+
+// AppendException appends e to an answer.
+func AppendException(buf []byte, e *Exception) []byte {
+	buf = AppendUints(buf, uint64(e.Index), uint64(e.Verdict))
+	switch e.Verdict {
+	case region.Outdated:
+		return AppendSpan(buf, &e.Held)
+	case region.Invalid:
+		return AppendBytes(buf, []byte(e.Cause))
+	default:
+		return buf
+	}
+}
+
+// DecodeVerdicts reads the answer to a batch of count reports.
+func DecodeVerdicts(body []byte, count int) (position uint64, exceptions []Exception, err error) {
+	d := Decode(body)
+	position = d.Uint()
+	var peers []uint64
+	for next := uint64(0); d.More(); {
+		index, verdict := d.Uint(), d.Uint()
+		if index < next || index >= uint64(count) || verdict > uint64(region.Invalid) {
+			return 0, nil, ErrMalformed
+		}
+		next = index + 1
+		e := Exception{Index: int(index), Verdict: region.Verdict(verdict)}
+		switch e.Verdict {
+		case region.Outdated:
+			d.span(&e.Held, &peers)
+		case region.Invalid:
+			e.Cause = string(d.Bytes())
+		default:
+		}
+		exceptions = append(exceptions, e)
+	}
+	return position, exceptions, d.Err()
+}

@@ -1,0 +1,146 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+)
+
+func randomRegion(rng *rand.Rand) region.Region {
+	number := func() uint64 { return rng.Uint64()>>rng.IntN(64) | 1 }
+	key := func() []byte { return bytes.Repeat([]byte{byte(rng.Uint32())}, 1+rng.IntN(300)) }
+	return region.Region{
+		ID: number(), Range: region.Range{Start: key(), End: key()}, Epoch: region.Epoch{Version: number(), ConfVer: number()},
+		Leader: rng.Uint64N(3), Term: number(), Peers: []uint64{number(), number()}, Bytes: number(), Keys: number(),
+	}
+}
+
+func randomReports(rng *rand.Rand, count int) (want ReportBatch, body []byte) {
+	var encoder ReportEncoder
+	for i := range count {
+		r := region.Report{Region: randomRegion(rng), Counter: rng.Uint64(), Short: rng.IntN(2) == 0, Unmeasured: rng.IntN(4) == 0}
+		joined := i > 0 && rng.IntN(3) == 0
+		encoder.Add(&r, joined)
+		if r.Short {
+			r.Range, r.Peers = region.Range{}, nil
+		}
+		if r.Unmeasured {
+			r.Bytes, r.Keys = 0, 0
+		}
+		want.Reports, want.Joined = append(want.Reports, r), append(want.Joined, joined)
+	}
+	return want, encoder.Buf
+}
+
+func TestReportsSurviveEncoding(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var got ReportBatch
+	for range 200 {
+		want, body := randomReports(rng, 1+rng.IntN(40))
+		require.NoError(t, got.Decode(body))
+		require.Equal(t, want.Reports, got.Reports)
+		require.Equal(t, want.Joined, got.Joined)
+		require.ErrorIs(t, got.Decode(body[:len(body)-1]), ErrMalformed)
+	}
+}
+
+func TestBatchPastTheLimitIsRefused(t *testing.T) {
+	_, body := randomReports(rand.New(rand.NewPCG(2, 2)), region.MaxBatch+1)
+	require.ErrorContains(t, new(ReportBatch).Decode(body), "past the limit of 16384")
+}
+
+func TestFramesSurviveAnyChunking(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	var stream []byte
+	var want []Frame
+	for id := range uint32(100) {
+		body := bytes.Repeat([]byte{byte(id)}, 1+rng.IntN(1<<rng.IntN(20)))
+		want, stream = append(want, Frame{ID: id, Op: OpReport, Body: body}), AppendFrame(stream, id, OpReport, body)
+	}
+	for _, chunk := range []func(io.Reader) io.Reader{iotest.HalfReader, iotest.OneByteReader, iotest.DataErrReader} {
+		reader, seen := NewFrameReader(chunk(bytes.NewReader(stream))), 0
+		for frames, err := reader.Next(); !errors.Is(err, io.EOF); frames, err = reader.Next() {
+			require.NoError(t, err)
+			require.Equal(t, want[seen:seen+len(frames)], frames)
+			seen += len(frames)
+		}
+		require.Len(t, want, seen)
+	}
+}
+
+func TestRefusalKeepsItsReason(t *testing.T) {
+	frames, err := NewFrameReader(bytes.NewReader(AppendRefusal(nil, 7, refusal.Overloaded.Because("full")))).Next()
+	require.NoError(t, err)
+	require.ErrorIs(t, frames[0].Err(), refusal.Overloaded)
+	require.EqualError(t, frames[0].Err(), "overloaded: full")
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add(AppendFrame(AppendRefusal(nil, 1, io.EOF), 2, OpLookup, []byte("key")))
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		again := []byte{}
+		reader := NewFrameReader(bytes.NewReader(stream))
+		for frames, err := reader.Next(); err == nil; frames, err = reader.Next() {
+			for _, frame := range frames {
+				_ = frame.Err()
+				again = AppendFrame(again, frame.ID, frame.Op, frame.Body)
+			}
+		}
+		require.True(t, bytes.HasPrefix(stream, again))
+	})
+}
+
+func FuzzReports(f *testing.F) {
+	_, body := randomReports(rand.New(rand.NewPCG(4, 4)), 3)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var first, second ReportBatch
+		if first.Decode(body) != nil {
+			return
+		}
+		var encoder ReportEncoder
+		for i := range first.Reports {
+			encoder.Add(&first.Reports[i], first.Joined[i])
+		}
+		require.NoError(t, second.Decode(encoder.Buf))
+		require.Equal(t, first.Reports, second.Reports)
+	})
+}
+
+// FuzzReads gives the same bytes to the decoders of queries and of every kind of answer.
+func FuzzReads(f *testing.F) {
+	span := region.Span{Region: randomRegion(rand.New(rand.NewPCG(5, 5))), HeardMillis: 1}
+	f.Add(AppendSpan(nil, &span))
+	f.Add(AppendException([]byte{9}, &Exception{Index: 1, Verdict: region.Outdated, Held: span}))
+	f.Add(AppendQuery(AppendQuery(nil, region.Query{Key: []byte("k")}), region.Query{By: region.ByID, ID: 4}))
+	f.Add(AppendSize(nil, region.Size{Position: 1, Bytes: 2, HasGaps: true}))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		var first, second SpanList
+		if first.Decode(new(Decode(body))) == nil {
+			var again []byte
+			for i := range first.Spans {
+				again = AppendSpan(again, &first.Spans[i])
+			}
+			require.NoError(t, second.Decode(new(Decode(again))))
+			require.Equal(t, first.Spans, second.Spans)
+		}
+		if _, exceptions, err := DecodeVerdicts(body, 4); err == nil {
+			require.LessOrEqual(t, len(exceptions), 4)
+		}
+		if queries, err := DecodeQueries(nil, body); err == nil {
+			require.LessOrEqual(t, len(queries), len(body)/2)
+		}
+		if size, err := DecodeSize(body); err == nil {
+			again, _ := DecodeSize(AppendSize(nil, size))
+			require.Equal(t, size, again)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+package storefeed
+
+import (
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+)
+
+// ErrExpired is what a Storage returns, or wraps, when it has discarded a change that it is asked
+// for.
+const ErrExpired = refusal.Expired
+
+// Storage is a node's committed data. It is called from several goroutines at once, with no lock
+// of the Store held, and while writes go on.
+//
+// Both methods stop and return the error if yield returns one. yield copies what it is given, and
+// may wait for a slow reader, so it must not be called under a lock that writes need. If the keys
+// are released during a call, its result is ignored.
+type Storage interface {
+	// History yields the changes to keys that are later than after and no later than through, in
+	// key order and each key's oldest first. It yields all those committed before the call, and
+	// never a change without the ones before it on the same key.
+	//
+	// A feed server that connects causes a call for each range that the store owns, and most of
+	// them have nothing to yield. That case should be quick.
+	History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error
+
+	// Contents yields, in key order, each key's newest change at or before at, unless that is a
+	// delete.
+	Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error
+}

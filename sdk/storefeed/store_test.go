@@ -1,0 +1,110 @@
+package storefeed
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+func keysOf(start, end string) region.Range {
+	return region.Range{Start: []byte(start), End: []byte(end)}
+}
+
+func TestBrokenObligationsAreRefused(t *testing.T) {
+	store, key := New(1, nil), []byte("c")
+	require.NoError(t, store.Adopt(Handover{Range: keysOf("b", "d"), Promised: 100}))
+
+	require.ErrorIs(t, store.Adopt(Handover{Range: keysOf("a", "c")}), ErrOwned)
+	require.ErrorContains(t, store.Adopt(Handover{Range: keysOf("z", "y")}), "reversed")
+	require.ErrorContains(t, store.Adopt(Handover{Range: keysOf("x", "y"), Open: []OpenWrite{{Key: key}}}), "outside")
+	require.ErrorIs(t, store.Begin(1, []byte("d")), ErrNotOwned)
+	require.ErrorContains(t, store.Begin(1, make([]byte, region.MaxKeyBytes+1)), "limit")
+	require.ErrorIs(t, store.Stamp(1, key, 101), ErrNotOpen)
+
+	require.NoError(t, store.Begin(1, key))
+	require.ErrorIs(t, store.Stamp(1, key, 100), ErrPromised)
+	require.NoError(t, store.Stamp(1, key, 105))
+	require.ErrorIs(t, store.Commit(1, region.Change{Key: key, Timestamp: 104}), ErrPromised)
+	require.ErrorContains(t, store.Commit(1, region.Change{Key: key, Timestamp: 105, Value: make([]byte, region.MaxValueBytes+1)}), "limit")
+	require.NoError(t, store.Commit(1, region.Change{Key: key, Timestamp: 105}))
+	require.ErrorIs(t, store.Commit(1, region.Change{Key: key, Timestamp: 105}), ErrNotOpen)
+}
+
+func TestReleaseHandsOverOpenWritesAndPromises(t *testing.T) {
+	store := New(1, nil)
+	require.NoError(t, store.Adopt(Handover{}))
+	store.Tick(50)
+	for txn, key := range []string{"a", "m", "n"} {
+		require.NoError(t, store.Begin(uint64(txn), []byte(key)))
+	}
+	require.NoError(t, store.Stamp(2, []byte("n"), 60))
+	store.Tick(70)
+	store.Tick(65)
+
+	require.Empty(t, store.Release(keysOf("z", "a")).Open)
+	want := Handover{Range: keysOf("m", "p"), Promised: 70, Open: []OpenWrite{{1, []byte("m"), 50}, {2, []byte("n"), 59}}}
+	require.Equal(t, want, store.Release(keysOf("m", "p")))
+
+	_, owned := store.Resolved(keysOf("a", "n"))
+	require.False(t, owned)
+	held, _ := store.Resolved(keysOf("a", "b"))
+	quiet, _ := store.Resolved(keysOf("b", "m"))
+	require.Equal(t, []region.Timestamp{50, 70}, []region.Timestamp{held, quiet})
+}
+
+func TestAWriteHoldsItsKeyNoFurtherBackThanTheLastStamp(t *testing.T) {
+	store := New(1, nil)
+	require.NoError(t, store.Adopt(Handover{}))
+	store.Tick(50)
+	require.NoError(t, store.Begin(1, []byte("a")))
+	require.NoError(t, store.Begin(2, []byte("b")))
+	require.NoError(t, store.Stamp(2, []byte("b"), 90))
+	require.NoError(t, store.Begin(3, []byte("c")))
+	store.Tick(100)
+
+	earlier, _ := store.Resolved(keysOf("a", "b"))
+	later, _ := store.Resolved(keysOf("c", "d"))
+	require.Equal(t, []region.Timestamp{50, 89}, []region.Timestamp{earlier, later})
+	require.NoError(t, store.Stamp(1, []byte("a"), 60))
+	require.ErrorIs(t, store.Stamp(3, []byte("c"), 80), ErrPromised)
+}
+
+// writeLog is when a session has written.
+type writeLog chan time.Time
+
+func (w writeLog) Write(frames []byte) (int, error) {
+	w <- time.Now()
+	return len(frames), nil
+}
+
+func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, writes, requests := New(1, nil), make(writeLog, 10), make(chan []storewire.Message)
+		require.NoError(t, store.Adopt(Handover{Range: keysOf("a", "b")}))
+		ended := make(chan error)
+		go func() { ended <- store.connect(writes).run([]storewire.Message{{Op: storewire.Follow}}, requests) }()
+		last := <-writes
+		waited := func() time.Duration {
+			before := last
+			last = <-writes
+			return last.Sub(before)
+		}
+		for txn := range uint64(3) {
+			require.NoError(t, store.Begin(txn, []byte("a")))
+			require.NoError(t, store.Commit(txn, region.Change{Key: []byte("a"), Timestamp: region.Timestamp(txn + 1)}))
+			time.Sleep(time.Millisecond)
+		}
+		require.Equal(t, 20*time.Millisecond, waited())
+		store.Tick(10)
+		require.Zero(t, waited())
+		require.NoError(t, store.Adopt(Handover{Range: keysOf("b", "c")}))
+		require.Zero(t, waited())
+		close(requests)
+		require.NoError(t, <-ended)
+	})
+}

@@ -1,0 +1,53 @@
+package client_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/replica/replicatest"
+)
+
+func TestAStoreThatRestartsElsewhereFencesItsOldProcess(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.Start(t, 1)
+	original, second := cluster.Client(), cluster.Client()
+	require.NoError(t, original.RegisterStore(t.Context(), client.Store{ID: 7, Address: "old:1"}))
+	_, err := original.Timestamp(t.Context())
+	require.NoError(t, err)
+
+	moved := client.Store{ID: 7, Address: "new:1"}
+	brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	require.Error(t, second.RegisterStore(brief, moved))
+	require.NoError(t, second.RegisterStore(t.Context(), moved))
+
+	_, err = original.Timestamp(t.Context())
+	require.ErrorIs(t, err, client.ErrFenced)
+	_, err = second.Timestamp(t.Context())
+	require.NoError(t, err)
+}
+
+func TestExpiryCountsIdleTimeButNoOutage(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.Start(t, 1)
+	c := cluster.Client()
+	require.NoError(t, c.SetRetention(t.Context(), time.Second))
+	saved, err := c.SaveSubscription(t.Context(), client.NamedSubscription{Name: "audit", TTL: 3 * time.Second})
+	require.NoError(t, err)
+	cluster.Stop(0)
+	time.Sleep(saved.TTL + 2*time.Second)
+	cluster.Restart(0)
+	_, err = c.RenewSubscription(t.Context(), saved)
+	require.NoError(t, err)
+
+	require.Eventually(t, func() bool {
+		point, _, err := c.Retention(t.Context())
+		return err == nil && point > saved.Checkpoint
+	}, time.Minute, 50*time.Millisecond)
+	_, err = c.Subscription(t.Context(), "audit")
+	require.ErrorIs(t, err, client.ErrNotFound)
+}

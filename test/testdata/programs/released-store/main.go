@@ -1,0 +1,132 @@
+// Command store is a small storage node, written against the public packages alone. It leads one
+// region, which holds every key, and commits each line "KEY VALUE" of its input:
+//
+//	go run ./examples/store -endpoints 127.0.0.1:7411 -tls certs/store7
+//
+// Its data is in memory. A real node saves each change, and its region's epoch, before it tells anyone.
+package main
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"log"
+	"os"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+	"quarry.example/quarry/tlsfolder"
+)
+
+var (
+	endpoints = flag.String("endpoints", "127.0.0.1:7400", "addresses of replicas, with commas between")
+	tlsDir    = flag.String("tls", "", "folder of this store's credentials")
+	listen    = flag.String("listen", "127.0.0.1:0", "address for feed servers")
+	storeID   = flag.Uint64("id", 7, "this store's ID")
+)
+
+func main() {
+	flag.Parse()
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+type node struct {
+	cluster *client.Client
+	data    memory
+	feed    *storefeed.Store
+}
+
+func run(ctx context.Context) (err error) {
+	config := client.Config{Endpoints: strings.Split(*endpoints, ",")}
+	if *tlsDir != "" {
+		if config.TLS, err = tlsfolder.Load(*tlsDir); err != nil {
+			return err
+		}
+	}
+	n := &node{}
+	if n.cluster, err = client.New(config); err != nil {
+		return err
+	}
+	defer n.cluster.Close()
+	regionID, err := n.cluster.AllocateIDs(ctx, 1)
+	if err != nil {
+		return err
+	}
+
+	n.feed = storefeed.New(*storeID, &n.data)
+	if err := n.feed.Adopt(storefeed.Handover{}); err != nil {
+		return err
+	}
+	server := storefeed.NewServer(n.cluster.ClusterID())
+	server.Add(n.feed)
+	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: *listen, TLS: config.TLS})
+	if err != nil {
+		return err
+	}
+	if err := n.cluster.RegisterStore(ctx, client.Store{ID: *storeID, Address: address}); err != nil {
+		return err
+	}
+	go n.report(regionID)
+	go n.tick(ctx)
+
+	lines := bufio.NewScanner(os.Stdin)
+	for txn := uint64(1); lines.Scan(); txn++ {
+		key, value, _ := strings.Cut(lines.Text(), " ")
+		if err := n.put(ctx, txn, region.Change{Key: []byte(key), Value: []byte(value)}); err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+// report announces the region, and then sends its size every second.
+func (n *node) report(regionID uint64) {
+	reporter := n.cluster.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) {
+		for _, answer := range answers {
+			if answer.Err != nil {
+				log.Fatalf("the map refuses this store's region; does the cluster have others? %v", answer.Err)
+			}
+		}
+	}})
+	report := region.Report{Region: region.Region{
+		ID: regionID, Epoch: region.Epoch{Version: 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID},
+	}}
+	err := reporter.Announce([]region.Report{report}, 0)
+	for ; err == nil; err = reporter.Heartbeat(&report, 0) {
+		time.Sleep(time.Second)
+		report.Counter++
+		report.Keys, report.Bytes = n.data.size()
+	}
+	log.Fatal(err)
+}
+
+// tick moves the resolved timestamp on. A node whose regions can be taken over must confirm that it
+// still owns them, after taking the timestamp and before calling Tick.
+func (n *node) tick(ctx context.Context) {
+	for range time.Tick(storefeed.TickInterval) {
+		if now, err := n.cluster.Timestamp(ctx); err == nil {
+			n.feed.Tick(now)
+		}
+	}
+}
+
+// put opens the write before it takes a timestamp, so that no tick can resolve past it.
+func (n *node) put(ctx context.Context, txn uint64, change region.Change) (err error) {
+	if err := n.feed.Begin(txn, change.Key); err != nil {
+		return err
+	}
+	defer n.feed.Abort(txn, change.Key)
+	if change.Timestamp, err = n.cluster.Timestamp(ctx); err != nil {
+		return err
+	}
+	if err := n.feed.Stamp(txn, change.Key, change.Timestamp); err != nil {
+		return err
+	}
+	n.data.add(change)
+	return n.feed.Commit(txn, change)
+}
