@@ -48,6 +48,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | Measuring | |
 |---|---|
 | [dashboard.md](dashboard.md) | What the dashboard may claim about a failing cluster |
+| [subscriptions.md](subscriptions.md) | Uptime in place of clocks, fencing tokens and store leases |
 | [map-watch.md](map-watch.md) | How the map watch lost changes, and how the simulator checks it |
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs.md](runs.md) | The runs behind the published figures, failures included |

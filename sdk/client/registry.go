@@ -98,8 +98,14 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 
 // Subscriptions returns every named subscription, in order of name.
 func (c *Client) Subscriptions(ctx context.Context) ([]NamedSubscription, error) {
+	return c.listSubscriptions(ctx, "", "")
+}
+
+// listSubscriptions returns the subscriptions named after after. Unless through is empty, it stops
+// at the page that reaches that name.
+func (c *Client) listSubscriptions(ctx context.Context, after, through string) ([]NamedSubscription, error) {
 	var all []NamedSubscription
-	for request := new(quarryv1.ListSubscriptionsRequest); ; request.After = all[len(all)-1].Name {
+	for request := (&quarryv1.ListSubscriptionsRequest{After: after}); ; request.After = all[len(all)-1].Name {
 		page, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.ListSubscriptions, request)
 		if err != nil {
 			return nil, err
@@ -107,7 +113,7 @@ func (c *Client) Subscriptions(ctx context.Context) ([]NamedSubscription, error)
 		for _, s := range page.GetSubscriptions() {
 			all = append(all, subscriptionFromProto(s))
 		}
-		if !page.GetMore() {
+		if !page.GetMore() || through != "" && all[len(all)-1].Name >= through {
 			return all, nil
 		}
 	}
@@ -115,7 +121,11 @@ func (c *Client) Subscriptions(ctx context.Context) ([]NamedSubscription, error)
 
 // Subscription returns one named subscription without renewing it, or ErrNotFound.
 func (c *Client) Subscription(ctx context.Context, name string) (NamedSubscription, error) {
-	all, err := c.Subscriptions(ctx)
+	if err := checkName(name); err != nil {
+		return NamedSubscription{}, err
+	}
+	_, lastRune := utf8.DecodeLastRuneInString(name)
+	all, err := c.listSubscriptions(ctx, name[:len(name)-lastRune], name)
 	if err != nil {
 		return NamedSubscription{}, err
 	}

@@ -110,20 +110,29 @@ func (t *feedTable) timeLeft(s *quarryv1.Subscription) int64 {
 	return t.leases[s.GetName()].renewed + s.GetTtlMillis() - t.uptime
 }
 
+// expiry is when the subscription will expire by the leader's clock, if the cluster goes on serving.
+func (t *feedTable) expiry(s *quarryv1.Subscription) int64 {
+	if t.uptime == 0 {
+		return s.GetExpiresMillis()
+	}
+	return t.swept + t.timeLeft(s)
+}
+
 // Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given
 // one, and whether there are more.
 func (m *Machine) Subscriptions(after string, limit int) (page []*quarryv1.Subscription, more bool) {
+	var expiries []int64
 	m.mu.RLock()
-	defer m.mu.RUnlock()
 	m.feeds.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
 		if more = len(page) == limit; !more && name != after {
-			s = proto.CloneOf(s)
-			if m.feeds.uptime > 0 {
-				s.ExpiresMillis = m.feeds.swept + m.feeds.timeLeft(s)
-			}
-			page = append(page, s)
+			page, expiries = append(page, s), append(expiries, m.feeds.expiry(s))
 		}
 		return !more
 	})
+	m.mu.RUnlock()
+	for i, expiry := range expiries {
+		page[i] = proto.CloneOf(page[i])
+		page[i].ExpiresMillis = expiry
+	}
 	return page, more
 }
