@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
@@ -51,7 +52,7 @@ func (s feedRegistryService) ListSubscriptions(ctx context.Context, request *qua
 	if _, err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
-	page, more := s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage))
+	page, more := s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli())
 	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}, nil
 }
 

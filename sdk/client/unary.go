@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -81,11 +82,14 @@ func (c *Client) callAt(ctx context.Context, replica framed.Target, try rpc) err
 // persist tries until there is a final answer or ctx ends.
 func (c *Client) persist(ctx context.Context, who audience, try rpc) error {
 	turn := rand.Uint32()
+	// cause is from the last try that ctx did not cut short, which says more than "deadline exceeded".
+	var cause error
 	for attempt := 0; ; attempt, turn = attempt+1, turn+1 {
 		replica, err := c.directory.pick(who, turn)
 		if err == nil {
 			if err = c.callAt(ctx, replica, try); err != nil && retryable(err) && ctx.Err() == nil {
 				c.directory.suspect(replica, err)
+				cause = err
 			}
 		}
 		switch {
@@ -94,7 +98,7 @@ func (c *Client) persist(ctx context.Context, who audience, try rpc) error {
 		case errors.Is(ctx.Err(), context.Canceled):
 			return ctx.Err()
 		case ctx.Err() != nil:
-			return lateError{err}
+			return lateError{cmp.Or(cause, err)}
 		}
 		c.directory.pause(attempt)
 	}

@@ -20,9 +20,9 @@ func TestAStoreThatRestartsElsewhereFencesItsOldProcess(t *testing.T) {
 	require.NoError(t, err)
 
 	moved := client.Store{ID: 7, Address: "new:1"}
-	brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	brief, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	require.Error(t, second.RegisterStore(brief, moved))
+	require.ErrorContains(t, second.RegisterStore(brief, moved), "live at old:1")
 	require.NoError(t, second.RegisterStore(t.Context(), moved))
 
 	_, err = original.Timestamp(t.Context())

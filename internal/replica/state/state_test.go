@@ -165,7 +165,7 @@ func TestRacingCheckpointsKeepTheHigher(t *testing.T) {
 		for _, step := range order {
 			require.NoError(t, l.subscribe("s", base+step, 0))
 		}
-		page, _ := l.Subscriptions("", 1)
+		page, _ := l.Subscriptions("", 1, l.now)
 		require.Equal(t, base+10, page[0].GetCheckpoint())
 		require.Equal(t, base+10, l.pass(time.Hour))
 	}
@@ -183,7 +183,7 @@ func holdsRetentionUntilItExpires(t *testing.T, l *log) {
 	require.Equal(t, start, l.pass(time.Hour))
 	released := l.pass(2 * time.Hour)
 	require.Greater(t, released, start)
-	page, _ := l.Subscriptions("", 1)
+	page, _ := l.Subscriptions("", 1, l.now)
 	require.Empty(t, page)
 	require.ErrorIs(t, l.subscribe("s", start, 0), refusal.Expired)
 	require.ErrorIs(t, l.subscribe("s", math.MaxInt64, 0), refusal.Invalid)

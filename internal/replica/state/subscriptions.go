@@ -110,29 +110,24 @@ func (t *feedTable) timeLeft(s *quarryv1.Subscription) int64 {
 	return t.leases[s.GetName()].renewed + s.GetTtlMillis() - t.uptime
 }
 
-// expiry is when the subscription will expire by the leader's clock, if the cluster goes on serving.
-func (t *feedTable) expiry(s *quarryv1.Subscription) int64 {
-	if t.uptime == 0 {
-		return s.GetExpiresMillis()
-	}
-	return t.swept + t.timeLeft(s)
-}
-
 // Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given
-// one, and whether there are more.
-func (m *Machine) Subscriptions(after string, limit int) (page []*quarryv1.Subscription, more bool) {
-	var expiries []int64
+// one, and whether there are more. Their expiry is reckoned from nowMillis, as if the cluster went on serving.
+func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page []*quarryv1.Subscription, more bool) {
+	var timeLeft []int64
 	m.mu.RLock()
 	m.feeds.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
 		if more = len(page) == limit; !more && name != after {
-			page, expiries = append(page, s), append(expiries, m.feeds.expiry(s))
+			page, timeLeft = append(page, s), append(timeLeft, m.feeds.timeLeft(s))
 		}
 		return !more
 	})
 	m.mu.RUnlock()
-	for i, expiry := range expiries {
+	if m.Version() == Version1 {
+		return page, more
+	}
+	for i := range page {
 		page[i] = proto.CloneOf(page[i])
-		page[i].ExpiresMillis = expiry
+		page[i].ExpiresMillis = nowMillis + timeLeft[i]
 	}
 	return page, more
 }

@@ -31,7 +31,7 @@ func (l *log) reload() {
 }
 
 func (l *log) subscription(name string) *quarryv1.Subscription {
-	page, _ := l.Subscriptions("", maxSubscriptions)
+	page, _ := l.Subscriptions("", maxSubscriptions, l.now)
 	for _, s := range page {
 		if s.GetName() == name {
 			return s
