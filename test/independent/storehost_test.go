@@ -42,7 +42,7 @@ func storesWorkload(seed uint64) *workload.Workload {
 	return w
 }
 
-// runStoreHost is a child process: simulated stores with none of the simulator's witnesses. Now and
+// runStoreHost is a child process: simulated stores with none of the simulator's observers. Now and
 // then it kills or freezes one of them, whose regions the others take over.
 func runStoreHost(args []string) error {
 	dir, address := args[0], args[1]

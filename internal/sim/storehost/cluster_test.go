@@ -31,7 +31,7 @@ type cluster struct {
 	client    *client.Client
 	configs   []Config
 	hosts     []*Host
-	witnesses []*witness
+	observers []*observer
 	zero      time.Time
 }
 
@@ -47,10 +47,10 @@ func startCluster(t *testing.T, fields string) *cluster {
 	require.NoError(t, err)
 	keys := keyspace.New(w, first)
 	for i := range c.hosts {
-		c.witnesses = append(c.witnesses, &witness{saving: map[uint64][]string{}, saved: map[string]bool{}})
+		c.observers = append(c.observers, &observer{saving: map[uint64][]string{}, saved: map[string]bool{}})
 		c.configs = append(c.configs, Config{
 			Dir: t.TempDir(), Client: c.client, Workload: w, Keys: keys, Index: i, Feeds: true,
-			Reports: c.witnesses[i], Writes: c.witnesses[i], Logger: slog.New(slog.DiscardHandler),
+			Reports: c.observers[i], Writes: c.observers[i], Logger: slog.New(slog.DiscardHandler),
 		})
 		c.open(i)
 	}
@@ -93,7 +93,7 @@ func (c *cluster) crash(i int) {
 func (c *cluster) until(what string, happened func() bool) {
 	for !happened() {
 		for _, h := range c.hosts {
-			require.NoError(c.t, context.Cause(h.ctx))
+			require.NoError(c.t, context.Cause(h.run.ctx))
 		}
 		require.NoError(c.t, c.ctx.Err(), "waiting until "+what)
 		time.Sleep(pollInterval)
@@ -194,7 +194,7 @@ func (c *cluster) follow() (requireSameWrites func()) {
 	return func() {
 		saved, end := map[string]bool{}, after
 		for i, h := range c.hosts {
-			h.locked(func() { maps.Copy(saved, c.witnesses[i].saved) })
+			h.run.locked(func() { maps.Copy(saved, c.observers[i].saved) })
 			end = max(end, h.LastCommit())
 		}
 		c.until("the feed is resolved past the last write", func() bool { return advance() >= end })
@@ -213,9 +213,9 @@ func (c *cluster) follow() (requireSameWrites func()) {
 	}
 }
 
-// witness keeps what one host says, over all its lives.
-type witness struct {
-	nobody
+// observer keeps what one host says, over all its incarnations.
+type observer struct {
+	noObserver
 	saving     map[uint64][]string
 	saved      map[string]bool
 	leaderless int
@@ -225,14 +225,14 @@ type witness struct {
 	verdicts [region.Superseded + 1]int
 }
 
-func (w *witness) Sending(pieces []region.Report, _ time.Time, _ bool) uint64 {
+func (w *observer) Sending(pieces []region.Report, _ time.Time, _ bool) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.sent = append(w.sent, pieces...)
 	return uint64(len(w.sent) - len(pieces))
 }
 
-func (w *witness) Answered(_ uint64, answers []client.Answer) {
+func (w *observer) Answered(_ uint64, answers []client.Answer) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, a := range answers {
@@ -240,29 +240,29 @@ func (w *witness) Answered(_ uint64, answers []client.Answer) {
 	}
 }
 
-func (w *witness) reports() ([]region.Report, [region.Superseded + 1]int) {
+func (w *observer) reports() ([]region.Report, [region.Superseded + 1]int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return slices.Clip(w.sent), w.verdicts
 }
 
-func (w *witness) Saving(batch uint64, changes []region.Change) {
+func (w *observer) Saving(batch uint64, changes []region.Change) {
 	for i := range changes {
 		w.saving[batch] = append(w.saving[batch], show(&changes[i]))
 	}
 }
 
-func (w *witness) Saved(batch uint64, _ time.Time) {
+func (w *observer) Saved(batch uint64, _ time.Time) {
 	for _, change := range w.saving[batch] {
 		w.saved[change] = true
 	}
 	delete(w.saving, batch)
 }
 
-func (w *witness) Recovered(batch uint64) {
+func (w *observer) Recovered(batch uint64) {
 	w.Saved(batch, time.Time{})
 	clear(w.saving)
 }
 
-func (w *witness) Leaderless(region.Range, time.Time) { w.leaderless++ }
-func (w *witness) Led(region.Range, time.Time)        { w.leaderless-- }
+func (w *observer) Leaderless(region.Range, time.Time) { w.leaderless++ }
+func (w *observer) Led(region.Range, time.Time)        { w.leaderless-- }

@@ -1,88 +1,69 @@
 package storehost
 
 import (
-	"sync/atomic"
-
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/transport/port"
 	"quarry.example/quarry/storefeed"
 )
 
-// feeds is the host's side of the change feeds.
+// feeds keeps each store's change feed in step with the regions that it leads.
 type feeds struct {
-	// server and recency are nil on a host without feeds.
-	server  *storefeed.Server
-	recency *recency
-	// trimmed is the timestamp up to which history may be gone. It is raised under the lock, and
-	// before anything is dropped.
-	trimmed atomic.Uint64
+	run     *runner
+	history *history
+	stores  *storeSet
+	regions *regionSet
+	writes  *writeSet
+
+	// server is nil on a host without feeds.
+	server *storefeed.Server
 }
 
-func (h *Host) openFeeds() (err error) {
-	h.feeds.trimmed.Store(h.saver.record.GetTrimmed())
-	if !h.cfg.Feeds {
-		return nil
+// serve starts every store's feed, while the host opens.
+func (f *feeds) serve(on *port.Server, clusterID uint64, secure bool, released func(*table.Row) bool) {
+	f.server = storefeed.NewServer(clusterID)
+	serveConn := f.server.ServeInsecure
+	if secure {
+		serveConn = f.server.ServeConn
 	}
-	if h.feeds.recency, err = loadRecency(h.cfg.Keys, h.disk); err != nil {
-		return err
+	on.Handle(storefeed.Protocol, serveConn)
+	for _, s := range f.stores.all {
+		f.start(s, released)
 	}
-	h.feeds.server = storefeed.NewServer(h.cfg.Client.ClusterID())
-	serve := h.feeds.server.ServeConn
-	if h.cfg.TLS == nil {
-		serve = h.feeds.server.ServeInsecure
-	}
-	h.cfg.Port.Handle(storefeed.Protocol, serve)
-	for _, s := range h.ordered {
-		h.startFeed(s)
-	}
-	h.running.Go(h.keepStamping)
-	h.running.Go(h.keepTrimming)
-	return nil
 }
 
-// startFeed gives a store that has started a new feed state.
-func (h *Host) startFeed(s *store) {
-	if !h.cfg.Feeds {
+// start gives a store a new feed, for its regions other than those already released to another host.
+func (f *feeds) start(s *store, released func(*table.Row) bool) {
+	if f.server == nil {
 		return
 	}
-	s.feed = storefeed.New(s.id, history{h})
-	h.eachRegion(s, func(row *table.Row) {
-		// A region that has been released, or was being sent in an earlier life, is the receiver's.
-		if d := h.handovers.leaving[row.Slot()]; row.State != table.Frozen || d != nil && !d.released {
-			keys := h.table.Range(row)
-			h.adopt(s, storefeed.Handover{Range: keys, Open: h.openIn(keys)})
+	s.feed = storefeed.New(s.id, f.history)
+	f.regions.eachLedBy(s, func(row *table.Row) {
+		if !released(row) {
+			keys := f.regions.table.Range(row)
+			f.adopt(s, storefeed.Handover{Range: keys, Open: f.writes.openIn(keys)})
 		}
 	})
-	h.feeds.server.Add(s.feed)
+	f.server.Add(s.feed)
 }
 
-// release takes a region from its store's feed. A stopped store hears nothing of it: it is fenced,
-// in that it ticks no more, and it learns what it has lost when it returns.
-func (h *Host) release(row *table.Row) storefeed.Handover {
-	s, keys := h.leaderOf(row), h.table.Range(row)
-	if s.stop != nil {
-		s.stop.lost = append(s.stop.lost, h.nextReport(row)...)
+// release takes a region from its leader's feed. A stopped store is not told: it is fenced, since it
+// no longer ticks, and it learns what it has lost when it returns.
+func (f *feeds) release(row *table.Row) storefeed.Handover {
+	s, keys := f.regions.leaderOf(row), f.regions.table.Range(row)
+	if !s.live() {
+		s.outage.lost = append(s.outage.lost, f.regions.nextReport(row)...)
 	}
-	if s.feed == nil || s.stop != nil {
-		return storefeed.Handover{Range: keys, Open: h.openIn(keys)}
+	if s.feed == nil || !s.live() {
+		return storefeed.Handover{Range: keys, Open: f.writes.openIn(keys)}
 	}
 	return s.feed.Release(keys)
 }
 
-func (h *Host) adopt(s *store, handover storefeed.Handover) {
-	// A killed store's feed is made anew when it returns.
-	if s.feed != nil && (s.stop == nil || !s.stop.killed) {
-		h.must(s.feed.Adopt(handover))
+// adopt gives a range, with its open writes, to a store's feed.
+func (f *feeds) adopt(s *store, handover storefeed.Handover) {
+	// A killed store gets a new feed when it returns.
+	if s.feed != nil && (s.live() || !s.outage.killed) {
+		f.run.must(s.feed.Adopt(handover))
 	}
-	h.rehome(s, handover.Range)
-}
-
-// tick lets every live store promise a timestamp. The table is the proof of what each one owns.
-func (h *Host) tick(now region.Timestamp) {
-	for i, s := range h.ordered {
-		if s.stop == nil {
-			s.feed.Tick(now)
-		}
-		h.giveWay(i)
-	}
+	f.writes.assign(s, handover.Range)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/storehost/disk"
@@ -14,98 +15,138 @@ import (
 )
 
 const (
-	// trimInterval is the least time between two passes over the history.
+	// trimInterval is the least time between two passes that drop old versions.
 	trimInterval = 10 * time.Second
-	// trimRest is how many times longer than a pass the host waits before the next.
-	trimRest = 20
-	// maxRecencyCells bounds a recency's memory. Slots beyond it share cells.
-	maxRecencyCells = 1 << 21
+	// trimBackoff is how many times longer than a pass the host waits before the next.
+	trimBackoff = 20
+	// maxIndexCells bounds a versionIndex's memory. Slots beyond it share cells.
+	maxIndexCells = 1 << 21
 )
 
-// recency knows, for each slot of the initial map, a timestamp that none of its versions on this
-// host is later than. A feed server that connects asks for every region's recent history, which is
-// nearly always empty, and the disk is far too slow at saying so. It is raised under the host's
-// lock, and read without.
-type recency struct {
+// history is the multi-version data on the host's disk. It is the feed library's source for
+// catch-up scans. Its reads need no lock.
+type history struct {
+	run     *runner
+	disk    *disk.Disk
+	batches *batchWriter
+
+	// index is nil on a host without feeds.
+	index *versionIndex
+	// trimmed is the timestamp up to which versions may be gone. It is raised before any is dropped.
+	trimmed atomic.Uint64
+}
+
+func newHistory(run *runner, d *disk.Disk, batches *batchWriter) *history {
+	h := &history{run: run, disk: d, batches: batches}
+	h.trimmed.Store(batches.record.GetTrimmed())
+	return h
+}
+
+// versionIndex has, for each slot of the initial map, an upper bound on its versions' timestamps.
+// A feed server that connects asks for every region's recent history, which is nearly always empty,
+// and the disk is far too slow at saying so.
+type versionIndex struct {
 	keys  *keyspace.Map
 	cells []atomic.Uint64
 }
 
-func loadRecency(keys *keyspace.Map, d *disk.Disk) (*recency, error) {
-	r := &recency{keys: keys, cells: make([]atomic.Uint64, min(keys.Regions(), maxRecencyCells))}
+func (x *versionIndex) cell(key []byte) *atomic.Uint64 {
+	return &x.cells[x.keys.SlotOf(key)%len(x.cells)]
+}
+
+// raise is safe only for one writer at a time.
+func raise(cell *atomic.Uint64, ts region.Timestamp) { cell.Store(max(cell.Load(), uint64(ts))) }
+
+// buildIndex scans the disk, while the host opens.
+func (h *history) buildIndex(keys *keyspace.Map) error {
+	h.index = &versionIndex{keys: keys, cells: make([]atomic.Uint64, min(keys.Regions(), maxIndexCells))}
 	var key []byte
-	cell := r.cell(key)
-	return r, d.History(region.Range{}, 0, disk.Newest, func(change region.Change) error {
+	cell := h.index.cell(key)
+	return h.disk.History(region.Range{}, 0, disk.Newest, func(change region.Change) error {
 		if !bytes.Equal(key, change.Key) {
-			key, cell = append(key[:0], change.Key...), r.cell(change.Key)
+			key, cell = append(key[:0], change.Key...), h.index.cell(change.Key)
 		}
 		raise(cell, change.Timestamp)
 		return nil
 	})
 }
 
-func (r *recency) cell(key []byte) *atomic.Uint64 { return &r.cells[r.keys.SlotOf(key)%len(r.cells)] }
-
-func raise(cell *atomic.Uint64, ts region.Timestamp) { cell.Store(max(cell.Load(), uint64(ts))) }
+// add puts a version in the open batch.
+func (h *history) add(change *region.Change) {
+	h.batches.open.AddVersion(change)
+	raise(&h.batches.newestVersion, change.Timestamp)
+	raise(h.index.cell(change.Key), change.Timestamp)
+}
 
 // mayHave reports whether keys may have a version later than after.
-func (h *Host) mayHave(keys region.Range, after region.Timestamp) bool {
-	r := h.feeds.recency
-	if r == nil || uint64(after) >= h.saver.newest.Load() {
+func (h *history) mayHave(keys region.Range, after region.Timestamp) bool {
+	x := h.index
+	if x == nil || uint64(after) >= h.batches.newestVersion.Load() {
 		return false
 	}
-	first, last := r.keys.Touched(keys)
-	for slot := first; slot <= min(last, first+len(r.cells)); slot++ {
-		if r.cells[slot%len(r.cells)].Load() > uint64(after) {
+	first, last := x.keys.Touched(keys)
+	for slot := first; slot <= min(last, first+len(x.cells)); slot++ {
+		if x.cells[slot%len(x.cells)].Load() > uint64(after) {
 			return true
 		}
 	}
 	return false
 }
 
-func (h *Host) raiseTrimmed(point uint64) {
-	h.saver.record.Trimmed = max(h.saver.record.GetTrimmed(), point)
-	h.feeds.trimmed.Store(h.saver.record.GetTrimmed())
+func (h *history) raiseTrimmed(point uint64) {
+	record := h.batches.record
+	record.Trimmed = max(record.GetTrimmed(), point)
+	h.trimmed.Store(record.GetTrimmed())
 }
 
-// keepTrimming drops the history that the retention point has passed.
-func (h *Host) keepTrimming() {
+// trimLoop drops the versions that the cluster's retention point has passed.
+func (h *history) trimLoop(cluster *client.Client) {
+	ctx := h.run.ctx
 	var last region.Timestamp
-	for rest := trimInterval; h.pause(rest); {
-		point, _, err := h.cfg.Client.Retention(h.ctx)
-		if err != nil || point <= last || h.saver.newest.Load() <= uint64(last) {
+	for wait := trimInterval; h.run.sleep(wait); {
+		point, _, err := cluster.Retention(ctx)
+		if err != nil || point <= last || h.batches.newestVersion.Load() <= uint64(last) {
 			continue
 		}
 		began := time.Now()
 		last = point
-		if h.saving(h.ctx, func() error { h.raiseTrimmed(uint64(last)); return nil }) == nil {
-			h.must(h.disk.Trim(h.ctx, last))
+		err = h.batches.updateAndWait(ctx, func() error {
+			h.raiseTrimmed(uint64(last))
+			return nil
+		})
+		if err == nil {
+			h.run.must(h.disk.Trim(ctx, last))
 		}
-		rest = max(trimInterval, trimRest*time.Since(began))
+		wait = max(trimInterval, trimBackoff*time.Since(began))
 	}
-}
-
-// history is the host's disk as the feed library reads it.
-type history struct{ host *Host }
-
-func (r history) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
-	if !r.host.mayHave(keys, after) {
-		return nil
-	}
-	return r.retained(after, yield, func(yield visitor) error { return r.host.disk.History(keys, after, through, yield) })
-}
-
-func (r history) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
-	return r.retained(at, yield, func(yield visitor) error { return r.host.disk.Contents(keys, at, yield) })
 }
 
 type visitor = func(region.Change) error
 
-// retained refuses a read that starts before the trimmed point. A read sees the disk as it stood
-// at one moment, so the point is checked once, after that moment and before anything is yielded.
-func (r history) retained(from region.Timestamp, yield visitor, read func(visitor) error) error {
+// since visits all of a range's versions that are later than after, however much has been trimmed.
+func (h *history) since(keys region.Range, after region.Timestamp, yield visitor) error {
+	if !h.mayHave(keys, after) {
+		return nil
+	}
+	return h.disk.History(keys, after, disk.Newest, yield)
+}
+
+func (h *history) History(keys region.Range, after, through region.Timestamp, yield visitor) error {
+	if !h.mayHave(keys, after) {
+		return nil
+	}
+	return h.unlessTrimmed(after, yield, func(yield visitor) error { return h.disk.History(keys, after, through, yield) })
+}
+
+func (h *history) Contents(keys region.Range, at region.Timestamp, yield visitor) error {
+	return h.unlessTrimmed(at, yield, func(yield visitor) error { return h.disk.Contents(keys, at, yield) })
+}
+
+// unlessTrimmed refuses a read that starts before the trimmed point. A read sees a snapshot of the
+// disk, so the point is checked once, after the snapshot is taken and before anything is yielded.
+func (h *history) unlessTrimmed(from region.Timestamp, yield visitor, read func(visitor) error) error {
 	check := sync.OnceValue(func() error {
-		if trimmed := r.host.feeds.trimmed.Load(); uint64(from) < trimmed {
+		if trimmed := h.trimmed.Load(); uint64(from) < trimmed {
 			return fmt.Errorf("%w: the store keeps history only after timestamp %d", storefeed.ErrExpired, trimmed)
 		}
 		return nil

@@ -2,101 +2,68 @@
 // through the public client, and serve change feeds through the public feed library, as real stores
 // would. They split, merge, move and write as a workload says, and take faults when told to.
 //
-// No process directs the hosts. Each draws the workload's whole stream of work from the same seed,
-// and does the part whose keys it leads. Whatever a host reports or acknowledges is on its disk
-// first, so it may be killed at any moment and opened again on the same folder.
+// No process directs the hosts. Each generates the workload's whole stream of tasks from the same
+// seed, and executes those whose keys it leads. Whatever a host reports or acknowledges is on its
+// disk first, so it may be killed at any moment and opened again on the same folder.
 //
 // The caller opens one Host for each index. Once all are open it calls ReportAll on each, and then
-// gives Start the same time on every host.
-// After a restart it does the same, with the same time, and applies again any Halt,
-// Resize or StopStores that is still in force. All methods are safe for concurrent use.
+// gives Start the same time on every host. After a restart it does the same, with the same time,
+// and applies again any Halt, Resize or StopStores that is still in force. All methods of Host are
+// safe for concurrent use.
+//
+// A host is made of parts, each of which owns its state and uses only parts listed before it:
+//
+//	runner, clock               the lock, goroutines and timers; the run's time
+//	batchWriter, history        group commit to disk; the versions of keys
+//	storeSet, regionSet         the stores, and the regions that they lead
+//	reporting                   heartbeats and announcements
+//	writeSet, timestamper       open writes; their commit timestamps, and the feeds' ticks
+//	coordinator, participant    transactions of several keys
+//	feeds, topology             each store's change feed; splits, merges and leader changes
+//	mover, receiver             moves, and the two ends of a handover between hosts
+//	faults                      stopped stores, and takeovers of their regions
+//	executor, generator         the workload's tasks
+//
+// The runner's one lock guards them all. A part's methods are called with it held, except for gRPC
+// handlers, loops, and those whose comment says otherwise.
 package storehost
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"fmt"
-	"log/slog"
-	"math/rand/v2"
-	"sync"
 	"time"
 
-	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/alarm"
-	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storeclient"
 	"quarry.example/quarry/server/internal/sim/storehost/disk"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
-	"quarry.example/quarry/server/internal/transport/port"
+	"quarry.example/quarry/storefeed"
 )
-
-// Label marks a store in the registry as a simulated one. Its value is the index of the store's host.
-const Label = "simulated_on_host"
-
-// Config is what one host needs.
-type Config struct {
-	// Dir is the host's data folder.
-	Dir string
-	// Port gets the host's services, and is served until the host closes.
-	Port *port.Server
-	// Address is where others reach Port. It defaults to the port's own.
-	Address string
-	// TLS is for dialling other hosts.
-	TLS      *tls.Config
-	Client   *client.Client
-	Workload *workload.Workload
-	// Keys is the initial map. The caller has reserved its region IDs.
-	Keys *keyspace.Map
-	// Index says which of the workload's hosts this is, from 0.
-	Index int
-	// Feeds makes the stores take writes and serve feeds even if the workload asks for neither.
-	Feeds bool
-	// Reports and Writes are told the truth. Either may be nil.
-	Reports ReportWitness
-	Writes  WriteWitness
-	Logger  *slog.Logger
-}
 
 // Host is a running set of simulated stores.
 type Host struct {
-	cfg  Config
-	life uint64
-	// ctx ends when the host closes or fails.
-	ctx     context.Context
-	fail    context.CancelCauseFunc
-	running sync.WaitGroup
-	alarm   *alarm.Alarm
-	disk    *disk.Disk
-	peers   *storeclient.Client
-	stores  map[uint64]*store
-	// ordered holds the same stores by rising ID.
-	ordered []*store
-
-	// turnstile is held by the clock while it waits for mu, so that giveWay can let it go first.
-	turnstile sync.Mutex
-	// mu guards all that follows, and the stores. Holds are short, since heartbeats wait for it.
-	mu        sync.Mutex
-	rng       *rand.Rand
-	table     *table.Table
-	clock     clock
-	saver     saver
-	reports   reports
-	load      load
-	handovers handovers
-	writes    writes
-	feeds     feeds
-	// stoppedElsewhere counts the faults that keep each store of another host stopped, and stoppedHosts each whole host.
-	stoppedElsewhere map[uint64]int
-	stoppedHosts     map[int]int
+	run       *runner
+	clock     *clock
+	alarm     *alarm.Alarm
+	disk      *disk.Disk
+	peers     *peers
+	batches   *batchWriter
+	history   *history
+	stores    *storeSet
+	regions   *regionSet
+	reporting *reporting
+	writes    *writeSet
+	stamper   *timestamper
+	faults    *faults
+	executor  *executor
+	generator *generator
+	// participant is asked which open writes belong to transactions that have no timestamp yet.
+	participant *participant
+	// progressAtDrain is how much the host had done when Drain last returned.
+	progressAtDrain uint64
 }
-
-// errClosed is why a host that has not failed stops.
-var errClosed = errors.New("the store host is closed")
 
 // Open loads a host from its folder, or from the initial map if the folder is new. It registers
 // the stores and serves the port. ctx bounds only the opening.
@@ -106,70 +73,106 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, cfg.Port.Close())
 	}
-	h := &Host{
-		cfg: cfg, life: record.GetLife(), disk: d, peers: storeclient.New(cfg.Client, cfg.TLS), table: table.New(),
-		rng: cfg.Workload.Rand("host", cfg.Index, int(record.GetLife())), stoppedElsewhere: map[uint64]int{}, stoppedHosts: map[int]int{},
-	}
-	h.ctx, h.fail = context.WithCancelCause(context.WithoutCancel(ctx))
-	if err := h.open(ctx, record); err != nil {
+	h := &Host{disk: d}
+	if err := h.open(ctx, &cfg, record); err != nil {
 		return nil, errors.Join(err, cfg.Port.Close(), h.Close())
 	}
 	return h, nil
 }
 
-func (c *Config) setDefaults() {
-	c.Address = cmp.Or(c.Address, c.Port.Address())
-	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.Feeds = c.Feeds || c.Workload.Has(workload.Write) || len(c.Workload.Subscribers) > 0
-	if c.Reports == nil {
-		c.Reports = nobody{}
-	}
-	if c.Writes == nil {
-		c.Writes = nobody{}
-	}
-}
-
-// identity tells apart hosts that start from different regions.
-func (c *Config) identity() string {
-	cluster := c.Workload.Cluster
-	return fmt.Sprintf("host %d of %d, with %d stores, %d regions from ID %d and seed %d",
-		c.Index, cluster.StoreHosts, cluster.Stores, cluster.Regions, c.Keys.ID(0), c.Workload.Seed)
-}
-
-func (h *Host) open(ctx context.Context, record *simpb.SimHostRecord) (err error) {
-	if h.alarm, err = alarm.New(); err != nil {
-		return err
-	}
-	context.AfterFunc(h.ctx, h.alarm.Close)
-	h.openSaver(record)
-	h.openLoad()
-	h.openWrites()
-	if err := h.openStores(ctx); err != nil {
-		return err
-	}
-	departures, err := h.recover()
+func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecord) (err error) {
+	feeds, mover, receiver := h.assemble(ctx, cfg, record)
+	h.alarm, err = alarm.New()
 	if err != nil {
 		return err
 	}
-	if err := h.openFeeds(); err != nil {
+	context.AfterFunc(h.run.ctx, h.alarm.Close)
+	if err := h.stores.register(ctx, cfg.Client, cfg.Address, cfg.Index); err != nil {
 		return err
 	}
-	simpb.RegisterSimStoreServiceServer(h.cfg.Port.GRPC, storeService{host: h})
-	simpb.RegisterSimHostServiceServer(h.cfg.Port.GRPC, hostService{host: h})
-	h.running.Go(func() { h.cfg.Port.Serve(h.ctx) })
-	h.running.Go(h.keepSaving)
-	h.locked(func() {
-		for _, d := range departures {
-			h.resumeDeparture(d)
+	if err := receiver.recover(h.disk); err != nil {
+		return err
+	}
+	interrupted, err := h.regions.recover(h.disk)
+	if err != nil {
+		return err
+	}
+	if cfg.Feeds {
+		if err := h.history.buildIndex(cfg.Keys); err != nil {
+			return err
+		}
+		feeds.serve(cfg.Port, cfg.Client.ClusterID(), cfg.TLS != nil, mover.released)
+		h.run.spawn(h.stamper.loop)
+		h.run.spawn(func() { h.history.trimLoop(cfg.Client) })
+	}
+	simpb.RegisterSimStoreServiceServer(cfg.Port.GRPC, storeService{
+		run: h.run, batches: h.batches, regions: h.regions, stamper: h.stamper, mover: mover, storeCount: uint64(cfg.Workload.Cluster.Stores),
+	})
+	simpb.RegisterSimHostServiceServer(cfg.Port.GRPC, hostService{receiver: receiver, participant: h.participant, generator: h.generator})
+	h.run.spawn(h.batches.loop)
+	h.run.locked(func() {
+		for row, handover := range interrupted {
+			mover.resume(row, handover)
 		}
 	})
+	h.run.spawn(func() { cfg.Port.Serve(h.run.ctx) })
 	return nil
+}
+
+// assemble makes the parts, and returns those that only other parts and the services use.
+func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostRecord) (*feeds, *mover, *receiver) {
+	w, keys, incarnation := cfg.Workload, cfg.Keys, record.GetLife()
+	run, rng, counts := newRunner(ctx), w.Rand("host", cfg.Index, int(incarnation)), make(workCounts, len(w.Load))
+	h.run, h.clock = run, &clock{end: new(workload.Where).Until(w.Duration)}
+	h.peers = &peers{ctx: run.ctx, client: storeclient.New(cfg.Client, cfg.TLS)}
+	h.batches = newBatchWriter(run, h.disk, cfg.Dir, record, cfg.Writes)
+	h.history = newHistory(run, h.disk, h.batches)
+	h.stores = newStoreSet(w, keys, cfg.Index, rng, reporterFactory(cfg.Client, cfg.Reports, run.fail))
+	h.regions = newRegionSet(keys, incarnation, h.stores, h.batches, cfg.Writes)
+	h.reporting = &reporting{
+		run: run, clock: h.clock, batches: h.batches, stores: h.stores, regions: h.regions, observer: cfg.Reports, rng: rng,
+		heartbeats: &w.Heartbeats, delivery: &w.Delivery,
+		sizes: sizer{rng: rng, table: h.regions.table, usual: &w.Cluster.RegionBytes, changedFraction: w.Heartbeats.ChangedFraction},
+	}
+	h.writes = &writeSet{
+		run: run, batches: h.batches, history: h.history, regions: h.regions, counts: counts, enabled: cfg.Feeds,
+		ids: idSequence{last: incarnation<<incarnationShift + uint64(cfg.Index), stride: uint64(w.Cluster.StoreHosts)},
+	}
+	h.stamper = &timestamper{
+		run: run, client: cfg.Client, stores: h.stores, writes: h.writes, wake: make(chan struct{}, 1),
+		tickOffset: storefeed.TickInterval * time.Duration(cfg.Index) / time.Duration(w.Cluster.StoreHosts),
+	}
+	coordinator := &coordinator{run: run, client: cfg.Client, peers: h.peers, keys: keys}
+	h.participant = &participant{run: run, table: h.regions.table, writes: h.writes, tickets: map[uint64]*write{}}
+	feeds := &feeds{run: run, history: h.history, stores: h.stores, regions: h.regions, writes: h.writes}
+	topology := &topology{regions: h.regions, reporting: h.reporting, feeds: feeds}
+	mover := &mover{
+		run: run, client: cfg.Client, peers: h.peers, keys: keys, batches: h.batches, history: h.history, stores: h.stores, regions: h.regions,
+		writes: h.writes, feeds: feeds, topology: topology,
+		hostIndex: cfg.Index, lastNumber: incarnation << incarnationShift, leaving: map[table.Handle]*move{},
+	}
+	h.faults = &faults{
+		run: run, rng: rng, batches: h.batches, stores: h.stores, regions: h.regions, reporting: h.reporting, writes: h.writes, feeds: feeds, mover: mover,
+	}
+	receiver := &receiver{
+		run: run, clock: h.clock, batches: h.batches, history: h.history, stores: h.stores, regions: h.regions, reporting: h.reporting,
+		writes: h.writes, feeds: feeds, topology: topology, onStoppedLeader: h.faults.loseLeader,
+	}
+	h.executor = &executor{
+		run: run, clock: h.clock, rng: rng, client: cfg.Client, peers: h.peers, keys: keys, stores: h.stores, regions: h.regions,
+		topology: topology, mover: mover, stamper: h.stamper, coordinator: coordinator, txnIDs: &h.writes.ids,
+		counts: counts, backlogs: map[*move]*backlog{},
+	}
+	h.generator = &generator{
+		run: run, clock: h.clock, rng: rng, client: cfg.Client, keys: keys, regions: h.regions, executor: h.executor, streams: newStreams(w, keys),
+	}
+	return feeds, mover, receiver
 }
 
 // Wait returns once the host has failed, with the cause, or has been closed, with nil.
 func (h *Host) Wait() error {
-	<-h.ctx.Done()
-	if err := context.Cause(h.ctx); !errors.Is(err, errClosed) {
+	<-h.run.ctx.Done()
+	if err := context.Cause(h.run.ctx); !errors.Is(err, errClosed) {
 		return err
 	}
 	return nil
@@ -178,73 +181,10 @@ func (h *Host) Wait() error {
 // Close stops the host as a crash would: what is not yet saved is dropped. It returns the failure
 // that had stopped the host, if any.
 func (h *Host) Close() error {
-	h.fail(errClosed)
-	h.running.Wait()
-	for _, s := range h.ordered {
+	h.run.stop()
+	for _, s := range h.stores.all {
 		s.reporter.Close()
 	}
-	h.peers.Close()
+	h.peers.client.Close()
 	return errors.Join(h.Wait(), h.disk.Close())
-}
-
-// Regions visits the regions that the host leads, in key order, each as it was last reported. The
-// report is valid only during its visit, which must not call the host.
-func (h *Host) Regions(visit func(*region.Report)) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	var report region.Report
-	for row := range h.table.From(nil) {
-		h.describe(&report, row)
-		visit(&report)
-	}
-}
-
-func (h *Host) locked(do func()) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	do()
-}
-
-// giveWay is called under the lock with the index of each item of a long job. Every so often it
-// lets the clock have the lock. A plain unlock would not, since the job would win it straight back.
-func (h *Host) giveWay(item int) {
-	if item%holdItems == holdItems-1 {
-		h.mu.Unlock()
-		h.turnstile.Lock()
-		h.mu.Lock()
-		h.turnstile.Unlock()
-	}
-}
-
-// must stops the host on an error that only a bug can cause. Carrying on would blame the metadata
-// service for the simulator's mistake.
-func (h *Host) must(err error) {
-	if err != nil {
-		h.fail(err)
-	}
-}
-
-// pause waits, and reports whether the host is still running.
-func (h *Host) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-h.ctx.Done():
-	}
-	return h.ctx.Err() == nil
-}
-
-// pollInterval is how often await looks again.
-const pollInterval = 2 * time.Millisecond
-
-// await calls done under the lock until it returns true.
-func (h *Host) await(ctx context.Context, done func() bool) error {
-	for {
-		var finished bool
-		if h.locked(func() { finished = done() }); finished {
-			return nil
-		}
-		if !h.pause(pollInterval) || ctx.Err() != nil {
-			return cmp.Or(context.Cause(h.ctx), context.Cause(ctx))
-		}
-	}
 }

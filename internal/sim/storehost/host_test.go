@@ -83,7 +83,8 @@ func TestWorkLostToAHostThatNoEventStoppedStaysOffered(t *testing.T) {
 	for _, stopped := range []bool{false, true} {
 		c := startCluster(t, `"cluster": {"stores": 2, "store_hosts": 2, "regions": 20}, "load": [{"kind": "move", "per_s": 100}]`)
 		require.NoError(t, c.hosts[1].Close())
-		if c.hosts = c.hosts[:1]; stopped {
+		c.hosts = c.hosts[:1]
+		if stopped {
 			c.hosts[0].HostStopped(1)
 		}
 		c.start()
@@ -106,14 +107,14 @@ func TestAWriteCommitsThoughItsHoldEndsWhileItsBatchIsBeingStamped(t *testing.T)
 	c := startCluster(t, `"cluster": {"stores": 1, "regions": 1}`)
 	c.start()
 	h := c.hosts[0]
-	h.locked(func() {
+	h.run.locked(func() {
 		for i := range 2 * keys {
 			w := &write{Change: region.Change{Key: fmt.Append(nil, i%keys)}, hold: time.Microsecond * time.Duration(1-i/keys)}
-			require.NoError(t, h.beginAlone(w, h.table.Find(w.Key)))
+			require.NoError(t, h.stamper.beginSingle(w, h.regions.table.Find(w.Key)))
 		}
 	})
 	c.quiesce()
-	require.Len(t, c.witnesses[0].saved, 2*keys)
+	require.Len(t, c.observers[0].saved, 2*keys)
 }
 
 func TestCrashesLoseNoRegionAndNoWrite(t *testing.T) {
@@ -133,7 +134,7 @@ func TestCrashesLoseNoRegionAndNoWrite(t *testing.T) {
 // requireOneMeaningForEachReport fails if a restart made a host use an epoch, term and counter twice.
 func requireOneMeaningForEachReport(t *testing.T, c *cluster) {
 	meanings := map[string]string{}
-	for _, w := range c.witnesses {
+	for _, w := range c.observers {
 		sent, _ := w.reports()
 		for _, r := range sent {
 			name := fmt.Sprint(r.ID, r.Epoch, r.Term, r.Counter)
@@ -162,18 +163,18 @@ func TestStoppedStoresAreTakenOverAndReturnOutdated(t *testing.T) {
 					return !slices.ContainsFunc(c.regions(), func(r region.Region) bool { return slices.Contains(stopped, r.Leader) })
 				})
 				c.workFor(10)
-				_, before := c.witnesses[0].reports()
+				_, before := c.observers[0].reports()
 				for _, h := range c.hosts {
 					h.ReturnStores(stopped)
 				}
 				c.workFor(10)
 				c.quiesce()
-				_, after := c.witnesses[0].reports()
+				_, after := c.observers[0].reports()
 				require.Greater(t, after[region.Outdated], before[region.Outdated]+10)
 				c.requireSameMap()
 				requireSameWrites()
 				requireOneMeaningForEachReport(t, c)
-				c.hosts[0].locked(func() { require.Zero(t, c.witnesses[0].leaderless) })
+				c.hosts[0].run.locked(func() { require.Zero(t, c.observers[0].leaderless) })
 			})
 		}
 	}
@@ -244,7 +245,7 @@ func TestUsersWriteAndMove(t *testing.T) {
 	owner := c.configs[0].Keys.HostOf(to)
 	c.crash(owner)
 	contents := func(at region.Timestamp) (values []string, err error) {
-		err = history{c.hosts[owner]}.Contents(span.Range, at, func(change region.Change) error {
+		err = c.hosts[owner].history.Contents(span.Range, at, func(change region.Change) error {
 			values = append(values, string(change.Value))
 			return nil
 		})
@@ -256,7 +257,7 @@ func TestUsersWriteAndMove(t *testing.T) {
 	values, err = contents(deleted)
 	require.NoError(t, err)
 	require.Empty(t, values)
-	c.hosts[owner].locked(func() { c.hosts[owner].raiseTrimmed(uint64(deleted)) })
+	c.hosts[owner].run.locked(func() { c.hosts[owner].history.raiseTrimmed(uint64(deleted)) })
 	_, err = contents(put)
 	require.ErrorIs(t, err, storefeed.ErrExpired)
 
@@ -290,14 +291,14 @@ func BenchmarkQuietHistory(b *testing.B) {
 	w := workload.Default()
 	w.Cluster.Regions, w.Keys.Groups = 2_000_000, 1000
 	keys := keyspace.New(w, 1)
-	h := &Host{feeds: feeds{recency: &recency{keys: keys, cells: make([]atomic.Uint64, keys.Regions())}}}
-	h.saver.newest.Store(2)
+	h := &history{batches: &batchWriter{}, index: &versionIndex{keys: keys, cells: make([]atomic.Uint64, keys.Regions())}}
+	h.batches.newestVersion.Store(2)
 	var ranges []region.Range
 	for slot := 0; slot < keys.Regions(); slot += 8 {
 		ranges = append(ranges, keys.Range(slot, slot+1))
 	}
 	for i := 0; b.Loop(); i++ {
-		if err := (history{h}).History(ranges[i%len(ranges)], 1, 2, nil); err != nil {
+		if err := h.History(ranges[i%len(ranges)], 1, 2, nil); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
-	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
 
 // maxPutBytes is the longest value that a user may write.
@@ -16,7 +15,12 @@ const maxPutBytes = 1 << 20
 // storeService answers the stores' users.
 type storeService struct {
 	simpb.UnimplementedSimStoreServiceServer
-	host *Host
+	run        *runner
+	batches    *batchWriter
+	regions    *regionSet
+	stamper    *timestamper
+	mover      *mover
+	storeCount uint64
 }
 
 func (s storeService) Put(ctx context.Context, request *simpb.PutRequest) (*simpb.PutResponse, error) {
@@ -33,38 +37,52 @@ func (s storeService) Delete(ctx context.Context, request *simpb.DeleteRequest) 
 }
 
 func (s storeService) commit(ctx context.Context, change region.Change) (_ region.Timestamp, err error) {
-	h, result := s.host, make(chan error, 1)
+	result := make(chan error, 1)
 	w := &write{Change: change, result: result}
-	if h.locked(func() { err = h.beginAlone(w, h.table.Find(w.Key)) }); err != nil {
+	s.run.locked(func() { err = s.stamper.beginSingle(w, s.regions.table.Find(w.Key)) })
+	if err != nil {
 		return 0, err
 	}
-	if err := h.outcome(ctx, result); err != nil {
+	if err := s.run.receive(ctx, result); err != nil {
 		return 0, refusal.From(err)
 	}
 	return w.Timestamp, nil
 }
 
 func (s storeService) Move(ctx context.Context, request *simpb.MoveRequest) (*simpb.MoveResponse, error) {
-	h, result := s.host, make(chan error, 1)
+	result := make(chan error, 1)
 	keys, to := wire.RangeFromProto(request.GetRange()), request.GetStore()
-	if stores := uint64(h.cfg.Workload.Cluster.Stores); to == 0 || to > stores {
-		return nil, refusal.Invalid.Because("there is no simulated store %d: they are numbered from 1 to %d", to, stores)
+	if to == 0 || to > s.storeCount {
+		return nil, refusal.Invalid.Because("there is no simulated store %d: they are numbered from 1 to %d", to, s.storeCount)
 	}
-	finish := func(err error) { h.afterSave(func() { result <- err }) }
-	h.locked(func() {
-		switch row := h.table.Find(keys.Start); {
-		case row == nil || row.State != table.Settled || h.leaderOf(row).stop != nil:
+	finish := func(moved moveResult) { s.batches.afterSave(func() { result <- moved.err }) }
+	s.run.locked(func() {
+		switch row := s.regions.table.Find(keys.Start); {
+		case row == nil || !s.regions.changeable(row):
 			result <- refusal.Unavailable.Because("no live store here leads the region, or it is being handed over")
-		case !h.table.Range(row).Equal(keys):
+		case !s.regions.table.Range(row).Equal(keys):
 			result <- refusal.NotFound.Because("the region has split or merged")
 		case uint64(row.Leader) == to:
-			finish(nil)
+			finish(moveResult{})
 		default:
-			h.move(row, &departure{handover: &simpb.SimHandover{Store: to}, result: finish})
+			s.mover.start(row, moveTo(to).then(finish))
 		}
 	})
-	if err := h.outcome(ctx, result); err != nil {
+	if err := s.run.receive(ctx, result); err != nil {
 		return nil, refusal.From(err)
 	}
 	return &simpb.MoveResponse{}, nil
+}
+
+// hostService answers other hosts, with the handlers of three parts.
+type hostService struct {
+	*receiver
+	*participant
+	*generator
+	unimplementedHostService
+}
+
+// unimplementedHostService puts gRPC's default handlers one level deeper than the parts', which then win.
+type unimplementedHostService struct {
+	simpb.UnimplementedSimHostServiceServer
 }

@@ -16,125 +16,182 @@ const (
 	maxOpenBytes = 512 << 20
 	// versionOverhead is about what a write costs besides its key and value.
 	versionOverhead = 256
+	// incarnationShift puts the host's count of restarts in the high bits of its sequence numbers,
+	// so that they keep rising without being saved.
+	incarnationShift = 44
 )
 
 var errNoWrites = refusal.Invalid.Because("these simulated stores run a workload without writes")
 
-// write is one key of one transaction, from its registration until feeds have been told of it.
+// write is one key of one transaction. It is open from begin until it is aborted or published to
+// the feed. In between it gets a commit timestamp, waits out its hold, and is saved.
 type write struct {
 	// Timestamp is 0 until the write is stamped.
 	region.Change
-	txn  uint64
-	hold time.Duration
+	txn uint64
+	// hold is how long it stays open once it is stamped, and holdEnd is when that is over.
+	hold    time.Duration
+	holdEnd time.Time
 	// credit is one more than the index of the load entry that the commit counts for, or 0.
 	credit uint32
 	// result, if not nil, takes the outcome. Such a write stays on its host.
 	result chan<- error
 
 	queue *keyQueue
-	// after is a timestamp that the write will commit after.
+	// after is an exclusive lower bound on its commit timestamp.
 	after region.Timestamp
-	// ripe is when its hold ends.
-	ripe time.Time
 }
 
 func (w *write) bytes() int { return len(w.Key) + len(w.Value) + versionOverhead }
 
-// creditOf returns the load entry that a write counts for. Its credit may have come from another host.
-func (h *Host) creditOf(w *write) (entry int, ok bool) {
-	return int(w.credit) - 1, w.credit > 0 && int(w.credit) <= len(h.load.counts)
+// idSequence gives IDs that no other host or incarnation gives: each host steps by the number of hosts.
+type idSequence struct{ last, stride uint64 }
+
+func (s *idSequence) next() uint64 {
+	s.last += s.stride
+	return s.last
 }
 
-// keyQueue holds one key's open writes, in the order of their after. An unstamped write may yet get
-// any later timestamp, so it rightly keeps those behind it waiting.
-type keyQueue struct {
-	key    string
-	store  *store
-	writes []*write
-	// saving is how many of the first writes are on their way to disk.
-	saving int
-	// held stops commits, while the key is about to leave.
-	held bool
-}
+// writeSet is the host's open writes. It commits each key's in timestamp order.
+type writeSet struct {
+	run     *runner
+	batches *batchWriter
+	history *history
+	regions *regionSet
+	counts  workCounts
+	// enabled is false on a host without feeds, which takes no writes.
+	enabled bool
 
-// writes is the state of the host's open writes.
-type writes struct {
-	keys      btree.Map[string, *keyQueue]
+	queues    btree.Map[string, *keyQueue]
 	openBytes int
-	// newest is the latest timestamp that the host has seen, so any asked for from now on is later.
-	newest region.Timestamp
-	// unstamped holds the transactions of one key that wait for timestamps.
-	unstamped []*write
-	wake      chan struct{}
-	ripening  timeline[*keyQueue]
-	numbered  uint64
-	spanning  spanning
+	// newestSeen is the latest timestamp that the host has seen, so any asked for from now on is later.
+	newestSeen region.Timestamp
+	// holdEnds has a key's queue at the time when one of its writes may commit.
+	holdEnds timerQueue[*keyQueue]
+	// ids names transactions and tickets.
+	ids idSequence
 }
 
-func (h *Host) openWrites() {
-	h.writes.wake = make(chan struct{}, 1)
-	h.writes.spanning.tickets = map[uint64]*write{}
-}
-
-// LastCommit returns a timestamp that none of the host's committed writes is later than.
-func (h *Host) LastCommit() region.Timestamp { return region.Timestamp(h.saver.newest.Load()) }
-
-// writesIdle reports whether every open write is waiting for a stopped store.
-func (h *Host) writesIdle() bool {
-	for q := range h.queuesIn(region.Range{}) {
-		if q.store.stop == nil {
+// idle reports whether every open write is waiting for a stopped store.
+func (set *writeSet) idle() bool {
+	for q := range set.queuesIn(region.Range{}) {
+		if q.store.live() {
 			return false
 		}
 	}
 	return true
 }
 
-// newNumber returns a number that no other host or life returns.
-func (h *Host) newNumber() uint64 {
-	h.writes.numbered++
-	return h.life<<lifeShift + h.writes.numbered*uint64(h.cfg.Workload.Cluster.StoreHosts) + uint64(h.cfg.Index)
-}
+func (set *writeSet) observe(ts region.Timestamp) { set.newestSeen = max(set.newestSeen, ts) }
 
-// begin registers a write with its key's region, which may be nil.
-func (h *Host) begin(w *write, row *table.Row) error {
+// begin opens a write in its key's region, which may be nil.
+func (set *writeSet) begin(w *write, row *table.Row) error {
 	switch {
-	case !h.cfg.Feeds:
+	case !set.enabled:
 		return errNoWrites
-	case row == nil || row.State == table.Frozen || h.leaderOf(row).stop != nil:
+	case row == nil || row.State == table.Frozen || !set.regions.leaderOf(row).live():
 		return refusal.Unavailable.Because("no live store here leads the key")
-	case h.writes.openBytes+w.bytes() > maxOpenBytes:
+	case set.openBytes+w.bytes() > maxOpenBytes:
 		return refusal.Overloaded.Because("the host has %d MiB of open writes", maxOpenBytes>>20)
 	}
-	s := h.leaderOf(row)
+	s := set.regions.leaderOf(row)
 	if err := s.feed.Begin(w.txn, w.Key); err != nil {
 		return refusal.Invalid.If(err)
 	}
-	w.after = h.writes.newest
-	h.enqueue(w).store = s
+	w.after = set.newestSeen
+	set.enqueue(w).store = s
 	return nil
 }
 
-// beginAlone registers a transaction of one key, which then gets its timestamp by itself.
-func (h *Host) beginAlone(w *write, row *table.Row) error {
-	w.txn = h.newNumber()
-	err := h.begin(w, row)
-	if err == nil {
-		h.writes.unstamped = append(h.writes.unstamped, w)
-		signal(h.writes.wake)
+// stamp gives a write its commit timestamp, and starts its hold.
+func (set *writeSet) stamp(w *write, ts region.Timestamp) {
+	// The time is read for each write: an earlier one would miss a hold that ended while this write blocked its key.
+	q, now := w.queue, time.Now()
+	set.run.must(q.store.feed.Stamp(w.txn, w.Key, ts))
+	set.observe(ts)
+	w.Timestamp, w.after, w.holdEnd = ts, ts-1, now.Add(w.hold)
+	if len(q.writes) > 1 {
+		q.remove(w)
+		q.insert(w)
 	}
-	return err
+	if w.hold > 0 {
+		set.holdEnds.add(w.holdEnd, q)
+	}
+	set.commitReady(q, now)
 }
 
-func (h *Host) enqueue(w *write) *keyQueue {
-	q, found := h.writes.keys.Get(string(w.Key))
+func (set *writeSet) abort(w *write) {
+	w.queue.store.feed.Abort(w.txn, w.Key)
+	set.dequeue(w)
+	set.commitReady(w.queue, time.Now())
+}
+
+// commitDue commits some of the writes whose holds have ended.
+func (set *writeSet) commitDue(now time.Time) {
+	for range itemsPerStep {
+		q, _, ok := set.holdEnds.take(now)
+		if !ok {
+			return
+		}
+		set.commitReady(q, now)
+	}
+}
+
+// commitReady saves a key's first writes, as far as they are stamped and their holds have ended.
+func (set *writeSet) commitReady(q *keyQueue, now time.Time) {
+	for ; q.saving < len(q.writes) && !q.frozen && q.store.live(); q.saving++ {
+		w := q.writes[q.saving]
+		if w.Timestamp == 0 || w.holdEnd.After(now) {
+			return
+		}
+		set.history.add(&w.Change)
+		set.batches.afterCommit(w.Change, func() { set.publish(w) })
+	}
+}
+
+// publish tells the feed, and whoever waits, of a write that is on disk.
+func (set *writeSet) publish(w *write) {
+	set.run.must(w.queue.store.feed.Commit(w.txn, w.Change))
+	w.queue.saving--
+	set.dequeue(w)
+	if entry := set.counts.credited(w); entry != nil {
+		entry.Done++
+	}
+	if w.result != nil {
+		w.result <- nil
+	}
+}
+
+func (set *writeSet) enqueue(w *write) *keyQueue {
+	q, found := set.queues.Get(string(w.Key))
 	if !found {
 		q = &keyQueue{key: string(w.Key)}
-		h.writes.keys.Set(q.key, q)
+		set.queues.Set(q.key, q)
 	}
-	h.writes.openBytes += w.bytes()
+	set.openBytes += w.bytes()
 	w.queue = q
 	q.insert(w)
 	return q
+}
+
+func (set *writeSet) dequeue(w *write) {
+	set.openBytes -= w.bytes()
+	w.queue.remove(w)
+	if len(w.queue.writes) == 0 {
+		set.queues.Delete(w.queue.key)
+	}
+}
+
+// keyQueue holds one key's open writes, ordered by their lower bounds. An unstamped write may yet get
+// any later timestamp, so it blocks those behind it.
+type keyQueue struct {
+	key    string
+	store  *store
+	writes []*write
+	// saving is how many of the first writes are on their way to disk.
+	saving int
+	// frozen stops commits while the key's region is handed over.
+	frozen bool
 }
 
 func (q *keyQueue) insert(w *write) {
@@ -155,53 +212,5 @@ func (q *keyQueue) remove(w *write) {
 			q.writes = slices.Delete(q.writes, i, i+1)
 			return
 		}
-	}
-}
-
-func (h *Host) dequeue(w *write) {
-	h.writes.openBytes -= w.bytes()
-	if w.queue.remove(w); len(w.queue.writes) == 0 {
-		h.writes.keys.Delete(w.queue.key)
-	}
-}
-
-func (h *Host) abort(w *write) {
-	w.queue.store.feed.Abort(w.txn, w.Key)
-	h.dequeue(w)
-	h.commitRipe(w.queue, time.Now())
-}
-
-func (h *Host) ripenWrites(now time.Time) {
-	for range stepItems {
-		q, _, ok := h.writes.ripening.take(now)
-		if !ok {
-			return
-		}
-		h.commitRipe(q, now)
-	}
-}
-
-// commitRipe saves a key's first writes, as far as their holds have ended.
-func (h *Host) commitRipe(q *keyQueue, now time.Time) {
-	for ; q.saving < len(q.writes) && !q.held && q.store.stop == nil; q.saving++ {
-		w := q.writes[q.saving]
-		if w.Timestamp == 0 || w.ripe.After(now) {
-			return
-		}
-		h.saveVersion(&w.Change)
-		h.saver.changes = append(h.saver.changes, w.Change)
-		h.afterSave(func() { h.publish(w) })
-	}
-}
-
-func (h *Host) publish(w *write) {
-	h.must(w.queue.store.feed.Commit(w.txn, w.Change))
-	w.queue.saving--
-	h.dequeue(w)
-	if entry, ok := h.creditOf(w); ok {
-		h.load.counts[entry].Done++
-	}
-	if w.result != nil {
-		w.result <- nil
 	}
 }

@@ -36,10 +36,10 @@ type Host struct {
 	events inForce
 }
 
-// witness passes what the stores send and hear to the inbox.
-type witness struct{ *ledger.Inbox }
+// observer passes what the stores send and hear to the inbox.
+type observer struct{ *ledger.Inbox }
 
-func (w witness) Answered(_ uint64, answers []client.Answer) {
+func (w observer) Answered(_ uint64, answers []client.Answer) {
 	w.Inbox.Answered(len(answers), func(i int) ledger.Answer {
 		a := &answers[i]
 		return ledger.Answer{Tag: a.Tag, Verdict: a.Verdict, Position: a.Position, Replica: a.Replica, Retried: a.Retried}
@@ -66,7 +66,7 @@ func (h *Host) Open(None, *None) error {
 	}
 	config := storehost.Config{
 		Dir: filepath.Join(h.config.Dir, "stores"), Port: server, Address: h.config.Listen, TLS: h.config.TLS, Client: h.client,
-		Workload: h.workload, Keys: h.keys, Index: h.config.Index, Feeds: h.assigned.Feeds, Reports: witness{h.inbox}, Logger: h.config.Logger,
+		Workload: h.workload, Keys: h.keys, Index: h.config.Index, Feeds: h.assigned.Feeds, Reports: observer{h.inbox}, Logger: h.config.Logger,
 	}
 	if len(h.workload.Subscribers) > 0 {
 		if h.journal, err = writetruth.Open(h.config.Dir); err != nil {

@@ -1,7 +1,7 @@
 // Package disk is one store host's durable state, in Pebble: the regions that differ from the
 // initial map, the handovers it has taken, and the versions of every key written.
 //
-// Versions are facts that never change, so copies of them can be saved in any order and any number
+// Versions are immutable, so copies of them can be saved in any order and any number
 // of times. The caller commits one Batch at a time, and must not use the Disk after a failed
 // commit. Reads may run at any time.
 package disk
@@ -43,26 +43,26 @@ type Disk struct {
 }
 
 // Open opens or creates the folder of the host with this identity, and returns the record of the
-// life that now begins.
+// incarnation that now begins.
 func Open(dir, identity string, logger *slog.Logger) (*Disk, *simpb.SimHostRecord, error) {
 	db, err := pebble.Open(dir, &pebble.Options{
 		FormatMajorVersion:    pebble.FormatTableFormatV6,
 		MemTableSize:          memtableBytes,
 		L0StopWritesThreshold: 100,
-		Logger:                quiet{logger},
+		Logger:                pebbleLogger{logger},
 	})
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	d := &Disk{db: db}
-	host, err := d.beginLife(identity)
+	host, err := d.beginIncarnation(identity)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", dir, err), db.Close())
 	}
 	return d, host, nil
 }
 
-func (d *Disk) beginLife(identity string) (*simpb.SimHostRecord, error) {
+func (d *Disk) beginIncarnation(identity string) (*simpb.SimHostRecord, error) {
 	host := &simpb.SimHostRecord{Format: format, Identity: identity}
 	err := records(d, hostPrefix, func(_ uint64, saved *simpb.SimHostRecord) {
 		host = saved
@@ -115,9 +115,13 @@ func recordKey(prefix byte, id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefix}, id)
 }
 
-// quiet keeps Pebble's running commentary out of the host's log.
-type quiet struct{ logger *slog.Logger }
+// pebbleLogger demotes Pebble's informational messages to debug level.
+type pebbleLogger struct{ logger *slog.Logger }
 
-func (q quiet) Infof(format string, args ...any)  { q.logger.Debug(fmt.Sprintf(format, args...)) }
-func (q quiet) Errorf(format string, args ...any) { q.logger.Error(fmt.Sprintf(format, args...)) }
-func (q quiet) Fatalf(format string, args ...any) { pebble.DefaultLogger.Fatalf(format, args...) }
+func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error(fmt.Sprintf(format, args...))
+}
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	pebble.DefaultLogger.Fatalf(format, args...)
+}

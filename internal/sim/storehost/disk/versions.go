@@ -32,7 +32,8 @@ const trimBatchBytes = 256 << 10
 func appendVersionKey(out, key []byte, ts region.Timestamp) []byte {
 	out = append(out, versionPrefix)
 	for _, b := range key {
-		if out = append(out, b); b == 0 {
+		out = append(out, b)
+		if b == 0 {
 			out = append(out, escape)
 		}
 	}
@@ -47,8 +48,10 @@ func decodeVersion(change *region.Change, key, value []byte) error {
 	}
 	change.Key = change.Key[:0]
 	for i := 1; i < end; i++ {
-		if change.Key = append(change.Key, key[i]); key[i] == 0 {
-			if i++; key[i] != escape {
+		change.Key = append(change.Key, key[i])
+		if key[i] == 0 {
+			i++
+			if key[i] != escape {
 				return fmt.Errorf("the key of the version at %.64x is damaged", key)
 			}
 		}
@@ -121,7 +124,11 @@ func (d *Disk) History(keys region.Range, after, upTo region.Timestamp, visit fu
 func (d *Disk) Contents(keys region.Range, at region.Timestamp, visit func(region.Change) error) error {
 	return d.walk(keys, func(c *cursor) error {
 		for found := c.it.First(); c.load(found); found = c.it.SeekGE(append(c.at(Newest), 0)) {
-			if c.change.Timestamp > at || !c.load(c.it.SeekLT(append(c.at(at), 0))) || c.change.Deleted {
+			if c.change.Timestamp > at {
+				continue
+			}
+			visible := c.load(c.it.SeekLT(append(c.at(at), 0)))
+			if !visible || c.change.Deleted {
 				continue
 			}
 			if err := visit(c.change); err != nil {
@@ -132,8 +139,8 @@ func (d *Disk) Contents(keys region.Range, at region.Timestamp, visit func(regio
 	})
 }
 
-// Trim drops every version that a later one had replaced by upTo. A key's last delete stays: a host
-// keeps its copy of a region that has left, and the delete must hide that copy if the region returns.
+// Trim drops every version that a later one had replaced by upTo. A key's last tombstone stays: a host
+// keeps its copy of a region that has left, and the tombstone must hide that copy if the region returns.
 func (d *Disk) Trim(ctx context.Context, upTo region.Timestamp) error {
 	batch := d.db.NewBatch()
 	defer batch.Close()

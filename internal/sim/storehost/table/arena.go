@@ -56,7 +56,8 @@ func (a *arena) get(ref keyRef) region.Range {
 
 func (a *arena) release(ref keyRef) {
 	c := &a.chunks[ref.chunk]
-	if c.ranges--; c.ranges == 0 {
+	c.ranges--
+	if c.ranges == 0 {
 		c.keys, a.vacant = nil, append(a.vacant, ref.chunk)
 	}
 }

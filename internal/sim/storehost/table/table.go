@@ -1,5 +1,5 @@
 // Package table holds the regions that one store host leads, millions of them, with no pointers for
-// the collector to follow. Unlike the metadata service's tree it judges nothing, and shares no
+// the garbage collector to follow. Unlike the metadata service's tree it validates nothing, and shares no
 // code with it, because it is the truth that the tree is checked against.
 //
 // The caller serialises all calls and keeps the regions from overlapping. A *Row is valid until
@@ -22,17 +22,17 @@ const MaxPeers = 3
 const (
 	pageRows = 4096
 	// probe stands for the key being searched for, which belongs to no row.
-	probe = ^Slot(0)
+	probe = ^Handle(0)
 )
 
-// Slot names a row for as long as it is in the table. Slots are reused.
-type Slot uint32
+// Handle names a row for as long as it is in the table. Handles are reused.
+type Handle uint32
 
 // State says how far a region is through a handover to another host.
 type State uint8
 
 const (
-	// Settled regions are staying.
+	// Settled regions are not being handed over.
 	Settled State = iota
 	// Offered regions take writes, but keep their range and leader.
 	Offered
@@ -40,7 +40,7 @@ const (
 	Frozen
 )
 
-// Row is one region. The table uses only its slot and keys; the rest is the caller's.
+// Row is one region. The table uses only its handle and keys; the rest is the caller's.
 type Row struct {
 	ID                   uint64
 	Epoch                region.Epoch
@@ -50,28 +50,28 @@ type Row struct {
 	Leader  uint32
 	// Peers ends at the first zero.
 	Peers [MaxPeers]uint32
-	// Turn is the region's place in its leader's round of heartbeats.
+	// Turn is the region's place in its leader's heartbeat schedule.
 	Turn uint32
-	// Sizing says which distribution the size was drawn from.
-	Sizing uint16
-	State  State
-	// Leaderless says that the region has had no live leader since some moment.
+	// SizeSource says which distribution the size was drawn from.
+	SizeSource uint16
+	State      State
+	// Leaderless says that the region has no live leader, and that the observer has been told.
 	Leaderless bool
 
-	slot Slot
-	keys keyRef
+	handle Handle
+	keys   keyRef
 }
 
-// Slot returns the row's slot.
-func (r *Row) Slot() Slot { return r.slot }
+// Handle returns the row's handle.
+func (r *Row) Handle() Handle { return r.handle }
 
-// Table is a set of regions, by slot and in key order.
+// Table is a set of regions, by handle and in key order.
 type Table struct {
 	pages   [][]Row
-	slots   Slot
-	free    []Slot
+	handles Handle
+	free    []Handle
 	keys    arena
-	ordered *btree.BTreeG[Slot]
+	ordered *btree.BTreeG[Handle]
 	sought  []byte
 	changes uint64
 }
@@ -79,21 +79,21 @@ type Table struct {
 // New returns an empty table.
 func New() *Table {
 	t := &Table{}
-	t.ordered = btree.NewBTreeGOptions(func(a, b Slot) bool {
+	t.ordered = btree.NewBTreeGOptions(func(a, b Handle) bool {
 		return bytes.Compare(t.start(a), t.start(b)) < 0
 	}, btree.Options{NoLocks: true})
 	return t
 }
 
-func (t *Table) start(slot Slot) []byte {
-	if slot == probe {
+func (t *Table) start(handle Handle) []byte {
+	if handle == probe {
 		return t.sought
 	}
-	return t.Range(t.Row(slot)).Start
+	return t.Range(t.Row(handle)).Start
 }
 
-// Row returns the row in a slot. Its ID is 0 if the slot is free.
-func (t *Table) Row(slot Slot) *Row { return &t.pages[slot/pageRows][slot%pageRows] }
+// Row returns the row with a handle. Its ID is 0 if the handle is free.
+func (t *Table) Row(handle Handle) *Row { return &t.pages[handle/pageRows][handle%pageRows] }
 
 // Range returns a row's keys, which the caller must not change.
 func (t *Table) Range(r *Row) region.Range { return t.keys.get(r.keys) }
@@ -104,43 +104,43 @@ func (t *Table) Changes() uint64 { return t.changes }
 // Add copies a region into the table.
 func (t *Table) Add(row Row, keys region.Range) *Row {
 	added := t.Place(row, keys)
-	t.Index(added.slot)
+	t.Index(added.handle)
 	return added
 }
 
 // Place is the first half of Add, for loading many regions. They lie in memory in the order in which
 // they are placed, and cannot be found by key until they are indexed.
 func (t *Table) Place(row Row, keys region.Range) *Row {
-	row.slot, row.keys = t.takeSlot(), t.keys.put(keys)
-	added := t.Row(row.slot)
+	row.handle, row.keys = t.takeHandle(), t.keys.put(keys)
+	added := t.Row(row.handle)
 	*added = row
 	return added
 }
 
 // Index is the second half of Add. It is quickest in key order.
-func (t *Table) Index(slot Slot) {
-	t.ordered.Load(slot)
+func (t *Table) Index(handle Handle) {
+	t.ordered.Load(handle)
 	t.changes++
 }
 
-func (t *Table) takeSlot() Slot {
+func (t *Table) takeHandle() Handle {
 	if last := len(t.free) - 1; last >= 0 {
-		slot := t.free[last]
+		handle := t.free[last]
 		t.free = t.free[:last]
-		return slot
+		return handle
 	}
-	if t.slots%pageRows == 0 {
+	if t.handles%pageRows == 0 {
 		t.pages = append(t.pages, make([]Row, pageRows))
 	}
-	t.slots++
-	return t.slots - 1
+	t.handles++
+	return t.handles - 1
 }
 
 // Remove takes a region out of the table.
 func (t *Table) Remove(r *Row) {
-	t.ordered.Delete(r.slot)
+	t.ordered.Delete(r.handle)
 	t.keys.release(r.keys)
-	t.free = append(t.free, r.slot)
+	t.free = append(t.free, r.handle)
 	*r = Row{}
 	t.changes++
 }
@@ -148,8 +148,8 @@ func (t *Table) Remove(r *Row) {
 // Find returns the region that holds key, or nil.
 func (t *Table) Find(key []byte) (found *Row) {
 	t.sought = key
-	t.ordered.Descend(probe, func(slot Slot) bool {
-		if r := t.Row(slot); t.Range(r).EndsAfter(key) {
+	t.ordered.Descend(probe, func(handle Handle) bool {
+		if r := t.Row(handle); t.Range(r).EndsAfter(key) {
 			found = r
 		}
 		return false
@@ -158,16 +158,16 @@ func (t *Table) Find(key []byte) (found *Row) {
 }
 
 // FindNear is Find for a caller that remembers where it found such a key before. It tries that
-// slot first, and updates it.
-func (t *Table) FindNear(key []byte, hint *Slot) *Row {
-	if *hint < t.slots {
+// handle first, and updates it.
+func (t *Table) FindNear(key []byte, hint *Handle) *Row {
+	if *hint < t.handles {
 		if r := t.Row(*hint); r.ID != 0 && t.Range(r).Contains(key) {
 			return r
 		}
 	}
 	r := t.Find(key)
 	if r != nil {
-		*hint = r.slot
+		*hint = r.handle
 	}
 	return r
 }
@@ -177,7 +177,7 @@ func (t *Table) FindNear(key []byte, hint *Slot) *Row {
 func (t *Table) From(key []byte) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		t.sought = key
-		t.ordered.Ascend(probe, func(slot Slot) bool { return yield(t.Row(slot)) })
+		t.ordered.Ascend(probe, func(handle Handle) bool { return yield(t.Row(handle)) })
 	}
 }
 
@@ -197,8 +197,8 @@ func (t *Table) Len() int { return t.ordered.Len() }
 
 // Nth returns the region with n others before it in key order.
 func (t *Table) Nth(n int) *Row {
-	slot, _ := t.ordered.GetAt(n)
-	return t.Row(slot)
+	handle, _ := t.ordered.GetAt(n)
+	return t.Row(handle)
 }
 
 // Ranks says which regions overlap keys: Nth(first) up to, but not including, Nth(end).

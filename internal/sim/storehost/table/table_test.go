@@ -28,7 +28,7 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	table := New()
 	var model [cells]*Row
-	var hints [cells]Slot
+	var hints [cells]Handle
 	for id := range uint64(3000) {
 		if n := rng.IntN(cells); model[n] == nil {
 			model[n] = table.Add(Row{ID: id + 1}, cell(n))
@@ -51,6 +51,6 @@ func TestAgreesWithAnArrayOfCells(t *testing.T) {
 		require.Len(t, held(model[:low]), first)
 		require.Len(t, held(model[:high+1]), end)
 	}
-	require.LessOrEqual(t, int(table.slots), cells, "slots are reused")
+	require.LessOrEqual(t, int(table.handles), cells, "handles are reused")
 	require.Less(t, len(table.keys.chunks), cells, "chunks are let go")
 }

@@ -1,4 +1,4 @@
-package rota
+package schedule
 
 import (
 	"testing"
@@ -8,17 +8,17 @@ import (
 )
 
 // turns takes every turn before end, and returns each member's times.
-func turns(r *Rota, end time.Duration) map[uint32][]time.Duration {
+func turns(r *Schedule, end time.Duration) map[uint32][]time.Duration {
 	times := map[uint32][]time.Duration{}
 	for due := r.Due(); due < end; due = r.Due() {
-		if member := r.Take(); member != Nobody {
+		if member := r.Take(); member != Vacant {
 			times[member] = append(times[member], due)
 		}
 	}
 	return times
 }
 
-func fourMembers(timing Timing) *Rota {
+func fourMembers(timing Timing) *Schedule {
 	r := New(timing)
 	for member := range uint32(4) {
 		r.Add(member)
@@ -50,7 +50,7 @@ func TestANewMemberTakesAVacantTurn(t *testing.T) {
 	require.Equal(t, map[uint32][]time.Duration{0: {0}, 7: {50}, 3: {75}}, turns(r, 100))
 }
 
-func TestAnEmptyRotaTakesMembersLater(t *testing.T) {
+func TestAnEmptyScheduleTakesMembersLater(t *testing.T) {
 	r := New(Timing{Interval: 100, Window: 100})
 	r.SkipTo(1020)
 	r.Add(5)

@@ -12,17 +12,17 @@ import (
 
 // Open writes move with their region. This file finds them by range, and carries them over.
 
-func (h *Host) queuesIn(keys region.Range) iter.Seq[*keyQueue] {
+func (set *writeSet) queuesIn(keys region.Range) iter.Seq[*keyQueue] {
 	return func(yield func(*keyQueue) bool) {
-		h.writes.keys.Ascend(string(keys.Start), func(key string, q *keyQueue) bool {
+		set.queues.Ascend(string(keys.Start), func(key string, q *keyQueue) bool {
 			return (len(keys.End) == 0 || key < string(keys.End)) && yield(q)
 		})
 	}
 }
 
 // openIn lists the open writes of a range, as the feed library wants them.
-func (h *Host) openIn(keys region.Range) (open []storefeed.OpenWrite) {
-	for q := range h.queuesIn(keys) {
+func (set *writeSet) openIn(keys region.Range) (open []storefeed.OpenWrite) {
+	for q := range set.queuesIn(keys) {
 		for _, w := range q.writes {
 			open = append(open, storefeed.OpenWrite{Txn: w.txn, Key: w.Key, After: w.after})
 		}
@@ -30,61 +30,62 @@ func (h *Host) openIn(keys region.Range) (open []storefeed.OpenWrite) {
 	return open
 }
 
-// settledUpTo returns a timestamp up to which every write to keys is on disk.
-func (h *Host) settledUpTo(keys region.Range) region.Timestamp {
-	settled := h.writes.newest
-	for q := range h.queuesIn(keys) {
-		settled = min(settled, q.writes[0].after)
+// savedThrough returns a timestamp up to which every write to keys is on disk.
+func (set *writeSet) savedThrough(keys region.Range) region.Timestamp {
+	through := set.newestSeen
+	for q := range set.queuesIn(keys) {
+		through = min(through, q.writes[0].after)
 	}
-	return settled
+	return through
 }
 
-// rehome has a live store finish the open writes of a range.
-func (h *Host) rehome(s *store, keys region.Range) {
-	for q := range h.queuesIn(keys) {
+// assign makes s the store that commits the open writes of a range.
+func (set *writeSet) assign(s *store, keys region.Range) {
+	for q := range set.queuesIn(keys) {
 		q.store = s
-		h.commitRipe(q, time.Now())
+		set.commitReady(q, time.Now())
 	}
 }
 
-// holdWrites stops the commits of a frozen range, unless its writes cannot travel yet: one has no
+// tryFreeze stops the commits of a range, unless its writes cannot be handed over yet: one has no
 // timestamp, or a caller is waiting for it, or they do not fit in a message.
-func (h *Host) holdWrites(keys region.Range) bool {
+func (set *writeSet) tryFreeze(keys region.Range) bool {
 	room := region.MaxMessageBytes * 3 / 4
-	for q := range h.queuesIn(keys) {
+	for q := range set.queuesIn(keys) {
 		for _, w := range q.writes {
-			if room -= w.bytes(); room < 0 || w.Timestamp == 0 || w.result != nil && q.store.stop == nil {
+			room -= w.bytes()
+			if room < 0 || w.Timestamp == 0 || w.result != nil && q.store.live() {
 				return false
 			}
 		}
 	}
-	for q := range h.queuesIn(keys) {
-		q.held = true
+	for q := range set.queuesIn(keys) {
+		q.frozen = true
 	}
 	return true
 }
 
-// takeWrites removes the held writes of a range, for them to travel.
-func (h *Host) takeWrites(keys region.Range) (open []*simpb.SimOpenWrite) {
-	for _, q := range slices.Collect(h.queuesIn(keys)) {
+// take removes the frozen writes of a range, to be sent to another host.
+func (set *writeSet) take(keys region.Range) (open []*simpb.SimOpenWrite) {
+	for _, q := range slices.Collect(set.queuesIn(keys)) {
 		for len(q.writes) > 0 {
 			w := q.writes[0]
-			w.hold = time.Until(w.ripe)
+			w.hold = time.Until(w.holdEnd)
 			open = append(open, writeToProto(w))
-			h.dequeue(w)
+			set.dequeue(w)
 		}
 	}
 	return open
 }
 
-// receiveWrites takes the open writes that came with a region. They wait for rehome.
-func (h *Host) receiveWrites(open []*simpb.SimOpenWrite) {
+// receive adds the open writes that came with a region. The caller must then assign them.
+func (set *writeSet) receive(open []*simpb.SimOpenWrite) {
 	now := time.Now()
 	for _, message := range open {
 		w := writeFromProto(message)
-		w.after, w.ripe = w.Timestamp-1, now.Add(w.hold)
-		h.writes.newest = max(h.writes.newest, w.Timestamp)
-		h.writes.ripening.add(w.ripe, h.enqueue(w))
+		w.after, w.holdEnd = w.Timestamp-1, now.Add(w.hold)
+		set.observe(w.Timestamp)
+		set.holdEnds.add(w.holdEnd, set.enqueue(w))
 	}
 }
 

@@ -1,0 +1,172 @@
+package storehost
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
+	"quarry.example/quarry/server/internal/sim/simpb"
+)
+
+// A transaction of several keys is coordinated by the host of its first. It opens a write at each
+// key's host, takes one timestamp, and sends that to each of these participants, which then commit
+// by themselves. A write that cannot be opened aborts the rest, so there are no deadlocks. Only a
+// host that fails between those steps can leave a transaction partly committed.
+
+const (
+	// groupTimeout bounds a group of transactions up to its timestamps.
+	groupTimeout = time.Second
+	// maxGroupKeys and maxGroupBytes close a group, so that its messages stay within their limits.
+	maxGroupKeys  = region.MaxBatch
+	maxGroupBytes = region.MaxMessageBytes / 2
+)
+
+// coordinator runs transactions of several keys. Only submit is called with the lock.
+type coordinator struct {
+	run    *runner
+	client *client.Client
+	peers  *peers
+	keys   *keyspace.Map
+
+	// filling is the group that has yet to begin.
+	filling *txnGroup
+}
+
+// txnGroup is the transactions that go through the steps together, with one message to each participant.
+type txnGroup struct {
+	transactions []*transaction
+	keys, bytes  int
+}
+
+type transaction struct {
+	writes []*simpb.SimOpenWrite
+	bytes  int
+	// onEnd is called under the lock, once the fields below are final.
+	onEnd func()
+
+	failed    bool
+	timestamp region.Timestamp
+	// leaders are its keys' stores, and opened the keys after the first whose writes were opened.
+	leaders []uint64
+	opened  [][]byte
+}
+
+// hostWrites is the part of a group that goes to one participant. Its slices are parallel.
+type hostWrites struct {
+	// store is any store of that host.
+	store        uint64
+	writes       []*simpb.SimOpenWrite
+	transactions []*transaction
+	tickets      []uint64
+}
+
+// submit adds a transaction to the next group.
+func (c *coordinator) submit(txn *transaction) {
+	g := c.filling
+	if g == nil || g.keys+len(txn.writes) > maxGroupKeys || g.bytes+txn.bytes > maxGroupBytes {
+		g = &txnGroup{}
+		c.filling = g
+		c.run.background(func() { c.commit(g) })
+	}
+	g.transactions, g.keys, g.bytes = append(g.transactions, txn), g.keys+len(txn.writes), g.bytes+txn.bytes
+}
+
+// commit lets a group fill, and then takes it through the steps.
+func (c *coordinator) commit(g *txnGroup) {
+	c.run.sleep(minTimestampInterval)
+	c.run.locked(func() {
+		if c.filling == g {
+			c.filling = nil
+		}
+	})
+	ctx, cancel := context.WithTimeout(c.run.ctx, groupTimeout)
+	defer cancel()
+	hosts := c.route(ctx, g)
+	inParallel(hosts, c.openWrites)
+	for _, host := range hosts {
+		for i, txn := range host.transactions {
+			if i >= len(host.tickets) || host.tickets[i] == 0 {
+				txn.failed = true
+			} else if host.writes[i] != txn.writes[0] {
+				txn.opened = append(txn.opened, host.writes[i].GetVersion().GetKey())
+			}
+		}
+	}
+	first, err := c.client.Timestamps(ctx, uint64(len(g.transactions)))
+	for i, txn := range g.transactions {
+		txn.failed = txn.failed || err != nil
+		if !txn.failed {
+			txn.timestamp = first + region.Timestamp(i)
+		}
+	}
+	inParallel(hosts, c.stampWrites)
+	c.run.locked(func() {
+		for _, txn := range g.transactions {
+			txn.onEnd()
+		}
+	})
+}
+
+// route looks up each key's leader, and sorts the writes by host. A transaction with a key in a gap fails.
+func (c *coordinator) route(ctx context.Context, g *txnGroup) map[int]*hostWrites {
+	var queries []region.Query
+	for _, txn := range g.transactions {
+		for _, w := range txn.writes {
+			queries = append(queries, region.Query{Key: w.GetVersion().GetKey()})
+		}
+	}
+	spans, err := c.client.Lookup(ctx, queries)
+	hosts := map[int]*hostWrites{}
+	for _, txn := range g.transactions {
+		if err != nil {
+			txn.failed = true
+			continue
+		}
+		own := spans[:len(txn.writes)]
+		spans = spans[len(own):]
+		if slices.ContainsFunc(own, func(s region.Span) bool { return s.IsGap() }) {
+			txn.failed = true
+			continue
+		}
+		for i, w := range txn.writes {
+			txn.leaders = append(txn.leaders, own[i].Leader)
+			index := c.keys.HostOf(own[i].Leader)
+			if hosts[index] == nil {
+				hosts[index] = &hostWrites{store: own[i].Leader}
+			}
+			host := hosts[index]
+			host.writes, host.transactions = append(host.writes, w), append(host.transactions, txn)
+		}
+	}
+	return hosts
+}
+
+func inParallel(hosts map[int]*hostWrites, do func(*hostWrites)) {
+	var calls sync.WaitGroup
+	for _, host := range hosts {
+		calls.Go(func() { do(host) })
+	}
+	calls.Wait()
+}
+
+func (c *coordinator) openWrites(host *hostWrites) {
+	// A failure leaves the writes without tickets.
+	response, _ := call(c.peers, host.store, quickCallTimeout, simpb.SimHostServiceClient.OpenWrites, &simpb.OpenWritesRequest{Writes: host.writes})
+	host.tickets = response.GetTickets()
+}
+
+func (c *coordinator) stampWrites(host *hostWrites) {
+	if len(host.tickets) != len(host.transactions) {
+		return
+	}
+	request := &simpb.StampWritesRequest{Tickets: host.tickets}
+	for _, txn := range host.transactions {
+		request.Timestamps = append(request.Timestamps, uint64(txn.timestamp))
+	}
+	// If the call fails, the participant aborts the writes when their tickets expire.
+	_, _ = call(c.peers, host.store, slowCallTimeout, simpb.SimHostServiceClient.StampWrites, request)
+}

@@ -1,0 +1,224 @@
+package storehost
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+)
+
+// A region goes to another host in three steps, and either host may be killed at any of them.
+//
+//  1. Offered. The sender asks whether the store is live, and copies the history. It may still
+//     give up, and has saved nothing.
+//  2. Frozen. The sender stops the region and saves its destination. From then on it retries the
+//     handover, across restarts, until the receiver has saved it.
+//  3. The sender saves that the region is gone, and only then lets the receiver forget its receipt.
+
+const (
+	// handoverBackoff is the wait before a frozen region is sent again.
+	handoverBackoff = 20 * time.Millisecond
+	// copyBytes is about how much history goes in one message.
+	copyBytes = 1 << 20
+	// copyThrottle follows each such message while the region still takes writes, to spare the disk.
+	copyThrottle = 40 * time.Millisecond
+	// maxCopyPasses is how often the copy tries to catch up with the writes before the region is frozen anyway.
+	maxCopyPasses = 4
+	// cooldownBatches is how many syncs a region stays where it has arrived. Without a cooldown, the
+	// tasks forwarded after a much-moved region would never catch up with it.
+	cooldownBatches = 3
+)
+
+func (m *mover) startHandover(row *table.Row, mv *move) {
+	mv.row, mv.keys, row.State = row, m.regions.table.Range(row), table.Offered
+	m.leaving[row.Handle()] = mv
+	justArrived := row.SavedBy+cooldownBatches > m.batches.saved
+	m.run.background(func() {
+		if justArrived {
+			m.run.sleep(cooldownBatches * minSyncInterval)
+		}
+		err := m.offer(mv)
+		if err == nil {
+			err = m.precopy(mv)
+		}
+		if err == nil {
+			err = m.freeze(mv)
+		}
+		if err != nil {
+			m.run.locked(func() { m.abort(mv, err) })
+			return
+		}
+		m.send(mv)
+	})
+}
+
+// resume carries on with a region that was frozen when the host stopped.
+func (m *mover) resume(row *table.Row, to *simpb.SimHandover) {
+	mv := &move{to: to, row: row, keys: m.regions.table.Range(row), released: true}
+	m.leaving[row.Handle()] = mv
+	m.unsettled = append(m.unsettled, to)
+	m.run.background(func() { m.send(mv) })
+}
+
+// abort ends a handover that failed before its destination was saved.
+func (m *mover) abort(mv *move, cause error) {
+	if m.run.ctx.Err() != nil {
+		return // It may have been saved after all. Recovery will find out.
+	}
+	mv.row.State = table.Settled
+	delete(m.leaving, mv.row.Handle())
+	mv.end(moveResult{err: cause})
+}
+
+// finish forgets a region that the receiver has saved.
+func (m *mover) finish(mv *move, response *simpb.AdoptResponse) {
+	m.regions.markLed(mv.row)
+	m.regions.saveRemoval(mv.row.ID)
+	delete(m.leaving, mv.row.Handle())
+	m.regions.remove(mv.row)
+	m.batches.afterSave(func() {
+		m.unsettled = slices.DeleteFunc(m.unsettled, func(other *simpb.SimHandover) bool { return other == mv.to })
+	})
+	mv.end(moveResult{adopted: response})
+}
+
+// settledBelow returns the lowest number that the host might yet send to a handover's receiver.
+func (m *mover) settledBelow(handover *simpb.SimHandover) uint64 {
+	lowest := handover.GetNumber()
+	for _, other := range m.unsettled {
+		if m.keys.HostOf(other.GetStore()) == m.keys.HostOf(handover.GetStore()) {
+			lowest = min(lowest, other.GetNumber())
+		}
+	}
+	return lowest
+}
+
+// The methods below are the steps of the handover's own goroutine, and are called without the lock.
+
+// offer finds a merge's destination in the map, and asks the destination if it is ready.
+func (m *mover) offer(mv *move) error {
+	ctx, cancel := context.WithTimeout(m.run.ctx, quickCallTimeout)
+	defer cancel()
+	request := &simpb.OfferRequest{Store: mv.to.GetStore()}
+	if mv.to.GetMerge() {
+		right, err := m.client.Locate(ctx, mv.keys.End)
+		if err != nil {
+			return err
+		}
+		if right.IsGap() || m.stores.byID[right.Leader] != nil || !bytes.Equal(right.Range.Start, mv.keys.End) {
+			return refusal.Unavailable.Because("the map does not show the right neighbour yet")
+		}
+		mv.to.Store, request.Store, request.MergeAt = right.Leader, right.Leader, mv.keys.End
+	}
+	_, err := call(m.peers, request.GetStore(), quickCallTimeout, simpb.SimHostServiceClient.Offer, request)
+	return err
+}
+
+// precopy sends the history of a region that still takes writes, until what is left fits in a message.
+func (m *mover) precopy(mv *move) error {
+	again := true
+	for pass := 0; again && pass < maxCopyPasses; pass++ {
+		var saved region.Timestamp
+		m.run.locked(func() { saved = m.writes.savedThrough(mv.keys) })
+		again = false
+		if err := m.copyHistory(mv, func() { again = m.run.sleep(copyThrottle) }); err != nil {
+			return err
+		}
+		mv.copied = saved
+	}
+	return nil
+}
+
+// copyHistory sends the region's versions that are later than mv.copied.
+func (m *mover) copyHistory(mv *move, afterFullMessage func()) error {
+	request, size := &simpb.CopyRequest{}, 0
+	send := func() error {
+		request.Trimmed = m.history.trimmed.Load()
+		_, err := call(m.peers, mv.to.GetStore(), slowCallTimeout, simpb.SimHostServiceClient.Copy, request)
+		request, size = &simpb.CopyRequest{}, 0
+		return err
+	}
+	err := m.history.since(mv.keys, mv.copied, func(change region.Change) error {
+		change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
+		request.Versions = append(request.Versions, versionToProto(&change))
+		size += len(change.Key) + len(change.Value) + versionOverhead
+		if size < copyBytes {
+			return nil
+		}
+		defer afterFullMessage()
+		return send()
+	})
+	if err != nil || size == 0 {
+		return err
+	}
+	return send()
+}
+
+// freeze stops the region's work, waits for the writes that cannot be handed over, and saves the destination.
+func (m *mover) freeze(mv *move) (err error) {
+	m.run.locked(func() {
+		if s := m.regions.leaderOf(mv.row); !s.live() && !mv.takeover {
+			err = refusal.Unavailable.Because("store %d has stopped", s.id)
+			return
+		}
+		mv.row.State = table.Frozen
+	})
+	if err != nil {
+		return err
+	}
+	if err := m.run.await(m.run.ctx, func() bool { return m.writes.tryFreeze(mv.keys) }); err != nil {
+		return err
+	}
+	return m.batches.updateAndWait(m.run.ctx, func() error {
+		m.lastNumber++
+		mv.to.Number = m.lastNumber
+		m.unsettled = append(m.unsettled, mv.to)
+		m.regions.save(mv.row, mv.to)
+		return nil
+	})
+}
+
+// send sends a frozen region until it has arrived, or the host closes.
+func (m *mover) send(mv *move) {
+	copied := m.retry(mv, func() error { return m.copyHistory(mv, func() {}) })
+	if !copied {
+		return
+	}
+	request := &simpb.AdoptRequest{FromHost: uint32(m.hostIndex), Handover: mv.to}
+	m.run.locked(func() {
+		request.Region, request.SettledBelow = m.regions.toProto(mv.row), m.settledBelow(mv.to)
+		request.Promised = uint64(m.feeds.release(mv.row).Promised)
+		request.OpenWrites, mv.released = m.writes.take(mv.keys), true
+	})
+	var response *simpb.AdoptResponse
+	arrived := m.retry(mv, func() (err error) {
+		response, err = call(m.peers, mv.to.GetStore(), slowCallTimeout, simpb.SimHostServiceClient.Adopt, request)
+		return err
+	})
+	if arrived {
+		m.run.locked(func() { m.finish(mv, response) })
+	}
+}
+
+// retry repeats a step until it works, and returns false if the host closes first.
+func (m *mover) retry(mv *move, step func() error) bool {
+	began := time.Now()
+	for {
+		err := step()
+		if err == nil {
+			return true
+		}
+		if !refusal.Retryable(err) && m.run.ctx.Err() == nil {
+			m.run.fail(err)
+		}
+		m.run.locked(func() { m.regions.markLeaderless(mv.row, began) })
+		if !m.run.sleep(handoverBackoff) {
+			return false
+		}
+	}
+}

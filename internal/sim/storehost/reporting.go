@@ -1,0 +1,232 @@
+package storehost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/storehost/schedule"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
+	"quarry.example/quarry/server/internal/sim/workload"
+)
+
+// maxBurst is the most heartbeats sent in one step, and how far announceAll runs ahead of its answers.
+const maxBurst = 8192
+
+// reporting sends the stores' reports: heartbeats on a schedule, and announcements of new epochs and
+// terms. It delays and duplicates some, as the workload says.
+type reporting struct {
+	run        *runner
+	clock      *clock
+	batches    *batchWriter
+	stores     *storeSet
+	regions    *regionSet
+	observer   ReportObserver
+	rng        *rand.Rand
+	heartbeats *workload.Heartbeats
+	delivery   *workload.Delivery
+
+	sizes sizer
+	// nextHeartbeats holds each store at the time of its next heartbeat.
+	nextHeartbeats timerQueue[*store]
+	// delayed holds late, duplicate and outdated reports until they are due.
+	delayed timerQueue[outgoing]
+	sent    uint64
+}
+
+// outgoing is a report on its way to the client.
+type outgoing struct {
+	via    *reporter
+	pieces []region.Report
+	// announcement is false for a heartbeat.
+	announcement bool
+}
+
+func (r *reporting) idle() bool { return r.delayed.empty() && r.unanswered() == 0 }
+
+func (r *reporting) unanswered() (total int64) {
+	for _, s := range r.stores.all {
+		if !s.reporter.killed.Load() {
+			total += s.reporter.unanswered.Load()
+		}
+	}
+	return total
+}
+
+// reportable returns a schedule's member as a region, or nil if it must not be reported now: it is
+// frozen, or its epoch is not saved yet and is about to be announced.
+func (r *reporting) reportable(member uint32) *table.Row {
+	if member == schedule.Vacant {
+		return nil
+	}
+	if row := r.regions.table.Row(table.Handle(member)); row.State != table.Frozen && row.SavedBy <= r.batches.saved {
+		return row
+	}
+	return nil
+}
+
+// announceAll is Host.ReportAll. It is called without the lock.
+func (r *reporting) announceAll(ctx context.Context) error {
+	for _, s := range r.stores.all {
+		for turn, more := 0, true; more; turn += itemsPerStep {
+			err := r.run.await(ctx, func() bool {
+				if r.unanswered() > maxBurst {
+					return false
+				}
+				more = r.announceFrom(s, turn)
+				return true
+			})
+			if err != nil {
+				return fmt.Errorf("report the regions of store %d: %w", s.id, err)
+			}
+		}
+	}
+	return r.run.await(ctx, func() bool { return r.clock.started || r.unanswered() == 0 })
+}
+
+// announceFrom announces some of a store's regions, and says whether it may have more.
+func (r *reporting) announceFrom(s *store, turn int) bool {
+	members := s.schedule.Members()
+	if !s.live() || turn >= len(members) {
+		return false
+	}
+	now := time.Now()
+	for _, member := range members[turn:min(turn+itemsPerStep, len(members))] {
+		if row := r.reportable(member); row != nil {
+			r.send(outgoing{via: s.reporter, pieces: r.regions.nextReport(row), announcement: true}, now)
+		}
+	}
+	return true
+}
+
+// announce saves a region that has a new range or leader, or the pieces of a split, and then reports it.
+func (r *reporting) announce(rows ...*table.Row) {
+	o := outgoing{via: r.regions.leaderOf(rows[0]).reporter, announcement: true}
+	for _, row := range rows {
+		r.regions.save(row, nil)
+		o.pieces = append(o.pieces, r.regions.nextReport(row)...)
+	}
+	r.batches.afterSave(func() { r.sendUnreliably(o, time.Now()) })
+}
+
+func (r *reporting) restartHeartbeats() {
+	r.nextHeartbeats = timerQueue[*store]{}
+	for _, s := range r.stores.all {
+		s.schedule.SkipTo(r.clock.resumedAt)
+		r.scheduleHeartbeat(s)
+	}
+}
+
+func (r *reporting) scheduleHeartbeat(s *store) {
+	if due := s.schedule.Due(); due < r.clock.end {
+		r.nextHeartbeats.add(r.clock.zero.Add(due), s)
+	}
+}
+
+// sendHeartbeats sends those that are due, the earliest first. It finishes a store's tick, or its
+// burst, in one go, so that the client can make one frame of it.
+func (r *reporting) sendHeartbeats(now time.Time) {
+	for taken := 0; taken < itemsPerStep; {
+		s, at, ok := r.nextHeartbeats.take(now)
+		if !ok {
+			return
+		}
+		for due := s.schedule.Due(); s.schedule.Due() == due && taken < maxBurst; taken++ {
+			row := r.reportable(s.schedule.Take())
+			if row != nil && s.live() {
+				r.sizes.update(row)
+				r.sendUnreliably(outgoing{via: s.reporter, pieces: r.regions.nextReport(row)}, at)
+			}
+		}
+		r.flush(s.reporter)
+		r.scheduleHeartbeat(s)
+	}
+}
+
+// sendUnreliably sends a report now or later, once or twice, as the workload says.
+func (r *reporting) sendUnreliably(o outgoing, due time.Time) {
+	if chance(r.rng, r.delivery.LateFraction) {
+		due = due.Add(r.delivery.LateMillis.Millis(r.rng))
+		r.delay(o, due)
+	} else {
+		r.send(o, due)
+	}
+	if chance(r.rng, r.delivery.DuplicateFraction) {
+		r.delay(o, due.Add(r.delivery.LateMillis.Millis(r.rng)))
+	}
+}
+
+func (r *reporting) delay(o outgoing, until time.Time) {
+	o.pieces = slices.Clone(o.pieces)
+	r.delayed.add(until, o)
+}
+
+// sendOutdated spreads over one heartbeat period the reports of regions that a store has lost.
+func (r *reporting) sendOutdated(via *reporter, lost []region.Report) {
+	now, period := time.Now(), r.heartbeats.Interval.Duration()
+	for i := range lost {
+		due := now.Add(longestSleep + period/time.Duration(len(lost))*time.Duration(i))
+		r.delayed.add(due, outgoing{via: via, pieces: lost[i : i+1]})
+	}
+}
+
+// sendDelayed sends some of the delayed reports: those that are due or, with early, any.
+func (r *reporting) sendDelayed(now time.Time, early bool) {
+	limit := now
+	if early {
+		limit = now.Add(math.MaxInt64)
+	}
+	for range itemsPerStep {
+		o, due, ok := r.delayed.take(limit)
+		if !ok {
+			return
+		}
+		// Time in which the host was halted does not count as the report's latency.
+		if due.After(now) || !r.clock.running() || due.Sub(r.clock.zero) < r.clock.resumedAt {
+			due = now
+		}
+		r.send(o, due)
+		r.flush(o.via)
+	}
+}
+
+// flush sends the heartbeats of a store that reports on a timer, since no more will come before its
+// next tick. Without a timer, the client chooses how long to batch them.
+func (r *reporting) flush(via *reporter) {
+	if r.heartbeats.Tick > 0 {
+		via.Flush()
+	}
+}
+
+func (r *reporting) send(o outgoing, due time.Time) {
+	if o.via.killed.Load() {
+		return
+	}
+	tag := r.observer.Sending(o.pieces, due, o.announcement)
+	r.sent++
+	o.via.unanswered.Add(int64(len(o.pieces)))
+	var err error
+	if o.announcement {
+		err = o.via.Announce(o.pieces, tag)
+	} else {
+		err = o.via.Heartbeat(&o.pieces[0], tag)
+	}
+	if errors.Is(err, client.ErrOverloaded) {
+		o.via.unanswered.Add(-int64(len(o.pieces)))
+	} else {
+		r.run.must(err)
+	}
+}
+
+// disconnect abandons a killed store's unanswered reports.
+func (r *reporting) disconnect(s *store) {
+	s.reporter.killed.Store(true)
+	r.observer.Abandoned(s.id)
+	r.run.background(s.reporter.Close)
+}

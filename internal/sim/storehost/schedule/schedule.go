@@ -1,0 +1,91 @@
+// Package schedule says when each of a store's regions is next due to heartbeat. It has no clock: times
+// count from the start of the load. The caller serialises all calls.
+package schedule
+
+import "time"
+
+// Vacant is the member in a turn whose region has left.
+const Vacant = ^uint32(0)
+
+// Timing is when one store sends its heartbeats.
+type Timing struct {
+	// Interval is the time between the starts of two periods, and Offset is when one of them starts.
+	Interval, Offset time.Duration
+	// Window is the time over which a period's turns are spread. It is at most Interval.
+	Window time.Duration
+	// Tick, if not 0, delays each turn until the store's timer fires, as it does at TickOffset.
+	Tick, TickOffset time.Duration
+}
+
+// Schedule gives each of its members one turn in every period.
+type Schedule struct {
+	timing  Timing
+	members []uint32
+	vacant  []uint32
+	// The current period began at start with length turns, of which next have been taken.
+	start        time.Duration
+	length, next int
+}
+
+// New returns an empty Schedule. Add the first members, then call SkipTo.
+func New(timing Timing) *Schedule { return &Schedule{timing: timing} }
+
+// Add gives member a turn and returns it. A turn added at the end is first taken in the next period.
+func (s *Schedule) Add(member uint32) (turn uint32) {
+	if last := len(s.vacant) - 1; last >= 0 {
+		turn, s.vacant = s.vacant[last], s.vacant[:last]
+		s.members[turn] = member
+		return turn
+	}
+	s.members = append(s.members, member)
+	return uint32(len(s.members) - 1)
+}
+
+// Remove vacates a turn. The others keep their times.
+func (s *Schedule) Remove(turn uint32) {
+	s.members[turn] = Vacant
+	s.vacant = append(s.vacant, turn)
+}
+
+// Members returns the member in each turn. The caller must not change the slice.
+func (s *Schedule) Members() []uint32 { return s.members }
+
+// SkipTo skips the turns before now.
+func (s *Schedule) SkipTo(now time.Duration) {
+	s.start = roundUp(now, s.timing.Interval, s.timing.Offset) - s.timing.Interval
+	s.length, s.next = len(s.members), 0
+	for s.turnTime() < now {
+		s.Take()
+	}
+}
+
+// Due returns the time at which the next turn is due.
+func (s *Schedule) Due() time.Duration {
+	if s.timing.Tick == 0 {
+		return s.turnTime()
+	}
+	return roundUp(s.turnTime(), s.timing.Tick, s.timing.TickOffset)
+}
+
+func (s *Schedule) turnTime() time.Duration {
+	return s.start + time.Duration(float64(s.timing.Window)*float64(s.next)/float64(max(s.length, 1)))
+}
+
+// Take takes the next turn and returns its member, which may be Vacant.
+func (s *Schedule) Take() uint32 {
+	member := Vacant
+	if s.next < s.length {
+		member = s.members[s.next]
+	}
+	s.next++
+	if s.next >= s.length {
+		s.start += s.timing.Interval
+		s.length, s.next = len(s.members), 0
+	}
+	return member
+}
+
+// roundUp returns the first time, not before t, that is a whole number of periods from offset.
+func roundUp(t, period, offset time.Duration) time.Duration {
+	return t + ((offset-t)%period+period)%period
+}
