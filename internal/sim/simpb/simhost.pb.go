@@ -863,7 +863,7 @@ type SimHostRecord struct {
 	// Which host of which simulated cluster the folder belongs to.
 	Identity string `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
 	// How many times the host has restarted.
-	Life uint64 `protobuf:"varint,3,opt,name=life,proto3" json:"life,omitempty"`
+	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The number of the last batch saved.
 	Batch uint64 `protobuf:"varint,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	// History up to this timestamp may have been dropped.
@@ -918,9 +918,9 @@ func (x *SimHostRecord) GetIdentity() string {
 	return ""
 }
 
-func (x *SimHostRecord) GetLife() uint64 {
+func (x *SimHostRecord) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -951,8 +951,8 @@ type SimRegionRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent once the region has left the host, or been merged away.
 	Region *quarryv1.Region `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	// The host's life when this was saved. Each restart since has raised the term by one.
-	Life uint64 `protobuf:"varint,2,opt,name=life,proto3" json:"life,omitempty"`
+	// The host's incarnation when this was saved. Each restart since has raised the term by one.
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Set while the region is on its way to another host.
 	Handover      *SimHandover `protobuf:"bytes,3,opt,name=handover,proto3" json:"handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -996,9 +996,9 @@ func (x *SimRegionRecord) GetRegion() *quarryv1.Region {
 	return nil
 }
 
-func (x *SimRegionRecord) GetLife() uint64 {
+func (x *SimRegionRecord) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1119,17 +1119,17 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\n" +
 	"timestamps\x18\x02 \x03(\x04R\n" +
 	"timestamps\"\x15\n" +
-	"\x13StampWritesResponse\"\x9f\x01\n" +
+	"\x13StampWritesResponse\"\xad\x01\n" +
 	"\rSimHostRecord\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1a\n" +
-	"\bidentity\x18\x02 \x01(\tR\bidentity\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x04R\x04life\x12\x14\n" +
+	"\bidentity\x18\x02 \x01(\tR\bidentity\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05batch\x18\x04 \x01(\x04R\x05batch\x12\x18\n" +
 	"\atrimmed\x18\x05 \x01(\x04R\atrimmed\x12\x16\n" +
-	"\x06newest\x18\x06 \x01(\x04R\x06newest\"\x84\x01\n" +
+	"\x06newest\x18\x06 \x01(\x04R\x06newest\"\x92\x01\n" +
 	"\x0fSimRegionRecord\x12)\n" +
-	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x04R\x04life\x122\n" +
+	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x122\n" +
 	"\bhandover\x18\x03 \x01(\v2\x16.quarry.v1.SimHandoverR\bhandover\"L\n" +
 	"\vSimReceipts\x12#\n" +
 	"\rsettled_below\x18\x01 \x01(\x04R\fsettledBelow\x12\x18\n" +

@@ -121,7 +121,7 @@ func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecor
 
 // assemble makes the parts, and returns those that only other parts and the services use.
 func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostRecord) (*feeds, *mover, *receiver) {
-	w, keys, incarnation := cfg.Workload, cfg.Keys, record.GetLife()
+	w, keys, incarnation := cfg.Workload, cfg.Keys, record.GetIncarnation()
 	run, rng, counts := newRunner(ctx), w.Rand("host", cfg.Index, int(incarnation)), make(workCounts, len(w.Load))
 	h.run, h.clock = run, &clock{end: new(workload.Where).Until(w.Duration)}
 	h.peers = &peers{ctx: run.ctx, client: storeclient.New(cfg.Client, cfg.TLS)}

@@ -123,7 +123,7 @@ func (set *regionSet) nextReport(row *table.Row) []region.Report {
 // save puts a region's record in the open batch, with its destination if it is being handed over.
 func (set *regionSet) save(row *table.Row, handover *simpb.SimHandover) {
 	row.SavedBy = set.batches.openNumber()
-	set.batches.open.SetRegion(row.ID, &simpb.SimRegionRecord{Region: set.toProto(row), Life: set.incarnation, Handover: handover})
+	set.batches.open.SetRegion(row.ID, &simpb.SimRegionRecord{Region: set.toProto(row), Incarnation: set.incarnation, Handover: handover})
 }
 
 // saveRemoval records that the host no longer leads a region. One from the initial map needs a

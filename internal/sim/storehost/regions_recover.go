@@ -25,7 +25,7 @@ func (set *regionSet) recover(d *disk.Disk) (map[*table.Row]*simpb.SimHandover, 
 			continue
 		}
 		r := wire.RegionFromProto(record.GetRegion())
-		r.Term += set.incarnation - record.GetLife()
+		r.Term += set.incarnation - record.GetIncarnation()
 		row := set.acquire(rowOf(&r), r.Range)
 		if record.GetHandover() != nil {
 			row.State = table.Frozen

@@ -66,7 +66,7 @@ func (d *Disk) beginIncarnation(identity string) (*simpb.SimHostRecord, error) {
 	host := &simpb.SimHostRecord{Format: format, Identity: identity}
 	err := records(d, hostPrefix, func(_ uint64, saved *simpb.SimHostRecord) {
 		host = saved
-		host.Life++
+		host.Incarnation++
 	})
 	switch {
 	case err != nil:

@@ -21,9 +21,9 @@ func TestRecordsSurviveARestartOfTheSameHostOnly(t *testing.T) {
 	dir := t.TempDir()
 	d, host, err := Open(dir, "host 1", discard)
 	require.NoError(t, err)
-	require.Zero(t, host.GetLife())
+	require.Zero(t, host.GetIncarnation())
 	batch := d.NewBatch()
-	batch.SetRegion(7, &simpb.SimRegionRecord{Life: 3})
+	batch.SetRegion(7, &simpb.SimRegionRecord{Incarnation: 3})
 	batch.SetRegion(8, &simpb.SimRegionRecord{})
 	batch.DeleteRegion(8)
 	host.Batch = 41
@@ -35,10 +35,10 @@ func TestRecordsSurviveARestartOfTheSameHostOnly(t *testing.T) {
 
 	d, host, err = Open(dir, "host 1", discard)
 	require.NoError(t, err)
-	require.Equal(t, []uint64{1, 41}, []uint64{host.GetLife(), host.GetBatch()})
-	lives := map[uint64]uint64{}
-	require.NoError(t, d.Regions(func(id uint64, r *simpb.SimRegionRecord) { lives[id] = r.GetLife() }))
-	require.Equal(t, map[uint64]uint64{7: 3}, lives)
+	require.Equal(t, []uint64{1, 41}, []uint64{host.GetIncarnation(), host.GetBatch()})
+	incarnations := map[uint64]uint64{}
+	require.NoError(t, d.Regions(func(id uint64, r *simpb.SimRegionRecord) { incarnations[id] = r.GetIncarnation() }))
+	require.Equal(t, map[uint64]uint64{7: 3}, incarnations)
 
 	host.Format++
 	require.NoError(t, d.NewBatch().Commit(host))
