@@ -33,7 +33,7 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		if r.Cluster != 0 {
 			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, address, r.ID, r.Cluster)
 		}
-		if i := slices.IndexFunc(replies, func(other reply) bool { return other.Life == r.Life }); i >= 0 {
+		if i := slices.IndexFunc(replies, func(other reply) bool { return other.Incarnation == r.Incarnation }); i >= 0 {
 			return core.Refused("%s and %s are the same replica", addresses[i], address)
 		}
 		if r.Seeded && slices.ContainsFunc(replies, seeded) {
@@ -125,20 +125,20 @@ func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
 	return n.command(ctx, func(done func(error)) { n.core.RemoveMember(id, done) })
 }
 
-// Transfer hands leadership to replica id, or if id is 0 to the best placed.
-func (n *Node) Transfer(ctx context.Context, id uint64) error {
-	return n.command(ctx, func(done func(error)) { n.core.Transfer(id, done) })
+// TransferLeadership hands leadership to replica id, or if id is 0 to the best placed.
+func (n *Node) TransferLeadership(ctx context.Context, id uint64) error {
+	return n.command(ctx, func(done func(error)) { n.core.TransferLeadership(id, done) })
 }
 
-// AcceptRisk lets a replica that cannot prove its recovery safe go on with
+// ForceRecover lets a replica that cannot prove its recovery safe go on with
 // whichever majority it can reach. What only the others held is lost.
-func (n *Node) AcceptRisk(ctx context.Context) error {
-	if err := n.command(ctx, func(done func(error)) { done(n.core.AcceptRisk()) }); err != nil {
+func (n *Node) ForceRecover(ctx context.Context) error {
+	if err := n.command(ctx, func(done func(error)) { done(n.core.ForceRecover()) }); err != nil {
 		return err
 	}
-	window, cancel := context.WithTimeout(ctx, core.RiskTicks*core.TickInterval)
+	window, cancel := context.WithTimeout(ctx, core.ForceRecoverTicks*core.TickInterval)
 	defer cancel()
-	if n.poll(window, func() bool { return n.Phase() != Recovering }) == nil {
+	if err := n.poll(window, func() bool { return n.Phase() != Recovering }); err == nil {
 		return nil
 	}
 	return cmp.Or(ctx.Err(), core.Refused("fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup"))

@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// Round is one request for a read index, shared by all who were waiting when
+// ReadBatch is one request for a read index, shared by all who were waiting when
 // it began.
-type Round struct {
+type ReadBatch struct {
 	wanted atomic.Bool
 	done   chan struct{}
 	index  uint64
 	err    error
 }
 
-func newRound() *Round { return &Round{done: make(chan struct{})} }
+func newReadBatch() *ReadBatch { return &ReadBatch{done: make(chan struct{})} }
 
-func (r *Round) finish(index uint64, err error) {
+func (r *ReadBatch) finish(index uint64, err error) {
 	r.index, r.err = index, err
 	close(r.done)
 }
@@ -27,31 +27,32 @@ func (r *Round) finish(index uint64, err error) {
 // allocates nothing. It fails with ErrNotReady or ErrUnavailable soon after an
 // election timeout, so ctx needs no deadline.
 func (n *Node) Barrier(ctx context.Context) (index uint64, err error) {
-	return n.NextRound().Wait(ctx)
+	return n.NextReadBatch().Wait(ctx)
 }
 
-// notReady is the round of a replica that does not serve.
-var notReady = func() *Round {
-	r := newRound()
+// notReady is the batch of a replica that does not serve.
+var notReady = func() *ReadBatch {
+	r := newReadBatch()
 	r.finish(0, ErrNotReady)
 	return r
 }()
 
-// NextRound is the first half of Barrier, and never blocks. Callers that get
-// the same Round may share one Wait.
-func (n *Node) NextRound() *Round {
+// NextReadBatch is the first half of Barrier, and never blocks. Callers that get
+// the same ReadBatch may share one Wait.
+func (n *Node) NextReadBatch() *ReadBatch {
 	if n.Phase() != Serving {
 		return notReady
 	}
-	r := n.nextRound.Load()
-	if !r.wanted.Load() && !r.wanted.Swap(true) {
+	r := n.nextReads.Load()
+	first := !r.wanted.Load() && !r.wanted.Swap(true)
+	if first {
 		n.read.send()
 	}
 	return r
 }
 
 // Wait is the second half of Barrier.
-func (r *Round) Wait(ctx context.Context) (index uint64, err error) {
+func (r *ReadBatch) Wait(ctx context.Context) (index uint64, err error) {
 	select {
 	case <-r.done:
 		return r.index, r.err
@@ -61,9 +62,9 @@ func (r *Round) Wait(ctx context.Context) (index uint64, err error) {
 }
 
 const (
-	// readInterval is the least time between rounds while writes go on.
+	// readInterval is the least time between batches while writes go on.
 	readInterval = time.Millisecond
-	// quietAfter is how long the log must stand still before rounds follow each
+	// quietAfter is how long the log must stand still before batches follow each
 	// other without a pause: there are then no writes for them to slow down.
 	quietAfter = 20 * time.Millisecond
 )
@@ -77,10 +78,10 @@ func (n *Node) runReads() {
 		select {
 		case <-n.read:
 		case <-n.alive.Done():
-			n.nextRound.Load().finish(0, ErrStopped)
+			n.nextReads.Load().finish(0, ErrStopped)
 			return
 		}
-		r := n.nextRound.Swap(newRound())
+		r := n.nextReads.Swap(newReadBatch())
 		if err := n.do(func() { n.core.Read(r.finish) }); err != nil {
 			r.finish(0, err)
 		}

@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// helloTimeout bounds connecting and being greeted.
+	// helloTimeout bounds connecting and the handshake.
 	helloTimeout = 2 * time.Second
 	// A ping is sent each Config.ElectionTimeout. A connection ends when pingsMissed of
 	// them are missing, and the next is later than the network's delays explain.
 	pingsMissed = 4
-	// The wait between dials doubles from minRedial to maxRedial.
+	// The backoff between dials doubles from minRedial to maxRedial.
 	minRedial = 10 * time.Millisecond
 	maxRedial = 200 * time.Millisecond
 	// A link drops messages while its queue is past either limit. Raft sends
@@ -98,7 +98,7 @@ func (n *Node) runLink(l *link) {
 func (n *Node) longestSilence() time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return pingsMissed*n.config.ElectionTimeout + time.Duration(n.core.PatienceTicks())*core.TickInterval
+	return pingsMissed*n.config.ElectionTimeout + time.Duration(n.core.QuorumTimeoutTicks())*core.TickInterval
 }
 
 // helloTo returns false if there is no call to make.
@@ -159,7 +159,7 @@ func (l *link) stream(ctx context.Context, c *peerConn, silence func() time.Dura
 	}
 }
 
-// connect dials and greets a replica. The connection ends with ctx.
+// connect dials a replica and does the handshake. The connection ends with ctx.
 func (n *Node) connect(ctx context.Context, address string, h hello, timeout time.Duration) (*peerConn, reply, error) {
 	dialCtx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
@@ -170,7 +170,8 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	c := newPeerConn(ctx, conn)
 	h.Version, h.Newest = protocolVersion, n.config.NewestVersion
 	var r reply
-	if err = c.say(opHello, h); err == nil {
+	err = c.say(opHello, h)
+	if err == nil {
 		r, err = c.awaitReply(timeout)
 	}
 	if err == nil && h.Purpose == forMessages {

@@ -24,7 +24,7 @@ func (h *host) Send(m core.Message) {
 
 var errTooSlow = errors.New("it took so long that the log which follows it is gone")
 
-func (h *host) SendSnapshot(m *pb.Message, file string) (abandon func()) {
+func (h *host) SendSnapshot(m *pb.Message, file string) func() {
 	n, l := (*Node)(h), h.links[m.GetTo()]
 	ctx, cancel := context.WithCancelCause(n.alive)
 	n.tasks.Go(func() {
@@ -37,7 +37,7 @@ func (h *host) SendSnapshot(m *pb.Message, file string) (abandon func()) {
 	return func() { cancel(errTooSlow) }
 }
 
-func (h *host) Meet(m core.Member) {
+func (h *host) AddPeer(m core.Member) {
 	if n := (*Node)(h); n.links[m.ID] == nil {
 		l := &link{id: m.ID, address: m.Address, wake: newSignal(), redial: newSignal()}
 		n.links[m.ID] = l
@@ -45,8 +45,8 @@ func (h *host) Meet(m core.Member) {
 	}
 }
 
-func (h *host) Run(lane core.Lane, work func() error, done func()) {
-	h.lanes[lane].add(job{work, done})
+func (h *host) Run(queue core.Queue, work func() error, done func()) {
+	h.queues[queue].add(job{work, done})
 }
 
 func (h *host) Pace(bytes int) error {
@@ -56,8 +56,8 @@ func (h *host) Pace(bytes int) error {
 	return nil
 }
 
-// lane is a queue of jobs for one goroutine. The core bounds what it queues.
-type lane struct {
+// workQueue holds the jobs for one goroutine. The core bounds what it queues.
+type workQueue struct {
 	wake     signal
 	mu       sync.Mutex
 	jobs     []job
@@ -69,34 +69,34 @@ type job struct {
 	done func()
 }
 
-func (l *lane) add(j job) {
-	l.mu.Lock()
-	l.jobs = append(l.jobs, j)
-	l.mu.Unlock()
-	l.wake.send()
+func (q *workQueue) add(j job) {
+	q.mu.Lock()
+	q.jobs = append(q.jobs, j)
+	q.mu.Unlock()
+	q.wake.send()
 }
 
-// finish lets the lane's goroutine end once the queue is empty.
-func (l *lane) finish() {
-	l.mu.Lock()
-	l.finished = true
-	l.mu.Unlock()
-	l.wake.send()
+// finish lets the queue's goroutine end once the queue is empty.
+func (q *workQueue) finish() {
+	q.mu.Lock()
+	q.finished = true
+	q.mu.Unlock()
+	q.wake.send()
 }
 
-func (n *Node) runLane(kind core.Lane, l *lane) {
+func (n *Node) runQueue(kind core.Queue, q *workQueue) {
 	var jobs []job
 	for {
 		clear(jobs)
-		l.mu.Lock()
-		jobs, l.jobs = l.jobs, jobs[:0]
-		finished := l.finished
-		l.mu.Unlock()
+		q.mu.Lock()
+		jobs, q.jobs = q.jobs, jobs[:0]
+		finished := q.finished
+		q.mu.Unlock()
 		if len(jobs) == 0 && finished {
 			return
 		}
 		if len(jobs) == 0 {
-			<-l.wake
+			<-q.wake
 		}
 		for _, j := range jobs {
 			n.runJob(kind, j)
@@ -104,10 +104,10 @@ func (n *Node) runLane(kind core.Lane, l *lane) {
 	}
 }
 
-func (n *Node) runJob(kind core.Lane, j job) {
+func (n *Node) runJob(kind core.Queue, j job) {
 	began := time.Now()
 	err := j.work()
-	if kind == core.LogLane {
+	if kind == core.LogQueue {
 		n.syncs.record(began, time.Since(began))
 	}
 	if err != nil {

@@ -16,8 +16,8 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// farewellTimeout bounds a stopping leader's handover.
-const farewellTimeout = time.Second
+// stopTransferTimeout bounds the leadership transfer of a leader that is stopping.
+const stopTransferTimeout = time.Second
 
 // Node is one running replica. Its methods are safe for concurrent use.
 //
@@ -33,10 +33,10 @@ type Node struct {
 	pacer  *rate.Limiter
 
 	// alive ends when the core has stopped.
-	alive context.Context
-	end   context.CancelFunc
-	tasks sync.WaitGroup
-	lanes [core.Lanes]*lane
+	alive  context.Context
+	end    context.CancelFunc
+	tasks  sync.WaitGroup
+	queues [core.Queues]*workQueue
 
 	mu       sync.Mutex
 	core     *core.Core
@@ -47,7 +47,7 @@ type Node struct {
 	gate      atomic.Int32 // the core.Gate
 	waiting   atomic.Bool  // the application may have something to propose
 	propose   signal
-	nextRound atomic.Pointer[Round]
+	nextReads atomic.Pointer[ReadBatch]
 	read      signal
 }
 
@@ -89,10 +89,10 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 		links: map[uint64]*link{}, propose: newSignal(), read: newSignal(),
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
-	n.nextRound.Store(newRound())
+	n.nextReads.Store(newReadBatch())
 	n.versions.newest = map[uint64]int{}
-	for i := range n.lanes {
-		n.lanes[i] = &lane{wake: newSignal()}
+	for i := range n.queues {
+		n.queues[i] = &workQueue{wake: newSignal()}
 	}
 	// Links start dialling as soon as the core names its peers.
 	n.mu.Lock()
@@ -115,7 +115,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 func (n *Node) do(event func()) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.core.Do(event) != nil {
+	if err := n.core.Do(event); err != nil {
 		return ErrStopped
 	}
 	if n.core.Stopped() != nil {
@@ -126,7 +126,8 @@ func (n *Node) do(event func()) error {
 	}
 	n.agreeVersion()
 	gate := n.core.Gate()
-	if was := core.Gate(n.gate.Swap(int32(gate))); was == core.Hold && gate != core.Hold && n.waiting.Load() {
+	was := core.Gate(n.gate.Swap(int32(gate)))
+	if was == core.Hold && gate != core.Hold && n.waiting.Load() {
 		n.propose.send()
 	}
 	return nil
@@ -138,16 +139,16 @@ func (n *Node) notify(event func()) { _ = n.do(event) }
 // Run works until ctx ends, when a leader first hands over, or until the disk
 // fails, which it returns. It closes the Node.
 func (n *Node) Run(ctx context.Context) error {
-	var lanes [core.Lanes]sync.WaitGroup
-	for i, l := range n.lanes {
-		lanes[i].Go(func() { n.runLane(core.Lane(i), l) })
+	var queues [core.Queues]sync.WaitGroup
+	for i, q := range n.queues {
+		queues[i].Go(func() { n.runQueue(core.Queue(i), q) })
 	}
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
 	n.spawn(n.runReads)
 	select {
 	case <-ctx.Done():
-		n.handOver(context.WithoutCancel(ctx))
+		n.transferBeforeStop(context.WithoutCancel(ctx))
 		n.notify(func() { n.core.Stop(ErrStopped) })
 	case <-n.alive.Done():
 	}
@@ -155,10 +156,10 @@ func (n *Node) Run(ctx context.Context) error {
 	cause := n.core.Stopped()
 	n.mu.Unlock()
 	n.tasks.Wait()
-	// In this order no lane is given work after it has finished.
-	for i, l := range n.lanes {
-		l.finish()
-		lanes[i].Wait()
+	// In this order no queue is given work after it has finished.
+	for i, q := range n.queues {
+		q.finish()
+		queues[i].Wait()
 	}
 	if errors.Is(cause, ErrStopped) {
 		cause = nil
@@ -169,13 +170,13 @@ func (n *Node) Run(ctx context.Context) error {
 // spawn starts a goroutine that Run waits for, unless the Node has stopped.
 func (n *Node) spawn(f func()) { n.notify(func() { n.tasks.Go(f) }) }
 
-func (n *Node) handOver(ctx context.Context) {
+func (n *Node) transferBeforeStop(ctx context.Context) {
 	if _, _, isSelf := n.Leader(); !isSelf {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, farewellTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stopTransferTimeout)
 	defer cancel()
-	err := n.Transfer(ctx, 0)
+	err := n.TransferLeadership(ctx, 0)
 	if err == nil {
 		// The successor commits what was in flight, and it is answered from here.
 		err = n.pollCore(ctx, n.core.Idle)
@@ -217,7 +218,8 @@ func (n *Node) runTicks() {
 
 // Wake says that Application.Next has something to return. It never blocks.
 func (n *Node) Wake() {
-	if !n.waiting.Load() && !n.waiting.Swap(true) && core.Gate(n.gate.Load()) != core.Hold {
+	first := !n.waiting.Load() && !n.waiting.Swap(true)
+	if first && core.Gate(n.gate.Load()) != core.Hold {
 		n.propose.send()
 	}
 }
@@ -230,11 +232,13 @@ func (n *Node) runProposer() {
 			stopped = true
 		}
 		for (stopped || core.Gate(n.gate.Load()) != core.Hold) && n.waiting.Swap(false) {
-			if data, waiter := n.app.Next(); data != nil {
-				n.waiting.Store(true)
-				if err := n.offer(data, waiter); err != nil {
-					n.app.Lost(waiter, err)
-				}
+			data, waiter := n.app.Next()
+			if data == nil {
+				continue
+			}
+			n.waiting.Store(true)
+			if err := n.offer(data, waiter); err != nil {
+				n.app.Lost(waiter, err)
 			}
 		}
 	}

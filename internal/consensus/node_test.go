@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"os"
@@ -183,7 +184,7 @@ func TestLearnersReadAndAreNeverCounted(t *testing.T) {
 		require.EqualValues(t, 2, id)
 		require.Equal(t, total, learner.read())
 	}
-	require.ErrorContains(t, node.Transfer(t.Context(), 2), "not a voting member")
+	require.ErrorContains(t, node.TransferLeadership(t.Context(), 2), "not a voting member")
 	require.ErrorContains(t, node.RemoveMember(t.Context(), 9), "no replica 9")
 	require.ErrorContains(t, node.RemoveMember(t.Context(), 1), "no other voter")
 	_, err := node.AddMember(t.Context(), newCluster(t, 1)[0].address, false)
@@ -254,12 +255,12 @@ func TestConcurrentReadsSeeEveryAcknowledgedWrite(t *testing.T) {
 				if err := leader.write(100); err != nil {
 					return err
 				}
-				floor, r := acknowledged.Add(100), c[i%len(c)]
+				least, r := acknowledged.Add(100), c[i%len(c)]
 				if _, err := r.node.Barrier(t.Context()); err != nil {
 					return err
 				}
-				if got := r.app.value(); got < floor {
-					return fmt.Errorf("read %d after %d was acknowledged", got, floor)
+				if got := r.app.value(); got < least {
+					return fmt.Errorf("read %d after %d was acknowledged", got, least)
 				}
 			}
 			return nil
@@ -279,8 +280,8 @@ func TestTheLargestEntryReplicates(t *testing.T) {
 
 func FuzzPeerFrames(f *testing.F) {
 	for _, m := range []core.Message{
-		{Ask: &core.Ask{Nonce: 1, Term: 2}},
-		{Answer: &core.Answer{Life: 3, Pending: []core.Membership{{Version: 1}}}},
+		{RecoveryRequest: &core.RecoveryRequest{Nonce: 1, Term: 2}},
+		{RecoveryResponse: &core.RecoveryResponse{Incarnation: 3, Pending: []core.Membership{{Version: 1}}}},
 		{Raft: &pb.Message{Type: pb.MsgApp.Enum(), Entries: []*pb.Entry{{Data: []byte("data")}}}},
 	} {
 		encoded, err := appendMessage(nil, m)
@@ -301,8 +302,8 @@ func FuzzPeerFrames(f *testing.F) {
 			decoded, err := decodeMessage(again[0])
 			require.NoError(t, err)
 			require.True(t, proto.Equal(m.Raft, decoded.Raft))
-			require.Equal(t, m.Ask, decoded.Ask)
-			require.Equal(t, m.Answer, decoded.Answer)
+			require.Equal(t, m.RecoveryRequest, decoded.RecoveryRequest)
+			require.Equal(t, m.RecoveryResponse, decoded.RecoveryResponse)
 		}
 	})
 }
@@ -351,4 +352,17 @@ func TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes(t *testing.T) {
 		r.run(nodes[i], apps[i])
 	}
 	require.EqualValues(t, 7, first.read())
+}
+
+// Replicas of different versions must understand each other, whatever the fields are called here.
+func TestJSONBetweenReplicasKeepsItsReleasedNames(t *testing.T) {
+	var request core.RecoveryRequest
+	var response core.RecoveryResponse
+	var handshake reply
+	for _, message := range []any{&request, &response, &handshake} {
+		require.NoError(t, json.Unmarshal([]byte(`{"AcceptRisk": true, "Life": 7}`), message))
+	}
+	require.True(t, request.Force)
+	require.EqualValues(t, 7, response.Incarnation)
+	require.EqualValues(t, 7, handshake.Incarnation)
 }

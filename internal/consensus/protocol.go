@@ -27,8 +27,8 @@ const (
 
 const (
 	opRaft wire.Op = iota + 1
-	opAsk
-	opAnswer
+	opRecoveryRequest
+	opRecoveryResponse
 	opHello
 	opReply
 	opPing
@@ -56,11 +56,12 @@ type hello struct {
 }
 
 type reply struct {
-	Refusal           string
-	Cluster, ID, Life uint64
-	Phase             Phase
-	Seeded            bool
-	Newest            int // as in hello
+	Refusal     string
+	Cluster, ID uint64
+	Incarnation uint64 `json:"Life"`
+	Phase       Phase
+	Seeded      bool
+	Newest      int // as in hello
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {
@@ -70,10 +71,10 @@ func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {
 
 func appendMessage(b []byte, m core.Message) ([]byte, error) {
 	switch {
-	case m.Ask != nil:
-		return appendJSON(b, opAsk, m.Ask)
-	case m.Answer != nil:
-		return appendJSON(b, opAnswer, m.Answer)
+	case m.RecoveryRequest != nil:
+		return appendJSON(b, opRecoveryRequest, m.RecoveryRequest)
+	case m.RecoveryResponse != nil:
+		return appendJSON(b, opRecoveryResponse, m.RecoveryResponse)
 	}
 	framed, err := proto.MarshalOptions{}.MarshalAppend(wire.BeginFrame(b, 0, opRaft), m.Raft)
 	if err != nil {
@@ -87,12 +88,12 @@ func decodeMessage(frame wire.Frame) (m core.Message, err error) {
 	case opRaft:
 		m.Raft = &pb.Message{}
 		err = proto.Unmarshal(frame.Body, m.Raft)
-	case opAsk:
-		m.Ask = &core.Ask{}
-		err = json.Unmarshal(frame.Body, m.Ask)
-	case opAnswer:
-		m.Answer = &core.Answer{}
-		err = json.Unmarshal(frame.Body, m.Answer)
+	case opRecoveryRequest:
+		m.RecoveryRequest = &core.RecoveryRequest{}
+		err = json.Unmarshal(frame.Body, m.RecoveryRequest)
+	case opRecoveryResponse:
+		m.RecoveryResponse = &core.RecoveryResponse{}
+		err = json.Unmarshal(frame.Body, m.RecoveryResponse)
 	default:
 		err = fmt.Errorf("got a frame of kind %d, not a message", frame.Op)
 	}
@@ -156,14 +157,16 @@ func (c *peerConn) expect(op wire.Op, into any, timeout time.Duration) (err erro
 		}
 	}
 	frame := c.unread[0]
-	if c.unread = c.unread[1:]; frame.Op != op {
+	c.unread = c.unread[1:]
+	if frame.Op != op {
 		return fmt.Errorf("got a frame of kind %d, not %d", frame.Op, op)
 	}
 	return json.Unmarshal(frame.Body, into)
 }
 
 func (c *peerConn) awaitReply(timeout time.Duration) (r reply, err error) {
-	if err = c.expect(opReply, &r, timeout); err == nil && r.Refusal != "" {
+	err = c.expect(opReply, &r, timeout)
+	if err == nil && r.Refusal != "" {
 		err = core.Refused("%s", r.Refusal)
 	}
 	return r, err

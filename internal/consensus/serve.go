@@ -15,7 +15,7 @@ import (
 func (n *Node) ServePeer(conn net.Conn) {
 	c := newPeerConn(n.alive, conn)
 	defer c.close()
-	if n.do(func() { n.tasks.Add(1) }) != nil {
+	if err := n.do(func() { n.tasks.Add(1) }); err != nil {
 		return
 	}
 	defer n.tasks.Done()
@@ -30,7 +30,7 @@ func (n *Node) serve(c *peerConn) error {
 		return err
 	}
 	var refused error
-	if err := n.do(func() { refused = n.greet(h) }); err != nil {
+	if err := n.do(func() { refused = n.handshake(h) }); err != nil {
 		return err
 	}
 	if refused == nil && h.Purpose == forMessages {
@@ -51,7 +51,7 @@ func (n *Node) serve(c *peerConn) error {
 	}
 }
 
-func (n *Node) greet(h hello) error {
+func (n *Node) handshake(h hello) error {
 	if h.Version != protocolVersion {
 		return fmt.Errorf("it speaks version %d of the replicas' protocol, not %d", protocolVersion, h.Version)
 	}
@@ -61,7 +61,7 @@ func (n *Node) greet(h hello) error {
 	case forFounding:
 		return n.core.Found(h.To, h.Founders)
 	case forMessages, forSnapshot:
-		if err := n.core.Greet(h.Cluster, h.To, h.Membership); err != nil {
+		if err := n.core.Handshake(h.Cluster, h.To, h.Membership); err != nil {
 			return err
 		}
 		if l := n.links[h.From]; l != nil {
@@ -74,7 +74,7 @@ func (n *Node) greet(h hello) error {
 
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
-	r := reply{Cluster: s.ClusterID, ID: s.ID, Life: s.Life, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion}
+	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion}
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}
@@ -129,7 +129,7 @@ func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
 	// The sender waits as long for its writes.
 	ctx, cancel := context.WithTimeout(n.alive, ioTimeout)
 	defer cancel()
-	if n.pollCore(ctx, n.core.HasRoomForSnapshot) != nil {
+	if err := n.pollCore(ctx, n.core.HasRoomForSnapshot); err != nil {
 		return ErrNotReady
 	}
 	file, err := core.SaveSnapshot(n.folder, c, h.Index, rand.Uint64(), (*host)(n).Pace)

@@ -79,11 +79,11 @@ func (s clusterService) RemoveMember(ctx context.Context, request *quarryv1.Remo
 }
 
 func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.TransferLeaderRequest) (*quarryv1.TransferLeaderResponse, error) {
-	return &quarryv1.TransferLeaderResponse{}, refused(s.node.Transfer(ctx, request.GetId()))
+	return &quarryv1.TransferLeaderResponse{}, refused(s.node.TransferLeadership(ctx, request.GetId()))
 }
 
 func (s clusterService) ForceRecover(ctx context.Context, _ *quarryv1.ForceRecoverRequest) (*quarryv1.ForceRecoverResponse, error) {
-	return &quarryv1.ForceRecoverResponse{}, refused(s.node.AcceptRisk(ctx))
+	return &quarryv1.ForceRecoverResponse{}, refused(s.node.ForceRecover(ctx))
 }
 
 func (s clusterService) Backup(_ *quarryv1.BackupRequest, stream quarryv1.ClusterService_BackupServer) error {

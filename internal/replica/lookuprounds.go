@@ -21,7 +21,7 @@ type lookupRounds struct {
 }
 
 type lookupRound struct {
-	barrier *consensus.Round
+	barrier *consensus.ReadBatch
 	// queries holds the queries of every request, in order, and keys their keys.
 	queries  []region.Query
 	keys     []byte
@@ -41,7 +41,7 @@ type lookupRequest struct {
 func (l *lookupRounds) add(queries []region.Query, to replier, ticket uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if barrier := l.server.node.NextRound(); l.open == nil || l.open.barrier != barrier || len(l.open.queries) >= wire.SmallLookupQueries {
+	if barrier := l.server.node.NextReadBatch(); l.open == nil || l.open.barrier != barrier || len(l.open.queries) >= wire.SmallLookupQueries {
 		l.open = lookupRoundPool.Get().(*lookupRound)
 		l.open.barrier = barrier
 		go l.answer(l.open)

@@ -17,7 +17,7 @@ const streamAheadRequests, streamAheadBytes = 256, 256 << 10
 // streamedLookup is a request, and the first round of the barrier to begin after it arrived.
 type streamedLookup struct {
 	request *quarryv1.LookupRequest
-	round   *consensus.Round
+	round   *consensus.ReadBatch
 	bytes   int64
 }
 
@@ -34,7 +34,7 @@ func (s mapService) LookupStream(stream quarryv1.MapService_LookupStreamServer) 
 			}
 			// With this least weight, whatever has room also fits in the channel.
 			l.bytes = int64(min(max(proto.Size(l.request), streamAheadBytes/streamAheadRequests), streamAheadBytes))
-			l.round = s.node.NextRound()
+			l.round = s.node.NextReadBatch()
 			if ended = room.Acquire(ctx, l.bytes); ended == nil {
 				waiting <- l
 			}

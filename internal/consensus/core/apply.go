@@ -10,30 +10,28 @@ import (
 
 // dispatch queues committed entries for the state machine.
 func (c *Core) dispatch(m *pb.Message) {
-	c.loseReplacedProposals()
+	c.proposals.failOverwritten()
 	entries := m.GetEntries()
 	waiters := make([]any, len(entries))
 	for i, e := range entries {
-		c.dispatched = position(e)
-		c.snapshots.logBytes += int64(len(e.GetData()) + wal.RecordOverhead)
-		if logged := c.proposals.logged; len(logged) > 0 && logged[0].at == c.dispatched {
-			waiters[i], c.proposals.logged = logged[0].waiter, logged[1:]
-		}
+		c.raft.dispatched = position(e)
+		c.snapshots.countEntry(e)
+		waiters[i] = c.proposals.takeWaiter(position(e))
 		if e.GetType() == pb.EntryConfChange {
-			c.commitChange(e)
+			c.reconfig.applyCommitted(e)
 		}
 	}
-	last := c.dispatched
-	c.Host.Run(ApplyLane, func() (err error) {
+	last := c.raft.dispatched
+	c.config.Host.Run(ApplyQueue, func() (err error) {
 		for i, e := range entries {
-			err = c.Machine.Apply(e.GetIndex(), payload(e), waiters[i])
+			err = c.config.Machine.Apply(e.GetIndex(), payload(e), waiters[i])
 		}
 		return err
 	}, func() {
 		for _, response := range m.GetResponses() {
-			c.step(response)
+			c.raft.step(response)
 		}
-		c.noteApplied(last)
+		c.handleApplied(last)
 	})
 }
 
@@ -45,14 +43,14 @@ func payload(e *pb.Entry) []byte {
 	return e.GetData()
 }
 
-func (c *Core) noteApplied(last wal.Position) {
-	c.applied = last
-	c.retryTakeover()
-	c.maybeFinishRecovery()
+func (c *Core) handleApplied(last wal.Position) {
+	c.raft.applied = last
+	c.transfer.retryTimeoutNow()
+	c.recovery.maybeFinish()
 }
 
 // haltingMachine passes nothing on once Apply has failed. Work that was queued
-// on ApplyLane by then still runs, and would find a state that lacks an entry.
+// on ApplyQueue by then still runs, and would find a state that lacks an entry.
 type haltingMachine struct {
 	StateMachine
 	failure error

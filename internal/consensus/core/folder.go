@@ -34,14 +34,14 @@ func keepNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 	if err := folder.Sync(); err != nil {
 		return newest, err
 	}
-	newest, rubbish, err := findNewestSnapshot(folder, onDamage)
+	newest, obsolete, err := findNewestSnapshot(folder, onDamage)
 	if err != nil {
 		return newest, err
 	}
-	return newest, removeAll(folder, rubbish)
+	return newest, removeAll(folder, obsolete)
 }
 
-func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest SnapshotFile, rubbish []string, err error) {
+func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest SnapshotFile, obsolete []string, err error) {
 	names, err := folder.List()
 	if err != nil {
 		return newest, nil, err
@@ -49,13 +49,14 @@ func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 	for _, name := range slices.Backward(names) {
 		switch {
 		case strings.HasSuffix(name, blockfile.PartialSuffix):
-			rubbish = append(rubbish, name)
+			obsolete = append(obsolete, name)
 		case !strings.HasPrefix(name, snapshotPrefix):
 		case newest.name != "":
-			rubbish = append(rubbish, name)
+			obsolete = append(obsolete, name)
 		default:
 			file := SnapshotFile{name: name}
-			if file.bytes, err = blockfile.Check(folder, name, &file.snapshotHeader); err == nil {
+			file.bytes, err = blockfile.Check(folder, name, &file.snapshotHeader)
+			if err == nil {
 				newest = file
 				continue
 			}
@@ -66,10 +67,10 @@ func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 			if err := onDamage(err); err != nil {
 				return newest, nil, err
 			}
-			rubbish = append(rubbish, name)
+			obsolete = append(obsolete, name)
 		}
 	}
-	return newest, rubbish, nil
+	return newest, obsolete, nil
 }
 
 // OwnsName reports whether a replica takes a file of that name for its own.

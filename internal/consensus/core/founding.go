@@ -36,23 +36,23 @@ func (c *Core) Found(id uint64, addresses []string) error {
 	if err := c.saveFoundingSnapshot(header); err != nil {
 		return err
 	}
-	if err := c.assume(identity{Cluster: header.Cluster, ID: id}); err != nil {
+	if err := c.join(identity{Cluster: header.Cluster, ID: id}); err != nil {
 		return err
 	}
-	return removeAll(c.Folder, []string{seedFile})
+	return removeAll(c.config.Folder, []string{seedFile})
 }
 
 func (c *Core) saveFoundingSnapshot(header snapshotHeader) error {
 	save := func(state io.WriterTo) error {
-		_, err := blockfile.Save(c.Folder, snapshotName(header.Index, 0), disk.Unpaced, func(w io.Writer) error {
+		_, err := blockfile.Save(c.config.Folder, snapshotName(header.Index, 0), disk.Unpaced, func(w io.Writer) error {
 			return blockfile.Write(w, header, state)
 		})
 		return err
 	}
-	if !c.seeded {
+	if !c.identity.seeded {
 		return save(nil)
 	}
-	_, err := blockfile.Load(c.Folder, seedFile, func(r io.Reader) error {
+	_, err := blockfile.Load(c.config.Folder, seedFile, func(r io.Reader) error {
 		var seed snapshotHeader
 		state, err := blockfile.NewReader(r, &seed)
 		if err != nil {

@@ -39,14 +39,14 @@ type refusedError struct{ error }
 func (e refusedError) Unwrap() []error { return []error{ErrRefused, e.error} }
 
 // StateMachine is what the log is applied to. All its methods are called on
-// ApplyLane.
+// ApplyQueue.
 type StateMachine interface {
 	// Apply is called for every committed index, in order. data is nil for
 	// entries of Raft's own, and must not be changed. waiter is set only in the
 	// process that proposed the entry. An error stops the replica before anyone
 	// can read or snapshot the state at that index.
 	Apply(index uint64, data []byte, waiter any) error
-	// Lost says that waiter's proposal was refused, or that its fate is unknown.
+	// Lost says that waiter's proposal was refused, or that its outcome is unknown.
 	// Each waiter gets one call, of either Apply or Lost.
 	Lost(waiter any, err error)
 	// Snapshot captures the present state, quickly. Only one is open at a time,
@@ -56,47 +56,47 @@ type StateMachine interface {
 	Restore(index uint64, r *bufio.Reader) error
 }
 
-// Snapshot is a captured state. It is written and closed on FileLane, while
+// Snapshot is a captured state. It is written and closed on FileQueue, while
 // applying goes on.
 type Snapshot interface {
 	io.WriterTo
 	Close()
 }
 
-// Lane is a queue of work that may block. Work in one lane runs in order.
-type Lane int
+// Queue names a queue of background work, which may block. Each runs its work in order.
+type Queue int
 
-// The lanes.
+// The queues.
 const (
-	LogLane     Lane = iota // writes to the log
-	ApplyLane               // calls to the state machine
-	FileLane                // snapshots being written and removed
-	PrepareLane             // log segments being written in advance
-	Lanes                   // how many there are
+	LogQueue     Queue = iota // writes to the log
+	ApplyQueue                // calls to the state machine
+	FileQueue                 // snapshots being written and removed
+	PrepareQueue              // log segments being written in advance
+	Queues                    // how many there are
 )
 
-// Host is the world around a Core. No method but Pace may block, and none may
-// call back into the Core before it returns.
+// Host gives a Core its network and its background work. No method but Pace may
+// block, and none may call back into the Core before it returns.
 type Host interface {
 	// Send may lose, delay, repeat or reorder the message.
 	Send(m Message)
 	// SendSnapshot has the recipient call ReceiveSnapshot with the named file,
-	// then reports to SnapshotSent. abandon makes it fail soon, unless it has ended.
-	SendSnapshot(m *pb.Message, file string) (abandon func())
-	// Meet gives the address of a replica that messages may be sent to, and that
-	// may be greeted. An ID's address never changes.
-	Meet(m Member)
+	// then reports to SnapshotSent. cancel makes it fail soon, unless it has ended.
+	SendSnapshot(m *pb.Message, file string) (cancel func())
+	// AddPeer gives the address of a replica to connect to and send messages to.
+	// An ID's address never changes.
+	AddPeer(m Member)
 	// Run queues work, and may be called from other work. If it succeeds, done
 	// (if not nil) is called within Core.Do; an error goes to Core.Stop.
-	Run(lane Lane, work func() error, done func())
-	// Pace spreads out background work on the disk; see disk.Pace.
+	Run(queue Queue, work func() error, done func())
+	// Pace rate-limits background writes to the disk; see disk.Pace.
 	Pace(bytes int) error
 }
 
 // Message is what replicas send each other. One of its last fields is set.
 type Message struct {
-	From, To uint64
-	Raft     *pb.Message
-	Ask      *Ask
-	Answer   *Answer
+	From, To         uint64
+	Raft             *pb.Message
+	RecoveryRequest  *RecoveryRequest
+	RecoveryResponse *RecoveryResponse
 }

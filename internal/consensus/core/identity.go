@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -22,13 +23,25 @@ type identity struct {
 	Damaged bool
 }
 
-func (c *Core) loadIdentity() error {
-	names, err := c.Folder.List()
+// identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.
+type identityStore struct {
+	folder disk.Folder
+	host   Host
+	logger *slog.Logger
+
+	identity
+	// seeded says that the folder holds restored state to found a cluster on.
+	seeded bool
+}
+
+func (s *identityStore) load() error {
+	names, err := s.folder.List()
 	if err != nil {
 		return err
 	}
 	if slices.Contains(names, identityFile) {
-		if _, err = blockfile.Check(c.Folder, identityFile, &c.identity); errors.Is(err, disk.ErrDamaged) {
+		_, err = blockfile.Check(s.folder, identityFile, &s.identity)
+		if errors.Is(err, disk.ErrDamaged) {
 			return fmt.Errorf("%w; empty the folder and start again, and the other replicas will refill it", err)
 		}
 		return err
@@ -36,9 +49,9 @@ func (c *Core) loadIdentity() error {
 	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, wal.FilePrefix) }) {
 		return errors.New("it holds a log but no identity file; empty the folder and start again, and the other replicas will refill it")
 	}
-	c.seeded = slices.Contains(names, seedFile)
+	s.seeded = slices.Contains(names, seedFile)
 	// A snapshot without an identity is left from a founding that was cut short.
-	return removeAll(c.Folder, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, snapshotPrefix) }))
+	return removeAll(s.folder, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, snapshotPrefix) }))
 }
 
 func saveIdentity(folder disk.Folder, id identity) error {
@@ -46,36 +59,44 @@ func saveIdentity(folder disk.Folder, id identity) error {
 	return err
 }
 
-func (c *Core) noteDamage(cause error) error {
-	c.Logger.Error("the data folder is damaged; dropping what cannot be trusted, to fetch it from the other replicas", "error", cause)
-	c.identity.Damaged = true
-	return saveIdentity(c.Folder, c.identity)
+func (s *identityStore) save(id identity) error {
+	if err := saveIdentity(s.folder, id); err != nil {
+		return err
+	}
+	s.identity = id
+	return nil
 }
 
-func (c *Core) clearDamage(done func()) {
-	if !c.identity.Damaged {
+func (s *identityStore) markDamaged(cause error) error {
+	s.logger.Error("the data folder is damaged; dropping what cannot be trusted, to fetch it from the other replicas", "error", cause)
+	s.Damaged = true
+	return saveIdentity(s.folder, s.identity)
+}
+
+func (s *identityStore) clearDamage(done func()) {
+	if !s.Damaged {
 		done()
 		return
 	}
-	repaired := identity{Cluster: c.identity.Cluster, ID: c.identity.ID}
-	c.Host.Run(FileLane, func() error { return saveIdentity(c.Folder, repaired) }, func() {
-		c.identity = repaired
+	repaired := identity{Cluster: s.Cluster, ID: s.ID}
+	s.host.Run(FileQueue, func() error { return saveIdentity(s.folder, repaired) }, func() {
+		s.identity = repaired
 		done()
 	})
 }
 
-// Greet is told that a replica of cluster takes this one for replica id. A
-// replica with an empty folder believes it.
-func (c *Core) Greet(cluster, id uint64, m Membership) error {
+// Handshake checks a new connection, whose dialler belongs to cluster and expects to
+// reach replica id. A replica with an empty folder takes that identity.
+func (c *Core) Handshake(cluster, id uint64, m Membership) error {
 	switch own := c.identity; {
 	case cluster == 0 || id == 0:
-		return Refused("the greeting names no cluster or no replica")
-	case own.ID == 0 && c.seeded:
+		return Refused("the handshake names no cluster or no replica")
+	case own.ID == 0 && own.seeded:
 		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
 	case own.ID == 0 && m.Removed(id):
 		return Refused("this is an empty replica, not the removed replica %d", id)
 	case own.ID == 0:
-		if err := c.assume(identity{Cluster: cluster, ID: id}); err != nil {
+		if err := c.join(identity{Cluster: cluster, ID: id}); err != nil {
 			return err
 		}
 	case own.Cluster != cluster:
@@ -83,20 +104,19 @@ func (c *Core) Greet(cluster, id uint64, m Membership) error {
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
-	c.learn(m)
+	c.members.learn(m)
 	return nil
 }
 
-func (c *Core) assume(id identity) error {
-	err := saveIdentity(c.Folder, id)
+func (c *Core) join(id identity) error {
+	err := c.identity.save(id)
 	if err == nil {
-		c.identity = id
-		err = c.boot()
+		err = c.startRaft()
 	}
 	if err != nil {
 		c.Stop(err)
 		return err
 	}
-	c.Logger.Info("joined a cluster", "cluster", id.Cluster, "replica", id.ID)
+	c.config.Logger.Info("joined a cluster", "cluster", id.Cluster, "replica", id.ID)
 	return nil
 }

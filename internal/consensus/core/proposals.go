@@ -1,10 +1,6 @@
 package core
 
-import (
-	"go.etcd.io/raft/v3"
-
-	"quarry.example/quarry/server/internal/consensus/wal"
-)
+import "quarry.example/quarry/server/internal/consensus/wal"
 
 // graceTicks is how long a replica that has just stopped leading keeps its
 // proposals. Most changes of leader are planned and take a few milliseconds,
@@ -19,21 +15,32 @@ const (
 	maxPipelineBytes   = 4 << 20
 )
 
-// Gate says what would become of a proposal.
+// Gate is the backpressure on proposals: what would become of one made now.
 type Gate int
 
 // The gates.
 const (
-	Refuse Gate = iota // it would be lost at once
-	Hold               // it would wait, so it had better keep growing
+	Refuse Gate = iota // it would fail at once
+	Hold               // it would wait, so the caller had better keep batching
 	Accept
 )
 
+// proposals follows each proposal until it is dispatched or has failed.
 type proposals struct {
-	held       []proposal // taken while the gate was closing
+	host     Host
+	machine  StateMachine
+	depth    uint64 // Config.PipelineDepth
+	clock    *clock
+	raft     *raftNode
+	timeout  *electionTimeout
+	writer   *logWriter
+	transfer *leaderTransfer
+
+	held       []proposal // not yet in the log
 	logged     []proposal // in the log, in order
 	lastBytes  int        // the size of the last one logged
 	graceUntil int
+	stopped    bool
 }
 
 type proposal struct {
@@ -42,99 +49,117 @@ type proposal struct {
 	waiter any
 }
 
-// Gate may be called outside Do, though not during it.
-func (c *Core) Gate() Gate {
-	if len(c.proposals.held) > 0 {
-		return Hold
-	}
-	return c.room()
+func (p *proposals) idle() bool { return len(p.held)+len(p.logged) == 0 }
+
+func (p *proposals) inGracePeriod() bool { return p.clock.now < p.graceUntil }
+func (p *proposals) endGracePeriod()     { p.graceUntil = p.clock.now }
+
+func (p *proposals) beginGracePeriod() {
+	p.graceUntil = p.clock.now + graceTicks + 2*p.timeout.slackTicks()
 }
 
-func (c *Core) room() Gate {
+func (p *proposals) gate() Gate {
+	if len(p.held) > 0 {
+		return Hold
+	}
+	return p.gateForNext()
+}
+
+// gateForNext is the gate for the proposal that is first in line.
+func (p *proposals) gateForNext() Gate {
 	switch {
-	case c.stopped != nil:
+	case p.stopped:
 		return Refuse
-	case c.role != raft.StateLeader:
-		if c.leader == raft.None && c.now < c.proposals.graceUntil {
+	case !p.raft.isLeader():
+		if !p.raft.hasLeader() && p.inGracePeriod() {
 			return Hold
 		}
 		return Refuse
-	case c.handingOver(), c.writer.full(), c.pipelineFull():
+	case p.transfer.started(), p.writer.full(), p.pipelineFull():
 		return Hold
-	case len(c.log.confChanges) > 0:
-		// Whoever holds an entry after a change then knows that it is committed.
+	case len(p.raft.log.confChanges) > 0:
+		// Whoever holds an entry after a change of membership then knows that the change is committed.
 		return Hold
 	}
 	return Accept
 }
 
-func (c *Core) pipelineFull() bool {
-	p, last, depth := &c.proposals, c.log.last.Index, uint64(c.PipelineDepth)
+func (p *proposals) pipelineFull() bool {
+	last := p.raft.log.last.Index
+	uncommitted, unapplied := last-p.raft.state.Commit, last-p.raft.applied.Index
 	if p.lastBytes >= largeProposalBytes {
-		return (last-c.applied.Index)*uint64(p.lastBytes) >= maxPipelineBytes
+		return unapplied*uint64(p.lastBytes) >= maxPipelineBytes
 	}
-	return last-c.state.Commit >= depth || last-c.applied.Index >= 2*depth
+	return uncommitted >= p.depth || unapplied >= 2*p.depth
 }
 
-// Propose offers data for the log. If Gate then says Hold, the caller must neither
-// change data nor offer more until it no longer does.
-func (c *Core) Propose(data []byte, waiter any) {
-	if c.raft == nil {
-		c.lose([]proposal{{waiter: waiter}}, ErrNotLeader)
+func (p *proposals) add(data []byte, waiter any) {
+	if !p.raft.started() {
+		p.fail([]proposal{{waiter: waiter}}, ErrNotLeader)
 		return
 	}
-	c.proposals.held = append(c.proposals.held, proposal{data: data, waiter: waiter})
+	p.held = append(p.held, proposal{data: data, waiter: waiter})
 }
 
-// Idle reports whether no proposal waits for its outcome.
-func (c *Core) Idle() bool { return len(c.proposals.held)+len(c.proposals.logged) == 0 }
-
-func (c *Core) settleProposals() {
-	p := &c.proposals
-	if c.role != raft.StateLeader && c.now >= p.graceUntil {
-		c.loseProposals(ErrNotLeader)
+// advance moves held proposals into the log, as far as the gate allows.
+func (p *proposals) advance() {
+	if !p.raft.isLeader() && !p.inGracePeriod() {
+		p.failAll(ErrNotLeader)
 	}
 	for len(p.held) > 0 {
-		gate, next := c.room(), p.held[0]
+		gate, next := p.gateForNext(), p.held[0]
 		if gate == Hold {
 			return
 		}
 		p.held = p.held[1:]
-		if gate == Refuse || c.raft.Propose(next.data) != nil {
-			c.lose([]proposal{next}, ErrNotLeader)
+		accepted := gate == Accept && p.raft.raw.Propose(next.data) == nil
+		if !accepted {
+			p.fail([]proposal{next}, ErrNotLeader)
 			continue
 		}
-		p.logged = append(p.logged, proposal{at: wal.Position{Term: c.state.Term, Index: c.log.last.Index + 1}, waiter: next.waiter})
+		p.logged = append(p.logged, proposal{at: wal.Position{Term: p.raft.state.Term, Index: p.raft.log.last.Index + 1}, waiter: next.waiter})
 		p.lastBytes = len(next.data)
-		c.drainReady()
+		p.raft.drainReady()
 	}
 }
 
-func (c *Core) loseProposals(cause error) {
-	c.lose(append(c.proposals.logged, c.proposals.held...), cause)
-	c.proposals.logged, c.proposals.held = nil, nil
+// takeWaiter returns the waiter of a committed entry, or nil if it was not proposed here.
+func (p *proposals) takeWaiter(at wal.Position) (waiter any) {
+	if len(p.logged) > 0 && p.logged[0].at == at {
+		waiter, p.logged = p.logged[0].waiter, p.logged[1:]
+	}
+	return waiter
 }
 
-// loseReplacedProposals gives up on those whose entries have left the log.
-func (c *Core) loseReplacedProposals() {
-	logged := c.proposals.logged
-	for i, p := range logged {
-		if term, err := c.log.Term(p.at.Index); err != nil || term != p.at.Term {
-			c.lose(logged[i:], ErrNotLeader)
-			c.proposals.logged = logged[:i:i]
+func (p *proposals) stop() {
+	p.stopped = true
+	p.failAll(ErrStopped)
+}
+
+func (p *proposals) failAll(cause error) {
+	p.fail(append(p.logged, p.held...), cause)
+	p.logged, p.held = nil, nil
+}
+
+// failOverwritten fails those whose entries another leader has replaced.
+func (p *proposals) failOverwritten() {
+	for i, logged := range p.logged {
+		if !p.raft.log.holds(logged.at) {
+			p.fail(p.logged[i:], ErrNotLeader)
+			p.logged = p.logged[:i:i]
 			return
 		}
 	}
 }
 
-func (c *Core) lose(lost []proposal, cause error) {
-	if len(lost) == 0 {
+func (p *proposals) fail(failed []proposal, cause error) {
+	if len(failed) == 0 {
 		return
 	}
-	c.Host.Run(ApplyLane, func() error {
-		for _, p := range lost {
-			if p.waiter != nil {
-				c.Machine.Lost(p.waiter, cause)
+	p.host.Run(ApplyQueue, func() error {
+		for _, f := range failed {
+			if f.waiter != nil {
+				p.machine.Lost(f.waiter, cause)
 			}
 		}
 		return nil

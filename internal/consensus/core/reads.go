@@ -8,21 +8,31 @@ import (
 )
 
 const (
-	// readRetryTicks is how long a request for a read index may go unanswered. A voter
-	// with no reads also asks this often, so that the election timeout follows the network.
+	// readRetryTicks is how long a ReadIndex request may go unanswered. A voter
+	// with no reads also sends one this often, to measure the RTT.
 	readRetryTicks = 10
-	// readTicks is how long a read may take, beyond an election timeout.
+	// readTicks is how long a read may take, beyond the quorum timeout.
 	readTicks = 25
-	// labelBytes is the size of what a request carries and its answer repeats: life, read and tick.
-	labelBytes = 24
+	// readContextBytes is the size of what a request carries and its answer repeats: incarnation, read ID and tick.
+	readContextBytes = 24
 )
 
+// reads makes reads linearizable with Raft's ReadIndex.
 type reads struct {
+	incarnation uint64
+	clock       *clock
+	raft        *raftNode
+	members     *members
+	timeout     *electionTimeout
+	observeRTT  func(sentAt int)
+	// readable says why reads would fail now.
+	readable func() error
+
 	waiting []read // oldest first
 	lastID  uint64
-	// asked is the newest read whose index has been requested, of whom and when.
-	asked   readRequest
-	askedAt int
+	// sent is the last ReadIndex request, which covers the reads up to its id.
+	sent   readRequest
+	sentAt int
 	// confirmed is the highest read index that a leader has given.
 	confirmed uint64
 }
@@ -36,96 +46,81 @@ type read struct {
 	done     func(index uint64, err error)
 }
 
-// Read calls done once the state machine holds every entry that was committed,
-// anywhere, before this call. index is a position that covers them all.
-func (c *Core) Read(done func(index uint64, err error)) {
-	if err := c.readable(); err != nil {
+func (r *reads) add(done func(index uint64, err error)) {
+	if err := r.readable(); err != nil {
 		done(0, err)
 		return
 	}
-	c.reads.lastID++
-	c.reads.waiting = append(c.reads.waiting, read{id: c.reads.lastID, deadline: c.now + c.PatienceTicks() + readTicks, done: done})
+	r.lastID++
+	r.waiting = append(r.waiting, read{id: r.lastID, deadline: r.clock.now + r.timeout.quorumTicks() + readTicks, done: done})
 }
 
-func (c *Core) readable() error {
-	switch {
-	case c.phase() != Serving:
-		return ErrNotReady
-	case c.leader == raft.None && c.now >= c.election.leaderlessSince+c.PatienceTicks()/2:
-		return ErrUnavailable
-	}
-	return nil
-}
-
-// canConfirmReads holds back a new leader, which may not know the commit index.
-// The library does that too, except for a leader that is the only voter.
-func (c *Core) canConfirmReads() bool {
-	return c.role == raft.StateLeader && c.log.terms.At(c.state.Commit) == c.state.Term
-}
-
-func (c *Core) settleReads() {
-	r := &c.reads
-	for len(r.waiting) > 0 && r.waiting[0].index != 0 && r.waiting[0].index <= c.applied.Index {
+// advance completes the reads whose index is applied, and requests one for those that have none.
+func (r *reads) advance() {
+	for len(r.waiting) > 0 && r.waiting[0].index != 0 && r.waiting[0].index <= r.raft.applied.Index {
 		r.waiting[0].done(r.waiting[0].index, nil)
 		r.waiting = r.waiting[1:]
 	}
 	if len(r.waiting) == 0 || r.waiting[len(r.waiting)-1].index != 0 {
 		return
 	}
-	if r.asked != (readRequest{r.lastID, c.state.Term, c.leader}) || c.now >= r.askedAt+readRetryTicks {
-		c.askIndex()
+	if r.sent != r.wantedRequest() || r.clock.since(r.sentAt) >= readRetryTicks {
+		r.requestIndex()
 	}
 }
 
-// askIndex requests an index for every read so far.
-func (c *Core) askIndex() {
-	if c.leader == raft.None || c.role == raft.StateLeader && !c.canConfirmReads() {
+func (r *reads) wantedRequest() readRequest {
+	return readRequest{r.lastID, r.raft.state.Term, r.raft.leader}
+}
+
+// requestIndex sends one ReadIndex request for every read so far.
+func (r *reads) requestIndex() {
+	if !r.raft.hasLeader() || r.raft.isLeader() && !r.raft.knowsCommitIndex() {
 		return
 	}
-	r := &c.reads
-	r.asked, r.askedAt = readRequest{r.lastID, c.state.Term, c.leader}, c.now
-	// The life keeps an answer to an earlier run from passing for a fresh one.
-	label := binary.LittleEndian.AppendUint64(make([]byte, 0, labelBytes), c.life)
-	label = binary.LittleEndian.AppendUint64(label, r.lastID)
-	c.raft.ReadIndex(binary.LittleEndian.AppendUint64(label, uint64(c.now)))
+	r.sent, r.sentAt = r.wantedRequest(), r.clock.now
+	// The incarnation keeps an answer from before a restart from passing for a fresh one.
+	context := binary.LittleEndian.AppendUint64(make([]byte, 0, readContextBytes), r.incarnation)
+	context = binary.LittleEndian.AppendUint64(context, r.lastID)
+	r.raft.raw.ReadIndex(binary.LittleEndian.AppendUint64(context, uint64(r.clock.now)))
 }
 
-// confirmReads gives each index to every read that began before it was requested.
-func (c *Core) confirmReads(states []raft.ReadState) {
+// confirm gives each index to every read that began before it was requested.
+func (r *reads) confirm(states []raft.ReadState) {
 	for _, state := range states {
-		if len(state.RequestCtx) != labelBytes || binary.LittleEndian.Uint64(state.RequestCtx) != c.life {
+		if len(state.RequestCtx) != readContextBytes || binary.LittleEndian.Uint64(state.RequestCtx) != r.incarnation {
 			continue
 		}
-		c.reads.confirmed = max(c.reads.confirmed, state.Index)
+		r.confirmed = max(r.confirmed, state.Index)
 		id := binary.LittleEndian.Uint64(state.RequestCtx[8:])
-		c.timeRoundTrip(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])))
-		for i := range c.reads.waiting {
-			if r := &c.reads.waiting[i]; r.id <= id && r.index == 0 {
-				r.index = state.Index
+		r.observeRTT(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])))
+		for i := range r.waiting {
+			if w := &r.waiting[i]; w.id <= id && w.index == 0 {
+				w.index = state.Index
 			}
 		}
 	}
 }
 
-func (c *Core) tickReads() {
-	if c.now >= c.reads.askedAt+readRetryTicks && c.members.current.votes(c.identity.ID) {
-		c.askIndex()
+func (r *reads) tick() {
+	if r.clock.since(r.sentAt) >= readRetryTicks && r.members.selfVotes() {
+		r.requestIndex()
 	}
-	if err := c.readable(); err != nil {
-		c.failReads(err)
+	if err := r.readable(); err != nil {
+		r.failAll(err)
 	}
-	c.reads.waiting = slices.DeleteFunc(c.reads.waiting, func(r read) bool {
-		late := c.now >= r.deadline
+	r.waiting = slices.DeleteFunc(r.waiting, func(w read) bool {
+		late := r.clock.now >= w.deadline
 		if late {
-			r.done(0, ErrUnavailable)
+			w.done(0, ErrUnavailable)
 		}
 		return late
 	})
 }
 
-func (c *Core) failReads(cause error) {
-	for _, r := range c.reads.waiting {
-		r.done(0, cause)
+func (r *reads) failAll(cause error) {
+	for _, w := range r.waiting {
+		w.done(0, cause)
 	}
-	c.reads.waiting = nil
+	r.waiting = nil
 }

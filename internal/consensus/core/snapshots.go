@@ -4,133 +4,176 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
+// maxRestores lets a snapshot arrive while another is loading, as one is after a start.
+const maxRestores = 2
+
+// snapshots writes, receives, restores and removes the folder's snapshots, and compacts the log.
 type snapshots struct {
+	host        Host
+	folder      disk.Folder
+	machine     StateMachine
+	logger      *slog.Logger
+	random      *rand.Rand
+	minLogBytes int64 // Config.SnapshotBytes
+	identity    *identityStore
+	raft        *raftNode
+	members     *members
+	guard       *voteGuard
+	onRestored  func(wal.Position)
+	onCompacted func()
+
 	current SnapshotFile
-	// offered is the received snapshot that Raft is deciding about.
-	offered   *SnapshotFile
+	// damaged says that current has failed its checksum.
+	damaged bool
+	// received is the leader's snapshot, while Raft decides whether to install it.
+	received  *SnapshotFile
 	writing   bool
 	restoring int
-	// transfers are the snapshots on their way, one for each recipient at most.
-	transfers []transfer
 	// logBytes counts what was applied since the last snapshot, dueAt the count
 	// at which the next one is taken.
 	logBytes, dueAt int64
-	// damaged says that current has failed its checksum.
-	damaged bool
-	pins    []pin
+	pinRequests     []pinRequest
 	// pinned counts the readers of each file, which stays until they are done.
 	pinned map[string]int
 }
 
-// pin waits for a snapshot that reaches index.
-type pin struct {
+// pinRequest waits for a snapshot that reaches index.
+type pinRequest struct {
 	index uint64
 	done  func(file string, err error)
 }
 
-// adoptSnapshot makes file the current snapshot, and disposes of the last.
-func (c *Core) adoptSnapshot(file SnapshotFile) {
-	s := &c.snapshots
-	c.discard(s.current.name)
-	s.current, s.damaged = file, false
-	// The random part keeps replicas that share a disk from writing together.
-	s.dueAt = c.snapshotWorth() + c.random.Int64N(c.snapshotWorth()/2+1)
+// start restores the snapshot found in the folder, if any. logBytes count towards the next.
+func (s *snapshots) start(found SnapshotFile, logBytes int64) {
+	s.setCurrent(found)
+	s.logBytes = logBytes
+	if found.Index != 0 {
+		s.restore(found)
+	}
 }
 
-// snapshotWorth is how much log is worth replacing with a snapshot: replaying a
+// setCurrent makes file the current snapshot, and discards the last.
+func (s *snapshots) setCurrent(file SnapshotFile) {
+	s.discard(s.current.name)
+	s.current, s.damaged = file, false
+	// The jitter keeps replicas that share a disk from writing together.
+	s.dueAt = s.thresholdBytes() + s.random.Int64N(s.thresholdBytes()/2+1)
+}
+
+// thresholdBytes is how much log is worth replacing with a snapshot: replaying a
 // log costs about as much as loading a snapshot of its size.
-func (c *Core) snapshotWorth() int64 { return max(c.SnapshotBytes, c.snapshots.current.bytes) }
+func (s *snapshots) thresholdBytes() int64 { return max(s.minLogBytes, s.current.bytes) }
 
 // maxLagBytes is how much log is kept for a replica that is behind.
-func (c *Core) maxLagBytes() int64 { return 2 * c.snapshotWorth() }
+func (s *snapshots) maxLagBytes() int64 { return 2 * s.thresholdBytes() }
 
-// discard retires a snapshot, after any restore from it that is queued.
-func (c *Core) discard(name string) {
-	if name == "" || c.snapshots.pinned[name] > 0 {
+func (s *snapshots) countEntry(e *pb.Entry) {
+	s.logBytes += int64(len(e.GetData()) + wal.RecordOverhead)
+}
+
+// discard removes a snapshot that nobody has pinned, after any restore from it that is queued.
+func (s *snapshots) discard(name string) {
+	if name == "" || s.pinned[name] > 0 {
 		return
 	}
-	c.Host.Run(ApplyLane, func() error {
-		c.retire(name)
+	s.host.Run(ApplyQueue, func() error {
+		s.remove(name)
 		return nil
 	}, nil)
 }
 
-func (c *Core) retire(name string) {
-	c.Host.Run(FileLane, func() error { return blockfile.Retire(c.Folder, name, c.Host.Pace) }, nil)
+func (s *snapshots) remove(name string) {
+	s.host.Run(FileQueue, func() error { return blockfile.Retire(s.folder, name, s.host.Pace) }, nil)
 }
 
-func (c *Core) maybeSnapshot() {
-	s := &c.snapshots
-	grown := s.logBytes >= s.dueAt && c.dispatched.Index > s.current.Index && c.recovery.recovered
-	if due := grown || len(s.pins) > 0 || s.damaged; !due || s.writing || s.restoring > 0 || c.dispatched.Index == 0 {
+// tick starts writing a snapshot, if one is due.
+func (s *snapshots) tick() {
+	at := s.raft.dispatched
+	grown := s.logBytes >= s.dueAt && at.Index > s.current.Index && s.guard.recovered
+	due := grown || len(s.pinRequests) > 0 || s.damaged
+	if !due || s.writing || s.restoring > 0 || at.Index == 0 {
 		return
 	}
 	s.writing, s.logBytes = true, 0
-	header := snapshotHeader{Position: c.dispatched, Cluster: c.identity.Cluster, Membership: c.members.current}
-	file := SnapshotFile{snapshotHeader: header, name: snapshotName(header.Index, c.random.Uint64())}
-	c.Host.Run(ApplyLane, func() error {
-		captured := c.Machine.Snapshot()
-		c.Host.Run(FileLane, func() (err error) {
+	header := snapshotHeader{Position: at, Cluster: s.identity.Cluster, Membership: s.members.current}
+	file := SnapshotFile{snapshotHeader: header, name: snapshotName(header.Index, s.random.Uint64())}
+	s.host.Run(ApplyQueue, func() error {
+		captured := s.machine.Snapshot()
+		s.host.Run(FileQueue, func() (err error) {
 			defer captured.Close()
-			file.bytes, err = blockfile.SaveLarge(c.Folder, file.name, c.Host.Pace, func(w io.Writer) error {
+			file.bytes, err = blockfile.SaveLarge(s.folder, file.name, s.host.Pace, func(w io.Writer) error {
 				return blockfile.Write(w, header, captured)
 			})
 			if err != nil {
 				return fmt.Errorf("write a snapshot: %w", err)
 			}
 			return nil
-		}, func() { c.finishSnapshot(file) })
+		}, func() { s.finishWrite(file) })
 		return nil
 	}, nil)
 }
 
-func (c *Core) finishSnapshot(file SnapshotFile) {
-	c.drainReady()
-	c.log.compact(min(file.Index, c.neededAfter()))
-	c.abandonOvertakenTransfers()
-	c.adoptSnapshot(file)
-	c.snapshots.writing = false
-	c.Logger.Info("snapshot written", "index", file.Index, "bytes", file.bytes)
-	c.answerPins(nil)
+func (s *snapshots) finishWrite(file SnapshotFile) {
+	s.raft.drainReady()
+	s.raft.log.compact(min(file.Index, s.compactionLimit()))
+	s.onCompacted()
+	s.setCurrent(file)
+	s.writing = false
+	s.logger.Info("snapshot written", "index", file.Index, "bytes", file.bytes)
+	s.answerPins(nil)
 }
 
-// neededAfter is where the log that a leader keeps for its followers starts. Past
-// maxLagBytes it reaches back only to the current snapshot, which is about to be replaced.
-func (c *Core) neededAfter() uint64 {
-	if c.role != raft.StateLeader {
-		return c.log.last.Index
+// compactionLimit is the last index that may be dropped. A leader keeps what its slowest follower
+// needs, but past maxLagBytes only what follows the current snapshot, which is about to be replaced.
+func (s *snapshots) compactionLimit() uint64 {
+	if !s.raft.isLeader() {
+		return s.raft.log.last.Index
 	}
-	slowest := slices.Min(slices.Collect(maps.Values(c.matches())))
-	if c.log.wal.Bytes() < c.maxLagBytes() {
+	slowest := slices.Min(slices.Collect(maps.Values(s.raft.matches())))
+	if s.raft.log.wal.Bytes() < s.maxLagBytes() {
 		return slowest
 	}
-	return max(slowest, c.snapshots.current.Index)
+	return max(slowest, s.current.Index)
 }
 
-// Pin calls done with the name of a snapshot that holds all that has been
-// applied. Unless done gets an error, the caller must call Unpin.
-func (c *Core) Pin(done func(file string, err error)) {
-	c.snapshots.pins = append(c.snapshots.pins, pin{index: c.applied.Index, done: done})
+// describe is what the library sends a follower that the log cannot serve. While a
+// snapshot is being written it waits for that one, whose log will be kept for longer.
+func (s *snapshots) describe() (*pb.Snapshot, error) {
+	if s.writing || s.damaged {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(s.current.Index), Term: new(s.current.Term)}}, nil
 }
 
-func (c *Core) answerPins(failure error) {
-	s := &c.snapshots
-	s.pins = slices.DeleteFunc(s.pins, func(p pin) bool {
+func (s *snapshots) pinCurrent() (name string) {
+	s.pinned[s.current.name]++
+	return s.current.name
+}
+
+func (s *snapshots) requestPin(done func(file string, err error)) {
+	s.pinRequests = append(s.pinRequests, pinRequest{index: s.raft.applied.Index, done: done})
+}
+
+func (s *snapshots) answerPins(failure error) {
+	s.pinRequests = slices.DeleteFunc(s.pinRequests, func(p pinRequest) bool {
 		switch {
 		case failure != nil:
 			p.done("", failure)
 		case p.index <= s.current.Index:
-			s.pinned[s.current.name]++
-			p.done(s.current.name, nil)
+			p.done(s.pinCurrent(), nil)
 		default:
 			return false
 		}
@@ -138,27 +181,64 @@ func (c *Core) answerPins(failure error) {
 	})
 }
 
-// Unpin ends a reading of a snapshot, which had the given result. A snapshot
-// that was found damaged is replaced.
-func (c *Core) Unpin(file string, result error) {
-	s := &c.snapshots
-	if s.pinned[file]--; s.pinned[file] == 0 {
+func (s *snapshots) unpin(file string, result error) {
+	s.pinned[file]--
+	if s.pinned[file] == 0 {
 		delete(s.pinned, file)
 	}
 	if file != s.current.name {
-		c.discard(file)
+		s.discard(file)
 	} else if errors.Is(result, disk.ErrDamaged) {
-		c.Logger.Error("the snapshot is damaged; writing another", "error", result)
+		s.logger.Error("the snapshot is damaged; writing another", "error", result)
 		s.damaged = true
 	}
 }
 
-func (c *Core) restore(file SnapshotFile) {
-	c.dispatched = file.Position
-	c.setMembership(file.Membership)
-	c.snapshots.restoring++
-	c.Host.Run(ApplyLane, func() error { return file.restoreInto(c.Machine, c.Folder) }, func() {
-		c.snapshots.restoring--
-		c.noteApplied(file.Position)
+func (s *snapshots) hasRoom() bool { return s.guard.fenced && !s.writing && s.restoring < maxRestores }
+
+// receive offers a leader's snapshot to Raft through deliver. If Raft takes it,
+// installReceived is called meanwhile.
+func (s *snapshots) receive(leader, term uint64, file SnapshotFile, deliver func(*pb.Message)) error {
+	s.raft.drainReady()
+	if file.Cluster != s.identity.Cluster || term == 0 || !s.hasRoom() {
+		s.remove(file.name)
+		return ErrNotReady
+	}
+	// The library takes only a snapshot that names its recipient, which one
+	// from before this replica joined does not.
+	voters := file.Membership.confState()
+	if _, ok := file.Membership.Member(s.raft.id); !ok {
+		voters.Learners = append(voters.Learners, s.raft.id)
+	}
+	s.received = &file
+	deliver(&pb.Message{
+		Type: pb.MsgSnap.Enum(), From: new(leader), To: new(s.raft.id), Term: new(term),
+		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(file.Index), Term: new(file.Term), ConfState: voters}},
+	})
+	if s.received != nil {
+		s.received = nil
+		s.remove(file.name)
+	}
+	return nil
+}
+
+// installReceived replaces the log and the state with the received snapshot.
+func (s *snapshots) installReceived() wal.Position {
+	file := *s.received
+	s.received, s.logBytes = nil, 0
+	s.raft.log.reset(file.Position)
+	s.raft.log.compact(file.Index)
+	s.setCurrent(file)
+	s.restore(file)
+	return file.Position
+}
+
+func (s *snapshots) restore(file SnapshotFile) {
+	s.raft.dispatched = file.Position
+	s.members.set(file.Membership)
+	s.restoring++
+	s.host.Run(ApplyQueue, func() error { return file.restoreInto(s.machine, s.folder) }, func() {
+		s.restoring--
+		s.onRestored(file.Position)
 	})
 }

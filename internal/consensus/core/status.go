@@ -3,8 +3,6 @@ package core
 import (
 	"cmp"
 	"fmt"
-
-	"go.etcd.io/raft/v3"
 )
 
 // Phase is how far a replica has come since it started.
@@ -30,7 +28,7 @@ type View struct {
 	Leader        uint64
 	LeaderAddress string
 	Phase         Phase
-	// ForcedTerm is the fence of the last forced recovery that this life took part in, or 0.
+	// ForcedTerm is the fencing term of the last forced recovery that this incarnation took part in, or 0.
 	ForcedTerm uint64
 }
 
@@ -49,8 +47,8 @@ type Status struct {
 	Elections               uint64
 	LogBytes, SnapshotBytes int64
 	SnapshotIndex           uint64
-	// Life is drawn afresh at each start.
-	Life uint64
+	// Incarnation is a random number, new at each start.
+	Incarnation uint64
 	// Seeded says that the folder holds state to found a cluster on.
 	Seeded bool
 }
@@ -65,23 +63,34 @@ type MemberStatus struct {
 
 func (c *Core) phase() Phase {
 	switch {
-	case c.raft == nil:
+	case !c.raft.started():
 		return WaitingForInit
-	case c.removed():
+	case c.members.selfRemoved():
 		return Removed
-	case !c.recovery.admitted:
+	case !c.guard.fenced:
 		return Recovering
-	case !c.recovery.recovered || c.snapshots.restoring > 0:
+	case !c.guard.recovered || c.snapshots.restoring > 0:
 		return CatchingUp
 	}
 	return Serving
 }
 
+// readable says why a read would fail. Reads wait through an election that is just beginning.
+func (c *Core) readable() error {
+	switch {
+	case c.phase() != Serving:
+		return ErrNotReady
+	case !c.raft.hasLeader() && c.clock.since(c.election.leaderlessSince) >= c.timeout.quorumTicks()/2:
+		return ErrUnavailable
+	}
+	return nil
+}
+
 // View may be called outside Do, though not during it.
 func (c *Core) View() View {
-	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.leader, Phase: c.phase(), ForcedTerm: c.recovery.forcedTerm}
-	if c.leader == raft.None && c.room() == Hold {
-		v.Leader = v.ID // it is taking up a new term, and still takes proposals
+	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.raft.leader, Phase: c.phase(), ForcedTerm: c.recovery.forcedTerm}
+	if !c.raft.hasLeader() && c.proposals.gateForNext() == Hold {
+		v.Leader = v.ID // it is campaigning for a new term, and still takes proposals
 	}
 	if leader, ok := c.members.newest.Member(v.Leader); ok {
 		v.LeaderAddress = leader.Address
@@ -93,23 +102,27 @@ func (c *Core) View() View {
 // called outside Do, though not during it.
 func (c *Core) Membership() Membership { return c.members.newest }
 
+// QuorumTimeoutTicks is how long this replica waits for a majority. It may be
+// called outside Do, though not during it.
+func (c *Core) QuorumTimeoutTicks() int { return c.timeout.quorumTicks() }
+
 // Status may be called outside Do, though not during it.
 func (c *Core) Status() Status {
 	s := Status{
-		View: c.View(), Reason: c.reason(), Life: c.life, Seeded: c.seeded && c.raft == nil,
-		Term: c.state.Term, Commit: c.state.Commit, Applied: c.applied.Index, Elections: c.election.count,
-		ReadIndex: c.reads.confirmed, WriteTicks: c.writer.stalledFor(c.now),
+		View: c.View(), Reason: c.reason(), Incarnation: c.incarnation, Seeded: c.identity.seeded && !c.raft.started(),
+		Term: c.raft.state.Term, Commit: c.raft.state.Commit, Applied: c.raft.applied.Index, Elections: c.election.count,
+		ReadIndex: c.reads.confirmed, WriteTicks: c.writer.writeTicks(),
 		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
 	}
-	if c.raft == nil {
+	if !c.raft.started() {
 		return s
 	}
-	s.LogBytes = c.log.wal.Bytes()
-	matches := c.matches()
+	s.LogBytes = c.raft.log.wal.Bytes()
+	matches := c.raft.matches()
 	for _, m := range c.members.newest.Members {
 		status := MemberStatus{Member: m}
-		if c.role == raft.StateLeader {
-			status.Match, status.Responsive = matches[m.ID], c.responsive(m.ID)
+		if c.raft.isLeader() {
+			status.Match, status.Responsive = matches[m.ID], c.detector.responsive(m.ID)
 		}
 		s.Members = append(s.Members, status)
 	}
@@ -119,7 +132,7 @@ func (c *Core) Status() Status {
 func (c *Core) reason() string {
 	switch c.phase() {
 	case WaitingForInit:
-		if c.seeded {
+		if c.identity.seeded {
 			return "it holds restored state: `quarry init` founds a new cluster on it"
 		}
 		return "its data folder is empty: `quarry init` founds a new cluster, `quarry member add` adds it to one, and a cluster that it already belongs to will find it"
@@ -128,7 +141,7 @@ func (c *Core) reason() string {
 	case Recovering:
 		return cmp.Or(c.recovery.obstacle, "it is asking the other replicas what it must catch up to")
 	case CatchingUp:
-		return fmt.Sprintf("it has applied the log up to %d, and must reach at least %d", c.applied.Index, max(c.recovery.floor.Index+1, c.state.Commit))
+		return fmt.Sprintf("it has applied the log up to %d, and must reach at least %d", c.raft.applied.Index, max(c.guard.minLog.Index+1, c.raft.state.Commit))
 	case Serving:
 	}
 	if c.readable() != nil {

@@ -25,7 +25,8 @@ type storage struct {
 	terms wal.Terms // terms[0] is the position just before the first entry
 	last  wal.Position
 	// durable is the last index known to be synced.
-	durable     uint64
+	durable uint64
+	// confChanges are the changes of membership that have not taken effect here.
 	confChanges []*pb.Entry
 
 	cache                  []*pb.Entry // ends at last
@@ -37,8 +38,12 @@ type storage struct {
 type readError struct{ error }
 
 func newStorage(from stored, cacheLimit int, snapshot func() (*pb.Snapshot, error)) *storage {
+	initial := from.State
+	if term := from.snapshot.Term; term > initial.Term {
+		initial.Term, initial.Vote = term, raft.None
+	}
 	return &storage{
-		wal: from.log, voters: from.snapshot.Membership.confState(), snapshot: snapshot,
+		wal: from.log, initial: initial, voters: from.snapshot.Membership.confState(), snapshot: snapshot,
 		terms: from.Terms, last: from.Last, durable: from.Last.Index,
 		confChanges: from.ConfChanges, cacheLimit: cacheLimit,
 	}
@@ -79,7 +84,8 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	entries := s.cache[lo-first : hi-first]
 	var total uint64
 	for i, e := range entries {
-		if total += uint64(len(e.GetData()) + wal.RecordOverhead); i > 0 && total > maxBytes {
+		total += uint64(len(e.GetData()) + wal.RecordOverhead)
+		if i > 0 && total > maxBytes {
 			entries = entries[:i]
 			break
 		}
@@ -138,4 +144,24 @@ func (s *storage) compact(index uint64) {
 		s.terms = s.terms.From(wal.Position{Term: s.terms.At(index), Index: index})
 		s.wal.Release(index)
 	}
+}
+
+// holds reports whether the log has the entry at a position.
+func (s *storage) holds(at wal.Position) bool {
+	term, err := s.Term(at.Index)
+	return err == nil && term == at.Term
+}
+
+// confChangeCommitted drops the changes of membership up to index from confChanges.
+func (s *storage) confChangeCommitted(index uint64) {
+	s.confChanges = slices.DeleteFunc(s.confChanges, func(e *pb.Entry) bool { return e.GetIndex() <= index })
+}
+
+// pendingMemberships are those in the log that have not taken effect here.
+func (s *storage) pendingMemberships() (pending []Membership) {
+	for _, e := range s.confChanges {
+		_, m := decodeConfChange(e)
+		pending = append(pending, m)
+	}
+	return pending
 }

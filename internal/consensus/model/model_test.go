@@ -19,13 +19,13 @@ type log uint8
 
 func (l log) last() uint8 { return uint8(max(bits.Len8(uint8(l)), 1) - 1) }
 
-// The stages of a life.
+// The stages of an incarnation.
 const (
 	recovered = iota
 	learning  // the first round
 	levelling // bringing all to the highest term
 	fencing
-	admitted
+	fenced
 )
 
 // replica is all bytes, so that a state can be hashed as it lies in memory.
@@ -36,14 +36,14 @@ type replica struct {
 	// standing says that it is the candidate or leader of its term; leading, that it won.
 	standing, leading bool
 	// damaged and everHeld are known to the checker only: the disk has lost
-	// something, and the highest term that any of its lives has held.
+	// something, and the highest term that any of its incarnations has held.
 	damaged  bool
 	everHeld uint8
-	// level is the term it asks for, and once admitted its fence.
-	level, highest, floor uint8
+	// level is the term it asks for, and once fenced its fencing term.
+	level, highest, minLog uint8
 
 	// tally holds votes, then acknowledgements. It does not forget a replica
-	// that crashes, which is how a message from an earlier life counts.
+	// that crashes, which is how a message from an earlier incarnation counts.
 	tally set
 	// eligible have answered every earlier round and not restarted since;
 	// answered this round; vouched answered it as recovered.
@@ -64,7 +64,7 @@ type state struct {
 type rule struct {
 	noRecovery   bool // trust the disk
 	noFence      bool // adopt the highest term heard in one round, and spend the vote in it
-	noFloor      bool
+	noMinLog     bool
 	noPreVote    bool // let a term begin before a majority has held the last
 	noLevelling  bool // fence straight after the first round
 	anyAnswerers bool // count replicas that have not themselves recovered
@@ -99,10 +99,10 @@ func (r *replica) adopt(term uint8) {
 	}
 }
 
-func (r *replica) inRaft() bool { return r.stage == recovered || r.stage == admitted }
+func (r *replica) inRaft() bool { return r.stage == recovered || r.stage == fenced }
 
 func (r *replica) mayVoteFor(l log, term uint8) bool {
-	return r.inRaft() && term > r.level && l.last() >= max(r.floor, r.log.last())
+	return r.inRaft() && term > r.level && l.last() >= max(r.minLog, r.log.last())
 }
 
 // successors calls next with every state that one step leads to.
@@ -222,7 +222,7 @@ func (m model) answer(s state, asker, peer int, next func(state)) {
 	}
 	a.highest = max(a.highest, p.term)
 	if a.stage == fencing || m.noFence {
-		a.floor = max(a.floor, p.log.last())
+		a.minLog = max(a.minLog, p.log.last())
 	}
 	next(s)
 }
@@ -241,10 +241,10 @@ func (m model) finishRound(s state, i int, next func(state)) {
 		r.level = highest
 		fallthrough
 	case r.stage == fencing:
-		r.stage, r.eligible = admitted, 0
+		r.stage, r.eligible = fenced, 0
 		r.adopt(highest)
-		if m.noFloor {
-			r.floor = 0
+		if m.noMinLog {
+			r.minLog = 0
 		}
 	case m.noLevelling || r.stage == levelling && highest <= r.level:
 		r.stage, r.level = fencing, highest+1
@@ -260,10 +260,10 @@ func (m model) finishRecovery(s state, i int, next func(state)) {
 	r := &s.replicas[i]
 	caughtUp := (r.log & s.committed).last() >= r.level
 	if m.noFence {
-		caughtUp = r.log.last() >= r.floor
+		caughtUp = r.log.last() >= r.minLog
 	}
-	if r.stage == admitted && caughtUp {
-		r.stage, r.damaged, r.floor = recovered, false, 0
+	if r.stage == fenced && caughtUp {
+		r.stage, r.damaged, r.minLog = recovered, false, 0
 		next(s)
 	}
 }

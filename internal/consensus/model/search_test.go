@@ -20,7 +20,7 @@ var (
 )
 
 var weakerRules = map[string]rule{
-	"recovery": {noRecovery: true}, "fence": {noFence: true}, "floor": {noFloor: true},
+	"recovery": {noRecovery: true}, "fence": {noFence: true}, "minLog": {noMinLog: true},
 	"pre-vote": {noPreVote: true}, "levelling": {noLevelling: true}, "vouching": {anyAnswerers: true},
 }
 
@@ -116,7 +116,7 @@ func TestWeakerRulesFail(t *testing.T) {
 		without        string
 		size           int
 		terms, crashes uint8
-	}{{"recovery", 3, 3, 2}, {"recovery", 5, 2, 1}, {"floor", 3, 3, 1}, {"fence", 5, 2, 1}} {
+	}{{"recovery", 3, 3, 2}, {"recovery", 5, 2, 1}, {"minLog", 3, 3, 1}, {"fence", 5, 2, 1}} {
 		t.Run(fmt.Sprint(c.without, c.size), func(t *testing.T) {
 			t.Parallel()
 			r := model{rule: weakerRules[c.without], size: c.size, terms: c.terms, crashes: c.crashes}.search()

@@ -201,10 +201,10 @@ func TestALeaderThatIsWritingWhenItHearsOfAFenceLeadsAgainAtOnce(t *testing.T) {
 		leaderID := leader.status().ID
 		var arrival time.Duration
 		w.network.hold = func(m core.Message, deliver func()) bool {
-			if m.Ask == nil || m.To != leaderID {
+			if m.RecoveryRequest == nil || m.To != leaderID {
 				return false
 			}
-			if arrival == 0 && m.Ask.Term > leader.status().Term {
+			if arrival == 0 && m.RecoveryRequest.Term > leader.status().Term {
 				arrival, leader.diskHangsUntil = w.now+25*ms, w.now+27*ms
 			}
 			w.after(max(arrival-w.now, 0), deliver)

@@ -108,7 +108,7 @@ var faults = []fault{
 	{"rot", (*storm).rot},
 	{"handover", func(s *storm, r *replica) {
 		to := uint64(s.random.IntN(len(s.replicas) + 1))
-		r.command(func(c *core.Core) { c.Transfer(to, func(error) {}) })
+		r.command(func(c *core.Core) { c.TransferLeadership(to, func(error) {}) })
 	}},
 }
 

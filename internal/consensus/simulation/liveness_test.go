@@ -74,7 +74,7 @@ func TestWritesDoNotWaitForASuccessorThatJustFailed(t *testing.T) {
 		var err error
 		pause := w.pauseAfter(func() {
 			fail(others[0], leader)
-			err = leader.request(func(c *core.Core, done func(error)) { c.Transfer(id, done) })
+			err = leader.request(func(c *core.Core, done func(error)) { c.TransferLeadership(id, done) })
 		})
 		require.ErrorIs(t, err, core.ErrRefused)
 		require.Less(t, pause, 30*ms)
@@ -85,7 +85,7 @@ func TestTheDefaultSuccessorIsNotOneThatJustFailed(t *testing.T) {
 	forEachSuddenFailure(t, func(t *testing.T, w *world, fail func(r, leader *replica)) {
 		leader, others := w.leader()
 		fail(others[0], leader)
-		require.NoError(t, leader.request(func(c *core.Core, done func(error)) { c.Transfer(0, done) }))
+		require.NoError(t, leader.request(func(c *core.Core, done func(error)) { c.TransferLeadership(0, done) }))
 		require.True(t, others[1].leads())
 	})
 }

@@ -42,13 +42,13 @@ type replica struct {
 	lastFailure error
 }
 
-// process is one life of a replica. It is the core's Host.
+// process is one incarnation of a replica. It is the core's Host.
 type process struct {
 	*replica
 	core        *core.Core
 	app         *application
 	pausedUntil time.Duration
-	lanes       [core.Lanes][]job
+	work        [core.Queues][]job
 	peers       []core.Member
 	// greeted is the process of each peer that has accepted a connection from this one.
 	greeted map[uint64]*process
@@ -222,7 +222,7 @@ func (p *process) call(id uint64, arrive func(*process)) bool {
 	return p.transmit(p.replica, p.addressee(id), func(q *process) {
 		var refused error
 		if p.greeted[id] != q {
-			q.do(func() { refused = q.core.Greet(cluster, id, membership) })
+			q.do(func() { refused = q.core.Handshake(cluster, id, membership) })
 		}
 		if refused == nil && q.process == q {
 			p.greeted[id] = q
@@ -238,7 +238,7 @@ func (p *process) addressee(id uint64) *replica {
 	return nil
 }
 
-func (p *process) Meet(m core.Member) {
+func (p *process) AddPeer(m core.Member) {
 	p.agree("address of replica", p.oracle.addresses, m.ID, xxhash.Sum64String(m.Address))
 	if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == m.ID }) {
 		p.peers = append(p.peers, m)
@@ -257,7 +257,7 @@ func (p *process) Send(m core.Message) {
 	}
 }
 
-func (p *process) SendSnapshot(m *pb.Message, file string) (abandon func()) {
+func (p *process) SendSnapshot(m *pb.Message, file string) (cancel func()) {
 	p.sending[m] = true
 	report := func(err error) {
 		p.later(0, func() {
@@ -300,28 +300,28 @@ func (p *process) SendSnapshot(m *pb.Message, file string) (abandon func()) {
 
 func (p *process) Pace(int) error { return nil }
 
-func (p *process) Run(lane core.Lane, work func() error, done func()) {
-	if p.lanes[lane] = append(p.lanes[lane], job{work, done}); len(p.lanes[lane]) == 1 {
-		p.runLane(lane)
+func (p *process) Run(queue core.Queue, work func() error, done func()) {
+	if p.work[queue] = append(p.work[queue], job{work, done}); len(p.work[queue]) == 1 {
+		p.runQueue(queue)
 	}
 }
 
-// runLane lets time pass before a job's work, and again before it is reported.
-func (p *process) runLane(lane core.Lane) {
+// runQueue lets time pass before a job's work, and again before it is reported.
+func (p *process) runQueue(queue core.Queue) {
 	delay := 100 * time.Microsecond
-	switch lane {
-	case core.LogLane:
+	switch queue {
+	case core.LogQueue:
 		delay = 500*time.Microsecond + p.diskDelay
-	case core.FileLane, core.PrepareLane:
+	case core.FileQueue, core.PrepareQueue:
 		delay = 30*ms + p.diskDelay
 	default:
 	}
 	hang := max(p.diskHangsUntil-p.now, 0)
-	if lane == core.ApplyLane {
+	if queue == core.ApplyQueue {
 		hang = 0
 	}
 	p.later(hang+p.upTo(delay), func() {
-		j, applied := p.lanes[lane][0], p.app.entries
+		j, applied := p.work[queue][0], p.app.entries
 		if err := j.work(); err != nil {
 			p.do(func() { p.core.Stop(err) })
 			return
@@ -330,8 +330,8 @@ func (p *process) runLane(lane core.Lane) {
 			if j.done != nil {
 				p.do(j.done)
 			}
-			if p.lanes[lane] = p.lanes[lane][1:]; len(p.lanes[lane]) > 0 {
-				p.runLane(lane)
+			if p.work[queue] = p.work[queue][1:]; len(p.work[queue]) > 0 {
+				p.runQueue(queue)
 			}
 		})
 	})

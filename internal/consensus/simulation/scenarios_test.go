@@ -95,7 +95,7 @@ func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
 	}
 }
 
-// A replica that has been admitted, but has fetched nothing yet, must not elect
+// A replica that has been fenced, but has fetched nothing yet, must not elect
 // a log that lacks what it once acknowledged.
 func TestAVoterThatIsCatchingUpKeepsToItsFloor(t *testing.T) {
 	scenario(t, 3, func(_ *testing.T, w *world) {
@@ -119,7 +119,7 @@ func TestAVoterThatIsCatchingUpKeepsToItsFloor(t *testing.T) {
 }
 
 // With five replicas, one can recover without hearing from the leader, which
-// still counts what its earlier life acknowledged.
+// still counts what its earlier incarnation acknowledged.
 func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {
 	scenario(t, 5, func(t *testing.T, w *world) {
 		leader, f := w.leader()
@@ -230,10 +230,12 @@ func TestFailoverInSimulatedTime(t *testing.T) {
 		limit time.Duration
 		fault func(w *world, leader, follower *replica)
 	}{
-		"killed":           {200 * ms, func(_ *world, r, _ *replica) { r.kill() }},
-		"frozen":           {600 * ms, func(_ *world, r, _ *replica) { r.pause(time.Hour) }},
-		"cut off":          {600 * ms, func(w *world, r, _ *replica) { w.isolate(r) }},
-		"handover":         {30 * ms, func(_ *world, r, _ *replica) { r.command(func(c *core.Core) { c.Transfer(0, func(error) {}) }) }},
+		"killed":  {200 * ms, func(_ *world, r, _ *replica) { r.kill() }},
+		"frozen":  {600 * ms, func(_ *world, r, _ *replica) { r.pause(time.Hour) }},
+		"cut off": {600 * ms, func(w *world, r, _ *replica) { w.isolate(r) }},
+		"handover": {30 * ms, func(_ *world, r, _ *replica) {
+			r.command(func(c *core.Core) { c.TransferLeadership(0, func(error) {}) })
+		}},
 		"follower restart": {50 * ms, func(_ *world, _, r *replica) { r.kill(); r.start() }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -323,7 +325,7 @@ func TestTheOperatorCanAcceptTheRisk(t *testing.T) {
 				w.requireNoService()
 				unexplained := func() bool { return !strings.Contains(left[0].status().Reason, "quarry member force-recover") }
 				require.False(t, w.runUntil(3*time.Second, unexplained))
-				left[0].command(func(c *core.Core) { require.NoError(t, c.AcceptRisk()) })
+				left[0].command(func(c *core.Core) { require.NoError(t, c.ForceRecover()) })
 				w.converge(left...)
 			})
 		})
@@ -438,7 +440,7 @@ func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
 		leader.command(func(c *core.Core) { c.RemoveMember(others[0].status().ID, func(error) {}) })
 		w.await("the commit", func() bool { return len(leader.status().Members) == 1 })
 		others[0].command(func(c *core.Core) {
-			require.NoError(t, c.Greet(c.View().ClusterID, c.View().ID, leader.process.core.Membership()))
+			require.NoError(t, c.Handshake(c.View().ClusterID, c.View().ID, leader.process.core.Membership()))
 		})
 		leader.losePower()
 		leader.start()
@@ -451,7 +453,7 @@ func TestALeaderThatHearsOfAFenceSecondHandLeadsAgainAtOnce(t *testing.T) {
 		leader, followers := w.leader()
 		leaderID := leader.process.core.View().Leader
 		w.network.hold = func(m core.Message, deliver func()) bool {
-			late := m.Ask != nil && m.To == leaderID
+			late := m.RecoveryRequest != nil && m.To == leaderID
 			if late {
 				w.after(15*ms, deliver)
 			}

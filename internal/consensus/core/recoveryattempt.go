@@ -8,21 +8,22 @@ import (
 	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
-// Ask is a recovering replica's question.
-type Ask struct {
+// RecoveryRequest is what a recovering replica sends in each round. It travels as JSON.
+type RecoveryRequest struct {
 	// Nonce is new in each round.
 	Nonce uint64
 	// Term is a term to move to, and save, before answering.
 	Term uint64
-	// AcceptRisk passes the operator's force-recover on to others that recover.
-	AcceptRisk bool
+	// Force passes the operator's force-recover on to others that recover.
+	Force bool `json:"AcceptRisk"`
 }
 
-// Answer describes a replica at some moment after an Ask was sent. One that is
-// sent unasked holds only Membership.
-type Answer struct {
-	Nonce, Life, Term uint64
-	Last              wal.Position
+// RecoveryResponse describes a replica at some moment after the request was sent.
+// Gossip uses it too, with only Membership set. It travels as JSON.
+type RecoveryResponse struct {
+	Nonce, Term uint64
+	Incarnation uint64 `json:"Life"`
+	Last        wal.Position
 	// Recovered says that the replica has caught up since it last started.
 	Recovered bool
 	// Damaged says that its disk is known to have lost something, or is empty.
@@ -35,26 +36,27 @@ type Answer struct {
 	Pending    []Membership
 }
 
-// attempt is one try at learning what earlier lives of this replica may have
-// promised. It goes in rounds, and counts only replicas that have answered
-// every round without restarting. journal/recovery.md has the argument.
+// recoveryAttempt is one try at learning what earlier incarnations of this replica
+// may have promised. It goes in rounds of requests and responses, and counts only
+// replicas that have answered every round without restarting. journal/recovery.md
+// has the proof.
 //
 //  1. Learn the highest term.
 //  2. Have them all save it. Repeat until none answers with a higher one.
-//  3. Move them one term further: the fence. No earlier life got past that
-//     term, and what one acknowledged can no longer gather a majority.
-type attempt struct {
-	ask      Ask
-	fencing  bool
-	began    int               // when this round began
-	previous map[uint64]Answer // nil in the first round
-	answers  map[uint64]Answer
+//  3. Move them one term further, to the fencing term. No earlier incarnation got
+//     past it, and what one acknowledged can no longer gather a majority.
+type recoveryAttempt struct {
+	request  RecoveryRequest
+	fencing  bool                        // this is the last round
+	began    int                         // when this round began
+	previous map[uint64]RecoveryResponse // nil in the first round
+	answers  map[uint64]RecoveryResponse
 }
 
 // record returns false if the answer shows that the replica has restarted.
-func (a *attempt) record(from uint64, answer Answer) bool {
+func (a *recoveryAttempt) record(from uint64, answer RecoveryResponse) bool {
 	before, counted := a.previous[from]
-	if counted && before.Life != answer.Life {
+	if counted && before.Incarnation != answer.Incarnation {
 		return false
 	}
 	if counted || a.previous == nil {
@@ -63,17 +65,17 @@ func (a *attempt) record(from uint64, answer Answer) bool {
 	return true
 }
 
-func (a *attempt) highestTerm() (term uint64) {
+func (a *recoveryAttempt) highestTerm() (term uint64) {
 	for _, answer := range a.answers {
 		term = max(term, answer.Term)
 	}
 	return term
 }
 
-// floor is the most advanced log among the voters. A learner cannot campaign, so
+// minLog is the most advanced log among the voters. A learner cannot campaign, so
 // its log might never be reached. Nor is it needed: no entry is committed with a
 // new voter's help that does not also tell it of its promotion.
-func (a *attempt) floor(committed Membership) (last wal.Position) {
+func (a *recoveryAttempt) minLog(committed Membership) (last wal.Position) {
 	for _, id := range committed.voters(a.answered) {
 		if log := a.answers[id].Last; log.Compare(last) > 0 {
 			last = log
@@ -82,18 +84,18 @@ func (a *attempt) floor(committed Membership) (last wal.Position) {
 	return last
 }
 
-// nextRound follows a round that had enough answers and was not the fence.
-func (a *attempt) nextRound(nonce uint64, now int) {
+// nextRound follows a round that had enough answers and was not the last.
+func (a *recoveryAttempt) nextRound(nonce uint64, now int) {
 	term := a.highestTerm()
-	if a.previous != nil && term <= a.ask.Term {
-		a.fencing, term = true, a.ask.Term+1
+	if a.previous != nil && term <= a.request.Term {
+		a.fencing, term = true, a.request.Term+1
 	}
-	a.ask, a.began = Ask{Nonce: nonce, Term: term}, now
-	a.previous, a.answers = a.answers, map[uint64]Answer{}
+	a.request, a.began = RecoveryRequest{Nonce: nonce, Term: term}, now
+	a.previous, a.answers = a.answers, map[uint64]RecoveryResponse{}
 }
 
 // memberships lists every membership that a majority may now be counted in.
-func (a *attempt) memberships(committed Membership) []Membership {
+func (a *recoveryAttempt) memberships(committed Membership) []Membership {
 	all := []Membership{committed}
 	for _, id := range slices.Sorted(maps.Keys(a.answers)) {
 		for _, m := range a.answers[id].Pending {
@@ -105,10 +107,10 @@ func (a *attempt) memberships(committed Membership) []Membership {
 	return all
 }
 
-func (a *attempt) answered(id uint64) bool { _, ok := a.answers[id]; return ok }
+func (a *recoveryAttempt) answered(id uint64) bool { _, ok := a.answers[id]; return ok }
 
-// lacks says why this round's answers prove nothing, or "" if they are enough.
-func (a *attempt) lacks(self uint64, committed Membership) string {
+// obstacle says why this round's answers prove nothing, or "" if they are enough.
+func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	if !a.answered(self) {
 		return "waiting for its own disk"
 	}
@@ -130,7 +132,7 @@ func (a *attempt) lacks(self uint64, committed Membership) string {
 		}
 	}
 	// A removal may have been committed with the help of the replica that it removed.
-	if a.floor(committed).Compare(committed.Entry) < 0 {
+	if a.minLog(committed).Compare(committed.Entry) < 0 {
 		return "no voter still holds the last change of membership, or perhaps the writes before it; " +
 			"`quarry recover` founds a cluster on the folder of the replica that was removed, which does"
 	}
@@ -138,18 +140,18 @@ func (a *attempt) lacks(self uint64, committed Membership) string {
 }
 
 // founding reports whether the empty disks are empty because the cluster is new.
-func (a *attempt) founding(m Membership) bool {
+func (a *recoveryAttempt) founding(m Membership) bool {
 	return len(m.voters(func(id uint64) bool { return a.answers[id].Founding })) > 0 &&
 		len(m.voters(func(id uint64) bool { return !a.answers[id].Founding && a.answers[id].Last.Index != 0 })) == 0
 }
 
-// enoughAtRisk is the operator's rule: all who can be reached, if a majority.
-func (a *attempt) enoughAtRisk(self uint64, committed Membership, now int) bool {
+// enoughIfForced is the rule under force-recover: all who can be reached, if a majority.
+func (a *recoveryAttempt) enoughIfForced(self uint64, committed Membership, now int) bool {
 	if !a.answered(self) || !committed.hasMajority(a.answered) {
 		return false
 	}
 	if a.previous == nil {
-		return now-a.began >= gatherTicks
+		return now-a.began >= responseTicks
 	}
 	return len(a.answers) == len(a.previous)
 }

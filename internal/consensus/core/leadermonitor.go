@@ -1,0 +1,47 @@
+package core
+
+import "log/slog"
+
+// A leader whose write has taken slowDiskTicks transfers leadership to a follower that has been
+// ahead of it all that time. After hungDiskTicks it steps down whatever the others do.
+const (
+	slowDiskTicks = 50
+	hungDiskTicks = 500
+)
+
+// leaderMonitor decides whether this replica should go on leading.
+type leaderMonitor struct {
+	logger   *slog.Logger
+	clock    *clock
+	raft     *raftNode
+	members  *members
+	detector *failureDetector
+	writer   *logWriter
+	transfer *leaderTransfer
+
+	// keptUpAt is when no follower was last known to be ahead of this leader's disk.
+	keptUpAt int
+}
+
+// tick returns the reason to step down, if there is one.
+func (l *leaderMonitor) tick() (reason string) {
+	hasQuorum, writing := l.detector.checkQuorum(l.members.current), l.writer.writeTicks()
+	switch {
+	case !hasQuorum:
+		return "it cannot reach a majority"
+	case writing >= hungDiskTicks:
+		return "its disk hangs"
+	case writing == 0:
+		l.keptUpAt = l.clock.now
+	case !l.transfer.requested():
+		// Being ahead for a moment proves nothing: all disks may have stalled, and the follower's resumed first.
+		id, match := l.transfer.bestSuccessor()
+		if match <= l.raft.log.durable {
+			l.keptUpAt = l.clock.now
+		} else if min(writing, l.clock.since(l.keptUpAt)) >= slowDiskTicks {
+			l.logger.Warn("handing over because the disk is slow", "to", id)
+			l.transfer.request(id, func(error) {})
+		}
+	}
+	return ""
+}

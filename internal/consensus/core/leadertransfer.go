@@ -1,0 +1,158 @@
+package core
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// maxSuccessorLag is how many entries a successor may lack when it is asked for.
+const maxSuccessorLag = 256
+
+// leaderTransfer moves leadership to another voter. It has both the leader's side and the successor's.
+type leaderTransfer struct {
+	clock    *clock
+	raft     *raftNode
+	members  *members
+	timeout  *electionTimeout
+	detector *failureDetector
+
+	pending *pendingTransfer
+	// timeoutNow is the leader's message to this successor, retried until timeoutNowUntil.
+	timeoutNow      *pb.Message
+	timeoutNowUntil int
+}
+
+type pendingTransfer struct {
+	// to is 0 until a voter has passed liveness, unless the caller named one.
+	to       uint64
+	liveness *livenessCheck
+	// started says that the successor has passed. Proposals wait from then on.
+	started  bool
+	deadline int
+	done     []func(error)
+}
+
+func (t *leaderTransfer) requested() bool { return t.pending != nil }
+func (t *leaderTransfer) started() bool   { return t.pending != nil && t.pending.started }
+
+func (t *leaderTransfer) request(to uint64, done func(error)) {
+	if p := t.pending; p != nil && (to == raft.None || to == p.to) {
+		p.done = append(p.done, done)
+		return
+	}
+	if to != raft.None && to == t.raft.leader {
+		done(nil)
+		return
+	}
+	likely := to
+	if to == raft.None && t.raft.isLeader() {
+		likely, _ = t.bestSuccessor()
+	}
+	if err := t.checkSuccessor(likely); err != nil {
+		done(err)
+		return
+	}
+	t.pending = &pendingTransfer{
+		to: to, liveness: t.detector.beginLivenessCheck(), deadline: t.clock.now + t.timeout.quorumTicks(), done: []func(error){done},
+	}
+}
+
+func (t *leaderTransfer) checkSuccessor(id uint64) error {
+	switch {
+	case !t.raft.isLeader():
+		return ErrNotLeader
+	case t.pending != nil:
+		return Refused("another handover is under way")
+	case id == raft.None:
+		return Refused("no other voter is answering")
+	case !t.members.current.votes(id):
+		return Refused("replica %d is not a voting member", id)
+	case !t.detector.responsive(id):
+		return Refused("replica %d is not answering", id)
+	case t.raft.matches()[id]+maxSuccessorLag < t.raft.state.Commit:
+		return Refused("replica %d is still catching up", id)
+	}
+	return nil
+}
+
+// bestSuccessor is the other voter with the longest log, and among equals the one that answered last.
+func (t *leaderTransfer) bestSuccessor() (id, match uint64) {
+	matches, heard := t.raft.matches(), t.detector.lastHeard
+	for _, m := range t.members.current.Members {
+		if m.Learner || m.ID == t.raft.id || !t.detector.responsive(m.ID) {
+			continue
+		}
+		if id == raft.None || matches[m.ID] > match || matches[m.ID] == match && heard[m.ID] > heard[id] {
+			id, match = m.ID, matches[m.ID]
+		}
+	}
+	return id, match
+}
+
+// advance starts the transfer once its successor has proved alive.
+func (t *leaderTransfer) advance() {
+	p := t.pending
+	if p == nil || p.started || !t.raft.isLeader() {
+		return
+	}
+	alive, to := p.liveness.poll(), p.to
+	if to == raft.None {
+		to, _ = t.bestSuccessor()
+	}
+	if alive(to) {
+		p.to, p.started, p.deadline = to, true, t.clock.now+t.timeout.quorumTicks()
+		t.raft.raw.TransferLeader(to)
+	}
+}
+
+func (t *leaderTransfer) observeNewLeader() {
+	switch p, leader := t.pending, t.raft.leader; {
+	case p == nil, !p.started && leader == t.raft.id:
+	case p.to == raft.None, p.to == leader:
+		t.finish(nil)
+	default:
+		t.finish(fmt.Errorf("%w: replica %d was elected instead of replica %d", ErrUnavailable, leader, p.to))
+	}
+}
+
+func (t *leaderTransfer) tick() {
+	switch p := t.pending; {
+	case p == nil || t.clock.now < p.deadline:
+	case p.started:
+		if t.raft.isLeader() {
+			t.raft.raw.TransferLeader(t.raft.id) // aborts it
+		}
+		t.finish(fmt.Errorf("%w: replica %d did not take over in time", ErrUnavailable, p.to))
+	case !t.raft.isLeader():
+		t.finish(ErrNotLeader)
+	case p.to == raft.None:
+		t.finish(Refused("no other voter is answering: none saved a new entry in time"))
+	default:
+		t.finish(Refused("replica %d is not answering: it did not save a new entry in time", p.to))
+	}
+}
+
+func (t *leaderTransfer) finish(result error) {
+	p := t.pending
+	if p == nil {
+		return
+	}
+	t.pending = nil
+	for _, done := range p.done {
+		done(result)
+	}
+}
+
+// keepTimeoutNow saves the message for retryTimeoutNow. The library ignores it
+// while a committed change of membership waits to be applied.
+func (t *leaderTransfer) keepTimeoutNow(m *pb.Message) {
+	t.timeoutNow, t.timeoutNowUntil = m, t.clock.now+retryTicks
+}
+
+func (t *leaderTransfer) retryTimeoutNow() {
+	if t.clock.now < t.timeoutNowUntil && t.timeoutNow.GetTerm() == t.raft.state.Term {
+		t.raft.step(t.timeoutNow)
+	}
+}

@@ -1,0 +1,53 @@
+package core
+
+import "go.etcd.io/raft/v3"
+
+// recoveryResponder answers the requests of recovering replicas, this one's included.
+type recoveryResponder struct {
+	incarnation uint64
+	identity    *identityStore
+	raft        *raftNode
+	members     *members
+	guard       *voteGuard
+	writer      *logWriter
+	election    *election
+	transfer    *leaderTransfer
+	snapshots   *snapshots
+	send        func(Message)
+}
+
+// respond moves to the request's term, and answers once that is saved.
+func (r *recoveryResponder) respond(from uint64, request RecoveryRequest) {
+	r.raft.drainReady()
+	deposed := r.raft.isLeader() && request.Term > r.raft.state.Term || r.alreadyDeposedBy(request.Term)
+	r.raft.raiseTerm(request.Term)
+	if deposed && !r.transfer.started() {
+		// Winning the new term at once lets the leader keep its proposals.
+		r.election.campaignFirst()
+	}
+	if r.writer.writeTicks() < attemptTicks {
+		response := r.describeSelf(request.Nonce)
+		r.writer.afterSync(func() { r.send(Message{To: from, RecoveryResponse: response}) })
+	}
+}
+
+// alreadyDeposedBy reports whether this replica led until the fencing term reached it by way of a
+// follower that got the request first, and nobody has campaigned in that term since.
+// A leader whose disk is slow enough for a leadership transfer leaves the term to the others.
+func (r *recoveryResponder) alreadyDeposedBy(fencingTerm uint64) bool {
+	ledBefore := r.election.lastLeader == r.raft.id && r.election.lastLeaderTerm < fencingTerm
+	uncontested := r.raft.state.Term == fencingTerm && r.raft.role == raft.StateFollower && r.raft.state.Vote == raft.None
+	return ledBefore && uncontested && r.writer.writeTicks() < slowDiskTicks
+}
+
+func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
+	snapshot, state, log := r.snapshots.current, r.raft.state, r.raft.log
+	return &RecoveryResponse{
+		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last,
+		Recovered: r.guard.recovered,
+		Damaged:   r.identity.Damaged || log.last.Index == 0,
+		Founding:  snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged,
+
+		Membership: r.members.newest, Pending: log.pendingMemberships(),
+	}
+}
