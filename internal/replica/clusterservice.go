@@ -34,7 +34,7 @@ func (s *Server) role() *quarryv1.StatusResponse {
 		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
 		Commit: node.Commit, Applied: node.Applied, Elections: node.Elections,
-		Behind: s.pulse.behind(), Stuck: s.pulse.stuck(), Gateways: s.gateways.list(),
+		Behind: s.readProbe.behind(), Stuck: s.readProbe.stuck(), Gateways: s.gateways.list(),
 	}
 	for _, m := range node.Members {
 		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Match: m.Match})

@@ -11,7 +11,6 @@ const healthCheckPeriod = 100 * time.Millisecond
 
 // publishHealth keeps the answer to gRPC health checks up to date until ctx ends.
 func (s *Server) publishHealth(ctx context.Context) {
-	s.setHealth(false)
 	for tick := time.Tick(healthCheckPeriod); ; {
 		s.setHealth(s.node.CheckHealth(ctx).Serving)
 		select {

@@ -51,7 +51,7 @@ type Server struct {
 	proposals *proposals
 	metrics   metrics
 	lookups   lookupRounds
-	pulse     pulse
+	readProbe readProbe
 	gateways  gateways
 }
 
@@ -83,6 +83,7 @@ func Open(config Config) (*Server, error) {
 		s.state.Map.Close()
 		return nil, errors.Join(err, s.port.Close())
 	}
+	s.setHealth(false)
 	s.proposals.wake = s.node.Wake
 	s.proposals.version = func() state.Version { return max(state.Version(s.node.AgreedVersion()), s.state.Version()) }
 
@@ -121,7 +122,8 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stopServing()
 	running.Go(func() { s.port.Serve(serving) })
 	running.Go(func() { s.state.Map.Run(serving) })
-	running.Go(func() { s.takePulse(serving) })
+	running.Go(func() { s.probeReads(serving) })
+	running.Go(func() { s.publishHealth(serving) })
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
 	return s.node.Run(ctx)
