@@ -30,6 +30,17 @@ func byTime(x, y encoded) int { return cmp.Compare(x.timestamp, y.timestamp) }
 func (b *Builder) Add(c *region.Change) {
 	start := len(b.data)
 	b.data = feedwire.AppendChange(b.data, c)
+	b.index(start, c)
+}
+
+// AddEncoded copies one encoded change, which decodes to c, into the builder.
+func (b *Builder) AddEncoded(data []byte, c *region.Change) {
+	start := len(b.data)
+	b.data = append(b.data, data...)
+	b.index(start, c)
+}
+
+func (b *Builder) index(start int, c *region.Change) {
 	keyEnd := len(b.data) - feedwire.BytesAfterKey(c)
 	b.changes = append(b.changes, encoded{
 		timestamp: c.Timestamp,

@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
@@ -51,14 +53,20 @@ type Log struct {
 	// openOldest is the oldest timestamp in open. It falls under appending, and is reset under mu.
 	openOldest atomic.Uint64
 
-	mu       sync.RWMutex
-	entries  []entry
-	first    uint64 // the number of entries[0]
-	onDisk   int    // how many entries, from the front, are on disk
-	base     region.Timestamp
-	memory   int64
-	diskUsed int64
-	cursors  map[*Cursor]struct{}
+	mu      sync.RWMutex
+	entries []entry
+	first   uint64 // the number of entries[0]
+	onDisk  int    // how many entries, from the front, are on disk
+	// dropped is the newest timestamp in any block dropped.
+	dropped region.Timestamp
+	// bases is where each key's capture began, and rebased counts its changes. stoppedBase is the
+	// latest base of any keys stopped.
+	bases       *keymap.Map[region.Timestamp]
+	rebased     uint64
+	stoppedBase region.Timestamp
+	memory      int64
+	diskUsed    int64
+	cursors     map[*Cursor]struct{}
 }
 
 // entry is one block, in memory or on disk.
@@ -70,9 +78,10 @@ type entry struct {
 	ceiling, floor region.Timestamp
 }
 
-// New returns an empty log of the changes later than base, which spills into dir.
+// New returns an empty log of the changes later than base, which spills into dir. With a base
+// of Never, every key is stopped.
 func New(dir string, base region.Timestamp, limits Limits) *Log {
-	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), full: make(chan struct{}, 1), base: base, cursors: map[*Cursor]struct{}{}}
+	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), full: make(chan struct{}, 1), bases: keymap.New(base, nil), cursors: map[*Cursor]struct{}{}}
 	l.openOldest.Store(uint64(Never))
 	return l
 }
@@ -90,13 +99,31 @@ func (l *Log) Append(changes []region.Change) {
 	l.appending.Lock()
 	defer l.appending.Unlock()
 	for i := range changes {
-		if ts := uint64(changes[i].Timestamp); ts < l.openOldest.Load() {
-			l.openOldest.Store(ts)
-		}
 		l.open.Add(&changes[i])
-		if l.open.Size() >= blockBytes {
-			l.seal()
-		}
+		l.added(changes[i].Timestamp)
+	}
+}
+
+// AppendEncoded is Append for a run of changes as package feedwire encodes them. It stops at a
+// malformed one, and returns how many it took.
+func (l *Log) AppendEncoded(run []byte) (count int) {
+	l.appending.Lock()
+	defer l.appending.Unlock()
+	var c region.Change
+	for n := feedwire.ReadChange(run, &c); n > 0; n = feedwire.ReadChange(run, &c) {
+		l.open.AddEncoded(run[:n], &c)
+		l.added(c.Timestamp)
+		run, count = run[n:], count+1
+	}
+	return count
+}
+
+func (l *Log) added(ts region.Timestamp) {
+	if uint64(ts) < l.openOldest.Load() {
+		l.openOldest.Store(uint64(ts))
+	}
+	if l.open.Size() >= blockBytes {
+		l.seal()
 	}
 }
 
@@ -137,7 +164,7 @@ func (l *Log) seal() {
 
 func (l *Log) dropFront(n int) {
 	for _, e := range l.entries[:n] {
-		l.base = max(l.base, e.ceiling)
+		l.dropped = max(l.dropped, e.ceiling)
 		if e.block != nil {
 			l.memory -= int64(e.block.Size())
 		} else {
@@ -158,17 +185,6 @@ func (l *Log) dropThrough(number uint64) {
 	if number >= l.first {
 		l.dropFront(int(number-l.first) + 1)
 	}
-}
-
-// Skip forgets everything, for a caller that has lost changes and can go on only after base. Every
-// cursor is dropped.
-func (l *Log) Skip(base region.Timestamp) {
-	l.Seal()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.dropFront(len(l.entries))
-	l.first++
-	l.base = max(l.base, base)
 }
 
 // Full signals that Trim should be called.
@@ -236,7 +252,7 @@ func (l *Log) settleSpill(number uint64, spilled spill, err error) {
 
 // Usage is what a log holds.
 type Usage struct {
-	// Base is the timestamp after which the log holds every change.
+	// Base is the timestamp after which the log holds every change to the keys that are started.
 	Base                   region.Timestamp
 	MemoryBytes, DiskBytes int64
 }
@@ -245,7 +261,17 @@ type Usage struct {
 func (l *Log) Usage() Usage {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return Usage{Base: l.base, MemoryBytes: l.memory, DiskBytes: l.diskUsed}
+	return Usage{Base: l.usageBase(), MemoryBytes: l.memory, DiskBytes: l.diskUsed}
+}
+
+func (l *Log) usageBase() region.Timestamp {
+	base := l.dropped
+	for _, piece := range l.bases.Pieces(region.Range{}) {
+		if piece != Never {
+			base = max(base, piece)
+		}
+	}
+	return base
 }
 
 // Cursor is one reader's place in a log. One goroutine uses it at a time.
@@ -253,6 +279,8 @@ type Cursor struct {
 	log  *Log
 	keys region.Range
 	next atomic.Uint64 // the number of the block to read next
+	// rebased is the log's count when the cursor last looked at the bases.
+	rebased uint64
 }
 
 // Open returns a cursor that will see every change to keys that is later than both after and base.
@@ -260,10 +288,10 @@ type Cursor struct {
 func (l *Log) Open(keys region.Range, after region.Timestamp) (c *Cursor, base region.Timestamp) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c = &Cursor{log: l, keys: keys}
+	c = &Cursor{log: l, keys: keys, rebased: l.rebased}
 	c.next.Store(l.first + uint64(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].ceiling > after })))
 	l.cursors[c] = struct{}{}
-	return c, l.base
+	return c, max(l.dropped, l.startedAfter(keys))
 }
 
 // Close lets the log forget what only this cursor needed.
@@ -286,7 +314,7 @@ type Progress struct {
 // the block that takes buf to limit bytes. It waits only for its turn at the disk.
 func (c *Cursor) Read(ctx context.Context, buf []byte, after region.Timestamp, limit int) ([]byte, Progress, error) {
 	var room [blocksPerRead + 1]entry
-	ahead, openOldest, err := c.peek(room[:])
+	ahead, openOldest, err := c.peek(room[:], after)
 	if err != nil {
 		return buf, Progress{}, err
 	}
@@ -309,13 +337,14 @@ func (c *Cursor) Read(ctx context.Context, buf []byte, after region.Timestamp, l
 }
 
 // peek copies the entries that come next, and the oldest timestamp that is in no entry yet.
-func (c *Cursor) peek(room []entry) ([]entry, region.Timestamp, error) {
+func (c *Cursor) peek(room []entry, after region.Timestamp) ([]entry, region.Timestamp, error) {
 	l := c.log
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	next := c.next.Load()
-	if next < l.first {
+	if next < l.first || c.rebased != l.rebased && l.startedAfter(c.keys) > after {
 		return nil, 0, ErrDropped
 	}
+	c.rebased = l.rebased
 	return room[:copy(room, l.entries[next-l.first:])], region.Timestamp(l.openOldest.Load()), nil
 }

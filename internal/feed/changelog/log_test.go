@@ -208,7 +208,7 @@ func TestSkipDropsEvenACursorThatIsUpToDate(t *testing.T) {
 	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1000})
 	defer log.Close()
 	cursor, _ := log.Open(region.Range{}, 0)
-	log.Skip(50)
+	log.Skip(region.Range{}, 50)
 	_, _, err := cursor.Read(t.Context(), nil, 0, 1)
 	require.ErrorIs(t, err, ErrDropped)
 	_, base := log.Open(region.Range{}, 0)
@@ -228,4 +228,29 @@ func TestSealByTimeNeverSplitsATimestamp(t *testing.T) {
 		before, total = block.newest, total+len(block.starts)-1
 	}
 	require.Equal(t, 50, total)
+}
+
+func TestEachRangeHasItsOwnBase(t *testing.T) {
+	log := New(t.TempDir(), Never, Limits{MemoryBytes: 1000, DiskBytes: 1000})
+	defer log.Close()
+	left, right := region.Range{End: key(5)}, region.Range{Start: key(5)}
+	log.Start(left, 10)
+	require.Equal(t, Never, log.Base(region.Range{}))
+	log.Start(right, 20)
+	require.EqualValues(t, 10, log.Base(left))
+	require.EqualValues(t, 20, log.Base(region.Range{}))
+
+	spared, _ := log.Open(left, 10)
+	hit, _ := log.Open(right, 20)
+	log.Skip(right, 50)
+	_, _, err := spared.Read(t.Context(), nil, 10, 1)
+	require.NoError(t, err)
+	_, _, err = hit.Read(t.Context(), nil, 20, 1)
+	require.ErrorIs(t, err, ErrDropped)
+
+	// What the log kept of the first capture would come before the second one's earlier changes.
+	log.Stop(right)
+	require.Equal(t, Never, log.Base(right))
+	log.Start(right, 30)
+	require.EqualValues(t, 50, log.Base(right))
 }

@@ -113,7 +113,7 @@ func (f *follower) receive(watchdog *time.Timer) error {
 			return wire.ErrMalformed
 		}
 		if skippedTo := region.Timestamp(response.GetSkippedTo()); skippedTo != 0 {
-			f.server.log.Skip(skippedTo)
+			f.server.log.Skip(region.Range{}, skippedTo)
 		}
 		f.server.append(changes)
 		f.server.log.Seal()

@@ -68,7 +68,7 @@ func (s *Server) skipAhead(ctx context.Context, after region.Timestamp) {
 		return
 	}
 	s.config.Logger.Warn("the stores have discarded changes that were not captured; going on from now", "lost_after", after)
-	s.log.Skip(now)
+	s.log.Skip(region.Range{}, now)
 	s.after = now
 }
 
