@@ -2,8 +2,6 @@ package test
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -88,8 +86,7 @@ func TestTheOperationsManual(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("it needs a loopback address of its own, to stay clear of any cluster on the manual's ports")
 	}
-	own := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
-	runScript(t, strings.ReplaceAll(script(t, operationsPage), "127.0.0.1", own))
+	runScript(t, strings.ReplaceAll(script(t, operationsPage), "127.0.0.1", ownLoopback()))
 }
 
 func TestTheOtherPagesAgainstTheDemo(t *testing.T) {

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,6 +71,14 @@ func follow(t *testing.T, cmd *exec.Cmd) (until func(text string) (line string))
 	}
 }
 
+// ownLoopback returns an address whose usual ports no other test or cluster uses. Only Linux has more than one.
+func ownLoopback() string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1"
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+}
+
 // demo is a running "quarry up".
 type demo struct {
 	Endpoints, Feeds []string
@@ -81,7 +92,7 @@ type demo struct {
 func startUp(t *testing.T, program string, flags ...string) *demo {
 	t.Helper()
 	d := &demo{tmp: t.TempDir()}
-	d.cmd = command(t, d.tmp, program, append([]string{"up", "--json"}, flags...)...)
+	d.cmd = command(t, d.tmp, program, append([]string{"up", "--json", "--host", ownLoopback()}, flags...)...)
 	// The demo sizes its load to the cores it may use, and other tests are running too.
 	d.cmd.Env = append(d.cmd.Env, "TMPDIR="+d.tmp, "GOMAXPROCS=2")
 	d.until = follow(t, d.cmd)

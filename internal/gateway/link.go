@@ -33,7 +33,11 @@ type link struct {
 func (l *link) forward(frame wire.Frame, to framedserver.Replier) error {
 	r := &request{link: l, to: to, id: frame.ID, bytes: len(frame.Body)}
 	requests, bytes := l.requests.Add(1), l.bytes.Of(r.bytes).Add(int64(r.bytes))
-	if ahead := bytes - int64(r.bytes); requests > framedserver.GatewayRequests || ahead >= linkBytes {
+	if r.bytes > framedserver.LargeBytes {
+		// One can be as long as the limit, and would otherwise need the link to itself.
+		bytes -= int64(r.bytes) - 1
+	}
+	if requests > framedserver.GatewayRequests || bytes > linkBytes {
 		r.release()
 		return refusal.Overloaded.Because("%s has yet to answer %d requests or %d MiB from this gateway", l.conn.Target, framedserver.GatewayRequests, linkBytes>>20)
 	}

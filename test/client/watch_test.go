@@ -87,18 +87,24 @@ func TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown(t *testing.T)
 	pieces := tiles(2)
 	s.save(pieces...)
 	cache := s.cluster.Client(0).NewRouteCache(t.Context(), 10)
-	require.Eventually(t, func() bool {
+	cached := func() bool {
 		first, _ := cache.Locate(t.Context(), nil)
 		again, _ := cache.Locate(t.Context(), nil)
 		return first != nil && first == again
-	}, time.Minute, time.Millisecond)
+	}
+	// A watch begins with Clear. Only once it has dropped a route is the next one sure to stay.
+	require.Eventually(t, cached, time.Minute, time.Millisecond)
+	pieces[0].Leader, pieces[0].Term = 2, 2
+	s.save(pieces[0])
+	awaitLeader(t, cache, nil, 2)
+	require.Eventually(t, cached, time.Minute, time.Millisecond)
 
 	s.cluster.Stop(0)
-	pieces[0].Leader, pieces[0].Term = 2, 2
+	pieces[0].Leader, pieces[0].Term = 1, 3
 	require.NoError(t, s.RegisterStore(t.Context(), client.Store{ID: 2, Address: "moved:1"}))
 	s.save(pieces[0])
 	s.cluster.Restart(0)
-	awaitLeader(t, cache, nil, 2)
+	awaitLeader(t, cache, nil, 1)
 	address, err := cache.Address(t.Context(), 2)
 	require.NoError(t, err)
 	require.Equal(t, "moved:1", address)

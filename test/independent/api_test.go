@@ -85,8 +85,9 @@ func checkBadReports(ctx context.Context, t *testing.T, leader *replica) {
 		want   pb.Verdict
 		change func(*pb.RegionReport)
 	}{
-		{"the largest size", saved, func(r *pb.RegionReport) { r.Region.Bytes = math.MaxUint64 }},
-		{"a sum that would wrap", invalid, func(r *pb.RegionReport) { r.Region.Bytes = 1 }},
+		{"the largest size", saved, func(r *pb.RegionReport) { r.Region.Bytes = 1 << 50 }},
+		{"a byte more", invalid, func(r *pb.RegionReport) { r.Region.Bytes = 1<<50 + 1 }},
+		{"a size that would wrap the total", invalid, func(r *pb.RegionReport) { r.Region.Bytes = math.MaxUint64 }},
 		{"ID 0", invalid, func(r *pb.RegionReport) { r.Region.Id = 0 }},
 		{"version 0", invalid, func(r *pb.RegionReport) { r.Region.Epoch = nil }},
 		{"no region", invalid, func(r *pb.RegionReport) { r.Region = nil }},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -17,11 +18,19 @@ import (
 const restartPause = 5 * time.Second
 
 type upCmd struct {
-	Demo        bool   `help:"Put the cluster under a simulated load sized to this machine, and print live figures."`
-	Keep        string `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
-	Replicas    uint8  `default:"3" positive:"" help:"Metadata replicas."`
-	FeedServers uint8  `default:"2" help:"Feed servers."`
-	Secure      bool   `help:"Use mutual TLS, with certificates made on the spot."`
+	Demo        bool       `help:"Put the cluster under a simulated load sized to this machine, and print live figures."`
+	Keep        string     `type:"path" placeholder:"FOLDER" help:"Keep data and logs here, and restart from them next time. Default: a temporary folder."`
+	Replicas    uint8      `default:"3" positive:"" help:"Metadata replicas."`
+	FeedServers uint8      `default:"2" help:"Feed servers."`
+	Host        netip.Addr `default:"127.0.0.1" help:"The loopback address to listen on. Another one, such as 127.0.0.2, keeps two clusters apart."`
+	Secure      bool       `help:"Use mutual TLS, with certificates made on the spot."`
+}
+
+func (cmd *upCmd) Validate() error {
+	if !cmd.Host.IsLoopback() {
+		return fmt.Errorf("--host must be a loopback address, not %s", cmd.Host)
+	}
+	return nil
 }
 
 func (cmd *upCmd) Run(ctx context.Context, env *Env) (err error) {
@@ -42,7 +51,7 @@ func (cmd *upCmd) Run(ctx context.Context, env *Env) (err error) {
 
 func (cmd *upCmd) run(ctx context.Context, env *Env, dir string) error {
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
-		Dir: dir, Replicas: int(cmd.Replicas), TLS: cmd.Secure, UsualPorts: true,
+		Dir: dir, Replicas: int(cmd.Replicas), TLS: cmd.Secure, Host: cmd.Host.String(), UsualPorts: true,
 		OnStopped: func(p *localcluster.Process) {
 			fmt.Fprintf(env.Stderr, "%s was stopped. Restarting it in %v.\n", p.Name, restartPause)
 			time.Sleep(restartPause)

@@ -68,6 +68,8 @@ type Config struct {
 	Binary string
 	// TLS makes an authority in Dir and gives every process a certificate for its role.
 	TLS bool
+	// Host is the loopback address to listen on. The default is 127.0.0.1.
+	Host string
 	// UsualPorts prefers the ports that commands use by default to random ones.
 	UsualPorts bool
 	// OnStopped, if set, is told of a replica or feed server that someone else killed or stopped,
@@ -125,7 +127,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 // New returns a cluster with no processes yet, for running some beside replicas that live elsewhere.
 func New(ctx context.Context, config Config) (c *Cluster, err error) {
-	config.Replicas = cmp.Or(config.Replicas, 3)
+	config.Replicas, config.Host = cmp.Or(config.Replicas, 3), cmp.Or(config.Host, "127.0.0.1")
 	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -135,7 +137,7 @@ func New(ctx context.Context, config Config) (c *Cluster, err error) {
 			return nil, err
 		}
 	}
-	if c.book, err = openAddressBook(filepath.Join(config.Dir, "addresses.json")); err != nil {
+	if c.book, err = openAddressBook(filepath.Join(config.Dir, "addresses.json"), config.Host); err != nil {
 		return nil, err
 	}
 	if config.TLS {
@@ -160,7 +162,7 @@ func (c *Cluster) Context() context.Context { return c.ctx }
 // Issue writes a TLS folder for id and returns its path. The cluster must use TLS.
 func (c *Cluster) Issue(name string, id security.Identity) (string, error) {
 	dir := filepath.Join(c.config.Dir, "certs", name)
-	return dir, c.authority.Issue(dir, id, []string{"127.0.0.1", "localhost"}, certificateLife)
+	return dir, c.authority.Issue(dir, id, []string{c.config.Host, "localhost"}, certificateLife)
 }
 
 // Endpoints returns the founding replicas' addresses.

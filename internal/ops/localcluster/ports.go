@@ -22,15 +22,15 @@ const (
 // addressBook hands out loopback addresses by name. It is kept on disk, because the replicas
 // remember each other's addresses across a restart of the whole cluster.
 type addressBook struct {
-	path      string
-	addresses map[string]string
+	path, host string
+	addresses  map[string]string
 	// holds are UDP sockets on the same ports. They keep other local clusters from picking a port
 	// whose process is not listening just then.
 	holds []net.PacketConn
 }
 
-func openAddressBook(path string) (*addressBook, error) {
-	book := &addressBook{path: path, addresses: map[string]string{}}
+func openAddressBook(path, host string) (*addressBook, error) {
+	book := &addressBook{path: path, host: host, addresses: map[string]string{}}
 	saved, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return book, nil
@@ -55,13 +55,13 @@ func (b *addressBook) reserve(name string, preferred int) (string, error) {
 	}
 	port := preferred
 	for range portTries {
-		if address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)); port != 0 && b.hold(address) == nil {
+		if address := net.JoinHostPort(b.host, strconv.Itoa(port)); port != 0 && b.hold(address) == nil {
 			b.addresses[name] = address
 			return address, b.save()
 		}
 		port = lowestPort + rand.IntN(portCount)
 	}
-	return "", errors.New("found no free port on 127.0.0.1")
+	return "", fmt.Errorf("found no free port on %s", b.host)
 }
 
 func (b *addressBook) hold(address string) error {
