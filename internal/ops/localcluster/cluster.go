@@ -162,7 +162,7 @@ func (c *Cluster) Context() context.Context { return c.ctx }
 // Issue writes a TLS folder for id and returns its path. The cluster must use TLS.
 func (c *Cluster) Issue(name string, id security.Identity) (string, error) {
 	dir := filepath.Join(c.config.Dir, "certs", name)
-	return dir, c.authority.Issue(dir, id, []string{c.config.Host, "localhost"}, certificateLife)
+	return dir, c.authority.Issue(dir, id, []string{c.config.Host, "127.0.0.1", "localhost"}, certificateLife)
 }
 
 // Endpoints returns the founding replicas' addresses.
