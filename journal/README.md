@@ -15,6 +15,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 |---|---|
 | [replication.md](replication.md) | The deterministic core around Raft, and how entries commit |
 | [liveness.md](liveness.md) | Status and changes of membership rest on proof from after the request |
+| [consensus-parts.md](consensus-parts.md) | Breaking up the consensus core, and its new names |
 | [elections.md](elections.md) | An election timeout that follows the network |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
