@@ -22,7 +22,7 @@ import (
 var groups = map[string][]string{
 	"transport": {},
 	"consensus": {},
-	"replica":   {"consensus", "transport"},
+	"replica":   {"consensus", "feed/shard", "transport"},
 	"gateway":   {"transport"},
 	"feed":      {"transport"},
 	// The simulator's checks share no logic with what they check.

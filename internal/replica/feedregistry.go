@@ -7,6 +7,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
@@ -23,6 +24,23 @@ func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *qu
 		return nil, err
 	}
 	return writeMessage(ctx, s.Server, state.RegisterFeedServer, request, new(quarryv1.RegisterFeedServerResponse))
+}
+
+func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
+	if err := hostport.CheckAdvertised(request.GetAddress()); err != nil {
+		return nil, err
+	}
+	load, err := shardplan.ReadReport(request)
+	if err != nil {
+		return nil, err
+	}
+	// Load is soft state on the leader, and stays out of the log.
+	request.Writes, request.Subscriptions = nil, nil
+	response, err := writeMessage(ctx, s.Server, state.RenewFeedLease, request, new(quarryv1.RenewFeedLeaseResponse))
+	if err == nil {
+		s.planner.Note(request.GetAddress(), load)
+	}
+	return response, err
 }
 
 func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
@@ -45,7 +63,7 @@ func (s feedRegistryService) ListFeedServers(ctx context.Context, _ *quarryv1.Li
 	if _, err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
-	return &quarryv1.ListFeedServersResponse{Servers: s.state.FeedServers()}, nil
+	return s.state.FeedDirectory(), nil
 }
 
 func (s feedRegistryService) ListSubscriptions(ctx context.Context, request *quarryv1.ListSubscriptionsRequest) (*quarryv1.ListSubscriptionsResponse, error) {
@@ -61,5 +79,5 @@ func (s feedRegistryService) GetRetention(ctx context.Context, _ *quarryv1.GetRe
 		return nil, err
 	}
 	point, window := s.state.Retention()
-	return &quarryv1.GetRetentionResponse{Point: uint64(point), WindowMillis: window}, nil
+	return &quarryv1.GetRetentionResponse{Point: uint64(point), WindowMillis: window, MaxWaitMillis: s.state.RetentionMaxWait()}, nil
 }

@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/transport/port"
 )
@@ -53,6 +54,7 @@ type Server struct {
 	lookups   lookupRounds
 	readProbe readProbe
 	gateways  gateways
+	planner   shardplan.Planner
 }
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
@@ -126,6 +128,7 @@ func (s *Server) Run(ctx context.Context) error {
 	running.Go(func() { s.publishHealth(serving) })
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
+	running.Go(func() { s.placeFeedShards(serving) })
 	return s.node.Run(ctx)
 }
 

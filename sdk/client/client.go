@@ -73,6 +73,7 @@ type Client struct {
 	lookups, largeLookups, scans, sizes, writes *lane
 	ids, timestamps                             *allocator
 	feeds                                       feedServers
+	placement                                   placement
 }
 
 // New returns a client, without waiting for the cluster.

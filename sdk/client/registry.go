@@ -23,7 +23,7 @@ func (c *Client) RegisterFeedServer(ctx context.Context, address string) error {
 
 // FeedServers returns the addresses of the listed feed servers, in order.
 func (c *Client) FeedServers(ctx context.Context) ([]string, error) {
-	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.ListFeedServers, &quarryv1.ListFeedServersRequest{})
+	response, err := c.FeedDirectory(ctx)
 	addresses := make([]string, 0, len(response.GetServers()))
 	for _, server := range response.GetServers() {
 		addresses = append(addresses, server.GetAddress())

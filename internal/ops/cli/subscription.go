@@ -156,23 +156,45 @@ func (cmd *subscriptionDropCmd) Run(ctx context.Context, env *Env) error {
 
 type subscriptionRetentionCmd struct {
 	clusterFlags
-	Window *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
+	Window  *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
+	MaxWait *time.Duration `help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
+}
+
+func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) error {
+	switch {
+	case cmd.MaxWait != nil && cmd.Window != nil:
+		return c.SetRetentionLimits(ctx, *cmd.Window, *cmd.MaxWait)
+	case cmd.MaxWait != nil:
+		limits, err := c.RetentionLimits(ctx)
+		if err != nil {
+			return err
+		}
+		return c.SetRetentionLimits(ctx, limits.Window, *cmd.MaxWait)
+	case cmd.Window != nil:
+		return c.SetRetention(ctx, *cmd.Window)
+	default:
+		return nil
+	}
 }
 
 func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withClient(env, func(c *client.Client) error {
-		if cmd.Window != nil {
-			if err := c.SetRetention(ctx, *cmd.Window); err != nil {
-				return err
-			}
+		if err := cmd.set(ctx, c); err != nil {
+			return err
 		}
 		point, window, err := c.Retention(ctx)
 		if err != nil {
 			return err
 		}
-		return env.Print(map[string]any{"point": fmt.Sprint(point), "window_ms": window.Milliseconds()}, func(w io.Writer) {
+		limits, err := c.RetentionLimits(ctx)
+		if err != nil {
+			return err
+		}
+		answer := map[string]any{"point": fmt.Sprint(point), "window_ms": window.Milliseconds(), "max_wait_ms": limits.MaxWait.Milliseconds()}
+		return env.Print(answer, func(w io.Writer) {
 			fmt.Fprintf(w, "Stores keep every change after %d (%s).\n", point, point.Time().UTC().Format(time.RFC3339))
 			fmt.Fprintf(w, "That point trails by %s, or by more while a named subscription needs it.\n", window)
+			fmt.Fprintf(w, "It also waits up to %s for a range that has not been captured.\n", limits.MaxWait)
 		})
 	})
 }

@@ -19,6 +19,8 @@ const (
 	SaveSubscription   Kind = 6
 	DropSubscription   Kind = 7
 	SetRetention       Kind = 8
+	RenewFeedLease     Kind = 32
+	AssignFeedShards   Kind = 33 // FeedShards, with the generation to replace; nothing
 	Tick               Kind = 30 // nothing; nothing
 	ResetRange         Kind = 12
 	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
@@ -39,6 +41,8 @@ var commandTable = map[Kind]struct {
 	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
 	ResetRange:         {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, resetRange) }},
 	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
+	RenewFeedLease:     {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.renewServerLease) }},
+	AssignFeedShards:   {Version2, (*Machine).assignShards},
 	Tick:               {Version2, (*Machine).tick},
 	SkipAhead:          {Version2, (*Machine).skipAhead},
 }

@@ -39,12 +39,13 @@ type feedTable struct {
 	leases         map[string]subscriptionLease
 	// tombstones are the names last dropped or expired, oldest first.
 	tombstones []string
+	shards     shardTable
 }
 
 func newFeedTable() feedTable {
 	return feedTable{
 		servers: map[string]*quarryv1.FeedServer{}, subscriptions: new(btree.Map[string, *quarryv1.Subscription]), window: defaultWindow,
-		serversRenewed: map[string]int64{}, leases: map[string]subscriptionLease{},
+		serversRenewed: map[string]int64{}, leases: map[string]subscriptionLease{}, shards: newShardTable(),
 	}
 }
 
@@ -84,7 +85,8 @@ func (t *feedTable) tick(now int64, newest region.Timestamp) {
 		}
 	}
 	t.uptime += tickMillis
-	t.timeline.add(sample{t.uptime, newest}, t.window)
+	// The window starts once a change is captured, so whoever waited for a range has all of it to catch up in.
+	t.timeline.add(sample{t.uptime, t.shards.tick(t.uptime, newest)}, t.window)
 	t.raiseRetention(t.timeline.trim(t.uptime - t.window))
 }
 
@@ -117,6 +119,13 @@ func (t *feedTable) setRetention(s step, request *quarryv1.SetRetentionRequest) 
 	if window < sweepEvery || window > longestPeriod {
 		return nil, refusal.Invalid.Because("history is kept for between a second and ten years, not %d ms", window)
 	}
+	if s.version >= Version2 && request.MaxWaitMillis != nil {
+		wait := request.GetMaxWaitMillis()
+		if wait < 0 || wait > longestPeriod {
+			return nil, refusal.Invalid.Because("retention waits for capture for between no time and ten years, not %d ms", wait)
+		}
+		t.shards.maxWait = wait
+	}
 	t.window = window
 	if s.version == Version1 {
 		t.sweepByClock(s.now)
@@ -147,7 +156,7 @@ func saveFeeds(all *tables) []byte {
 func loadFeeds(all *tables, d *wire.Decoder) {
 	t := &all.feeds
 	t.uptime = int64(d.Uint())
-	readEach(d, func() { t.timeline = append(t.timeline, sample{int64(d.Uint()), region.Timestamp(d.Uint())}) })
+	t.timeline = readTimeline(d)
 	readEach(d, func() { t.tombstones = append(t.tombstones, string(d.Bytes())) })
 	for _, address := range slices.Sorted(maps.Keys(t.servers)) {
 		t.serversRenewed[address] = int64(d.Uint())

@@ -30,6 +30,7 @@ var sections = map[uint64]struct {
 	1:  {saveCounters, loadCounters},
 	30: {saveFeeds, loadFeeds},
 	31: {saveSessions, loadSessions},
+	32: {saveShards, loadShards},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.

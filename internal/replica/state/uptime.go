@@ -25,7 +25,7 @@ func (m *Machine) tick(s step, _ []byte) error {
 	return nil
 }
 
-// timeline samples the newest timestamp against uptime, oldest first. The difference between two
+// timeline samples a rising timestamp against uptime, oldest first. The difference between two
 // timestamps says nothing about the time between them, since they follow a fast clock for good.
 type timeline []sample
 
@@ -57,6 +57,11 @@ func (l *timeline) appendTo(buf []byte) []byte {
 		buf = wire.AppendUints(buf, uint64(s.uptime), uint64(s.timestamp))
 	}
 	return buf
+}
+
+func readTimeline(d *wire.Decoder) (l timeline) {
+	readEach(d, func() { l = append(l, sample{int64(d.Uint()), region.Timestamp(d.Uint())}) })
+	return l
 }
 
 // readEach calls read once for each item of a counted list.

@@ -26,7 +26,11 @@ type FeedServer struct {
 	// Where subscribers reach it, as host:port.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// In answers: when it last registered, in Unix milliseconds.
-	HeardMillis   int64 `protobuf:"varint,2,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
+	HeardMillis int64 `protobuf:"varint,2,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
+	// In answers: whether its lease is current. One that is dead or stuck is listed for longer than that.
+	Leased bool `protobuf:"varint,3,opt,name=leased,proto3" json:"leased,omitempty"`
+	// In answers: how many subscriptions it had at its last renewal.
+	Subscribers   uint32 `protobuf:"varint,4,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +79,448 @@ func (x *FeedServer) GetHeardMillis() int64 {
 	return 0
 }
 
+func (x *FeedServer) GetLeased() bool {
+	if x != nil {
+		return x.Leased
+	}
+	return false
+}
+
+func (x *FeedServer) GetSubscribers() uint32 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+// The keys that one feed server captures whether or not anyone subscribes. Any server serves any
+// range, but the holder does so at no extra cost.
+type FeedShard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// The holder's address.
+	Server        string           `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	Progress      *CaptureProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedShard) Reset() {
+	*x = FeedShard{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedShard) ProtoMessage() {}
+
+func (x *FeedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedShard.ProtoReflect.Descriptor instead.
+func (*FeedShard) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FeedShard) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *FeedShard) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *FeedShard) GetProgress() *CaptureProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// How far a shard has been captured.
+type CaptureProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where a successor starts, for the keys that lagging leaves out.
+	ResumeAfter uint64 `protobuf:"varint,1,opt,name=resume_after,json=resumeAfter,proto3" json:"resume_after,omitempty"`
+	// Those keys are captured at least this far. It is below resume_after if more ranges lag than are listed.
+	Captured uint64 `protobuf:"varint,2,opt,name=captured,proto3" json:"captured,omitempty"`
+	// At most 64 ranges, with 32 KiB of keys in all, the furthest behind first.
+	Lagging       []*LaggingRange `protobuf:"bytes,3,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureProgress) Reset() {
+	*x = CaptureProgress{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureProgress) ProtoMessage() {}
+
+func (x *CaptureProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureProgress.ProtoReflect.Descriptor instead.
+func (*CaptureProgress) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CaptureProgress) GetResumeAfter() uint64 {
+	if x != nil {
+		return x.ResumeAfter
+	}
+	return 0
+}
+
+func (x *CaptureProgress) GetCaptured() uint64 {
+	if x != nil {
+		return x.Captured
+	}
+	return 0
+}
+
+func (x *CaptureProgress) GetLagging() []*LaggingRange {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
+}
+
+type LaggingRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Captured      uint64                 `protobuf:"varint,2,opt,name=captured,proto3" json:"captured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaggingRange) Reset() {
+	*x = LaggingRange{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaggingRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaggingRange) ProtoMessage() {}
+
+func (x *LaggingRange) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaggingRange.ProtoReflect.Descriptor instead.
+func (*LaggingRange) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LaggingRange) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *LaggingRange) GetCaptured() uint64 {
+	if x != nil {
+		return x.Captured
+	}
+	return 0
+}
+
+type FeedShards struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change of the shards' ranges or holders.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// In key order. They cover every key, unless there are none.
+	Shards        []*FeedShard `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedShards) Reset() {
+	*x = FeedShards{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedShards) ProtoMessage() {}
+
+func (x *FeedShards) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedShards.ProtoReflect.Descriptor instead.
+func (*FeedShards) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FeedShards) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FeedShards) GetShards() []*FeedShard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+// A load, and how it is spread over the keys.
+type KeyLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Total float64                `protobuf:"fixed64,1,opt,name=total,proto3" json:"total,omitempty"`
+	// At most 64. An equal part of the total lies at each, or between it and the next.
+	Quantiles     [][]byte `protobuf:"bytes,2,rep,name=quantiles,proto3" json:"quantiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyLoad) Reset() {
+	*x = KeyLoad{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyLoad) ProtoMessage() {}
+
+func (x *KeyLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyLoad.ProtoReflect.Descriptor instead.
+func (*KeyLoad) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeyLoad) GetTotal() float64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+func (x *KeyLoad) GetQuantiles() [][]byte {
+	if x != nil {
+		return x.Quantiles
+	}
+	return nil
+}
+
+type RenewFeedLeaseRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// From the last answer. Progress and writes count only while it is current.
+	Generation uint64           `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Progress   *CaptureProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Changes a second in its shard.
+	Writes *KeyLoad `protobuf:"bytes,4,opt,name=writes,proto3" json:"writes,omitempty"`
+	// Its subscriptions that follow the shards, by first key.
+	Subscriptions *KeyLoad `protobuf:"bytes,5,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	// All its subscriptions.
+	Subscribers   uint32 `protobuf:"varint,6,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewFeedLeaseRequest) Reset() {
+	*x = RenewFeedLeaseRequest{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewFeedLeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewFeedLeaseRequest) ProtoMessage() {}
+
+func (x *RenewFeedLeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewFeedLeaseRequest.ProtoReflect.Descriptor instead.
+func (*RenewFeedLeaseRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RenewFeedLeaseRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *RenewFeedLeaseRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RenewFeedLeaseRequest) GetProgress() *CaptureProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *RenewFeedLeaseRequest) GetWrites() *KeyLoad {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *RenewFeedLeaseRequest) GetSubscriptions() *KeyLoad {
+	if x != nil {
+		return x.Subscriptions
+	}
+	return nil
+}
+
+func (x *RenewFeedLeaseRequest) GetSubscribers() uint32 {
+	if x != nil {
+		return x.Subscribers
+	}
+	return 0
+}
+
+type RenewFeedLeaseResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Absent if it holds none.
+	Shard         *FeedShard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewFeedLeaseResponse) Reset() {
+	*x = RenewFeedLeaseResponse{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewFeedLeaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewFeedLeaseResponse) ProtoMessage() {}
+
+func (x *RenewFeedLeaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewFeedLeaseResponse.ProtoReflect.Descriptor instead.
+func (*RenewFeedLeaseResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RenewFeedLeaseResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RenewFeedLeaseResponse) GetShard() *FeedShard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
 type RegisterFeedServerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -84,7 +530,7 @@ type RegisterFeedServerRequest struct {
 
 func (x *RegisterFeedServerRequest) Reset() {
 	*x = RegisterFeedServerRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[1]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +542,7 @@ func (x *RegisterFeedServerRequest) String() string {
 func (*RegisterFeedServerRequest) ProtoMessage() {}
 
 func (x *RegisterFeedServerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[1]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +555,7 @@ func (x *RegisterFeedServerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterFeedServerRequest.ProtoReflect.Descriptor instead.
 func (*RegisterFeedServerRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{1}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterFeedServerRequest) GetAddress() string {
@@ -127,7 +573,7 @@ type RegisterFeedServerResponse struct {
 
 func (x *RegisterFeedServerResponse) Reset() {
 	*x = RegisterFeedServerResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[2]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +585,7 @@ func (x *RegisterFeedServerResponse) String() string {
 func (*RegisterFeedServerResponse) ProtoMessage() {}
 
 func (x *RegisterFeedServerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[2]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +598,7 @@ func (x *RegisterFeedServerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterFeedServerResponse.ProtoReflect.Descriptor instead.
 func (*RegisterFeedServerResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{9}
 }
 
 type ListFeedServersRequest struct {
@@ -163,7 +609,7 @@ type ListFeedServersRequest struct {
 
 func (x *ListFeedServersRequest) Reset() {
 	*x = ListFeedServersRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[3]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -175,7 +621,7 @@ func (x *ListFeedServersRequest) String() string {
 func (*ListFeedServersRequest) ProtoMessage() {}
 
 func (x *ListFeedServersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[3]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -188,19 +634,22 @@ func (x *ListFeedServersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedServersRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedServersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{10}
 }
 
 type ListFeedServersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Servers       []*FeedServer          `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Servers []*FeedServer          `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	// Absent until every replica runs a version that has shards. Progress here lists no lagging ranges:
+	// its captured covers them.
+	Shards        *FeedShards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListFeedServersResponse) Reset() {
 	*x = ListFeedServersResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[4]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -212,7 +661,7 @@ func (x *ListFeedServersResponse) String() string {
 func (*ListFeedServersResponse) ProtoMessage() {}
 
 func (x *ListFeedServersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[4]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -225,12 +674,19 @@ func (x *ListFeedServersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedServersResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedServersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListFeedServersResponse) GetServers() []*FeedServer {
 	if x != nil {
 		return x.Servers
+	}
+	return nil
+}
+
+func (x *ListFeedServersResponse) GetShards() *FeedShards {
+	if x != nil {
+		return x.Shards
 	}
 	return nil
 }
@@ -262,7 +718,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[5]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +730,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[5]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +743,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Subscription) GetName() string {
@@ -356,7 +812,7 @@ type SaveSubscriptionRequest struct {
 
 func (x *SaveSubscriptionRequest) Reset() {
 	*x = SaveSubscriptionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[6]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +824,7 @@ func (x *SaveSubscriptionRequest) String() string {
 func (*SaveSubscriptionRequest) ProtoMessage() {}
 
 func (x *SaveSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[6]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +837,7 @@ func (x *SaveSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SaveSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SaveSubscriptionRequest) GetSubscription() *Subscription {
@@ -429,7 +885,7 @@ type SaveSubscriptionResponse struct {
 
 func (x *SaveSubscriptionResponse) Reset() {
 	*x = SaveSubscriptionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[7]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +897,7 @@ func (x *SaveSubscriptionResponse) String() string {
 func (*SaveSubscriptionResponse) ProtoMessage() {}
 
 func (x *SaveSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[7]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +910,7 @@ func (x *SaveSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*SaveSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SaveSubscriptionResponse) GetSubscription() *Subscription {
@@ -476,7 +932,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[8]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +944,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[8]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +957,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListSubscriptionsRequest) GetAfter() string {
@@ -528,7 +984,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[9]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +996,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[9]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +1009,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -579,7 +1035,7 @@ type DropSubscriptionRequest struct {
 
 func (x *DropSubscriptionRequest) Reset() {
 	*x = DropSubscriptionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +1047,7 @@ func (x *DropSubscriptionRequest) String() string {
 func (*DropSubscriptionRequest) ProtoMessage() {}
 
 func (x *DropSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +1060,7 @@ func (x *DropSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DropSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DropSubscriptionRequest) GetName() string {
@@ -622,7 +1078,7 @@ type DropSubscriptionResponse struct {
 
 func (x *DropSubscriptionResponse) Reset() {
 	*x = DropSubscriptionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +1090,7 @@ func (x *DropSubscriptionResponse) String() string {
 func (*DropSubscriptionResponse) ProtoMessage() {}
 
 func (x *DropSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +1103,7 @@ func (x *DropSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DropSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{18}
 }
 
 type GetRetentionRequest struct {
@@ -658,7 +1114,7 @@ type GetRetentionRequest struct {
 
 func (x *GetRetentionRequest) Reset() {
 	*x = GetRetentionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +1126,7 @@ func (x *GetRetentionRequest) String() string {
 func (*GetRetentionRequest) ProtoMessage() {}
 
 func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +1139,7 @@ func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{19}
 }
 
 type GetRetentionResponse struct {
@@ -691,14 +1147,16 @@ type GetRetentionResponse struct {
 	// Stores keep every change after this timestamp. It never falls.
 	Point uint64 `protobuf:"varint,1,opt,name=point,proto3" json:"point,omitempty"`
 	// The least history that is kept.
-	WindowMillis  int64 `protobuf:"varint,2,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
+	WindowMillis int64 `protobuf:"varint,2,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
+	// How much longer than that it is kept, at most, for a range that has not been captured.
+	MaxWaitMillis int64 `protobuf:"varint,3,opt,name=max_wait_millis,json=maxWaitMillis,proto3" json:"max_wait_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRetentionResponse) Reset() {
 	*x = GetRetentionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +1168,7 @@ func (x *GetRetentionResponse) String() string {
 func (*GetRetentionResponse) ProtoMessage() {}
 
 func (x *GetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +1181,7 @@ func (x *GetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*GetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRetentionResponse) GetPoint() uint64 {
@@ -740,17 +1198,26 @@ func (x *GetRetentionResponse) GetWindowMillis() int64 {
 	return 0
 }
 
+func (x *GetRetentionResponse) GetMaxWaitMillis() int64 {
+	if x != nil {
+		return x.MaxWaitMillis
+	}
+	return 0
+}
+
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 1,000.
-	WindowMillis  int64 `protobuf:"varint,1,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
+	WindowMillis int64 `protobuf:"varint,1,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
+	// Unchanged if absent.
+	MaxWaitMillis *int64 `protobuf:"varint,2,opt,name=max_wait_millis,json=maxWaitMillis,proto3,oneof" json:"max_wait_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +1229,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,12 +1242,19 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetRetentionRequest) GetWindowMillis() int64 {
 	if x != nil {
 		return x.WindowMillis
+	}
+	return 0
+}
+
+func (x *SetRetentionRequest) GetMaxWaitMillis() int64 {
+	if x != nil && x.MaxWaitMillis != nil {
+		return *x.MaxWaitMillis
 	}
 	return 0
 }
@@ -793,7 +1267,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1279,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,24 +1292,61 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{22}
 }
 
 var File_quarry_v1_feed_registry_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1dquarry/v1/feed_registry.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"I\n" +
+	"\x1dquarry/v1/feed_registry.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x83\x01\n" +
 	"\n" +
 	"FeedServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
-	"\fheard_millis\x18\x02 \x01(\x03R\vheardMillis\"5\n" +
+	"\fheard_millis\x18\x02 \x01(\x03R\vheardMillis\x12\x16\n" +
+	"\x06leased\x18\x03 \x01(\bR\x06leased\x12 \n" +
+	"\vsubscribers\x18\x04 \x01(\rR\vsubscribers\"\x86\x01\n" +
+	"\tFeedShard\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x126\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1a.quarry.v1.CaptureProgressR\bprogress\"\x83\x01\n" +
+	"\x0fCaptureProgress\x12!\n" +
+	"\fresume_after\x18\x01 \x01(\x04R\vresumeAfter\x12\x1a\n" +
+	"\bcaptured\x18\x02 \x01(\x04R\bcaptured\x121\n" +
+	"\alagging\x18\x03 \x03(\v2\x17.quarry.v1.LaggingRangeR\alagging\"U\n" +
+	"\fLaggingRange\x12)\n" +
+	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1a\n" +
+	"\bcaptured\x18\x02 \x01(\x04R\bcaptured\"Z\n" +
+	"\n" +
+	"FeedShards\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12,\n" +
+	"\x06shards\x18\x02 \x03(\v2\x14.quarry.v1.FeedShardR\x06shards\"=\n" +
+	"\aKeyLoad\x12\x14\n" +
+	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1c\n" +
+	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\x91\x02\n" +
+	"\x15RenewFeedLeaseRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x126\n" +
+	"\bprogress\x18\x03 \x01(\v2\x1a.quarry.v1.CaptureProgressR\bprogress\x12*\n" +
+	"\x06writes\x18\x04 \x01(\v2\x12.quarry.v1.KeyLoadR\x06writes\x128\n" +
+	"\rsubscriptions\x18\x05 \x01(\v2\x12.quarry.v1.KeyLoadR\rsubscriptions\x12 \n" +
+	"\vsubscribers\x18\x06 \x01(\rR\vsubscribers\"d\n" +
+	"\x16RenewFeedLeaseResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12*\n" +
+	"\x05shard\x18\x02 \x01(\v2\x14.quarry.v1.FeedShardR\x05shard\"5\n" +
 	"\x19RegisterFeedServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1c\n" +
 	"\x1aRegisterFeedServerResponse\"\x18\n" +
-	"\x16ListFeedServersRequest\"J\n" +
+	"\x16ListFeedServersRequest\"y\n" +
 	"\x17ListFeedServersResponse\x12/\n" +
-	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\"\xee\x01\n" +
+	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
+	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\"\xee\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -865,15 +1376,19 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"Q\n" +
+	"\x13GetRetentionRequest\"y\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
-	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\":\n" +
+	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
+	"\x0fmax_wait_millis\x18\x03 \x01(\x03R\rmaxWaitMillis\"{\n" +
 	"\x13SetRetentionRequest\x12#\n" +
-	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\"\x16\n" +
-	"\x14SetRetentionResponse2\x8e\x05\n" +
+	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
+	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01B\x12\n" +
+	"\x10_max_wait_millis\"\x16\n" +
+	"\x14SetRetentionResponse2\xe5\x05\n" +
 	"\x13FeedRegistryService\x12a\n" +
-	"\x12RegisterFeedServer\x12$.quarry.v1.RegisterFeedServerRequest\x1a%.quarry.v1.RegisterFeedServerResponse\x12X\n" +
+	"\x12RegisterFeedServer\x12$.quarry.v1.RegisterFeedServerRequest\x1a%.quarry.v1.RegisterFeedServerResponse\x12U\n" +
+	"\x0eRenewFeedLease\x12 .quarry.v1.RenewFeedLeaseRequest\x1a!.quarry.v1.RenewFeedLeaseResponse\x12X\n" +
 	"\x0fListFeedServers\x12!.quarry.v1.ListFeedServersRequest\x1a\".quarry.v1.ListFeedServersResponse\x12[\n" +
 	"\x10SaveSubscription\x12\".quarry.v1.SaveSubscriptionRequest\x1a#.quarry.v1.SaveSubscriptionResponse\x12^\n" +
 	"\x11ListSubscriptions\x12#.quarry.v1.ListSubscriptionsRequest\x1a$.quarry.v1.ListSubscriptionsResponse\x12[\n" +
@@ -893,51 +1408,70 @@ func file_quarry_v1_feed_registry_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_feed_registry_proto_rawDescData
 }
 
-var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*FeedServer)(nil),                 // 0: quarry.v1.FeedServer
-	(*RegisterFeedServerRequest)(nil),  // 1: quarry.v1.RegisterFeedServerRequest
-	(*RegisterFeedServerResponse)(nil), // 2: quarry.v1.RegisterFeedServerResponse
-	(*ListFeedServersRequest)(nil),     // 3: quarry.v1.ListFeedServersRequest
-	(*ListFeedServersResponse)(nil),    // 4: quarry.v1.ListFeedServersResponse
-	(*Subscription)(nil),               // 5: quarry.v1.Subscription
-	(*SaveSubscriptionRequest)(nil),    // 6: quarry.v1.SaveSubscriptionRequest
-	(*SaveSubscriptionResponse)(nil),   // 7: quarry.v1.SaveSubscriptionResponse
-	(*ListSubscriptionsRequest)(nil),   // 8: quarry.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),  // 9: quarry.v1.ListSubscriptionsResponse
-	(*DropSubscriptionRequest)(nil),    // 10: quarry.v1.DropSubscriptionRequest
-	(*DropSubscriptionResponse)(nil),   // 11: quarry.v1.DropSubscriptionResponse
-	(*GetRetentionRequest)(nil),        // 12: quarry.v1.GetRetentionRequest
-	(*GetRetentionResponse)(nil),       // 13: quarry.v1.GetRetentionResponse
-	(*SetRetentionRequest)(nil),        // 14: quarry.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),       // 15: quarry.v1.SetRetentionResponse
-	(*KeyRange)(nil),                   // 16: quarry.v1.KeyRange
+	(*FeedShard)(nil),                  // 1: quarry.v1.FeedShard
+	(*CaptureProgress)(nil),            // 2: quarry.v1.CaptureProgress
+	(*LaggingRange)(nil),               // 3: quarry.v1.LaggingRange
+	(*FeedShards)(nil),                 // 4: quarry.v1.FeedShards
+	(*KeyLoad)(nil),                    // 5: quarry.v1.KeyLoad
+	(*RenewFeedLeaseRequest)(nil),      // 6: quarry.v1.RenewFeedLeaseRequest
+	(*RenewFeedLeaseResponse)(nil),     // 7: quarry.v1.RenewFeedLeaseResponse
+	(*RegisterFeedServerRequest)(nil),  // 8: quarry.v1.RegisterFeedServerRequest
+	(*RegisterFeedServerResponse)(nil), // 9: quarry.v1.RegisterFeedServerResponse
+	(*ListFeedServersRequest)(nil),     // 10: quarry.v1.ListFeedServersRequest
+	(*ListFeedServersResponse)(nil),    // 11: quarry.v1.ListFeedServersResponse
+	(*Subscription)(nil),               // 12: quarry.v1.Subscription
+	(*SaveSubscriptionRequest)(nil),    // 13: quarry.v1.SaveSubscriptionRequest
+	(*SaveSubscriptionResponse)(nil),   // 14: quarry.v1.SaveSubscriptionResponse
+	(*ListSubscriptionsRequest)(nil),   // 15: quarry.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),  // 16: quarry.v1.ListSubscriptionsResponse
+	(*DropSubscriptionRequest)(nil),    // 17: quarry.v1.DropSubscriptionRequest
+	(*DropSubscriptionResponse)(nil),   // 18: quarry.v1.DropSubscriptionResponse
+	(*GetRetentionRequest)(nil),        // 19: quarry.v1.GetRetentionRequest
+	(*GetRetentionResponse)(nil),       // 20: quarry.v1.GetRetentionResponse
+	(*SetRetentionRequest)(nil),        // 21: quarry.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),       // 22: quarry.v1.SetRetentionResponse
+	(*KeyRange)(nil),                   // 23: quarry.v1.KeyRange
 }
 var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
-	0,  // 0: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
-	16, // 1: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
-	5,  // 2: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
-	5,  // 3: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
-	5,  // 4: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
-	1,  // 5: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
-	3,  // 6: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	6,  // 7: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	8,  // 8: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	10, // 9: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	12, // 10: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	14, // 11: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	2,  // 12: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	4,  // 13: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	7,  // 14: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	9,  // 15: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	11, // 16: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	13, // 17: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	15, // 18: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	12, // [12:19] is the sub-list for method output_type
-	5,  // [5:12] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	23, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
+	2,  // 1: quarry.v1.FeedShard.progress:type_name -> quarry.v1.CaptureProgress
+	3,  // 2: quarry.v1.CaptureProgress.lagging:type_name -> quarry.v1.LaggingRange
+	23, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
+	1,  // 4: quarry.v1.FeedShards.shards:type_name -> quarry.v1.FeedShard
+	2,  // 5: quarry.v1.RenewFeedLeaseRequest.progress:type_name -> quarry.v1.CaptureProgress
+	5,  // 6: quarry.v1.RenewFeedLeaseRequest.writes:type_name -> quarry.v1.KeyLoad
+	5,  // 7: quarry.v1.RenewFeedLeaseRequest.subscriptions:type_name -> quarry.v1.KeyLoad
+	1,  // 8: quarry.v1.RenewFeedLeaseResponse.shard:type_name -> quarry.v1.FeedShard
+	0,  // 9: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
+	4,  // 10: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
+	23, // 11: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
+	12, // 12: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
+	12, // 13: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
+	12, // 14: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
+	8,  // 15: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
+	6,  // 16: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
+	10, // 17: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	13, // 18: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	15, // 19: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	17, // 20: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	19, // 21: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	21, // 22: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	9,  // 23: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 24: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 25: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	14, // 26: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	16, // 27: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	18, // 28: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	20, // 29: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	22, // 30: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_registry_proto_init() }
@@ -946,13 +1480,14 @@ func file_quarry_v1_feed_registry_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
+	file_quarry_v1_feed_registry_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_feed_registry_proto_rawDesc), len(file_quarry_v1_feed_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	FeedRegistryService_RegisterFeedServer_FullMethodName = "/quarry.v1.FeedRegistryService/RegisterFeedServer"
+	FeedRegistryService_RenewFeedLease_FullMethodName     = "/quarry.v1.FeedRegistryService/RenewFeedLease"
 	FeedRegistryService_ListFeedServers_FullMethodName    = "/quarry.v1.FeedRegistryService/ListFeedServers"
 	FeedRegistryService_SaveSubscription_FullMethodName   = "/quarry.v1.FeedRegistryService/SaveSubscription"
 	FeedRegistryService_ListSubscriptions_FullMethodName  = "/quarry.v1.FeedRegistryService/ListSubscriptions"
@@ -32,12 +33,15 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What the metadata service keeps for change feeds: where the feed servers are, the checkpoints of
-// named subscriptions, and the retention point. Writes go to the leader, reads to any replica.
+// What the metadata service keeps for change feeds: where the feed servers are, which keys each
+// captures, the checkpoints of named subscriptions, and the retention point. Writes go to the leader,
+// reads to any replica.
 type FeedRegistryServiceClient interface {
 	// Lists a feed server for the next 30 seconds. A running server repeats the call.
 	RegisterFeedServer(ctx context.Context, in *RegisterFeedServerRequest, opts ...grpc.CallOption) (*RegisterFeedServerResponse, error)
-	// Lists the feed servers, in order of address.
+	// Renews a feed server's lease for 3 seconds, saves its progress, and tells it which shard it holds.
+	RenewFeedLease(ctx context.Context, in *RenewFeedLeaseRequest, opts ...grpc.CallOption) (*RenewFeedLeaseResponse, error)
+	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(ctx context.Context, in *ListFeedServersRequest, opts ...grpc.CallOption) (*ListFeedServersResponse, error)
 	// Creates a named subscription, or raises its checkpoint and renews it. A checkpoint never falls.
 	// A subscriber first calls it with resume_token, and then gives that token in each save.
@@ -64,6 +68,16 @@ func (c *feedRegistryServiceClient) RegisterFeedServer(ctx context.Context, in *
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RegisterFeedServerResponse)
 	err := c.cc.Invoke(ctx, FeedRegistryService_RegisterFeedServer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feedRegistryServiceClient) RenewFeedLease(ctx context.Context, in *RenewFeedLeaseRequest, opts ...grpc.CallOption) (*RenewFeedLeaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RenewFeedLeaseResponse)
+	err := c.cc.Invoke(ctx, FeedRegistryService_RenewFeedLease_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -134,12 +148,15 @@ func (c *feedRegistryServiceClient) SetRetention(ctx context.Context, in *SetRet
 // All implementations must embed UnimplementedFeedRegistryServiceServer
 // for forward compatibility.
 //
-// What the metadata service keeps for change feeds: where the feed servers are, the checkpoints of
-// named subscriptions, and the retention point. Writes go to the leader, reads to any replica.
+// What the metadata service keeps for change feeds: where the feed servers are, which keys each
+// captures, the checkpoints of named subscriptions, and the retention point. Writes go to the leader,
+// reads to any replica.
 type FeedRegistryServiceServer interface {
 	// Lists a feed server for the next 30 seconds. A running server repeats the call.
 	RegisterFeedServer(context.Context, *RegisterFeedServerRequest) (*RegisterFeedServerResponse, error)
-	// Lists the feed servers, in order of address.
+	// Renews a feed server's lease for 3 seconds, saves its progress, and tells it which shard it holds.
+	RenewFeedLease(context.Context, *RenewFeedLeaseRequest) (*RenewFeedLeaseResponse, error)
+	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error)
 	// Creates a named subscription, or raises its checkpoint and renews it. A checkpoint never falls.
 	// A subscriber first calls it with resume_token, and then gives that token in each save.
@@ -164,6 +181,9 @@ type UnimplementedFeedRegistryServiceServer struct{}
 
 func (UnimplementedFeedRegistryServiceServer) RegisterFeedServer(context.Context, *RegisterFeedServerRequest) (*RegisterFeedServerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterFeedServer not implemented")
+}
+func (UnimplementedFeedRegistryServiceServer) RenewFeedLease(context.Context, *RenewFeedLeaseRequest) (*RenewFeedLeaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewFeedLease not implemented")
 }
 func (UnimplementedFeedRegistryServiceServer) ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListFeedServers not implemented")
@@ -218,6 +238,24 @@ func _FeedRegistryService_RegisterFeedServer_Handler(srv interface{}, ctx contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(FeedRegistryServiceServer).RegisterFeedServer(ctx, req.(*RegisterFeedServerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FeedRegistryService_RenewFeedLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewFeedLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedRegistryServiceServer).RenewFeedLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FeedRegistryService_RenewFeedLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedRegistryServiceServer).RenewFeedLease(ctx, req.(*RenewFeedLeaseRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -340,6 +378,10 @@ var FeedRegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterFeedServer",
 			Handler:    _FeedRegistryService_RegisterFeedServer_Handler,
+		},
+		{
+			MethodName: "RenewFeedLease",
+			Handler:    _FeedRegistryService_RenewFeedLease_Handler,
 		},
 		{
 			MethodName: "ListFeedServers",

@@ -53,6 +53,7 @@ var policy = map[string][]Role{
 	"/quarry.v1.RepairService/ResetRange": {Replica},
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
+	"/quarry.v1.FeedRegistryService/RenewFeedLease":     {Feed},
 	"/quarry.v1.FeedRegistryService/ListFeedServers":    Roles,
 	"/quarry.v1.FeedRegistryService/SaveSubscription":   {Subscriber, Feed},
 	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,

@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/shard"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+// placeFeedShards moves the feed servers' shards to follow their leases and load, while this replica leads.
+func (s *Server) placeFeedShards(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(state.TickPeriod):
+		case <-ctx.Done():
+			return
+		}
+		if _, _, leads := s.node.Leader(); !leads {
+			continue
+		}
+		directory := s.state.FeedDirectory()
+		if directory.GetShards() == nil {
+			continue
+		}
+		var regions []region.Part
+		if len(directory.GetServers()) > 1 {
+			// While the size index is being built, the plan does without it.
+			regions, _, _ = s.state.Map.Cut(ctx, 0, region.Range{}, shard.MaxQuantiles)
+		}
+		if plan := s.planner.Plan(directory, regions); plan != nil {
+			// A plan that is lost or out of date is made again.
+			_, _ = writeMessage(ctx, s, state.AssignFeedShards, plan, new(emptypb.Empty))
+		}
+	}
+}

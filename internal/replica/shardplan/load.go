@@ -1,0 +1,103 @@
+package shardplan
+
+import (
+	"bytes"
+	"slices"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/shard"
+)
+
+// Load is measured in changes a second. The other costs are converted to that.
+const (
+	subscriptionCost = 10
+	// regionCost stands for a region's splits and moves, and places the shards before any write.
+	regionCost = 0.001
+	// maxTotal keeps sums finite.
+	maxTotal = 1e12
+	// maxBoundaryBytes bounds the table. Keys that share a longer prefix stay in one shard.
+	maxBoundaryBytes = 4 << 10
+)
+
+// point is the load from one key up to the next point's.
+type point struct {
+	key    []byte
+	weight float64
+}
+
+// Report is what one server said of its load.
+type Report struct {
+	generation uint64
+	points     []point
+}
+
+// ReadReport takes the load out of a renewal.
+func ReadReport(request *quarryv1.RenewFeedLeaseRequest) (Report, error) {
+	report := Report{generation: request.GetGeneration()}
+	for i, load := range []*quarryv1.KeyLoad{request.GetWrites(), request.GetSubscriptions()} {
+		keys, total := load.GetQuantiles(), load.GetTotal()
+		if inRange := total >= 0 && total <= maxTotal; !inRange || len(keys) > shard.MaxQuantiles {
+			return report, refusal.Invalid.Because("a load is 0 to %g, with at most %d quantiles, not %g with %d", maxTotal, shard.MaxQuantiles, total, len(keys))
+		}
+		for _, key := range keys {
+			report.points = append(report.points, newPoint(key, []float64{1, subscriptionCost}[i]*total/float64(len(keys))))
+		}
+	}
+	return report, nil
+}
+
+func newPoint(key []byte, weight float64) point {
+	return point{bytes.Clone(key[:min(len(key), maxBoundaryBytes)]), weight}
+}
+
+// profile is the load on all keys, in key order and with no key twice.
+type profile []point
+
+func newProfile(points []point, regions []region.Part) (merged profile) {
+	points = slices.Clone(points)
+	for _, part := range regions {
+		points = append(points, newPoint(part.Range.Start, regionCost*float64(part.Regions)))
+	}
+	slices.SortFunc(points, func(a, b point) int { return bytes.Compare(a.key, b.key) })
+	for _, p := range points {
+		if n := len(merged); n > 0 && bytes.Equal(merged[n-1].key, p.key) {
+			merged[n-1].weight += p.weight
+		} else if p.weight > 0 {
+			merged = append(merged, p)
+		}
+	}
+	return merged
+}
+
+// cut returns the first keys of up to n parts of nearly equal load. Each part aims at an equal share
+// of what is left, so that one hot key does not leave other servers idle.
+func (p profile) cut(n int) [][]byte {
+	var left, part float64
+	for _, next := range p {
+		left += next.weight
+	}
+	starts := [][]byte{nil}
+	for i, next := range p {
+		open := n - len(starts) + 1
+		if i > 0 && open > 1 && (part+next.weight/2 > left/float64(open) || len(p)-i < open) {
+			starts, left, part = append(starts, next.key), left-part, 0
+		}
+		part += next.weight
+	}
+	return starts
+}
+
+// heaviest returns the most load on any of the parts that have these first keys.
+func (p profile) heaviest(starts [][]byte) (most float64) {
+	var part float64
+	for _, next := range p {
+		for len(starts) > 1 && bytes.Compare(next.key, starts[1]) >= 0 {
+			starts, part = starts[1:], 0
+		}
+		part += next.weight
+		most = max(most, part)
+	}
+	return most
+}

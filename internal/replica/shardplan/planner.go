@@ -1,0 +1,144 @@
+// Package shardplan decides which feed server captures which keys: one contiguous range each, of
+// nearly equal load. It runs on the leader, outside the replicated state, and reads no clock.
+//
+// A plan is made from one second's load and adopted only if it also wins on the seconds that follow.
+// So noise, bursts and a hot spot that moves, such as inserts in key order, move no shard.
+package shardplan
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/shard"
+)
+
+const (
+	// trials is how many later loads a plan must win on.
+	trials = 2
+	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
+	leastGainShare = 0.1
+	leastGain      = 500
+)
+
+// Planner is safe for concurrent use. The zero value is ready.
+type Planner struct {
+	mu      sync.Mutex
+	reports map[string]Report
+	// load is from the last time that every holder had reported on the present shards.
+	load []point
+	// candidate is the first keys of the plan on trial, and wins is how often it has won.
+	candidate [][]byte
+	wins      int
+}
+
+// Note keeps a server's latest report.
+func (p *Planner) Note(address string, report Report) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.reports == nil {
+		p.reports = map[string]Report{}
+	}
+	p.reports[address] = report
+}
+
+// Plan returns the shards that should replace the directory's, or nil. Call it about as often as
+// servers report. regions is the map, cut into parts.
+func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []region.Part) *quarryv1.FeedShards {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	table := directory.GetShards()
+	servers, vacant := lineUp(directory)
+	complete := p.gather(table, servers)
+	if len(servers) == 0 {
+		return nil
+	}
+	load := newProfile(p.load, regions)
+	if vacant {
+		return p.adopt(table, load.cut(len(servers)), servers)
+	}
+	if !complete {
+		return nil
+	}
+	if len(p.candidate) > len(servers) || !beats(p.candidate, table, load) {
+		p.candidate, p.wins = load.cut(len(servers)), 0
+		return nil
+	}
+	if p.wins++; p.wins < trials {
+		return nil
+	}
+	return p.adopt(table, p.candidate, servers)
+}
+
+// lineUp returns the servers that may hold a shard, and whether some keys lack a live holder. Holders
+// keep their order and newcomers go in the middle, which moves the fewest keys.
+func lineUp(directory *quarryv1.ListFeedServersResponse) (servers []string, vacant bool) {
+	idle := map[string]bool{}
+	for _, server := range directory.GetServers() {
+		if server.GetLeased() {
+			idle[server.GetAddress()] = true
+		}
+	}
+	shards := directory.GetShards().GetShards()
+	for _, held := range shards {
+		if idle[held.GetServer()] {
+			servers = append(servers, held.GetServer())
+			delete(idle, held.GetServer())
+		}
+	}
+	vacant = len(shards) == 0 || len(servers) < len(shards)
+	newcomers := slices.Sorted(maps.Keys(idle))
+	return slices.Insert(servers, len(servers)/2, newcomers[:min(len(newcomers), shard.MaxShards-len(servers))]...), vacant
+}
+
+// gather updates p.load, if every holder has reported on the present shards.
+func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete bool) {
+	maps.DeleteFunc(p.reports, func(_ string, r Report) bool { return r.generation != table.GetGeneration() })
+	var load []point
+	for _, held := range table.GetShards() {
+		if _, reported := p.reports[held.GetServer()]; !reported {
+			return false
+		}
+	}
+	for address, report := range p.reports {
+		holds := slices.ContainsFunc(table.GetShards(), func(s *quarryv1.FeedShard) bool { return s.GetServer() == address })
+		if holds || slices.Contains(servers, address) {
+			load = append(load, report.points...)
+		} else {
+			delete(p.reports, address)
+		}
+	}
+	p.load = load
+	return true
+}
+
+// beats says whether a plan is worth the cost of moving to it. Putting an idle server to work always is.
+func beats(plan [][]byte, table *quarryv1.FeedShards, load profile) bool {
+	var present [][]byte
+	for _, held := range table.GetShards() {
+		present = append(present, held.GetRange().GetStart())
+	}
+	before, after := load.heaviest(present), load.heaviest(plan)
+	return len(plan) > len(present) || len(plan) > 0 && before-after >= max(leastGainShare*before, leastGain)
+}
+
+func (p *Planner) adopt(table *quarryv1.FeedShards, starts [][]byte, servers []string) *quarryv1.FeedShards {
+	p.candidate, p.wins = nil, 0
+	// With fewer shards than servers, it is newcomers that go without.
+	for at := len(servers) - 1; len(servers) > len(starts) && at >= 0; at-- {
+		if !slices.ContainsFunc(table.GetShards(), func(s *quarryv1.FeedShard) bool { return s.GetServer() == servers[at] }) {
+			servers = slices.Delete(servers, at, at+1)
+		}
+	}
+	plan := &quarryv1.FeedShards{Generation: table.GetGeneration()}
+	for i, start := range starts {
+		keys := &quarryv1.KeyRange{Start: start}
+		if i+1 < len(starts) {
+			keys.End = starts[i+1]
+		}
+		plan.Shards = append(plan.Shards, &quarryv1.FeedShard{Range: keys, Server: servers[i]})
+	}
+	return plan
+}

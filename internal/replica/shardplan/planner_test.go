@@ -1,0 +1,141 @@
+package shardplan_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/shard"
+	"quarry.example/quarry/server/internal/replica/shardplan"
+)
+
+// cluster plays feed servers that report once a second on the writes that draw gives.
+type cluster struct {
+	*testing.T
+	planner   shardplan.Planner
+	directory *quarryv1.ListFeedServersResponse
+	rate      float64
+	draw      func() uint64
+	// shares is each holder's part of the last second's writes.
+	shares []float64
+}
+
+func newCluster(t *testing.T, servers int, draw func() uint64) *cluster {
+	c := &cluster{T: t, directory: &quarryv1.ListFeedServersResponse{Shards: new(quarryv1.FeedShards)}, rate: 1e6, draw: draw}
+	for i := range servers {
+		c.directory.Servers = append(c.directory.Servers, &quarryv1.FeedServer{Address: fmt.Sprint(i), Leased: true})
+	}
+	return c
+}
+
+// run returns how often the shards changed.
+func (c *cluster) run(seconds int) (changes int) {
+	for range seconds {
+		keys := make([][]byte, 4096)
+		for i := range keys {
+			keys[i] = binary.BigEndian.AppendUint64(nil, c.draw())
+		}
+		slices.SortFunc(keys, bytes.Compare)
+		c.shares = nil
+		for _, held := range c.directory.GetShards().GetShards() {
+			own := slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return !wire.RangeFromProto(held.GetRange()).Contains(key) })
+			c.shares = append(c.shares, float64(len(own))/float64(len(keys)))
+			load := &quarryv1.KeyLoad{Total: c.rate * c.shares[len(c.shares)-1]}
+			for i := range min(len(own), shard.MaxQuantiles) {
+				load.Quantiles = append(load.Quantiles, own[i*len(own)/min(len(own), shard.MaxQuantiles)])
+			}
+			report, err := shardplan.ReadReport(&quarryv1.RenewFeedLeaseRequest{Generation: c.directory.GetShards().GetGeneration(), Writes: load})
+			require.NoError(c, err)
+			c.planner.Note(held.GetServer(), report)
+		}
+		if plan := c.planner.Plan(c.directory, nil); plan != nil {
+			plan.Generation++
+			c.directory.Shards = plan
+			changes++
+		}
+	}
+	return changes
+}
+
+func TestShardsFollowLoadAndThenStay(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for name, draw := range map[string]func() uint64{
+		"even":       rng.Uint64,
+		"one prefix": func() uint64 { return 7<<56 | rng.Uint64N(1<<20) },
+		"skewed":     func() uint64 { return uint64(math.Pow(rng.Float64(), 8) * (1 << 62)) },
+	} {
+		for _, servers := range []int{2, 3, 8} {
+			t.Run(fmt.Sprint(name, servers), func(t *testing.T) {
+				c := newCluster(t, servers, draw)
+				require.LessOrEqual(t, c.run(15), 4)
+				require.Len(t, c.shares, servers)
+				require.Less(t, slices.Max(c.shares), 1.25/float64(servers))
+				require.LessOrEqual(t, c.run(100), 1)
+			})
+		}
+	}
+}
+
+func TestAHotKeyLeavesNoServerIdle(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	c := newCluster(t, 5, func() uint64 { return []uint64{1 << 63, rng.Uint64()}[rng.IntN(2)] })
+	c.run(20)
+	require.Len(t, c.shares, 5)
+	require.Less(t, slices.Max(c.shares), 0.62)
+	require.Zero(t, c.run(100))
+}
+
+func TestInsertsInKeyOrderMoveNothing(t *testing.T) {
+	var next uint64
+	c := newCluster(t, 4, func() uint64 { next++; return next })
+	c.run(10)
+	require.Zero(t, c.run(100))
+}
+
+func TestLightLoadMovesNothing(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	c := newCluster(t, 4, rng.Uint64)
+	c.rate = 400
+	c.run(10)
+	c.draw = func() uint64 { return rng.Uint64() >> 8 }
+	require.Zero(t, c.run(20))
+	c.rate = 4000
+	require.NotZero(t, c.run(5))
+}
+
+func TestALapsedShardIsHandedOverAtOnce(t *testing.T) {
+	c := newCluster(t, 4, rand.New(rand.NewPCG(7, 8)).Uint64)
+	c.run(10)
+	c.directory.Servers[2].Leased = false
+	require.Equal(t, 1, c.run(1))
+	c.run(1)
+	require.Len(t, c.shares, 3)
+	require.Less(t, slices.Max(c.shares), 0.4)
+	c.directory.Servers[2].Leased = true
+	require.Equal(t, 1, c.run(5))
+	require.Len(t, c.shares, 4)
+}
+
+func TestTheMapPlacesShardsBeforeAnyWrite(t *testing.T) {
+	c := newCluster(t, 2, nil)
+	parts := []region.Part{{Regions: 5}, {Range: region.Range{Start: []byte("m")}, Regions: 5}}
+	plan := c.planner.Plan(c.directory, parts)
+	require.Len(t, plan.GetShards(), 2)
+	require.Equal(t, "m", string(plan.GetShards()[1].GetRange().GetStart()))
+}
+
+func TestImpossibleLoadsAreRefused(t *testing.T) {
+	for _, load := range []*quarryv1.KeyLoad{{Total: -1}, {Total: math.NaN()}, {Total: math.Inf(1)}, {Quantiles: make([][]byte, shard.MaxQuantiles+1)}} {
+		_, err := shardplan.ReadReport(&quarryv1.RenewFeedLeaseRequest{Subscriptions: load})
+		require.Error(t, err)
+	}
+}

@@ -1,0 +1,172 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/shard"
+)
+
+const (
+	// serverLeaseMillis is how much uptime a feed server's lease lasts.
+	serverLeaseMillis = 3 * tickMillis
+	defaultMaxWait    = 60 * 60_000
+	// captureMargin is a second, in timestamps. Other servers and their subscribers may have stopped a
+	// tick or two short of where a shard's holder did.
+	captureMargin = region.Timestamp(1000 << 18)
+)
+
+// shardTable says which feed server captures which keys, and how far it has got. Leases only place
+// work: no answer to a subscriber rests on them. Its records are replaced, never changed.
+type shardTable struct {
+	generation uint64
+	shards     []*quarryv1.FeedShard
+	leases     map[string]serverLease
+	// maxWait is the most uptime for which retention waits for capture, and newest spans that much.
+	maxWait int64
+	newest  timeline
+}
+
+type serverLease struct {
+	renewed     int64
+	subscribers uint32
+}
+
+func newShardTable() shardTable {
+	return shardTable{leases: map[string]serverLease{}, maxWait: defaultMaxWait}
+}
+
+// tick ends lapsed leases, and returns how far every key has been captured. It leaves out the ranges
+// that have been waited for too long, since they would only make stores keep history for nobody.
+func (t *shardTable) tick(uptime int64, newest region.Timestamp) region.Timestamp {
+	maps.DeleteFunc(t.leases, func(_ string, l serverLease) bool { return uptime-l.renewed > serverLeaseMillis })
+	t.newest.add(sample{uptime, newest}, t.maxWait)
+	givenUp := t.newest.trim(uptime - t.maxWait)
+	captured, waiting := newest, false
+	for _, s := range t.shards {
+		if oldest, found := shard.OldestAfter(s.GetProgress(), givenUp); found {
+			captured, waiting = min(captured, oldest-min(oldest, captureMargin)), true
+		}
+	}
+	if !waiting && len(t.leases) == 0 && len(t.shards) > 0 {
+		t.generation, t.shards = t.generation+1, nil
+	}
+	return captured
+}
+
+func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
+	address, progress, table := request.GetAddress(), request.GetProgress(), &t.shards
+	if err := shard.CheckProgress(progress); err != nil {
+		return nil, err
+	}
+	if _, err := t.registerServer(s, &quarryv1.RegisterFeedServerRequest{Address: address}); err != nil {
+		return nil, err
+	}
+	table.leases[address] = serverLease{t.uptime, request.GetSubscribers()}
+	response := &quarryv1.RenewFeedLeaseResponse{Generation: table.generation}
+	at := slices.IndexFunc(table.shards, func(held *quarryv1.FeedShard) bool { return held.GetServer() == address })
+	if at < 0 {
+		return response, nil
+	}
+	if progress != nil && request.GetGeneration() == table.generation {
+		table.shards[at] = &quarryv1.FeedShard{Range: table.shards[at].GetRange(), Server: address, Progress: progress}
+	}
+	response.Shard = table.shards[at]
+	return response, nil
+}
+
+func (m *Machine) assignShards(s step, payload []byte) error {
+	m.catchUpTimestamps(s.now)
+	s.timestamp = m.lastTimestamp
+	return runMessage(m, s, payload, m.feeds.shards.assign)
+}
+
+// assign replaces the shards. Each key keeps its progress, and the first shards start from now.
+func (t *shardTable) assign(s step, request *quarryv1.FeedShards) (*emptypb.Empty, error) {
+	if request.GetGeneration() != t.generation {
+		return nil, refusal.Fenced.Because("the feed shards have changed since this plan was made")
+	}
+	if !coverAllKeys(request.GetShards()) {
+		return nil, refusal.Invalid.Because("feed shards must cover every key once, in order, and number at most %d", shard.MaxShards)
+	}
+	for _, assigned := range request.GetShards() {
+		assigned.Progress = shard.Inherit(t.shards, wire.RangeFromProto(assigned.GetRange()), s.timestamp)
+	}
+	t.generation, t.shards = t.generation+1, request.GetShards()
+	return new(emptypb.Empty), nil
+}
+
+func coverAllKeys(shards []*quarryv1.FeedShard) bool {
+	var next []byte
+	for i, s := range shards {
+		keys := wire.RangeFromProto(s.GetRange())
+		if keys.Validate() != nil || !bytes.Equal(keys.Start, next) || (len(keys.End) == 0) != (i == len(shards)-1) {
+			return false
+		}
+		next = keys.End
+	}
+	return len(shards) > 0 && len(shards) <= shard.MaxShards
+}
+
+func saveShards(all *tables) []byte {
+	t := &all.feeds.shards
+	buf := t.newest.appendTo(wire.AppendUints(nil, t.generation, uint64(t.maxWait)))
+	buf = wire.AppendUints(buf, uint64(len(t.leases)))
+	for _, address := range slices.Sorted(maps.Keys(t.leases)) {
+		lease := t.leases[address]
+		buf = wire.AppendUints(wire.AppendBytes(buf, []byte(address)), uint64(lease.renewed), uint64(lease.subscribers))
+	}
+	// Only text that is not UTF-8 fails to encode, and these records were decoded from the log.
+	buf, _ = appendRecords(buf, t.shards)
+	return buf
+}
+
+func loadShards(all *tables, d *wire.Decoder) {
+	t := &all.feeds.shards
+	t.generation, t.maxWait, t.newest = d.Uint(), int64(d.Uint()), readTimeline(d)
+	readEach(d, func() {
+		address := string(d.Bytes())
+		t.leases[address] = serverLease{int64(d.Uint()), uint32(d.Uint())}
+	})
+	readRecords(d, func(s *quarryv1.FeedShard) { t.shards = append(t.shards, s) })
+}
+
+// FeedDirectory returns the feed servers with the state of their leases, and from version 2 on the
+// shards, without their lagging ranges. Its keys must not be changed.
+func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
+	directory := &quarryv1.ListFeedServersResponse{Servers: m.FeedServers()}
+	if m.Version() < Version2 {
+		return directory
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	t := &m.feeds.shards
+	for i, server := range directory.GetServers() {
+		lease, leased := t.leases[server.GetAddress()]
+		server = proto.CloneOf(server)
+		server.Leased, server.Subscribers = leased, lease.subscribers
+		directory.Servers[i] = server
+	}
+	directory.Shards = &quarryv1.FeedShards{Generation: t.generation}
+	for _, s := range t.shards {
+		oldest, _ := shard.OldestAfter(s.GetProgress(), 0)
+		progress := &quarryv1.CaptureProgress{ResumeAfter: s.GetProgress().GetResumeAfter(), Captured: uint64(oldest)}
+		directory.Shards.Shards = append(directory.Shards.Shards, &quarryv1.FeedShard{Range: s.GetRange(), Server: s.GetServer(), Progress: progress})
+	}
+	return directory
+}
+
+// RetentionMaxWait returns how long retention waits for capture at most, in milliseconds.
+func (m *Machine) RetentionMaxWait() int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.shards.maxWait
+}

@@ -1,0 +1,122 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/feed/shard"
+)
+
+// assign gives server i the keys from starts[i].
+func (l *log) assign(starts ...string) error {
+	plan := &quarryv1.FeedShards{Generation: l.feeds.shards.generation}
+	for i, start := range starts {
+		keys := &quarryv1.KeyRange{Start: []byte(start), End: []byte(append(starts[1:len(starts):len(starts)], "")[i])}
+		plan.Shards = append(plan.Shards, &quarryv1.FeedShard{Range: keys, Server: fmt.Sprint("f:", i+1)})
+	}
+	return l.message(AssignFeedShards, plan)
+}
+
+// renew says that server f:1 has captured everything until now, but for lagging.
+func (l *log) renew(lagging ...*quarryv1.LaggingRange) (now uint64) {
+	now = l.allocate(AllocateTimestamps, 1)
+	require.NoError(l, l.message(RenewFeedLease, &quarryv1.RenewFeedLeaseRequest{
+		Address: "f:1", Generation: l.feeds.shards.generation, Progress: &quarryv1.CaptureProgress{ResumeAfter: now, Captured: now, Lagging: lagging},
+	}))
+	return now
+}
+
+func (l *log) capture(seconds int, lagging ...*quarryv1.LaggingRange) (retention uint64) {
+	for range seconds {
+		l.renew(lagging...)
+		retention = l.serve(time.Second)
+	}
+	return retention
+}
+
+func lag(start, end string, captured uint64) *quarryv1.LaggingRange {
+	return &quarryv1.LaggingRange{Range: &quarryv1.KeyRange{Start: []byte(start), End: []byte(end)}, Captured: captured}
+}
+
+func newShardedLog(t *testing.T) *log {
+	l := newLog(t)
+	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{WindowMillis: 10_000, MaxWaitMillis: proto.Int64(100_000)}))
+	require.NoError(t, l.assign(""))
+	l.capture(20)
+	return l
+}
+
+func TestRetentionWaitsForCaptureAndThenAWindowMore(t *testing.T) {
+	l := newShardedLog(t)
+	held := l.renew()
+	l.capture(40, lag("a", "b", held))
+	l.now += 25 * 60 * 60_000
+	l.reload()
+	require.Less(t, l.capture(40, lag("a", "b", held)), held)
+	require.Less(t, l.capture(9), held, "subscribers get a window to catch up in")
+	require.Greater(t, l.capture(3), held)
+}
+
+func TestRetentionGivesUpOnOneRangeAtATime(t *testing.T) {
+	l := newShardedLog(t)
+	first := lag("a", "b", l.renew())
+	l.capture(50, first)
+	second := lag("c", "d", l.renew(first))
+	require.Less(t, l.capture(55, first, second), first.GetCaptured())
+	point := l.capture(10, first, second)
+	require.Greater(t, point, first.GetCaptured())
+	require.Less(t, point, second.GetCaptured())
+	l.capture(35, first, second)
+	now := l.renew(first, second)
+	require.Greater(t, l.capture(15, first, second), now)
+}
+
+func TestShardsOutliveTheirServersUntilTheCap(t *testing.T) {
+	l := newShardedLog(t)
+	last := l.renew()
+	l.now += 25 * 60 * 60_000
+	l.serve(3 * time.Second)
+	require.True(t, l.FeedDirectory().GetServers()[0].GetLeased())
+	l.serve(time.Second)
+	require.False(t, l.FeedDirectory().GetServers()[0].GetLeased())
+	require.Less(t, l.serve(90*time.Second), last)
+	require.Len(t, l.FeedDirectory().GetShards().GetShards(), 1)
+	require.Greater(t, l.serve(20*time.Second), last)
+	require.Empty(t, l.FeedDirectory().GetShards().GetShards())
+}
+
+func TestEachRangeKeepsItsProgressWhenShardsMove(t *testing.T) {
+	l := newShardedLog(t)
+	now, stale := l.renew(lag("a", "b", 5), lag("l", "n", 7)), l.feeds.shards.generation
+	require.NoError(t, l.assign("", "m"))
+	require.NoError(t, l.message(RenewFeedLease, &quarryv1.RenewFeedLeaseRequest{Address: "f:1", Generation: stale, Progress: new(quarryv1.CaptureProgress)}))
+	require.ErrorIs(t, l.message(AssignFeedShards, &quarryv1.FeedShards{Generation: stale}), refusal.Fenced)
+	l.reload()
+	for i, want := range [][]*quarryv1.LaggingRange{{lag("a", "b", 5), lag("l", "m", 7)}, {lag("m", "n", 7)}} {
+		got := l.feeds.shards.shards[i].GetProgress()
+		require.True(t, proto.Equal(&quarryv1.CaptureProgress{ResumeAfter: now, Captured: now, Lagging: want}, got), got)
+	}
+}
+
+func TestTheShardTableIsBounded(t *testing.T) {
+	l := newShardedLog(t)
+	progress := &quarryv1.CaptureProgress{ResumeAfter: 1000, Captured: 1000}
+	for i := range 3 * shard.MaxLagging {
+		progress.Lagging = append(progress.Lagging, lag(fmt.Sprint(i), fmt.Sprint(i, "z"), uint64(500-i)))
+	}
+	request := &quarryv1.RenewFeedLeaseRequest{Address: "f:1", Progress: progress}
+	require.ErrorIs(t, l.message(RenewFeedLease, request), refusal.Invalid)
+	shard.Bound(progress)
+	require.NoError(t, l.message(RenewFeedLease, request))
+	require.Equal(t, progress.GetLagging()[shard.MaxLagging-1].GetCaptured()+1, progress.GetCaptured())
+
+	for _, starts := range [][]string{{}, {"a"}, {"", "b", "a"}, {"", ""}} {
+		require.ErrorIs(t, l.assign(starts...), refusal.Invalid)
+	}
+}

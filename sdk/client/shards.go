@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+// FeedDirectory returns the feed servers, the state of their leases, and the shard that each holds.
+func (c *Client) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	return unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.ListFeedServers, &quarryv1.ListFeedServersRequest{})
+}
+
+// RenewFeedLease is for feed servers. It saves one's progress, and returns the shard that it holds.
+func (c *Client) RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
+	return unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.RenewFeedLease, request)
+}
+
+// RetentionLimits say how much history stores keep when no named subscription needs more.
+type RetentionLimits struct {
+	// Window is how long a change is kept once feed servers have captured it.
+	Window time.Duration
+	// MaxWait is how long retention waits for them to do so.
+	MaxWait time.Duration
+}
+
+// RetentionLimits returns the limits in force.
+func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
+	return RetentionLimits{
+		Window: time.Duration(response.GetWindowMillis()) * time.Millisecond, MaxWait: time.Duration(response.GetMaxWaitMillis()) * time.Millisecond,
+	}, err
+}
+
+// SetRetentionLimits is SetRetention that also sets how long retention waits for capture.
+func (c *Client) SetRetentionLimits(ctx context.Context, window, maxWait time.Duration) error {
+	request := &quarryv1.SetRetentionRequest{WindowMillis: window.Milliseconds(), MaxWaitMillis: proto.Int64(maxWait.Milliseconds())}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
+	return err
+}
