@@ -91,6 +91,7 @@ func TestAForcedRecoveryRepeatsNothingThatItLost(t *testing.T) {
 	absent.Stop()
 	c.flood()
 	lastID, lastTimestamp := c.issue()
+	lost := c.firstUpdate(client.MapWatch{ChangesOnly: true})
 	dead.Kill()
 	old.Kill()
 	require.NoError(t, os.RemoveAll(old.DataDir))
@@ -105,6 +106,14 @@ func TestAForcedRecoveryRepeatsNothingThatItLost(t *testing.T) {
 	id, timestamp := c.issue()
 	require.Greater(t, id, lastID+1000)
 	require.Greater(t, timestamp, lastTimestamp)
+
+	// The lost positions are used again, so a watch must not resume from one.
+	now := c.firstUpdate(client.MapWatch{ChangesOnly: true})
+	for ; now.Position <= lost.Position; now = c.firstUpdate(client.MapWatch{ChangesOnly: true}) {
+		c.flood()
+	}
+	require.True(t, c.firstUpdate(client.MapWatch{After: lost.Position, Recovery: lost.Recovery}).Clear)
+	require.False(t, c.firstUpdate(client.MapWatch{After: now.Position, Recovery: now.Recovery}).Clear)
 }
 
 // A file older than the leader's clock within it shows that this clock was fast.

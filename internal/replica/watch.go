@@ -29,19 +29,20 @@ type watcher struct {
 	changesOnly bool
 	// after is the position up to which every change has been sent, or 0 before the map has been.
 	after    uint64
+	recovery uint64
 	response *quarryv1.WatchResponse
 	bytes    int
 }
 
 func (s mapService) Watch(request *quarryv1.WatchRequest, stream quarryv1.MapService_WatchServer) error {
 	ctx := stream.Context()
-	w := &watcher{Server: s.Server, stream: stream, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), response: new(quarryv1.WatchResponse)}
+	w := &watcher{Server: s.Server, stream: stream, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery(), response: new(quarryv1.WatchResponse)}
 	for {
 		position, err := s.barrier(ctx)
 		if err != nil {
 			return err
 		}
-		if w.after > max(position, s.state.Map.Stats().Position) {
+		if w.recovery == s.state.SkippedTerm() && w.after > max(position, s.state.Map.Stats().Position) {
 			return refusal.Invalid.Because("the log has not reached position %d", w.after)
 		}
 		if err := w.follow(ctx); err != nil {
@@ -75,6 +76,10 @@ func (w *watcher) round() (behind bool, err error) {
 	var ids []uint64
 	var upTo, position uint64
 	kept := false
+	// Positions from before a forced recovery may have been used again.
+	if recovery := w.state.SkippedTerm(); recovery != w.recovery {
+		w.after, w.recovery = 0, recovery
+	}
 	w.state.Map.Read(func(r *regionmap.Reader) {
 		if position = r.Position(); w.after > 0 {
 			ids, upTo, kept = r.Changes(w.after, changesPerRound)
@@ -156,6 +161,7 @@ func (w *watcher) add(span *region.Span) {
 
 func (w *watcher) send() error {
 	response := w.response
+	response.Recovery = w.recovery
 	response.Position, w.response, w.bytes = w.after, new(quarryv1.WatchResponse), 0
 	return w.stream.Send(response)
 }

@@ -20,6 +20,8 @@ const watchSilence = time.Second
 type MapWatch struct {
 	// After is the Position of the last update applied. Zero asks for the whole map first.
 	After uint64
+	// Recovery is that update's too. If it is no longer the cluster's, the watch starts with Clear.
+	Recovery uint64
 	// ChangesOnly leaves out the map as it stands: the watch starts from now, and after falling
 	// too far behind gets Clear and nothing else.
 	ChangesOnly bool
@@ -29,6 +31,9 @@ type MapWatch struct {
 type MapUpdate struct {
 	// Position is where a later watch may resume. It is 0 while the whole map is still being sent.
 	Position uint64
+	// Recovery names the last forced recovery, which may have used positions again, or is 0. Keep it
+	// with Position.
+	Recovery uint64
 	// Clear says to forget everything learnt so far.
 	Clear   bool
 	Removed []uint64
@@ -50,7 +55,7 @@ func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpda
 		defer cancel()
 		silence := time.AfterFunc(limit, cancel)
 		defer silence.Stop()
-		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, &quarryv1.WatchRequest{After: from.After, ChangesOnly: from.ChangesOnly})
+		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly})
 		for err == nil {
 			var response *quarryv1.WatchResponse
 			asked := time.Now()
@@ -64,7 +69,7 @@ func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpda
 			if err = apply(updateFromProto(response)); err != nil {
 				stop(err)
 			}
-			from.After = response.GetPosition()
+			from.After, from.Recovery = response.GetPosition(), response.GetRecovery()
 			silence.Reset(limit)
 		}
 		if ctx.Err() != nil {
@@ -80,7 +85,7 @@ func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpda
 
 func updateFromProto(response *quarryv1.WatchResponse) MapUpdate {
 	update := MapUpdate{
-		Position: response.GetPosition(), Clear: response.GetClear(), Removed: response.GetRemoved(),
+		Position: response.GetPosition(), Recovery: response.GetRecovery(), Clear: response.GetClear(), Removed: response.GetRemoved(),
 		Regions: make([]region.Region, len(response.GetRegions())),
 	}
 	for i, r := range response.GetRegions() {

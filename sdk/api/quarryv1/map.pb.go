@@ -737,7 +737,9 @@ func (*Query_Id) isQuery_By() {}
 type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 16,384.
-	Queries       []*Query `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	Queries []*Query `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	// Let the answer end early, so that it stays under 4 MiB. Ask again with the queries that are left.
+	Paged         bool `protobuf:"varint,2,opt,name=paged,proto3" json:"paged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,9 +781,16 @@ func (x *LookupRequest) GetQueries() []*Query {
 	return nil
 }
 
+func (x *LookupRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each query, in order.
+	// One for each query, in order; if paged, for one or more of the first.
 	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1019,7 +1028,10 @@ type WatchRequest struct {
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Leave out the map as it stands: start from now, and answer a position that is too old with a
 	// clear and nothing else. For caches that fill themselves by lookups.
-	ChangesOnly   bool `protobuf:"varint,2,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	ChangesOnly bool `protobuf:"varint,2,opt,name=changes_only,json=changesOnly,proto3" json:"changes_only,omitempty"`
+	// The recovery of that same response. If the cluster has been forced to recover since, which can
+	// lose positions and use them again, the watch starts with a clear.
+	Recovery      uint64 `protobuf:"varint,3,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,6 +1080,13 @@ func (x *WatchRequest) GetChangesOnly() bool {
 	return false
 }
 
+func (x *WatchRequest) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
+}
+
 // Apply in this order: clear, removed, regions. A region replaces the one with its ID, and any
 // that it overlaps. Changes of size alone are not sent. An idle watch gets five responses a second.
 type WatchResponse struct {
@@ -1079,7 +1098,9 @@ type WatchResponse struct {
 	Removed []uint64  `protobuf:"varint,3,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	Regions []*Region `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"`
 	// Stores that are new, or whose address or labels changed.
-	Stores        []*Store `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	Stores []*Store `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Names the last forced recovery, or is 0 if there has been none. Keep it with the position.
+	Recovery      uint64 `protobuf:"varint,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1168,13 @@ func (x *WatchResponse) GetStores() []*Store {
 		return x.Stores
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
+	}
+	return 0
 }
 
 type ListStoresRequest struct {
@@ -1391,7 +1419,9 @@ type CutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// 1 to 4,096. A range of few regions gives fewer.
-	Parts         uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts uint32 `protobuf:"varint,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	// Let the answer end early, so that it stays under 4 MiB.
+	Paged         bool `protobuf:"varint,3,opt,name=paged,proto3" json:"paged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1468,13 @@ func (x *CutRequest) GetParts() uint32 {
 		return x.Parts
 	}
 	return 0
+}
+
+func (x *CutRequest) GetPaged() bool {
+	if x != nil {
+		return x.Paged
+	}
+	return false
 }
 
 type Part struct {
@@ -1509,9 +1546,11 @@ func (x *Part) GetRegions() uint64 {
 }
 
 type CutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Parts         []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Parts    []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Set if a paged answer ended early. Ask again from this key, for the parts that are left.
+	Next          []byte `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1595,13 @@ func (x *CutResponse) GetPosition() uint64 {
 func (x *CutResponse) GetParts() []*Part {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *CutResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -1774,9 +1820,10 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
 	"before_key\x18\x02 \x01(\fH\x00R\tbeforeKey\x12\x10\n" +
 	"\x02id\x18\x03 \x01(\x04H\x00R\x02idB\x04\n" +
-	"\x02by\";\n" +
+	"\x02by\"Q\n" +
 	"\rLookupRequest\x12*\n" +
-	"\aqueries\x18\x01 \x03(\v2\x10.quarry.v1.QueryR\aqueries\"7\n" +
+	"\aqueries\x18\x01 \x03(\v2\x10.quarry.v1.QueryR\aqueries\x12\x14\n" +
+	"\x05paged\x18\x02 \x01(\bR\x05paged\"7\n" +
 	"\x0eLookupResponse\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\"\x83\x01\n" +
 	"\n" +
@@ -1791,16 +1838,18 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x06filter\x18\x03 \x01(\v2\x15.quarry.v1.ScanFilterR\x06filter\"I\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"c\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
-	"\fchanges_only\x18\x02 \x01(\bR\vchangesOnly\"\xb2\x01\n" +
+	"\fchanges_only\x18\x02 \x01(\bR\vchangesOnly\x12\x1a\n" +
+	"\brecovery\x18\x03 \x01(\x04R\brecovery\"\xce\x01\n" +
 	"\rWatchResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05clear\x18\x02 \x01(\bR\x05clear\x12\x18\n" +
 	"\aremoved\x18\x03 \x03(\x04R\aremoved\x12+\n" +
 	"\aregions\x18\x04 \x03(\v2\x11.quarry.v1.RegionR\aregions\x12(\n" +
-	"\x06stores\x18\x05 \x03(\v2\x10.quarry.v1.StoreR\x06stores\"?\n" +
+	"\x06stores\x18\x05 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x1a\n" +
+	"\brecovery\x18\x06 \x01(\x04R\brecovery\"?\n" +
 	"\x11ListStoresRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"R\n" +
@@ -1815,19 +1864,21 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x18\n" +
 	"\aregions\x18\x04 \x01(\x04R\aregions\x12!\n" +
 	"\finside_bytes\x18\x05 \x01(\x04R\vinsideBytes\x12\x19\n" +
-	"\bhas_gaps\x18\x06 \x01(\bR\ahasGaps\"M\n" +
+	"\bhas_gaps\x18\x06 \x01(\bR\ahasGaps\"c\n" +
 	"\n" +
 	"CutRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
-	"\x05parts\x18\x02 \x01(\rR\x05parts\"u\n" +
+	"\x05parts\x18\x02 \x01(\rR\x05parts\x12\x14\n" +
+	"\x05paged\x18\x03 \x01(\bR\x05paged\"u\n" +
 	"\x04Part\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\x04R\x04keys\x12\x18\n" +
-	"\aregions\x18\x04 \x01(\x04R\aregions\"P\n" +
+	"\aregions\x18\x04 \x01(\x04R\aregions\"d\n" +
 	"\vCutResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12%\n" +
-	"\x05parts\x18\x02 \x03(\v2\x0f.quarry.v1.PartR\x05parts\"\x14\n" +
+	"\x05parts\x18\x02 \x03(\v2\x0f.quarry.v1.PartR\x05parts\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\fR\x04next\"\x14\n" +
 	"\x12StoreTotalsRequest\"\xcf\x01\n" +
 	"\n" +
 	"StoreTotal\x12\x14\n" +
