@@ -285,7 +285,7 @@ func (c *checker) syncLoads(ctx context.Context, news []truth.News, marks []trut
 }
 
 func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
-	return ask(ctx, c, c.crew.loads, "Sync", func(p *process) any {
+	return ask(ctx, c, c.crew.checkingLoads(), "Sync", func(p *process) any {
 		if !p.shares.HasRouters() {
 			return &routers.Briefing{}
 		}

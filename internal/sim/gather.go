@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,7 @@ func (r *run) isolates() bool {
 // gatherHere starts every process on this machine.
 func (r *run) gatherHere() (err error) {
 	proxies := map[uint64]map[uint64]*keeper.Proxy{}
-	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure}
+	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure, Binary: r.ServerBinary}
 	if r.isolates() {
 		config.PeerVia = func(from, to uint64, address string) (string, error) {
 			proxy, err := keeper.NewProxy(r.ctx, address)
@@ -76,10 +77,17 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 	if err != nil {
 		return err
 	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	for _, role := range besideReplicas {
 		for index := range wanted[role] {
 			p := r.crew.add(role, fmt.Sprintf("%s-%d", role, index+1), "")
 			child, err := cluster.Spawn(localcluster.Spec{Role: role, Args: func(child *localcluster.Process) []string {
+				if role == localcluster.RoleStoreHost || role == localcluster.RoleLoad {
+					child.SetBinary(self)
+				}
 				place := keeper.Place{Role: role, Coordinator: r.crew.port.Address(), Listen: child.Addr, TLSDir: r.TLSDir}
 				return place.Args(child, keeper.Launch{Index: index, Endpoints: endpoints})
 			}})
@@ -108,7 +116,7 @@ func (r *run) keepHere(p *process, k *keeper.Keeper) error {
 // servers are used, if it has any.
 func (r *run) wanted() (map[string]int, error) {
 	w := r.Workload
-	wanted := map[string]int{localcluster.RoleGateway: r.Gateways, localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: suitedWorkers(w)}
+	wanted := map[string]int{localcluster.RoleGateway: w.Cluster.Gateways, localcluster.RoleStoreHost: w.Cluster.StoreHosts, localcluster.RoleLoad: suitedWorkers(w)}
 	if r.LoadWorkers > 0 {
 		wanted[localcluster.RoleLoad] = r.LoadWorkers
 	}

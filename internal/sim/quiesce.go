@@ -124,7 +124,7 @@ func (r *run) probeSizes(ctx context.Context, q *quiet) {
 		began := r.clock.Now()
 		var asking sync.WaitGroup
 		for _, address := range r.watcher.addresses() {
-			for _, keys := range []region.Range{{}, picker.NextRange(rng, 0)} {
+			for _, keys := range []region.Range{r.keys.SpanRange(workload.Everything), picker.NextRange(rng, 0)} {
 				if c := clients[address]; c != nil {
 					asking.Go(func() { r.probe(ctx, c, keys) })
 				}

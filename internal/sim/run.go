@@ -58,8 +58,8 @@ type Config struct {
 	// Without it, everything runs on this machine.
 	Listen    string
 	FleetWait time.Duration
-	// Gateways is how many to start.
-	Gateways int
+	// ServerBinary, if set, is the program that the replicas, gateways and feed servers on this machine run.
+	ServerBinary string
 	// LoadWorkers is the number of processes that share the routers and subscribers. With 0 it suits the workload.
 	LoadWorkers int
 	// ProfileDir, if set, takes a CPU profile of the load from each process.
@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.Listen != "" {
 		gather = r.gatherFleet
 	}
-	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.loadMap, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
+	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.loadMap, r.prepareAbusers, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
 		return nil, err
 	}
 	return r.result.Report(), nil
@@ -189,7 +189,9 @@ func (r *run) waitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, err
 // from their first call.
 func (r *run) awaitGateways() error {
 	_, err := r.waitUntil(func(replicas survey.Replicas) bool {
-		return !slices.ContainsFunc(replicas, func(replica survey.Replica) bool { return len(replica.Status.GetGateways()) < r.Gateways })
+		return !slices.ContainsFunc(replicas, func(replica survey.Replica) bool {
+			return len(replica.Status.GetGateways()) < r.Workload.Cluster.Gateways
+		})
 	})
 	return err
 }
@@ -297,6 +299,7 @@ func (r *run) finish() error {
 	r.progressf("Checking the map.")
 	lastCommit, err := r.drainStores(r.ctx)
 	var checks errgroup.Group
+	checks.Go(r.checker.finishAbusers)
 	checks.Go(func() error {
 		r.checkFeeds(lastCommit)
 		return nil

@@ -13,6 +13,8 @@ const (
 	pacedCallsPerWorker   = 15_000
 	eagerClientsPerWorker = 25
 	subscribersPerWorker  = 1000
+	// abusersPerWorker counts entries, since it is the leader that bounds the work of each.
+	abusersPerWorker = 8
 	// keysPerCall is how many more keys in a batch cost as much as one more call.
 	keysPerCall = 20
 
@@ -50,7 +52,12 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 		subscribers.size += float64(cohort.Count) / subscribersPerWorker
 		subscribers.clients += cohort.Count
 	}
-	for _, d := range []demand{paced, eager, subscribers} {
+	abusers := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Abusers }}
+	for _, a := range w.Abusers {
+		abusers.size += 1.0 / abusersPerWorker
+		abusers.clients += a.Clients
+	}
+	for _, d := range []demand{paced, eager, subscribers, abusers} {
 		if d.clients > 0 {
 			demands = append(demands, d)
 		}

@@ -57,20 +57,21 @@ func (f *scratchFlags) withScratch(env *Env, work func(dir string) error) error 
 }
 
 type simRunCmd struct {
-	Workload  string   `arg:"" help:"A workload file, or a built-in one: map, rated, rated-ticked, routers, fanout, firehose, faults or tenfold."`
-	Report    string   `placeholder:"FILE" help:"Write the full report here, as JSON."`
-	Seed      *uint64  `help:"Use this seed instead of the file's."`
-	Duration  seconds  `placeholder:"SECONDS" help:"Run the load this long instead, such as 20 or 30m."`
-	Endpoints []string `placeholder:"HOST:PORT" xor:"own" help:"Use this running cluster instead of starting one. Its map is replaced, so it must have no real stores."`
-	Secure    bool     `xor:"own,fleet" help:"Run the cluster with mutual TLS, under an authority made for the run."`
-	Profile   string   `placeholder:"FOLDER" help:"Save each process's CPU profile of the load here."`
+	Workload     string   `arg:"" help:"A workload file, or a built-in one: map, rated, rated-ticked, routers, fanout, firehose, faults, crowd or tenfold."`
+	Report       string   `placeholder:"FILE" help:"Write the full report here, as JSON."`
+	Seed         *uint64  `help:"Use this seed instead of the file's."`
+	Duration     seconds  `placeholder:"SECONDS" help:"Run the load this long instead, such as 20 or 30m."`
+	Endpoints    []string `placeholder:"HOST:PORT" xor:"own" help:"Use this running cluster instead of starting one. Its map is replaced, so it must have no real stores."`
+	Secure       bool     `xor:"own,fleet" help:"Run the cluster with mutual TLS, under an authority made for the run."`
+	Profile      string   `placeholder:"FOLDER" help:"Save each process's CPU profile of the load here."`
+	ServerBinary string   `placeholder:"FILE" type:"existingfile" xor:"fleet" help:"Run the replicas, gateways and feed servers from this build of quarry, to compare it with another."`
 	scratchFlags
 
 	Fleet       string        `placeholder:"HOST:PORT" xor:"fleet" help:"Start nothing here, and wait at this address for \"quarry sim worker\" on other machines."`
 	FleetWait   time.Duration `default:"5m" positive:"" help:"How long to wait for them. Default: ${default}."`
 	StoreHosts  uint16        `placeholder:"N" positive:"" help:"Share the stores among this many processes instead of the file's number."`
 	FeedServers *uint16       `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
-	Gateways    uint16        `placeholder:"N" help:"Also run this many gateways."`
+	Gateways    uint16        `placeholder:"N" help:"Run this many gateways instead of the file's number."`
 	LoadWorkers uint16        `placeholder:"N" help:"Share the routers and subscribers among this many processes. Default: as the workload needs."`
 	listenFlags
 }
@@ -97,6 +98,7 @@ func (cmd *simRunCmd) workload() (*workload.Workload, error) {
 	w.Seed = *cmp.Or(cmd.Seed, &w.Seed)
 	w.Duration = cmp.Or(workload.Seconds(cmd.Duration), w.Duration)
 	w.Cluster.StoreHosts = cmp.Or(int(cmd.StoreHosts), w.Cluster.StoreHosts)
+	w.Cluster.Gateways = cmp.Or(int(cmd.Gateways), w.Cluster.Gateways)
 	if cmd.FeedServers != nil {
 		w.Cluster.FeedServers = int(*cmd.FeedServers)
 	}
@@ -116,7 +118,7 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.withScratch(env, func(dir string) error {
 		outcome, err := sim.Run(ctx, sim.Config{
 			Workload: w, Dir: dir, Endpoints: trimmed(cmd.Endpoints), TLS: env.TLS, TLSDir: env.TLSDir, Secure: cmd.Secure,
-			Listen: cmd.Fleet, FleetWait: cmd.FleetWait, Gateways: int(cmd.Gateways), LoadWorkers: int(cmd.LoadWorkers), ProfileDir: cmd.Profile,
+			Listen: cmd.Fleet, FleetWait: cmd.FleetWait, ServerBinary: cmd.ServerBinary, LoadWorkers: int(cmd.LoadWorkers), ProfileDir: cmd.Profile,
 			Progress: func(line string) { fmt.Fprintln(env.Stderr, line) },
 		})
 		if err != nil {

@@ -15,11 +15,25 @@ const promptSlice = 100 * time.Microsecond
 // Linux 6.12 such a thread runs as soon as it wakes, where another waits up to 4 ms for the one that is
 // running. It gets no larger share of the time.
 func shortenSlices() {
-	threads, _ := os.ReadDir("/proc/self/task")
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		setSlice(id, promptSlice)
+	for _, thread := range threads() {
+		setSlice(thread, promptSlice)
 	}
+}
+
+// GiveWay has the process's threads, present and future, run only on cores that nothing else wants.
+func GiveWay() {
+	for _, thread := range threads() {
+		_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0) // The thread may have ended.
+	}
+}
+
+func threads() (ids []int) {
+	entries, _ := os.ReadDir("/proc/self/task")
+	for _, entry := range entries {
+		id, _ := strconv.Atoi(entry.Name())
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // setSlice ignores errors: a thread may have ended, and the lateness is measured in any case.

@@ -4,3 +4,6 @@ package alarm
 
 // shortenSlices does nothing: only Linux lets a thread choose the length of its turns on a core.
 func shortenSlices() {}
+
+// GiveWay does nothing: only Linux has a class of threads for idle cores.
+func GiveWay() {}

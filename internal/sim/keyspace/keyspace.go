@@ -36,6 +36,8 @@ type Map struct {
 	storeStarts []int
 	// byStore puts slots in an order in which each store's are consecutive.
 	byStore shuffle
+	// end is where the last slot ends.
+	end []byte
 }
 
 // Origin fits an initial map into a cluster that may have been used before.
@@ -63,6 +65,9 @@ func NewAt(w *workload.Workload, origin Origin) *Map {
 	counts := apportion(regions-w.Keys.Groups, w.Keys.Groups, w.Keys.GroupSkew)
 	rng.Shuffle(len(counts), func(i, j int) { counts[i], counts[j] = counts[j], counts[i] })
 	shared := m.alphabet.appendNoise(nil, w.Keys.SharedPrefixBytes, rng.Uint64())
+	if w.HasSickStores() {
+		shared, m.end = append([]byte{'m'}, shared[min(len(shared), 1):]...), []byte{'n'}
+	}
 	for g := range counts {
 		counts[g]++
 		m.groups = append(m.groups, m.newGroup(rng, shared, g, counts[g]))
@@ -176,11 +181,24 @@ func (m *Map) LedBy(store uint64) iter.Seq[int] {
 // HostOf returns the index of the store host that runs a store.
 func (m *Map) HostOf(store uint64) int { return int(store-1) % m.workload.Cluster.StoreHosts }
 
-// AppendStart appends the key at which a slot starts. That of slot 0 is empty, and so is that of
-// slot Regions(), which stands for the end of the keyspace.
+// End returns where the last slot ends. That is the end of the keyspace, unless the workload has
+// sick stores: the keys from there on are theirs.
+func (m *Map) End() []byte { return bytes.Clone(m.end) }
+
+// IsSick reports whether a range starts among the sick stores' keys.
+func (m *Map) IsSick(r region.Range) bool { return m.end != nil && bytes.Compare(r.Start, m.end) >= 0 }
+
+// InitialVersion returns the version of every initial region.
+func (m *Map) InitialVersion() uint64 { return m.origin.Version }
+
+// AppendStart appends the key at which a slot starts. That of slot 0 is empty, and that of slot
+// Regions() is End.
 func (m *Map) AppendStart(key []byte, slot int) []byte {
-	if slot == 0 || slot == m.Regions() {
+	switch slot {
+	case 0:
 		return key
+	case m.Regions():
+		return append(key, m.end...)
 	}
 	return m.appendBoundary(key, slot)
 }

@@ -65,9 +65,11 @@ func (w *watch) follow(ctx context.Context, c *client.Client) {
 }
 
 func (w *watch) note(u client.MapUpdate, at time.Duration, scratch *region.Region) {
-	noted := update{at: at, position: u.Position, clear: u.Clear, removed: u.Removed, regions: make([]truth.Sighting, len(u.Regions))}
+	noted := update{at: at, position: u.Position, clear: u.Clear, removed: u.Removed, regions: make([]truth.Sighting, 0, len(u.Regions))}
 	for i := range u.Regions {
-		noted.regions[i] = sight(w.Keys, &u.Regions[i], scratch)
+		if r := &u.Regions[i]; !w.Keys.IsSick(r.Range) {
+			noted.regions = append(noted.regions, sight(w.Keys, r, scratch))
+		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()

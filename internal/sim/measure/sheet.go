@@ -63,6 +63,9 @@ const (
 	Subscribers Counter = "subscribers"
 	// FailedCalls counts the reads that ended in an error.
 	FailedCalls Counter = "failed_calls"
+	// FailedAbuse counts the abusers' broken connections, and StarvedAbusers the entries that got nothing done.
+	FailedAbuse    Counter = "failed_abusers"
+	StarvedAbusers Counter = "starved_abusers"
 )
 
 // Offered names the count of the work that fell due for a load entry.
@@ -70,6 +73,17 @@ func Offered(entry int) Counter { return Counter(fmt.Sprintf("load[%d] offered",
 
 // Done names the count of a load entry's finished work.
 func Done(entry int) Counter { return Counter(fmt.Sprintf("load[%d] done", entry)) }
+
+// AbuserCounters names the counts of one entry of abusers. Served is its clients that got something done.
+type AbuserCounters struct {
+	Done, Refused, Failed, Received, Served Counter
+}
+
+// OfAbuser returns the names of an entry's counts.
+func OfAbuser(entry int) AbuserCounters {
+	name := func(what string) Counter { return Counter(fmt.Sprintf("abusers[%d] %s", entry, what)) }
+	return AbuserCounters{name("done"), name("refused"), name("failed"), name("received"), name("served")}
+}
 
 // maxExamples is how many examples of each fault are kept.
 const maxExamples = 5

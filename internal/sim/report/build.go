@@ -58,7 +58,7 @@ func (r *Run) Report() *Report {
 		Checked: map[measure.Counter]uint64{}, Examples: r.Sheet.Examples, ClockErrorMS: Millis(r.ClockError),
 		WallClockSpreadMS: Millis(r.WallClockSpread), Elections: r.Elections,
 		AckPauseMS: Millis(r.longestSilence(r.Schedule.Load)), Windows: r.windows(), Series: r.series(), Events: r.events(),
-		Limits: r.limits(), Load: []Load{}, Processes: list(r.Processes),
+		Limits: r.limits(), Load: []Load{}, Abusers: r.abusers(), Processes: list(r.Processes),
 		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: []string{},
 	}
 	for _, counter := range []measure.Counter{

@@ -57,6 +57,12 @@ func (r *Run) limits() (all []Limit) {
 	p99(limits.ResolvedLagP99, measure.ResolvedLag, none(r.hasSubscribers(true), r.whole(measure.ResolvedLag).All().Count(), "resolved timestamps"))
 	add("unanswered_fraction", limits.UnansweredFraction, max(r.unanswered(measure.Lookup), r.unanswered(measure.Size)), "")
 	add(Drain, limits.Drain, seconds(r.Drain), "")
+	peak := r.replicaPeakRSS()
+	add("replica_peak_rss_mib", limits.ReplicaPeakRSS, float64(peak>>20), none(true, peak, "replicas' processes"))
+	add("elections", limits.Elections, float64(r.Elections), "")
+	if len(r.Workload.Abusers) > 0 {
+		add(string(measure.StarvedAbusers), new(0.0), float64(r.starvedAbusers()), "")
+	}
 	add(SizeExactWithin, new(float64(limits.SizeExactWithin)), seconds(r.SizeExactAfter), noSums)
 
 	count(measure.AckedLost, limits.AckedLost, none(true, counts[measure.CheckedMapRegions], "regions of the map"))
@@ -74,6 +80,15 @@ func (r *Run) limits() (all []Limit) {
 		none(r.asksFor(workload.Size), counts[measure.CheckedSizes], "size answers")))
 	count(measure.GraceOverruns, 0, "")
 	return all
+}
+
+func (r *Run) replicaPeakRSS() (peak uint64) {
+	for _, p := range r.Processes {
+		if p.Role == "meta" {
+			peak = max(peak, p.PeakRSSBytes)
+		}
+	}
+	return peak
 }
 
 func (r *Run) unanswered(metric measure.Metric) float64 {

@@ -20,13 +20,14 @@ type Report struct {
 	VoidReasons []string `json:"void_reasons"`
 	Limits      []Limit  `json:"limits"`
 
-	Heartbeat Latency `json:"heartbeat"`
-	Notice    Latency `json:"notice"`
-	Lookup    Latency `json:"lookup"`
-	Size      Latency `json:"size"`
-	Scan      Latency `json:"scan"`
-	Feed      Feed    `json:"feed"`
-	Load      []Load  `json:"load"`
+	Heartbeat Latency  `json:"heartbeat"`
+	Notice    Latency  `json:"notice"`
+	Lookup    Latency  `json:"lookup"`
+	Size      Latency  `json:"size"`
+	Scan      Latency  `json:"scan"`
+	Feed      Feed     `json:"feed"`
+	Load      []Load   `json:"load"`
+	Abusers   []Abuser `json:"abusers"`
 
 	Checked   map[measure.Counter]uint64   `json:"checked"`
 	Examples  map[measure.Counter][]string `json:"examples"`

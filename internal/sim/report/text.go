@@ -31,6 +31,7 @@ func (r *Report) WriteText(w io.Writer) {
 	for _, e := range r.Events {
 		fmt.Fprintf(w, "%s\t%s %s (%s)\t%s\n", Figure(e.AtS), e.Do, e.Target, e.Hit, Figure(e.AckPauseMS))
 	}
+	r.writeAbusers(w)
 	r.writeProcesses(w)
 	fmt.Fprintln(w, "\nLIMIT\tAT MOST\tMEASURED\t")
 	for _, l := range r.Limits {

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/abusers"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/ledger"
 	"quarry.example/quarry/server/internal/sim/measure"
@@ -24,6 +25,7 @@ import (
 type Load struct {
 	base
 	routers *routers.Group // nil if it has none
+	abusers *abusers.Group // nil if it has none
 
 	mu          sync.Mutex
 	schedule    *measure.Schedule
@@ -54,6 +56,9 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.schedule = measure.NewSchedule(l.workload, zero)
+	if l.abusers != nil {
+		l.abusers.Start(l.ctx, zero)
+	}
 	if share := l.assigned.Subscribers; share.Of > 0 {
 		l.subscribers = subscribers.Start(l.ctx, subscribers.Config{
 			Client: l.client, Epoch: l.clock.Local(zero), Seed: l.workload.Rand("subscribers", share.Index).Uint64(), Cohorts: l.cohorts(share),

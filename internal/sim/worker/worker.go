@@ -83,8 +83,11 @@ type base struct {
 
 // Shares is a load worker's part of each kind of work.
 type Shares struct {
-	Paced, Eager, Subscribers workload.Share
+	Paced, Eager, Subscribers, Abusers workload.Share
 }
+
+// OnlyAbusers reports whether the worker has nothing to check, and nothing to do on time.
+func (s Shares) OnlyAbusers() bool { return s.Abusers.Of > 0 && s == Shares{Abusers: s.Abusers} }
 
 // HasRouters reports whether the worker issues any reads.
 func (s Shares) HasRouters() bool { return s.Paced.Of+s.Eager.Of > 0 }

@@ -175,6 +175,8 @@ func decodeList(data []byte, list reflect.Value) error {
 			*entry = NewLoad("")
 		case *Cohort:
 			*entry = Cohort{Where: defaultWhere(), Count: 1}
+		case *Abuser:
+			*entry = Abuser{Clients: 1, Protocol: ProtocolGRPC}
 		case *Event:
 			*entry = Event{Span: Everything, Fraction: 1}
 		}

@@ -62,6 +62,9 @@ func (w *Workload) Validate() error {
 		w.Subscribers[i].validate(p.in("subscribers[%d]", i))
 	}
 	p.refuse(len(w.Subscribers) > 0 && w.Cluster.FeedServers == 0, "cluster.feed_servers", "subscribers need at least 1")
+	for i := range w.Abusers {
+		w.Abusers[i].validate(p.in("abusers[%d]", i), w)
+	}
 	between(p, "watches.count", w.Watches.Count, 1, maxWatches)
 	between(p, "watches.route_caches", w.Watches.RouteCaches, 1, maxWatches)
 	for i := range w.Events {
@@ -76,6 +79,7 @@ func (c *Cluster) validate(p problems) {
 	between(p, "stores", c.Stores, 1, maxCount)
 	between(p, "store_hosts", c.StoreHosts, min(c.Stores, 1), c.Stores)
 	between(p, "feed_servers", c.FeedServers, 0, 1000)
+	between(p, "gateways", c.Gateways, 0, 1000)
 	between(p, "regions", c.Regions, 1, maxRegions)
 	between(p, "store_skew", c.StoreSkew, 0, maxSkew)
 }
@@ -99,10 +103,14 @@ func (h *Heartbeats) validate(p problems) {
 	between(p, "changed_fraction", h.ChangedFraction, 0, 1)
 }
 
-func (w *Where) validate(p problems) {
+func (w *Where) validateTimes(p problems) {
 	between(p, "from_s", w.From, 0, maxSeconds)
 	between(p, "to_s", w.To, 0, maxSeconds)
 	p.refuse(w.To != 0 && w.To <= w.From, "to_s", "%v is not after from_s, %v", w.To, w.From)
+}
+
+func (w *Where) validate(p problems) {
+	w.validateTimes(p)
 	p.oneOf("pick", w.Pick, PickUniform, PickZipf, PickTail, PickSweep)
 	between(p, "skew", w.Skew, 0, maxSkew)
 	p.refuse(w.Skew != 0 && w.Pick != PickZipf, "skew", `only for "pick": "zipf"`)
@@ -193,5 +201,7 @@ func (l *Limits) validate(p problems) {
 	optional("delivery_p99_ms", l.DeliveryP99, maxSeconds*1000)
 	optional("resolved_lag_p99_ms", l.ResolvedLagP99, maxSeconds*1000)
 	optional("unanswered_fraction", l.UnansweredFraction, 1)
+	optional("replica_peak_rss_mib", l.ReplicaPeakRSS, maxRate)
+	optional("elections", l.Elections, maxRate)
 	optional("drain_s", l.Drain, maxSeconds)
 }

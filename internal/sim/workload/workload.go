@@ -22,6 +22,7 @@ type Workload struct {
 	Delivery    Delivery   `json:"delivery"`
 	Load        []Load     `json:"load"`
 	Subscribers []Cohort   `json:"subscribers"`
+	Abusers     []Abuser   `json:"abusers"`
 	Watches     Watches    `json:"watches"`
 	Events      []Event    `json:"events"`
 	Limits      Limits     `json:"limits"`
@@ -46,6 +47,7 @@ type Cluster struct {
 	// StoreHosts is never more than Stores.
 	StoreHosts  int `json:"store_hosts"`
 	FeedServers int `json:"feed_servers"`
+	Gateways    int `json:"gateways"`
 	Regions     int `json:"regions"`
 	// StoreSkew is the Zipf exponent of leaders per store.
 	StoreSkew   float64 `json:"store_skew"`
@@ -240,6 +242,8 @@ type Limits struct {
 	ResolvedLagP99     *float64 `json:"resolved_lag_p99_ms"`
 	UnansweredFraction *float64 `json:"unanswered_fraction"`
 	Drain              *float64 `json:"drain_s"`
+	ReplicaPeakRSS     *float64 `json:"replica_peak_rss_mib"`
+	Elections          *float64 `json:"elections"`
 	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
 
 	AckedLost          uint64 `json:"acked_lost"`

@@ -1,0 +1,114 @@
+package workload
+
+import (
+	"cmp"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// The kinds of abuser, besides Scan, Lookup and Size.
+const (
+	FilteredScan    = "filtered_scan"
+	Cut             = "cut"
+	Watch           = "watch"
+	UnreadWatch     = "unread_watch"
+	UnreadLookup    = "unread_lookup"
+	OversizedLookup = "oversized_lookup"
+	Flood           = "flood"
+	Evict           = "evict"
+	Outdated        = "outdated"
+)
+
+// The ways to reach a replica.
+const (
+	ProtocolGRPC    = "grpc"
+	ProtocolFramed  = "framed"
+	ProtocolGateway = "gateway"
+)
+
+// Abuser is a number of like clients that ask more of the leader than their share.
+type Abuser struct {
+	Kind string  `json:"kind"`
+	From Seconds `json:"from_s"`
+	// To is 0 for the end of the run.
+	To       Seconds `json:"to_s"`
+	Clients  int     `json:"clients"`
+	Protocol string  `json:"protocol"`
+	// Streams is how many calls each client keeps open, and Batch how much each call asks for. Read
+	// them through Calls and Items, which know what 0 stands for.
+	Streams int `json:"streams"`
+	Batch   int `json:"batch"`
+	// KeyBytes pads the keys of a sick store's regions.
+	KeyBytes int `json:"key_bytes"`
+	// Pause follows each answer.
+	Pause Seconds `json:"pause_s"`
+}
+
+// abuserKinds has each kind's default and largest batch, its default streams, and whether frames carry it.
+var abuserKinds = map[string]struct {
+	batch, maxBatch, streams int
+	framed                   bool
+}{
+	Scan:            {region.MaxBatch, region.MaxBatch, 1, true},
+	FilteredScan:    {region.MaxBatch, region.MaxBatch, 1, true},
+	Cut:             {region.MaxParts, region.MaxParts, 1, false},
+	Lookup:          {region.MaxBatch, region.MaxBatch, 1, true},
+	Size:            {0, 0, 1, true},
+	Watch:           {0, 0, 1, false},
+	UnreadWatch:     {0, 0, 1, false},
+	UnreadLookup:    {region.MaxBatch, region.MaxBatch, 1000, false},
+	OversizedLookup: {4_000_000, 1 << 24, 1, true},
+	Flood:           {region.MaxBatch, region.MaxBatch, 64, true},
+	Evict:           {1_000_000, maxRegions, 1, true},
+	Outdated:        {1000, region.MaxBatch, 1, true},
+}
+
+// Calls returns how many calls, streams or messages each client keeps open.
+func (a *Abuser) Calls() int { return cmp.Or(a.Streams, abuserKinds[a.Kind].streams) }
+
+// Items returns the keys, regions, parts or reports of one call.
+func (a *Abuser) Items() int { return cmp.Or(a.Batch, abuserKinds[a.Kind].batch) }
+
+// When returns the entry's place in the run.
+func (a *Abuser) When() *Where { return &Where{From: a.From, To: a.To} }
+
+// IsStore reports whether the entry's clients are sick stores, and not readers.
+func (a *Abuser) IsStore() bool { return a.Kind == Flood || a.Kind == Evict || a.Kind == Outdated }
+
+// IsOwedAnswers reports whether the entry's requests are valid and its answers are read.
+func (a *Abuser) IsOwedAnswers() bool {
+	return a.Kind != UnreadWatch && a.Kind != UnreadLookup && a.Kind != OversizedLookup
+}
+
+// HasSickStores reports whether some keys are set aside for abusers.
+func (w *Workload) HasSickStores() bool {
+	return slices.ContainsFunc(w.Abusers, func(a Abuser) bool { return a.IsStore() })
+}
+
+func (a *Abuser) validate(p problems, w *Workload) {
+	p.oneOf("kind", a.Kind, Scan, FilteredScan, Cut, Lookup, Size, Watch, UnreadWatch, UnreadLookup, OversizedLookup, Flood, Evict, Outdated)
+	kind, known := abuserKinds[a.Kind]
+	if !known {
+		return
+	}
+	a.When().validateTimes(p)
+	between(p, "clients", a.Clients, 1, maxCount)
+	between(p, "streams", a.Streams, 0, maxCount)
+	between(p, "pause_s", a.Pause, 0, maxSeconds)
+	between(p, "key_bytes", a.KeyBytes, 0, region.MaxKeyBytes)
+	p.oneOf("protocol", a.Protocol, ProtocolGRPC, ProtocolFramed, ProtocolGateway)
+	p.refuse(a.Protocol != ProtocolGRPC && !kind.framed, "protocol", "only %s carries %s", ProtocolGRPC, a.Kind)
+	p.refuse(a.Protocol == ProtocolGateway && w.Cluster.Gateways == 0, "protocol", "there is no gateway: set cluster.gateways")
+	p.refuse(a.Batch != 0 && kind.batch == 0, "batch", "not for %s", a.Kind)
+	p.refuse(a.KeyBytes != 0 && a.Kind != Flood && a.Kind != Evict, "key_bytes", "only for %s and %s", Flood, Evict)
+	p.refuse(a.Streams > 1 && a.Kind == Evict, "streams", "a store evicts its regions once at a time")
+	if a.Kind == OversizedLookup {
+		between(p, "batch", a.Items(), region.MaxBatch+1, kind.maxBatch)
+	} else if kind.batch != 0 {
+		between(p, "batch", a.Items(), 1, kind.maxBatch)
+	}
+	const reportOverhead = 64
+	p.refuse(a.Kind == Flood && a.Items()*(2*a.KeyBytes+reportOverhead) > region.MaxMessageBytes, "key_bytes",
+		"%d reports with such keys are past the limit of %d MiB for one message", a.Items(), region.MaxMessageBytes>>20)
+}
