@@ -28,6 +28,7 @@ func (r *run) isolates() bool {
 func (r *run) gatherHere() (err error) {
 	proxies := map[uint64]map[uint64]*keeper.Proxy{}
 	config := localcluster.Config{Dir: r.Dir, Replicas: r.Workload.Cluster.Replicas, TLS: r.Secure, Binary: r.ServerBinary}
+	config.ReplicaCores = r.Workload.Cluster.ReplicaCores
 	if r.isolates() {
 		config.PeerVia = func(from, to uint64, address string) (string, error) {
 			proxy, err := keeper.NewProxy(r.ctx, address)
@@ -160,7 +161,7 @@ func (r *run) gatherFleet() error {
 	}
 	shareLoad(r.Workload, r.crew.loads)
 	launch := func(p *process) error {
-		return p.tell(r.ctx, "Launch", keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.isolates()}, nil)
+		return p.tell(r.ctx, "Launch", keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.isolates(), ReplicaCores: r.Workload.Cluster.ReplicaCores}, nil)
 	}
 	if len(r.Endpoints) == 0 {
 		if err := r.foundFleet(launch); err != nil {

@@ -67,12 +67,14 @@ type simRunCmd struct {
 	ServerBinary string   `placeholder:"FILE" type:"existingfile" xor:"fleet" help:"Run the replicas, gateways and feed servers from this build of quarry, to compare it with another."`
 	scratchFlags
 
-	Fleet       string        `placeholder:"HOST:PORT" xor:"fleet" help:"Start nothing here, and wait at this address for \"quarry sim worker\" on other machines."`
-	FleetWait   time.Duration `default:"5m" positive:"" help:"How long to wait for them. Default: ${default}."`
-	StoreHosts  uint16        `placeholder:"N" positive:"" help:"Share the stores among this many processes instead of the file's number."`
-	FeedServers *uint16       `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
-	Gateways    uint16        `placeholder:"N" help:"Run this many gateways instead of the file's number."`
-	LoadWorkers uint16        `placeholder:"N" help:"Share the routers and subscribers among this many processes. Default: as the workload needs."`
+	Fleet        string        `placeholder:"HOST:PORT" xor:"fleet" help:"Start nothing here, and wait at this address for \"quarry sim worker\" on other machines."`
+	FleetWait    time.Duration `default:"5m" positive:"" help:"How long to wait for them. Default: ${default}."`
+	StoreHosts   uint16        `placeholder:"N" positive:"" help:"Share the stores among this many processes instead of the file's number."`
+	FeedServers  *uint16       `placeholder:"N" help:"Run this many feed servers instead of the file's number."`
+	Gateways     uint16        `placeholder:"N" help:"Run this many gateways instead of the file's number."`
+	ReplicaCores uint16        `placeholder:"N" positive:"" help:"Give each replica this many cores instead of the file's number."`
+	Abuse        uint16        `placeholder:"N" default:"1" help:"Multiply the clients of the file's abusers by this. With 0 there are none."`
+	LoadWorkers  uint16        `placeholder:"N" help:"Share the routers and subscribers among this many processes. Default: as the workload needs."`
 	listenFlags
 }
 
@@ -99,6 +101,8 @@ func (cmd *simRunCmd) workload() (*workload.Workload, error) {
 	w.Duration = cmp.Or(workload.Seconds(cmd.Duration), w.Duration)
 	w.Cluster.StoreHosts = cmp.Or(int(cmd.StoreHosts), w.Cluster.StoreHosts)
 	w.Cluster.Gateways = cmp.Or(int(cmd.Gateways), w.Cluster.Gateways)
+	w.Cluster.ReplicaCores = cmp.Or(int(cmd.ReplicaCores), w.Cluster.ReplicaCores)
+	w.MultiplyAbusers(int(cmd.Abuse))
 	if cmd.FeedServers != nil {
 		w.Cluster.FeedServers = int(*cmd.FeedServers)
 	}

@@ -35,8 +35,8 @@ const (
 )
 
 const (
-	// replicaCores is the most that one replica may use.
-	replicaCores = 8
+	// MaxReplicaCores is the most that one replica may use.
+	MaxReplicaCores = 8
 	// childVariable is set in every child's environment.
 	childVariable   = "LOCALCLUSTER_CHILD"
 	certificateLife = 365 * 24 * time.Hour
@@ -64,6 +64,8 @@ type Config struct {
 	Dir string
 	// Replicas is the number of metadata replicas. The default is 3.
 	Replicas int
+	// ReplicaCores is how many each replica may use. The default is MaxReplicaCores.
+	ReplicaCores int
 	// Binary is the program that processes run at first. The default is the running one.
 	Binary string
 	// TLS makes an authority in Dir and gives every process a certificate for its role.
@@ -86,6 +88,8 @@ type Config struct {
 type Spec struct {
 	// Role is one of the Role constants. The process is named after it, and numbered from 1.
 	Role string
+	// Cores takes the place of Config.ReplicaCores for this process, if it is a replica.
+	Cores int
 	// Args returns the arguments, given the process's addresses and folder. Under TLS the
 	// process's own folder of credentials is passed in the environment, as the setting "tls".
 	Args func(p *Process) []string
@@ -183,7 +187,7 @@ func (c *Cluster) Processes() []*Process {
 
 // Spawn starts a process. It does not wait for it to listen.
 func (c *Cluster) Spawn(spec Spec) (*Process, error) {
-	p, err := c.newProcess(spec.Role)
+	p, err := c.newProcess(spec)
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +222,8 @@ func (c *Cluster) startServer(spec Spec) (*Process, error) {
 	return p, p.WaitListening(c.ctx)
 }
 
-func (c *Cluster) newProcess(role string) (p *Process, err error) {
+func (c *Cluster) newProcess(spec Spec) (p *Process, err error) {
+	role := spec.Role
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index := 0
@@ -245,6 +250,7 @@ func (c *Cluster) newProcess(role string) (p *Process, err error) {
 		p.env = append(p.env, "QUARRY_TLS="+dir)
 	}
 	if role == RoleMeta {
+		replicaCores := cmp.Or(spec.Cores, c.config.ReplicaCores, MaxReplicaCores)
 		p.env = append(p.env, "GOMAXPROCS="+strconv.Itoa(min(replicaCores, runtime.GOMAXPROCS(0))))
 		// Where there are enough, each founding replica has cores that no other replica uses.
 		if cpus := usableCPUs(); !c.config.Unpinned && index < c.config.Replicas && len(cpus) >= c.config.Replicas*replicaCores {

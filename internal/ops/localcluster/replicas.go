@@ -19,7 +19,7 @@ func replicaArgs(p *Process) []string {
 
 func (c *Cluster) startReplicas() error {
 	for range c.config.Replicas {
-		p, err := c.newProcess(RoleMeta)
+		p, err := c.newProcess(Spec{Role: RoleMeta})
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type Launch struct {
 	Endpoints []string
 	// Proxied says that a replica must be ready to be isolated.
 	Proxied bool
+	// ReplicaCores is how many a replica may use.
+	ReplicaCores int
 }
 
 // Args returns the command line of a process.
@@ -97,7 +99,7 @@ func (m *Machine) Launch(launch Launch, _ *worker.None) (err error) {
 		m.Proxies[uint64(i+1)] = proxy
 		detours = append(detours, fmt.Sprintf("--peer-via=%d=%s", i+1, proxy.Address()))
 	}
-	m.Process, err = m.cluster.Spawn(localcluster.Spec{Role: m.place.Role, Args: func(p *localcluster.Process) []string {
+	m.Process, err = m.cluster.Spawn(localcluster.Spec{Role: m.place.Role, Cores: launch.ReplicaCores, Args: func(p *localcluster.Process) []string {
 		return append(m.place.Args(p, launch), detours...)
 	}})
 	return err

@@ -86,6 +86,16 @@ func (w *Workload) HasSickStores() bool {
 	return slices.ContainsFunc(w.Abusers, func(a Abuser) bool { return a.IsStore() })
 }
 
+// MultiplyAbusers multiplies the clients of every entry. With 0 it removes the entries.
+func (w *Workload) MultiplyAbusers(factor int) {
+	for i := range w.Abusers {
+		w.Abusers[i].Clients *= factor
+	}
+	if factor == 0 {
+		w.Abusers = nil
+	}
+}
+
 func (a *Abuser) validate(p problems, w *Workload) {
 	p.oneOf("kind", a.Kind, Scan, FilteredScan, Cut, Lookup, Size, Watch, UnreadWatch, UnreadLookup, OversizedLookup, Flood, Evict, Outdated)
 	kind, known := abuserKinds[a.Kind]

@@ -11,12 +11,13 @@ import (
 
 // Bounds on what a file may ask for.
 const (
-	maxRegions = 1 << 30
-	maxCount   = 1 << 20 // of stores, clients or subscribers
-	maxWatches = 1000    // of each kind, since one process runs them all
-	maxSkew    = 20
-	maxSeconds = 30 * 24 * 3600
-	maxRate    = 1e9
+	maxRegions      = 1 << 30
+	maxCount        = 1 << 20 // of stores, clients or subscribers
+	maxWatches      = 1000    // of each kind, since one process runs them all
+	maxReplicaCores = 8
+	maxSkew         = 20
+	maxSeconds      = 30 * 24 * 3600
+	maxRate         = 1e9
 	// MaxInitialKeyBytes leaves room for split keys to be lengthened.
 	MaxInitialKeyBytes = region.MaxKeyBytes - 1024
 )
@@ -76,6 +77,7 @@ func (w *Workload) Validate() error {
 
 func (c *Cluster) validate(p problems) {
 	between(p, "replicas", c.Replicas, 1, 9)
+	between(p, "replica_cores", c.ReplicaCores, 1, maxReplicaCores)
 	between(p, "stores", c.Stores, 1, maxCount)
 	between(p, "store_hosts", c.StoreHosts, min(c.Stores, 1), c.Stores)
 	between(p, "feed_servers", c.FeedServers, 0, 1000)

@@ -43,7 +43,9 @@ func (m Millis) Duration() time.Duration { return time.Duration(math.Round(float
 // Cluster is the processes, the stores and the initial regions.
 type Cluster struct {
 	Replicas int `json:"replicas"`
-	Stores   int `json:"stores"`
+	// ReplicaCores is how many each replica may use.
+	ReplicaCores int `json:"replica_cores"`
+	Stores       int `json:"stores"`
 	// StoreHosts is never more than Stores.
 	StoreHosts  int `json:"store_hosts"`
 	FeedServers int `json:"feed_servers"`
@@ -285,7 +287,7 @@ func Default() *Workload {
 		Seed:     1,
 		Duration: 60,
 		Cluster: Cluster{
-			Replicas: 3, Stores: 12, StoreHosts: 8, FeedServers: 2, Regions: 10_000,
+			Replicas: 3, ReplicaCores: maxReplicaCores, Stores: 12, StoreHosts: 8, FeedServers: 2, Regions: 10_000,
 			RegionBytes: Fixed(64 << 20),
 		},
 		Keys:       Keys{Groups: 1, GroupPrefixBytes: Fixed(4), Suffix: SuffixRandom, SuffixBytes: Fixed(16)},

@@ -1,0 +1,32 @@
+package sim_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, strings.Replace(small, `"stores": 6`, `"stores": 6, "gateways": 1`, 1)+`"duration_s": 5, "limits": {"replica_peak_rss_mib": 4096}, "abusers": [
+		{"kind": "scan", "batch": 100, "pause_s": 0.05}, {"kind": "scan", "batch": 100, "pause_s": 0.05, "protocol": "framed"},
+		{"kind": "filtered_scan", "pause_s": 0.05}, {"kind": "cut", "pause_s": 0.05}, {"kind": "watch", "clients": 2},
+		{"kind": "lookup", "batch": 100, "pause_s": 0.05}, {"kind": "lookup", "batch": 100, "pause_s": 0.05, "protocol": "gateway"},
+		{"kind": "size", "pause_s": 0.05, "streams": 2}, {"kind": "size", "pause_s": 0.05, "protocol": "framed"},
+		{"kind": "unread_watch"}, {"kind": "unread_lookup", "streams": 3, "batch": 1000},
+		{"kind": "oversized_lookup", "batch": 16385, "pause_s": 0.5},
+		{"kind": "flood", "batch": 100, "pause_s": 0.05}, {"kind": "flood", "batch": 100, "pause_s": 0.05, "protocol": "gateway", "key_bytes": 100},
+		{"kind": "evict", "batch": 500, "pause_s": 0.5, "clients": 2}, {"kind": "evict", "batch": 500, "pause_s": 0.5, "protocol": "framed"},
+		{"kind": "outdated", "batch": 10, "pause_s": 0.2, "clients": 2}, {"kind": "outdated", "batch": 10, "pause_s": 0.2, "protocol": "framed"}
+	]}`, "--replica-cores=2", "--load-workers=1")
+	requireRight(t, outcome, said)
+	require.Len(t, outcome.Abusers, 18)
+	for _, a := range outcome.Abusers {
+		if a.Kind == "oversized_lookup" {
+			require.Zero(t, a.DonePerS, said)
+			require.NotZero(t, a.RefusedPerS, said)
+		} else {
+			require.EqualValues(t, a.Clients, a.ServedClients, "%s:\n%s", a.Kind, said)
+		}
+	}
+}
