@@ -9,6 +9,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/report"
@@ -57,8 +58,22 @@ func (r *run) resolvedAt(ctx context.Context, feedServer string) (region.Timesta
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, lateAfter)
 	defer cancel()
-	status, err := quarryv1.NewFeedServiceClient(conn).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
+	feed := quarryv1.NewFeedServiceClient(conn)
+	if r.keys != nil && r.Workload.HasSickStores() {
+		// Sick stores serve no feeds, so the whole keyspace never resolves.
+		return firstResolved(ctx, feed, r.keys.SpanRange(workload.Everything))
+	}
+	status, err := feed.FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
 	return region.Timestamp(status.GetResolved()), err
+}
+
+func firstResolved(ctx context.Context, feed quarryv1.FeedServiceClient, keys region.Range) (region.Timestamp, error) {
+	stream, err := feed.Subscribe(ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys)})
+	var message *quarryv1.SubscribeResponse
+	for err == nil && message.GetResolved() == 0 {
+		message, err = stream.Recv()
+	}
+	return region.Timestamp(message.GetResolved()), err
 }
 
 // checkFeeds drains the subscribers, and has each load worker check its own.

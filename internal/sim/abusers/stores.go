@@ -75,7 +75,8 @@ func (a *abuser) loadStore(ctx context.Context) (err error) {
 	g := a.group
 	s := &sickStore{id: uint64(g.Workload.Cluster.Stores + a.number), version: g.Keys.InitialVersion(), counter: firstCounter}
 	a.store = s
-	registration := client.Store{ID: s.id, Address: fmt.Sprintf("sick-%d.invalid:1", s.id), Labels: map[string]string{storehost.Label: "none"}}
+	// It serves nothing, so feed servers are sent to a replica, which says so.
+	registration := client.Store{ID: s.id, Address: g.leader.Load().Address, Labels: map[string]string{storehost.Label: "none"}}
 	if err := g.Client.RegisterStore(ctx, registration); err != nil {
 		return err
 	}
