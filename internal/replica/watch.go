@@ -74,19 +74,20 @@ func (w *watcher) follow(ctx context.Context) error {
 
 func (w *watcher) round() (behind bool, err error) {
 	var ids []uint64
-	var upTo, position uint64
+	var upTo, position, reach uint64
 	kept := false
 	// Positions from before a forced recovery may have been used again.
 	if recovery := w.state.SkippedTerm(); recovery != w.recovery {
 		w.after, w.recovery = 0, recovery
 	}
 	w.state.Map.Read(func(r *regionmap.Reader) {
-		if position = r.Position(); w.after > 0 {
+		if position, reach = r.Position(), r.ChangesUpTo(); w.after > 0 {
 			ids, upTo, kept = r.Changes(w.after, changesPerRound)
 		}
 	})
 	if kept {
-		err = w.addChanged(ids)
+		slices.Sort(ids)
+		err = w.addChanged(slices.Compact(ids))
 	} else {
 		w.after, upTo, w.response.Clear = 0, position, true
 		if !w.changesOnly {
@@ -100,7 +101,7 @@ func (w *watcher) round() (behind bool, err error) {
 		return false, err
 	}
 	w.after = upTo
-	return upTo < position, w.send()
+	return upTo < reach, w.send()
 }
 
 func (w *watcher) addChanged(ids []uint64) error {

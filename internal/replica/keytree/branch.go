@@ -15,6 +15,8 @@ type branch struct {
 	ends       [fanout]uint32
 	children   [fanout]uint32
 	weights    [fanout]Weight
+	// highest has the highest version in each child.
+	highest [fanout]uint64
 }
 
 // bounds is how long a prefix a key shares with the nearest separators seen below and above it.
@@ -51,6 +53,9 @@ func (t *Tree) newRoot(child uint32, bottom bool) {
 	id, b := t.branches.Alloc()
 	*b = branch{count: 1, bottom: bottom}
 	b.children[0], b.weights[0] = child, t.total
+	if !bottom {
+		b.highest[0] = t.branches.At(child).highestOfAll()
+	}
 	t.root = id
 	t.relink(id, 0)
 }
@@ -59,15 +64,12 @@ func (t *Tree) newRoot(child uint32, bottom bool) {
 func (t *Tree) relink(id, from uint32) {
 	b := t.branches.At(id)
 	for at := from; at < b.count; at++ {
-		if b.bottom {
-			t.leaves.At(b.children[at]).link = link{id, at}
-		} else {
-			t.branches.At(b.children[at]).link = link{id, at}
-		}
+		*t.linkOf(b, at) = link{id, at}
 	}
 }
 
-// addChild puts a node right after the one at left, and moves weight from that one to it.
+// addChild puts a node right after the one at left, and moves weight from that one to it. The new
+// node counts as having no version.
 func (t *Tree) addChild(left *link, child uint32, separator []byte, weight Weight) {
 	if t.branches.At(left.parent).count == fanout {
 		t.splitBranch(left.parent, left.at)
@@ -80,7 +82,8 @@ func (t *Tree) addChild(left *link, child uint32, separator []byte, weight Weigh
 	}
 	copy(b.children[at+1:], b.children[at:b.count])
 	copy(b.weights[at+1:], b.weights[at:b.count])
-	b.children[at], b.weights[at] = child, weight
+	copy(b.highest[at+1:], b.highest[at:b.count])
+	b.children[at], b.weights[at], b.highest[at] = child, weight, 0
 	b.weights[at-1] = b.weights[at-1].Minus(weight)
 	b.count++
 	t.relink(left.parent, at)
@@ -105,9 +108,12 @@ func (t *Tree) splitBranch(id, at uint32) {
 	}
 	copy(right.children[:], b.children[cut:])
 	copy(right.weights[:], b.weights[cut:])
+	copy(right.highest[:], b.highest[cut:])
 	t.relink(rightID, 0)
 	t.addChild(&b.link, rightID, separators[b.ends[cut-1]:b.ends[cut]], right.weightBefore(right.count))
 	b.separators, b.count = t.arena.Splice(b.separators, int(b.ends[cut-1]), len(separators), nil), cut
+	t.setHighest(right.link, right.highestOfAll())
+	t.setHighest(b.link, b.highestOfAll())
 }
 
 // dropChild forgets an empty node, which is not the tree's last.
@@ -118,20 +124,40 @@ func (t *Tree) dropChild(gone link) {
 		t.branches.Release(gone.parent)
 		return
 	}
-	separator := max(gone.at, 1)
-	from, to := b.ends[separator-1], b.ends[separator]
-	b.separators = t.arena.Splice(b.separators, int(from), int(to), nil)
-	b.count--
-	for i := separator; i < b.count; i++ {
-		b.ends[i] = b.ends[i+1] - (to - from)
-	}
-	copy(b.children[gone.at:], b.children[gone.at+1:])
-	copy(b.weights[gone.at:], b.weights[gone.at+1:])
-	t.relink(gone.parent, gone.at)
+	t.dropChildren(siblings{gone.parent, gone.at, gone.at + 1})
 	for root := t.branches.At(t.root); root.count == 1 && !root.bottom; {
 		t.branches.Release(t.root)
 		t.root = root.children[0]
 		root = t.branches.At(t.root)
 		root.link = link{}
 	}
+}
+
+// siblings are the children [from, to) of a branch.
+type siblings struct {
+	parent, from, to uint32
+}
+
+// dropChildren takes some of a branch's children out of it, and leaves the sums above it alone.
+func (t *Tree) dropChildren(gone siblings) {
+	b, count := t.branches.At(gone.parent), gone.to-gone.from
+	separator := max(gone.from, 1)
+	from, to := b.ends[separator-1], b.ends[separator-1+count]
+	b.separators = t.arena.Splice(b.separators, int(from), int(to), nil)
+	b.count -= count
+	for i := separator; i < b.count; i++ {
+		b.ends[i] = b.ends[i+count] - (to - from)
+	}
+	copy(b.children[gone.from:], b.children[gone.to:])
+	copy(b.weights[gone.from:], b.weights[gone.to:])
+	copy(b.highest[gone.from:], b.highest[gone.to:])
+	t.relink(gone.parent, gone.from)
+}
+
+// linkOf returns the link of a branch's child.
+func (t *Tree) linkOf(b *branch, at uint32) *link {
+	if b.bottom {
+		return &t.leaves.At(b.children[at]).link
+	}
+	return &t.branches.At(b.children[at]).link
 }

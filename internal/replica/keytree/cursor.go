@@ -32,6 +32,22 @@ func (c *Cursor) FloorNear(t *Tree, key []byte, near Leaf) bool {
 // Below is like Floor, but passes over key itself.
 func (c *Cursor) Below(t *Tree, key []byte) bool { return c.seek(t, key, false) }
 
+// Last moves to the last key, which must exist.
+func (c *Cursor) Last(t *Tree) {
+	b := t.branches.At(t.root)
+	for !b.bottom {
+		b = t.branches.At(b.children[b.count-1])
+	}
+	c.enter(t, Leaf(b.children[b.count-1]))
+	c.jump(len(c.page.headers) - 1)
+}
+
+// First moves to the first key of a leaf, which may be detached.
+func (c *Cursor) First(t *Tree, id Leaf) {
+	c.enter(t, id)
+	c.Next()
+}
+
 // Find moves to slot, and reports whether the leaf holds it.
 func (c *Cursor) Find(t *Tree, id Leaf, slot uint32) bool {
 	c.enter(t, id)

@@ -49,7 +49,7 @@ func (t *Tree) Floors(keys [][]byte, spots []Spot) {
 	}
 }
 
-// warmBranches fetches what a search reads of each branch, which is all but the weights.
+// warmBranches fetches what a search reads of each branch, which is all but the summaries.
 func (t *Tree) warmBranches(ids []uint32) {
 	for _, id := range ids {
 		b := t.branches.At(id)

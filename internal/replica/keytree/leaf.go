@@ -2,6 +2,7 @@ package keytree
 
 import (
 	"iter"
+	"math"
 
 	"quarry.example/quarry/server/internal/replica/slab"
 )
@@ -73,9 +74,9 @@ func (t *Tree) lastSlot(id Leaf) uint32 {
 	return headers[len(headers)-1].slot
 }
 
-// split shares a draft that is too large between its leaf and a new one.
-func (t *Tree) split(id Leaf, whole *page) {
-	half, cut := &t.half, len(whole.headers)/2
+// split shares a draft between its leaf and a new one, which it returns, and which starts at key cut.
+func (t *Tree) split(id Leaf, whole *page, cut int) Leaf {
+	half := &t.half
 	half.reset()
 	half.addRun(whole, 0, cut)
 	t.store(id, half)
@@ -86,6 +87,8 @@ func (t *Tree) split(id Leaf, whole *page) {
 	half.addRun(whole, cut+1, len(whole.headers))
 	right := t.addLeaf(id, t.key[:whole.headers[cut].shared+1])
 	t.Reweigh(id, Weight{}.Minus(t.fill(right, half)))
+	t.findHighest(id, math.MaxUint64)
+	return right
 }
 
 // addLeaf puts an empty leaf, for the keys from separator on, after the leaf left.
@@ -109,6 +112,7 @@ func (t *Tree) fill(id Leaf, draft *page) Weight {
 	}
 	sum := t.weigh(draft.headers)
 	t.Reweigh(id, sum)
+	t.findHighest(id, math.MaxUint64)
 	return sum
 }
 

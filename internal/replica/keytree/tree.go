@@ -1,13 +1,13 @@
 // Package keytree is a pointer-free B+tree that keeps numbered slots in the order of their keys,
-// with the sum of their weights in every subtree. The region tree and the size index each keep
-// their boundaries in one.
+// with the sum of their weights and the highest of their versions in every subtree. The region tree
+// and the size index each keep their boundaries in one.
 //
 // A leaf is one block of front-coded keys, no larger than its contents. Shared prefixes therefore
 // cost no memory, and sparse leaves need no merging: a node is removed when it is empty.
 //
 // The caller numbers its slots from 1, gives each a different key, remembers the Leaf that each
-// was last placed in, and reports every change of weight. Reads may run together; a change must
-// run alone, and invalidates every Cursor.
+// was last placed in, and reports every change of weight or version. Reads may run together; a
+// change must run alone, and invalidates every Cursor.
 package keytree
 
 import "quarry.example/quarry/server/internal/replica/slab"
@@ -41,6 +41,7 @@ type Owner interface {
 // Tree is an ordered set of keys, each with a slot.
 type Tree struct {
 	owner    Owner
+	versions Versioned
 	arena    *slab.Arena
 	leaves   slab.Table[leaf]
 	branches slab.Table[branch]
@@ -52,7 +53,8 @@ type Tree struct {
 	key         []byte
 }
 
-// link is a node's place in its parent. The root's parent is 0.
+// link is a node's place in its parent. The root's is zero. The top of a detached subtree has
+// parent 0, and its tag for a place.
 type link struct {
 	parent, at uint32
 }
@@ -60,6 +62,7 @@ type link struct {
 // New returns an empty tree.
 func New(pool *slab.Pool, owner Owner) *Tree {
 	t := &Tree{owner: owner, arena: slab.NewArena(pool), leaves: slab.NewTable[leaf](pool), branches: slab.NewTable[branch](pool)}
+	t.versions, _ = owner.(Versioned)
 	first, _ := t.leaves.Alloc()
 	t.newRoot(first, true)
 	return t
@@ -77,20 +80,26 @@ func (t *Tree) Insert(key []byte, slot uint32) (holder uint32) {
 	t.draft.insert(&p, at, shared, key, slot)
 	t.owner.Place(slot, id)
 	t.Reweigh(id, t.owner.Weigh(slot))
+	if t.versions != nil {
+		t.Raise(id, t.versions.Version(slot))
+	}
 	if t.draft.reaches(leafKeys + 1) {
-		t.split(id, &t.draft)
+		t.split(id, &t.draft, len(t.draft.headers)/2)
 	} else {
 		t.store(id, &t.draft)
 	}
 	return 0
 }
 
-// Remove takes slot, which must still have its weight, out of its leaf.
+// Remove takes slot, which must still have its weight and version, out of its leaf.
 func (t *Tree) Remove(id Leaf, slot uint32) {
 	t.Reweigh(id, Weight{}.Minus(t.owner.Weigh(slot)))
 	p := t.page(id)
 	t.draft.remove(&p, p.find(slot))
 	t.store(id, &t.draft)
+	if t.versions != nil {
+		t.Lower(id, t.versions.Version(slot))
+	}
 	if l := t.leaf(id); l.count == 0 && (l.previous != 0 || l.next != 0) {
 		t.dropLeaf(id)
 	}

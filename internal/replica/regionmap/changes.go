@@ -1,9 +1,6 @@
 package regionmap
 
-import (
-	"slices"
-	"sort"
-)
+import "sort"
 
 // maxChanges is how many routing changes are kept for watchers, in 4 MiB. A watcher that falls
 // further behind has to scan the map again.
@@ -16,47 +13,83 @@ type changeLog struct {
 	oldest int
 	// completeAfter is the position after which no change is missing.
 	completeAfter uint64
+
+	// unsealed counts the last changes, which have no position yet, and may be more than the ring holds.
+	// A mass eviction's IDs come in while later entries are applied, so all these share one position.
+	unsealed int
+	// sealedAt is the last position before them.
+	sealedAt uint64
 }
 
 type change struct {
 	position, id uint64
 }
 
-func (l *changeLog) add(position uint64, ids []uint64) {
-	for _, id := range ids {
-		if len(l.ring) < maxChanges {
-			l.ring = append(l.ring, change{position, id})
-			continue
-		}
-		l.completeAfter = l.ring[l.oldest].position
-		l.ring[l.oldest] = change{position, id}
-		l.oldest = (l.oldest + 1) % maxChanges
+// open is called before an entry, with the position of the last.
+func (l *changeLog) open(position uint64) {
+	if l.unsealed == 0 {
+		l.sealedAt = position
 	}
 }
 
-func (l *changeLog) at(i int) change { return l.ring[(l.oldest+i)%maxChanges] }
+func (l *changeLog) add(ids []uint64) {
+	for _, id := range ids {
+		if len(l.ring) < maxChanges {
+			l.ring = append(l.ring, change{id: id})
+			continue
+		}
+		l.completeAfter = max(l.completeAfter, l.ring[l.oldest].position)
+		l.ring[l.oldest] = change{id: id}
+		l.oldest = (l.oldest + 1) % maxChanges
+	}
+	l.unsealed += len(ids)
+}
 
-// Changes returns, sorted and without repeats, the IDs whose range, epoch, leader, term, peers or
-// presence changed in the positions (after, upTo]. It takes whole positions until it has seen limit
-// changes, so the last position may take it past limit. ok is false if the changes since after are
-// no longer all known. The IDs are the caller's to keep.
+// seal gives the unsealed changes their position, and reports whether there were any.
+func (l *changeLog) seal(position uint64) bool {
+	if l.unsealed > maxChanges {
+		l.completeAfter = position
+	}
+	for i := l.sealed(); i < len(l.ring); i++ {
+		l.at(i).position = position
+	}
+	count := l.unsealed
+	l.unsealed = 0
+	return count > 0
+}
+
+func (l *changeLog) sealed() int { return max(len(l.ring)-l.unsealed, 0) }
+
+func (l *changeLog) at(i int) *change { return &l.ring[(l.oldest+i)%maxChanges] }
+
+// ChangesUpTo returns the position that Changes can reach. It trails Position after a mass eviction.
+func (r *Reader) ChangesUpTo() uint64 {
+	if log := &r.m.changes; log.unsealed > 0 {
+		return log.sealedAt
+	}
+	return r.Position()
+}
+
+// Changes returns, perhaps with repeats, the IDs whose range, epoch, leader, term, peers or presence
+// changed in the positions (after, upTo]. It takes whole positions until it has seen limit changes,
+// so the last position may take it past limit. ok is false if the changes since after are no longer
+// all known. The IDs are the caller's to keep.
 func (r *Reader) Changes(after uint64, limit int) (ids []uint64, upTo uint64, ok bool) {
 	log := &r.m.changes
 	if after < log.completeAfter {
 		return nil, after, false
 	}
-	upTo = max(after, r.Position())
-	first := sort.Search(len(log.ring), func(i int) bool { return log.at(i).position > after })
-	for i := first; i < len(log.ring); i++ {
+	upTo = max(after, r.ChangesUpTo())
+	first := sort.Search(log.sealed(), func(i int) bool { return log.at(i).position > after })
+	for i := first; i < log.sealed(); i++ {
 		next := log.at(i)
 		if i > first && len(ids) >= limit && next.position != log.at(i-1).position {
-			upTo = next.position - 1
+			upTo = log.at(i - 1).position
 			break
 		}
 		ids = append(ids, next.id)
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids), upTo, true
+	return ids, upTo, true
 }
 
 // Changed returns a channel that is closed at the next routing change or restore. A watcher gets

@@ -1,8 +1,8 @@
 // Package regionmap is one replica's region map, safe for concurrent use: the region tree behind
 // its lock, the size index that follows it, the log of routing changes, and snapshots.
 //
-// One goroutine applies the log: it calls Apply for every entry in order, and Snapshot and Restore
-// between entries. Any goroutine may read. The functions given to Apply and Read run under the
+// One goroutine applies the log: it calls Apply or Pass for every entry in order, and Snapshot and
+// Restore between entries. Any goroutine may read. The functions given to Apply and Read run under the
 // tree's lock, so they must be short, must not block, and must not call the Map. Size queries are
 // refused until Run, or Step, has built the index.
 package regionmap
@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
@@ -25,6 +26,8 @@ type Map struct {
 	mu      treeLock
 	tree    *regiontree.Tree
 	changes changeLog
+	// position is ahead of the tree's after entries that were passed. It needs no lock for those.
+	position atomic.Uint64
 
 	logger  *slog.Logger
 	index   *sizeindex.Index
@@ -43,16 +46,39 @@ func New(logger *slog.Logger) *Map {
 	return m
 }
 
-func (m *Map) hold(read func(*regiontree.Tree)) {
-	m.mu.RLock()
+// hold calls read under the read lock, at a moment when the tree is not Sweeping. Until then it
+// sweeps, so the work falls to the size index and to snapshots, which are the ones that wait for it.
+func (m *Map) hold(read func(*regiontree.Tree)) (position uint64) {
+	for m.mu.RLock(); m.tree.Sweeping(); m.mu.RLock() {
+		m.mu.RUnlock()
+		m.sweep()
+	}
 	defer m.mu.RUnlock()
 	read(m.tree)
+	return m.position.Load()
+}
+
+func (m *Map) sweep() {
+	m.mu.Lock()
+	news := m.logChanges(m.tree.Sweep())
+	m.mu.Unlock()
+	if news {
+		m.changed.raise()
+	}
+}
+
+// logChanges reports whether watchers have anything new to read.
+func (m *Map) logChanges(rerouted []uint64) (news bool) {
+	m.changes.add(rerouted)
+	return !m.tree.Sweeping() && m.changes.seal(m.position.Load())
 }
 
 // Guess fills in a hint for each report, for Writer.Hinted. It is for the goroutine that applies the
 // log, so it does not queue behind the callers of Read.
 func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
-	m.hold(func(t *regiontree.Tree) { t.Guess(reports, hints) })
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	m.tree.Guess(reports, hints)
 }
 
 // Writer changes the map during one log entry. The reports given to it must have passed
@@ -94,18 +120,18 @@ func (w *Writer) Explain(r *region.Report, verdict region.Verdict) (held region.
 // step as readers see it. change may be nil. An entry without a stamp passes 0.
 func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 	m.mu.Lock()
+	m.changes.open(m.position.Swap(position))
 	m.tree.Begin(position, nowMillis)
 	if change != nil {
 		m.writer.tree = m.tree
 		change(&m.writer)
 	}
-	rerouted := m.tree.End()
-	m.changes.add(position, rerouted)
+	news := m.logChanges(m.tree.End())
 	backlog, evictions := m.tree.Backlog(), m.tree.MassEvictions()
 	m.mu.Unlock()
 
 	m.index.Applied(backlog)
-	if len(rerouted) > 0 {
+	if news {
 		m.changed.raise()
 	}
 	for i := range evictions {
@@ -118,6 +144,12 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 		m.logger.Warn("an administrator reset a range", "evicted", done.Regions, "range", keytext.Range(done.Range), "position", position)
 	}
 	m.writer.resets = nil
+}
+
+// Pass moves the map past an entry that it has no part in, without taking the tree's lock.
+func (m *Map) Pass(position uint64) {
+	m.position.Store(position)
+	m.index.Passed()
 }
 
 // Restore replaces the whole map by a snapshot taken at position, and reads nothing past its end.
@@ -143,6 +175,7 @@ func (m *Map) replace(tree *regiontree.Tree) {
 	m.mu.Lock()
 	old := m.tree
 	m.tree, m.changes = tree, changeLog{completeAfter: tree.Position()}
+	m.position.Store(tree.Position())
 	m.mu.Unlock()
 	old.Free()
 	m.changed.raise()
@@ -158,7 +191,7 @@ func (m *Map) Step() (building bool) { return m.index.Step() }
 // Stats describes a map.
 type Stats struct {
 	Regions, Gaps uint64
-	// Bytes and Keys are the totals of all regions.
+	// Bytes and Keys are the totals of all regions. They fall gradually after a mass eviction.
 	Bytes, Keys uint64
 	// Position is the last position applied.
 	Position uint64
@@ -184,7 +217,7 @@ func (m *Map) Stats() Stats {
 	total := m.tree.Total()
 	return Stats{
 		Regions: total.Regions, Gaps: total.Gaps, Bytes: total.Bytes, Keys: total.Keys,
-		Position: m.tree.Position(), DepartedIDs: m.tree.Departed(), MemoryBytes: m.tree.Bytes() + index.Bytes,
+		Position: m.position.Load(), DepartedIDs: m.tree.Departed(), MemoryBytes: m.tree.Bytes() + index.Bytes,
 		IndexReady: index.Ready, IndexPosition: index.Position, IndexBacklog: index.Backlog,
 		AuditMismatches: index.Mismatches,
 	}

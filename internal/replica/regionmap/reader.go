@@ -31,8 +31,8 @@ func (m *Map) Read(read func(*Reader)) {
 	r.view.Release()
 }
 
-// Position returns the last position applied.
-func (r *Reader) Position() uint64 { return r.m.tree.Position() }
+// Position returns the last position applied. It can rise during a hold, by entries that change nothing.
+func (r *Reader) Position() uint64 { return r.m.position.Load() }
 
 // Lookup calls visit with the answer to each query in order, or with nil where there is none. It
 // is faster than asking one by one. visit must not look up other spans.
@@ -48,6 +48,9 @@ func (r *Reader) ByID(id uint64, span *region.Span) bool { return r.view.ByID(id
 func (r *Reader) Scan(keys region.Range, visit func(*region.Span) bool) {
 	r.view.Scan(keys, &r.span, visit)
 }
+
+// HighestID returns at least every ID that is in the map or has left it.
+func (r *Reader) HighestID() uint64 { return r.m.tree.HighestID() }
 
 // DepartedAbove returns, in order, the IDs above floor that have left the map and are remembered
 // one by one. It takes long, and is meant for an upgrade.

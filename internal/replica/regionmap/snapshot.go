@@ -30,7 +30,8 @@ type Snapshot struct {
 func (m *Map) Snapshot() *Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return &Snapshot{m: m, tree: m.tree, capture: m.tree.Capture(), checker: m.tree.Checker()}
+	capture := m.tree.Capture()
+	return &Snapshot{m: m, tree: m.tree, capture: capture, checker: capture.Checker()}
 }
 
 // WriteTo writes the snapshot, once, while entries go on being applied. It holds the tree's lock
@@ -61,13 +62,14 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 }
 
 func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
-	s.m.mu.RLock()
-	defer s.m.mu.RUnlock()
-	if s.capture == nil || s.m.tree != s.tree {
-		return nil, false, errSnapshotAbandoned
-	}
-	buffer, more = s.capture.Step(buffer)
-	return buffer, more, nil
+	err = errSnapshotAbandoned
+	s.m.hold(func(t *regiontree.Tree) {
+		if s.capture != nil && t == s.tree {
+			buffer, more = s.capture.Step(buffer)
+			err = nil
+		}
+	})
+	return buffer, more, err
 }
 
 // Close releases the snapshot. It may be called at any time, and more than once.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
 )
 
@@ -52,8 +53,8 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 		}
 		for i, own := range slots {
 			r := &reports[start+i]
-			if t.records.At(own).id != r.ID {
-				own = t.ids.find(r.ID)
+			if t.records.At(own).id != r.ID || t.Sweeping() {
+				own = t.slotOf(r.ID)
 			}
 			verdicts[start+i] = t.apply(r, own)
 		}
@@ -68,7 +69,7 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 		pieces = slices.Clone(pieces)
 		for i := range pieces {
 			if piece := &pieces[i]; piece.Unmeasured {
-				held := t.records.At(t.ids.find(piece.ID))
+				held := t.records.At(t.slotOf(piece.ID))
 				piece.Bytes, piece.Keys, piece.Unmeasured = held.bytes, held.keys, false
 			}
 		}
@@ -145,6 +146,9 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 		t.vacate(own)
 	}
 	t.evict(r)
+	if t.listOf(own) != nil {
+		own = 0
+	}
 	t.trust(r.Epoch.Version)
 	covered := t.overlap.slots
 	var left, right uint32
@@ -155,12 +159,16 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	if !t.overlap.sameStart {
 		left, slot = slot, t.addGap(r.Range.Start, 0, t.memory.round)
 	}
+	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
+	t.occupy(r, slot, bytes, keys)
 	for _, inner := range covered[1:] {
 		t.dropGap(inner)
 	}
-	t.occupy(r, slot, bytes, keys)
 	for _, gap := range [...]uint32{left, right, own} {
 		t.joinGaps(gap)
+	}
+	if t.sweeper.debt > 0 {
+		t.pay(paidPerReshape)
 	}
 	t.compact(compactionsPerReshape)
 }
@@ -169,9 +177,10 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	held := t.edit(slot)
 	held.id = r.ID
-	t.total.Gaps--
-	t.total.Regions++
-	t.ids.add(r.ID, slot)
+	t.total = t.total.Plus(gapToRegion)
+	t.order.Reweigh(held.leaf, gapToRegion)
+	t.order.Raise(held.leaf, r.Epoch.Version)
+	t.file(r.ID, slot)
 	t.route(r, slot, held)
 	t.resize(slot, held, bytes, keys)
 	t.charge(held)
@@ -181,14 +190,26 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 // vacate turns a region into a gap that remembers its version.
 func (t *Tree) vacate(slot uint32) {
 	held := t.edit(slot)
-	t.refund(held)
-	t.rerouted = append(t.rerouted, held.id)
-	t.ids.remove(held.id, slot)
-	t.peers.ReleaseList(held.peers)
+	t.unfile(slot, held)
+	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
 	*held = record{version: held.version, heard: heardAt(0, held.heard.round()), leaf: held.leaf, fate: held.fate, dirt: held.dirt}
 	t.markDirty(slot, held, dirtRouted)
+}
+
+// file enters a region in the ID table.
+func (t *Tree) file(id uint64, slot uint32) {
+	t.ids.add(id, slot)
+	t.highestID = max(t.highestID, id)
+}
+
+// unfile ends what a region has outside its record and the sums.
+func (t *Tree) unfile(slot uint32, held *record) {
+	t.refund(held)
+	t.rerouted = append(t.rerouted, held.id)
+	t.ids.remove(held.id, slot)
+	t.peers.ReleaseList(held.peers)
 }
 
 // addGap starts a gap at a key where no span starts.
@@ -223,8 +244,13 @@ func (t *Tree) dropGap(slot uint32) {
 		t.memory.reported--
 	}
 	t.order.Remove(gap.leaf, slot)
-	*gap = record{dirt: gap.dirt}
-	t.markDirty(slot, gap, dirtMoved)
+	t.release(slot, gap)
+}
+
+// release frees the slot of a span that is no longer in the order.
+func (t *Tree) release(slot uint32, span *record) {
+	*span = record{dirt: span.dirt}
+	t.markDirty(slot, span, dirtMoved)
 	t.records.Release(slot)
 }
 

@@ -34,6 +34,10 @@ type Capture struct {
 	memory         memory
 	upgraded       bool
 	trusted, spans uint64
+	debt           uint64
+	// lingering and census are complete once the spans detached before the start have been swept.
+	lingering loads
+	census    census
 	// departures counts those written, and written the spans.
 	departures int
 	written    uint64
@@ -78,6 +82,11 @@ func (t *Tree) Capture() *Capture {
 		t.lastFate = 0
 	}
 	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, upgraded: t.upgraded, trusted: t.trusted, spans: t.spans()}
+	c.debt = t.sweeper.debt
+	for store, lingering := range t.sweeper.lingering {
+		c.lingering.add(store, lingering)
+	}
+	c.census = census{total: t.total, reported: t.memory.reported, idSum: t.ids.sum}
 	c.memory.runs.byLast = *t.memory.runs.byLast.Copy()
 	c.peers = slab.NewArena(&c.pool)
 	c.states.Table = slab.NewTable[record](&c.pool)
@@ -98,7 +107,7 @@ func (c *Capture) Detach() {
 func (c *Capture) Free() { c.pool.Free() }
 
 // Step appends the next part of the snapshot to dst, and reports whether more follows. It counts
-// as a read. The parts together are the same on every replica.
+// as a read, and the tree must not be Sweeping. The parts together are the same on every replica.
 func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
 	if !c.started {
 		c.started = true

@@ -11,9 +11,10 @@ import (
 // saved in place of the log. It uses the decoder of Restore, and at the end compares the spans with
 // the counts that the tree kept. It never touches the tree, so it may run during changes.
 type Checker struct {
-	want, got census
-	decoder   *decoder
-	part      bytes.Reader
+	want    *census
+	got     census
+	decoder *decoder
+	part    bytes.Reader
 	// departures counts those read.
 	departures uint64
 }
@@ -25,11 +26,15 @@ type census struct {
 	reported, idSum uint64
 }
 
-// Checker returns a checker for a Capture of the tree as it is now.
-func (t *Tree) Checker() *Checker {
-	c := &Checker{want: census{total: t.total, reported: t.memory.reported, idSum: t.ids.sum}}
-	c.decoder = newDecoder(&c.part)
-	return c
+func (c *census) subtract(other census) {
+	*c = census{total: c.total.Minus(other.total), reported: c.reported - other.reported, idSum: c.idSum - other.idSum}
+}
+
+// Checker returns a checker for the capture's parts.
+func (c *Capture) Checker() *Checker {
+	checker := &Checker{want: &c.census}
+	checker.decoder = newDecoder(&checker.part)
+	return checker
 }
 
 // Check takes what the next one or more calls of Capture.Step gave, and whether more follows. After
@@ -40,8 +45,8 @@ func (c *Checker) Check(part []byte, more bool) error {
 			return err
 		}
 	}
-	if c.got.total = c.decoder.total; !more && c.got != c.want {
-		return fmt.Errorf("its spans add up to %+v, but it had counted %+v", c.got, c.want)
+	if c.got.total = c.decoder.total; !more && c.got != *c.want {
+		return fmt.Errorf("its spans add up to %+v, but it had counted %+v", c.got, *c.want)
 	}
 	return nil
 }

@@ -13,13 +13,15 @@ import (
 
 // check takes a snapshot and checks it. It calls between before each step.
 func check(t *testing.T, tree *Tree, between func()) error {
-	capture, checker := tree.Capture(), tree.Checker()
+	capture := tree.Capture()
+	checker := capture.Checker()
 	defer capture.Free()
 	defer capture.Detach()
 	var part []byte
 	for steps, more := 0, true; more; steps++ {
 		require.Less(t, steps, 1000, "the capture does not end")
 		between()
+		tree.sweepDownTo(0)
 		part, more = capture.Step(part[:0])
 		if err := checker.Check(part, more); err != nil {
 			return err

@@ -31,6 +31,8 @@ type decoder struct {
 	began                      int64
 	older, recent, runs, spans uint64
 	trusted, beforeRound, ripe uint64
+	debt                       uint64
+	lingering                  loads
 
 	// lastID is where the last run read ends.
 	lastID uint64
@@ -72,7 +74,15 @@ func (d *decoder) header() error {
 	if !d.upgraded {
 		return nil
 	}
-	return d.numbers(&d.runs, &d.trusted, &d.beforeRound, &d.ripe)
+	var stores uint64
+	err := d.numbers(&d.runs, &d.trusted, &d.beforeRound, &d.ripe, &d.debt, &stores)
+	for ; stores > 0 && err == nil; stores-- {
+		var store uint64
+		var lingering load
+		err = d.numbers(&store, &lingering.bytes, &lingering.keys)
+		d.lingering.add(store, lingering)
+	}
+	return err
 }
 
 func (d *decoder) departure() (gone departure, err error) {

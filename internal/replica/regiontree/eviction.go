@@ -9,26 +9,33 @@ const (
 	wholeMap     = 3
 )
 
+// maxEvictions is how many are kept of one entry, since each is to be logged.
+const maxEvictions = 8
+
 // Eviction is a report that replaced many regions at once.
 type Eviction struct {
 	By      region.Region
 	Regions uint64
 }
 
-// MassEvictions returns those of the last entry begun.
+// MassEvictions returns the first few of the last entry begun.
 func (t *Tree) MassEvictions() []Eviction { return t.evictions }
 
 // evict vacates the regions in t.overlap, which r replaces, and leaves a tombstone for each.
 func (t *Tree) evict(r *region.Report) {
 	o, before := &t.overlap, t.total.Regions
 	for i, slot := range o.slots {
+		if i > 0 && o.wide {
+			t.detach(o.slots[0], slot)
+		}
 		if evicted := t.records.At(slot); evicted.kind() == Region {
 			partial := i == 0 && !o.sameStart || i == len(o.slots)-1 && !o.sameEnd
 			t.memory.recent.push(departure{id: evicted.id, version: evicted.version, partial: partial && t.upgraded})
 			t.vacate(slot)
 		}
 	}
-	if count := before - t.total.Regions; count >= massEviction || count == before && count >= wholeMap {
+	count := before - t.total.Regions
+	if (count >= massEviction || count == before && count >= wholeMap) && len(t.evictions) < maxEvictions {
 		t.evictions = append(t.evictions, Eviction{By: r.Clone(), Regions: count})
 	}
 }

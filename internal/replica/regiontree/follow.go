@@ -44,7 +44,8 @@ type Extent struct {
 }
 
 // Batch carries copies of slots to the tree's follower, the one derived structure that keeps up
-// with it through the dirty set. Each call that fills a Batch replaces its contents.
+// with it through the dirty set. Each call that fills a Batch replaces its contents, and none may be
+// made while the tree is Sweeping.
 type Batch struct {
 	Extents []Extent
 	// Sizes is filled only by TakeDirty, which puts no slot into both lists.

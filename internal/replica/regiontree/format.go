@@ -10,7 +10,8 @@ import (
 // A snapshot is unsigned varints and key bytes. Whoever stores it adds the checksum.
 //
 //	header     format, round, base time, older tombstones, recent tombstones, spans, and from
-//	           format 2: runs, the trusted version, tombstones before this round and before the last
+//	           format 2: runs, the trusted version, tombstones before this round and before the last,
+//	           the debt of sweeping, and a counted list of lingering loads: store, bytes, keys
 //	tombstone  ID, version, and from format 2: 1 if it is partial
 //	run        first ID, last ID less the first, version
 //	span       length of the rest, bytes shared with the last start key, length of the key's
@@ -38,7 +39,10 @@ func (c *Capture) appendHeader(dst []byte) []byte {
 	m := &c.memory
 	dst = appendNumbers(dst, legacyFormat+bit(c.upgraded), bit(m.round), uint64(m.began), uint64(m.older.count), uint64(m.recent.count), c.spans)
 	if c.upgraded {
-		dst = appendNumbers(dst, uint64(m.runs.byLast.Len()), c.trusted, uint64(m.beforeRound), uint64(m.ripe))
+		dst = appendNumbers(dst, uint64(m.runs.byLast.Len()), c.trusted, uint64(m.beforeRound), uint64(m.ripe), c.debt, uint64(len(c.lingering)))
+		for _, store := range c.lingering.stores() {
+			dst = appendNumbers(dst, store, c.lingering[store].bytes, c.lingering[store].keys)
+		}
 	}
 	return dst
 }

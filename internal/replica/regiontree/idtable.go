@@ -107,12 +107,20 @@ func (t *idTable) put(c cell) {
 	t.fills[segment].count++
 }
 
-// remove deletes an ID, and closes the hole so that probes need no tombstones.
+// remove takes back an add.
 func (t *idTable) remove(id uint64, slot uint32) {
+	t.unfile(id, slot)
+	t.sum -= id
+}
+
+// unfile deletes an ID's cell, if it still has it, and closes the hole so that probes need no tombstones.
+func (t *idTable) unfile(id uint64, slot uint32) {
 	hash := t.hash(id)
 	cells, hole := t.cellsOf(hash), hash
-	for cells[hole%segmentCells].slot != slot {
-		hole++
+	for ; cells[hole%segmentCells].slot != slot; hole++ {
+		if cells[hole%segmentCells].slot == 0 {
+			return
+		}
 	}
 	for at := hole + 1; cells[at%segmentCells].slot != 0; at++ {
 		if c := cells[at%segmentCells]; (at-c.hash)%segmentCells >= at-hole {
@@ -121,7 +129,6 @@ func (t *idTable) remove(id uint64, slot uint32) {
 	}
 	cells[hole%segmentCells] = cell{}
 	t.fills[t.segmentOf(hash)].count--
-	t.sum -= id
 }
 
 // split shares the segment that holds hash with a new one.

@@ -30,15 +30,6 @@ const (
 	reshapes
 )
 
-// overlap is the spans that a report's range touches, in key order.
-type overlap struct {
-	slots []uint32
-	// sameStart and sameEnd say that the range starts and ends where a span does.
-	sameStart, sameEnd bool
-	// highest is the highest of their versions and floors.
-	highest uint64
-}
-
 func outdatedBy(slot uint32) ruling { return ruling{verdict: region.Outdated, obstacle: slot} }
 
 func invalid(cause error) ruling { return ruling{verdict: region.Invalid, cause: cause} }
@@ -93,7 +84,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		// at 0 has asked for no order, so there the last to arrive counts.
 		return invalid(fmt.Errorf("region %d has %d bytes and %d keys at counter %d: a change of size must raise the counter",
 			r.ID, held.bytes, held.keys, r.Counter))
-	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys):
+	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
 		return invalid(errOverflow)
 	case t.upgraded && (!sameEpoch || isLarge(r.Bytes, r.Keys)):
 		return savedUnless(t.checkGrowth(r, held), inPlace)
@@ -111,35 +102,17 @@ func (t *Tree) repeats(r *region.Report, held *record) bool {
 // that of every region it would replace, the floor of every gap it would fill, and the version at
 // which its ID last left the map. It leaves the spans concerned in t.overlap.
 func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
-	c, o := &t.cursor, &t.overlap
-	c.FloorNear(t.order, r.Range.Start, t.records.At(own).leaf)
-	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
-	rest := t.total.Minus(t.records.At(own).weight())
-	for {
-		span := t.records.At(c.Slot)
-		if span.version >= r.Epoch.Version {
-			return outdatedBy(c.Slot)
-		}
-		o.slots, o.highest = append(o.slots, c.Slot), max(o.highest, span.version)
-		if c.Slot != own {
-			rest = rest.Minus(span.weight())
-		}
-		if !c.Next() {
-			o.sameEnd = len(r.Range.End) == 0
-			break
-		}
-		if !r.Range.EndsAfter(c.Key) {
-			o.sameEnd = bytes.Equal(c.Key, r.Range.End)
-			break
-		}
+	if obstacle := t.survey(r, own); obstacle != 0 {
+		return outdatedBy(obstacle)
 	}
+	o, held := &t.overlap, t.records.At(own)
 	switch {
 	case own == 0 && r.Epoch.Version <= t.memory.lastVersion(r.ID):
 		return outdatedBy(0)
-	case overflows(r, rest.Bytes, rest.Keys):
+	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)
 	case t.upgraded:
-		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, t.records.At(own))), reshapes)
+		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, held)), reshapes)
 	default:
 		return ruling{verdict: region.Saved, effect: reshapes}
 	}
@@ -151,6 +124,19 @@ var errOverflow = errors.New("the size would overflow the map's 64-bit total of 
 // is a part of the total, so none can wrap while the total does not.
 func overflows(r *region.Report, restBytes, restKeys uint64) bool {
 	return !r.Unmeasured && (r.Bytes > math.MaxUint64-restBytes || r.Keys > math.MaxUint64-restKeys)
+}
+
+// overflowsExactly is overflows without the regions that have been detached or that r replaces. It
+// visits them all, but after Upgrade it takes hundreds of lying stores to bring the total this far.
+func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) bool {
+	t.sweepDownTo(0)
+	c, rest := &t.cursor, t.total.Minus(t.records.At(own).weight())
+	for more := replaces && c.Floor(t.order, r.Range.Start); more; more = c.Next() && r.Range.EndsAfter(c.Key) {
+		if t.visits++; c.Slot != own {
+			rest = rest.Minus(t.records.At(c.Slot).weight())
+		}
+	}
+	return overflows(r, rest.Bytes, rest.Keys)
 }
 
 func (t *Tree) leaderOf(r *record) uint64 { return t.peers.Item(r.peers, int(r.leader)) }
@@ -194,7 +180,7 @@ func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Sp
 	if verdict != region.Outdated {
 		return held, nil
 	}
-	own := t.ids.find(r.ID)
+	own := t.slotOf(r.ID)
 	if obstacle := cmp.Or(t.judge(r, own).obstacle, own); obstacle != 0 {
 		view := View{tree: t}
 		view.bySlot(obstacle, &held)

@@ -11,15 +11,6 @@ const (
 	legacyRoundMillis = 60_000
 )
 
-// memoryLimits bound a memory. They are part of the rules, so only tests may choose others.
-type memoryLimits struct {
-	// tombstones is how many each queue keeps in any case.
-	tombstones int
-	runs       int
-}
-
-var usualLimits = memoryLimits{tombstones: 1 << 16, runs: 1 << 20}
-
 // memory keeps the IDs that have left the map from returning at an old version.
 //
 // An ID leaves an exact tombstone, which is later compacted into a run. A run can overstate the
@@ -66,7 +57,7 @@ func (t *Tree) endRoundIfDue() {
 		m.began = t.now
 	}
 	switch {
-	case m.reported < t.spans():
+	case m.reported < t.spans() || t.sweeper.debt > 0:
 	case t.upgraded && m.recent.count > t.limits.tombstones:
 		m.round, m.reported = !m.round, 0
 		m.ripe, m.beforeRound = m.beforeRound, m.recent.count
@@ -78,7 +69,7 @@ func (t *Tree) endRoundIfDue() {
 // compact moves up to steps tombstones on, if so many are due.
 func (t *Tree) compact(steps int) {
 	m, keep := &t.memory, t.limits.tombstones
-	for ; steps > 0 && t.upgraded; steps-- {
+	for ; steps > 0 && t.upgraded && t.sweeper.debt == 0; steps-- {
 		if m.recent.count > keep && (m.ripe > 0 || m.recent.count > keep+int(t.spans())) {
 			m.ripe, m.beforeRound = max(m.ripe-1, 0), max(m.beforeRound-1, 0)
 			switch gone, last := m.recent.pop(); {

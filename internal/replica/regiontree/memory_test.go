@@ -17,11 +17,11 @@ import (
 var histories = flag.Uint64("histories", 1500, "how many histories are searched for IDs that return")
 
 // harsh compacts every tombstone as soon as the rules allow, into two runs.
-var harsh = memoryLimits{runs: 2}
+var harsh = limits{runs: 2, narrow: 2}
 
 // A minute passes with every report, and regions that are long gone go on reporting.
 func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
-	search := func(upgraded bool, limits memoryLimits) (fell, shutOut int) {
+	search := func(upgraded bool, limits limits) (fell, shutOut int) {
 		for seed := range *histories {
 			s := &scene{T: t, tree: New()}
 			s.tree.upgraded, s.tree.limits = upgraded, limits
@@ -48,7 +48,7 @@ func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
 	require.Positive(t, fell, "the histories are too mild to show what forgetting does")
 	fell, shutOut := search(true, usualLimits)
 	require.Zero(t, fell+shutOut)
-	for _, limits := range []memoryLimits{harsh, {runs: 100}} {
+	for _, limits := range []limits{harsh, {runs: 100, narrow: 16}} {
 		fell, _ = search(true, limits)
 		require.Zero(t, fell)
 	}
@@ -139,7 +139,7 @@ func TestEarlierTombstoneDoesNotHideALaterOne(t *testing.T) {
 
 func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
 	s := newScene(t)
-	s.tree.limits = memoryLimits{tombstones: 10, runs: 100}
+	s.tree.limits = limits{tombstones: 10, runs: 100, narrow: 16}
 	s.send(at(2, "-x", 1), at(1, "x-", 50))
 	s.churn(100, 100, 2)
 	s.expect("saved", at(101, "-a", 2))
@@ -157,7 +157,7 @@ func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
 func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
 	for seed := range uint64(6) {
 		world, s, twin := regionmodel.NewWorld(seed, 20), newScene(t), newScene(t)
-		s.tree.limits = memoryLimits{tombstones: int(seed), runs: 3 * int(seed+1)}
+		s.tree.limits = limits{tombstones: int(seed), runs: 3 * int(seed+1), narrow: 16}
 		twin.tree.limits = s.tree.limits
 		highest := map[uint64]uint64{}
 		for i := range 1000 {

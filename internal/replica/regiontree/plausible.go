@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"fmt"
+	"slices"
 
 	"quarry.example/quarry/region"
 )
@@ -50,7 +51,7 @@ func (t *Tree) checkGrowth(r *region.Report, held *record) error {
 	if r.Unmeasured || !isLarge(r.Bytes, r.Keys) || r.Bytes <= held.bytes && r.Keys <= held.keys {
 		return nil
 	}
-	if load := t.largeLoads[r.Leader]; max(load.bytes, load.keys) > maxLargeLoad {
+	if load := t.largeLoads[r.Leader].plus(t.sweeper.lingering[r.Leader]); max(load.bytes, load.keys) > maxLargeLoad {
 		return fmt.Errorf("store %d already leads %d bytes and %d keys in large regions, past the limit of %d",
 			r.Leader, load.bytes, load.keys, uint64(maxLargeLoad))
 	}
@@ -62,23 +63,38 @@ type load struct {
 	bytes, keys uint64
 }
 
+func (l load) plus(other load) load { return load{l.bytes + other.bytes, l.keys + other.keys} }
+
+// loads has a load for each store.
+type loads map[uint64]load
+
+func (l *loads) add(store uint64, more load) {
+	if *l == nil {
+		*l = loads{}
+	}
+	(*l)[store] = (*l)[store].plus(more)
+}
+
+// stores returns the stores in order.
+func (l *loads) stores() (stores []uint64) {
+	for store := range *l {
+		stores = append(stores, store)
+	}
+	slices.Sort(stores)
+	return stores
+}
+
 func isLarge(bytes, keys uint64) bool { return bytes|keys >= largeSize }
 
 // charge counts a region against its leader if it is large, and refund undoes that.
 func (t *Tree) charge(r *record) {
 	if isLarge(r.bytes, r.keys) {
-		t.addLoad(r, r.bytes, r.keys)
+		t.largeLoads.add(t.leaderOf(r), load{r.bytes, r.keys})
 	}
 }
 
 func (t *Tree) refund(r *record) {
 	if isLarge(r.bytes, r.keys) {
-		t.addLoad(r, -r.bytes, -r.keys)
+		t.largeLoads.add(t.leaderOf(r), load{-r.bytes, -r.keys})
 	}
-}
-
-func (t *Tree) addLoad(r *record, bytes, keys uint64) {
-	store := t.leaderOf(r)
-	sum := t.largeLoads[store]
-	t.largeLoads[store] = load{bytes: sum.bytes + bytes, keys: sum.keys + keys}
 }

@@ -81,11 +81,17 @@ func bit(b bool) uint64 {
 	return 0
 }
 
-// records tells the order about the spans. They weigh nothing there: sums are the size index's job.
+// records tells the order about the spans. They are only counted there: sums of sizes would cost every
+// heartbeat a climb to the root, and are the size index's job.
 type records struct {
 	slab.Table[record]
 }
 
 func (r *records) Place(slot uint32, leaf keytree.Leaf) { r.At(slot).leaf = leaf }
 
-func (r *records) Weigh(uint32) keytree.Weight { return keytree.Weight{} }
+func (r *records) Weigh(slot uint32) keytree.Weight { return max(r.At(slot).kind(), Gap).Weight(0, 0) }
+
+func (r *records) Version(slot uint32) uint64 { return r.At(slot).version }
+
+// gapToRegion is how the order's weight changes when a gap becomes a region.
+var gapToRegion = Region.Weight(0, 0).Minus(Gap.Weight(0, 0))

@@ -58,7 +58,10 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 			t.dropGap(slot)
 		}
 	}
-	t.edit(slots[0]).version = 0
+	gap := t.edit(slots[0])
+	floor := gap.version
+	gap.version = 0
+	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
 	t.memory.forget()
 	return done

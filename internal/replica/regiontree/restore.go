@@ -28,9 +28,11 @@ func (t *Tree) restore(d *decoder) error {
 		return err
 	}
 	t.upgraded, t.trusted = d.upgraded, d.trusted
+	t.sweeper.debt, t.sweeper.lingering = d.debt, d.lingering
 	if err := t.memory.restore(d); err != nil {
 		return err
 	}
+	t.highestID = max(t.memory.older.highestID(), t.memory.recent.highestID(), d.lastID)
 	order := keytree.NewBuilder(t.order)
 	for left := d.spans; left > 0; left -= min(left, warmGroup) {
 		first := t.records.Len()
@@ -95,7 +97,7 @@ func (t *Tree) fileIDs(first uint32) error {
 			if t.ids.find(r.id) != 0 {
 				return fmt.Errorf("region %d appears twice", r.id)
 			}
-			t.ids.add(r.id, slot)
+			t.file(r.id, slot)
 		}
 	}
 	return nil

@@ -116,6 +116,7 @@ func (s *scene) region(id uint64) (span region.Span) {
 }
 
 func finish(c *Capture) (encoded []byte) {
+	c.tree.sweepDownTo(0)
 	for more := true; more; {
 		encoded, more = c.Step(encoded)
 	}

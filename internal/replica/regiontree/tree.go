@@ -7,6 +7,7 @@
 // The caller brackets each log entry with Begin and End, passes only reports that have passed
 // their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
 // Between them any number of Views may read, together with one follower (see Batch) and one Capture.
+// Those two wait while the tree is Sweeping, so somebody must then call Sweep.
 package regiontree
 
 import (
@@ -24,13 +25,16 @@ type Tree struct {
 	ids     idTable
 	total   keytree.Weight
 	memory  memory
-	limits  memoryLimits
+	sweeper sweeper
+	limits  limits
 
 	upgraded bool
 	// trusted is the highest version that the map's history accounts for.
 	trusted uint64
 	// largeLoads has, by store, the sum of the large regions that it leads.
-	largeLoads map[uint64]load
+	largeLoads loads
+	// highestID is at least every ID that is in the map or has a tombstone.
+	highestID uint64
 
 	position uint64
 	now      int64
@@ -48,7 +52,20 @@ type Tree struct {
 	// Working space for judging.
 	cursor  keytree.Cursor
 	overlap overlap
+	last    keytree.Cursor
+	// visits counts the spans that were walked over or swept, so that tests can bound the work.
+	visits uint64
 }
+
+// limits are part of the rules, so only tests may choose others.
+type limits struct {
+	// tombstones is how many each queue of a memory keeps in any case, and runs the most that it has.
+	tombstones, runs int
+	// narrow is the most spans that a report replaces one by one. It is at least 2.
+	narrow int
+}
+
+var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16}
 
 // New returns a map that is one gap.
 func New() *Tree {
@@ -58,7 +75,7 @@ func New() *Tree {
 }
 
 func newEmpty() *Tree {
-	t := &Tree{limits: usualLimits, largeLoads: map[uint64]load{}, invalid: map[reportName]error{}}
+	t := &Tree{limits: usualLimits, invalid: map[reportName]error{}}
 	t.records.Table = slab.NewTable[record](&t.pool)
 	t.peers = slab.NewArena(&t.pool)
 	t.order = keytree.New(&t.pool, &t.records)
@@ -88,6 +105,7 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 // it changed, perhaps with repeats. They are valid until the next Begin.
 func (t *Tree) End() (rerouted []uint64) {
 	if t.now != 0 {
+		t.pay(paidPerEntry)
 		t.endRoundIfDue()
 		t.compact(compactionsPerEntry)
 	}

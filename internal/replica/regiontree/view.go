@@ -80,10 +80,11 @@ func (v *View) previous(key []byte, span *region.Span) bool {
 // ByID finds a region by its ID, if the map holds it.
 func (v *View) ByID(id uint64, span *region.Span) bool {
 	slot := v.tree.ids.find(id)
-	if slot != 0 {
-		v.bySlot(slot, span)
+	if slot == 0 || v.tree.listOf(slot) != nil {
+		return false
 	}
-	return slot != 0
+	v.bySlot(slot, span)
+	return true
 }
 
 // Scan calls visit with each region and gap that touches r, whole and in key order, until it

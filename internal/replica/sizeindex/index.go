@@ -5,8 +5,8 @@
 // holds of the tree, and publishes only states that the tree really had: every answer is exact
 // for the log position that it names. A slow audit compares the two, and rebuilds on a mismatch.
 //
-// The caller either runs Run, or calls Step and Audit itself; calls Applied after every log
-// entry; and replaces the tree only inside Rebuild. Everything may be called concurrently.
+// The caller either runs Run, or calls Step and Audit itself; calls Applied or Passed after
+// every log entry; and replaces the tree only inside Rebuild. Everything may be called concurrently.
 package sizeindex
 
 import (
@@ -22,8 +22,9 @@ import (
 // ErrNotReady refuses a query while the index is being built.
 var ErrNotReady = errors.New("the size index is being built")
 
-// Source lends the index the tree. It must keep the tree from changing during the call to read.
-type Source func(read func(*regiontree.Tree))
+// Source lends the index the tree. It must keep the tree from changing during the call to read,
+// when it must not be Sweeping, and returns a log position at which the tree was in that state.
+type Source func(read func(*regiontree.Tree)) (position uint64)
 
 // Index is the size index of one tree.
 type Index struct {
@@ -90,6 +91,13 @@ func (x *Index) Stats() Stats {
 func (x *Index) Applied(backlog int) {
 	x.backlog.Store(int64(backlog))
 	if backlog >= holdSlots || x.wanted.Load() {
+		x.nudge()
+	}
+}
+
+// Passed tells the index that the log's position has advanced, and nothing else has changed.
+func (x *Index) Passed() {
+	if x.wanted.Load() {
 		x.nudge()
 	}
 }

@@ -31,11 +31,12 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{T: t, tree: regiontree.New(), beforeHold: func() {}}
-	r.Index = New(func(read func(*regiontree.Tree)) {
+	r.Index = New(func(read func(*regiontree.Tree)) uint64 {
 		r.beforeHold()
 		r.lock.RLock()
 		defer r.lock.RUnlock()
 		read(r.tree)
+		return r.tree.Position()
 	}, slog.New(slog.DiscardHandler))
 	r.worker.usualHold = holdSlots
 	t.Cleanup(func() { r.Rebuild(r.tree.Free) })

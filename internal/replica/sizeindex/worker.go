@@ -129,15 +129,12 @@ func (x *Index) catchUp(s *sums, atPosition func(*regiontree.Tree), beforeChange
 	batch, limit, backlog := &x.worker.batch, x.worker.usualHold, -1
 	for backlog != 0 {
 		before := backlog
-		x.source(func(t *regiontree.Tree) {
+		position = x.source(func(t *regiontree.Tree) {
 			t.TakeDirty(batch, limit)
 			backlog = t.Backlog()
 			x.backlog.Store(int64(backlog))
-			if backlog == 0 {
-				position = t.Position()
-				if atPosition != nil {
-					atPosition(t)
-				}
+			if backlog == 0 && atPosition != nil {
+				atPosition(t)
 			}
 		})
 		if before < 0 {

@@ -9,6 +9,7 @@ package state
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -40,9 +41,11 @@ type Machine struct {
 	batch    wire.ReportBatch
 	hints    []regiontree.Hint
 	verdicts []region.Verdict
-	judge    judge
-	results  []Result
-	replies  []byte
+	breaks   []runBreak
+	// replyStart is where the answer to the present command starts in replies.
+	replyStart int
+	results    []Result
+	replies    []byte
 }
 
 // tables is the state other than the map.
@@ -75,7 +78,7 @@ func newTables() tables {
 // the replica must stop.
 func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, error) {
 	if len(entry) == 0 {
-		m.Map.Apply(position, 0, nil)
+		m.Map.Pass(position)
 		return nil, nil
 	}
 	version, now, commands, err := openEntry(entry)
@@ -88,9 +91,21 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 		return nil, fmt.Errorf("log entry %d cannot be applied: %w", position, err)
 	}
 	m.enterVersion(version)
-	m.Map.Apply(position, now, func(w *regionmap.Writer) {
-		m.runAll(step{position: position, version: version, now: now, writer: w, explain: explain})
-	})
+	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
+	s := step{position: position, version: version, now: now, explain: explain}
+	// Nothing in the tables depends on the map, so they can go first, without the tree's lock. Version 1
+	// ends the map's rounds by the clock of any entry.
+	if forMap := m.runOnTables(s); forMap || version == Version1 {
+		m.Map.Apply(position, now, func(w *regionmap.Writer) {
+			s.writer = w
+			m.runOnMap(s)
+		})
+	} else {
+		m.Map.Pass(position)
+	}
+	if !explain {
+		return nil, nil
+	}
 	return m.results, nil
 }
 
@@ -100,43 +115,58 @@ type step struct {
 	// version is the cluster version in force.
 	version Version
 	now     int64
+	// writer is set only for the commands that change the map.
 	writer  *regionmap.Writer
 	explain bool
 	// timestamp is set for the commands that need "now" as a timestamp.
 	timestamp region.Timestamp
 }
 
-func (m *Machine) runAll(s step) {
-	if s.version >= Version2 {
-		s.writer.Upgrade()
-	}
+// runOnTables runs the commands that leave the map alone, and checks reports against the tables. It
+// reports whether any command is left for runOnMap.
+func (m *Machine) runOnTables(s step) (forMap bool) {
 	if m.feeds.sweepDue(s) {
 		m.mu.Lock()
 		m.feeds.sweepByClock(s.now)
 		m.mu.Unlock()
 	}
 	for i := range m.commands {
-		start := len(m.replies)
-		result := m.run(s, &m.commands[i])
-		if s.explain {
-			result.Body = m.replies[start:]
-			m.results = append(m.results, result)
+		switch c := &m.commands[i]; c.kind {
+		case Reports:
+			m.checkReports(s, c)
+			forMap = true
+		case ResetRange:
+			forMap = true
+		default:
+			m.mu.Lock()
+			m.results[i] = m.run(s, c)
+			m.mu.Unlock()
+		}
+	}
+	return forMap
+}
+
+func (m *Machine) runOnMap(s step) {
+	if s.version >= Version2 {
+		s.writer.Upgrade()
+	}
+	for i := range m.commands {
+		if c := &m.commands[i]; c.kind == Reports || c.kind == ResetRange {
+			m.results[i] = m.run(s, c)
 		}
 	}
 }
 
 // run appends the command's reply to m.replies.
-func (m *Machine) run(s step, c *command) Result {
+func (m *Machine) run(s step, c *command) (result Result) {
+	m.replyStart = len(m.replies)
 	if c.kind == Reports {
-		count, err := m.applyReports(s, c)
-		if s.version >= Version2 {
-			m.noteReportedIDs(m.batch.Reports[c.first:c.end])
-		}
-		return Result{Reports: count, Err: err}
+		result.Reports, result.Err = m.applyReports(s, c)
+	} else {
+		result.Err = commandTable[c.kind].run(m, s, c.payload)
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return Result{Err: commandTable[c.kind].run(m, s, c.payload)}
+	result.Body = m.replies[m.replyStart:]
+	return result
 }
 
 // message is a pointer to the protobuf message T.

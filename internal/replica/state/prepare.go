@@ -15,6 +15,8 @@ type command struct {
 	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
 	malformed  error
 	first, end int
+	// breaks is its part of Machine.breaks.
+	breaks []runBreak
 }
 
 // prepare reads an entry's commands into m.commands and its reports into m.batch, and does all
@@ -22,7 +24,8 @@ type command struct {
 func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 	// A command keeps its whole entry alive.
 	clear(m.commands)
-	m.commands = m.commands[:0]
+	clear(m.breaks)
+	m.commands, m.breaks = m.commands[:0], m.breaks[:0]
 	m.batch.Reset()
 	for entry.More() {
 		kind, payload := entry.Uint(), entry.Bytes()
@@ -41,6 +44,8 @@ func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 	}
 	count := len(m.batch.Reports)
 	m.hints, m.verdicts = slices.Grow(m.hints[:0], count)[:count], slices.Grow(m.verdicts[:0], count)[:count]
-	m.Map.Guess(m.batch.Reports, m.hints)
+	if count > 0 {
+		m.Map.Guess(m.batch.Reports, m.hints)
+	}
 	return nil
 }

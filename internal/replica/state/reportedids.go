@@ -27,9 +27,13 @@ func (m *Machine) noteReportedIDs(reports []region.Report) {
 	}
 }
 
-// noteIDsInMap catches up with what was reported under version 1.
+// noteIDsInMap catches up with what was reported under version 1. It has to scan the map only
+// if a store has used an ID that the counter has yet to reach.
 func (m *Machine) noteIDsInMap() {
 	m.Map.Read(func(r *regionmap.Reader) {
+		if r.HighestID() <= m.lastID {
+			return
+		}
 		r.Scan(region.Range{}, func(span *region.Span) bool {
 			if span.ID > m.lastID {
 				m.reported.add(span.ID)

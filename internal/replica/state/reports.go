@@ -12,53 +12,61 @@ import (
 // holds. Without that, a batch of short reports could draw an answer of gigabytes.
 const explainedBytes = 1 << 20
 
-// judge is the state of judging one command's reports.
-type judge struct {
-	// first is where they start in the entry's batch, and replyStart where their answer does.
-	first, replyStart int
-	// heard is the last leader whose store was looked up and marked as heard from.
-	heard uint64
+// runBreak is reports that interrupt a run of valid heartbeats: the pieces of a split or merge, or
+// what is refused for a cause.
+type runBreak struct {
+	start, end int
+	cause      error
 }
 
-// applyReports judges a command's reports in order. Good heartbeats go to the tree in runs, which
+// checkReports does all that a command's reports need of the tables, and finds its breaks.
+func (m *Machine) checkReports(s step, c *command) {
+	reports, first := m.batch.Reports, len(m.breaks)
+	var heard uint64
+	for start, end := c.first, c.first+1; start < c.end; start, end = end, end+1 {
+		for end < c.end && m.batch.Joined[end] {
+			end++
+		}
+		if cause := m.check(s, reports[start:end], &heard); cause != nil || end-start > 1 {
+			m.breaks = append(m.breaks, runBreak{start, end, cause})
+		}
+	}
+	c.breaks = m.breaks[first:]
+	if s.version >= Version2 {
+		m.noteReportedIDs(reports[c.first:c.end])
+	}
+}
+
+// applyReports judges a command's checked reports in order. Heartbeats go to the tree in runs, which
 // lets it fetch their memory ahead.
 func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 	if c.malformed != nil {
 		return 0, refusal.Invalid.If(c.malformed)
 	}
-	m.judge = judge{first: c.first, replyStart: len(m.replies)}
 	m.replies = wire.AppendUints(m.replies, s.position)
-
-	reports, run := m.batch.Reports, c.first
-	for start, end := run, run+1; start < c.end; start, end = end, end+1 {
-		for end < c.end && m.batch.Joined[end] {
-			end++
-		}
-		cause := m.check(s, reports[start:end])
-		if cause == nil && end-start == 1 {
+	run := c.first
+	for _, b := range c.breaks {
+		m.saveHeartbeats(s, c, run, b.start)
+		if run = b.end; b.cause != nil {
+			m.refuse(s, c, b)
 			continue
 		}
-		m.saveHeartbeats(s, run, start)
-		run = end
-		if cause != nil {
-			m.refuse(s, start, end, cause)
-			continue
-		}
-		s.writer.Pieces(reports[start:end], m.verdicts[start:end])
-		m.explain(s, start, end)
+		s.writer.Pieces(m.batch.Reports[b.start:b.end], m.verdicts[b.start:b.end])
+		m.explain(s, c, b.start, b.end)
 	}
-	m.saveHeartbeats(s, run, c.end)
+	m.saveHeartbeats(s, c, run, c.end)
 	m.reportCount.Add(uint64(c.end - c.first))
 	return c.end - c.first, nil
 }
 
-func (m *Machine) saveHeartbeats(s step, start, end int) {
+func (m *Machine) saveHeartbeats(s step, c *command, start, end int) {
 	s.writer.Hinted(m.batch.Reports[start:end], m.hints[start:end], m.verdicts[start:end])
-	m.explain(s, start, end)
+	m.explain(s, c, start, end)
 }
 
 // check says what is wrong with a heartbeat, split or merge, as far as the tree need not be asked.
-func (m *Machine) check(s step, pieces []region.Report) error {
+// heard is the last leader whose store was looked up and marked as heard from.
+func (m *Machine) check(s step, pieces []region.Report, heard *uint64) error {
 	var err error
 	if len(pieces) == 1 {
 		err = pieces[0].Validate()
@@ -73,11 +81,11 @@ func (m *Machine) check(s step, pieces []region.Report) error {
 		if err := piece.ValidateNumbers(); err != nil && s.version >= Version2 {
 			return err
 		}
-		if piece.Leader != m.judge.heard {
+		if piece.Leader != *heard {
 			if !m.stores.hear(s, piece.Leader) {
 				return unknownStore(piece.Leader)
 			}
-			m.judge.heard = piece.Leader
+			*heard = piece.Leader
 		}
 		for _, peer := range piece.Peers {
 			if m.stores.byID[peer] == nil {
@@ -90,20 +98,20 @@ func (m *Machine) check(s step, pieces []region.Report) error {
 
 func unknownStore(id uint64) error { return fmt.Errorf("store %d is not registered", id) }
 
-func (m *Machine) refuse(s step, start, end int, cause error) {
-	for i := start; i < end && s.explain; i++ {
-		m.except(&wire.Exception{Index: i - m.judge.first, Verdict: region.Invalid, Cause: cause.Error()})
+func (m *Machine) refuse(s step, c *command, b runBreak) {
+	for i := b.start; i < b.end && s.explain; i++ {
+		m.except(&wire.Exception{Index: i - c.first, Verdict: region.Invalid, Cause: b.cause.Error()})
 	}
 }
 
 // explain adds the reports that the tree did not save to the answer.
-func (m *Machine) explain(s step, start, end int) {
+func (m *Machine) explain(s step, c *command, start, end int) {
 	for i := start; i < end && s.explain; i++ {
 		verdict := m.verdicts[i]
 		if verdict == region.Saved {
 			continue
 		}
-		e := wire.Exception{Index: i - m.judge.first, Verdict: verdict}
+		e := wire.Exception{Index: i - c.first, Verdict: verdict}
 		if verdict != region.SendInFull {
 			held, cause := s.writer.Explain(&m.batch.Reports[i], verdict)
 			if e.Held = held; cause != nil {
@@ -116,7 +124,7 @@ func (m *Machine) explain(s step, start, end int) {
 
 func (m *Machine) except(e *wire.Exception) {
 	const briefCause = 160
-	if len(m.replies)-m.judge.replyStart > explainedBytes {
+	if len(m.replies)-m.replyStart > explainedBytes {
 		e.Held.Range, e.Cause = region.Range{}, e.Cause[:min(len(e.Cause), briefCause)]
 	}
 	m.replies = wire.AppendException(m.replies, e)

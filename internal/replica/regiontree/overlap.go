@@ -1,0 +1,59 @@
+package regiontree
+
+import (
+	"bytes"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// overlap is the spans that a report's range touches, in key order.
+type overlap struct {
+	slots []uint32
+	// wide says that slots has only the first and the last.
+	wide bool
+	// sameStart and sameEnd say that the range starts and ends where a span does.
+	sameStart, sameEnd bool
+	// highest is the highest of their versions and floors.
+	highest uint64
+}
+
+// survey returns the first span in a report's range that has its version or a higher one. If there is
+// none it returns 0, and leaves the spans in t.overlap. It visits a few leaves, however wide the range.
+func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
+	c, o := &t.cursor, &t.overlap
+	c.FloorNear(t.order, r.Range.Start, t.records.At(own).leaf)
+	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
+	for {
+		t.visits++
+		version, leaf := t.records.At(c.Slot).version, c.Leaf
+		if version >= r.Epoch.Version {
+			return c.Slot
+		}
+		o.slots, o.highest = append(o.slots, c.Slot), max(o.highest, version)
+		if more := c.Next(); !more || !r.Range.EndsAfter(c.Key) {
+			o.sameEnd = !more && len(r.Range.End) == 0 || more && bytes.Equal(c.Key, r.Range.End)
+			break
+		}
+		if len(o.slots) >= t.limits.narrow && c.Leaf != leaf {
+			t.skip(r, leaf)
+		}
+	}
+	if o.wide = len(o.slots) > t.limits.narrow; o.wide {
+		o.slots = append(o.slots[:1], o.slots[len(o.slots)-1])
+	}
+	return 0
+}
+
+// skip moves a survey that has finished a leaf to the next one that holds an obstacle or the range's end.
+func (t *Tree) skip(r *region.Report, finished keytree.Leaf) {
+	if len(r.Range.End) == 0 {
+		t.last.Last(t.order)
+	} else {
+		t.last.Below(t.order, r.Range.End)
+	}
+	stop, highest := t.order.Skip(finished, t.last.Leaf, r.Epoch.Version)
+	t.overlap.highest = max(t.overlap.highest, highest)
+	t.warmLeaf(stop)
+	t.cursor.First(t.order, stop)
+}

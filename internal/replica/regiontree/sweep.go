@@ -1,0 +1,167 @@
+package regiontree
+
+import (
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// A wide report does not visit the spans that it replaces. It detaches them from the order, which
+// hides them from every reader, and they are swept later: each then leaves the ID table, gets its
+// tombstone and frees its slot.
+//
+// Replicas sweep at their own pace, so no rule may depend on how far they have got. The rules see
+// only the debt: the number of spans detached, less a fixed number for each later entry and reshape.
+// While there is any, no round ends, no tombstone is compacted, and detached regions still count
+// against their leaders. No replica has more spans left to sweep than the debt. Before Upgrade
+// there is none, so an entry ends with everything swept.
+
+const (
+	// paidPerEntry and paidPerReshape are how fast the debt falls. A reshape adds two spans at most.
+	paidPerEntry   = 256
+	paidPerReshape = 4
+	// sweepLeaves is the work of one Sweep, in about a tenth of a millisecond.
+	sweepLeaves = 8
+)
+
+// sweeper is what is left to do for wide reports.
+type sweeper struct {
+	// debt and lingering are replicated. lingering has the large loads swept since the debt was last 0.
+	debt      uint64
+	lingering loads
+
+	// lists holds what each report detached, oldest first, and spans counts what is left in them.
+	lists []detachedList
+	spans uint64
+	// swept counts the lists finished since there were none, which makes a tag a place in lists.
+	swept uint32
+}
+
+// detachedList is the spans that one report detached.
+type detachedList struct {
+	head keytree.Leaf
+	// tombstones is the queue as it was then, with places reserved from next on.
+	tombstones departures
+	next       int
+	// capture was attached then. A later one has no use for these spans.
+	capture *Capture
+}
+
+// Sweeping reports whether detached spans remain. Until none do, neither the follower nor a
+// Capture may go on, End's IDs are incomplete, and Total includes the bytes and keys that remain.
+func (t *Tree) Sweeping() bool { return len(t.sweeper.lists) > 0 }
+
+// Sweep does a little of what is left, between entries, and returns IDs as End does. It counts as a
+// change, though nothing that a View reads or that a rule depends on changes.
+func (t *Tree) Sweep() (rerouted []uint64) {
+	t.rerouted = spoil.Slice(t.rerouted)
+	for i := 0; i < sweepLeaves && t.Sweeping(); i++ {
+		t.sweepLeaf()
+	}
+	return t.rerouted
+}
+
+// detach takes away the spans between first and last.
+func (t *Tree) detach(first, last uint32) {
+	s, queue := &t.sweeper, &t.memory.recent
+	head, weight := t.order.Detach(t.entry(first), t.entry(last), s.swept+uint32(len(s.lists))+1)
+	next := queue.reserve(int(weight.Regions))
+	s.lists = append(s.lists, detachedList{head: head, tombstones: *queue, next: next, capture: t.capture})
+	t.total = t.total.Minus(weight)
+	s.spans += weight.Regions + weight.Gaps
+	if t.upgraded {
+		s.debt += weight.Regions + weight.Gaps
+	}
+}
+
+func (t *Tree) entry(slot uint32) keytree.Entry {
+	return keytree.Entry{Slot: slot, Leaf: t.records.At(slot).leaf}
+}
+
+// listOf returns the list that holds a slot, or nil if it is not detached.
+func (t *Tree) listOf(slot uint32) *detachedList {
+	if slot == 0 || !t.Sweeping() {
+		return nil
+	}
+	tag := t.order.Tag(t.records.At(slot).leaf)
+	if tag == 0 {
+		return nil
+	}
+	return &t.sweeper.lists[tag-t.sweeper.swept-1]
+}
+
+// slotOf returns the slot of the region with this ID, or 0. If the region is detached, the ID is
+// remembered as departed ahead of its turn.
+func (t *Tree) slotOf(id uint64) uint32 {
+	slot := t.ids.find(id)
+	list := t.listOf(slot)
+	if list == nil {
+		return slot
+	}
+	t.ids.unfile(id, slot)
+	list.tombstones.remember(id, t.records.At(slot).version)
+	return 0
+}
+
+// pay lowers the debt, and sweeps as far as that requires.
+func (t *Tree) pay(spans uint64) {
+	s := &t.sweeper
+	s.debt -= min(s.debt, spans)
+	t.sweepDownTo(s.debt)
+	if s.debt == 0 {
+		s.lingering = nil
+	}
+}
+
+func (t *Tree) sweepDownTo(spans uint64) {
+	for t.sweeper.spans > spans {
+		t.sweepLeaf()
+	}
+}
+
+func (t *Tree) sweepLeaf() {
+	s := &t.sweeper
+	list := &s.lists[0]
+	t.warmLeaf(t.order.Ahead(list.head))
+	for slot := range t.order.Slots(list.head) {
+		t.ids.warm(t.ids.hash(t.records.At(slot).id))
+	}
+	for slot := range t.order.Slots(list.head) {
+		t.sweepSpan(list, slot)
+	}
+	if list.head = t.order.Discard(list.head); list.head != 0 {
+		return
+	}
+	*list = detachedList{}
+	if s.lists, s.swept = s.lists[1:], s.swept+1; len(s.lists) == 0 {
+		s.swept = 0
+	}
+}
+
+func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
+	span := t.records.At(slot)
+	gone := census{total: keytree.Weight{Bytes: span.bytes, Keys: span.keys}, reported: bit(t.isFresh(span)), idSum: span.id}
+	if c := t.capture; c != nil && c == list.capture {
+		c.preserve(span)
+		c.dropping(slot, span)
+	} else if c != nil {
+		c.census.subtract(gone)
+		t.linger(&c.lingering, span)
+	}
+	if span.kind() == Region {
+		list.tombstones.set(list.next, departure{id: span.id, version: span.version})
+		list.next++
+		t.linger(&t.sweeper.lingering, span)
+		t.unfile(slot, span)
+	}
+	t.total, t.memory.reported = t.total.Minus(gone.total), t.memory.reported-gone.reported
+	t.sweeper.spans--
+	t.visits++
+	t.release(slot, span)
+}
+
+// linger keeps a swept region counting against its leader.
+func (t *Tree) linger(in *loads, r *record) {
+	if isLarge(r.bytes, r.keys) {
+		in.add(t.leaderOf(r), load{r.bytes, r.keys})
+	}
+}

@@ -1,0 +1,114 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/regionmodel"
+)
+
+// Taking the tree's lock here would deadlock.
+func TestCommandsThatLeaveTheMapAloneDoNotWaitForItsReaders(t *testing.T) {
+	l := newLog(t)
+	l.Map.Read(func(r *regionmap.Reader) {
+		l.allocate(AllocateIDs, 1)
+		l.allocate(AllocateTimestamps, 1)
+		require.NoError(t, l.subscribe("audit", 0, time.Hour))
+		require.NoError(t, l.command(Tick, nil).Err)
+		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 9, Address: "s:1"}}))
+		require.Equal(t, l.position, r.Position())
+	})
+}
+
+// BenchmarkHeaviest applies the heaviest command of each kind to a fresh map, and reports how long
+// the entry took. Run it with -benchtime 1x.
+func BenchmarkHeaviest(b *testing.B) {
+	t := &traffic{grid: regionmodel.Grid{Regions: *benchRegions}, rng: rand.New(rand.NewPCG(1, 2)), counter: 1}
+	regions := t.grid.Regions
+	wide := func(id, from, to int, version uint64) *region.Report {
+		r := t.full(from)
+		r.ID, r.Range.End, r.Epoch.Version = uint64(id), t.grid.Key(to), version
+		return &r
+	}
+	// pieces divides region 1000 in count, at keys that are longer by padding.
+	pieces := func(e *wire.ReportEncoder, count, padding int) {
+		r := t.full(1000)
+		prefix, end := append(r.Range.Start, bytes.Repeat([]byte{1}, padding)...), r.Range.End
+		for i := range count {
+			if r.Range.End = fmt.Appendf(bytes.Clone(prefix), "%06d", i); i == count-1 {
+				r.Range.End = end
+			}
+			r.ID, r.Epoch.Version = uint64(regions+1+i), 2
+			e.Add(&r, i > 0)
+			r.Range.Start = r.Range.End
+		}
+	}
+	for _, c := range []struct {
+		name  string
+		count int
+		add   func(e *wire.ReportEncoder, i int)
+	}{
+		{"OutdatedByTheLastRegion", 1000, func(e *wire.ReportEncoder, i int) { e.Add(wide(regions+1+i, 0, regions, 5), false) }},
+		{"EvictHalf", 1, func(e *wire.ReportEncoder, _ int) { e.Add(wide(regions+1, 1, regions/2, 5), false) }},
+		{"EvictAThousandthEach", 999, func(e *wire.ReportEncoder, i int) {
+			e.Add(wide(regions+1+i, i*(regions/1000), (i+1)*(regions/1000), 5), false)
+		}},
+		{"EvictSixteenEach", 1000, func(e *wire.ReportEncoder, i int) { e.Add(wide(regions+1+i, i*100, i*100+16, 5), false) }},
+		{"Split", 1, func(e *wire.ReportEncoder, _ int) { pieces(e, region.MaxPieces, 0) }},
+		{"SplitAtLongKeys", 1, func(e *wire.ReportEncoder, _ int) { pieces(e, 500, region.MaxKeyBytes-100) }},
+		{"FullHeartbeats", region.MaxBatch, func(e *wire.ReportEncoder, _ int) {
+			r := t.full(t.rng.IntN(regions - 1))
+			r.Counter++
+			e.Add(&r, false)
+		}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			l := newLog(b)
+			t.load(l)
+			var e wire.ReportEncoder
+			e.Add(wide(regions, regions-1, regions, 9), false)
+			require.NoError(b, l.command(Reports, e.Buf).Err)
+			e = wire.ReportEncoder{}
+			for i := range c.count {
+				c.add(&e, i)
+			}
+			for b.Loop() {
+				require.NoError(b, l.command(Reports, e.Buf).Err)
+			}
+			start := time.Now()
+			l.Map.Step()
+			b.ReportMetric(float64(time.Since(start).Milliseconds()), "index-ms")
+		})
+	}
+	b.Run("Tables", heaviestOnTables)
+}
+
+func heaviestOnTables(b *testing.B) {
+	l := newLog(b)
+	timed := func(unit string, do func()) {
+		start := time.Now()
+		do()
+		b.ReportMetric(float64(time.Since(start).Microseconds()), unit)
+	}
+	register := func(id uint64) {
+		require.NoError(b, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, Session: id}))
+	}
+	for id := range uint64(maxStores - 4) {
+		register(id + 5)
+	}
+	for i := range maxSubscriptions {
+		require.NoError(b, l.subscribe(fmt.Sprint("subscription ", i), 0, time.Hour))
+	}
+	timed("last-store-µs", func() { register(4) })
+	timed("tick-µs", func() { require.NoError(b, l.command(Tick, nil).Err) })
+	timed("snapshot-µs", func() { l.Snapshot().Close() })
+}
