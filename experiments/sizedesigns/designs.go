@@ -46,6 +46,9 @@ func New(source sizeindex.Source, logger *slog.Logger) *Index {
 	}
 }
 
+// Passed is like an entry that made nothing dirty.
+func (x *Index) Passed() { x.Applied(0) }
+
 // inlineSums keeps subtree sums as a part of applying each entry, under a lock that applying and
 // queries share. That is what sums inside the tree come to, except that these have their own copy
 // of the keys and leave lookups unblocked while they are updated.

@@ -16,7 +16,7 @@ func TestEachDesignMatchesTheModelAtRest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Setenv("SIZE_DESIGN", name)
 			world, model, tree := regionmodel.NewWorld(1, 40), regionmodel.New(), regiontree.New()
-			index := New(func(read func(*regiontree.Tree)) { read(tree) }, slog.Default())
+			index := New(func(read func(*regiontree.Tree)) uint64 { read(tree); return tree.Position() }, slog.Default())
 			switch s := index.design.(type) {
 			case *scan:
 				s.holdSpans = min(s.holdSpans, 3)

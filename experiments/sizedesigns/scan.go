@@ -25,9 +25,9 @@ func (s *scan) Size(ctx context.Context, _ uint64, r region.Range) (size region.
 	var view regiontree.View
 	var span region.Span
 	for rest, more := r, true; more && ctx.Err() == nil; {
-		s.source(func(t *regiontree.Tree) {
+		size.Position = s.source(func(t *regiontree.Tree) {
 			view.Of(t)
-			size.Position, more = t.Position(), false
+			more = false
 			spans := 0
 			view.Scan(rest, &span, func(span *region.Span) bool {
 				add(&size, span, r)

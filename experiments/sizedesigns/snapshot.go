@@ -85,10 +85,7 @@ func (s *snapshotScan) Applied(int) {
 }
 
 func (s *snapshotScan) load(fill func(*regiontree.Tree)) {
-	s.source(func(t *regiontree.Tree) {
-		fill(t)
-		s.position = t.Position()
-	})
+	s.position = s.source(fill)
 	for _, x := range s.batch.Sizes {
 		s.set(sized{x.Slot, regiontree.Region, x.Bytes, x.Keys})
 	}
