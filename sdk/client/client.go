@@ -72,7 +72,7 @@ type Client struct {
 
 	lookups, largeLookups, scans, sizes, writes *lane
 	ids, timestamps                             *allocator
-	feeds                                       feedServers
+	feedConns                                   feedConns
 	placement                                   placement
 }
 

@@ -49,7 +49,7 @@ type placement struct {
 // of the holders that it overlaps in turn.
 func (c *Client) placeFeed(ctx context.Context, keys region.Range, current, avoid string) (string, error) {
 	p := &c.placement
-	err := p.refresh(ctx, c)
+	err := p.refresh(ctx, c, current == "")
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.directory == nil {
@@ -124,7 +124,8 @@ func (p *placement) holders(keys region.Range) (holders []string) {
 	}
 }
 
-func (p *placement) refresh(ctx context.Context, c *Client) error {
+// refresh starts to read the list if it is old. A subscription that is being served does not wait.
+func (p *placement) refresh(ctx context.Context, c *Client, wait bool) error {
 	p.mu.Lock()
 	known, age := p.directory != nil, time.Since(p.listed)
 	p.mu.Unlock()
@@ -147,6 +148,9 @@ func (p *placement) refresh(ctx context.Context, c *Client) error {
 		}
 		return nil, err
 	})
+	if !wait {
+		return nil
+	}
 	select {
 	case result := <-listed:
 		return result.Err

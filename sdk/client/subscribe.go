@@ -55,8 +55,9 @@ type Batch struct {
 	Resolved region.Timestamp
 }
 
-// Subscription is a feed of changes on a connection of its own. It moves to another feed server by
-// itself. One goroutine uses it at a time; cancel its context to interrupt Next.
+// Subscription is a feed of changes. It shares a connection with the client's others, and holds none of
+// them up if it is not read. It moves to another feed server by itself.
+// One goroutine uses it at a time; cancel its context to interrupt Next.
 type Subscription struct {
 	client  *Client
 	options SubscribeOptions
@@ -64,7 +65,9 @@ type Subscription struct {
 	cancel  context.CancelCauseFunc
 	unhook  func() bool
 
-	conn       *feedConn
+	stream *feedStream
+	// placeAt is when to check again that the stream is on the right server.
+	placeAt    time.Time
 	reconnects atomic.Uint64
 	changes    []region.Change
 	// resolved is where to resume.
@@ -124,9 +127,10 @@ func (s *Subscription) Next() (Batch, error) {
 		s.markConsumed()
 	}
 	for s.ctx.Err() == nil {
+		s.followPlacement()
 		var batch Batch
 		var err error
-		if s.changes, batch.Resolved, err = s.conn.read(spoil.Slice(s.changes)); err != nil {
+		if s.changes, batch.Resolved, err = s.stream.read(spoil.Slice(s.changes)); err != nil {
 			s.recover(err)
 			continue
 		}
@@ -143,13 +147,13 @@ func (s *Subscription) Next() (Batch, error) {
 
 // recover moves to another feed server, or ends the subscription.
 func (s *Subscription) recover(err error) {
-	s.conn.close()
+	s.stream.close()
 	if s.ctx.Err() == nil && refusal.Retryable(err) {
 		s.reconnects.Add(1)
 		if s.options.OnLost != nil {
 			s.options.OnLost(err)
 		}
-		err = s.connect(s.conn.address, time.Time{})
+		err = s.connect(s.stream.conn.address, time.Time{})
 	}
 	if err != nil {
 		s.cancel(err)
@@ -191,8 +195,8 @@ func (s *Subscription) request() *quarryv1.SubscribeRequest {
 func (s *Subscription) Close() error {
 	s.cancel(ErrClosed)
 	s.unhook()
-	if s.conn != nil {
-		s.conn.close()
+	if s.stream != nil {
+		s.stream.close()
 	}
 	if s.named == nil {
 		return nil

@@ -4,186 +4,207 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/cenkalti/backoff/v5"
-	"golang.org/x/sync/singleflight"
-	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/dial"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 const (
-	// feedSilence is how long a subscriber waits for a word from its feed server.
+	// feedSilence is how long a client waits for a word from a feed server.
 	feedSilence = 5 * feedwire.KeepAlive
-	// feedListAge is how old the list of feed servers may be.
-	feedListAge = time.Second
-	// feedListPatience is how long a fresh list is waited for when there is an old one. Feeds must be
-	// able to move while the metadata service is away.
-	feedListPatience = 100 * time.Millisecond
+	// feedDialTimeout leaves time for a lost SYN to be sent again.
+	feedDialTimeout = 2500 * time.Millisecond
+	// feedLinger is how long a connection without subscriptions is kept after it was last asked for.
+	feedLinger    = 3 * placementEvery
+	feedReadBytes = 256 << 10
 )
 
-// feedServers deals a client's subscriptions out evenly over the feed servers.
-type feedServers struct {
-	listing singleflight.Group
-
+// feedConns is a client's connections to feed servers: one to each that it has subscriptions on.
+type feedConns struct {
 	mu        sync.Mutex
-	addresses []string
-	listed    time.Time
-	turn      int
+	byAddress map[string]*feedConn
 }
 
-// pickFeedServer returns the next server in turn, and avoid only if there is no other.
-func (c *Client) pickFeedServer(ctx context.Context, avoid string) (string, error) {
-	f := &c.feeds
-	err := f.refresh(ctx, c)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(f.addresses) == 0 {
-		if err == nil {
-			err = refusal.Unavailable.Because("no feed server is running")
-		}
-		return "", err
-	}
-	if f.turn++; f.addresses[f.turn%len(f.addresses)] == avoid {
-		f.turn++
-	}
-	return f.addresses[f.turn%len(f.addresses)], nil
-}
-
-func (f *feedServers) refresh(ctx context.Context, c *Client) error {
-	f.mu.Lock()
-	known, age := len(f.addresses) > 0, time.Since(f.listed)
-	f.mu.Unlock()
-	var impatient <-chan time.Time
-	if known && age < feedListAge {
-		return nil
-	} else if known {
-		impatient = time.After(feedListPatience)
-	}
-	listed := f.listing.DoChan("", func() (any, error) {
-		addresses, err := c.FeedServers(c.life)
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if f.listed.IsZero() {
-			f.turn = int(rand.Int32())
-		}
-		// After a long outage of the metadata service, every registration has lapsed for a moment.
-		if f.listed = time.Now(); len(addresses) > 0 {
-			f.addresses = addresses
-		}
-		return nil, err
-	})
-	select {
-	case result := <-listed:
-		return result.Err
-	case <-impatient:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// connect tries feed servers until one accepts, or until giveUp unless that is zero.
-func (s *Subscription) connect(avoid string, giveUp time.Time) error {
-	pauses := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 1.6, MaxInterval: 500 * time.Millisecond}
-	for {
-		address, err := s.client.pickFeedServer(s.ctx, avoid)
-		if err == nil {
-			var conn *feedConn
-			if conn, err = s.dial(address); err == nil {
-				s.conn = conn
-				return nil
-			}
-			avoid = address
-			// An address on the list may since have been taken by another cluster's server.
-			if errors.Is(err, ErrWrongCluster) {
-				err = refusal.Unavailable.If(err)
-			}
-		}
-		if s.ctx.Err() != nil {
-			return context.Cause(s.ctx)
-		}
-		if !refusal.Retryable(err) || !giveUp.IsZero() && time.Now().After(giveUp) {
-			return refusal.From(err)
-		}
-		select {
-		case <-time.After(pauses.NextBackOff()):
-		case <-s.ctx.Done():
-		}
-	}
-}
-
-// feedConn is one connection to a feed server.
+// feedConn carries many subscriptions. It is always read, whether they are or not: their credit bounds
+// what that can bring.
 type feedConn struct {
 	address string
-	conn    net.Conn
-	unhook  func() bool
-	reader  *wire.FrameReader
-	unread  []wire.Frame
+	pool    *feedConns
+	ctx     context.Context
+	stop    context.CancelFunc
+	heard   atomic.Bool
+	wanted  time.Time // guarded by the pool's lock
+	// unsent is signalled when outgoing has frames.
+	unsent chan struct{}
+
+	mu       sync.Mutex // taken after the pool's
+	streams  map[uint32]*feedStream
+	lastID   uint32
+	outgoing []byte
 }
 
-// dial returns once the server has answered the request.
-func (s *Subscription) dial(address string) (*feedConn, error) {
-	request, err := proto.Marshal(s.request())
-	if err != nil {
-		return nil, refusal.Invalid.If(err)
+// openStream sends a subscription's request to a server, without waiting for a connection.
+func (c *Client) openStream(ctx context.Context, address string, request []byte) *feedStream {
+	c.feedConns.mu.Lock()
+	defer c.feedConns.mu.Unlock()
+	f := c.feedConn(address)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.lastID = max(f.lastID+1, 1)
+	stream := newFeedStream(ctx, f, f.lastID)
+	f.streams[stream.id] = stream
+	f.outgoing = wire.AppendFrame(f.outgoing, stream.id, feedwire.OpSubscribe, request)
+	wake(f.unsent)
+	return stream
+}
+
+// feedServerAnswers reports whether a server has been heard on a connection that is still open. If
+// there is none, it starts one.
+func (c *Client) feedServerAnswers(address string) bool {
+	c.feedConns.mu.Lock()
+	defer c.feedConns.mu.Unlock()
+	return c.feedConn(address).heard.Load()
+}
+
+// feedConn returns the connection to a server, which may be new. The caller holds the pool's lock.
+func (c *Client) feedConn(address string) *feedConn {
+	pool := &c.feedConns
+	f := pool.byAddress[address]
+	if f == nil {
+		f = &feedConn{address: address, pool: pool, unsent: make(chan struct{}, 1), streams: map[uint32]*feedStream{}}
+		f.ctx, f.stop = context.WithCancel(c.life)
+		if pool.byAddress == nil {
+			pool.byAddress = map[string]*feedConn{}
+		}
+		pool.byAddress[address] = f
+		go func() { f.end(f.run(c.config)) }()
 	}
-	dialing, cancel := context.WithTimeout(s.ctx, feedSilence)
+	f.wanted = time.Now()
+	return f
+}
+
+// closeIfUnused ends a connection that has no subscriptions, and has not been asked for lately.
+func (f *feedConn) closeIfUnused() {
+	f.pool.mu.Lock()
+	defer f.pool.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.streams) == 0 && time.Since(f.wanted) > feedLinger {
+		f.retire()
+	}
+}
+
+// retire closes the connection, and keeps new streams off it. The caller holds the pool's lock.
+func (f *feedConn) retire() {
+	if f.stop(); f.pool.byAddress[f.address] == f {
+		delete(f.pool.byAddress, f.address)
+	}
+}
+
+func (f *feedConn) remove(id uint32) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.streams, id)
+	f.outgoing = wire.AppendFrame(f.outgoing, id, feedwire.OpCancel, nil)
+	wake(f.unsent)
+}
+
+func (f *feedConn) grant(id uint32, bytes int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.outgoing = feedwire.AppendCredit(f.outgoing, id, bytes)
+	wake(f.unsent)
+}
+
+func (f *feedConn) run(config Config) error {
+	dialing, cancel := context.WithTimeout(f.ctx, feedDialTimeout)
 	defer cancel()
-	conn, err := dial.Framed(dialing, address, s.client.config.TLS, security.Feed, feedwire.Protocol)
+	conn, err := dial.Framed(dialing, f.address, config.TLS, security.Feed, feedwire.Protocol)
 	if err != nil {
-		return nil, fmt.Errorf("feed server %s: %w", address, err)
+		return err
 	}
-	f := &feedConn{address: address, conn: conn, unhook: context.AfterFunc(s.ctx, func() { _ = conn.Close() })}
-	f.reader = wire.NewFrameReader(f)
-	_ = conn.SetWriteDeadline(time.Now().Add(feedSilence))
-	if _, err = conn.Write(wire.AppendFrame(nil, 0, feedwire.OpSubscribe, request)); err == nil {
-		err = f.fill()
-	}
-	if err == nil {
-		err = f.unread[0].Err()
-	}
-	if err != nil {
-		f.close()
-		return nil, err
-	}
-	return f, nil
-}
-
-// Read counts silence only while it waits, so a subscriber may take as long as it likes over a batch.
-func (f *feedConn) Read(p []byte) (int, error) {
-	_ = f.conn.SetReadDeadline(time.Now().Add(feedSilence))
-	return f.conn.Read(p)
-}
-
-func (f *feedConn) fill() (err error) {
-	if f.unread, err = f.reader.Next(); err != nil {
-		return fmt.Errorf("feed server %s: %w", f.address, err)
-	}
-	return nil
-}
-
-func (f *feedConn) read(changes []region.Change) ([]region.Change, region.Timestamp, error) {
-	if len(f.unread) == 0 {
-		if err := f.fill(); err != nil {
-			return changes, 0, err
+	context.AfterFunc(f.ctx, func() { _ = conn.Close() })
+	go f.write(conn)
+	reader := wire.NewFrameReader(silenceLimited{conn})
+	reader.BacklogBytes = feedReadBytes
+	for {
+		frames, err := reader.Next()
+		if err != nil {
+			return err
+		}
+		for _, frame := range frames {
+			if frame.ID == 0 && frame.Op == wire.OpRefused {
+				return frame.Err()
+			}
+			if frame.Op == feedwire.OpKeepAlive {
+				f.heard.Store(true)
+				f.closeIfUnused()
+			}
+			f.mu.Lock()
+			stream := f.streams[frame.ID]
+			f.mu.Unlock()
+			if stream != nil {
+				stream.receive(frame)
+			}
 		}
 	}
-	frame := f.unread[0]
-	f.unread = f.unread[1:]
-	return feedwire.ReadBatch(changes, frame)
 }
 
-func (f *feedConn) close() {
-	f.unhook()
-	_ = f.conn.Close()
+// write leaves it to the reader to find out why a write failed.
+func (f *feedConn) write(conn net.Conn) {
+	var sending []byte
+	for err := error(nil); err == nil; {
+		select {
+		case <-f.unsent:
+		case <-f.ctx.Done():
+			return
+		}
+		f.mu.Lock()
+		sending, f.outgoing = f.outgoing, wire.Recycle(sending)
+		f.mu.Unlock()
+		_, err = conn.Write(sending)
+	}
+}
+
+// end passes the connection's failure on to its streams.
+func (f *feedConn) end(err error) {
+	f.pool.mu.Lock()
+	f.retire()
+	f.pool.mu.Unlock()
+	f.mu.Lock()
+	streams := f.streams
+	f.streams = nil
+	f.mu.Unlock()
+	err = fmt.Errorf("feed server %s: %w", f.address, err)
+	for _, stream := range streams {
+		stream.fail(err)
+	}
+}
+
+// silenceLimited fails a read after feedSilence.
+type silenceLimited struct{ conn net.Conn }
+
+func (s silenceLimited) Read(p []byte) (n int, err error) {
+	// It takes two deadlines, so that a pause of this process is not taken for the server's silence.
+	for range 2 {
+		_ = s.conn.SetReadDeadline(time.Now().Add(feedSilence / 2))
+		if n, err = s.conn.Read(p); n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+	}
+	return n, err
+}
+
+func wake(waiter chan<- struct{}) {
+	select {
+	case waiter <- struct{}{}:
+	default:
+	}
 }

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"sort"
 
@@ -21,54 +22,114 @@ type Block struct {
 	oldest, newest region.Timestamp
 }
 
+// NewBlock takes over a well-formed run of encoded changes that is already in key order.
+func NewBlock(run []byte) *Block {
+	b := &Block{data: run, starts: []uint32{0}, oldest: Never}
+	var c region.Change
+	for n := feedwire.ReadChange(run, &c); n > 0; n = feedwire.ReadChange(run, &c) {
+		run = run[n:]
+		b.starts = append(b.starts, uint32(len(b.data)-len(run)))
+		b.oldest, b.newest = min(b.oldest, c.Timestamp), max(b.newest, c.Timestamp)
+	}
+	return b
+}
+
 // Size returns the bytes of memory that the block holds.
-func (b *Block) Size() int { return len(b.data) + 4*len(b.starts) }
+func (b *Block) Size() int { return cap(b.data) + 4*cap(b.starts) }
 
-// Newest returns the latest timestamp in the block.
-func (b *Block) Newest() region.Timestamp { return b.newest }
+// Batch receives the changes of one message to a subscriber.
+type Batch struct {
+	// Changes is appended to, never past its capacity.
+	Changes []byte
+	// Large is a change that is too long for an empty Changes. It is the whole batch, and points into
+	// a block.
+	Large []byte
+	// Pin is asked before Large is set, since its holder keeps the whole block in memory.
+	Pin func(block *Block, change []byte) bool
+}
 
-// AppendTo appends the changes to keys that are later than after.
-func (b *Block) AppendTo(buf []byte, keys region.Range, after region.Timestamp) []byte {
-	if b.newest <= after {
-		return buf
+// Size returns the encoded length of the batch's changes.
+func (b *Batch) Size() int { return len(b.Changes) + len(b.Large) }
+
+// Window selects the changes to Keys that are later than After, up to and including Through.
+type Window struct {
+	Keys           region.Range
+	After, Through region.Timestamp
+}
+
+// Position is a place among changes that are in order of key and then of timestamp. It is just past
+// the changes to Key that are no later than After.
+type Position struct {
+	Key   []byte
+	After region.Timestamp
+}
+
+// ReadFrom fills out with the changes in w that follow from, and returns how far it got. Each key's
+// changes in the block must be in commit order.
+func (b *Block) ReadFrom(out *Batch, w Window, from Position) (reached Position, done bool) {
+	first := sort.Search(b.len(), func(i int) bool {
+		c := b.change(i)
+		return cmp.Or(bytes.Compare(c.Key, from.Key), cmp.Compare(c.Timestamp, from.After)) > 0
+	})
+	next, done := b.read(out, w, first)
+	if next == first {
+		return from, done
 	}
-	first, end := 0, len(b.starts)-1
-	if len(keys.Start) > 0 {
-		first = b.seek(0, keys.Start)
+	last := b.change(next - 1)
+	return Position{Key: bytes.Clone(last.Key), After: last.Timestamp}, done
+}
+
+// read fills out with the changes in w, from index from on. It returns the index to go on from.
+func (b *Block) read(out *Batch, w Window, from int) (next int, done bool) {
+	if b.newest <= w.After {
+		return from, true
 	}
-	if len(keys.End) > 0 {
-		end = b.seek(first, keys.End)
+	next, end := b.seek(from, w.Keys.Start), b.len()
+	if len(w.Keys.End) > 0 {
+		end = b.seek(next, w.Keys.End)
 	}
-	run := b.data[b.starts[first]:b.starts[end]]
-	if b.oldest > after {
-		return append(buf, run...)
+	if b.oldest > w.After && b.newest <= w.Through {
+		next += b.copyOut(out, next, end)
+		return next, next == end
 	}
-	return appendMatching(buf, run, region.Range{}, after)
+	for ; next < end; next++ {
+		if ts := b.change(next).Timestamp; ts > w.After && ts <= w.Through && b.copyOut(out, next, next+1) == 0 {
+			break
+		}
+	}
+	return next, next == end
+}
+
+// copyOut gives out as many as it takes of the changes from index first up to end.
+func (b *Block) copyOut(out *Batch, first, end int) (taken int) {
+	if first == end || out.Large != nil {
+		return 0
+	}
+	start, room := b.starts[first], cap(out.Changes)-len(out.Changes)
+	if taken = end - first; int(b.starts[end]-start) > room {
+		taken = sort.Search(taken, func(i int) bool { return int(b.starts[first+i+1]-start) > room })
+	}
+	if change := b.data[start:b.starts[first+1]]; taken == 0 && len(out.Changes) == 0 && out.Pin(b, change) {
+		out.Large = change
+		return 1
+	}
+	out.Changes = append(out.Changes, b.data[start:b.starts[first+taken]]...)
+	return taken
+}
+
+func (b *Block) len() int { return len(b.starts) - 1 }
+
+func (b *Block) change(i int) (c region.Change) {
+	feedwire.ReadChange(b.data[b.starts[i]:], &c)
+	return c
 }
 
 // seek returns the index of the first change, from index from on, whose key is not before key.
 func (b *Block) seek(from int, key []byte) int {
-	reached := func(i int) bool {
-		var c region.Change
-		feedwire.ReadChange(b.data[b.starts[from+i]:], &c)
-		return bytes.Compare(c.Key, key) >= 0
-	}
-	left := len(b.starts) - 1 - from
+	reached := func(i int) bool { return bytes.Compare(b.change(from+i).Key, key) >= 0 }
 	// Most blocks hold nothing of a narrow range, which ends where it starts.
-	if left == 0 || reached(0) {
+	if len(key) == 0 || from == b.len() || reached(0) {
 		return from
 	}
-	return from + sort.Search(left, reached)
-}
-
-// appendMatching is Block.AppendTo by looking at every change.
-func appendMatching(buf, data []byte, keys region.Range, after region.Timestamp) []byte {
-	var c region.Change
-	for n := feedwire.ReadChange(data, &c); n > 0; n = feedwire.ReadChange(data, &c) {
-		if c.Timestamp > after && keys.Contains(c.Key) {
-			buf = append(buf, data[:n]...)
-		}
-		data = data[n:]
-	}
-	return buf
+	return from + sort.Search(b.len()-from, reached)
 }

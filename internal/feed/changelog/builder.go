@@ -22,10 +22,6 @@ type encoded struct {
 	start, end, keyStart, keyEnd uint32
 }
 
-func byArrival(x, y encoded) int { return cmp.Compare(x.start, y.start) }
-
-func byTime(x, y encoded) int { return cmp.Compare(x.timestamp, y.timestamp) }
-
 // Add copies c into the builder.
 func (b *Builder) Add(c *region.Change) {
 	start := len(b.data)
@@ -54,52 +50,19 @@ func (b *Builder) Size() int { return len(b.data) }
 
 // Seal empties the builder into one block.
 func (b *Builder) Seal() *Block {
-	block := b.block(b.changes, byArrival)
+	block := b.block(b.changes)
 	b.data, b.changes = spoil.Slice(b.data), spoil.Slice(b.changes)
 	return block
 }
 
-// SealByTime empties the builder into blocks of about size bytes, each wholly later than the one
-// before.
-func (b *Builder) SealByTime(size int) []*Block {
-	slices.SortFunc(b.changes, byTime)
-	var blocks []*Block
-	for rest := b.changes; len(rest) > 0; {
-		n := 1
-		for filled := rest[0].size(); n < len(rest) && (filled < size || rest[n].timestamp == rest[n-1].timestamp); n++ {
-			filled += rest[n].size()
-		}
-		blocks, rest = append(blocks, b.block(rest[:n], byTime)), rest[n:]
-	}
-	*b = Builder{}
-	return blocks
-}
-
-// Halve forgets about the later half of the changes, and returns the latest timestamp that it keeps
-// all of. The builder must not be empty.
-func (b *Builder) Halve() region.Timestamp {
-	old := *b
-	*b = Builder{}
-	slices.SortFunc(old.changes, byTime)
-	middle := old.changes[(len(old.changes)-1)/2].timestamp
-	var c region.Change
-	for _, kept := range old.changes {
-		if kept.timestamp <= middle {
-			feedwire.ReadChange(old.data[kept.start:], &c)
-			b.Add(&c)
-		}
-	}
-	return middle
-}
-
 func (e encoded) size() int { return int(e.end - e.start) }
 
-func (b *Builder) block(changes []encoded, withinKey func(x, y encoded) int) *Block {
+func (b *Builder) block(changes []encoded) *Block {
 	slices.SortFunc(changes, func(x, y encoded) int {
 		if order := bytes.Compare(b.data[x.keyStart:x.keyEnd], b.data[y.keyStart:y.keyEnd]); order != 0 {
 			return order
 		}
-		return withinKey(x, y)
+		return cmp.Compare(x.start, y.start)
 	})
 	size := 0
 	for _, c := range changes {

@@ -1,24 +1,22 @@
 package changelog
 
 import (
-	"context"
 	"errors"
 	"hash/crc32"
 	"os"
-	"slices"
 	"sync/atomic"
+	"weak"
 
-	"quarry.example/quarry/internal/spoil"
-	"quarry.example/quarry/region"
+	"golang.org/x/sync/semaphore"
 )
 
-// diskReaders is how many cursors read from disk at once. The others wait in order of arrival, one
-// block a turn, and no turn includes a write to a subscriber.
+// diskReaders is how many cursors read from disk at once. A turn is one block.
 const diskReaders = 2
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged = errors.New("a block on disk fails its checksum")
+	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged   = errors.New("a block on disk fails its checksum")
+	errDiskTaken = errors.New("other cursors are reading the disk")
 )
 
 // disk holds blocks in files that have no name, so that they vanish however the process ends. No
@@ -27,8 +25,7 @@ type disk struct {
 	dir       string
 	fileBytes int64
 	current   *file
-	// turns holds one buffer for each reader allowed.
-	turns chan []byte
+	turns     *semaphore.Weighted
 }
 
 // file is closed when the last block in it is dropped.
@@ -49,14 +46,11 @@ type spill struct {
 	file           *file
 	offset         int64
 	size, checksum uint32
+	loaded         atomic.Pointer[weak.Pointer[Block]]
 }
 
 func newDisk(dir string, fileBytes int64) *disk {
-	d := &disk{dir: dir, fileBytes: fileBytes, turns: make(chan []byte, diskReaders)}
-	for range diskReaders {
-		d.turns <- nil
-	}
-	return d
+	return &disk{dir: dir, fileBytes: fileBytes, turns: semaphore.NewWeighted(diskReaders)}
 }
 
 func (d *disk) close() {
@@ -66,46 +60,50 @@ func (d *disk) close() {
 	}
 }
 
-// write saves data. The caller releases the spill's file once.
-func (d *disk) write(data []byte) (spill, error) {
+// write saves a block. The caller releases the spill's file once.
+func (d *disk) write(block *Block) (*spill, error) {
+	data := block.data
 	if d.current == nil || d.current.size >= d.fileBytes {
 		d.close()
 		created, err := os.CreateTemp(d.dir, "changes-*")
 		if err != nil {
-			return spill{}, err
+			return nil, err
 		}
 		d.current = &file{File: created}
 		d.current.users.Add(1)
 		if err := os.Remove(created.Name()); err != nil {
-			return spill{}, err
+			return nil, err
 		}
 	}
 	f := d.current
 	if _, err := f.WriteAt(data, f.size); err != nil {
 		d.close()
-		return spill{}, err
+		return nil, err
 	}
-	spilled := spill{file: f, offset: f.size, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
+	spilled := &spill{file: f, offset: f.size, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
+	spilled.loaded.Store(new(weak.Make(block)))
 	f.size += int64(len(data))
 	f.users.Add(1)
 	return spilled, nil
 }
 
-// appendTo is Block.AppendTo for a block on disk.
-func (d *disk) appendTo(ctx context.Context, buf []byte, s spill, keys region.Range, after region.Timestamp) ([]byte, error) {
-	var data []byte
-	select {
-	case data = <-d.turns:
-	case <-ctx.Done():
-		return buf, ctx.Err()
+// read returns a spilled block. Its readers share one copy, for as long as that stays in memory.
+func (d *disk) read(s *spill) (*Block, error) {
+	if block := s.loaded.Load().Value(); block != nil {
+		return block, nil
 	}
-	data = slices.Grow(data, int(s.size))[:s.size]
-	defer func() { d.turns <- spoil.Slice(data) }()
+	if !d.turns.TryAcquire(1) {
+		return nil, errDiskTaken
+	}
+	defer d.turns.Release(1)
+	data := make([]byte, s.size)
 	if _, err := s.file.ReadAt(data, s.offset); err != nil {
-		return buf, err
+		return nil, err
 	}
 	if crc32.Checksum(data, castagnoli) != s.checksum {
-		return buf, errDamaged
+		return nil, errDamaged
 	}
-	return appendMatching(buf, data, keys, after), nil
+	block := NewBlock(data)
+	s.loaded.Store(new(weak.Make(block)))
+	return block, nil
 }

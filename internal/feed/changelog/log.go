@@ -3,17 +3,14 @@
 //
 // A subscriber is a Cursor, never a queue, so a slow one costs the others nothing. A block goes to
 // disk only if a cursor has yet to read it. Past the limits the oldest blocks are dropped whoever
-// needs them, and such a cursor gets ErrDropped, never a gap.
+// needs them, and such a cursor is told what it must get elsewhere: there is never a gap.
 //
-// The caller appends every change later than the log's base, with each key's first appearances in
+// The caller appends every change later than its key's base, with each key's first appearances in
 // commit order. It calls Seal often, since changes cannot be read before that, and Trim from one
 // goroutine whenever Full signals. The disk holds nothing that outlives the process.
 package changelog
 
 import (
-	"context"
-	"errors"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -27,12 +24,7 @@ const (
 	blockBytes = 512 << 10
 	// maxBlocks bounds the memory that describes the blocks, wherever they are.
 	maxBlocks = 1 << 18
-	// blocksPerRead bounds the work of a Read that finds little in its range.
-	blocksPerRead = 64
 )
-
-// ErrDropped means that the log no longer holds what a cursor would read next.
-var ErrDropped = errors.New("the cursor fell off the end of the log")
 
 // Limits bounds a log.
 type Limits struct {
@@ -44,9 +36,10 @@ type Limits struct {
 
 // Log is safe for concurrent use.
 type Log struct {
-	limits Limits
-	disk   *disk
-	full   chan struct{}
+	limits  Limits
+	disk    *disk
+	full    chan struct{}
+	cursors cursors
 
 	appending sync.Mutex // guards open; taken before mu
 	open      Builder
@@ -66,13 +59,12 @@ type Log struct {
 	stoppedBase region.Timestamp
 	memory      int64
 	diskUsed    int64
-	cursors     map[*Cursor]struct{}
 }
 
 // entry is one block, in memory or on disk.
 type entry struct {
 	block *Block
-	spill spill
+	spill *spill
 	// ceiling is the newest timestamp in this block and all before it. floor is the oldest in this
 	// block and all after it. Neither falls from one entry to the next.
 	ceiling, floor region.Timestamp
@@ -81,7 +73,7 @@ type entry struct {
 // New returns an empty log of the changes later than base, which spills into dir. With a base
 // of Never, every key is stopped.
 func New(dir string, base region.Timestamp, limits Limits) *Log {
-	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), full: make(chan struct{}, 1), bases: keymap.New(base, nil), cursors: map[*Cursor]struct{}{}}
+	l := &Log{limits: limits, disk: newDisk(dir, limits.DiskBytes/8), full: make(chan struct{}, 1), bases: keymap.New(base, nil)}
 	l.openOldest.Store(uint64(Never))
 	return l
 }
@@ -194,11 +186,14 @@ func (l *Log) Full() <-chan struct{} { return l.full }
 // disk fails it drops them, and returns the error.
 func (l *Log) Trim() error {
 	for {
-		number, block := l.nextToSpill()
+		l.mu.RLock()
+		first, end := l.first, l.first+uint64(len(l.entries))
+		l.mu.RUnlock()
+		number, block := l.nextToSpill(l.cursors.slowest(first, end))
 		if block == nil {
 			return nil
 		}
-		spilled, err := l.disk.write(block.data)
+		spilled, err := l.disk.write(block)
 		l.settleSpill(number, spilled, err)
 		if err != nil {
 			return err
@@ -208,20 +203,11 @@ func (l *Log) Trim() error {
 
 // nextToSpill drops what is past the limits and need not or cannot be kept, and returns the block
 // that should move to disk, if there is one.
-func (l *Log) nextToSpill() (uint64, *Block) {
+func (l *Log) nextToSpill(needed uint64) (uint64, *Block) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.diskUsed > l.limits.DiskBytes {
 		l.dropFront(1)
-	}
-	if l.memory <= l.limits.MemoryBytes {
-		return 0, nil
-	}
-	needed := l.first + uint64(len(l.entries))
-	for c := range l.cursors {
-		if next := c.next.Load(); next >= l.first {
-			needed = min(needed, next)
-		}
 	}
 	for l.memory > l.limits.MemoryBytes {
 		if number := l.first + uint64(l.onDisk); number >= needed {
@@ -232,7 +218,7 @@ func (l *Log) nextToSpill() (uint64, *Block) {
 	return 0, nil
 }
 
-func (l *Log) settleSpill(number uint64, spilled spill, err error) {
+func (l *Log) settleSpill(number uint64, spilled *spill, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch dropped := number < l.first; {
@@ -272,79 +258,4 @@ func (l *Log) usageBase() region.Timestamp {
 		}
 	}
 	return base
-}
-
-// Cursor is one reader's place in a log. One goroutine uses it at a time.
-type Cursor struct {
-	log  *Log
-	keys region.Range
-	next atomic.Uint64 // the number of the block to read next
-	// rebased is the log's count when the cursor last looked at the bases.
-	rebased uint64
-}
-
-// Open returns a cursor that will see every change to keys that is later than both after and base.
-// If base is the later, the caller must get the changes between them elsewhere.
-func (l *Log) Open(keys region.Range, after region.Timestamp) (c *Cursor, base region.Timestamp) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	c = &Cursor{log: l, keys: keys, rebased: l.rebased}
-	c.next.Store(l.first + uint64(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].ceiling > after })))
-	l.cursors[c] = struct{}{}
-	return c, max(l.dropped, l.startedAfter(keys))
-}
-
-// Close lets the log forget what only this cursor needed.
-func (c *Cursor) Close() {
-	c.log.mu.Lock()
-	defer c.log.mu.Unlock()
-	delete(c.log.cursors, c)
-}
-
-// Progress is where a Read left its cursor.
-type Progress struct {
-	// Through says that the cursor has read every change at or before it that was appended before
-	// the Read began.
-	Through region.Timestamp
-	// More says that further blocks are ready.
-	More bool
-}
-
-// Read appends to buf the cursor's next changes that are later than after. It stops at the end of
-// the block that takes buf to limit bytes. It waits only for its turn at the disk.
-func (c *Cursor) Read(ctx context.Context, buf []byte, after region.Timestamp, limit int) ([]byte, Progress, error) {
-	var room [blocksPerRead + 1]entry
-	ahead, openOldest, err := c.peek(room[:], after)
-	if err != nil {
-		return buf, Progress{}, err
-	}
-	read := 0
-	for ; read < min(len(ahead), blocksPerRead) && len(buf) < limit; read++ {
-		if e := &ahead[read]; e.block != nil {
-			buf = e.block.AppendTo(buf, c.keys, after)
-		} else if buf, err = c.log.disk.appendTo(ctx, buf, e.spill, c.keys, after); err != nil {
-			if ctx.Err() == nil {
-				c.log.dropThrough(c.next.Load() + uint64(read))
-			}
-			return buf, Progress{}, errors.Join(ErrDropped, err)
-		}
-	}
-	c.next.Add(uint64(read))
-	if read == len(ahead) {
-		return buf, Progress{Through: max(openOldest, 1) - 1}, nil
-	}
-	return buf, Progress{Through: max(min(openOldest, ahead[read].floor), 1) - 1, More: true}, nil
-}
-
-// peek copies the entries that come next, and the oldest timestamp that is in no entry yet.
-func (c *Cursor) peek(room []entry, after region.Timestamp) ([]entry, region.Timestamp, error) {
-	l := c.log
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	next := c.next.Load()
-	if next < l.first || c.rebased != l.rebased && l.startedAfter(c.keys) > after {
-		return nil, 0, ErrDropped
-	}
-	c.rebased = l.rebased
-	return room[:copy(room, l.entries[next-l.first:])], region.Timestamp(l.openOldest.Load()), nil
 }

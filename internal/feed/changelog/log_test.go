@@ -1,7 +1,6 @@
 package changelog
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -19,6 +18,7 @@ func key(i int) []byte { return fmt.Appendf(nil, "k%02d", i) }
 // reader is a cursor and what it has read, by key.
 type reader struct {
 	cursor *Cursor
+	sweep  Sweep
 	after  region.Timestamp
 	got    map[string][]region.Timestamp
 }
@@ -36,8 +36,7 @@ func TestCursorsAgainstModel(t *testing.T) {
 			start := rng.IntN(20)
 			keys := []region.Range{{}, {Start: key(start)}, {Start: key(start), End: key(start + 1 + rng.IntN(5))}}[rng.IntN(3)]
 			after := region.Timestamp(rng.IntN(3000))
-			cursor, base := log.Open(keys, after)
-			return &reader{cursor: cursor, after: max(after, base), got: map[string][]region.Timestamp{}}
+			return &reader{cursor: log.Open(keys, after), after: max(after, log.Base(keys)), got: map[string][]region.Timestamp{}}
 		}
 		readers := []*reader{open(), open(), open()}
 		for now := range 3000 {
@@ -76,11 +75,16 @@ func TestCursorsAgainstModel(t *testing.T) {
 }
 
 func (r *reader) check(t *testing.T, model map[string][]region.Timestamp, limit int) (alive bool) {
-	data, progress, err := r.cursor.Read(t.Context(), nil, r.after, limit)
-	if errors.Is(err, ErrDropped) {
+	data, progress := []byte(nil), Progress{}
+	var skipped bool
+	r.sweep.Begin(r.cursor.log)
+	progress.Through, skipped = r.sweep.Skip(r.cursor, r.after)
+	if r.sweep.End(); !skipped {
+		data, progress = read(r.cursor, r.after, limit)
+	}
+	if progress.Base != 0 {
 		return false
 	}
-	require.NoError(t, err)
 	changes, err := feedwire.ReadChanges(nil, data)
 	require.NoError(t, err)
 	for _, c := range changes {
@@ -104,6 +108,18 @@ func (r *reader) check(t *testing.T, model map[string][]region.Timestamp, limit 
 	return true
 }
 
+func read(c *Cursor, after region.Timestamp, limit int) ([]byte, Progress) {
+	batch := Batch{Changes: make([]byte, 0, limit), Pin: func(*Block, []byte) bool { return true }}
+	progress := c.Read(&batch, after)
+	return append(batch.Changes, batch.Large...), progress
+}
+
+// missing returns the base that a cursor is sent elsewhere for, or 0.
+func missing(c *Cursor, after region.Timestamp) region.Timestamp {
+	_, progress := read(c, after, 1)
+	return progress.Base
+}
+
 func fill(log *Log, blocks int) {
 	for i := range blocks {
 		log.Append([]region.Change{{Key: key(i), Value: make([]byte, 100), Timestamp: region.Timestamp(i + 1)}})
@@ -123,30 +139,29 @@ func TestOnlyWhatACursorNeedsIsSpilled(t *testing.T) {
 func TestAFailedDiskDropsTheCursor(t *testing.T) {
 	log := New(filepath.Join(t.TempDir(), "missing"), 0, Limits{MemoryBytes: 1000, DiskBytes: 1 << 20})
 	defer log.Close()
-	cursor, _ := log.Open(region.Range{}, 0)
+	cursor := log.Open(region.Range{}, 0)
 	fill(log, 10)
 	require.Error(t, log.Trim())
-	_, _, err := cursor.Read(t.Context(), nil, 0, 1<<20)
-	require.ErrorIs(t, err, ErrDropped)
+	require.Positive(t, missing(cursor, 0))
 }
 
 func TestDamageOnDiskDropsTheCursor(t *testing.T) {
 	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1 << 20})
 	defer log.Close()
-	cursor, _ := log.Open(region.Range{}, 0)
+	cursor := log.Open(region.Range{}, 0)
 	fill(log, 10)
 	require.NoError(t, log.Trim())
 	_, err := log.disk.current.WriteAt([]byte{1}, 50)
 	require.NoError(t, err)
-	_, _, err = cursor.Read(t.Context(), nil, 0, 1<<20)
-	require.ErrorIs(t, err, ErrDropped)
-	require.ErrorIs(t, err, errDamaged)
+	// The blocks are read from memory until they are collected.
+	runtime.GC()
+	data, progress := read(cursor, 0, 1<<20)
+	require.Empty(t, data)
+	require.Zero(t, progress.Through)
 
-	// A reader that starts again must be sent elsewhere for the damaged block, not to the same one.
-	cursor, base := log.Open(region.Range{}, 0)
-	require.EqualValues(t, 1, base)
-	data, _, err := cursor.Read(t.Context(), nil, base, 1<<20)
-	require.NoError(t, err)
+	// The reader must be sent elsewhere for the damaged block, not to the same one.
+	require.EqualValues(t, 1, missing(cursor, 0))
+	data, _ = read(cursor, 1, 1<<20)
 	changes, err := feedwire.ReadChanges(nil, data)
 	require.NoError(t, err)
 	require.Len(t, changes, 9)
@@ -180,9 +195,9 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 	for lap := range 40 {
 		for range (memory + disk) / blockBytes {
 			// Each block has a reader that needs it, until the log drops both.
-			cursor, _ := log.Open(region.Range{}, now)
-			for c := range log.cursors {
-				if c != cursor && c.next.Load() < log.first {
+			cursor := log.Open(region.Range{}, now)
+			for open := range log.cursors.open.Range {
+				if c := open.(*Cursor); c != cursor && c.next.Load() < log.first {
 					c.Close()
 				}
 			}
@@ -207,27 +222,38 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 func TestSkipDropsEvenACursorThatIsUpToDate(t *testing.T) {
 	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1000})
 	defer log.Close()
-	cursor, _ := log.Open(region.Range{}, 0)
+	cursor := log.Open(region.Range{}, 0)
 	log.Skip(region.Range{}, 50)
-	_, _, err := cursor.Read(t.Context(), nil, 0, 1)
-	require.ErrorIs(t, err, ErrDropped)
-	_, base := log.Open(region.Range{}, 0)
-	require.EqualValues(t, 50, base)
+	require.EqualValues(t, 50, missing(cursor, 0))
 }
 
-func TestSealByTimeNeverSplitsATimestamp(t *testing.T) {
-	var b Builder
-	for i := range 100 {
-		b.Add(&region.Change{Key: key(i % 7), Timestamp: region.Timestamp(20 - i/5)})
+func TestASweepSkipsExactlyTheCursorsWithNothingToRead(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1 << 20})
+	defer log.Close()
+	var cursors []*Cursor
+	for i := range 90 {
+		cursors = append(cursors, log.Open(region.Range{Start: key(i), End: key(i + 1 + rng.IntN(9))}, 0))
 	}
-	require.EqualValues(t, 10, b.Halve())
-	var before region.Timestamp
-	var total int
-	for _, block := range b.SealByTime(100) {
-		require.Greater(t, block.oldest, before)
-		before, total = block.newest, total+len(block.starts)-1
+	var sweep Sweep
+	for round := range region.Timestamp(200) {
+		for range rng.IntN(10) {
+			if log.Append([]region.Change{{Key: key(rng.IntN(100)), Timestamp: round + 1}}); rng.IntN(2) == 0 {
+				log.Seal()
+			}
+		}
+		log.Seal()
+		sweep.Begin(log)
+		for _, c := range cursors {
+			_, skipped := sweep.Skip(c, round)
+			twin := log.Open(c.keys, round)
+			data, _ := read(twin, round, 1000)
+			require.Equal(t, len(data) == 0, skipped)
+			read(c, round, 1000)
+			twin.Close()
+		}
+		sweep.End()
 	}
-	require.Equal(t, 50, total)
 }
 
 func TestEachRangeHasItsOwnBase(t *testing.T) {
@@ -240,13 +266,11 @@ func TestEachRangeHasItsOwnBase(t *testing.T) {
 	require.EqualValues(t, 10, log.Base(left))
 	require.EqualValues(t, 20, log.Base(region.Range{}))
 
-	spared, _ := log.Open(left, 10)
-	hit, _ := log.Open(right, 20)
+	spared := log.Open(left, 10)
+	hit := log.Open(right, 20)
 	log.Skip(right, 50)
-	_, _, err := spared.Read(t.Context(), nil, 10, 1)
-	require.NoError(t, err)
-	_, _, err = hit.Read(t.Context(), nil, 20, 1)
-	require.ErrorIs(t, err, ErrDropped)
+	require.Zero(t, missing(spared, 10))
+	require.EqualValues(t, 50, missing(hit, 20))
 
 	// What the log kept of the first capture would come before the second one's earlier changes.
 	log.Stop(right)

@@ -3,13 +3,10 @@ package server
 import (
 	"cmp"
 	"context"
-	"slices"
-	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 const (
@@ -30,8 +27,8 @@ func (s *Server) status() *quarryv1.FeedStatusResponse {
 		Address: s.Address(), ClusterId: s.cluster.ClusterID(), Started: uint64(s.started), Upstream: s.upstream,
 		Resolved: uint64(s.spans.resolved(s.spans.whole)),
 		LogAfter: uint64(usage.Base), LogMemoryBytes: uint64(usage.MemoryBytes), LogDiskBytes: uint64(usage.DiskBytes),
-		Subscribers: uint32(len(s.subscribers)),
-		Changes:     s.changes.Load(), SentBytes: s.sentBytes.Load(), HistoryReads: s.history.reads.Load(),
+		Subscribers: uint32(s.subscriberCount.Load()),
+		Changes:     s.changes.Load(), SentBytes: s.sentBytes.Load(), HistoryReads: s.past.reads.Load(),
 	}
 }
 
@@ -56,30 +53,4 @@ func (s *Server) Lag(_ context.Context, request *quarryv1.LagRequest) (*quarryv1
 		})
 	}
 	return response, nil
-}
-
-func (s *Server) slowest(keys region.Range, limit int) []*quarryv1.Subscriber {
-	var found []*quarryv1.Subscriber
-	s.mu.Lock()
-	for sub := range s.subscribers {
-		if sub.span.keys.Overlaps(keys) {
-			found = append(found, sub.describe())
-		}
-	}
-	s.mu.Unlock()
-	behind := func(sub *quarryv1.Subscriber) uint64 { return sub.GetAvailable() - sub.GetResolved() }
-	slices.SortFunc(found, func(a, b *quarryv1.Subscriber) int { return cmp.Compare(behind(b), behind(a)) })
-	return found[:min(limit, len(found))]
-}
-
-func (s *subscriber) describe() *quarryv1.Subscriber {
-	state := *s.phase.Load()
-	if since := s.sendingSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > longestFlush {
-		state = "not reading fast enough"
-	}
-	sent := s.sentThrough.Load()
-	return &quarryv1.Subscriber{
-		Label: s.label, Address: s.address, Range: wire.RangeToProto(s.span.keys), State: state,
-		Resolved: sent, Available: max(sent, uint64(s.server.spans.resolved(s.span))),
-	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // relayKeepAlive is the longest that a relaying server is left without a message.
@@ -21,6 +23,7 @@ type downstream struct {
 	// told is the last resolved timestamp of the whole keyspace sent. The floor can be ahead of it,
 	// since it starts from, and skips to, timestamps that no store has promised yet.
 	told region.Timestamp
+	buf  []byte
 
 	mu     sync.Mutex
 	ranges map[uint64]*relayedRange // nil once closed
@@ -38,7 +41,7 @@ func (s *Server) Relay(stream quarryv1.FeedService_RelayServer) error {
 	if err != nil {
 		return err
 	}
-	d := &downstream{session: s.newSession(region.Range{}, region.Timestamp(request.GetAfter())), ranges: map[uint64]*relayedRange{}}
+	d := &downstream{session: s.newSession(region.Range{}, region.Timestamp(request.GetAfter()), nil), ranges: map[uint64]*relayedRange{}}
 	defer d.close()
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
@@ -58,7 +61,7 @@ func (s *Server) Relay(stream quarryv1.FeedService_RelayServer) error {
 	var lastSent time.Time
 	for ctx.Err() == nil {
 		told := d.told
-		response, more, err := d.nextResponse(ctx)
+		response, more, err := d.nextResponse()
 		if err != nil {
 			return refusal.From(err)
 		}
@@ -127,7 +130,7 @@ func (d *downstream) update(request *quarryv1.RelayRequest) error {
 }
 
 // maxRelayedRanges leaves room for a relay that others relay from.
-const maxRelayedRanges = 16 * maxSubscribers
+const maxRelayedRanges = 1 << 20
 
 func (d *downstream) remove(id uint64) {
 	if r := d.ranges[id]; r != nil {
@@ -146,7 +149,7 @@ func (d *downstream) close() {
 	d.ranges = nil
 }
 
-func (d *downstream) nextResponse(ctx context.Context) (response *quarryv1.RelayResponse, more bool, err error) {
+func (d *downstream) nextResponse() (response *quarryv1.RelayResponse, more bool, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	whole := d.server.spans.resolved(d.span)
@@ -156,17 +159,22 @@ func (d *downstream) nextResponse(ctx context.Context) (response *quarryv1.Relay
 	// History waits for every open write, and would hold up all the relay's subscribers. Those that
 	// need it can read their own ranges of it.
 	var skippedTo region.Timestamp
-	if d.floor < d.logAfter {
-		d.floor, skippedTo = d.logAfter, d.logAfter
+	if d.buf == nil {
+		d.buf = make([]byte, 0, 1<<20)
 	}
-	changes, progress, err := d.next(ctx, nil)
+	batch := changelog.Batch{Changes: d.buf, Pin: func(*changelog.Block, []byte) bool { return true }}
+	progress := d.cursor.Read(&batch, d.floor)
+	if d.floor = max(d.floor, min(whole, progress.Through)); progress.Base != 0 {
+		d.floor, skippedTo = progress.Base, progress.Base
+	}
+	changes := slices.Concat(batch.Changes, batch.Large)
 	d.told = max(d.told, min(whole, d.floor))
 	response = &quarryv1.RelayResponse{Changes: changes, Resolved: uint64(d.told), SkippedTo: uint64(skippedTo)}
 	for id, r := range d.ranges {
-		if resolved := min(r.next, max(progress.complete, d.floor)); resolved > max(r.told, d.told) {
+		if resolved := min(r.next, max(progress.Through, d.floor)); resolved > max(r.told, d.told) {
 			r.told = resolved
 			response.RangeIds, response.RangeResolved = append(response.RangeIds, id), append(response.RangeResolved, uint64(resolved))
 		}
 	}
-	return response, progress.more, err
+	return response, progress.More && !progress.Blocked, nil
 }

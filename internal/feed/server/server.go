@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -28,11 +26,8 @@ import (
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// The default limits on the log.
-const (
-	DefaultMemoryBytes = 256 << 20
-	DefaultDiskBytes   = 4 << 30
-)
+// DefaultDiskBytes is the default limit on the log's files.
+const DefaultDiskBytes = 4 << 30
 
 const (
 	// sealEvery is how long a change may wait for others to share its block.
@@ -64,10 +59,10 @@ type Config struct {
 	TLS *tls.Config
 	// Dir takes the part of the log that does not fit in memory.
 	Dir string
-	// Limits bounds the log; a zero field takes its default. History read from the stores takes up to
-	// as much memory again.
-	Limits changelog.Limits
-	Logger *slog.Logger
+	// MemoryBytes is the limit for the whole process, and Limits bounds the log. Zero is the default.
+	MemoryBytes int64
+	Limits      changelog.Limits
+	Logger      *slog.Logger
 }
 
 // Server is one feed server.
@@ -82,18 +77,23 @@ type Server struct {
 	// after is where the log began, or where skipAhead last took it. Only fill uses it.
 	after region.Timestamp
 
-	log           *changelog.Log
-	spans         *spans
-	history       *history
-	contentsTurns *semaphore.Weighted
+	log    *changelog.Log
+	spans  *spans
+	past   *past
+	pins   *pins
+	memory memory
 
 	retention          atomic.Uint64
 	changes, sentBytes atomic.Uint64
-	subscriberCount    atomic.Int64
 
-	mu          sync.Mutex
-	subscribers map[*subscriber]struct{}
-	peers       []string
+	subscribers                  sync.Map // of *subscriber
+	subscriberCount, senderCount atomic.Int64
+	// grpcStreams counts the subscribers on each gRPC connection, by its address.
+	grpcMu      sync.Mutex
+	grpcStreams map[string]int
+
+	mu    sync.Mutex
+	peers []string
 	// relays are signalled each time that the source has sealed the log and raised the spans.
 	relays map[chan struct{}]struct{}
 	// One of these is set, except between sources.
@@ -103,12 +103,16 @@ type Server struct {
 
 // Listen opens a server's port. The caller must then Run it.
 func Listen(config Config) (*Server, error) {
-	config.Limits.MemoryBytes = cmp.Or(config.Limits.MemoryBytes, DefaultMemoryBytes)
+	budget, err := NewBudget(config.MemoryBytes, config.Limits.MemoryBytes)
+	if err != nil {
+		return nil, err
+	}
+	config.MemoryBytes, config.Limits.MemoryBytes = budget.Total, budget.Log
 	config.Limits.DiskBytes = cmp.Or(config.Limits.DiskBytes, DefaultDiskBytes)
 	if err := os.MkdirAll(config.Dir, 0o750); err != nil {
 		return nil, err
 	}
-	listening, err := port.Listen(config.Listen, config.TLS)
+	listening, err := port.Listen(config.Listen, config.TLS, grpcOptions()...)
 	if err != nil {
 		return nil, err
 	}
@@ -117,19 +121,19 @@ func Listen(config Config) (*Server, error) {
 	s.port = listening
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
 	listening.Handle(feedwire.Protocol, s.serveFramed)
+	listening.Handle(earlierProtocol, refuseEarlierProtocol)
 	return s, nil
 }
 
 func newServer(config Config) *Server {
-	return &Server{
+	s := &Server{
 		config: config, cluster: config.Cluster, stores: config.Stores,
-		spans: newSpans(), contentsTurns: semaphore.NewWeighted(contentsReaders), subscribers: map[*subscriber]struct{}{},
+		spans: newSpans(), grpcStreams: map[string]int{},
 		relays: map[chan struct{}]struct{}{},
-		history: &history{
-			stores: config.Stores, turns: semaphore.NewWeighted(historyReaders),
-			roundBytes: max(int(min(config.Limits.MemoryBytes, DefaultMemoryBytes)/(roundsKept+2*historyReaders)), roundOverhead),
-		},
+		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}),
 	}
+	s.past, s.pins = newPast(config.Stores, &s.memory), newPins(s.memory.large)
+	return s
 }
 
 // Address returns where subscribers reach the server.
@@ -148,7 +152,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.after = max(region.TimestampAt(s.started.Time().Add(-warmStart)), region.Timestamp(s.retention.Load()), 1)
 	s.log = changelog.New(s.config.Dir, s.after, s.config.Limits)
 	defer s.log.Close()
-	defer s.history.running.Wait()
+	defer s.past.running.Wait()
 
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -406,9 +406,9 @@ func TestASilentServerIsLeft(t *testing.T) {
 	require.NoError(t, w.client.RegisterFeedServer(w.ctx, frozen.Addr().String()))
 	go func() {
 		if conn, err := frozen.Accept(); err == nil {
-			keepAlive := make([]byte, feedwire.HeaderBytes)
-			feedwire.PutHeader(keepAlive, 0)
-			_, _ = conn.Write(keepAlive)
+			accepted := make([]byte, feedwire.HeaderBytes)
+			feedwire.PutHeader(accepted, 1, feedwire.OpBatch, 0)
+			_, _ = conn.Write(accepted)
 			<-w.ctx.Done()
 			_ = conn.Close()
 		}

@@ -1,35 +1,42 @@
 package server
 
 import (
-	"context"
-	"errors"
 	"sync/atomic"
 
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-// flushBytes is about the most that a subscriber is sent at once.
-const flushBytes = 128 << 10
+const (
+	// History is read in windows of time, each in key order, and is resolved only at a window's end. So
+	// a window is halved each time that it has given windowBytes. Since every window costs a visit to
+	// each region, the first is as long as it can be, and one that gives little doubles the next.
+	windowBytes = 64 << 20
+	// A window's ends are multiples of grain, about a second, where they can be. Readers that are near
+	// each other in time then ask the same questions.
+	grain        = region.Timestamp(1 << 28)
+	longestReach = region.Timestamp(1 << 63)
+)
 
 // session is one reader's way through the changes: the contents if it wants them, then the stores'
 // history as far as the log begins, then the log. It knows nothing of transports or timers, and
-// never waits for a store.
+// never waits.
 type session struct {
 	server *Server
 	span   *span
 	// floor is how far everything has been produced. Nothing at or before it is ever produced again,
 	// whatever the log repeats, and that alone is what keeps P8.
-	floor region.Timestamp
+	floor  region.Timestamp
+	cursor *changelog.Cursor
+	// wake asks for a step soon. It is called on other goroutines, and must not wait.
+	wake func()
 
-	contents *contents
-	cursor   *changelog.Cursor
-	// logAfter is where the cursor takes over from history.
-	logAfter region.Timestamp
-	round    *round
-	// reach is how much history to ask for at once.
+	// query is what is left of the contents or of a window of history, or nil. page begins it.
+	query *query
+	page  *page
+	// reach is the longest window, a power of two, and given is what this one has given at that length.
 	reach region.Timestamp
+	given int
 
 	// phase is for Lag.
 	phase atomic.Pointer[string]
@@ -40,102 +47,132 @@ var (
 	phaseHistory  = "reading the stores' history"
 	phaseBehind   = "catching up"
 	phaseLive     = "live"
+	phaseStalled  = "not reading fast enough"
 )
 
-// step is what a session has produced.
-type step struct {
-	// complete is the highest that any range may be said to be resolved by now. The range's own
-	// resolved timestamp must have been read before the step.
-	complete region.Timestamp
-	// more says that the next step need not wait.
-	more bool
-}
-
-func (s *Server) newSession(keys region.Range, after region.Timestamp) *session {
-	n := &session{server: s, span: s.spans.acquire(keys), floor: after, reach: changelog.Never}
+func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func()) *session {
+	n := &session{server: s, span: s.spans.acquire(keys), floor: after, wake: wake, reach: longestReach}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
-	n.cursor, n.logAfter = s.log.Open(n.span.keys, after)
+	n.cursor = s.log.Open(n.span.keys, after)
 	return n
 }
 
 func (s *session) close() {
 	s.cursor.Close()
 	s.server.spans.release(s.span)
-	if s.round != nil {
-		s.server.history.leave(s.round)
-	}
-	if s.contents != nil {
-		s.contents.close()
+	if s.page != nil {
+		s.server.past.leave(s.page, s)
 	}
 }
 
-// next appends the changes that come next, and moves the floor.
-func (s *session) next(ctx context.Context, buf []byte) ([]byte, step, error) {
-	resolved := s.server.spans.resolved(s.span)
-	switch {
-	case s.contents != nil:
-		s.phase.Store(&phaseContents)
-		return s.nextContents(buf, resolved)
-	case s.floor < s.logAfter:
-		s.phase.Store(&phaseHistory)
-		return s.nextHistory(buf, resolved)
-	}
-	start := len(buf)
-	buf, progress, err := s.cursor.Read(ctx, buf, s.floor, flushBytes)
-	if errors.Is(err, changelog.ErrDropped) && ctx.Err() == nil {
-		s.cursor.Close()
-		s.cursor, s.logAfter = s.server.log.Open(s.span.keys, s.floor)
-		return buf[:start], step{complete: s.floor}, nil
-	}
-	s.floor = max(s.floor, min(resolved, progress.Through))
-	if s.phase.Store(&phaseLive); progress.More {
-		s.phase.Store(&phaseBehind)
-	}
-	return buf, step{complete: progress.Through, more: progress.More}, err
+// startContents has the session begin with the contents as of its floor, from a key on.
+func (s *session) startContents(from []byte) {
+	s.query = &query{Window: changelog.Window{Keys: s.span.keys, Through: s.floor}, from: changelog.Position{Key: from}, contents: true}
 }
 
-func (s *session) nextHistory(buf []byte, resolved region.Timestamp) ([]byte, step, error) {
-	if err := s.collectRound(); err != nil {
-		return buf, step{}, err
-	}
-	buf, through := s.server.history.next(buf, s.span.keys, s.floor)
-	if through > s.floor {
-		s.floor = through
-		return buf, step{complete: through, more: true}, nil
-	}
-	// The stores' history is whole only as far as the range is resolved.
-	if through = min(s.logAfter, resolved); s.round == nil && through > s.floor {
-		wanted := window{keys: s.span.keys, after: s.floor, through: s.floor + min(through-s.floor, s.reach)}
-		s.round = s.server.history.request(wanted, wanted.through <= s.server.spans.resolved(s.server.spans.whole))
-	}
-	return buf, step{complete: s.floor}, nil
-}
+func (s *session) inContents() bool { return s.query != nil && s.query.contents }
 
-// collectRound lets go of the round that the session waited for, if it is done. It returns the
-// round's error if trying again would not help.
-func (s *session) collectRound() error {
-	r := s.round
-	if r == nil {
-		return nil
-	}
-	select {
-	case <-r.done:
-	default:
-		return nil
-	}
-	s.server.history.leave(r)
-	s.round = nil
-	switch {
-	case r.err != nil:
-		// A round that began earlier may have expired for another subscriber only.
-		if !refusal.Retryable(r.err) && r.after == s.floor {
-			return r.err
+// available returns how far the session's range is resolved.
+func (s *session) available() region.Timestamp { return s.server.spans.resolved(s.span) }
+
+// next fills out with the changes that come next, and moves the floor. It reports whether another
+// step would get further at once.
+func (s *session) next(out *changelog.Batch) (more bool, err error) {
+	available := s.available()
+	if s.query == nil {
+		progress := s.cursor.Read(out, s.floor)
+		if progress.Base == 0 {
+			s.floor = max(s.floor, min(available, progress.Through))
+			if s.phase.Store(&phaseLive); progress.More {
+				s.phase.Store(&phaseBehind)
+			}
+			return progress.More && !progress.Blocked, nil
 		}
-	case r.cut:
-		s.reach = r.through - r.after
-	case s.reach < changelog.Never/2:
-		s.reach += s.reach/2 + 1
+		// The stores' history is whole only as far as the range is resolved.
+		if s.phase.Store(&phaseHistory); available <= s.floor {
+			return false, nil
+		}
+		s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 	}
-	return nil
+	if s.query.contents {
+		// Until the range is resolved that far, a write that belongs in the contents may still be open.
+		if s.phase.Store(&phaseContents); available < s.floor {
+			return false, nil
+		}
+	}
+	return s.nextPast(out)
+}
+
+// skip is next for a session that has nothing to read, and reports whether this is one. The range must
+// have been resolved through available before the sweep began.
+func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool {
+	if s.query != nil {
+		return false
+	}
+	through, skipped := sweep.Skip(s.cursor, s.floor)
+	s.floor = max(s.floor, min(available, through))
+	return skipped
+}
+
+func (s *session) startWindow(through region.Timestamp) {
+	window := changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
+	s.query, s.given = &query{Window: window, from: changelog.Position{Key: s.span.keys.Start}}, 0
+}
+
+// reachEnd returns the first multiple of reach after the floor.
+func (s *session) reachEnd() region.Timestamp { return s.floor | (s.reach - 1) + 1 }
+
+func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
+	q, past := s.query, s.server.past
+	if s.page == nil {
+		s.page = past.request(*q, s)
+	}
+	p := s.page
+	if p == nil || !p.ready.Load() {
+		return false, nil
+	}
+	block := p.block.Load()
+	if p.err != nil && (q.contents || q.After == s.floor) {
+		return false, p.err
+	}
+	if p.err != nil {
+		// What has expired may be only what rounding took in.
+		q.After, block = s.floor, nil
+	}
+	if block == nil {
+		s.page = nil
+		return true, nil
+	}
+	if p.holding != nil {
+		past.memory.pages.touch(p.holding)
+	}
+	wanted := q.Window
+	if !q.contents {
+		wanted.After = s.floor
+	}
+	var done bool
+	q.from, done = block.ReadFrom(out, wanted, q.from)
+	s.given += out.Size()
+	if done {
+		s.turnPage()
+	}
+	return done || out.Size() > 0, nil
+}
+
+func (s *session) turnPage() {
+	q, p := s.query, s.page
+	s.page, q.from = nil, p.next
+	switch {
+	case p.last:
+		if s.floor, s.query = q.Through, nil; s.given < windowBytes/4 && s.reach < longestReach {
+			s.reach *= 2
+		}
+	case !q.contents && s.given >= windowBytes:
+		// What has been given of the later half is given again in the next window.
+		for s.given = windowBytes / 4; s.reach > grain && (s.reachEnd() >= q.Through || s.reach >= q.Through-s.floor); {
+			s.reach /= 2
+		}
+		q.Through = min(q.Through, s.reachEnd())
+	}
 }

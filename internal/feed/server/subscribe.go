@@ -2,52 +2,50 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"math/rand/v2"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 const (
-	// maxSubscribers is the most that one server takes.
-	maxSubscribers = 20_000
-	maxLabelBytes  = 256
+	maxLabelBytes = 256
+
+	// A write to a socket costs far more than the changes in it, and each message wakes a subscriber. So
+	// every connection, gRPC stream and subscription adds to the time between rounds of messages.
+	senderShare       = 100 * time.Microsecond
+	subscriptionShare = 10 * time.Microsecond
+	shortestRound     = 10 * time.Millisecond
+	longestRound      = 75 * time.Millisecond
 )
 
-// buffers are borrowed for one flush, so that a few warm ones serve thousands of subscribers.
-var buffers = sync.Pool{New: func() any { return new([]byte) }}
+var errFull = refusal.Overloaded.Because("this feed server has no memory for another subscriber")
 
-// sendFunc sends a batch. The frame is feedwire.HeaderBytes of room for the transport, then
-// the changes.
-type sendFunc func(frame []byte, resolved region.Timestamp) error
-
-// subscriber is a session, and when to send what it produces.
+// subscriber is a session, and what it has been told.
 type subscriber struct {
 	*session
-	label, address string
-	resolvedEvery  time.Duration
-	send           sendFunc
-	pace           pacer
+	label         string
+	sender        *sender
+	resolvedEvery time.Duration
+	// charged is what it holds of the memory for subscribers.
+	charged int64
 
-	lastSent, lastResolved time.Time
 	// told is the last resolved timestamp sent, or what the subscriber knew already.
-	told region.Timestamp
-	// sentThrough is the floor as of the last flush, told or not.
+	told   region.Timestamp
+	toldAt time.Time
+	// sentThrough is the floor as of the last message, told or not.
 	sentThrough atomic.Uint64
-	// sendingSince is when the send in progress began, in Unix nanoseconds, or 0.
-	sendingSince atomic.Int64
 }
 
 // admit checks a request and makes its subscriber, which the caller must dismiss.
-func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, address string, send sendFunc) (*subscriber, error) {
+func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, sender *sender, wake func()) (*subscriber, error) {
 	keys, after := wire.RangeFromProto(request.GetRange()), region.Timestamp(request.GetAfter())
 	if err := keys.Validate(); err != nil {
 		return nil, refusal.Invalid.If(err)
@@ -69,96 +67,111 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 			after, after.Time().UTC().Format(time.RFC3339), point, point.Time().UTC().Format(time.RFC3339))
 	}
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.subscribers) >= maxSubscribers {
-		return nil, refusal.Overloaded.Because("this feed server has its limit of %d subscribers", maxSubscribers)
+	// The span, the frontier and the queries each keep a copy of the keys.
+	charge := int64(subscriptionBytes + 4*(len(keys.Start)+len(keys.End)+len(request.GetContentsFrom())))
+	if !s.memory.subscribers.TryAcquire(charge) {
+		return nil, errFull
 	}
 	sub := &subscriber{
-		session: s.newSession(keys, after), label: request.GetLabel(), address: address, send: send,
-		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond, pace: pacer{moment: rand.Float64()},
+		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge,
+		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
 	if request.GetContents() {
-		sub.contents = &contents{left: keys}
-		if from := request.GetContentsFrom(); bytes.Compare(from, keys.Start) > 0 {
-			sub.contents.left.Start = from
-		}
+		sub.startContents(slices.MaxFunc([][]byte{keys.Start, request.GetContentsFrom()}, bytes.Compare))
 	} else {
 		sub.told = after
 	}
 	sub.sentThrough.Store(uint64(after))
-	s.subscribers[sub] = struct{}{}
+	s.subscribers.Store(sub, nil)
 	s.subscriberCount.Add(1)
 	return sub, nil
 }
 
 func (s *Server) dismiss(sub *subscriber) {
 	sub.close()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.subscribers, sub)
+	s.subscribers.Delete(sub)
 	s.subscriberCount.Add(-1)
+	s.memory.subscribers.Release(sub.charged)
 }
 
-// serve flushes until ctx ends or something fails.
-func (s *subscriber) serve(ctx context.Context) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-			return refusal.Unavailable.Because("the feed server is stopping")
+// untilRound returns the time until a sender's next round. moment is its own place in the period, from
+// 0 to 1, so that rounds stay spread out even after the whole process has stalled.
+func (s *Server) untilRound(moment float64) time.Duration {
+	period := time.Duration(s.senderCount.Load())*senderShare + time.Duration(s.subscriberCount.Load())*subscriptionShare
+	period = min(max(period, shortestRound), longestRound)
+	return period - (time.Duration(time.Now().UnixNano())+time.Duration(moment*float64(period)))%period
+}
+
+// resolve returns the resolved timestamp that should follow what has been produced, or 0.
+func (s *subscriber) resolve(now time.Time) region.Timestamp {
+	if s.inContents() || s.floor <= s.told {
+		return 0
+	}
+	if s.sentThrough.Store(uint64(s.floor)); s.resolvedEvery > 0 && now.Sub(s.toldAt) < s.resolvedEvery {
+		return 0
+	}
+	s.told, s.toldAt = s.floor, now
+	return s.floor
+}
+
+// produce is session.next, counted.
+func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
+	if more, err = s.next(out); out.Size() > 0 {
+		s.server.sentBytes.Add(uint64(out.Size()))
+	}
+	return more, err
+}
+
+// slowest returns the subscribers that overlap keys and are furthest behind what their ranges allow.
+func (s *Server) slowest(keys region.Range, limit int) []*quarryv1.Subscriber {
+	var found []*quarryv1.Subscriber
+	for key := range s.subscribers.Range {
+		if sub := key.(*subscriber); sub.span.keys.Overlaps(keys) {
+			found = append(found, sub.describe())
 		}
-		s.pace.adjust(s.server.subscriberCount.Load())
-		for more := true; more && ctx.Err() == nil; {
-			var err error
-			if more, err = s.flush(ctx); err != nil && ctx.Err() == nil {
-				return err
-			}
-		}
-		timer.Reset(s.pace.wait(time.Now()))
+	}
+	behind := func(sub *quarryv1.Subscriber) uint64 { return sub.GetAvailable() - sub.GetResolved() }
+	slices.SortFunc(found, func(a, b *quarryv1.Subscriber) int { return cmp.Compare(behind(b), behind(a)) })
+	return found[:min(limit, len(found))]
+}
+
+func (s *subscriber) describe() *quarryv1.Subscriber {
+	sent := s.sentThrough.Load()
+	return &quarryv1.Subscriber{
+		Label: s.label, Address: s.sender.address, Range: wire.RangeToProto(s.span.keys), State: s.state(),
+		Resolved: sent, Available: max(sent, uint64(s.available())),
 	}
 }
 
-func (s *subscriber) flush(ctx context.Context) (more bool, err error) {
-	borrowed := buffers.Get().(*[]byte)
-	defer func() {
-		*borrowed = spoil.Slice(*borrowed)
-		buffers.Put(borrowed)
-	}()
-	buf, progress, err := s.next(ctx, append(*borrowed, make([]byte, feedwire.HeaderBytes)...))
-	if *borrowed = buf; err != nil {
-		return false, err
+func (s *subscriber) state() string {
+	if since := s.sender.blockedSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > longestRound {
+		return phaseStalled
 	}
-	now := time.Now()
-	var resolved region.Timestamp
-	if s.contents == nil && s.floor > s.told && now.Sub(s.lastResolved) >= s.resolvedEvery {
-		resolved, s.told, s.lastResolved = s.floor, s.floor, now
-	}
-	defer s.sentThrough.Store(uint64(s.floor))
-	if len(buf) == feedwire.HeaderBytes && resolved == 0 && now.Sub(s.lastSent) < feedwire.KeepAlive-s.pace.period() {
-		return progress.more, nil
-	}
-	s.lastSent = now
-	s.server.sentBytes.Add(uint64(len(buf) - feedwire.HeaderBytes))
-	s.sendingSince.Store(now.UnixNano())
-	defer s.sendingSince.Store(0)
-	return progress.more, sendInPieces(buf, resolved, s.send)
+	return *s.phase.Load()
 }
 
-// sendInPieces keeps messages small, so that thousands of receivers can keep their buffers. Each
-// piece's room is the end of the piece before it.
-func sendInPieces(frame []byte, resolved region.Timestamp, send sendFunc) error {
-	const pieceBytes = flushBytes + flushBytes/2
-	for {
-		n := feedwire.Prefix(frame[feedwire.HeaderBytes:], pieceBytes)
-		if feedwire.HeaderBytes+n == len(frame) {
-			return send(frame, resolved)
-		}
-		if err := send(frame[:feedwire.HeaderBytes+n], 0); err != nil {
-			return err
-		}
-		frame = frame[n:]
+// sender is a connection or a gRPC stream.
+type sender struct {
+	address string
+	// blockedSince is when the write in progress began, in Unix nanoseconds, or 0.
+	blockedSince atomic.Int64
+}
+
+// addSender sets a sender's memory aside, until remove is called.
+func (s *Server) addSender(bytes int64) (remove func(), err error) {
+	if !s.memory.subscribers.TryAcquire(bytes) {
+		return nil, errFull
+	}
+	s.senderCount.Add(1)
+	return func() {
+		s.senderCount.Add(-1)
+		s.memory.subscribers.Release(bytes)
+	}, nil
+}
+
+func signal(to chan<- struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
 	}
 }

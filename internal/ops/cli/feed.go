@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"runtime/debug"
 
 	"github.com/dustin/go-humanize"
 
@@ -22,7 +23,8 @@ type feedCmd struct {
 	Data      string   `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
 	Listen    string   `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
 	Advertise string   `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
-	LogMemory byteSize `default:"256MiB" placeholder:"SIZE" help:"Most recent changes to keep in memory. Default: ${default}."`
+	Memory    byteSize `placeholder:"SIZE" help:"Most memory for the whole process. Default: 1.5GiB, and more if --log-memory is over 256MiB."`
+	LogMemory byteSize `placeholder:"SIZE" help:"How much of it holds the most recent changes. Default: a sixth."`
 	LogDisk   byteSize `default:"4GiB" placeholder:"SIZE" help:"Most to keep on disk behind that. Default: ${default}."`
 }
 
@@ -30,13 +32,19 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmp.Or(cmd.checkServer(env, security.Feed, cmd.Listen, cmd.HTTP), checkAdvertise(cmd.Listen, cmd.Advertise)); err != nil {
 		return err
 	}
+	budget, err := server.NewBudget(int64(cmd.Memory), int64(cmd.LogMemory))
+	if err != nil {
+		return fmt.Errorf("--memory: %w", err)
+	}
+	// GOMEMLIMIT may have set a lower one.
+	debug.SetMemoryLimit(min(budget.Runtime(), debug.SetMemoryLimit(-1)))
 	limitCores()
 	return cmd.withClient(env, func(c *client.Client) error {
 		stores := server.ConnectStores(c, env.TLS, env.Logger)
 		defer stores.Close()
 		feed, err := server.Listen(server.Config{
 			Cluster: c, Stores: stores, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
-			Limits: changelog.Limits{MemoryBytes: int64(cmd.LogMemory), DiskBytes: int64(cmd.LogDisk)},
+			MemoryBytes: budget.Total, Limits: changelog.Limits{MemoryBytes: budget.Log, DiskBytes: int64(cmd.LogDisk)},
 		})
 		if err != nil {
 			return err

@@ -26,9 +26,14 @@ const (
 	tagValue     = 3<<3 | byte(protowire.BytesType)
 	tagDeleted   = 4<<3 | byte(protowire.VarintType)
 
+	tagResolved = 2<<3 | byte(protowire.VarintType)
+
 	// keyAt is where a change's key length stands: after the timestamp and two tags.
 	keyAt = 10
 )
+
+// ResolvedBytes is the room that AppendResolved needs.
+const ResolvedBytes = 1 + binary.MaxVarintLen64
 
 // AppendChange appends one change.
 func AppendChange(buf []byte, c *region.Change) []byte {
@@ -108,18 +113,8 @@ func ReadChanges(changes []region.Change, data []byte) ([]region.Change, error) 
 	return changes, nil
 }
 
-// Prefix returns the length of the longest run of whole changes that data starts with and that fits
-// in limit bytes, or of its first change if that is longer. The data must be well formed.
-func Prefix(data []byte, limit int) int {
-	if len(data) <= limit {
-		return len(data)
-	}
-	_, end := field(data, tagChange)
-	for {
-		_, n := field(data[end:], tagChange)
-		if n == 0 || end+n > limit {
-			return end
-		}
-		end += n
-	}
+// AppendResolved turns a run of changes into a SubscribeResponse with a resolved timestamp. It adds at
+// most ResolvedBytes.
+func AppendResolved(run []byte, resolved region.Timestamp) []byte {
+	return binary.AppendUvarint(append(run, tagResolved), uint64(resolved))
 }

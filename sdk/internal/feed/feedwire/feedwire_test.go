@@ -42,26 +42,25 @@ func TestChangesAreProtobuf(t *testing.T) {
 	}
 }
 
-func TestPrefixCutsBetweenChanges(t *testing.T) {
-	data := encode(samples)
-	require.Len(t, encode(samples[:1]), Prefix(data, 1))
-	require.Len(t, encode(samples[:3]), Prefix(data, 1000))
-	require.Len(t, data, Prefix(data, len(data)))
-}
-
 func FuzzReadBatch(f *testing.F) {
 	f.Add(uint8(OpBatch), append(make([]byte, 8), encode(samples[:3])...))
 	f.Add(uint8(wire.OpRefused), []byte("\x08too old"))
 	f.Fuzz(func(t *testing.T, op uint8, body []byte) {
-		changes, resolved, err := ReadBatch(nil, wire.Frame{Op: wire.Op(op), Body: body})
+		run, resolved, err := ReadBatch(wire.Frame{Op: wire.Op(op), Body: body})
+		if err != nil {
+			return
+		}
+		changes, err := ReadChanges(nil, run)
 		if err != nil {
 			return
 		}
 		frame := append(make([]byte, HeaderBytes), encode(changes)...)
-		PutHeader(frame, resolved)
+		PutHeader(frame, 1, OpBatch, resolved)
 		frames, err := wire.NewFrameReader(bytes.NewReader(frame)).Next()
 		require.NoError(t, err)
-		again, resolvedAgain, err := ReadBatch(nil, frames[0])
+		run, resolvedAgain, err := ReadBatch(frames[0])
+		require.NoError(t, err)
+		again, err := ReadChanges(nil, run)
 		require.NoError(t, err)
 		require.Equal(t, changes, again)
 		require.Equal(t, resolved, resolvedAgain)

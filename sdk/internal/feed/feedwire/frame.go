@@ -8,39 +8,61 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Protocol opens a subscriber's framed connection to a feed server. The subscriber sends one
-// OpSubscribe frame. The server sends OpBatch frames, and ends with a refusal if it has to.
-const Protocol = "QFS1"
+// Protocol opens a client's framed connection to a feed server, which carries any number of
+// subscriptions. A frame's ID is its subscription's, which the client picks and does not use again.
+// The server answers OpSubscribe with an empty batch, and may refuse a subscription then or later. A
+// refusal with ID 0 ends them all.
+//
+// The server sends a subscription nothing while it has no credit. It starts with InitialCredit, and
+// each byte of changes uses one. A frame may overdraw it by a few KiB.
+const Protocol = "QFS2"
 
 // The ops of Protocol, besides wire.OpRefused.
 const (
-	OpSubscribe wire.Op = iota + 1 // a protobuf SubscribeRequest
+	OpSubscribe wire.Op = iota + 1 // from the client: a protobuf SubscribeRequest
 	OpBatch                        // a resolved timestamp or 0, and the changes that precede it
+	OpPart                         // as OpBatch, but its bytes begin a change that the next frame goes on with
+	OpCredit                       // from the client: how many more bytes it has room for
+	OpCancel                       // from the client: empty
+	OpKeepAlive                    // empty, with ID 0
 )
 
 const (
-	// KeepAlive is the longest that a feed server leaves a subscriber without a message.
-	KeepAlive = 500 * time.Millisecond
+	// KeepAlive is the longest that a feed server leaves a connection without a frame.
+	KeepAlive = 200 * time.Millisecond
+	// InitialCredit is what a new subscription may be sent.
+	InitialCredit = 64 << 10
 	// HeaderBytes is the room that a batch needs in front of its changes.
 	HeaderBytes = 17
 )
 
-// PutHeader turns frame, which is HeaderBytes of room followed by encoded changes, into an OpBatch
-// frame.
-func PutHeader(frame []byte, resolved region.Timestamp) {
-	binary.LittleEndian.AppendUint64(wire.BeginFrame(frame[:0], 0, OpBatch), uint64(resolved))
+// PutHeader turns frame, which is HeaderBytes of room followed by encoded changes, into an OpBatch or
+// OpPart frame.
+func PutHeader(frame []byte, id uint32, op wire.Op, resolved region.Timestamp) {
+	binary.LittleEndian.AppendUint64(wire.BeginFrame(frame[:0], id, op), uint64(resolved))
 	wire.EndFrame(frame, 0)
 }
 
-// ReadBatch decodes a frame from a feed server, appending to changes. The error is the server's
-// refusal, if the frame is one.
-func ReadBatch(changes []region.Change, frame wire.Frame) ([]region.Change, region.Timestamp, error) {
+// ReadBatch splits an OpBatch or OpPart frame. The error is the server's refusal, if the frame is one.
+func ReadBatch(frame wire.Frame) (changes []byte, resolved region.Timestamp, err error) {
 	if err := frame.Err(); err != nil {
-		return changes, 0, err
+		return nil, 0, err
 	}
-	if frame.Op != OpBatch || len(frame.Body) < 8 {
-		return changes, 0, wire.ErrMalformed
+	if frame.Op != OpBatch && frame.Op != OpPart || len(frame.Body) < 8 {
+		return nil, 0, wire.ErrMalformed
 	}
-	changes, err := ReadChanges(changes, frame.Body[8:])
-	return changes, region.Timestamp(binary.LittleEndian.Uint64(frame.Body)), err
+	return frame.Body[8:], region.Timestamp(binary.LittleEndian.Uint64(frame.Body)), nil
+}
+
+// AppendCredit appends an OpCredit frame.
+func AppendCredit(buf []byte, id uint32, bytes int) []byte {
+	return wire.EndFrame(binary.LittleEndian.AppendUint32(wire.BeginFrame(buf, id, OpCredit), uint32(bytes)), len(buf))
+}
+
+// ReadCredit decodes the body of an OpCredit frame.
+func ReadCredit(body []byte) (bytes int64, err error) {
+	if len(body) != 4 {
+		return 0, wire.ErrMalformed
+	}
+	return int64(binary.LittleEndian.Uint32(body)), nil
 }

@@ -1,0 +1,181 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+const (
+	// streamKeepAlive is the longest that a gRPC subscriber is left without a message.
+	streamKeepAlive = 500 * time.Millisecond
+	// partBytes is how much of a large change a subscriber must take to show that it has not stalled.
+	partBytes = 64 << 10
+)
+
+// grpcOptions let the log's bytes be sent as they are, and keep a connection within connectionBytes.
+func grpcOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(encodedCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ReadBufferSize(narrowBytes), grpc.WriteBufferSize(4 * narrowBytes),
+	}
+}
+
+// encodedCodec is gRPC's codec for protobuf, which also takes a message that is already encoded.
+type encodedCodec struct{ encoding.CodecV2 }
+
+func (c encodedCodec) Marshal(message any) (mem.BufferSlice, error) {
+	if encoded, ok := message.(mem.BufferSlice); ok {
+		return encoded, nil
+	}
+	return c.CodecV2.Marshal(message)
+}
+
+// grpcStream is a subscriber over gRPC. Its credit is HTTP/2's: it has one message in gRPC's queue at
+// a time, which is therefore in memory that is accounted for.
+type grpcStream struct {
+	*subscriber
+	stream grpc.ServerStream
+	sentAt time.Time
+}
+
+// Subscribe implements quarryv1.FeedServiceServer.
+func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.FeedService_SubscribeServer) error {
+	ctx, from := stream.Context(), new(sender)
+	if caller, ok := peer.FromContext(ctx); ok {
+		from.address = caller.Addr.String()
+	}
+	remove, err := s.addStream(from.address)
+	if err != nil {
+		return err
+	}
+	defer remove()
+	wakeup := make(chan struct{}, 1)
+	sub, err := s.admit(ctx, request, from, func() { signal(wakeup) })
+	if err != nil {
+		return err
+	}
+	defer s.dismiss(sub)
+	if err := stream.Send(&quarryv1.SubscribeResponse{After: uint64(sub.floor)}); err != nil {
+		return err
+	}
+	g := &grpcStream{subscriber: sub, stream: stream, sentAt: time.Now()}
+	return refusal.From(g.run(ctx, wakeup))
+}
+
+// addStream is addSender for a gRPC stream, and for its connection if it is the first on that.
+func (s *Server) addStream(address string) (remove func(), err error) {
+	s.grpcMu.Lock()
+	defer s.grpcMu.Unlock()
+	removeSender, err := s.addSender(streamBytes)
+	if err != nil {
+		return nil, err
+	}
+	if s.grpcStreams[address] == 0 && !s.memory.subscribers.TryAcquire(connectionBytes) {
+		removeSender()
+		return nil, errFull
+	}
+	s.grpcStreams[address]++
+	return func() {
+		s.grpcMu.Lock()
+		defer s.grpcMu.Unlock()
+		removeSender()
+		if s.grpcStreams[address]--; s.grpcStreams[address] == 0 {
+			delete(s.grpcStreams, address)
+			s.memory.subscribers.Release(connectionBytes)
+		}
+	}, nil
+}
+
+func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
+	moment, due := rand.Float64(), time.NewTimer(0)
+	defer due.Stop()
+	for {
+		select {
+		case <-due.C:
+		case <-wakeup:
+		case <-ctx.Done():
+			return errStopping
+		}
+		for more := true; more && ctx.Err() == nil; {
+			var err error
+			if more, err = g.step(ctx); err != nil {
+				return err
+			}
+		}
+		due.Reset(g.server.untilRound(moment))
+	}
+}
+
+// step sends the next message, if there is one, and waits until gRPC has written it.
+func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
+	buffers := g.server.memory.grpc
+	buf := buffers.borrow()
+	defer func() { buffers.giveBack(buf, err == nil) }()
+	var pinned *pin
+	batch := changelog.Batch{Changes: (*buf)[: 0 : cap(*buf)-feedwire.ResolvedBytes], Pin: func(block *changelog.Block, _ []byte) bool {
+		// gRPC gives up a queued message only with its connection.
+		pinned = g.server.pins.pin(block, func() { port.Disconnect(ctx) })
+		return pinned != nil
+	}}
+	if more, err = g.produce(&batch); pinned != nil {
+		defer pinned.release()
+		return true, g.send(ctx, slices.Collect(slices.Chunk(batch.Large, partBytes)), pinned.touch)
+	}
+	if err != nil {
+		return false, err
+	}
+	now := time.Now()
+	*buf = (*buf)[:len(batch.Changes)]
+	if resolved := g.resolve(now); resolved != 0 {
+		*buf = feedwire.AppendResolved(*buf, resolved)
+	}
+	if len(*buf) == 0 && now.Sub(g.sentAt) < streamKeepAlive-longestRound {
+		return more, nil
+	}
+	return more, g.send(ctx, [][]byte{*buf}, func() {})
+}
+
+// send sends one message, and calls progress as each part of it is written.
+func (g *grpcStream) send(ctx context.Context, parts [][]byte, progress func()) error {
+	g.sentAt = time.Now()
+	g.sender.blockedSince.Store(g.sentAt.UnixNano())
+	defer g.sender.blockedSince.Store(0)
+	message, written, watched := make(mem.BufferSlice, len(parts)), make(writtenParts, len(parts)), 0
+	for i := range parts {
+		if message[i] = mem.NewBuffer(&parts[i], written); !mem.IsBelowBufferPoolingThreshold(cap(parts[i])) {
+			watched++
+		}
+	}
+	if err := g.stream.SendMsg(message); err != nil {
+		return err
+	}
+	for range watched {
+		select {
+		case <-written:
+			progress()
+		case <-ctx.Done():
+			return errStopping
+		}
+	}
+	return nil
+}
+
+// writtenParts is the mem.BufferPool to which gRPC returns each part of a message once it is written.
+type writtenParts chan struct{}
+
+func (w writtenParts) Get(length int) *[]byte { return new(make([]byte, length)) }
+func (w writtenParts) Put(*[]byte)            { w <- struct{}{} }

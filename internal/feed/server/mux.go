@@ -1,0 +1,218 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+)
+
+const (
+	// queuedRequests is how many of a client's requests may wait for the mux.
+	queuedRequests = 64
+	// leastRoom is the least that a batch is given of the send buffer, whatever its credit.
+	leastRoom = narrowBytes / 2
+)
+
+var errStopping = refusal.Unavailable.Because("the feed server is stopping")
+
+var errEvicted = refusal.Overloaded.Because("the subscriber stalled on a large value, and others need the memory")
+
+// mux serves all the subscriptions of one connection, on one goroutine. In each round, every one that
+// is up to date gets a message if there is anything to say. Between rounds, those with a backlog take
+// turns, so they delay the others by one message at most.
+type mux struct {
+	sender
+	server   *Server
+	conn     net.Conn
+	requests chan request
+	sweep    changelog.Sweep
+
+	byID         map[uint32]*stream
+	byStart      *btree.BTreeG[*stream]
+	due, backlog []*stream
+
+	// buf is borrowed while there is something to write. err is the first failure to.
+	buf     *[]byte
+	err     error
+	aliveAt time.Time
+
+	wokenMu sync.Mutex
+	woken   []*stream
+	wakeup  chan struct{}
+}
+
+// stream is a subscriber on a mux.
+type stream struct {
+	*subscriber
+	id     uint32
+	credit int64
+	// inBacklog says that the stream waits for a turn, and so is left out of rounds.
+	inBacklog, closed bool
+	// resolvable and idle are this round's.
+	resolvable region.Timestamp
+	idle       bool
+	// While there is a pin, large is what is left to send of a large change. Eviction empties it.
+	pin   *pin
+	large *atomic.Pointer[[]byte]
+}
+
+func newMux(s *Server, conn net.Conn) *mux {
+	startsFirst := func(a, b *stream) bool {
+		return cmp.Or(bytes.Compare(a.span.keys.Start, b.span.keys.Start), cmp.Compare(a.id, b.id)) < 0
+	}
+	return &mux{
+		sender: sender{address: conn.RemoteAddr().String()}, server: s, conn: conn, requests: make(chan request, queuedRequests),
+		byID: map[uint32]*stream{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: make(chan struct{}, 1),
+	}
+}
+
+// ready is a channel that never blocks.
+var ready = func() <-chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()
+
+func (m *mux) run(ctx context.Context) error {
+	moment, due := rand.Float64(), time.NewTimer(0)
+	defer due.Stop()
+	for m.err == nil {
+		var turn <-chan struct{}
+		if len(m.backlog) > 0 {
+			turn = ready
+		} else if len(m.requests) == 0 {
+			m.flush()
+		}
+		select {
+		case <-due.C:
+			m.round()
+			m.flush()
+			due.Reset(m.server.untilRound(moment))
+		case r := <-m.requests:
+			m.handle(r)
+		case <-m.wakeup:
+			m.takeWoken()
+		case <-turn:
+			st := m.backlog[0]
+			m.backlog[0], m.backlog, st.inBacklog = nil, m.backlog[1:], false
+			m.step(st, time.Now())
+		case <-ctx.Done():
+			return errStopping
+		}
+	}
+	return m.err
+}
+
+// close dismisses every subscriber. Requests must no longer be read.
+func (m *mux) close() {
+	for len(m.requests) > 0 {
+		(<-m.requests).discard(m.server)
+	}
+	for _, st := range m.byID {
+		m.remove(st)
+	}
+	if m.buf != nil {
+		m.server.memory.framed.giveBack(m.buf, true)
+	}
+}
+
+func (m *mux) handle(r request) {
+	st := m.byID[r.id]
+	switch {
+	case st != nil && r.credit > 0:
+		if st.credit += r.credit; st.credit <= r.credit {
+			m.enqueue(st)
+		}
+	case st != nil:
+		m.remove(st)
+	}
+	switch {
+	case r.refused != nil:
+		m.refuse(r.id, r.refused)
+	case r.admitted != nil:
+		m.byID[r.id] = r.admitted
+		m.byStart.Set(r.admitted)
+		m.send(r.id, feedwire.OpBatch, m.room(), 0)
+		m.enqueue(r.admitted)
+	}
+}
+
+func (m *mux) remove(st *stream) {
+	delete(m.byID, st.id)
+	m.byStart.Delete(st)
+	if st.closed = true; st.pin != nil {
+		st.unpin()
+	}
+	m.server.dismiss(st.subscriber)
+}
+
+func (m *mux) enqueue(st *stream) {
+	if !st.inBacklog {
+		st.inBacklog, m.backlog = true, append(m.backlog, st)
+	}
+}
+
+func (m *mux) wakeStream(st *stream) {
+	m.wokenMu.Lock()
+	defer m.wokenMu.Unlock()
+	m.woken = append(m.woken, st)
+	signal(m.wakeup)
+}
+
+func (m *mux) takeWoken() {
+	m.wokenMu.Lock()
+	woken := m.woken
+	m.woken = nil
+	m.wokenMu.Unlock()
+	for _, st := range woken {
+		m.enqueue(st)
+	}
+}
+
+func (m *mux) round() {
+	now := time.Now()
+	if now.Sub(m.aliveAt) >= feedwire.KeepAlive-longestRound {
+		m.aliveAt = now
+		m.room()
+		*m.buf = wire.AppendFrame(*m.buf, 0, feedwire.OpKeepAlive, nil)
+	}
+	due := m.dueStreams()
+	m.sweep.Begin(m.server.log)
+	for _, st := range due {
+		st.idle = st.pin == nil && st.skip(&m.sweep, st.resolvable)
+	}
+	m.sweep.End()
+	for _, st := range due {
+		if st.idle {
+			m.finishBatch(st, m.room(), now)
+		} else {
+			m.step(st, now)
+		}
+	}
+	clear(due)
+}
+
+// dueStreams returns the streams that take part in a round, in key order, each with what is available.
+func (m *mux) dueStreams() []*stream {
+	m.due = m.due[:0]
+	m.byStart.Scan(func(st *stream) bool {
+		if !st.inBacklog && st.credit > 0 {
+			st.resolvable, m.due = st.available(), append(m.due, st)
+		}
+		return true
+	})
+	return m.due
+}

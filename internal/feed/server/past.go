@@ -1,0 +1,148 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+)
+
+// past serves what the log does not have, history and contents alike, as pages in key order. Readers
+// that ask the same question share its pages and the scan that makes them. A reader's place is only a
+// position, so one that stalls holds no scan, and no memory that others need. Nothing here takes turns:
+// each store has its own, so a dead one delays only those who read its keys.
+type past struct {
+	stores Stores
+	memory *memory
+	// roomQueue puts the scans that wait for memory in order of arrival.
+	roomQueue *semaphore.Weighted
+	reads     atomic.Uint64
+	running   sync.WaitGroup
+
+	mu    sync.Mutex
+	pages map[pageKey]*page
+}
+
+func newPast(stores Stores, memory *memory) *past {
+	return &past{stores: stores, memory: memory, roomQueue: semaphore.NewWeighted(1), pages: map[pageKey]*page{}}
+}
+
+// query asks for the changes in a window that follow a position. For contents, it asks for each live
+// key's last change as of Through.
+type query struct {
+	changelog.Window
+	from     changelog.Position
+	contents bool
+}
+
+type pageKey struct {
+	from, end                 string
+	fromAfter, after, through region.Timestamp
+	contents                  bool
+}
+
+func (q *query) key() pageKey {
+	return pageKey{string(q.from.Key), string(q.Keys.End), q.from.After, q.After, q.Through, q.contents}
+}
+
+// page is the beginning of a query's answer.
+type page struct {
+	key pageKey
+	// waiters is guarded by past.mu, and nil once the page is ready or abandoned.
+	waiters map[*session]struct{}
+	// asked is closed when the page first has a waiter.
+	asked    chan struct{}
+	stopScan context.CancelFunc
+
+	// The rest is set before ready.
+	ready atomic.Bool
+	// block is nil once evicted.
+	block   atomic.Pointer[changelog.Block]
+	holding *holding
+	next    changelog.Position
+	last    bool
+	err     error
+}
+
+// request returns the page that answers q, and wakes the session when that is ready, unless it leaves.
+// It returns nil if there is no room for another scan.
+func (p *past) request(q query, s *session) *page {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	found := p.pages[q.key()]
+	if found == nil {
+		if !p.memory.subscribers.TryAcquire(scanBytes) {
+			return nil
+		}
+		ctx, stop := context.WithCancel(context.Background())
+		found = p.add(q, stop)
+		started := &scan{past: p, query: q, page: found, stop: stop}
+		p.reads.Add(1)
+		p.running.Go(func() {
+			defer p.memory.subscribers.Release(scanBytes)
+			started.run(ctx)
+		})
+	}
+	if found.waiters != nil {
+		if len(found.waiters) == 0 {
+			close(found.asked)
+		}
+		found.waiters[s] = struct{}{}
+	}
+	return found
+}
+
+// add makes the page that a scan fills next. The caller holds mu.
+func (p *past) add(q query, stopScan context.CancelFunc) *page {
+	added := &page{key: q.key(), waiters: map[*session]struct{}{}, asked: make(chan struct{}), stopScan: stopScan}
+	p.pages[added.key] = added
+	return added
+}
+
+// leave takes s, which may be nil, off a page's waiters. If none is left, its scan stops.
+func (p *past) leave(left *page, s *session) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if delete(left.waiters, s); left.waiters != nil && len(left.waiters) == 0 {
+		left.waiters = nil
+		left.stopScan()
+		p.forget(left)
+	}
+}
+
+// forget has the next request for a page read it again. The caller holds mu.
+func (p *past) forget(old *page) {
+	if p.pages[old.key] == old {
+		delete(p.pages, old.key)
+	}
+}
+
+func (p *past) evict(old *page) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.forget(old)
+	old.block.Store(nil)
+}
+
+// finish makes a page ready, and returns the one that its scan should fill next, if any.
+func (p *past) finish(done *page, rest query) (next *page) {
+	p.mu.Lock()
+	waiters := done.waiters
+	done.waiters = nil
+	done.ready.Store(true)
+	if done.holding == nil || done.err != nil {
+		p.forget(done)
+	}
+	if !done.last && waiters != nil && p.pages[rest.key()] == nil {
+		next = p.add(rest, done.stopScan)
+	}
+	p.mu.Unlock()
+	for s := range waiters {
+		s.wake()
+	}
+	return next
+}

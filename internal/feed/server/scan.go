@@ -1,0 +1,158 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+)
+
+const (
+	pageBytes = 1 << 20
+	// pageOverhead is what a page costs besides its changes and keys.
+	pageOverhead = 1 << 10
+	// pageTime is how long a page waits to be filled, and how long a scan waits for its readers to want
+	// the next. So neither a slow store nor a slow reader holds memory.
+	pageTime = 100 * time.Millisecond
+)
+
+// scan reads the stores, and cuts what comes into pages. It has no deadline, and after a failure goes
+// on from the last change read.
+type scan struct {
+	past *past
+	stop context.CancelFunc
+
+	mu sync.Mutex
+	// query is what has yet to be read.
+	query query
+	// page is being filled with changes, in the memory reserved. It is nil once the scan has stopped.
+	page     *page
+	changes  []byte
+	reserved *holding
+}
+
+func (s *scan) run(ctx context.Context) {
+	defer s.stop()
+	pauses := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 1.6, MaxInterval: time.Second}
+	err := s.read(ctx)
+	for err != nil && refusal.Retryable(err) && sleep(ctx, pauses.NextBackOff()) {
+		err = s.read(ctx)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.page == nil {
+		return
+	}
+	// A scan is stopped only when nobody waits for its page.
+	if ctx.Err() != nil {
+		if s.reserved != nil {
+			s.past.memory.pages.release(s.reserved)
+		}
+		s.page = nil
+		return
+	}
+	if s.page.last, s.page.err = true, err; err == nil && s.reserved == nil {
+		s.reserved = s.past.memory.pages.reserve(pageOverhead)
+	}
+	s.publish()
+}
+
+// read asks the stores for all that is left.
+func (s *scan) read(ctx context.Context) error {
+	s.mu.Lock()
+	q := s.query
+	s.mu.Unlock()
+	stores, keys := s.past.stores, region.Range{Start: bytes.Clone(q.from.Key), End: q.Keys.End}
+	add := func(c *region.Change) error { return s.add(ctx, c) }
+	if q.from.After != 0 {
+		begun := keymap.Point(q.from.Key)
+		if keys.Start = begun.End; !q.contents && q.from.After < q.Through {
+			if err := stores.History(ctx, begun, max(q.from.After, q.After), q.Through, add); err != nil {
+				return err
+			}
+		}
+	}
+	switch {
+	case !keys.EndsAfter(keys.Start):
+		return nil
+	case q.contents:
+		return stores.Contents(ctx, keys, q.Through, add)
+	default:
+		return stores.History(ctx, keys, q.After, q.Through, add)
+	}
+}
+
+func (s *scan) add(ctx context.Context, c *region.Change) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := len(c.Key) + len(c.Value)
+	if len(s.changes) > 0 && len(s.changes)+size > pageBytes {
+		s.publish()
+	}
+	if s.page == nil {
+		return context.Canceled
+	}
+	if s.reserved == nil {
+		if err := s.beginPage(ctx, max(size, pageBytes)); err != nil {
+			return err
+		}
+	}
+	s.changes = feedwire.AppendChange(s.changes, c)
+	s.query.from = changelog.Position{Key: append(s.query.from.Key[:0], c.Key...), After: c.Timestamp}
+	return nil
+}
+
+// beginPage waits until the page is wanted, and then for its memory.
+func (s *scan) beginPage(ctx context.Context, size int) error {
+	begun := s.page
+	select {
+	case <-begun.asked:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if err := s.past.roomQueue.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.past.roomQueue.Release(1)
+	for s.reserved = s.past.memory.pages.reserve(int64(size)); s.reserved == nil; s.reserved = s.past.memory.pages.reserve(int64(size)) {
+		if !sleep(ctx, time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	// The position is overwritten from here on, and until now was shared with the page's readers.
+	s.query.from.Key = bytes.Clone(s.query.from.Key)
+	time.AfterFunc(pageTime, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.page == begun {
+			s.publish()
+		}
+	})
+	return nil
+}
+
+// publish hands the page to its readers, and begins the next. The caller holds mu.
+func (s *scan) publish() {
+	past, done, block := s.past, s.page, changelog.NewBlock(bytes.Clone(s.changes))
+	done.block.Store(block)
+	done.holding, done.next = s.reserved, s.query.from
+	s.changes, s.reserved = nil, nil
+	if done.holding != nil {
+		size := pageOverhead + block.Size() + len(done.key.from) + len(done.key.end) + len(done.next.Key)
+		s.past.memory.pages.keep(done.holding, int64(size), func() { past.evict(done) })
+	}
+	next := s.past.finish(done, s.query)
+	if s.page = next; next == nil {
+		s.stop()
+		return
+	}
+	time.AfterFunc(pageTime, func() { s.past.leave(next, nil) })
+}
