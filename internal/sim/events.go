@@ -132,9 +132,7 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 		return d.quiesce(ctx, active, at)
 	case event.Do == workload.Resize:
 	case event.Target == workload.TargetStores:
-		for _, i := range rng.Perm(d.Workload.Cluster.Stores)[:d.Workload.StoresStopped(event)] {
-			active.Stores = append(active.Stores, uint64(i+1))
-		}
+		active.Stores = d.keys.StoresHit(index)
 		h.hit = fmt.Sprintf("%d stores", len(active.Stores))
 		h.blocksChecks = func() bool { return d.mayStrand(event) }
 	case event.Target == workload.TargetSubscribers:
@@ -142,6 +140,11 @@ func (d *director) begin(ctx context.Context, index int, at time.Duration) (happ
 		if event.Cohort != nil {
 			h.hit += fmt.Sprintf(" of cohort %d", *event.Cohort)
 		}
+	case event.Target == workload.TargetHistory:
+		active.Stores = d.keys.StoresHit(index)
+		h.hit, h.blocksChecks = fmt.Sprintf("the history of %d stores", len(active.Stores)), func() bool { return true }
+	case event.HitsFeedServer():
+		return d.afflictFeedServer(ctx, index, rng)
 	default:
 		victims, err := d.resolve(ctx, event.Target, rng)
 		if err != nil {
@@ -174,7 +177,9 @@ func (d *director) hasStranded() bool {
 	d.workersMu.Lock()
 	defer d.workersMu.Unlock()
 	return slices.ContainsFunc(d.crew.hosts, func(h *process) bool { return d.away[h] }) ||
-		slices.ContainsFunc(d.active, func(a worker.Active) bool { return len(a.Stores) > 0 && d.mayStrand(&d.Workload.Events[a.Index]) })
+		slices.ContainsFunc(d.active, func(a worker.Active) bool {
+			return len(a.Stores) > 0 && d.Workload.Events[a.Index].Target == workload.TargetStores && d.mayStrand(&d.Workload.Events[a.Index])
+		})
 }
 
 // setActive begins or ends an event that the workers carry out.

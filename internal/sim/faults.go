@@ -23,6 +23,8 @@ const electionWait = 2 * time.Second
 // faults counts the events that keep a process down, frozen and cut off. Events may overlap.
 type faults struct {
 	kills, pauses, isolations int
+	// cuts has the stores that a feed server is cut off from, by event.
+	cuts map[int][]uint64
 	// changing is held while the process is made to match the counts.
 	changing sync.Mutex
 	// felt says that a fault has been brought about, and not only counted.
@@ -32,7 +34,7 @@ type faults struct {
 }
 
 func (f *faults) runs() bool  { return f.kills == 0 && f.pauses == 0 }
-func (f *faults) sound() bool { return f.runs() && f.isolations == 0 }
+func (f *faults) sound() bool { return f.runs() && f.isolations == 0 && len(f.cuts) == 0 }
 
 func (d *director) those(processes []*process, are func(*faults) bool) []*process {
 	d.faultsMu.Lock()
@@ -107,7 +109,7 @@ func (d *director) findLeader(ctx context.Context) (*process, error) {
 func (d *director) copyDisks() error {
 	var victims []*process
 	for _, e := range d.Workload.Events {
-		if e.Do == workload.Rollback && e.Target == workload.TargetFeedServer {
+		if e.Do == workload.Rollback && e.HitsFeedServer() {
 			victims = append(victims, d.crew.feeds...)
 		} else if e.Do == workload.Rollback {
 			victims = append(victims, d.crew.replicas...)

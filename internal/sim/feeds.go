@@ -17,6 +17,16 @@ import (
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
+func (r *run) setRetention() error {
+	switch cluster := &r.Workload.Cluster; {
+	case cluster.RetentionWait != nil:
+		return r.client.SetRetentionLimits(r.ctx, cluster.Retention.Duration(), cluster.RetentionWait.Duration())
+	case cluster.Retention != 0:
+		return r.client.SetRetention(r.ctx, cluster.Retention.Duration())
+	}
+	return nil
+}
+
 // waitForFeeds waits until the feed servers are listed, and have heard from every store.
 func (r *run) waitForFeeds() error {
 	if len(r.Workload.Subscribers) == 0 {
@@ -104,6 +114,8 @@ func (r *run) checkFeeds(lastCommit region.Timestamp) {
 		return journals
 	}, func(sheet *measure.Sheet) { c.locked(func() { c.sheet.Merge(sheet) }) })
 	if err != nil {
-		r.skip(err, string(measure.FeedMissing), string(measure.FeedOutOfOrder), string(measure.FeedAfterResolved))
+		for _, counter := range report.FeedFaults {
+			r.skip(err, string(counter))
+		}
 	}
 }

@@ -18,10 +18,10 @@ import (
 )
 
 // besideReplicas are the roles of a run's other processes, in the order that they start.
-var besideReplicas = []string{localcluster.RoleGateway, localcluster.RoleFeed, localcluster.RoleStoreHost, localcluster.RoleLoad}
+var besideReplicas = []string{localcluster.RoleGateway, localcluster.RoleStoreHost, localcluster.RoleFeed, localcluster.RoleLoad}
 
 func (r *run) isolates() bool {
-	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate })
+	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Do == workload.Isolate && !e.HitsFeedServer() })
 }
 
 // gatherHere starts every process on this machine.
@@ -85,18 +85,23 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 	for _, role := range besideReplicas {
 		for index := range wanted[role] {
 			p := r.crew.add(role, fmt.Sprintf("%s-%d", role, index+1), "")
-			child, err := cluster.Spawn(localcluster.Spec{Role: role, Args: func(child *localcluster.Process) []string {
+			k := new(keeper.Keeper)
+			detours, err := k.Detour(r.ctx, role, r.storesToCut(p))
+			if err != nil {
+				return err
+			}
+			k.Process, err = cluster.Spawn(localcluster.Spec{Role: role, Args: func(child *localcluster.Process) []string {
 				if role == localcluster.RoleStoreHost || role == localcluster.RoleLoad {
 					child.SetBinary(self)
 				}
 				place := keeper.Place{Role: role, Coordinator: r.crew.port.Address(), Listen: child.Addr, TLSDir: r.TLSDir}
-				return place.Args(child, keeper.Launch{Index: index, Endpoints: endpoints})
+				return append(place.Args(child, keeper.Launch{Index: index, Endpoints: endpoints}), detours...)
 			}})
 			if err != nil {
 				return err
 			}
-			p.address = child.Addr
-			if err := r.keepHere(p, &keeper.Keeper{Process: child}); err != nil {
+			p.address = k.Process.Addr
+			if err := r.keepHere(p, k); err != nil {
 				return err
 			}
 		}
@@ -121,7 +126,7 @@ func (r *run) wanted() (map[string]int, error) {
 	if r.LoadWorkers > 0 {
 		wanted[localcluster.RoleLoad] = r.LoadWorkers
 	}
-	if len(w.Subscribers) > 0 || r.targets(workload.TargetFeedServer) {
+	if len(w.Subscribers) > 0 || r.hitsFeedServers() {
 		wanted[localcluster.RoleFeed] = w.Cluster.FeedServers
 	}
 	if len(r.Endpoints) == 0 {
@@ -130,16 +135,12 @@ func (r *run) wanted() (map[string]int, error) {
 	}
 	listed, err := r.feedServers(r.ctx)
 	if len(listed) > 0 {
-		if r.targets(workload.TargetFeedServer) {
-			return nil, errors.New(`events: the target "feed_server" needs feed servers that the run starts, but the cluster at --endpoints has its own`)
+		if r.hitsFeedServers() {
+			return nil, errors.New(`events: the targets "feed_server" and "capturer" need feed servers that the run starts, but the cluster at --endpoints has its own`)
 		}
 		delete(wanted, localcluster.RoleFeed)
 	}
 	return wanted, err
-}
-
-func (r *run) targets(target string) bool {
-	return slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool { return e.Target == target })
 }
 
 // gatherFleet waits for a fleet's keepers, and has each start its process.
@@ -161,7 +162,13 @@ func (r *run) gatherFleet() error {
 	}
 	shareLoad(r.Workload, r.crew.loads)
 	launch := func(p *process) error {
-		return p.tell(r.ctx, "Launch", keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.isolates(), ReplicaCores: r.Workload.Cluster.ReplicaCores}, nil)
+		order := keeper.Launch{Index: p.index, Endpoints: r.assignment.Endpoints, Proxied: r.storesToCut(p), ReplicaCores: r.Workload.Cluster.ReplicaCores}
+		for _, peer := range r.crew.replicas {
+			if r.isolates() && p.role == localcluster.RoleMeta && peer != p {
+				order.Proxied[uint64(peer.index+1)] = peer.address
+			}
+		}
+		return p.tell(r.ctx, "Launch", order, nil)
 	}
 	if len(r.Endpoints) == 0 {
 		if err := r.foundFleet(launch); err != nil {

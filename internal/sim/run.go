@@ -108,7 +108,7 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if config.Listen != "" {
 		gather = r.gatherFleet
 	}
-	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.loadMap, r.prepareAbusers, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
+	if err := r.take(r.checkEvents, gather, r.awaitGateways, r.claimMap, r.setRetention, r.loadMap, r.prepareAbusers, r.startWatches, r.measureWallClocks, r.startLoad, r.runLoad, r.finish); err != nil {
 		return nil, err
 	}
 	return r.result.Report(), nil

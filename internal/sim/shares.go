@@ -12,7 +12,8 @@ import (
 const (
 	pacedCallsPerWorker   = 15_000
 	eagerClientsPerWorker = 25
-	subscribersPerWorker  = 1000
+	connectionsPerWorker  = 1000
+	subscribersPerWorker  = 5000
 	// abusersPerWorker counts entries, since it is the leader that bounds the work of each.
 	abusersPerWorker = 8
 	// keysPerCall is how many more keys in a batch cost as much as one more call.
@@ -49,8 +50,8 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 		}
 	}
 	for _, cohort := range w.Subscribers {
-		subscribers.size += float64(cohort.Count) / subscribersPerWorker
-		subscribers.clients += cohort.Count
+		subscribers.size += max(float64(cohort.Connections())/connectionsPerWorker, float64(cohort.Count)/subscribersPerWorker)
+		subscribers.clients += cohort.Connections()
 	}
 	abusers := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Abusers }}
 	for _, a := range w.Abusers {

@@ -68,13 +68,18 @@ func (w *lockedWriter) Write(text []byte) (int, error) {
 	return w.to.Write(text)
 }
 
-// requireRight asks for right answers only. A busy test machine may well make the run void.
-func requireRight(t *testing.T, outcome report.Report, said string) {
+func requireHeld(t *testing.T, outcome report.Report, said string) {
 	t.Helper()
 	require.NotEmpty(t, outcome.Limits, said)
 	for _, limit := range outcome.Limits {
 		require.True(t, limit.Held, "%s:\n%s", limit.Name, said)
 	}
+}
+
+// requireRight asks for right answers only. A busy test machine may well make the run void.
+func requireRight(t *testing.T, outcome report.Report, said string) {
+	t.Helper()
+	requireHeld(t, outcome, said)
 	for _, counter := range []measure.Counter{
 		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges,
 		measure.CheckedWatchedChanges, measure.CheckedReplacedRoutes,
@@ -105,13 +110,44 @@ func TestEveryEventOnOneMachine(t *testing.T) {
 	require.Greater(t, outcome.Events[11].AckPauseMS, 100.0)
 }
 
+func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {
+	var cohorts []string
+	for _, protocol := range []string{"framed", "grpc"} {
+		for _, kind := range []string{
+			`"per_connection": 3`, `"named": true`, `"contents": true, "from_s": 2`, `"from_s": 3, "rewind_s": 2, "to_s": 4, "per_connection": 2`,
+			`"named": true, "contents": true, "from_s": 3, "rewind_s": 1, "read_per_s": 20`,
+		} {
+			cohorts = append(cohorts, `{"count": 3, "width": 300, "protocol": "`+protocol+`", `+kind+`}`)
+		}
+	}
+	workload := strings.Replace(small, `"subscribers": [`, `"subscribers": [`+strings.Join(cohorts, ",")+`,`, 1)
+	outcome, said := simRun(t.Context(), t, workload+`"duration_s": 7, "events": [
+		{"at_s": 0.5, "do": "isolate", "target": "capturer", "fraction": 0.5, "for_s": 1},
+		{"at_s": 1.5, "do": "slow", "target": "history", "bytes_per_s": 20000, "span": [0, 0.5], "for_s": 3},
+		{"at_s": 2, "do": "pause", "target": "history", "fraction": 0.3, "for_s": 0.5},
+		{"at_s": 3.5, "do": "kill", "target": "subscribers", "fraction": 0.7, "for_s": 0.3},
+		{"at_s": 4.5, "do": "kill", "target": "capturer", "span": [0.5, 1], "for_s": 0.5},
+		{"at_s": 5.5, "do": "kill", "target": "stores", "span": [0, 0.002], "for_s": 0.5},
+		{"at_s": 6, "do": "pause", "target": "capturer"}
+	]}`, "--secure")
+	requireRight(t, outcome, said)
+	require.NotZero(t, outcome.Checked[measure.CheckedContents], said)
+	require.NotZero(t, outcome.Feed.HistoryMiB, said)
+}
+
+func TestStoresReallyDiscardHistory(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 7, "cluster": {"replicas": 1, "stores": 2, "regions": 10, "retention_s": 1},
+		"load": [{"kind": "write", "per_s": 100}],
+		"subscribers": [{"from_s": 6, "rewind_s": 5, "may_expire": true}, {"from_s": 6, "rewind_s": 2, "named": true}, {}]}`)
+	requireHeld(t, outcome, said)
+	require.EqualValues(t, 1, outcome.Feed.Expired, said)
+}
+
 func TestCrowdedWatchesAndRouteCachesEndWithThePresentMap(t *testing.T) {
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 4, "cluster": {"replicas": 1, "stores": 6, "store_hosts": 2, "regions": 8000},
 		"heartbeats": {"interval_s": 1, "tick_ms": 50}, "watches": {"count": 40, "route_caches": 4},
 		"load": [{"kind": "split", "per_s": 20, "batch": 100}, {"kind": "merge", "per_s": 100}, {"kind": "move", "per_s": 300}]}`)
-	for _, limit := range outcome.Limits {
-		require.True(t, limit.Held, "%s:\n%s", limit.Name, said)
-	}
+	requireHeld(t, outcome, said)
 	require.NotZero(t, outcome.Checked[measure.CheckedReplacedRoutes], said)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
@@ -20,12 +21,13 @@ type feedCmd struct {
 	clusterFlags
 	listenFlags
 	httpFlags
-	Data      string   `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
-	Listen    string   `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
-	Advertise string   `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
-	Memory    byteSize `placeholder:"SIZE" help:"Most memory for the whole process. Default: 1.5GiB, and more if --log-memory is over 256MiB."`
-	LogMemory byteSize `placeholder:"SIZE" help:"How much of it holds the most recent changes. Default: a sixth."`
-	LogDisk   byteSize `default:"4GiB" placeholder:"SIZE" help:"Most to keep on disk behind that. Default: ${default}."`
+	Data      string            `required:"" type:"path" placeholder:"FOLDER" help:"Folder for the changes that slow subscribers have yet to read. Nothing in it outlives the process."`
+	Listen    string            `default:"127.0.0.1:7500" placeholder:"HOST:PORT" help:"Address to listen on. Default: ${default}."`
+	Advertise string            `placeholder:"HOST:PORT" help:"Address at which subscribers reach this server. Default: that of --listen."`
+	Memory    byteSize          `placeholder:"SIZE" help:"Most memory for the whole process. Default: 1.5GiB, and more if --log-memory is over 256MiB."`
+	LogMemory byteSize          `placeholder:"SIZE" help:"How much of it holds the most recent changes. Default: a sixth."`
+	LogDisk   byteSize          `default:"4GiB" placeholder:"SIZE" help:"Most to keep on disk behind that. Default: ${default}."`
+	StoreVia  map[uint64]string `placeholder:"ID=HOST:PORT" mapsep:"," help:"Dial this store through another address, such as a proxy's."`
 }
 
 func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
@@ -38,9 +40,14 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	}
 	// GOMEMLIMIT may have set a lower one.
 	debug.SetMemoryLimit(min(budget.Runtime(), debug.SetMemoryLimit(-1)))
+	for _, address := range cmd.StoreVia {
+		if err := hostport.Check(address); err != nil {
+			return fmt.Errorf("--store-via: %w", err)
+		}
+	}
 	limitCores()
 	return cmd.withClient(env, func(c *client.Client) error {
-		stores := server.ConnectStores(c, env.TLS, env.Logger)
+		stores := server.ConnectStores(detoured{c, cmd.StoreVia}, env.TLS, env.Logger)
 		defer stores.Close()
 		feed, err := server.Listen(server.Config{
 			Cluster: c, Stores: stores, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
@@ -51,6 +58,20 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		}
 		return cmd.serve(ctx, env, feed, admin.ListenFeed)
 	})
+}
+
+// detoured is a cluster some of whose stores are dialled through other addresses than they registered.
+type detoured struct {
+	*client.Client
+	via map[uint64]string
+}
+
+func (d detoured) Stores(ctx context.Context) ([]client.Store, error) {
+	stores, err := d.Client.Stores(ctx)
+	for i, store := range stores {
+		stores[i].Address = cmp.Or(d.via[store.ID], store.Address)
+	}
+	return stores, err
 }
 
 // byteSize is typed as 64MiB or 2GB.

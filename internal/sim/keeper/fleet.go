@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -29,8 +28,8 @@ type Launch struct {
 	// Index is the process's among those of its role.
 	Index     int
 	Endpoints []string
-	// Proxied says that a replica must be ready to be isolated.
-	Proxied bool
+	// Proxied has the addresses of those that it may be cut off from, by ID: a replica's peers, or a feed server's stores.
+	Proxied map[uint64]string
 	// ReplicaCores is how many a replica may use.
 	ReplicaCores int
 }
@@ -82,22 +81,13 @@ func (m *Machine) Identify(_ worker.None, id *worker.Identity) error {
 }
 
 // Launch starts the process.
-func (m *Machine) Launch(launch Launch, _ *worker.None) (err error) {
+func (m *Machine) Launch(launch Launch, _ *worker.None) error {
 	if m.Process != nil {
 		return errors.New("the process has been started already")
 	}
-	var detours []string
-	m.Proxies = map[uint64]*Proxy{}
-	for i, peer := range launch.Endpoints {
-		if !launch.Proxied || m.place.Role != localcluster.RoleMeta || i == launch.Index {
-			continue
-		}
-		proxy, err := NewProxy(m.cluster.Context(), peer)
-		if err != nil {
-			return err
-		}
-		m.Proxies[uint64(i+1)] = proxy
-		detours = append(detours, fmt.Sprintf("--peer-via=%d=%s", i+1, proxy.Address()))
+	detours, err := m.Detour(m.cluster.Context(), m.place.Role, launch.Proxied)
+	if err != nil {
+		return err
 	}
 	m.Process, err = m.cluster.Spawn(localcluster.Spec{Role: m.place.Role, Cores: launch.ReplicaCores, Args: func(p *localcluster.Process) []string {
 		return append(m.place.Args(p, launch), detours...)

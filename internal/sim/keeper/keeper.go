@@ -22,7 +22,7 @@ import (
 // Keeper looks after one process.
 type Keeper struct {
 	Process *localcluster.Process
-	// Proxies carry a replica's connections to its peers, by their IDs.
+	// Proxies carry a replica's connections to its peers, or a feed server's to stores, by their IDs.
 	Proxies map[uint64]*Proxy
 	// TLS is an administrator's, for taking profiles.
 	TLS *tls.Config
@@ -72,7 +72,20 @@ func (k *Keeper) Do(order Order, _ *struct{}) error {
 	return nil
 }
 
-// CutOff stops the replica's connections to these peers, and lets those to all others go on.
+// Detour starts a proxy to each of some peers, and returns the flags that make a process of that role use them.
+func (k *Keeper) Detour(ctx context.Context, role string, peers map[uint64]string) (flags []string, err error) {
+	flag := map[string]string{localcluster.RoleMeta: "peer-via", localcluster.RoleFeed: "store-via"}[role]
+	k.Proxies = map[uint64]*Proxy{}
+	for id, address := range peers {
+		if k.Proxies[id], err = NewProxy(ctx, address); err != nil {
+			return nil, err
+		}
+		flags = append(flags, fmt.Sprintf("--%s=%d=%s", flag, id, k.Proxies[id].Address()))
+	}
+	return flags, nil
+}
+
+// CutOff stops the process's connections to these peers, and lets those to all others go on.
 func (k *Keeper) CutOff(peers []uint64, _ *struct{}) error {
 	for id, proxy := range k.Proxies {
 		proxy.SetCut(slices.Contains(peers, id))

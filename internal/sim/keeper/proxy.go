@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// Proxy passes one replica's connections to one of its peers. While it is cut it moves no bytes and
+// Proxy passes one process's connections to one of its peers. While it is cut it moves no bytes and
 // closes nothing, as a broken network would.
 type Proxy struct {
 	listener net.Listener

@@ -109,3 +109,19 @@ func (m *Map) CohortRanges(index int) []region.Range {
 	}
 	return ranges
 }
+
+// StoresHit draws the stores that one of the workload's events stops, slows, or cuts a feed server
+// off from. With a span they are among its initial leaders, except that history is slow wherever its keys go.
+func (m *Map) StoresHit(index int) (ids []uint64) {
+	event, leads := &m.workload.Events[index], map[uint64]bool{}
+	anyStore := event.Span == workload.Everything || event.Target == workload.TargetHistory
+	for slot, end := m.Slots(event.Span); !anyStore && slot < end; slot++ {
+		leads[m.Leader(slot)] = true
+	}
+	for _, i := range m.workload.Rand("event", index).Perm(m.workload.Cluster.Stores) {
+		if id := uint64(i + 1); anyStore || leads[id] {
+			ids = append(ids, id)
+		}
+	}
+	return ids[:event.ShareOf(len(ids))]
+}

@@ -15,10 +15,17 @@ const (
 	Scan        Metric = "scan"
 	Delivery    Metric = "delivery"
 	ResolvedLag Metric = "resolved_lag"
+	// Convergence is how long a range has been healthy, and behind.
+	Convergence Metric = "convergence"
 	// StoreLateness and RouterLateness are how late the simulator itself began its work.
 	StoreLateness  Metric = "store_lateness"
 	RouterLateness Metric = "router_lateness"
 )
+
+// OfCohort names the part of a metric that one cohort of subscribers measured.
+func (m Metric) OfCohort(index int) Metric {
+	return Metric(fmt.Sprintf("subscribers[%d].%s", index, m))
+}
 
 // Counter names a count. Those of faults are also the names of their limits.
 type Counter string
@@ -33,6 +40,9 @@ const (
 	FeedMissing        Counter = "feed_missing"
 	FeedOutOfOrder     Counter = "feed_out_of_order"
 	FeedAfterResolved  Counter = "feed_after_resolved"
+	FeedResolvedBack   Counter = "feed_resolved_back"
+	FeedUndrained      Counter = "feed_undrained"
+	FeedWrongContents  Counter = "feed_wrong_contents"
 	StaleWatches       Counter = "stale_watches"
 	StaleRoutes        Counter = "stale_routes"
 	// WrongAnswers counts the verdicts and answers that are wrong in any other way.
@@ -47,6 +57,7 @@ const (
 	CheckedLookups        Counter = "lookups"
 	CheckedSizes          Counter = "sizes"
 	CheckedChanges        Counter = "changes"
+	CheckedContents       Counter = "contents"
 	CheckedScanned        Counter = "scanned_regions"
 	CheckedOutdated       Counter = "outdated_verdicts"
 	CheckedSizeSums       Counter = "size_sums"
@@ -59,6 +70,9 @@ const (
 	Deliveries            Counter = "deliveries"
 	RepeatedDeliveries    Counter = "repeated_deliveries"
 	Reconnects            Counter = "reconnects"
+	ExpiredSubscribers    Counter = "expired_subscribers"
+	// HistoryBytes counts the keys and values that stores read from their history for feed servers.
+	HistoryBytes Counter = "history_bytes"
 	// Subscribers only has examples, of any of the feeds' faults.
 	Subscribers Counter = "subscribers"
 	// FailedCalls counts the reads that ended in an error.

@@ -46,11 +46,7 @@ func (r *Run) Report() *Report {
 		Workload: w.Name, Seed: w.Seed, DurationS: float64(w.Duration), SetupS: seconds(r.Schedule.Load.From),
 		Heartbeat: r.latency(measure.Heartbeat), Notice: r.latency(measure.Notice),
 		Lookup: r.latency(measure.Lookup), Size: r.latency(measure.Size), Scan: r.latency(measure.Scan),
-		Feed: Feed{
-			DeliveriesPerS: rate(counts[measure.Deliveries], w.Duration.Duration()),
-			DeliveryP99MS:  Millis(r.worstP99(measure.Delivery)), ResolvedLagP99MS: Millis(r.worstP99(measure.ResolvedLag)),
-			Repeats: counts[measure.RepeatedDeliveries], Reconnects: counts[measure.Reconnects],
-		},
+		Feed: r.feed(),
 		Lateness: Lateness{
 			StoresP99MS:  Millis(r.whole(measure.StoreLateness).Judged.Quantile(0.99)),
 			RoutersP99MS: Millis(r.whole(measure.RouterLateness).Judged.Quantile(0.99)),
@@ -62,7 +58,7 @@ func (r *Run) Report() *Report {
 		LostHosts: list(r.LostHosts), LateHosts: list(r.LateHosts), Notes: list(r.Notes), VoidReasons: []string{},
 	}
 	for _, counter := range []measure.Counter{
-		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedScanned,
+		measure.CheckedReports, measure.CheckedLookups, measure.CheckedSizes, measure.CheckedChanges, measure.CheckedContents, measure.CheckedScanned,
 		measure.CheckedOutdated, measure.CheckedSizeSums, measure.CheckedExactSums, measure.CheckedMapRegions,
 		measure.CheckedWatchedRegions, measure.CheckedWatchedChanges, measure.CheckedRoutes, measure.CheckedReplacedRoutes,
 	} {
@@ -162,6 +158,7 @@ func (r *Run) series() (series []Step) {
 		series = append(series, Step{
 			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), HeartbeatP99MS: p99(measure.Heartbeat),
 			HeartbeatMaxMS: Millis(reports.Quantile(1)), LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size),
+			DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			LatenessP99MS: max(p99(measure.StoreLateness), p99(measure.RouterLateness)), SlowestSyncMS: r.slowestSync(step, step+1),
 		})
 	}

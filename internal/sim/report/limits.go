@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
@@ -36,28 +34,14 @@ func (r *Run) limits() (all []Limit) {
 	count := func(counter measure.Counter, limit uint64, blind string) {
 		add(string(counter), new(float64(limit)), float64(counts[counter]), blind)
 	}
-	none := func(wanted bool, seen uint64, what string) string {
-		if wanted && seen == 0 {
-			return "no " + what + " were seen"
-		}
-		return ""
-	}
-	// Whether changes were asked for takes long to work out, and matters only if there were none.
-	noFeed := func(onlyTimed bool, seen uint64, what string) string {
-		return none(seen == 0 && r.asksForChanges(onlyTimed), seen, what)
-	}
 	noReports := none(r.asksForHeartbeats(), counts[measure.CheckedReports], "reports")
 	noSums := none(true, counts[measure.CheckedSizeSums], "size answers")
-	noChanges := noFeed(false, counts[measure.CheckedChanges], "changes")
 
 	p99(limits.HeartbeatP99, measure.Heartbeat, noReports)
 	p99(limits.LookupP99, measure.Lookup, r.idleWindow(workload.Lookup))
 	p99(limits.SizeP99, measure.Size, r.idleWindow(workload.Size))
-	p99(limits.DeliveryP99, measure.Delivery, noFeed(true, r.whole(measure.Delivery).All().Count(), "deliveries"))
-	p99(limits.ResolvedLagP99, measure.ResolvedLag, none(r.hasSubscribers(true), r.whole(measure.ResolvedLag).All().Count(), "resolved timestamps"))
 	add("unanswered_fraction", limits.UnansweredFraction, max(r.unanswered(measure.Lookup), r.unanswered(measure.Size)), "")
-	add(Drain, limits.Drain, seconds(r.Drain), "")
-	peak := r.replicaPeakRSS()
+	peak := r.peakRSS("meta")
 	add("replica_peak_rss_mib", limits.ReplicaPeakRSS, float64(peak>>20), none(true, peak, "replicas' processes"))
 	add("elections", limits.Elections, float64(r.Elections), "")
 	if len(r.Workload.Abusers) > 0 {
@@ -70,9 +54,7 @@ func (r *Run) limits() (all []Limit) {
 	count(measure.MinorityAcks, limits.MinorityAcks, noReports)
 	count(measure.PartialSizeAnswers, limits.PartialSizeAnswers, noSums)
 	count(measure.InexactSizeAnswers, limits.InexactSizeAnswers, noSums)
-	count(measure.FeedMissing, limits.FeedMissing, noChanges)
-	count(measure.FeedOutOfOrder, limits.FeedOutOfOrder, noChanges)
-	count(measure.FeedAfterResolved, limits.FeedAfterResolved, noChanges)
+	r.addFeedLimits(add)
 	count(measure.StaleWatches, 0, cmp.Or(none(true, counts[measure.CheckedWatchedRegions], "watched regions"),
 		none(r.changedRoutes(), counts[measure.CheckedWatchedChanges], "watched changes")))
 	count(measure.StaleRoutes, 0, none(true, counts[measure.CheckedRoutes], "cached routes"))
@@ -82,13 +64,21 @@ func (r *Run) limits() (all []Limit) {
 	return all
 }
 
-func (r *Run) replicaPeakRSS() (peak uint64) {
+func (r *Run) peakRSS(role string) (peak uint64) {
 	for _, p := range r.Processes {
-		if p.Role == "meta" {
+		if p.Role == role {
 			peak = max(peak, p.PeakRSSBytes)
 		}
 	}
 	return peak
+}
+
+// none says why a check fails that saw nothing of what the file asks for.
+func none(wanted bool, seen uint64, what string) string {
+	if wanted && seen == 0 {
+		return "no " + what + " were seen"
+	}
+	return ""
 }
 
 func (r *Run) unanswered(metric measure.Metric) float64 {
@@ -150,58 +140,4 @@ func (r *Run) idleWindow(kind string) string {
 		}
 	}
 	return ""
-}
-
-// timed reports whether a cohort counts towards the delivery and lag limits. Killed and paused
-// subscribers are left out one by one, so a cohort that an event can hit is not relied on.
-func (r *Run) timed(index int) bool {
-	c := &r.Workload.Subscribers[index]
-	return c.ReadPerSecond == 0 && c.Rewind == 0 && !slices.ContainsFunc(r.Workload.Events, func(e workload.Event) bool {
-		return e.Target == workload.TargetSubscribers && (e.Cohort == nil || *e.Cohort == index)
-	})
-}
-
-func (r *Run) hasSubscribers(onlyTimed bool) bool {
-	for i := range r.Workload.Subscribers {
-		c := &r.Workload.Subscribers[i]
-		if c.Count > 0 && r.active(&c.Where) > measure.Patience && (!onlyTimed || r.timed(i)) {
-			return true
-		}
-	}
-	return false
-}
-
-// asksForChanges reports whether enough writes fall in some cohort's ranges while it listens.
-func (r *Run) asksForChanges(onlyTimed bool) bool {
-	keys := keyspace.New(r.Workload, 0)
-	for i := range r.Workload.Subscribers {
-		c := &r.Workload.Subscribers[i]
-		if c.From >= r.Workload.Duration || onlyTimed && !r.timed(i) {
-			continue
-		}
-		ranges, listening := keys.CohortRanges(i), measure.Period{From: (c.From - c.Rewind).Duration(), To: c.Until(r.Workload.Duration)}
-		if slices.ContainsFunc(r.Workload.Load, func(l workload.Load) bool {
-			return l.Kind == workload.Write && r.writesMeet(keys, &l, ranges, listening)
-		}) {
-			return true
-		}
-	}
-	return false
-}
-
-// writesMeet draws an entry's writes, until enough have fallen in some ranges during a period of the load.
-func (r *Run) writesMeet(keys *keyspace.Map, l *workload.Load, ranges []region.Range, in measure.Period) bool {
-	picker, rng, met := keys.NewPicker(&l.Where), r.Workload.Rand("expected writes"), 0
-	end := min(l.Until(r.Workload.Duration), in.To)
-	var key []byte
-	for due := l.From.Duration(); met < surelySome; {
-		if due += workload.PoissonGap(rng, l.PerSecond); due >= end {
-			return false
-		}
-		key = picker.AppendKey(key[:0], picker.Next(rng, due))
-		if due >= in.From && !r.halted(due, due) && slices.ContainsFunc(ranges, func(keys region.Range) bool { return keys.Contains(key) }) {
-			met++
-		}
-	}
-	return true
 }

@@ -70,16 +70,6 @@ type Latency struct {
 	MaxMS            float64 `json:"max_ms"`
 }
 
-// Feed describes the change feeds. The percentiles are those of the worst window.
-type Feed struct {
-	WritesPerS       float64 `json:"writes_per_s"`
-	DeliveriesPerS   float64 `json:"deliveries_per_s"`
-	DeliveryP99MS    float64 `json:"delivery_p99_ms"`
-	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
-	Repeats          uint64  `json:"repeats"`
-	Reconnects       uint64  `json:"reconnects"`
-}
-
 // Load is how much of a load entry's work was done, a second of the time that it ran.
 type Load struct {
 	Kind        string  `json:"kind"`
@@ -125,14 +115,16 @@ type Window struct {
 
 // Step is the figures of about a second, grace periods included.
 type Step struct {
-	FromS          float64 `json:"from_s"`
-	Reports        uint64  `json:"reports"`
-	HeartbeatP99MS float64 `json:"heartbeat_p99_ms"`
-	HeartbeatMaxMS float64 `json:"heartbeat_max_ms"`
-	LookupP99MS    float64 `json:"lookup_p99_ms"`
-	SizeP99MS      float64 `json:"size_p99_ms"`
-	LatenessP99MS  float64 `json:"lateness_p99_ms"`
-	SlowestSyncMS  float64 `json:"slowest_sync_ms"`
+	FromS            float64 `json:"from_s"`
+	Reports          uint64  `json:"reports"`
+	HeartbeatP99MS   float64 `json:"heartbeat_p99_ms"`
+	HeartbeatMaxMS   float64 `json:"heartbeat_max_ms"`
+	LookupP99MS      float64 `json:"lookup_p99_ms"`
+	SizeP99MS        float64 `json:"size_p99_ms"`
+	DeliveryP99MS    float64 `json:"delivery_p99_ms"`
+	ResolvedLagP99MS float64 `json:"resolved_lag_p99_ms"`
+	LatenessP99MS    float64 `json:"lateness_p99_ms"`
+	SlowestSyncMS    float64 `json:"slowest_sync_ms"`
 }
 
 // Endless stands for an infinite wait, which JSON has no number for.

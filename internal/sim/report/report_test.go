@@ -25,7 +25,7 @@ func goodRun(t *testing.T) *report.Run {
 	require.NoError(t, err)
 	r := &report.Run{Workload: w, Schedule: measure.NewSchedule(w, 0), Sheet: measure.NewSheet(), Skipped: map[string]string{}}
 	for at := range 100 {
-		for _, metric := range []measure.Metric{measure.Heartbeat, measure.Lookup, measure.Size, measure.Delivery, measure.ResolvedLag, measure.StoreLateness} {
+		for _, metric := range []measure.Metric{measure.Heartbeat, measure.Lookup, measure.Size, measure.Delivery, measure.ResolvedLag, measure.Convergence, measure.StoreLateness} {
 			record(r, metric, time.Duration(at)*second, time.Millisecond, 1000)
 		}
 	}
@@ -73,6 +73,16 @@ func TestEachLimitCanBeMissed(t *testing.T) {
 			}
 		}},
 		{"never drained", "drain_s", func(r *report.Run) { r.Drain = measure.Never }},
+		{"undrained without a limit", "feed_undrained", func(r *report.Run) { r.Sheet.Counts[measure.FeedUndrained] = 1 }},
+		{"a resolved timestamp goes back", "feed_resolved_back", func(r *report.Run) { r.Sheet.Counts[measure.FeedResolvedBack] = 1 }},
+		{"a healthy range stays behind", "converge_s", func(r *report.Run) { record(r, measure.Convergence, 0, 16*second, 1) }},
+		{"one cohort's one late change", "subscribers[0].delivery_max_ms", func(r *report.Run) {
+			r.Workload.Subscribers[0].Limits.DeliveryMax = new(250.0)
+			record(r, measure.Delivery.OfCohort(0), 0, 251*time.Millisecond, 1)
+		}},
+		{"a large feed server", "feed_server_peak_rss_mib", func(r *report.Run) {
+			r.Workload.Limits.FeedServerPeakRSS, r.Processes = new(1.0), []report.Process{{Role: "feed", PeakRSSBytes: 2 << 20}}
+		}},
 		{"sizes stay wrong", "size_exact_within_s", func(r *report.Run) { r.SizeExactAfter = 6 * second }},
 		{"one fault", "minority_acks", func(r *report.Run) { r.Sheet.Fault(measure.MinorityAcks, "once") }},
 		{"a skipped check", "acked_lost", func(r *report.Run) { r.Skipped["acked_lost"] = "not checked" }},
@@ -103,10 +113,10 @@ func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
 		}},
 		{"a quiesce from the start", "", func(r *report.Run) { r.Quiesces = []measure.Period{{To: measure.Never}} }},
 		{"every store stopped from the start", "", func(r *report.Run) {
-			r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Fraction: 1}
+			r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Span: workload.Everything, Fraction: 1}
 		}},
 		{"most stores stopped from the start", feedChecks, func(r *report.Run) {
-			r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Fraction: 0.9}
+			r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Span: workload.Everything, Fraction: 0.9}
 		}},
 		{"reads that begin with a window whose steps are rounded", feedChecks, func(r *report.Run) {
 			r.Workload.Limits.Window, r.Workload.Load[2].From = 2.5, 2.5
@@ -128,7 +138,7 @@ func TestOnlyTrafficThatTheFileAsksForIsMissed(t *testing.T) {
 func TestAShortHaltDoesNotExcuseARunWithoutReports(t *testing.T) {
 	r := goodRun(t)
 	r.Sheet.Counts[measure.CheckedReports] = 0
-	r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Fraction: 1, For: new(workload.Seconds(1))}
+	r.Workload.Events[0] = workload.Event{Do: workload.Pause, Target: workload.TargetStores, Span: workload.Everything, Fraction: 1, For: new(workload.Seconds(1))}
 	r.Quiesces = []measure.Period{{From: 2 * second, To: 3 * second}}
 	require.Contains(t, missed(r.Report()), "heartbeat_p99_ms")
 	r.Workload.Events[0].For = nil

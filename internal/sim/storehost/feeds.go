@@ -36,7 +36,7 @@ func (f *feeds) start(s *store, released func(*table.Row) bool) {
 	if f.server == nil {
 		return
 	}
-	s.feed = storefeed.New(s.id, f.history)
+	s.feed = storefeed.New(s.id, storage{f.history, &s.brakes})
 	f.regions.eachLedBy(s, func(row *table.Row) {
 		if !released(row) {
 			keys := f.regions.table.Range(row)

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// trimInterval is the least time between two passes that drop old versions.
-	trimInterval = 10 * time.Second
+	// trimInterval is the time between two passes that drop old versions, unless the retention window
+	// is too short for trimsPerWindow of them.
+	trimInterval, trimsPerWindow = 10 * time.Second, 4
 	// trimBackoff is how many times longer than a pass the host waits before the next.
 	trimBackoff = 20
 	// maxIndexCells bounds a versionIndex's memory. Slots beyond it share cells.
@@ -34,6 +35,8 @@ type history struct {
 	index *versionIndex
 	// trimmed is the timestamp up to which versions may be gone. It is raised before any is dropped.
 	trimmed atomic.Uint64
+	// served counts the bytes of the keys and values read for feed servers.
+	served atomic.Uint64
 }
 
 func newHistory(run *runner, d *disk.Disk, batches *batchWriter) *history {
@@ -103,9 +106,13 @@ func (h *history) raiseTrimmed(point uint64) {
 func (h *history) trimLoop(cluster *client.Client) {
 	ctx := h.run.ctx
 	var last region.Timestamp
-	for wait := trimInterval; h.run.sleep(wait); {
-		point, _, err := cluster.Retention(ctx)
-		if err != nil || point <= last || h.batches.newestVersion.Load() <= uint64(last) {
+	for wait := time.Second; h.run.sleep(wait); {
+		point, window, err := cluster.Retention(ctx)
+		if err != nil {
+			continue
+		}
+		wait = min(trimInterval, window/trimsPerWindow)
+		if point <= last || h.batches.newestVersion.Load() <= uint64(last) {
 			continue
 		}
 		began := time.Now()
@@ -117,7 +124,7 @@ func (h *history) trimLoop(cluster *client.Client) {
 		if err == nil {
 			h.run.must(h.disk.Trim(ctx, last))
 		}
-		wait = max(trimInterval, trimBackoff*time.Since(began))
+		wait = max(wait, trimBackoff*time.Since(began))
 	}
 }
 

@@ -28,6 +28,8 @@ type store struct {
 	reporter *reporter
 	// feed is nil on a host without feeds.
 	feed *storefeed.Store
+	// brakes slow its reads of history.
+	brakes brakes
 	// outage is nil while the store is live.
 	outage *outage
 }

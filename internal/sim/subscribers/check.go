@@ -21,20 +21,25 @@ const maxExamples = 5
 // Recorder takes the timings. Windows and grace periods are its business.
 type Recorder interface {
 	// Delivery is given a sampled change's commit time and wait, and how many it stands for.
-	Delivery(committed time.Time, wait time.Duration, weight int)
+	Delivery(cohort int, committed time.Time, wait time.Duration, weight int)
 	// Lag is given one sample of resolved lag.
-	Lag(at time.Time, lag time.Duration)
+	Lag(cohort int, at time.Time, lag time.Duration)
+	// Convergence is given one sample of how long a range has been healthy and behind. It alone is
+	// also taken from subscribers that are not timed.
+	Convergence(cohort int, timed bool, at time.Time, behind time.Duration)
 }
 
 // Result is what a Group's checks found. The results of several groups add up.
 type Result struct {
-	// Checked counts the deliveries that the journals call for.
-	Checked uint64
+	// Checked counts the deliveries that the journals call for, and CheckedContents the keys.
+	Checked, CheckedContents uint64
 	// Missing is a lower bound: a digest that is wrong with the right count, or too high a count,
 	// adds one.
-	Missing                   uint64
-	OutOfOrder, AfterResolved uint64
-	Repeats, Reconnects       uint64
+	Missing                                 uint64
+	OutOfOrder, AfterResolved, ResolvedBack uint64
+	// WrongContents, Undrained and Expired count subscribers.
+	WrongContents, Undrained, Expired uint64
+	Repeats, Reconnects               uint64
 	// Examples describes a few of the broken promises.
 	Examples []string
 }
@@ -79,6 +84,10 @@ type audit struct {
 	cuts     [][]byte
 	expected map[*Cohort]*expectation
 	cohorts  []*expectation
+	// expired has what those subscribers were owed before they expired.
+	expired map[*subscriber]*digest
+	// troubles are by cell.
+	troubles []troubles
 	// committed has the commit time of each sampled change, by fingerprint.
 	committed map[uint64]int64
 	// aheadMicros is the lead of the clock whose journal is being read.
@@ -89,21 +98,31 @@ type audit struct {
 type expectation struct {
 	after, end region.Timestamp
 	cells      []digest
+	// before is the keys as they stood at after, and nil unless the cohort asks for contents.
+	before   snapshot
+	contents []digest
 }
 
 func newAudit(g *Group) *audit {
-	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, committed: map[uint64]int64{}}
+	a := &audit{group: g, cuts: [][]byte{nil}, expected: map[*Cohort]*expectation{}, expired: map[*subscriber]*digest{}, committed: map[uint64]int64{}}
 	for _, s := range g.subscribers {
 		a.cuts = append(a.cuts, s.keys.Start, s.keys.End)
+		if s.expired {
+			a.expired[s] = new(digest)
+		}
 		for _, arrival := range s.arrivals {
 			a.committed[arrival.fingerprint] = 0
 		}
 	}
 	slices.SortFunc(a.cuts, bytes.Compare)
 	a.cuts = slices.CompactFunc(a.cuts, bytes.Equal)
+	a.troubles = make([]troubles, len(a.cuts))
 	for i := range g.config.Cohorts {
 		e := &expectation{cells: make([]digest, len(a.cuts))}
 		e.after, e.end = g.config.window(&g.config.Cohorts[i])
+		if g.config.Cohorts[i].Contents {
+			e.before = snapshot{}
+		}
 		a.expected[&g.config.Cohorts[i]], a.cohorts = e, append(a.cohorts, e)
 	}
 	for i := range g.lags {
@@ -137,7 +156,17 @@ func (a *audit) Write(w writetruth.Write) {
 	for _, e := range a.cohorts {
 		if e.after < w.Timestamp && w.Timestamp <= e.end {
 			e.cells[cell].add(digest{1, w.Fingerprint})
+		} else if e.before != nil && w.Timestamp <= e.after {
+			e.before.write(&w, cell)
 		}
+	}
+	for s, owed := range a.expired {
+		if a.expected[s.cohort].after < w.Timestamp && w.Timestamp <= s.stream.end && s.keys.Contains(w.Key) {
+			owed.add(digest{1, w.Fingerprint})
+		}
+	}
+	if stamped := w.Timestamp.Time().UnixMicro(); w.CommittedMicros-stamped > longWriteMicros {
+		a.trouble(cells{cell, cell + 1}, trouble{stamped, w.CommittedMicros})
 	}
 	if _, sampled := a.committed[w.Fingerprint]; sampled {
 		a.committed[w.Fingerprint] = w.CommittedMicros
@@ -150,7 +179,9 @@ func (a *audit) Outage(o writetruth.Outage) {
 	if o.ToMicros != math.MaxInt64 {
 		o.ToMicros -= a.aheadMicros
 	}
-	a.hold(a.cellsOf(o.Range), region.TimestampAt(time.UnixMicro(o.FromMicros-a.aheadMicros)), o.ToMicros)
+	in, from := a.cellsOf(o.Range), o.FromMicros-a.aheadMicros
+	a.trouble(in, trouble{from, o.ToMicros})
+	a.hold(in, region.TimestampAt(time.UnixMicro(from)), o.ToMicros)
 }
 
 // hold notes that in some cells nothing later than highest was safe until the given time.
@@ -173,46 +204,84 @@ func (a *audit) time(recorder Recorder) {
 		for _, arrival := range s.arrivals {
 			// A change that nobody wrote has no commit time, and spoils the digest instead.
 			if committed := a.committed[arrival.fingerprint]; committed != 0 {
-				recorder.Delivery(time.UnixMicro(committed), elapsed(committed, arrival.micros), arrival.weight)
+				recorder.Delivery(s.cohort.Index, time.UnixMicro(committed), elapsed(committed, arrival.micros), arrival.weight)
 			}
 		}
 	}
+	troublesIn := map[cells]troubles{}
 	for _, sample := range a.group.lags {
-		if !a.group.subscribers[sample.subscriber].untimed.Load() {
-			recorder.Lag(time.UnixMicro(sample.micros), elapsed(sample.safeMicros, sample.micros))
+		s, at := a.group.subscribers[sample.subscriber], time.UnixMicro(sample.micros)
+		timed := !s.untimed.Load()
+		if timed && sample.connected {
+			recorder.Lag(s.cohort.Index, at, elapsed(sample.safeMicros, sample.micros))
 		}
+		if _, known := troublesIn[sample.cells]; !known {
+			troublesIn[sample.cells] = a.troublesOf(sample.cells)
+		}
+		since := max(sample.resolved.Time().UnixMicro(), sample.readingMicros, troublesIn[sample.cells].healthySince(sample.micros))
+		recorder.Convergence(s.cohort.Index, timed, at, elapsed(since, sample.micros))
 	}
 }
 
+func sumOf(digests []digest, in cells) (sum digest) {
+	for _, cell := range digests[in.first:in.end] {
+		sum.add(cell)
+	}
+	return sum
+}
+
 func (a *audit) result() Result {
-	var r Result
-	note := func(s *subscriber, what string) {
-		if len(r.Examples) < maxExamples {
-			r.Examples = append(r.Examples, s.String()+": "+what)
-		}
+	r := Result{Undrained: a.group.undrained, Expired: uint64(len(a.expired))}
+	for _, e := range a.cohorts {
+		e.contents = e.before.digests(len(a.cuts))
 	}
 	for _, s := range a.group.subscribers {
-		var want digest
-		covered := a.cellsOf(s.keys)
-		for _, cell := range a.expected[s.cohort].cells[covered.first:covered.end] {
-			want.add(cell)
+		a.judgeChanges(s, &r)
+		if s.cohort.Contents && !s.contents.awaited {
+			a.judgeContents(s, &r)
 		}
-		got := s.stream.delivered
-		if s.failure != nil {
-			note(s, "its subscription failed: "+s.failure.Error())
-		}
-		if got != want || s.failure != nil {
-			r.Missing += max(want.count-min(got.count, want.count), 1)
-			note(s, fmt.Sprintf("got %d changes with digest %x, of %d with digest %x", got.count, got.sum, want.count, want.sum))
-		}
-		if s.stream.example != "" {
-			note(s, s.stream.example)
-		}
-		r.Checked += want.count
 		r.OutOfOrder += s.stream.outOfOrder
 		r.AfterResolved += s.stream.afterResolved
+		r.ResolvedBack += s.stream.resolvedBack
 		r.Repeats += s.stream.repeats
 		r.Reconnects += s.reconnects
 	}
 	return r
+}
+
+func (a *audit) judgeChanges(s *subscriber, r *Result) {
+	got, want := s.stream.delivered, sumOf(a.expected[s.cohort].cells, a.cellsOf(s.keys))
+	if s.expired {
+		want = *a.expired[s]
+	}
+	if s.failure != nil {
+		r.note(s, "its subscription failed: %v", s.failure)
+	}
+	if got != want || s.failure != nil {
+		r.Missing += max(want.count-min(got.count, want.count), 1)
+		r.note(s, "got %d changes with digest %x, of %d with digest %x", got.count, got.sum, want.count, want.sum)
+	}
+	if s.stream.example != "" {
+		r.note(s, "%s", s.stream.example)
+	}
+	r.Checked += want.count
+}
+
+func (a *audit) judgeContents(s *subscriber, r *Result) {
+	got, want := s.contents.delivered, sumOf(a.expected[s.cohort].contents, a.cellsOf(s.keys))
+	switch {
+	case s.contents.unordered:
+		r.WrongContents++
+		r.note(s, "its contents were not in key order")
+	case got != want:
+		r.WrongContents++
+		r.note(s, "got contents of %d keys with digest %x, for %d with digest %x", got.count, got.sum, want.count, want.sum)
+	}
+	r.CheckedContents += want.count
+}
+
+func (r *Result) note(s *subscriber, format string, args ...any) {
+	if len(r.Examples) < maxExamples {
+		r.Examples = append(r.Examples, s.String()+": "+fmt.Sprintf(format, args...))
+	}
 }

@@ -13,7 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/workload"
 	"quarry.example/quarry/server/internal/sim/writetruth"
 )
 
@@ -32,12 +34,15 @@ func change(word string) region.Change {
 	return region.Change{Key: []byte(key), Value: []byte(value), Deleted: !isPut, Timestamp: ts(n)}
 }
 
-type timings struct{ deliveries, lags []time.Duration }
+type timings struct{ deliveries, lags, behind []time.Duration }
 
-func (r *timings) Delivery(_ time.Time, wait time.Duration, _ int) {
+func (r *timings) Delivery(_ int, _ time.Time, wait time.Duration, _ int) {
 	r.deliveries = append(r.deliveries, wait)
 }
-func (r *timings) Lag(_ time.Time, lag time.Duration) { r.lags = append(r.lags, lag) }
+func (r *timings) Lag(_ int, _ time.Time, lag time.Duration) { r.lags = append(r.lags, lag) }
+func (r *timings) Convergence(_ int, _ bool, _ time.Time, behind time.Duration) {
+	r.behind = append(r.behind, behind)
+}
 
 // bench is one subscriber to b..y with no connection, and the journal it is held against.
 type bench struct {
@@ -46,13 +51,15 @@ type bench struct {
 	batches uint64
 }
 
-func newBench(t *testing.T) *bench {
-	g := newGroup(Config{Epoch: epoch, Cohorts: []Cohort{{Ranges: []region.Range{{Start: []byte("b"), End: []byte("y")}}}}})
+func newBench(t *testing.T, cohort workload.Cohort) *bench {
+	cohort.PerConnection = 1
+	g := newGroup(Config{Epoch: epoch, Cohorts: []Cohort{{Cohort: cohort, Ranges: []region.Range{{Start: []byte("b"), End: []byte("y")}}}}})
 	g.stop = func() {}
 	journal, err := writetruth.Open(t.TempDir())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, journal.Close()) })
 	g.subscribers[0].connectedMicros.Store(epoch.UnixMicro())
+	g.subscribers[0].readingMicros.Store(epoch.UnixMicro())
 	return &bench{subscriber: g.subscribers[0], journal: journal}
 }
 
@@ -66,8 +73,7 @@ func (b *bench) commit(word string, millis int) {
 func (b *bench) deliver(history string, millis int) {
 	for word := range strings.FieldsSeq(history) {
 		if resolved, err := strconv.Atoi(word); err == nil {
-			b.stream.resolve(ts(resolved))
-			b.resolved.Store(uint64(ts(resolved)))
+			b.resolve(ts(resolved))
 		} else {
 			b.check([]region.Change{change(word)}, at(millis).UnixMicro())
 		}
@@ -86,7 +92,7 @@ func (b *bench) judge(t *testing.T) (Result, timings) {
 }
 
 func TestEachCheckerFailsOnItsBrokenHistory(t *testing.T) {
-	type counts struct{ missing, outOfOrder, afterResolved uint64 }
+	type counts struct{ missing, outOfOrder, afterResolved, resolvedBack uint64 }
 	for name, test := range map[string]struct {
 		history string
 		want    counts
@@ -105,17 +111,18 @@ func TestEachCheckerFailsOnItsBrokenHistory(t *testing.T) {
 		"a repeat that differs":        {"b@1=x b@1=z c@2=x b@3=y b@4 9", counts{outOfOrder: 1}},
 		"a repeat after resolving":     {"b@1=x c@2=x 2 c@2=x b@3=y b@4 9", counts{afterResolved: 1}},
 		"resolved too early":           {"b@1=x 2 c@2=x b@3=y b@4 9", counts{missing: 1, afterResolved: 1}},
-		"resolved goes back":           {"b@1=x c@2=x 2 1 c@2=x b@3=y b@4 9", counts{afterResolved: 1}},
+		"resolved goes back":           {"b@1=x c@2=x 2 1 b@3=y b@4 9", counts{resolvedBack: 1}},
+		"a repeat once it has":         {"b@1=x c@2=x 2 1 c@2=x b@3=y b@4 9", counts{afterResolved: 1, resolvedBack: 1}},
 		"at the starting timestamp":    {"d@0=x b@1=x c@2=x b@3=y b@4 9", counts{afterResolved: 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t)
+			b := newBench(t, workload.Cohort{})
 			for word := range strings.FieldsSeq("d@0=x a@1=x b@1=x c@2=x b@3=y b@4 y@5=x") {
 				b.commit(word, 5)
 			}
 			b.deliver(test.history, 10)
 			result, _ := b.judge(t)
-			require.Equal(t, test.want, counts{result.Missing, result.OutOfOrder, result.AfterResolved})
+			require.Equal(t, test.want, counts{result.Missing, result.OutOfOrder, result.AfterResolved, result.ResolvedBack})
 			require.EqualValues(t, 4, result.Checked)
 			require.Equal(t, test.want != counts{}, len(result.Examples) > 0)
 		})
@@ -123,7 +130,7 @@ func TestEachCheckerFailsOnItsBrokenHistory(t *testing.T) {
 }
 
 func TestTimesRunFromCommitAndFromSafety(t *testing.T) {
-	b := newBench(t)
+	b := newBench(t, workload.Cohort{})
 	sample := func(resolved region.Timestamp, millis int) {
 		b.resolved.Store(uint64(resolved))
 		b.group.sampleLag(0, at(millis).UnixMicro())
@@ -141,7 +148,71 @@ func TestTimesRunFromCommitAndFromSafety(t *testing.T) {
 
 	_, recorded := b.judge(t)
 	const ms = time.Millisecond
-	require.Equal(t, timings{[]time.Duration{30 * ms}, []time.Duration{30 * ms, 3940 * ms, 0, 70 * ms, 20 * ms}}, recorded)
+	require.Equal(t, []time.Duration{30 * ms}, recorded.deliveries)
+	require.Equal(t, []time.Duration{30 * ms, 3940 * ms, 0, 70 * ms, 20 * ms}, recorded.lags)
+}
+
+func TestConvergenceRunsFromTheEndOfTheRangesOwnTrouble(t *testing.T) {
+	b := newBench(t, workload.Cohort{})
+	b.group.config.Outages = [][2]workload.Seconds{{20, 22}}
+	b.commit("c@1000=held", 5000)
+	b.commit("z@10=held outside the range", 30_000)
+	b.journal.Leaderless(region.Range{Start: []byte("a"), End: []byte("c")}, at(10_000))
+	b.journal.Led(region.Range{Start: []byte("a"), End: []byte("c")}, at(12_000))
+	for i, seconds := range []int{3, 9, 11, 15, 21, 29} {
+		b.resolved.Store(uint64(ts(i)))
+		b.group.sampleLag(0, at(1000*seconds).UnixMicro())
+	}
+	_, recorded := b.judge(t)
+	require.Equal(t, []time.Duration{0, 4 * time.Second, 0, 3 * time.Second, 0, 7 * time.Second}, recorded.behind)
+}
+
+func TestContentsAreHeldAgainstTheWritesBeforeTheStart(t *testing.T) {
+	for history, wrong := range map[string]uint64{
+		"b@2=y e@1=x 5 b@6=z 9":       0,
+		"e@1=x b@2=y 5 b@6=z 9":       1,
+		"b@2=y 5 b@6=z 9":             1,
+		"b@1=x e@1=x 5 b@6=z 9":       1,
+		"b@2=y b@2=y e@1=x 5 b@6=z 9": 1,
+		"b@2=y c@1=x e@1=x 5 b@6=z 9": 1,
+		"b@2=y c@3 e@1=x 5 b@6=z 9":   1,
+	} {
+		b := newBench(t, workload.Cohort{Contents: true, Where: workload.Where{From: 0.005}})
+		for word := range strings.FieldsSeq("a@1=x b@2=y b@1=x c@1=x c@3 e@1=x b@6=z") {
+			b.commit(word, 7)
+		}
+		b.deliver(history, 10)
+		result, _ := b.judge(t)
+		result.Examples = nil
+		require.Equal(t, Result{Checked: 1, CheckedContents: 2, WrongContents: wrong}, result, history)
+	}
+}
+
+func TestAnExpiredSubscriberIsOwedAllUpToItsResolvedTimestamp(t *testing.T) {
+	for _, test := range []struct {
+		history   string
+		mayExpire bool
+		missing   uint64
+	}{{"b@1=x d@4=x 2", true, 0}, {"d@4=x 2", true, 1}, {"b@1=x c@3=x d@4=x 9", false, 1}} {
+		b := newBench(t, workload.Cohort{MayExpire: test.mayExpire})
+		for word := range strings.FieldsSeq("b@1=x c@3=x d@4=x") {
+			b.commit(word, 5)
+		}
+		b.deliver(test.history, 10)
+		b.fail(t.Context(), refusal.Expired.Because("too late"))
+		result, _ := b.judge(t)
+		require.Equal(t, test.missing, result.Missing, test.history)
+	}
+}
+
+func TestASubscriberThatNeverResolvesIsUndrained(t *testing.T) {
+	b := newBench(t, workload.Cohort{})
+	b.group.startDrain = func() {}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Error(t, b.group.Drain(ctx, ts(1)))
+	result, _ := b.judge(t)
+	require.EqualValues(t, 1, result.Undrained)
 }
 
 func TestRecentAgainstAMap(t *testing.T) {

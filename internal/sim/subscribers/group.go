@@ -1,5 +1,5 @@
-// Package subscribers runs one process's share of a workload's subscribers, each on its own
-// connection through the public client, and holds every stream against promises P7 and P8.
+// Package subscribers runs one process's share of a workload's subscribers, through the public
+// client or plain gRPC, and holds every stream against promises P7 and P8.
 //
 // Call Start, inject faults with Kill and Pause, and once all writes have ended call Drain and then
 // Check. Order and resolved timestamps are judged as changes arrive. Completeness, delivery latency
@@ -19,37 +19,37 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
-// Cohort is subscribers that behave alike.
+// Cohort is this process's part of a workload's cohort. Its To is 0 unless that is before the end of the run.
 type Cohort struct {
+	workload.Cohort
 	// Index is the cohort's place in the workload.
 	Index int
 	// Ranges has one range for each subscriber in this process.
 	Ranges []region.Range
-	// From and To are times after the epoch. A To of 0 is the end of the run.
-	From, To time.Duration
-	// Rewind is how long before From the subscriptions start.
-	Rewind time.Duration
-	// ReadPerSecond is the most changes that each reads a second, or 0 for no cap.
-	ReadPerSecond float64
 }
 
 // Config describes a Group.
 type Config struct {
-	Client *client.Client
+	// Registry keeps the named subscriptions. Each connection has a client of its own, made from Client.
+	Registry *client.Client
+	Client   client.Config
 	// Epoch is the workload's time 0.
 	Epoch   time.Time
 	Seed    uint64
 	Cohorts []Cohort
+	// Outages are the workload's FeedOutages.
+	Outages [][2]workload.Seconds
 }
 
 // window returns the timestamps that a cohort wants: those later than after, up to end.
 func (c *Config) window(cohort *Cohort) (after, end region.Timestamp) {
 	// A subscription after timestamp 0 would start from now.
-	after, end = max(region.TimestampAt(c.Epoch.Add(cohort.From-cohort.Rewind)), 1), math.MaxUint64
+	after, end = max(region.TimestampAt(c.Epoch.Add((cohort.From-cohort.Rewind).Duration())), 1), math.MaxUint64
 	if cohort.To > 0 {
-		end = region.TimestampAt(c.Epoch.Add(cohort.To))
+		end = region.TimestampAt(c.Epoch.Add(cohort.To.Duration()))
 	}
 	return after, end
 }
@@ -62,6 +62,8 @@ type Group struct {
 	stop        context.CancelFunc
 	draining    context.Context
 	startDrain  context.CancelFunc
+	// undrained is how many subscribers the last Drain gave up on.
+	undrained uint64
 
 	// stride is how many deliveries each sample of latency stands for.
 	stride atomic.Int64
@@ -78,10 +80,7 @@ func Start(ctx context.Context, config Config) *Group {
 	ctx, g.stop = context.WithCancel(ctx)
 	g.draining, g.startDrain = context.WithCancel(ctx)
 	for _, s := range g.subscribers {
-		g.running.Go(func() {
-			s.run(ctx)
-			s.ended.Store(true)
-		})
+		g.running.Go(func() { s.run(ctx) })
 	}
 	g.running.Go(g.sample)
 	return g
@@ -93,14 +92,22 @@ func newGroup(config Config) *Group {
 	for i := range config.Cohorts {
 		cohort := &config.Cohorts[i]
 		after, end := config.window(cohort)
-		for _, keys := range cohort.Ranges {
+		var via *connection
+		for n, keys := range cohort.Ranges {
+			if n%cohort.PerConnection == 0 {
+				via = &connection{config: config.Client, cohort: cohort}
+			}
 			s := &subscriber{
-				group: g, cohort: cohort, keys: keys, stream: stream{resolved: after, end: end},
-				rng: rand.New(rand.NewPCG(config.Seed, g.rng.Uint64())), disconnect: func() {}, sampleWeight: 1,
+				group: g, cohort: cohort, via: via, keys: keys, stream: stream{resolved: after, promised: after, end: end},
+				contents: contents{awaited: cohort.Contents},
+				rng:      rand.New(rand.NewPCG(config.Seed, g.rng.Uint64())), disconnect: func() {}, sampleWeight: 1,
+			}
+			if cohort.Named {
+				s.name = fmt.Sprintf("simulated-%x-%x-%d", config.Epoch.Unix(), config.Seed, len(g.subscribers))
 			}
 			s.changed.L = &s.mu
 			s.resolved.Store(uint64(after))
-			s.untimed.Store(cohort.Rewind > 0 || cohort.ReadPerSecond > 0)
+			s.untimed.Store(!cohort.IsLive())
 			g.subscribers = append(g.subscribers, s)
 		}
 	}
@@ -174,8 +181,9 @@ func (g *Group) Drain(ctx context.Context, past region.Timestamp) error {
 		select {
 		case <-time.After(poll):
 		case <-ctx.Done():
+			g.undrained = uint64(len(behind))
 			stuck := region.Timestamp(behind[0].resolved.Load())
-			return fmt.Errorf("%d subscribers have not resolved past the last write; %s is %v short",
+			return fmt.Errorf("%d subscribers have not resolved past the last write and the end of the load; %s is %v short",
 				len(behind), behind[0], past.Time().Sub(stuck.Time()))
 		}
 	}

@@ -30,8 +30,11 @@ type lagSample struct {
 	// safeMicros is since when a later timestamp has been safe. It starts as early as it can be, and
 	// each write or outage that held the range back moves it on.
 	safeMicros int64
-	subscriber int32
-	cells      cells
+	// readingMicros is since when the subscriber had wanted changes, and connected whether a server had answered.
+	readingMicros int64
+	connected     bool
+	subscriber    int32
+	cells         cells
 }
 
 // sampleArrival keeps this delivery, and draws the distance to the next that will be kept.
@@ -70,10 +73,11 @@ func (g *Group) sample() {
 
 func (g *Group) sampleLag(index int, now int64) {
 	s := g.subscribers[index]
-	if connected := s.connectedMicros.Load(); connected != 0 && !s.untimed.Load() {
-		resolved := region.Timestamp(s.resolved.Load())
+	if reading := s.readingMicros.Load(); reading != 0 {
+		resolved, connected := region.Timestamp(s.resolved.Load()), s.connectedMicros.Load()
 		g.lags = append(g.lags, lagSample{
-			resolved: resolved, micros: now, safeMicros: max(resolved.Time().UnixMicro(), connected), subscriber: int32(index),
+			resolved: resolved, micros: now, safeMicros: max(resolved.Time().UnixMicro(), connected),
+			readingMicros: reading, connected: connected != 0, subscriber: int32(index),
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package subscribers
 
 import (
+	"cmp"
 	"fmt"
 
 	"quarry.example/quarry/region"
@@ -17,13 +18,15 @@ func (d *digest) add(other digest) { d.count, d.sum = d.count+other.count, d.sum
 // (P7) and resolved timestamps (P8) as changes arrive, and keeps a digest of the first deliveries,
 // by which completeness is judged afterwards.
 type stream struct {
-	resolved region.Timestamp
+	// resolved is the highest resolved timestamp, and promised the last. That is lower after a named
+	// subscription has resumed from its checkpoint.
+	resolved, promised region.Timestamp
 	// end is the last timestamp that the subscriber cares about.
 	end       region.Timestamp
 	delivered digest
 	recent    recent
 
-	repeats, outOfOrder, afterResolved uint64
+	repeats, outOfOrder, afterResolved, resolvedBack uint64
 	// example describes the first broken promise.
 	example string
 }
@@ -32,8 +35,12 @@ type stream struct {
 // delivery.
 func (s *stream) take(c *region.Change) (fingerprint uint64, first bool) {
 	if c.Timestamp <= s.resolved {
+		if c.Timestamp > s.promised {
+			s.repeats++
+			return 0, false
+		}
 		s.afterResolved++
-		s.blame(c, "arrived after the resolved timestamp", s.resolved)
+		s.blame(c, "arrived after the resolved timestamp", s.promised)
 		return 0, false
 	}
 	key, fingerprint := writetruth.Fingerprint(c)
@@ -59,8 +66,22 @@ func (s *stream) take(c *region.Change) (fingerprint uint64, first bool) {
 }
 
 func (s *stream) resolve(ts region.Timestamp) {
-	s.resolved = max(s.resolved, ts)
+	if ts < s.promised {
+		s.resolvedBack++
+		s.example = cmp.Or(s.example, fmt.Sprintf("its resolved timestamp went back from %d to %d", s.promised, ts))
+	}
+	s.resolved, s.promised = max(s.resolved, ts), max(s.promised, ts)
 	s.recent.forget(s.resolved)
+}
+
+// expire ends the stream at its resolved timestamp, since only that much was promised.
+func (s *stream) expire() {
+	for n := s.recent.tail + 1; n <= s.recent.last; n++ {
+		if a := s.recent.at(n); s.resolved < a.timestamp && a.timestamp <= s.end {
+			s.delivered.count, s.delivered.sum = s.delivered.count-1, s.delivered.sum-a.fingerprint
+		}
+	}
+	s.end = min(s.end, s.resolved)
 }
 
 func (s *stream) blame(c *region.Change, what string, other region.Timestamp) {

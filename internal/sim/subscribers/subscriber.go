@@ -2,6 +2,7 @@ package subscribers
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -14,14 +15,18 @@ import (
 	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
-// subscriber is one connection to the feeds, and the checks on it. Only its own goroutine touches
+// subscriber is one subscription, and the checks on it. Only its own goroutine touches
 // the fields above the atomics until it has ended.
 type subscriber struct {
 	group  *Group
 	cohort *Cohort
+	via    *connection
 	keys   region.Range
-	stream stream
-	rng    *rand.Rand
+	// name is empty unless the subscription is a named one.
+	name     string
+	stream   stream
+	contents contents
+	rng      *rand.Rand
 
 	arrivals     []arrivalSample
 	untilSample  int
@@ -29,13 +34,17 @@ type subscriber struct {
 	nextRead     time.Time // under a read cap
 	reconnects   uint64
 	failure      error
+	// expired says that it ended so, as its cohort allows.
+	expired bool
 
 	resolved   atomic.Uint64
 	deliveries atomic.Uint64
 	// connectedMicros is when a feed server first answered in this life, or 0 between lives. The time
 	// that the client takes to replace a lost feed server counts as connected.
 	connectedMicros atomic.Int64
-	// untimed says that it was ever capped, rewound or paused.
+	// readingMicros is since when it has wanted changes, or 0 while it is killed or paused.
+	readingMicros atomic.Int64
+	// untimed says that it was ever capped, rewound, paused or given contents.
 	untimed atomic.Bool
 	ended   atomic.Bool
 
@@ -52,45 +61,84 @@ func (s *subscriber) String() string {
 // run lives one life after another, until ctx ends or the subscriber has all that it wants.
 func (s *subscriber) run(ctx context.Context) {
 	defer context.AfterFunc(ctx, func() { s.update(func() {}) })()
+	if s.name != "" {
+		defer s.unregister(ctx)
+		s.fail(ctx, s.register(ctx))
+	}
+	defer s.ended.Store(true)
 	// Like the stores and the routers, those who are there from the start connect before it.
 	if s.cohort.From > 0 {
-		s.sleep(ctx, s.group.config.Epoch.Add(s.cohort.From))
+		s.sleep(ctx, s.group.config.Epoch.Add(s.cohort.From.Duration()))
 	}
-	for s.failure == nil && s.stream.resolved < s.stream.end && s.waitUntil(ctx, func() bool { return s.kills == 0 }) {
+	for s.wantsMore() && s.waitUntil(ctx, func() bool { return s.kills == 0 }) {
 		life, disconnect := context.WithCancel(ctx)
 		s.update(func() {
 			if s.disconnect = disconnect; s.kills > 0 {
 				disconnect()
 			}
 		})
-		if err := s.live(life); err != nil && life.Err() == nil && !refusal.Retryable(err) {
-			s.failure = err
-		}
+		s.fail(life, s.live(life))
 		disconnect()
 		s.connectedMicros.Store(0)
+	}
+	s.readingMicros.Store(0)
+}
+
+func (s *subscriber) wantsMore() bool {
+	return s.failure == nil && !s.expired && (s.stream.resolved < s.stream.end || s.contents.awaited)
+}
+
+// fail ends the subscriber, if err is final and did not come of ctx.
+func (s *subscriber) fail(ctx context.Context, err error) {
+	switch {
+	case err == nil || ctx.Err() != nil || refusal.Retryable(err):
+	case s.cohort.MayExpire && errors.Is(err, client.ErrExpired):
+		s.expired = true
+		s.stream.expire()
+	default:
+		s.failure = err
 	}
 }
 
 func (s *subscriber) live(ctx context.Context) error {
-	feed, err := s.group.config.Client.Subscribe(ctx, client.SubscribeOptions{Range: s.keys, After: s.stream.resolved})
+	if err := s.via.acquire(); err != nil {
+		return err
+	}
+	defer s.via.release()
+	options := client.SubscribeOptions{Name: s.name, Contents: s.contents.awaited}
+	if s.name == "" {
+		options.Range, options.After = s.keys, s.stream.resolved
+	}
+	if s.contents.awaited {
+		s.contents.delivered = digest{}
+	}
+	feed, err := s.via.subscribe(ctx, options)
 	if err != nil {
 		return err
 	}
 	defer func() { s.reconnects += feed.Reconnects() }()
 	defer feed.Close()
+	if s.stream.promised = feed.After(); s.stream.promised > s.stream.resolved {
+		return refusal.Invalid.Because("it resumed after %d, but had consumed only up to %d", s.stream.promised, s.stream.resolved)
+	}
 	s.connectedMicros.Store(time.Now().UnixMicro())
-	for s.stream.resolved < s.stream.end && s.waitUntil(ctx, func() bool { return s.pauses == 0 }) {
+	for s.wantsMore() && s.waitUntil(ctx, func() bool { return s.pauses == 0 }) {
 		batch, err := feed.Next()
 		if err != nil {
 			return err
 		}
 		s.read(ctx, batch.Changes, time.Now().UnixMicro())
 		if batch.Resolved != 0 {
-			s.stream.resolve(batch.Resolved)
-			s.resolved.Store(uint64(s.stream.resolved))
+			s.resolve(batch.Resolved)
 		}
 	}
 	return nil
+}
+
+func (s *subscriber) resolve(ts region.Timestamp) {
+	s.contents.awaited = false
+	s.stream.resolve(ts)
+	s.resolved.Store(uint64(s.stream.resolved))
 }
 
 // read checks changes, no faster than the cohort's cap until its time is up.
@@ -111,6 +159,10 @@ func (s *subscriber) read(ctx context.Context, changes []region.Change, now int6
 
 func (s *subscriber) check(changes []region.Change, now int64) {
 	for i := range changes {
+		if s.contents.awaited {
+			s.contents.take(&changes[i])
+			continue
+		}
 		if fingerprint, first := s.stream.take(&changes[i]); first {
 			if s.untilSample--; s.untilSample <= 0 {
 				s.sampleArrival(changes[i].Timestamp, fingerprint, now)
@@ -141,7 +193,11 @@ func (s *subscriber) waitUntil(ctx context.Context, ready func() bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for !ready() && ctx.Err() == nil {
+		s.readingMicros.Store(0)
 		s.changed.Wait()
+	}
+	if s.readingMicros.Load() == 0 {
+		s.readingMicros.Store(time.Now().UnixMicro())
 	}
 	return ctx.Err() == nil
 }

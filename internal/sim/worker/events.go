@@ -6,7 +6,7 @@ const FinalQuiesce = -1
 // Active is an event of the workload that is in force.
 type Active struct {
 	Index int
-	// Stores are those that it stops.
+	// Stores are those that it stops, or whose history it slows.
 	Stores []uint64
 	// Host is the store host that it stops, if that is its target.
 	Host int

@@ -166,6 +166,8 @@ func (h *Host) SetEvents(active []Active, _ *None) error {
 		case event.Target == workload.TargetStores:
 			h.stores.StopStores(a.Stores, event.Do == workload.Pause, event.TakeoverMillis)
 			return func() { h.stores.ReturnStores(a.Stores) }
+		case event.Target == workload.TargetHistory:
+			return h.stores.SlowHistory(a.Stores, event)
 		case event.Target == workload.TargetStoreHost:
 			return h.stores.HostStopped(a.Host)
 		}
@@ -225,7 +227,7 @@ func (h *Host) newWork(work []storehost.Work) *measure.Sheet {
 	for i := range work {
 		sheet.Counts[measure.Offered(i)], sheet.Counts[measure.Done(i)] = work[i].Offered-h.work[i].Offered, work[i].Done-h.work[i].Done
 	}
-	h.work = work
+	h.work, sheet.Counts[measure.HistoryBytes] = work, h.stores.TakeHistoryBytes()
 	return sheet
 }
 

@@ -1,16 +1,12 @@
 package worker
 
 import (
-	"context"
-	"io"
 	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"quarry.example/quarry/internal/transport/dial"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/abusers"
 	"quarry.example/quarry/server/internal/sim/alarm"
@@ -60,38 +56,12 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 		l.abusers.Start(l.ctx, zero)
 	}
 	if share := l.assigned.Subscribers; share.Of > 0 {
-		l.subscribers = subscribers.Start(l.ctx, subscribers.Config{
-			Client: l.client, Epoch: l.clock.Local(zero), Seed: l.workload.Rand("subscribers", share.Index).Uint64(), Cohorts: l.cohorts(share),
-		})
+		l.subscribers = subscribers.Start(l.ctx, l.subscribersConfig(share, zero))
 	}
 	if l.routers == nil {
 		return nil
 	}
 	return l.routers.Start(l.schedule)
-}
-
-// cohorts draws every subscriber's range, so that they do not depend on the number of workers, and
-// keeps this worker's.
-func (l *Load) cohorts(share workload.Share) (cohorts []subscribers.Cohort) {
-	turn := 0
-	for i := range l.workload.Subscribers {
-		c := &l.workload.Subscribers[i]
-		cohort := subscribers.Cohort{Index: i, From: c.From.Duration(), Rewind: c.Rewind.Duration(), ReadPerSecond: c.ReadPerSecond}
-		if c.From >= l.workload.Duration {
-			continue
-		}
-		if c.To < l.workload.Duration {
-			cohort.To = c.To.Duration()
-		}
-		for _, keys := range l.keys.CohortRanges(i) {
-			if share.Has(turn) {
-				cohort.Ranges = append(cohort.Ranges, keys)
-			}
-			turn++
-		}
-		cohorts = append(cohorts, cohort)
-	}
-	return cohorts
 }
 
 // Sync checks the answers that the news allows, and returns what is new.
@@ -181,65 +151,4 @@ func (l *Load) Census(order *CensusOrder, counts *[]Count) error {
 		})
 	}
 	return scans.Wait()
-}
-
-// DrainOrder has the subscribers drain.
-type DrainOrder struct {
-	LastCommit region.Timestamp
-	Patience   time.Duration
-}
-
-// Drain lifts the subscribers' caps and faults, and returns when they had all resolved past the last write.
-func (l *Load) Drain(order DrainOrder, at *time.Duration) error {
-	if l.subscribers == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(l.ctx, order.Patience)
-	defer cancel()
-	err := l.subscribers.Drain(ctx, order.LastCommit)
-	*at = l.clock.Now()
-	return err
-}
-
-// Journal says where a store host's journal is.
-type Journal struct {
-	Address string
-	// Ahead is how far the host's wall clock is ahead of this worker's.
-	Ahead time.Duration
-}
-
-// CheckFeeds stops the subscribers, and holds what they got against the hosts' journals.
-func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
-	if *sheet = *measure.NewSheet(); l.subscribers == nil {
-		return nil
-	}
-	var sources []subscribers.Journal
-	for _, j := range journals {
-		sources = append(sources, subscribers.Journal{Ahead: j.Ahead, Open: func(ctx context.Context) (io.ReadCloser, error) {
-			return dial.Framed(ctx, j.Address, l.config.TLS, security.Store, journalProtocol)
-		}})
-	}
-	result, err := l.subscribers.Check(l.ctx, sources, feedRecorder{l, sheet})
-	sheet.Counts = map[measure.Counter]uint64{
-		measure.CheckedChanges: result.Checked, measure.FeedMissing: result.Missing, measure.FeedOutOfOrder: result.OutOfOrder,
-		measure.FeedAfterResolved: result.AfterResolved, measure.RepeatedDeliveries: result.Repeats, measure.Reconnects: result.Reconnects,
-	}
-	sheet.Examples[measure.Subscribers] = result.Examples
-	return err
-}
-
-type feedRecorder struct {
-	*Load
-	sheet *measure.Sheet
-}
-
-func (r feedRecorder) Delivery(committed time.Time, wait time.Duration, weight int) {
-	due := r.clock.Of(committed)
-	r.sheet.Series(measure.Delivery).Record(r.schedule, due, due+wait, uint64(weight))
-}
-
-func (r feedRecorder) Lag(at time.Time, lag time.Duration) {
-	if now := r.clock.Of(at); now < r.schedule.Load.To {
-		r.sheet.Series(measure.ResolvedLag).RecordSample(r.schedule, now, lag)
-	}
 }

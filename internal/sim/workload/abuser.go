@@ -20,7 +20,7 @@ const (
 	Outdated        = "outdated"
 )
 
-// The ways to reach a replica.
+// The ways to reach a replica. The first two also reach a feed server.
 const (
 	ProtocolGRPC    = "grpc"
 	ProtocolFramed  = "framed"

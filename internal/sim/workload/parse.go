@@ -146,7 +146,7 @@ func decodeValue(data []byte, value reflect.Value) error {
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		want := map[reflect.Kind]string{
 			reflect.Int: "a whole number", reflect.Uint64: "a whole number that is not negative",
-			reflect.Float64: "a number", reflect.String: "text in quotes",
+			reflect.Float64: "a number", reflect.String: "text in quotes", reflect.Bool: "true or false",
 		}[mismatch.Type.Kind()]
 		return fmt.Errorf("want %s, not %.40s", want, data)
 	}
@@ -174,7 +174,7 @@ func decodeList(data []byte, list reflect.Value) error {
 		case *Load:
 			*entry = NewLoad("")
 		case *Cohort:
-			*entry = Cohort{Where: defaultWhere(), Count: 1}
+			*entry = Cohort{Where: defaultWhere(), Count: 1, PerConnection: 1, Protocol: ProtocolFramed}
 		case *Abuser:
 			*entry = Abuser{Clients: 1, Protocol: ProtocolGRPC}
 		case *Event:

@@ -46,6 +46,12 @@ func between[T ~int | ~float64](p problems, field string, value, low, high T) {
 	p.refuse(value < low || value > high, field, "want %.10g to %.10g, not %.10g", float64(low), float64(high), float64(value))
 }
 
+func (p problems) optional(field string, limit *float64, high float64) {
+	if limit != nil {
+		between(p, field, *limit, 0, high)
+	}
+}
+
 // Validate says what is wrong with w, naming each field at fault.
 func (w *Workload) Validate() error {
 	var all []error
@@ -84,6 +90,11 @@ func (c *Cluster) validate(p problems) {
 	between(p, "gateways", c.Gateways, 0, 1000)
 	between(p, "regions", c.Regions, 1, maxRegions)
 	between(p, "store_skew", c.StoreSkew, 0, maxSkew)
+	if c.Retention != 0 {
+		between(p, "retention_s", c.Retention, 1, maxSeconds)
+	}
+	p.optional("retention_wait_s", (*float64)(c.RetentionWait), maxSeconds)
+	p.refuse(c.RetentionWait != nil && c.Retention == 0, "retention_wait_s", "only with retention_s")
 }
 
 func (k *Keys) validate(p problems, regions int) {
@@ -144,20 +155,14 @@ func (l *Load) validate(p problems, w *Workload) {
 	onlyFor("hold_ms", l.HoldMillis != plain.HoldMillis, Write)
 }
 
-func (c *Cohort) validate(p problems) {
-	c.Where.validate(p)
-	between(p, "count", c.Count, 0, maxCount)
-	between(p, "read_per_s", c.ReadPerSecond, 0, maxRate)
-	between(p, "rewind_s", c.Rewind, 0, maxSeconds)
-}
-
 // targetsOf lists what each kind of event can be done to.
 var targetsOf = map[string][]string{
-	Kill:     {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer},
-	Pause:    {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer},
-	Wipe:     {TargetLeader, TargetFollower, TargetFeedServer},
-	Rollback: {TargetLeader, TargetFollower, TargetFeedServer},
-	Isolate:  {TargetLeader, TargetFollower, TargetReplicas},
+	Kill:     {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer, TargetCapturer},
+	Pause:    {TargetLeader, TargetFollower, TargetReplicas, TargetStores, TargetStoreHost, TargetSubscribers, TargetFeedServer, TargetCapturer, TargetHistory},
+	Wipe:     {TargetLeader, TargetFollower, TargetFeedServer, TargetCapturer},
+	Rollback: {TargetLeader, TargetFollower, TargetFeedServer, TargetCapturer},
+	Isolate:  {TargetLeader, TargetFollower, TargetReplicas, TargetFeedServer, TargetCapturer},
+	Slow:     {TargetHistory},
 }
 
 func (e *Event) validate(p problems, w *Workload) {
@@ -167,7 +172,7 @@ func (e *Event) validate(p problems, w *Workload) {
 	}
 	between(p, "grace_s", e.Grace, 0, maxSeconds)
 	between(p, "fraction", e.Fraction, 0, 1)
-	p.oneOf("do", e.Do, Kill, Wipe, Rollback, Pause, Isolate, Resize, Quiesce)
+	p.oneOf("do", e.Do, Kill, Wipe, Rollback, Pause, Isolate, Slow, Resize, Quiesce)
 	if targets, ok := targetsOf[e.Do]; ok {
 		p.oneOf("target", e.Target, targets...)
 	} else if e.Do == Resize || e.Do == Quiesce {
@@ -176,34 +181,33 @@ func (e *Event) validate(p problems, w *Workload) {
 	stops := e.Do == Kill || e.Do == Pause
 	stores, subscribers := stops && e.Target == TargetStores, stops && e.Target == TargetSubscribers
 	p.refuse(e.TakeoverMillis != nil && !stores, "takeover_ms", `only for the target "stores"`)
-	p.refuse(e.Fraction != 1 && !stores && !subscribers, "fraction", `only for the targets "stores" and "subscribers"`)
+	p.refuse(e.Fraction != 1 && !stores && !subscribers && !e.CutsStores() && e.Target != TargetHistory, "fraction",
+		`only for the targets "stores", "subscribers" and "history", and to isolate a feed server`)
+	e.validateSlowness(p)
 	p.refuse(e.Cohort != nil && !subscribers, "cohort", `only for the target "subscribers"`)
 	if e.Cohort != nil {
 		p.refuse(*e.Cohort < 0 || *e.Cohort >= len(w.Subscribers), "cohort", "there is no subscribers[%d]", *e.Cohort)
 	}
 	p.refuse((e.RegionBytes != nil) != (e.Do == Resize), "region_bytes", "needed for resize, and only for it")
-	p.refuse(e.Span != Everything && e.Do != Resize, "span", "only for resize")
+	p.refuse(e.Span != Everything && e.Do != Resize && e.Target != TargetCapturer && e.Target != TargetHistory && !stores && !e.CutsStores(), "span",
+		`only for resize, for the targets "stores", "capturer" and "history", and to isolate a feed server`)
 	p.refuse(e.Target == TargetFollower && w.Cluster.Replicas == 1, "target", "a single replica has no follower")
 	p.refuse((e.Do == Wipe || e.Do == Rollback) && e.Target == TargetLeader && w.Cluster.Replicas == 1, "do", "a single replica has no peer to catch up from")
-	p.refuse(e.Target == TargetFeedServer && w.Cluster.FeedServers == 0, "target", "there is no feed server")
+	p.refuse(e.HitsFeedServer() && w.Cluster.FeedServers == 0, "target", "there is no feed server")
 	p.refuse(subscribers && len(w.Subscribers) == 0, "target", "there are no subscribers")
 }
 
 func (l *Limits) validate(p problems) {
 	between(p, "window_s", l.Window, 0.1, maxSeconds)
 	between(p, "size_exact_within_s", l.SizeExactWithin, 0, maxSeconds)
-	optional := func(field string, limit *float64, high float64) {
-		if limit != nil {
-			between(p, field, *limit, 0, high)
-		}
-	}
-	optional("heartbeat_p99_ms", l.HeartbeatP99, maxSeconds*1000)
-	optional("lookup_p99_ms", l.LookupP99, maxSeconds*1000)
-	optional("size_p99_ms", l.SizeP99, maxSeconds*1000)
-	optional("delivery_p99_ms", l.DeliveryP99, maxSeconds*1000)
-	optional("resolved_lag_p99_ms", l.ResolvedLagP99, maxSeconds*1000)
-	optional("unanswered_fraction", l.UnansweredFraction, 1)
-	optional("replica_peak_rss_mib", l.ReplicaPeakRSS, maxRate)
-	optional("elections", l.Elections, maxRate)
-	optional("drain_s", l.Drain, maxSeconds)
+	p.optional("heartbeat_p99_ms", l.HeartbeatP99, maxSeconds*1000)
+	p.optional("lookup_p99_ms", l.LookupP99, maxSeconds*1000)
+	p.optional("size_p99_ms", l.SizeP99, maxSeconds*1000)
+	l.FeedLimits.validate(p)
+	p.optional("feed_server_peak_rss_mib", l.FeedServerPeakRSS, maxRate)
+	p.optional("history_mib", l.HistoryMiB, maxRate)
+	p.optional("unanswered_fraction", l.UnansweredFraction, 1)
+	p.optional("drain_s", l.Drain, maxSeconds)
+	p.optional("replica_peak_rss_mib", l.ReplicaPeakRSS, maxRate)
+	p.optional("elections", l.Elections, maxRate)
 }

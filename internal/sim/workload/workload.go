@@ -54,6 +54,10 @@ type Cluster struct {
 	// StoreSkew is the Zipf exponent of leaders per store.
 	StoreSkew   float64 `json:"store_skew"`
 	RegionBytes Dist    `json:"region_bytes"`
+	// Retention is the window of history, or 0 to leave the cluster's as it is.
+	Retention Seconds `json:"retention_s"`
+	// RetentionWait is the longest that retention waits for capture, or nil to leave that.
+	RetentionWait *Seconds `json:"retention_wait_s"`
 }
 
 // The kinds of key suffix.
@@ -185,15 +189,6 @@ type Share struct {
 // Has reports whether a turn is this worker's.
 func (s Share) Has(turn int) bool { return s.Of > 0 && turn%s.Of == s.Index }
 
-// Cohort is a number of like subscribers.
-type Cohort struct {
-	Where
-	Count int `json:"count"`
-	// ReadPerSecond is 0 for no cap.
-	ReadPerSecond float64 `json:"read_per_s"`
-	Rewind        Seconds `json:"rewind_s"`
-}
-
 // What an event does.
 const (
 	Kill     = "kill"
@@ -201,6 +196,7 @@ const (
 	Rollback = "rollback"
 	Pause    = "pause"
 	Isolate  = "isolate"
+	Slow     = "slow"
 	Resize   = "resize"
 	Quiesce  = "quiesce"
 )
@@ -214,6 +210,10 @@ const (
 	TargetStoreHost   = "store_host"
 	TargetSubscribers = "subscribers"
 	TargetFeedServer  = "feed_server"
+	// TargetCapturer is the feed server that captures the middle of the event's span.
+	TargetCapturer = "capturer"
+	// TargetHistory is the stores' reads of history and contents in the event's span.
+	TargetHistory = "history"
 )
 
 // Event is a fault, or another change that is made during the run.
@@ -232,6 +232,9 @@ type Event struct {
 	Grace          Seconds `json:"grace_s"`
 	Span           Span    `json:"span"`
 	RegionBytes    *Dist   `json:"region_bytes"`
+	// Call is what each slow read waits, and BytesPerSecond what a store's slow reads yield in all, unless 0.
+	Call           Millis  `json:"call_ms"`
+	BytesPerSecond float64 `json:"bytes_per_s"`
 }
 
 // Limits is what a run must hold to pass. A nil limit is not checked.
@@ -240,13 +243,14 @@ type Limits struct {
 	HeartbeatP99       *float64 `json:"heartbeat_p99_ms"`
 	LookupP99          *float64 `json:"lookup_p99_ms"`
 	SizeP99            *float64 `json:"size_p99_ms"`
-	DeliveryP99        *float64 `json:"delivery_p99_ms"`
-	ResolvedLagP99     *float64 `json:"resolved_lag_p99_ms"`
 	UnansweredFraction *float64 `json:"unanswered_fraction"`
 	Drain              *float64 `json:"drain_s"`
 	ReplicaPeakRSS     *float64 `json:"replica_peak_rss_mib"`
 	Elections          *float64 `json:"elections"`
 	SizeExactWithin    Seconds  `json:"size_exact_within_s"`
+	FeedLimits
+	FeedServerPeakRSS *float64 `json:"feed_server_peak_rss_mib"`
+	HistoryMiB        *float64 `json:"history_mib"`
 
 	AckedLost          uint64 `json:"acked_lost"`
 	StaleEpochLookups  uint64 `json:"stale_epoch_lookups"`
@@ -268,12 +272,15 @@ func (w *Workload) Has(kind string) bool {
 	return false
 }
 
-// StoresStopped returns how many stores an event stops. For a store host that is the most it can be.
+// StoresStopped returns how many stores an event stops. For a store host or a span that is the most it can be.
 func (w *Workload) StoresStopped(e *Event) int {
 	switch stores := w.Cluster.Stores; {
 	case e.Do != Kill && e.Do != Pause:
 	case e.Target == TargetStores:
-		return int(math.Ceil(e.Fraction*float64(stores) - 1e-9))
+		if e.Span != Everything {
+			stores = min(stores, int(math.Ceil((e.Span[1]-e.Span[0])*float64(w.Cluster.Regions)))+1)
+		}
+		return e.ShareOf(stores)
 	case e.Target == TargetStoreHost:
 		return (stores-1)/w.Cluster.StoreHosts + 1
 	}
@@ -294,7 +301,7 @@ func Default() *Workload {
 		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread},
 		Delivery:   Delivery{LateMillis: Fixed(200)},
 		Watches:    Watches{Count: 12, RouteCaches: 3},
-		Limits:     Limits{Window: 10, SizeExactWithin: 5},
+		Limits:     Limits{Window: 10, SizeExactWithin: 5, FeedLimits: FeedLimits{Converge: new(15.0)}},
 	}
 }
 
