@@ -24,9 +24,11 @@ type Config struct {
 	// Address is where others reach Port. It defaults to the port's own.
 	Address string
 	// TLS is for dialling other hosts.
-	TLS      *tls.Config
-	Client   *client.Client
-	Workload *workload.Workload
+	TLS    *tls.Config
+	Client *client.Client
+	// Endpoints are the replicas', for stores that report on plain gRPC.
+	Endpoints []string
+	Workload  *workload.Workload
 	// Keys is the initial map. The caller has reserved its region IDs.
 	Keys *keyspace.Map
 	// Index says which of the workload's hosts this is, from 0.

@@ -127,7 +127,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	h.peers = &peers{ctx: run.ctx, client: storeclient.New(cfg.Client, cfg.TLS)}
 	h.batches = newBatchWriter(run, h.disk, cfg.Dir, record, cfg.Writes)
 	h.history = newHistory(run, h.disk, h.batches)
-	h.stores = newStoreSet(w, keys, cfg.Index, rng, reporterFactory(cfg.Client, cfg.Reports, run.fail))
+	h.stores = newStoreSet(w, keys, cfg.Index, rng, reporterFactory(cfg, run.fail))
 	h.regions = newRegionSet(keys, incarnation, h.stores, h.batches, cfg.Writes)
 	h.reporting = &reporting{
 		run: run, clock: h.clock, batches: h.batches, stores: h.stores, regions: h.regions, observer: cfg.Reports, rng: rng,

@@ -6,23 +6,33 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/grpcreporter"
+	"quarry.example/quarry/server/internal/sim/workload"
 )
 
 // maxUnanswered is how many of one store's reports may wait. Further ones are never answered.
 const maxUnanswered = 1 << 22
 
+// reportSender is the Go client's Reporter, or one on plain gRPC.
+type reportSender interface {
+	Heartbeat(report *region.Report, tag uint64) error
+	Announce(pieces []region.Report, tag uint64) error
+	Flush()
+	Close()
+}
+
 // reporter is a store's connection to the metadata service. A killed store comes back with a new one.
 type reporter struct {
-	*client.Reporter
+	reportSender
 	unanswered atomic.Int64
 	killed     atomic.Bool
 }
 
 // reporterFactory returns a function that connects a store. An invalid report is passed to fail.
-func reporterFactory(cluster *client.Client, observer ReportObserver, fail func(error)) func(store uint64) *reporter {
+func reporterFactory(cfg *Config, fail func(error)) func(store uint64) *reporter {
 	return func(store uint64) *reporter {
 		r := &reporter{}
-		r.Reporter = cluster.NewReporter(client.ReporterConfig{MaxPending: maxUnanswered, OnAnswers: func(answers []client.Answer) {
+		onAnswers := func(answers []client.Answer) {
 			if r.killed.Load() {
 				return
 			}
@@ -33,9 +43,16 @@ func reporterFactory(cluster *client.Client, observer ReportObserver, fail func(
 					fail(fmt.Errorf("a report of store %d was refused: %w", store, a.Err))
 				}
 			}
-			observer.Answered(store, answers)
+			cfg.Reports.Answered(store, answers)
 			r.unanswered.Add(-int64(len(answers)))
-		}})
+		}
+		if h := &cfg.Workload.Heartbeats; h.Protocol == workload.ProtocolGRPC {
+			r.reportSender = grpcreporter.New(grpcreporter.Config{
+				Client: cfg.Client, Cluster: client.Config{Endpoints: cfg.Endpoints, TLS: cfg.TLS}, Alone: h.Tick == 0, OnAnswers: onAnswers,
+			})
+		} else {
+			r.reportSender = cfg.Client.NewReporter(client.ReporterConfig{MaxPending: maxUnanswered, OnAnswers: onAnswers})
+		}
 		return r
 	}
 }

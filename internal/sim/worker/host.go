@@ -65,7 +65,7 @@ func (h *Host) Open(None, *None) error {
 		return err
 	}
 	config := storehost.Config{
-		Dir: filepath.Join(h.config.Dir, "stores"), Port: server, Address: h.config.Listen, TLS: h.config.TLS, Client: h.client,
+		Dir: filepath.Join(h.config.Dir, "stores"), Port: server, Address: h.config.Listen, TLS: h.config.TLS, Client: h.client, Endpoints: h.assigned.Endpoints,
 		Workload: h.workload, Keys: h.keys, Index: h.config.Index, Feeds: h.assigned.Feeds, Reports: observer{h.inbox}, Logger: h.config.Logger,
 	}
 	if len(h.workload.Subscribers) > 0 {

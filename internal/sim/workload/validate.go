@@ -111,6 +111,7 @@ func (k *Keys) validate(p problems, regions int) {
 func (h *Heartbeats) validate(p problems) {
 	between(p, "interval_s", h.Interval, 0.001, maxSeconds)
 	p.oneOf("phase", h.Phase, PhaseSpread, PhasePerStore, PhaseAligned)
+	p.oneOf("protocol", h.Protocol, ProtocolFramed, ProtocolGRPC)
 	between(p, "burst_ms", h.Burst, 0, Millis(h.Interval*1000))
 	between(p, "tick_ms", h.Tick, 0, maxSeconds*1000)
 	between(p, "changed_fraction", h.ChangedFraction, 0, 1)

@@ -93,6 +93,8 @@ type Heartbeats struct {
 	// Tick is the stores' timer. With 0, each heartbeat is due by itself.
 	Tick            Millis  `json:"tick_ms"`
 	ChangedFraction float64 `json:"changed_fraction"`
+	// Protocol is ProtocolFramed for the Go client, or ProtocolGRPC.
+	Protocol string `json:"protocol"`
 }
 
 // Delivery is how reports are held back and repeated.
@@ -298,7 +300,7 @@ func Default() *Workload {
 			RegionBytes: Fixed(64 << 20),
 		},
 		Keys:       Keys{Groups: 1, GroupPrefixBytes: Fixed(4), Suffix: SuffixRandom, SuffixBytes: Fixed(16)},
-		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread},
+		Heartbeats: Heartbeats{Interval: 10, Phase: PhaseSpread, Protocol: ProtocolFramed},
 		Delivery:   Delivery{LateMillis: Fixed(200)},
 		Watches:    Watches{Count: 12, RouteCaches: 3},
 		Limits:     Limits{Window: 10, SizeExactWithin: 5, FeedLimits: FeedLimits{Converge: new(15.0)}},
