@@ -2,13 +2,17 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/sim/report"
+	"quarry.example/quarry/server/internal/sim/worker"
 )
 
 // longestProfile is the most of a load that is profiled.
@@ -32,7 +36,7 @@ func (r *run) measureProcesses() error {
 	return nil
 }
 
-// takeProfiles profiles every server and the first few workers of each role. A process that is
+// takeProfiles profiles the coordinator, every server and the first few workers of each role. A process that is
 // killed meanwhile leaves none.
 func (r *run) takeProfiles() error {
 	if r.ProfileDir == "" {
@@ -45,7 +49,16 @@ func (r *run) takeProfiles() error {
 	length := min(r.Workload.Duration.Duration(), longestProfile)
 	ctx, cancel := context.WithTimeout(r.ctx, length+lateAfter)
 	defer cancel()
-	return each(r.crew.all, func(p *process) error {
+	var taking errgroup.Group
+	taking.Go(func() error {
+		profile, err := worker.TakeProfile(length)
+		if err != nil {
+			r.notef("no profile of the coordinator: %v", err)
+			return nil
+		}
+		return os.WriteFile(filepath.Join(r.ProfileDir, "coordinator.pprof"), profile, 0o600)
+	})
+	err := each(r.crew.all, func(p *process) error {
 		if p.index >= mostOfARole {
 			return nil
 		}
@@ -59,4 +72,5 @@ func (r *run) takeProfiles() error {
 		}
 		return os.WriteFile(filepath.Join(r.ProfileDir, fmt.Sprintf("%s-%d.pprof", p.role, p.index+1)), *profile, 0o600)
 	})
+	return errors.Join(err, taking.Wait())
 }

@@ -151,13 +151,18 @@ func (b *base) AdvanceClock(by time.Duration, _ *None) error {
 }
 
 // Profile takes the worker's CPU profile.
-func (b *base) Profile(length time.Duration, profile *[]byte) error {
+func (b *base) Profile(length time.Duration, profile *[]byte) (err error) {
+	*profile, err = TakeProfile(length)
+	return err
+}
+
+// TakeProfile returns this process's CPU profile over the next length of time.
+func TakeProfile(length time.Duration) ([]byte, error) {
 	var taken bytes.Buffer
 	if err := pprof.StartCPUProfile(&taken); err != nil {
-		return err
+		return nil, err
 	}
 	time.Sleep(length)
 	pprof.StopCPUProfile()
-	*profile = taken.Bytes()
-	return nil
+	return taken.Bytes(), nil
 }
