@@ -1,5 +1,5 @@
-# The HTTP/JSON routes, for grpc-gateway. Only reads belong here: the HTTP port lets every role
-# call each of them.
+# The HTTP/JSON routes, for grpc-gateway. Only reads belong here: a feed server's HTTP port calls
+# them with its own certificate.
 type: google.api.Service
 config_version: 3
 http:

@@ -1,29 +1,15 @@
 package replica
 
 import (
-	"bufio"
 	"context"
-	"slices"
-	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-const (
-	backupChunkBytes = 256 << 10
-	// backupPatience is how long a backup's reader may stop reading. The log cannot be truncated
-	// during a backup, so a stuck one would fill the disk.
-	backupPatience = 30 * time.Second
-)
-
-// clusterService is the gRPC face of the consensus node.
-type clusterService struct {
-	quarryv1.UnimplementedClusterServiceServer
-	*Server
-}
+// clusterService holds the operations on the consensus node.
+type clusterService struct{ *Server }
 
 // role returns the part of the replica's status that clients probe for: cheap, and needing no
 // lock that applying takes. Its Serving says only that the replica has caught up since it started:
@@ -84,41 +70,4 @@ func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.Tr
 
 func (s clusterService) ForceRecover(ctx context.Context, _ *quarryv1.ForceRecoverRequest) (*quarryv1.ForceRecoverResponse, error) {
 	return &quarryv1.ForceRecoverResponse{}, refused(s.node.ForceRecover(ctx))
-}
-
-func (s clusterService) Backup(_ *quarryv1.BackupRequest, stream quarryv1.ClusterService_BackupServer) error {
-	stuck := time.NewTimer(backupPatience)
-	stuck.Stop()
-	done := make(chan error, 1)
-	// Only returning from the handler ends a Send that is blocked, so another goroutine sends.
-	go func() {
-		out := bufio.NewWriterSize(backupWriter{stream: stream, stuck: stuck}, backupChunkBytes)
-		_, err := s.node.Backup(stream.Context(), out)
-		if err == nil {
-			err = out.Flush()
-		}
-		done <- refused(err)
-	}()
-	select {
-	case err := <-done:
-		return err
-	case <-stuck.C:
-		return refusal.Unavailable.Because("the backup was not read for %v", backupPatience)
-	}
-}
-
-type backupWriter struct {
-	stream quarryv1.ClusterService_BackupServer
-	stuck  *time.Timer
-}
-
-func (w backupWriter) Write(p []byte) (int, error) {
-	defer w.stuck.Stop()
-	for chunk := range slices.Chunk(p, backupChunkBytes) {
-		w.stuck.Reset(backupPatience)
-		if err := w.stream.Send(&quarryv1.BackupResponse{Chunk: slices.Clone(chunk)}); err != nil {
-			return 0, err
-		}
-	}
-	return len(p), nil
 }

@@ -13,11 +13,8 @@ import (
 
 const subscriptionsPerPage = 256
 
-// feedRegistryService is the gRPC face of what is kept for feeds.
-type feedRegistryService struct {
-	quarryv1.UnimplementedFeedRegistryServiceServer
-	*Server
-}
+// feedRegistryService holds the operations on what is kept for feeds.
+type feedRegistryService struct{ *Server }
 
 func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *quarryv1.RegisterFeedServerRequest) (*quarryv1.RegisterFeedServerResponse, error) {
 	if err := hostport.CheckAdvertised(request.GetAddress()); err != nil {
@@ -59,25 +56,16 @@ func (s feedRegistryService) SetRetention(ctx context.Context, request *quarryv1
 	return writeMessage(ctx, s.Server, state.SetRetention, request, new(quarryv1.SetRetentionResponse))
 }
 
-func (s feedRegistryService) ListFeedServers(ctx context.Context, _ *quarryv1.ListFeedServersRequest) (*quarryv1.ListFeedServersResponse, error) {
-	if _, err := s.barrier(ctx); err != nil {
-		return nil, err
-	}
-	return s.state.FeedDirectory(), nil
+func (s feedRegistryService) ListFeedServers(_ *quarryv1.ListFeedServersRequest) *quarryv1.ListFeedServersResponse {
+	return s.state.FeedDirectory()
 }
 
-func (s feedRegistryService) ListSubscriptions(ctx context.Context, request *quarryv1.ListSubscriptionsRequest) (*quarryv1.ListSubscriptionsResponse, error) {
-	if _, err := s.barrier(ctx); err != nil {
-		return nil, err
-	}
-	page, more := s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli())
-	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}, nil
+func (s feedRegistryService) ListSubscriptions(request *quarryv1.ListSubscriptionsRequest) *quarryv1.ListSubscriptionsResponse {
+	page, more := trimPage(s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli()))
+	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}
 }
 
-func (s feedRegistryService) GetRetention(ctx context.Context, _ *quarryv1.GetRetentionRequest) (*quarryv1.GetRetentionResponse, error) {
-	if _, err := s.barrier(ctx); err != nil {
-		return nil, err
-	}
+func (s feedRegistryService) GetRetention(_ *quarryv1.GetRetentionRequest) *quarryv1.GetRetentionResponse {
 	point, window := s.state.Retention()
-	return &quarryv1.GetRetentionResponse{Point: uint64(point), WindowMillis: window, MaxWaitMillis: s.state.RetentionMaxWait()}, nil
+	return &quarryv1.GetRetentionResponse{Point: uint64(point), WindowMillis: window, MaxWaitMillis: s.state.RetentionMaxWait()}
 }

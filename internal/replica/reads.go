@@ -4,23 +4,27 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
-
-// The functions here serve both transports. Callers pass the barrier first. A span given to emit
-// is only lent, and the tree is locked meanwhile.
 
 const (
 	// Applying waits for readers, so a hold of the tree's lock covers at most this many.
 	lookupsPerHold, spansPerHold = 64, 128
 	defaultPageSpans             = 1024
-	// A page ends early after this many bytes of keys, or this many spans that a filter dropped.
+	// A page ends early after this many bytes, or this many spans that a filter dropped. With a hold's
+	// worth of the longest keys on top, it is within the 4 MiB that gRPC clients take by default.
 	pageBytes, pageSkips = 1 << 20, 1 << 15
+	// smallCutParts is the most parts of a small cut.
+	smallCutParts = 32
+	// cutBytes is the longest answer to a cut that is not paged, and what the Go client takes.
+	cutBytes = 2 * region.MaxMessageBytes
 )
 
 // barrier returns once this replica has applied every write that was answered before the call.
@@ -29,83 +33,143 @@ func (s *Server) barrier(ctx context.Context) (position uint64, err error) {
 	return position, refused(err)
 }
 
-// lookup calls emit for each query in order, with nil if it found nothing. It gives up once the
-// keys alone are too long for an answer, and leaves the exact limit to whoever encodes that.
-func (s *Server) lookup(queries []region.Query, emit func(*region.Span)) error {
-	if err := wire.ValidateQueries(queries); err != nil {
-		return err
-	}
-	return s.lookupValid(queries, emit)
-}
+var spareQueries = sync.Pool{New: func() any { return new([]region.Query) }}
 
-func (s *Server) lookupValid(queries []region.Query, emit func(*region.Span)) error {
-	s.metrics.lookups.Add(uint64(len(queries)))
-	size := 0
-	for chunk := range slices.Chunk(queries, lookupsPerHold) {
-		s.state.Map.Read(func(r *regionmap.Reader) {
-			r.Lookup(chunk, func(span *region.Span) {
-				if emit(span); span != nil {
-					size += len(span.Range.Start) + len(span.Range.End)
-				}
-			})
-		})
-		if size > region.MaxMessageBytes {
-			return errLongAnswer
-		}
+// withQueries lends use a lookup's queries, if they are valid.
+func withQueries(c codec, request []byte, use func(queries []region.Query, paged bool) error) error {
+	spare, _ := spareQueries.Get().(*[]region.Query)
+	defer spareQueries.Put(spare)
+	queries, paged, err := c.decodeLookup(*spare, request)
+	if err = cmp.Or(err, wire.ValidateQueries(queries)); err == nil {
+		err = use(queries, paged)
 	}
-	return nil
-}
-
-// spanBytes is an upper bound on a span's encoded size.
-func spanBytes(span *region.Span) int {
-	return wire.MaxReportBytes(&region.Report{Region: span.Region})
+	clear(queries)
+	*spare = queries[:0]
+	return err
 }
 
 var errLongAnswer = refusal.Invalid.Because("the answer is past the limit of %d bytes: ask for less at once", region.MaxMessageBytes)
 
-// scan calls emit for one page of spans, and returns where the next page starts.
-func (s *Server) scan(request *quarryv1.ScanRequest, emit func(*region.Span)) (next []byte, err error) {
-	keys, filter := wire.RangeFromProto(request.GetRange()), wire.FilterFromProto(request.GetFilter())
-	if err := cmp.Or(keys.Validate(), filter.Validate()); err != nil {
-		return nil, refusal.Invalid.If(err)
+func (s *Server) lookup(c codec, request []byte) (r read, err error) {
+	if len(request) <= budget.SmallRequestBytes {
+		err = withQueries(c, request, func(queries []region.Query, _ bool) error {
+			r.small = wire.SmallLookup(len(queries), len(request))
+			return nil
+		})
 	}
-	spans, bytes, skips := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch), pageBytes, pageSkips
-	for more := true; more; keys.Start = next {
-		next = nil
-		held := 0
-		s.state.Map.Read(func(r *regionmap.Reader) {
-			r.Scan(keys, func(span *region.Span) bool {
+	r.answer = func(out []byte) ([]byte, error) {
+		err := withQueries(c, request, func(queries []region.Query, paged bool) error {
+			for chunk := range slices.Chunk(queries, lookupsPerHold) {
+				s.metrics.lookups.Add(uint64(len(chunk)))
+				s.state.Map.Read(func(r *regionmap.Reader) {
+					r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })
+				})
+				if paged && len(out) >= pageBytes {
+					break
+				}
+				if len(out) > region.MaxMessageBytes {
+					return errLongAnswer
+				}
+			}
+			return nil
+		})
+		return out, err
+	}
+	return r, err
+}
+
+func (s *Server) scan(c codec, body []byte) (read, error) {
+	request, err := decode[quarryv1.ScanRequest](body)
+	keys, filter := wire.RangeFromProto(request.GetRange()), wire.FilterFromProto(request.GetFilter())
+	spans := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch)
+	return read{
+		small: spans <= spansPerHold && filter == region.Filter{},
+		answer: func(out []byte) ([]byte, error) {
+			skips := pageSkips
+			next := s.walk(keys, func(span *region.Span) bool {
 				if filter.Keeps(span) {
-					emit(span)
-					spans, bytes = spans-1, bytes-len(span.Range.Start)-len(span.Range.End)
+					out, spans = c.appendSpan(out, span), spans-1
 				} else {
 					skips--
 				}
-				more = spans > 0 && bytes > 0 && skips > 0
+				return spans > 0 && skips > 0 && len(out) < pageBytes
+			})
+			return c.endScan(out, next), nil
+		},
+	}, cmp.Or(err, refusal.Invalid.If(cmp.Or(keys.Validate(), filter.Validate())))
+}
+
+// walk lends visit each span of keys until it returns false, with the tree locked. It returns where
+// the rest of keys starts, or nothing at their end.
+func (s *Server) walk(keys region.Range, visit func(*region.Span) bool) (next []byte) {
+	// A scan must not be given the key that is being overwritten, so two buffers take turns.
+	var spare []byte
+	for more := true; more; more = more && len(next) > 0 {
+		next, spare = spare[:0], next
+		held := 0
+		s.state.Map.Read(func(r *regionmap.Reader) {
+			r.Scan(keys, func(span *region.Span) bool {
+				more = visit(span)
 				if held++; more && held < spansPerHold {
 					return true
 				}
 				if keys.EndsAfter(span.Range.End) {
-					next = slices.Clone(span.Range.End)
+					next = append(next, span.Range.End...)
 				}
 				return false
 			})
 		})
-		more = more && len(next) > 0
+		keys.Start = next
 	}
-	return next, nil
+	return next
 }
 
-func (s *Server) size(ctx context.Context, position uint64, keys region.Range) (region.Size, error) {
-	if err := keys.Validate(); err != nil {
-		return region.Size{}, refusal.Invalid.If(err)
-	}
-	s.metrics.sizes.Add(1)
-	size, err := s.state.Map.Size(ctx, position, keys)
-	return size, refused(err)
+// The size index has caught up before a read has its turn, so the reads below name no position to
+// wait for, and need no context.
+
+func (s *Server) size(c codec, request []byte) (read, error) {
+	keys, err := c.decodeSize(request)
+	return read{small: true, indexed: true, answer: func(out []byte) ([]byte, error) {
+		s.metrics.sizes.Add(1)
+		size, err := s.state.Map.Size(context.Background(), 0, keys)
+		return c.appendSize(out, size), err
+	}}, cmp.Or(err, refusal.Invalid.If(keys.Validate()))
 }
 
-// owned returns a copy of a lent span.
-func owned(span *region.Span) *region.Span {
-	return new(span.CloneSpan())
+func (s *Server) cut(_ codec, body []byte) (read, error) {
+	request, err := decode[quarryv1.CutRequest](body)
+	keys, count, limit := wire.RangeFromProto(request.GetRange()), int(request.GetParts()), cutBytes
+	if request.GetPaged() {
+		limit = pageBytes
+	}
+	return read{small: count <= smallCutParts, indexed: true, answer: func(out []byte) ([]byte, error) {
+		// Each key between two parts is in the answer twice.
+		parts, next, position, err := s.state.Map.CutSome(context.Background(), 0, keys, count, limit/2)
+		if err != nil {
+			return out, err
+		}
+		if out = appendUint(out, 1, position); next == nil || request.GetPaged() {
+			for i := range parts {
+				out = appendPart(out, &parts[i])
+			}
+		}
+		if len(out) > cutBytes || next != nil && !request.GetPaged() {
+			return out, refusal.Invalid.Because("the keys of %d parts are too long for one answer: ask for fewer, or for pages", count)
+		}
+		return appendBytes(out, 3, next), nil
+	}}, cmp.Or(err, wire.ValidateCut(keys, count))
+}
+
+// storeTotals needs no pages. The sums over all stores fit 64 bits, which keeps the totals of 65,536
+// stores to 3 MB.
+func (s *Server) storeTotals(_ codec, body []byte) (read, error) {
+	_, err := decode[quarryv1.StoreTotalsRequest](body)
+	return read{indexed: true, answer: func(out []byte) ([]byte, error) {
+		totals, position, err := s.state.Map.StoreTotals(context.Background(), 0)
+		out = appendUint(out, 1, position)
+		for i := range totals {
+			out = appendStoreTotal(out, &totals[i])
+		}
+		return out, err
+	}}, err
 }

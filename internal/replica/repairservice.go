@@ -7,11 +7,8 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// repairService is the gRPC face of the administrators' repairs to the map.
-type repairService struct {
-	quarryv1.UnimplementedRepairServiceServer
-	*Server
-}
+// repairService holds the administrators' repairs to the map.
+type repairService struct{ *Server }
 
 func (s repairService) ResetRange(ctx context.Context, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {
 	return writeMessage(ctx, s.Server, state.ResetRange, request, new(quarryv1.ResetRangeResponse))

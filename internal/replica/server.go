@@ -1,5 +1,6 @@
 // Package replica is one metadata replica: it joins the replicated state to the consensus node, and
-// serves both to clients, over gRPC and the framed protocol.
+// serves both to clients, over gRPC and the framed protocol. operations.go lists what it serves, for
+// every transport, and package budget keeps reads from delaying writes.
 //
 // Open binds the port and reads the disk. The caller must then call Run, once.
 package replica
@@ -13,10 +14,8 @@ import (
 	"strconv"
 	"sync"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -25,6 +24,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -51,36 +51,35 @@ type Server struct {
 	state     *state.Machine
 	proposals *proposals
 	metrics   metrics
-	lookups   lookupRounds
 	readProbe readProbe
 	gateways  gateways
 	planner   shardplan.Planner
+
+	budget *budget.Budget
+	// operations go by their gRPC method, and framed by their op.
+	operations map[string]*operation
+	framed     [1 << 8]*operation
 }
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
-	s := &Server{state: state.New(config.Logger)}
+	s := &Server{state: state.New(config.Logger), budget: newBudget(), operations: map[string]*operation{}}
 	s.proposals = &proposals{state: s.state, metrics: &s.metrics}
-	s.lookups.server = s
+	for _, op := range s.listOperations() {
+		s.operations[op.method] = &op
+		if op.frame != 0 {
+			s.framed[op.frame] = &op
+		}
+	}
 	var err error
-	s.port, err = port.Listen(config.Listen, config.TLS,
-		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			if err := s.checkCaller(ctx); err != nil {
-				return nil, err
-			}
-			return handle(ctx, request)
-		}),
-		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			if err := s.checkCaller(stream.Context()); err != nil {
-				return err
-			}
-			return handle(service, stream)
-		}))
+	s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...)
 	if err != nil {
 		s.state.Map.Close()
 		return nil, err
 	}
-	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.proposals)
+	if err = s.registerGRPC(); err == nil {
+		s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.proposals)
+	}
 	if err != nil {
 		s.state.Map.Close()
 		return nil, errors.Join(err, s.port.Close())
@@ -89,16 +88,14 @@ func Open(config Config) (*Server, error) {
 	s.proposals.wake = s.node.Wake
 	s.proposals.version = func() state.Version { return max(state.Version(s.node.AgreedVersion()), s.state.Version()) }
 
-	quarryv1.RegisterMapServiceServer(s.port.GRPC, mapService{Server: s})
-	quarryv1.RegisterFeedRegistryServiceServer(s.port.GRPC, feedRegistryService{Server: s})
-	quarryv1.RegisterRepairServiceServer(s.port.GRPC, repairService{Server: s})
-	quarryv1.RegisterClusterServiceServer(s.port.GRPC, clusterService{Server: s})
+	s.port.Join = s.budget.Join
 	s.port.Handle(wire.Protocol, s.serveFrames)
 	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
 		if err := security.PeerOf(ctx).May(security.OpRaft); err != nil {
 			config.Logger.Warn("refused a replica's connection", "from", conn.RemoteAddr(), "cause", err)
 			return
 		}
+		budget.ClientOf(ctx).Exempt()
 		s.node.ServePeer(conn)
 	})
 	return s, nil
@@ -124,6 +121,8 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stopServing()
 	running.Go(func() { s.port.Serve(serving) })
 	running.Go(func() { s.state.Map.Run(serving) })
+	running.Go(func() { s.budget.Run(serving) })
+	running.Go(func() { s.adjustShares(serving) })
 	running.Go(func() { s.probeReads(serving) })
 	running.Go(func() { s.publishHealth(serving) })
 	running.Go(func() { s.gateways.expire(serving) })
@@ -132,7 +131,7 @@ func (s *Server) Run(ctx context.Context) error {
 	return s.node.Run(ctx)
 }
 
-// checkCaller refuses a gRPC call that names another cluster.
+// checkCaller refuses a call that names another cluster.
 func (s *Server) checkCaller(ctx context.Context) error {
 	for _, named := range metadata.ValueFromIncomingContext(ctx, wire.ClusterHeader) {
 		id, err := strconv.ParseUint(named, 10, 64)

@@ -5,9 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 )
@@ -19,49 +20,69 @@ const (
 	watchPulse = 200 * time.Millisecond
 	// changesPerRound is how many changed IDs a watcher takes from the map at a time.
 	changesPerRound = 1024
+	// mapPageBytes ends a response while the whole map is sent. It is what a watcher that never reads holds.
+	mapPageBytes = 30 << 10
 )
 
+// The fields of a WatchResponse that are encoded by hand.
+const watchRemoved, watchRegions = 3, 4
+
 // watcher is one client's place in the map's log of changed IDs. It holds no queue: what it sends
-// is always the regions' current state.
+// is always the regions' current state, a response at a time.
 type watcher struct {
 	*Server
-	stream      quarryv1.MapService_WatchServer
 	changesOnly bool
 	// after is the position up to which every change has been sent, or 0 before the map has been.
-	after    uint64
-	recovery uint64
-	response *quarryv1.WatchResponse
-	bytes    int
+	after, recovery uint64
+	// round is nil between rounds. behind says that the last one left changes for the next.
+	round  *watchRound
+	behind bool
 }
 
-func (s mapService) Watch(request *quarryv1.WatchRequest, stream quarryv1.MapService_WatchServer) error {
-	ctx := stream.Context()
-	w := &watcher{Server: s.Server, stream: stream, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery(), response: new(quarryv1.WatchResponse)}
+// watchRound is what remains to be sent before the watcher is at upTo: changed regions or the map,
+// and then stores.
+type watchRound struct {
+	upTo       uint64
+	changed    []uint64
+	wholeMap   bool
+	mapFrom    []byte
+	storeAfter uint64
+}
+
+func (s *Server) watch(ctx context.Context, c *caller, x exchange) error {
+	request, err := receiveOne[quarryv1.WatchRequest](ctx, c, x)
+	if err != nil {
+		return err
+	}
+	w := &watcher{Server: s, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
 	for {
 		position, err := s.barrier(ctx)
 		if err != nil {
 			return err
 		}
-		if w.recovery == s.state.SkippedTerm() && w.after > max(position, s.state.Map.Stats().Position) {
+		if w.after > position && w.recovery == s.state.SkippedTerm() && w.after > s.state.Map.Stats().Position {
 			return refusal.Invalid.Because("the log has not reached position %d", w.after)
 		}
-		if err := w.follow(ctx); err != nil {
+		if err := w.follow(ctx, c, x); err != nil {
 			return err
 		}
 	}
 }
 
-// follow sends at least one response, and then changes as they come, for one pulse.
-func (w *watcher) follow(ctx context.Context) error {
+// follow sends at least one round, and then changes as they come, for one pulse.
+func (w *watcher) follow(ctx context.Context, c *caller, x exchange) error {
 	pulse, cancel := context.WithTimeout(ctx, watchPulse)
 	defer cancel()
-	for pulse.Err() == nil {
+	respond, keep := read{answer: w.respond}, x.keep
+	for sent := false; !sent || pulse.Err() == nil || w.round != nil; sent = true {
 		changed := w.state.Map.Changed()
-		behind, err := w.round()
-		if err != nil {
+		if _, err := c.work(ctx, respond, time.Time{}, keep); err != nil {
 			return err
 		}
-		if !behind {
+		if err := x.send(0); err != nil {
+			return err
+		}
+		if w.round == nil && !w.behind {
 			time.Sleep(watchPace)
 			select {
 			case <-changed:
@@ -72,97 +93,78 @@ func (w *watcher) follow(ctx context.Context) error {
 	return nil
 }
 
-func (w *watcher) round() (behind bool, err error) {
-	var ids []uint64
-	var upTo, position, reach uint64
-	kept := false
+// respond appends the next response.
+func (w *watcher) respond(out []byte) ([]byte, error) {
+	response := new(quarryv1.WatchResponse)
+	if w.round == nil {
+		response.Clear = w.beginRound()
+	}
+	round, more := w.round, true
+	if out = w.appendChanged(out); round.wholeMap {
+		out = w.appendMap(out)
+	}
+	if len(round.changed) == 0 && !round.wholeMap {
+		response.Stores, more = trimPage(w.state.Stores(round.storeAfter, w.after, storesPerPage))
+		if more {
+			round.storeAfter = response.Stores[len(response.Stores)-1].GetId()
+		}
+	}
+	if !more {
+		w.after, w.round = round.upTo, nil
+	}
+	response.Position, response.Recovery = w.after, w.recovery
+	return appendMessage(out, response)
+}
+
+// beginRound finds what has changed, and reports whether the watcher must start afresh.
+func (w *watcher) beginRound() (afresh bool) {
 	// Positions from before a forced recovery may have been used again.
 	if recovery := w.state.SkippedTerm(); recovery != w.recovery {
 		w.after, w.recovery = 0, recovery
 	}
+	round, kept := new(watchRound), false
+	var position, known uint64
 	w.state.Map.Read(func(r *regionmap.Reader) {
-		if position, reach = r.Position(), r.ChangesUpTo(); w.after > 0 {
-			ids, upTo, kept = r.Changes(w.after, changesPerRound)
+		if position, known = r.Position(), r.ChangesUpTo(); w.after > 0 {
+			round.changed, round.upTo, kept = r.Changes(w.after, changesPerRound)
 		}
 	})
-	if kept {
-		slices.Sort(ids)
-		err = w.addChanged(slices.Compact(ids))
-	} else {
-		w.after, upTo, w.response.Clear = 0, position, true
-		if !w.changesOnly {
-			err = w.addAll()
-		}
+	if !kept {
+		w.after, round.upTo, round.wholeMap = 0, position, !w.changesOnly
 	}
-	if err == nil {
-		err = w.addStores()
-	}
-	if err != nil {
-		return false, err
-	}
-	w.after = upTo
-	return upTo < reach, w.send()
+	slices.Sort(round.changed)
+	round.changed = slices.Compact(round.changed)
+	w.round, w.behind = round, round.upTo < known
+	return !kept
 }
 
-func (w *watcher) addChanged(ids []uint64) error {
+func (w *watcher) appendChanged(out []byte) []byte {
 	var span region.Span
-	for chunk := range slices.Chunk(ids, lookupsPerHold) {
+	for round := w.round; len(round.changed) > 0 && len(out) < pageBytes; {
 		w.state.Map.Read(func(r *regionmap.Reader) {
-			for _, id := range chunk {
-				if r.ByID(id, &span) {
-					w.add(&span)
+			for held := 0; held < lookupsPerHold && len(round.changed) > 0 && len(out) < pageBytes; held++ {
+				if id := round.changed[0]; r.ByID(id, &span) {
+					out = appendRegion(out, watchRegions, &span)
 				} else {
-					w.response.Removed = append(w.response.Removed, id)
+					out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), id)
 				}
+				round.changed = round.changed[1:]
 			}
 		})
-		if w.bytes > pageBytes {
-			if err := w.send(); err != nil {
-				return err
-			}
-		}
 	}
-	return nil
+	return out
 }
 
-func (w *watcher) addAll() error {
-	page := &quarryv1.ScanRequest{Range: new(quarryv1.KeyRange)}
-	for {
-		next, err := w.scan(page, func(span *region.Span) {
-			if !span.IsGap() {
-				w.add(span)
-			}
-		})
-		if err == nil {
-			err = w.send()
+func (w *watcher) appendMap(out []byte) []byte {
+	round, skips := w.round, pageSkips
+	round.mapFrom = w.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
+		if span.IsGap() {
+			skips--
+		} else {
+			out = appendRegion(out, watchRegions, span)
 		}
-		if page.Range.Start = next; err != nil || len(next) == 0 {
-			return err
-		}
-	}
-}
-
-func (w *watcher) addStores() error {
-	for afterID := uint64(0); ; {
-		stores, more := w.state.Stores(afterID, w.after, storesPerPage)
-		if w.response.Stores = stores; !more {
-			return nil
-		}
-		afterID = stores[len(stores)-1].GetId()
-		if err := w.send(); err != nil {
-			return err
-		}
-	}
-}
-
-func (w *watcher) add(span *region.Span) {
-	w.response.Regions = append(w.response.Regions, wire.RegionToProto(owned(span)))
-	w.bytes += spanBytes(span)
-}
-
-func (w *watcher) send() error {
-	response := w.response
-	response.Recovery = w.recovery
-	response.Position, w.response, w.bytes = w.after, new(quarryv1.WatchResponse), 0
-	return w.stream.Send(response)
+		return skips > 0 && len(out) < mapPageBytes
+	})
+	round.wholeMap = len(round.mapFrom) > 0
+	return out
 }

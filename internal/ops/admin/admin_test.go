@@ -19,7 +19,7 @@ import (
 
 func serve(t *testing.T) (url string) {
 	cluster := replicatest.Start(t, 1)
-	s, err := ListenReplica(t.Context(), Config{Listen: "127.0.0.1:0", Server: cluster.Endpoints[0], Logger: slog.New(slog.DiscardHandler)})
+	s, err := ListenReplica(t.Context(), Config{Listen: "127.0.0.1:0", Server: cluster.Endpoints[0], Logger: slog.New(slog.DiscardHandler)}, cluster.Servers[0])
 	require.NoError(t, err)
 	var serving sync.WaitGroup
 	serving.Go(func() { require.NoError(t, s.Serve(t.Context())) })
@@ -87,7 +87,7 @@ func TestTooManyRequestsAreRefusedAndMetricsAreNot(t *testing.T) {
 	}
 }
 
-// The routes are called with the server's own certificate, so one for a method that is not open to
+// A feed server calls its routes with its own certificate, so one for a method that is not open to
 // every role would lend the caller that certificate's rights.
 func TestEveryRouteIsOpenToEveryRole(t *testing.T) {
 	text, err := os.ReadFile("../../../proto/http.yaml")

@@ -10,7 +10,7 @@ import (
 
 // ListenFeed opens the HTTP port of a feed server.
 func ListenFeed(ctx context.Context, config Config) (*Server, error) {
-	s, err := listen(config)
+	s, err := listenBeside(config)
 	if err != nil {
 		return nil, err
 	}
@@ -21,7 +21,7 @@ func ListenFeed(ctx context.Context, config Config) (*Server, error) {
 		}
 		return err
 	}))
-	return s, routes.RegisterFeedServiceHandler(ctx, s.json, s.self)
+	return s, routes.RegisterFeedServiceHandlerClient(ctx, s.json, quarryv1.NewFeedServiceClient(s.self))
 }
 
 func measureFeed(m *meter, s *quarryv1.FeedStatusResponse) {

@@ -8,7 +8,7 @@ import (
 
 // ListenGateway opens the HTTP port of a gateway, which has only metrics and profiles.
 func ListenGateway(config Config, stats func() gateway.Stats) (*Server, error) {
-	s, err := listen(config)
+	s, err := listenBeside(config)
 	if err != nil {
 		return nil, err
 	}

@@ -11,22 +11,31 @@ import (
 	"quarry.example/quarry/region"
 	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
 	"quarry.example/quarry/server/internal/ops/dashboard"
+	"quarry.example/quarry/server/internal/replica"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 // ListenReplica opens the HTTP port of a metadata replica.
-func ListenReplica(ctx context.Context, config Config) (*Server, error) {
+func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*Server, error) {
 	c, err := client.New(client.Config{Endpoints: []string{config.Server}, TLS: config.TLS})
 	if err != nil {
 		return nil, err
 	}
-	s, err := listen(config)
+	s, err := listen(config, local.Local(), c.Close)
 	if err != nil {
-		c.Close()
 		return nil, err
 	}
-	s.release = c.Close
+	s.join = local.Budget().Join
+	// A scrape has been checked by the time that it asks, and has no request's context.
+	own, leave := s.join(security.WithCaller(ctx, security.Unchecked()))
+	budget.ClientOf(own).Exempt()
+	context.AfterFunc(ctx, leave)
 	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
-		status, err := quarryv1.NewClusterServiceClient(s.self).Status(ctx, &quarryv1.StatusRequest{Syncs: true})
+		asking, cancel := context.WithCancel(own)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		measureBudget(m, local.Budget().Stats())
+		status, err := quarryv1.NewClusterServiceClient(s.self).Status(asking, &quarryv1.StatusRequest{Syncs: true})
 		if err == nil {
 			measureReplica(m, status)
 		}
@@ -36,13 +45,20 @@ func ListenReplica(ctx context.Context, config Config) (*Server, error) {
 	s.handleReset()
 	s.handle("/", security.OpRead, dashboard.Handler())
 	return s, errors.Join(
-		routes.RegisterClusterServiceHandler(ctx, s.json, s.self),
-		routes.RegisterMapServiceHandler(ctx, s.json, s.self),
-		routes.RegisterFeedRegistryServiceHandler(ctx, s.json, s.self),
+		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),
+		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(s.self)),
+		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(s.self)),
 	)
 }
 
 // behind is how far a resolved timestamp trails this machine's clock.
 func behind(resolved uint64) time.Duration {
 	return max(0, time.Since(region.Timestamp(resolved).Time()))
+}
+
+func measureBudget(m *meter, s budget.Stats) {
+	m.gauge("reads_waiting", float64(s.Waiting), "Reads that await their turn.")
+	m.gauge("unwritten_answer_bytes", float64(s.AnswerBytes), "Memory of answers that their clients have yet to take.")
+	m.counter("read_refusals_total", s.Refusals, "Reads refused because they waited too long for their turn.")
+	m.counter("evicted_connections_total", s.Evictions, "Connections closed to make room for others.")
 }

@@ -9,13 +9,12 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 )
 
 // handleReset adds the one route that writes. It stays out of the generated routes, which every
 // role may call.
 func (s *Server) handleReset() {
-	s.handle("POST /v1/reset-range", security.OpRepair, s.limited(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.handle("POST /v1/reset-range", quarryv1.RepairService_ResetRange_FullMethodName, s.limited(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := runtime.NewServerMetadataContext(r.Context(), runtime.ServerMetadata{})
 		if response, err := s.reset(r); err != nil {
 			runtime.HTTPError(ctx, s.json, jsonFormat, w, r, err)

@@ -1,7 +1,7 @@
 // Package admin is a server's HTTP port: JSON for the reads, metrics, profiles and the dashboard.
 //
-// It is a gRPC client of its own server, like any other, so nothing that it does is on a
-// heartbeat's path. The caller checks the address with security.CheckListen first.
+// On a replica it runs each call in the process, with its caller's identity and within the read budget.
+// On other servers it is a gRPC client like any other. The caller checks the address with security.CheckListen first.
 package admin
 
 import (
@@ -50,38 +50,47 @@ type Config struct {
 type Server struct {
 	config   Config
 	listener net.Listener
-	self     *grpc.ClientConn
-	routes   *http.ServeMux
-	json     *runtime.ServeMux
-	metrics  *prometheus.Registry
+	self     grpc.ClientConnInterface
+	// join gives each connection its account in a replica's budget.
+	join    func(context.Context) (context.Context, func())
+	routes  *http.ServeMux
+	json    *runtime.ServeMux
+	metrics *prometheus.Registry
 	// running has an element for each JSON request in progress.
 	running chan struct{}
 	// release frees what the routes hold.
 	release func()
 }
 
-func listen(config Config) (*Server, error) {
+// listenBeside opens the HTTP port of a server that it reaches by gRPC.
+func listenBeside(config Config) (*Server, error) {
 	self, err := dial.GRPC(config.Server, selfTLS(config.TLS), security.Own(config.TLS).Role)
 	if err != nil {
 		return nil, err
 	}
+	return listen(config, self, func() { _ = self.Close() })
+}
+
+// listen calls release if it fails, and otherwise leaves that to Serve.
+func listen(config Config, self grpc.ClientConnInterface, release func()) (*Server, error) {
 	listener, err := net.Listen("tcp", config.Listen)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("opening the HTTP port: %w", err), self.Close())
+		release()
+		return nil, fmt.Errorf("opening the HTTP port: %w", err)
 	}
 	if config.TLS != nil {
 		listener = tls.NewListener(listener, config.TLS)
 	}
 	s := &Server{
 		config: config, listener: listener, self: self, routes: http.NewServeMux(), json: newJSONRoutes(),
-		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: func() {},
+		metrics: prometheus.NewRegistry(), running: make(chan struct{}, maxRequests), release: release,
 	}
 	s.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if config.TLS != nil {
 		s.metrics.MustRegister(certificateExpiry(config.TLS))
 	}
 	s.handle("/metrics", security.OpRead, promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
-	s.handle("/v1/", security.OpRead, s.limited(s.json))
+	s.handle("/v1/", security.OpRead, s.limited(sizedBodies(s.json)))
 	s.handle("/debug/pprof/", security.OpProfile, http.HandlerFunc(pprof.Index))
 	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
 	s.handle("/debug/pprof/trace", security.OpProfile, http.HandlerFunc(pprof.Trace))
@@ -122,12 +131,14 @@ func (s *Server) limited(next http.Handler) http.Handler {
 // Serve answers requests until ctx ends, and then releases the port.
 func (s *Server) Serve(ctx context.Context) error {
 	defer s.release()
-	defer s.self.Close()
 	server := &http.Server{
 		Handler:           http.MaxBytesHandler(s.routes, region.MaxMessageBytes),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+	}
+	if s.join != nil {
+		joinConnections(server, s.join)
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {

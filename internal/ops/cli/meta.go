@@ -39,5 +39,7 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	return cmd.serve(ctx, env, server, admin.ListenReplica)
+	return cmd.serve(ctx, env, server, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
+		return admin.ListenReplica(ctx, config, server)
+	})
 }

@@ -23,6 +23,12 @@ func (m *Map) Cut(ctx context.Context, minPosition uint64, r region.Range, n int
 	return m.index.Cut(ctx, minPosition, r, n)
 }
 
+// CutSome is Cut that stops once the keys between its parts have keyBytes. It then returns the key
+// at which the remaining parts start.
+func (m *Map) CutSome(ctx context.Context, minPosition uint64, r region.Range, n, keyBytes int) (parts []region.Part, next []byte, position uint64, err error) {
+	return m.index.CutSome(ctx, minPosition, r, n, keyBytes)
+}
+
 // StoreTotals returns the total of each store that holds a region, in order of ID, and the
 // position that they describe.
 func (m *Map) StoreTotals(ctx context.Context, minPosition uint64) ([]region.StoreTotal, uint64, error) {

@@ -21,13 +21,15 @@ type Cluster struct {
 	tb testing.TB
 	// Endpoints[i] is the address of member i+1.
 	Endpoints []string
-	dirs      []string
-	stops     []func()
+	// Servers[i] is its latest process.
+	Servers []*replica.Server
+	dirs    []string
+	stops   []func()
 }
 
 // Start founds a cluster of the given number of replicas.
 func Start(tb testing.TB, replicas int) *Cluster {
-	c := &Cluster{tb: tb, Endpoints: make([]string, replicas), stops: make([]func(), replicas)}
+	c := &Cluster{tb: tb, Endpoints: make([]string, replicas), Servers: make([]*replica.Server, replicas), stops: make([]func(), replicas)}
 	for i := range replicas {
 		c.Endpoints[i], c.dirs = "127.0.0.1:0", append(c.dirs, tb.TempDir())
 		c.Restart(i)
@@ -85,7 +87,7 @@ func (c *Cluster) Stop(index int) {
 func (c *Cluster) Restart(index int) {
 	server, err := replica.Open(replica.Config{Dir: c.dirs[index], Listen: c.Endpoints[index], Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(c.tb, err)
-	c.Endpoints[index] = server.Address()
+	c.Endpoints[index], c.Servers[index] = server.Address(), server
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() { done <- server.Run(ctx) }()

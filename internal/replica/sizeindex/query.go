@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -22,11 +23,18 @@ func (x *Index) Size(ctx context.Context, minPosition uint64, r region.Range) (s
 // minPosition or later. If r has fewer than n regions, each is a part; if it has none, it is one
 // part. Regions of no size are shared out by number.
 func (x *Index) Cut(ctx context.Context, minPosition uint64, r region.Range, n int) (parts []region.Part, position uint64, err error) {
-	if n < 1 || n > region.MaxParts {
-		return nil, 0, fmt.Errorf("a range can be cut into 1 to %d parts, not %d", region.MaxParts, n)
-	}
-	position, err = x.read(ctx, minPosition, func(s *sums) { parts = s.cut(r.Clone(), uint64(n)) })
+	parts, _, position, err = x.CutSome(ctx, minPosition, r, n, math.MaxInt)
 	return parts, position, err
+}
+
+// CutSome is Cut that stops once the keys between its parts have keyBytes. It then returns the key
+// at which the remaining parts start.
+func (x *Index) CutSome(ctx context.Context, minPosition uint64, r region.Range, n, keyBytes int) (parts []region.Part, next []byte, position uint64, err error) {
+	if n < 1 || n > region.MaxParts {
+		return nil, nil, 0, fmt.Errorf("a range can be cut into 1 to %d parts, not %d", region.MaxParts, n)
+	}
+	position, err = x.read(ctx, minPosition, func(s *sums) { parts, next = s.cut(r.Clone(), uint64(n), keyBytes) })
+	return parts, next, position, err
 }
 
 // StoreTotals returns the total of each store that holds a region, in order of ID, at minPosition
@@ -79,10 +87,11 @@ func (s *sums) size(r region.Range) region.Size {
 
 // cut aims each part at an equal share of what is left, so that one huge region does not use up
 // the shares of several parts.
-func (s *sums) cut(r region.Range, n uint64) (parts []region.Part) {
+func (s *sums) cut(r region.Range, n uint64, keyBytes int) (parts []region.Part, next []byte) {
 	start, end := s.edges(r)
 	from, to := start.ended, end.started
 	var cursor keytree.Cursor
+	parts = make([]region.Part, 0, min(n, to.Regions-from.Regions+1))
 	for ; n > 1 && to.Regions-from.Regions > 1; n-- {
 		// The next part starts with the region of this rank, and leaves one for each later part.
 		rank := min(s.nearestRank(&cursor, from, to, n), to.Regions-min(n-1, to.Regions))
@@ -90,8 +99,11 @@ func (s *sums) cut(r region.Range, n uint64) (parts []region.Part) {
 		key := bytes.Clone(cursor.Key)
 		parts = append(parts, partOf(region.Range{Start: r.Start, End: key}, at.Minus(from)))
 		r.Start, from = key, at
+		if keyBytes -= len(key); keyBytes <= 0 {
+			return parts, key
+		}
 	}
-	return append(parts, partOf(r, to.Minus(from)))
+	return append(parts, partOf(r, to.Minus(from))), nil
 }
 
 // nearestRank returns how many regions lie before the boundary that is nearest to one nth of the

@@ -17,3 +17,13 @@ func ReserveDescriptors() {
 		_ = unix.Close(last)
 	}
 }
+
+// MaxConnections returns how many connections a server may accept, leaving descriptors for its files
+// and for those that it dials.
+func MaxConnections() int {
+	const reserved = 512
+	limit := unix.Rlimit{Cur: mostDescriptors}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an unknown resource.
+	descriptors := int(min(limit.Cur, mostDescriptors))
+	return descriptors - min(reserved, descriptors/2)
+}

@@ -7,10 +7,15 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
+
+// grpcConnectionBytes is about what gRPC adds to the memory of an idle connection.
+const grpcConnectionBytes = 24 << 10
 
 func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := security.PeerOf(ctx).May(info.FullMethod); err != nil {
@@ -37,8 +42,12 @@ type handoff struct {
 func (h *handoff) serve(ctx context.Context, conn net.Conn) {
 	ctx, closed := context.WithCancel(ctx)
 	defer closed()
+	client := budget.ClientOf(ctx)
+	if client != nil {
+		client.Grow(grpcConnectionBytes)
+	}
 	select {
-	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), closed: closed}:
+	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed}:
 		<-ctx.Done()
 	case <-ctx.Done():
 	}
@@ -59,7 +68,15 @@ type lentConn struct {
 	// head is what was read to choose the protocol, and is read again.
 	head   []byte
 	caller security.Identity
+	client *budget.Client
 	closed func()
+}
+
+// ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.
+func ClientOf(ctx context.Context) *budget.Client {
+	caller, _ := peer.FromContext(ctx)
+	address, _ := caller.LocalAddr.(localAddr)
+	return address.conn.client
 }
 
 func (r *lentConn) Close() error {

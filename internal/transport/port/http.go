@@ -12,7 +12,8 @@ import (
 
 // GuardHTTP serves only callers that may perform operation, and nothing to a page from another
 // origin. Unless the listener is secured with TLS, it also refuses requests for a host name other
-// than localhost and ownHost: a page could have pointed its own name at this server.
+// than localhost and ownHost: a page could have pointed its own name at this server. The
+// request's context names the caller, for security.PeerOf.
 func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller, wrongHost := security.Verified(r.TLS), error(nil)
@@ -27,7 +28,7 @@ func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(security.WithCaller(r.Context(), caller)))
 	})
 }
 

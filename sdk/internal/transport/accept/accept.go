@@ -29,6 +29,10 @@ type Handler func(ctx context.Context, conn net.Conn)
 
 // Listener is one listening port.
 type Listener struct {
+	// Join, if set before Serve, is called with each connection in turn as it is accepted. The
+	// connection is closed when the context that it returns ends, and leave is called afterwards.
+	Join func(context.Context) (_ context.Context, leave func())
+
 	socket   net.Listener
 	tls      *tls.Config
 	handlers map[string]Handler
@@ -69,7 +73,14 @@ func (l *Listener) Serve(ctx context.Context) {
 		case err != nil:
 			time.Sleep(acceptPause)
 		default:
-			running.Go(func() { l.route(ctx, conn) })
+			ctx, leave := ctx, func() {}
+			if l.Join != nil {
+				ctx, leave = l.Join(ctx)
+			}
+			running.Go(func() {
+				defer leave()
+				l.route(ctx, conn)
+			})
 		}
 	}
 }

@@ -28,6 +28,11 @@ func WithPeer(ctx context.Context, conn net.Conn, caller Identity) context.Conte
 	return peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr(), AuthInfo: caller})
 }
 
+// WithCaller is WithPeer for a call that is made within the process.
+func WithCaller(ctx context.Context, caller Identity) context.Context {
+	return peer.NewContext(ctx, &peer.Peer{AuthInfo: caller})
+}
+
 // PeerOf returns the caller of a gRPC handler or a framed protocol's handler. If the listener did
 // not say who that is, it may do nothing.
 func PeerOf(ctx context.Context) Identity {

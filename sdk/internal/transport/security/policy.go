@@ -21,8 +21,6 @@ const (
 	OpGateway = "serve as a gateway"
 	// OpProfile is taking a profile of a running server.
 	OpProfile = "profile"
-	// OpRepair is changing the map through the HTTP port.
-	OpRepair = "repair the map"
 )
 
 // policy lists who, besides administrators, may perform each operation. A row that ends in a slash
@@ -49,8 +47,6 @@ var policy = map[string][]Role{
 	"/quarry.v1.MapService/StoreTotals":        Roles,
 
 	"/quarry.v1.ClusterService/Status": Roles,
-	// A replica's HTTP port calls this for an administrator, with the replica's own certificate.
-	"/quarry.v1.RepairService/ResetRange": {Replica},
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
 	"/quarry.v1.FeedRegistryService/RenewFeedLease":     {Feed},

@@ -48,7 +48,8 @@ const (
 const GatewayPeriod = 50 * time.Millisecond
 
 const (
-	headerBytes = 9 // length of the body, ID, op
+	// HeaderBytes is the length of a frame before its body: the length of the body, the ID and the op.
+	HeaderBytes = 9
 	// idleBufferBytes is what a connection holds between large frames. Replicas have thousands.
 	idleBufferBytes = 4 << 10
 	keptBufferBytes = 256 << 10
@@ -69,7 +70,7 @@ func BeginFrame(buf []byte, id uint32, op Op) []byte {
 
 // EndFrame completes the frame that begins at buf[start].
 func EndFrame(buf []byte, start int) []byte {
-	binary.LittleEndian.PutUint32(buf[start:], uint32(len(buf)-start-headerBytes))
+	binary.LittleEndian.PutUint32(buf[start:], uint32(len(buf)-start-HeaderBytes))
 	return buf
 }
 
@@ -118,13 +119,7 @@ func NewFrameReader(from io.Reader) *FrameReader {
 // Next waits for a frame and returns it with all others that have arrived, so that they can be
 // handled together. They are valid until the next call.
 func (r *FrameReader) Next() ([]Frame, error) {
-	if spoil.Enabled {
-		for _, frame := range r.frames {
-			spoil.Slice(frame.Body)
-		}
-	}
-	clear(r.frames)
-	r.frames = r.frames[:0]
+	r.forget()
 	for {
 		need, err := r.split()
 		if len(r.frames) > 0 || err != nil {
@@ -136,23 +131,52 @@ func (r *FrameReader) Next() ([]Frame, error) {
 	}
 }
 
+// Peek waits for the header of the next frame, and returns its op and the length of its body. Like
+// Next, it ends the validity of earlier frames.
+func (r *FrameReader) Peek() (op Op, length int, err error) {
+	r.forget()
+	for len(r.unread) < HeaderBytes {
+		if err := r.fill(HeaderBytes); err != nil {
+			return 0, 0, err
+		}
+	}
+	return Op(r.unread[8]), int(binary.LittleEndian.Uint32(r.unread)), nil
+}
+
+// Shrink lets go of the room that a long frame took.
+func (r *FrameReader) Shrink() {
+	r.forget()
+	r.buf = make([]byte, len(r.unread)+idleBufferBytes)
+	r.unread = r.buf[:copy(r.buf, r.unread)]
+}
+
+func (r *FrameReader) forget() {
+	if spoil.Enabled {
+		for _, frame := range r.frames {
+			spoil.Slice(frame.Body)
+		}
+	}
+	clear(r.frames)
+	r.frames = r.frames[:0]
+}
+
 // split moves every whole frame to r.frames, and returns the length of the one after them.
 func (r *FrameReader) split() (need int, err error) {
-	for len(r.unread) >= headerBytes {
+	for len(r.unread) >= HeaderBytes {
 		length := binary.LittleEndian.Uint32(r.unread)
 		if length > region.MaxMessageBytes {
 			return 0, fmt.Errorf("a message of %d bytes is past the limit of %d", length, region.MaxMessageBytes)
 		}
-		end := headerBytes + int(length)
+		end := HeaderBytes + int(length)
 		if len(r.unread) < end {
 			return end, nil
 		}
 		r.frames = append(r.frames, Frame{
-			ID: binary.LittleEndian.Uint32(r.unread[4:]), Op: Op(r.unread[8]), Body: r.unread[headerBytes:end:end],
+			ID: binary.LittleEndian.Uint32(r.unread[4:]), Op: Op(r.unread[8]), Body: r.unread[HeaderBytes:end:end],
 		})
 		r.unread = r.unread[end:]
 	}
-	return headerBytes, nil
+	return HeaderBytes, nil
 }
 
 // fill reads once. The buffer grows only as bytes arrive, so a length alone reserves nothing.

@@ -11,7 +11,7 @@ func TestBacklogOfSmallFramesIsReadInLargerTurns(t *testing.T) {
 	const count, frameBytes, backlogBytes = 10_000, 100, 64 << 10
 	var stream []byte
 	for id := range uint32(count) {
-		stream = AppendFrame(stream, id, OpLookup, make([]byte, frameBytes-headerBytes))
+		stream = AppendFrame(stream, id, OpLookup, make([]byte, frameBytes-HeaderBytes))
 	}
 	reader := NewFrameReader(bytes.NewReader(stream))
 	reader.BacklogBytes = backlogBytes

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/budget"
+)
+
+const (
+	// A long body waits this long for room, and for its turn.
+	bodyPatience = time.Second
+	// decodeByteCost is about how long a byte of JSON takes to decode.
+	decodeByteCost = 30 * time.Nanosecond
+)
+
+// joinConnections gives each of a server's connections an account in a budget.
+func joinConnections(server *http.Server, join func(context.Context) (context.Context, func())) {
+	var leaves sync.Map
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		ctx, leave := join(ctx)
+		leaves.Store(conn, leave)
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		return ctx
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state != http.StateClosed && state != http.StateHijacked {
+			return
+		}
+		if leave, ok := leaves.LoadAndDelete(conn); ok {
+			leave.(func())()
+		}
+	}
+}
+
+// sizedBodies has a long body admitted by the budget, and paid for, before it is decoded.
+func sizedBodies(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		client, deadline := budget.ClientOf(r.Context()), time.Now().Add(bodyPatience)
+		if client == nil || r.ContentLength >= 0 && r.ContentLength <= budget.SmallRequestBytes {
+			next.ServeHTTP(w, r)
+			return
+		}
+		length := region.MaxMessageBytes
+		if r.ContentLength > 0 {
+			length = int(min(r.ContentLength, region.MaxMessageBytes))
+		}
+		// The decoder keeps two more copies.
+		release, err := client.Admit(r.Context(), 3*length, deadline)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
+			return
+		}
+		defer release()
+		body, err := io.ReadAll(r.Body)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		turn, err := client.Take(r.Context(), false, deadline)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
+			return
+		}
+		// Keys are in base64, so each brace is an object, and only a lookup has many.
+		queries := bytes.Count(body, []byte("{")) - 1
+		if turn.Done(time.Duration(len(body)) * decodeByteCost); queries > region.MaxBatch {
+			http.Error(w, fmt.Sprintf("invalid: %d queries are past the limit of %d", queries, region.MaxBatch), http.StatusBadRequest)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	})
+}

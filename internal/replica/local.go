@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/transport/budget"
+)
+
+// jsonGrowth is about how much more memory an answer takes once it is decoded and made JSON.
+const jsonGrowth = 12
+
+// Local returns a connection that runs this replica's operations within the process, for its HTTP
+// port. The context of each call must come from Budget's Join and name the caller, as
+// security.WithPeer does. It must end once the answer has been written.
+func (s *Server) Local() grpc.ClientConnInterface { return localConn{s} }
+
+// Budget returns the budget that every connection to this replica must join.
+func (s *Server) Budget() *budget.Budget { return s.budget }
+
+type localConn struct{ server *Server }
+
+func (l localConn) Invoke(ctx context.Context, method string, request, response any, _ ...grpc.CallOption) error {
+	stream, err := l.NewStream(ctx, nil, method)
+	if err == nil {
+		err = stream.SendMsg(request)
+	}
+	if err != nil {
+		return err
+	}
+	return stream.RecvMsg(response)
+}
+
+func (l localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+	op := l.server.operations[method]
+	if op == nil {
+		return nil, refusal.NotFound.Because("a replica has no method %s", method)
+	}
+	headers, _ := metadata.FromOutgoingContext(ctx)
+	return &localExchange{
+		caller: caller{transport: &overHTTP, server: l.server, client: budget.ClientOf(ctx)}, op: op,
+		ctx: metadata.NewIncomingContext(ctx, headers), asks: make(chan struct{}, 1), answers: make(chan []byte),
+	}, nil
+}
+
+// localExchange is both ends of a call with one request.
+type localExchange struct {
+	caller
+	ctx           context.Context
+	op            *operation
+	request, kept []byte
+	// asks says that the caller wants another answer, and so has written the one before. err is set before
+	// answers is closed.
+	asks     chan struct{}
+	answers  chan []byte
+	err      error
+	answered bool
+}
+
+func (x *localExchange) next() (int, error) { return len(x.request), nil }
+
+func (x *localExchange) receive(int) ([]byte, func(), error) { return x.request, func() {}, nil }
+
+func (x *localExchange) keep(answer []byte) {
+	x.kept = slices.Clone(answer)
+	x.client.Owe(jsonGrowth * len(answer))
+}
+
+func (x *localExchange) send(int) error {
+	defer x.client.Owe(-jsonGrowth * len(x.kept))
+	select {
+	case x.answers <- x.kept:
+	case <-x.ctx.Done():
+	}
+	select {
+	case <-x.asks:
+		return nil
+	case <-x.ctx.Done():
+		return refused(x.ctx.Err())
+	}
+}
+
+func (x *localExchange) SendMsg(request any) (err error) {
+	if x.request, err = proto.Marshal(request.(proto.Message)); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	go func() {
+		defer close(x.answers)
+		x.err = x.serve(x.ctx, x.op, x)
+	}()
+	return nil
+}
+
+func (x *localExchange) RecvMsg(response any) error {
+	if x.answered {
+		raise(x.asks)
+	}
+	var answer []byte
+	if answer, x.answered = <-x.answers; !x.answered {
+		return cmp.Or(x.err, io.EOF)
+	}
+	return proto.Unmarshal(answer, response.(proto.Message))
+}
+
+func (x *localExchange) Context() context.Context   { return x.ctx }
+func (*localExchange) Header() (metadata.MD, error) { return metadata.MD{}, nil }
+func (*localExchange) Trailer() metadata.MD         { return nil }
+func (*localExchange) CloseSend() error             { return nil }

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	pb "quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+// operation is one thing that a client can ask, on any transport. It has one of read, call and stream.
+type operation struct {
+	// method is the gRPC name, under which package security lists the roles that may call it.
+	method string
+	// frame is its op in the framed protocol, if it has one.
+	frame wire.Op
+	// maxBytes is the longest request, which is checked before the request is received.
+	maxBytes int
+	// writes marks the connection as a store's, which keeps its place when there are too many.
+	writes bool
+
+	// read checks a request and says what answering it takes. It runs before the read has a turn, so
+	// it leaves a long request undecoded.
+	read func(codec, []byte) (read, error)
+	// call answers outside the read budget.
+	call func(context.Context, []byte) (proto.Message, error)
+	// stream serves a call of many requests or responses.
+	stream func(context.Context, *caller, exchange) error
+}
+
+// readBytes is room for a range of the longest keys, twice over.
+const readBytes = 4 * region.MaxKeyBytes
+
+// listOperations is the whole of what a replica serves.
+func (s *Server) listOperations() []operation {
+	const longest, command = region.MaxMessageBytes, framedserver.LargeBytes
+	maps, feeds, cluster, repair := mapService{Server: s}, feedRegistryService{s}, clusterService{s}, repairService{s}
+	return []operation{
+		{method: pb.MapService_Report_FullMethodName, frame: wire.OpReport, maxBytes: longest, writes: true, stream: maps.reportStream},
+		{method: pb.MapService_RegisterStore_FullMethodName, maxBytes: command, writes: true, call: call(maps.RegisterStore)},
+		{method: pb.MapService_AllocateIds_FullMethodName, frame: wire.OpIDs, maxBytes: command, writes: true, call: call(maps.AllocateIDs)},
+		{method: pb.MapService_AllocateTimestamps_FullMethodName, frame: wire.OpTimestamps, maxBytes: command, writes: true, call: call(maps.AllocateTimestamps)},
+
+		{method: pb.MapService_Lookup_FullMethodName, frame: wire.OpLookup, maxBytes: longest, read: s.lookup},
+		{method: pb.MapService_LookupStream_FullMethodName, maxBytes: longest, stream: readStream(s.lookup)},
+		{method: pb.MapService_Scan_FullMethodName, frame: wire.OpScan, maxBytes: readBytes, read: s.scan},
+		{method: pb.MapService_Size_FullMethodName, frame: wire.OpSize, maxBytes: readBytes, read: s.size},
+		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.cut},
+		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.storeTotals},
+		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: list(maps.ListStores)},
+		{method: pb.MapService_Watch_FullMethodName, maxBytes: readBytes, stream: s.watch},
+
+		{method: pb.FeedRegistryService_RegisterFeedServer_FullMethodName, maxBytes: command, writes: true, call: call(feeds.RegisterFeedServer)},
+		{method: pb.FeedRegistryService_RenewFeedLease_FullMethodName, maxBytes: longest, writes: true, call: call(feeds.RenewFeedLease)},
+		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: call(feeds.SaveSubscription)},
+		{method: pb.FeedRegistryService_DropSubscription_FullMethodName, maxBytes: command, call: call(feeds.DropSubscription)},
+		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
+		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, maxBytes: readBytes, read: list(feeds.ListFeedServers)},
+		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: list(feeds.ListSubscriptions)},
+		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: list(feeds.GetRetention)},
+
+		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
+
+		{method: pb.ClusterService_Status_FullMethodName, frame: wire.OpStatus, maxBytes: readBytes, call: call(cluster.Status)},
+		{method: pb.ClusterService_Init_FullMethodName, maxBytes: command, call: call(cluster.Init)},
+		{method: pb.ClusterService_AddMember_FullMethodName, maxBytes: command, call: call(cluster.AddMember)},
+		{method: pb.ClusterService_RemoveMember_FullMethodName, maxBytes: command, call: call(cluster.RemoveMember)},
+		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: call(cluster.TransferLeader)},
+		{method: pb.ClusterService_ForceRecover_FullMethodName, maxBytes: command, call: call(cluster.ForceRecover)},
+		{method: pb.ClusterService_Backup_FullMethodName, maxBytes: readBytes, stream: cluster.backup},
+	}
+}
+
+// services are the gRPC services whose methods the operations are.
+var services = []*grpc.ServiceDesc{
+	&pb.MapService_ServiceDesc, &pb.FeedRegistryService_ServiceDesc, &pb.RepairService_ServiceDesc, &pb.ClusterService_ServiceDesc,
+}
+
+func (o *operation) checkLength(length int) error {
+	if length > o.maxBytes {
+		return refusal.Invalid.Because("a request of %d bytes is past the limit of %d: it is longer than any valid one of its kind", length, o.maxBytes)
+	}
+	return nil
+}
+
+// message is a pointer to a protobuf message.
+type message[T any] interface {
+	*T
+	proto.Message
+}
+
+func decode[T any, Request message[T]](body []byte) (Request, error) {
+	request := Request(new(T))
+	return request, refusal.Invalid.If(proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, request))
+}
+
+// call makes an operation's call of a function from request to response.
+func call[T any, Request message[T], Response proto.Message](
+	answer func(context.Context, Request) (Response, error),
+) func(context.Context, []byte) (proto.Message, error) {
+	return func(ctx context.Context, body []byte) (proto.Message, error) {
+		request, err := decode[T, Request](body)
+		if err != nil {
+			return nil, err
+		}
+		return answer(ctx, request)
+	}
+}
+
+// list makes an operation's read of a function that lists from the state's tables.
+func list[T any, Request message[T], Response proto.Message](answer func(Request) Response) func(codec, []byte) (read, error) {
+	return func(_ codec, body []byte) (read, error) {
+		request, err := decode[T, Request](body)
+		return read{answer: func(out []byte) ([]byte, error) { return appendMessage(out, answer(request)) }}, err
+	}
+}
+
+func appendMessage(out []byte, m proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(out, m)
+}

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// A client's reads are taken this far ahead of their answers, or by one request if that is larger.
+const aheadRequests, aheadBytes = 128, 64 << 10
+
+// streamUnwrittenBytes is how much of a stream's answers may await writing before the next is made.
+const streamUnwrittenBytes = 128 << 10
+
+// aheadWeight is a request's part of aheadBytes.
+func aheadWeight(length int) int64 {
+	return int64(min(max(length, aheadBytes/aheadRequests), aheadBytes))
+}
+
+// readStream serves a read on a stream. It keeps receiving while earlier requests wait, so that they
+// share rounds of the barrier.
+func readStream(open func(codec, []byte) (read, error)) func(context.Context, *caller, exchange) error {
+	type received struct {
+		pendingRead
+		free func()
+	}
+	return func(ctx context.Context, c *caller, x exchange) error {
+		c.client.Grow(readStreamBytes)
+		defer c.client.Grow(-readStreamBytes)
+		waiting, room := make(chan received, aheadRequests), semaphore.NewWeighted(aheadBytes)
+		// Only this function's return ends a receive, so what is left over is freed behind it.
+		defer func() {
+			go func() {
+				for r := range waiting {
+					r.free()
+				}
+			}()
+		}()
+		var ended error
+		go func() {
+			defer close(waiting)
+			for {
+				request, free, err := c.receive(ctx, x, time.Time{})
+				if ended = err; err != nil {
+					return
+				}
+				r := received{c.begin(open, request), free}
+				if ended = room.Acquire(ctx, aheadWeight(len(request))); ended != nil {
+					free()
+					return
+				}
+				waiting <- r
+			}
+		}()
+		for r := range waiting {
+			_, err := c.finish(ctx, r.pendingRead, time.Time{}, x.keep)
+			if r.free(); err == nil {
+				err = x.send(streamUnwrittenBytes)
+			}
+			if err != nil {
+				return err
+			}
+			room.Release(aheadWeight(r.requestBytes))
+		}
+		if errors.Is(ended, io.EOF) {
+			return nil
+		}
+		return c.refuse(ctx, ended)
+	}
+}

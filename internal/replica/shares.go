@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+const (
+	sharesPeriod = 20 * time.Millisecond
+	// Reads are held back for this long after a report was applied.
+	protectFor = time.Second
+	// mostHeavyTurns bounds the memory of answers that are being made, which can be 50 MB each.
+	mostHeavyTurns = 8
+)
+
+func newBudget() *budget.Budget {
+	return budget.New(budget.Limits{
+		Connections: port.MaxConnections(), OpenBytes: 384 << 20, RequestBytes: 48 << 20, AnswerBytes: 128 << 20, Stall: 2 * time.Second,
+	})
+}
+
+// readShares says what reads may use of so many cores. A follower has about half of a leader's
+// work for each report, and is where the Go client sends its reads.
+func readShares(cores int, reports, leads bool) (light, heavy budget.Share) {
+	light.Turns = 4 * cores
+	switch all := float64(cores); {
+	case !reports:
+		heavy.Turns = min(cores, mostHeavyTurns)
+	case leads:
+		light.Cores, heavy = all/8, budget.Share{Turns: min(max(cores/4, 1), mostHeavyTurns), Cores: all / 5}
+	default:
+		light.Cores, heavy = all/2, budget.Share{Turns: min(max(cores/4, 1), mostHeavyTurns), Cores: all / 4}
+	}
+	return light, heavy
+}
+
+// adjustShares keeps the read budget in step with the reports that there are to protect, until ctx ends.
+func (s *Server) adjustShares(ctx context.Context) {
+	var reports uint64
+	var reported time.Time
+	for tick := time.Tick(sharesPeriod); ; {
+		if count := s.state.ReportCount(); count != reports {
+			reports, reported = count, time.Now()
+		}
+		_, _, leads := s.node.Leader()
+		s.budget.SetShares(readShares(runtime.GOMAXPROCS(0), time.Since(reported) < protectFor, leads))
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package budget
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// connectionBytes is about what an idle connection's goroutines and buffers take.
+	connectionBytes = 24 << 10
+	// writerOpenBytes is how much a writer's connection may take for calls before it counts as a reader's.
+	writerOpenBytes = 4 << 20
+	// evictionSample is how many connections are compared to choose one to close.
+	evictionSample = 16
+	// crowdedAccepts is how many connections a second are accepted while each costs another its place.
+	// Those that were closed come straight back, and their handshakes would take every core.
+	crowdedAccepts = 1000
+)
+
+// Client is one connection's account.
+type Client struct {
+	budget     *Budget
+	disconnect context.CancelFunc
+	requests   *semaphore.Weighted
+
+	// The rest is guarded by the budget's lock.
+	queues [2]queue
+	credit credit
+	// in is the budget's set of readers or of writers, or nil once the client has left.
+	in                                   *map[*Client]struct{}
+	openBytes, requestBytes, answerBytes int
+	// moved is when the client last made progress with the memory that it holds.
+	moved time.Duration
+}
+
+type clientKey struct{}
+
+// ClientOf returns the client whose Join returned ctx or a parent of it, or nil.
+func ClientOf(ctx context.Context) *Client {
+	c, _ := ctx.Value(clientKey{}).(*Client)
+	return c
+}
+
+// Join opens the account of a connection that has just been accepted, and closes another if there
+// is no room. The context that it returns ends when the connection must be closed. Call leave once
+// it has been.
+func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
+	ctx, disconnect := context.WithCancel(ctx)
+	c := &Client{budget: b, disconnect: disconnect, requests: semaphore.NewWeighted(clientRequestBytes), in: &b.readers}
+	c.queues = [2]queue{{client: c, index: -1}, {client: c, index: -1}}
+
+	b.mu.Lock()
+	now := b.now()
+	c.credit = credit{balance: firstCredit, at: now}
+	if len(b.readers)+len(b.writers) >= b.limits.Connections {
+		// Writers may take three quarters of the places, so that a leak among them shuts nobody out.
+		if len(b.readers) > b.limits.Connections/4 {
+			b.makeRoom(mostBurdensome(b.readers, nil), now)
+		} else {
+			b.makeRoom(mostBurdensome(b.writers, nil), now)
+		}
+	}
+	b.readers[c] = struct{}{}
+	c.grow(connectionBytes, now)
+	crowded := now < b.crowdedUntil
+	b.mu.Unlock()
+
+	if crowded {
+		_ = b.accepts.Wait(ctx) // It fails only if the connection is to be closed.
+	}
+	return context.WithValue(ctx, clientKey{}, c), func() {
+		disconnect()
+		c.Exempt()
+	}
+}
+
+// Writes marks the connection as a store's or a gateway's, which is not closed to make room for readers.
+func (c *Client) Writes() {
+	b := c.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c.in == &b.readers && c.openBytes <= writerOpenBytes {
+		c.moveTo(&b.writers)
+	}
+}
+
+// Exempt takes the connection off the budget, so that it is never closed. It is for a replica's.
+func (c *Client) Exempt() {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	c.leave()
+}
+
+// Grow adds to the memory that the connection and its open calls take, or takes from it.
+func (c *Client) Grow(bytes int) {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	c.grow(bytes, c.budget.now())
+}
+
+func (c *Client) grow(bytes int, now time.Duration) {
+	b := c.budget
+	if c.in == &b.writers && c.openBytes > writerOpenBytes {
+		c.moveTo(&b.readers)
+	}
+	c.openBytes += bytes
+	if c.in == &b.readers {
+		b.openBytes += bytes
+	}
+	for b.openBytes > b.limits.OpenBytes && c.in == &b.readers {
+		b.makeRoom(mostBurdensome(b.readers, c), now)
+	}
+}
+
+func (c *Client) moveTo(set *map[*Client]struct{}) {
+	b := c.budget
+	if c.in == &b.readers {
+		b.openBytes -= c.openBytes
+	}
+	delete(*c.in, c)
+	if c.in = set; set != nil {
+		(*set)[c] = struct{}{}
+	}
+	if set == &b.readers {
+		b.openBytes += c.openBytes
+	}
+}
+
+// leave also writes off the client's answers, since gRPC drops a closed connection's without a word.
+func (c *Client) leave() {
+	if c.in != nil {
+		now := c.budget.now()
+		c.owe(-c.answerBytes, now)
+		c.moveTo(nil)
+	}
+}
+
+func (b *Budget) evict(c *Client) {
+	b.stats.Evictions++
+	c.disconnect()
+	c.leave()
+}
+
+func (b *Budget) makeRoom(c *Client, now time.Duration) {
+	b.crowdedUntil = now + time.Second
+	b.evict(c)
+}
+
+// mostBurdensome compares a sample of clients with worst, which may be nil.
+func mostBurdensome(clients map[*Client]struct{}, worst *Client) *Client {
+	seen := 0
+	for c := range clients {
+		if worst == nil || c.burden() > worst.burden() {
+			worst = c
+		}
+		if seen++; seen == evictionSample {
+			break
+		}
+	}
+	return worst
+}
+
+// burden is the client's memory, counted many times over if it is also asking for more than it gets.
+func (c *Client) burden() int {
+	if len(c.queues[heavy].waiters) > 0 || c.answerBytes > 0 || c.credit.balance < 0 {
+		return 16 * c.openBytes
+	}
+	return c.openBytes
+}

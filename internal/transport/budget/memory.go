@@ -1,0 +1,118 @@
+package budget
+
+import (
+	"context"
+	"errors"
+	"time"
+)
+
+const (
+	// SmallRequestBytes is the longest request that needs no admission.
+	SmallRequestBytes = 16 << 10
+	// clientRequestBytes is how much of large requests one client may have, or one if it is longer.
+	clientRequestBytes = 4 << 20
+	// clientAnswerBytes is how much may await writing to a client before it gets no more turns.
+	clientAnswerBytes = 4 << 20
+)
+
+// Admit waits for room for a request of this length, which lasts until release is called. The
+// deadline is as for Take.
+func (c *Client) Admit(ctx context.Context, length int, deadline time.Time) (release func(), err error) {
+	if length <= SmallRequestBytes {
+		return func() {}, nil
+	}
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, deadline, errBusy)
+		defer cancel()
+	}
+	b := c.budget
+	own, shared := int64(min(length, clientRequestBytes)), int64(min(length, b.limits.RequestBytes))
+	if err = c.requests.Acquire(ctx, own); err == nil {
+		if err = b.awaitRequestRoom(ctx, shared); err != nil {
+			c.requests.Release(own)
+		}
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err != nil {
+		if err = context.Cause(ctx); errors.Is(err, errBusy) {
+			b.stats.Refusals++
+		}
+		return nil, err
+	}
+	c.requestBytes, c.moved = c.requestBytes+length, b.now()
+	return func() {
+		b.requests.Release(shared)
+		c.requests.Release(own)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		c.requestBytes -= length
+	}, nil
+}
+
+func (b *Budget) awaitRequestRoom(ctx context.Context, length int64) error {
+	if b.requests.TryAcquire(length) {
+		return nil
+	}
+	count := func(waiters int) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.admitting += waiters
+	}
+	count(1)
+	defer count(-1)
+	return b.requests.Acquire(ctx, length)
+}
+
+// Owe adds to the memory that answers take while they wait to be written to the client, or takes
+// from it. It never waits: a client that is owed too much gets no more turns.
+func (c *Client) Owe(bytes int) {
+	c.budget.mu.Lock()
+	defer c.budget.mu.Unlock()
+	c.owe(bytes, c.budget.now())
+}
+
+func (c *Client) owe(bytes int, now time.Duration) {
+	if c.in == nil {
+		return
+	}
+	b := c.budget
+	c.answerBytes, b.stats.AnswerBytes, c.moved = c.answerBytes+bytes, b.stats.AnswerBytes+bytes, now
+	if bytes < 0 {
+		for which := range c.queues {
+			if c.queues[which].index < 0 {
+				b.enqueue(c, which)
+			}
+		}
+		b.dispatchAll(now)
+	}
+}
+
+// answersAreTight reports whether memory for answers is running out.
+func (b *Budget) answersAreTight() bool { return b.stats.AnswerBytes > b.limits.AnswerBytes/2 }
+
+// backedUp reports whether the client must read some answers before it gets another.
+func (c *Client) backedUp() bool {
+	return c.answerBytes > clientAnswerBytes || c.answerBytes > 0 && c.budget.answersAreTight()
+}
+
+// evictStalled closes connections that hold memory of a kind that is short, and neither use it nor
+// wait for the server.
+func (b *Budget) evictStalled() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.answersAreTight() && b.admitting == 0 {
+		return
+	}
+	now, tight := b.now(), b.answersAreTight()
+	for _, clients := range []map[*Client]struct{}{b.readers, b.writers} {
+		for c := range clients {
+			holds := c.answerBytes > 0 && tight || c.requestBytes > 0 && b.admitting > 0
+			served := (c.queues[light].index >= 0 || c.queues[heavy].index >= 0) && !c.backedUp()
+			if holds && !served && now-c.moved > b.limits.Stall {
+				b.evict(c)
+			}
+		}
+	}
+}
