@@ -11,7 +11,12 @@ import (
 // dispatch queues committed entries for the state machine.
 func (c *Core) dispatch(m *pb.Message) {
 	c.proposals.failOverwritten()
-	entries := m.GetEntries()
+	// Entries that left the cache before they were applied are read here, as after a start. On
+	// ApplyQueue a snapshot from the leader could have emptied the log first.
+	entries, err := fillPlaceholders(c.raft.log.wal, m.GetEntries())
+	if err != nil {
+		panic(readError{err})
+	}
 	waiters := make([]any, len(entries))
 	for i, e := range entries {
 		c.raft.dispatched = position(e)

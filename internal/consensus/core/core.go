@@ -16,6 +16,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
@@ -85,6 +87,7 @@ type Core struct {
 	reads     *reads
 	snapshots *snapshots
 	sender    *snapshotSender
+	catchUp   *catchUp
 	acks      *acknowledger
 	recovery  *recovery
 	responder *recoveryResponder
@@ -142,6 +145,7 @@ func newCore(config Config) *Core {
 	}
 	c.sender = &snapshotSender{host: host, logger: logger, raft: c.raft, snapshots: c.snapshots}
 	c.snapshots.onCompacted = c.sender.cancelObsolete
+	c.catchUp = &catchUp{host: host, raft: c.raft, send: c.send, stop: c.Stop, waiting: map[uint64][]*pb.Message{}}
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
 	c.recovery = &recovery{
 		logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,

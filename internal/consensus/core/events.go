@@ -128,6 +128,8 @@ func (c *Core) handleReady(messages []*pb.Message, reads []raft.ReadState, voted
 			c.save(m, voted)
 		case pb.MsgStorageApply:
 			c.dispatch(m)
+		case pb.MsgApp:
+			c.catchUp.sendAppend(m)
 		case pb.MsgSnap:
 			c.sender.send(m)
 		default:

@@ -72,6 +72,7 @@ const (
 	ApplyQueue                // calls to the state machine
 	FileQueue                 // snapshots being written and removed
 	PrepareQueue              // log segments being written in advance
+	ReadQueue                 // reads of the log for followers that are behind
 	Queues                    // how many there are
 )
 

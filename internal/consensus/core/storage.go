@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -15,7 +14,7 @@ const cachedEntryOverhead = 128
 
 // storage is the log as the Raft library sees it. An entry is in it from the
 // moment it is queued for the disk: the end of the log is held in memory, and
-// the rest is read back when a follower or a restart needs it.
+// the rest is read back when a follower or a restart needs it: see placeholders.go.
 type storage struct {
 	wal      *wal.Log
 	initial  wal.State
@@ -75,11 +74,7 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	}
 	first := s.firstCached()
 	if lo < first {
-		entries, err := s.wal.Read(lo, min(hi, first), min(maxBytes, maxMessageBytes))
-		if err != nil {
-			panic(readError{fmt.Errorf("read the log (a restart repairs it from the other replicas): %w", err)})
-		}
-		return entries, nil
+		return s.placeholders(lo, min(hi, first), min(maxBytes, maxMessageBytes)), nil
 	}
 	entries := s.cache[lo-first : hi-first]
 	var total uint64

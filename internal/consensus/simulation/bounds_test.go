@@ -132,3 +132,26 @@ func TestWritesGoOnAtThePaceOfAMajorityThatAppliesSlowly(t *testing.T) {
 		w.converge(leader, slow)
 	})
 }
+
+func TestAFollowerCatchesUpFromASlowDiskAndDelaysNoWrite(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		behind := followers[0]
+		behind.kill()
+		for range 30 {
+			w.commit()
+		}
+		leader.readDelay, leader.blockingReads = 100*ms, 0
+		reads := leader.disk.Reads()
+		behind.start()
+		stop := w.load(5 * ms)
+		w.run(50 * ms)
+		w.oracle.longestPause = 0
+		w.awaitServing(behind)
+		require.Greater(t, leader.disk.Reads(), reads)
+		require.Zero(t, leader.blockingReads)
+		require.Less(t, w.oracle.longestPause, 20*ms)
+		stop()
+		w.converge(w.replicas...)
+	})
+}

@@ -38,6 +38,9 @@ type replica struct {
 	diskHangsUntil           time.Duration
 	// applyDelay is what each entry takes to apply, and receiveDelay each snapshot to arrive.
 	applyDelay, receiveDelay time.Duration
+	// readDelay is what each job on ReadQueue takes, and blockingReads counts the disk's reads within Core.Do.
+	readDelay     time.Duration
+	blockingReads int
 	// lastFailure is what last made a process stop by itself.
 	lastFailure error
 }
@@ -185,7 +188,9 @@ func (p *process) do(event func()) {
 	if p.process != p {
 		return
 	}
+	reads := p.disk.Reads()
 	p.must(p.core.Do(event))
+	p.blockingReads += p.disk.Reads() - reads
 	if cause := p.core.Stopped(); cause != nil {
 		p.stopped(cause)
 		return
@@ -314,6 +319,8 @@ func (p *process) runQueue(queue core.Queue) {
 		delay = 500*time.Microsecond + p.diskDelay
 	case core.FileQueue, core.PrepareQueue:
 		delay = 30*ms + p.diskDelay
+	case core.ReadQueue:
+		delay += p.readDelay
 	default:
 	}
 	hang := max(p.diskHangsUntil-p.now, 0)

@@ -157,6 +157,16 @@ func (l *Log) Read(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	return entries, nil
 }
 
+// Sizes returns the size of each record that Read would fetch, without touching the disk.
+func (l *Log) Sizes(lo, hi, maxBytes uint64) ([]int, error) {
+	_, places, err := l.locate(lo, hi, maxBytes)
+	sizes := make([]int, len(places))
+	for i, place := range places {
+		sizes[i] = int(place.size)
+	}
+	return sizes, err
+}
+
 // locate finds the entries from lo on that one read can fetch.
 func (l *Log) locate(lo, hi, maxBytes uint64) (*segment, []location, error) {
 	l.mu.Lock()

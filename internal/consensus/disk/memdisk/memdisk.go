@@ -31,6 +31,14 @@ type Disk struct {
 	durable   []directory
 	failure   error
 	failAfter int
+	reads     int
+}
+
+// Reads counts the calls of ReadAt.
+func (d *Disk) Reads() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.reads
 }
 
 type directory map[string]*file
@@ -174,6 +182,7 @@ func (f *file) keep(sector int) {
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
+	f.disk.reads++
 	if n := copy(p, f.cached[min(int(offset), len(f.cached)):]); n < len(p) {
 		return n, io.EOF
 	}
