@@ -69,6 +69,23 @@ func (t *Tree) Ahead(id Leaf) Leaf {
 	return next
 }
 
+// Warm fetches some leaves together, which may be 0. With changing set, it also fetches their summaries.
+// A leaf may be detached, and then has a tag for its place.
+func (t *Tree) Warm(ids []Leaf, changing bool) {
+	for _, id := range ids {
+		slab.Prefetch(t.leaf(id))
+	}
+	for _, id := range ids {
+		l := t.leaf(id)
+		warm(t.arena.Bytes(l.block))
+		if b := t.branches.At(l.parent); changing {
+			slab.Prefetch(&b.link)
+			slab.Prefetch(&b.weights[l.at%fanout])
+			slab.Prefetch(&b.highest[l.at%fanout])
+		}
+	}
+}
+
 func (t *Tree) lastSlot(id Leaf) uint32 {
 	headers := t.page(id).headers
 	return headers[len(headers)-1].slot

@@ -70,10 +70,17 @@ func New(pool *slab.Pool, owner Owner) *Tree {
 
 // Insert gives key to slot. If another slot has that key, nothing changes and that slot is
 // returned; otherwise the result is 0.
-func (t *Tree) Insert(key []byte, slot uint32) (holder uint32) {
-	id := t.descend(key)
+func (t *Tree) Insert(key []byte, slot uint32) (holder uint32) { return t.InsertNear(key, slot, 0) }
+
+// InsertNear is Insert, and saves the descent if key falls among those of the given leaf, or 0 for none.
+func (t *Tree) InsertNear(key []byte, slot uint32, id Leaf) (holder uint32) {
 	p := t.page(id)
 	at, shared, exact := p.search(key)
+	if at == 0 || at == len(p.headers) {
+		id = t.descend(key)
+		p = t.page(id)
+		at, shared, exact = p.search(key)
+	}
 	if exact {
 		return p.headers[at-1].slot
 	}

@@ -47,9 +47,13 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 	last := t.records.Len() - 1
 	for start := 0; start < len(reports); start += 2 * warmGroup {
 		slots := hints[start:min(start+2*warmGroup, len(reports))]
+		short := true
 		for i := range slots {
-			slots[i] = min(slots[i], last)
+			slots[i], short = min(slots[i], last), short && reports[start+i].Short
 			slab.Prefetch(t.records.At(slots[i]))
+		}
+		if !short {
+			t.warmKeys(reports[start:], slots)
 		}
 		for i, own := range slots {
 			r := &reports[start+i]
@@ -59,6 +63,22 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 			verdicts[start+i] = t.apply(r, own)
 		}
 	}
+}
+
+// warmKeys fetches the leaves that the full reports of a group will be compared with. Each is two
+// more cache misses, and a takeover brings a hundred thousand at once.
+func (t *Tree) warmKeys(reports []region.Report, slots []Hint) {
+	leaves, reshaping := make([]keytree.Leaf, 0, 2*warmGroup), false
+	for i, slot := range slots {
+		if r := &reports[i]; !r.Short && slot != 0 {
+			held := t.records.At(slot)
+			leaves = append(leaves, held.leaf)
+			if !reshaping && r.Epoch.Version > held.version {
+				reshaping, t.near = true, slot
+			}
+		}
+	}
+	t.order.Warm(leaves, reshaping)
 }
 
 // Pieces judges and applies the regions that result from one split or merge, and fills in their
@@ -153,17 +173,18 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	covered := t.overlap.slots
 	var left, right uint32
 	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
-		right = t.addGap(r.Range.End, last.version, last.heard.round())
+		right = t.addGap(r.Range.End, last.version, last.heard.round(), last.leaf)
 	}
 	slot := covered[0]
 	if !t.overlap.sameStart {
-		left, slot = slot, t.addGap(r.Range.Start, 0, t.memory.round)
+		left, slot = slot, t.addGap(r.Range.Start, 0, t.memory.round, t.records.At(slot).leaf)
 	}
 	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
 	t.occupy(r, slot, bytes, keys)
 	for _, inner := range covered[1:] {
 		t.dropGap(inner)
 	}
+	t.near = slot
 	for _, gap := range [...]uint32{left, right, own} {
 		t.joinGaps(gap)
 	}
@@ -212,12 +233,12 @@ func (t *Tree) unfile(slot uint32, held *record) {
 	t.peers.ReleaseList(held.peers)
 }
 
-// addGap starts a gap at a key where no span starts.
-func (t *Tree) addGap(start []byte, floor uint64, round bool) uint32 {
+// addGap starts a gap at a key where no span starts, probably in the leaf near.
+func (t *Tree) addGap(start []byte, floor uint64, round bool, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
 	*gap = record{version: floor, heard: heardAt(0, round), dirt: gap.dirt}
 	t.count(gap)
-	t.order.Insert(start, slot)
+	t.order.InsertNear(start, slot, near)
 	t.markDirty(slot, gap, dirtMoved)
 	if t.capture != nil {
 		gap.fate = t.capture.done

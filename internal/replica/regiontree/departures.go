@@ -24,7 +24,10 @@ type departureBlock struct {
 	items *[blockDepartures]departure
 }
 
-func (d *departures) push(gone departure) { d.set(d.reserve(1), gone) }
+func (d *departures) push(gone departure) {
+	d.set(d.reserve(1), gone)
+	d.versions[gone.id] = gone.version
+}
 
 // reserve lengthens the queue by n places, to be set before they are read, and returns the first.
 func (d *departures) reserve(n int) (first int) {
@@ -43,10 +46,9 @@ func (d *departures) set(i int, gone departure) {
 		block.items = new([blockDepartures]departure)
 	}
 	*d.at(i) = gone
-	d.remember(gone.id, gone.version)
 }
 
-// remember notes a tombstone that is or will be in the queue. An ID's last has its highest version.
+// remember notes a tombstone that has a place reserved. An ID's last has its highest version.
 func (d *departures) remember(id, version uint64) { d.versions[id] = max(d.versions[id], version) }
 
 func (d *departures) highestID() (highest uint64) {

@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"bytes"
+	"cmp"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
@@ -22,7 +23,10 @@ type overlap struct {
 // none it returns 0, and leaves the spans in t.overlap. It visits a few leaves, however wide the range.
 func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 	c, o := &t.cursor, &t.overlap
-	c.FloorNear(t.order, r.Range.Start, t.records.At(own).leaf)
+	if t.listOf(t.near) != nil {
+		t.near = 0
+	}
+	c.FloorNear(t.order, r.Range.Start, t.records.At(cmp.Or(own, t.near)).leaf)
 	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
 	for {
 		t.visits++

@@ -149,6 +149,7 @@ func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
 	}
 	if span.kind() == Region {
 		list.tombstones.set(list.next, departure{id: span.id, version: span.version})
+		list.tombstones.remember(span.id, span.version)
 		list.next++
 		t.linger(&t.sweeper.lingering, span)
 		t.unfile(slot, span)

@@ -53,6 +53,8 @@ type Tree struct {
 	cursor  keytree.Cursor
 	overlap overlap
 	last    keytree.Cursor
+	// near is a slot, in any state, that the next new ID is likely to lie beside.
+	near uint32
 	// visits counts the spans that were walked over or swept, so that tests can bound the work.
 	visits uint64
 }
@@ -70,7 +72,7 @@ var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16}
 // New returns a map that is one gap.
 func New() *Tree {
 	t := newEmpty()
-	t.addGap(nil, 0, !t.memory.round)
+	t.addGap(nil, 0, !t.memory.round, 0)
 	return t
 }
 
