@@ -61,6 +61,7 @@ type checker struct {
 	clocksSet         time.Duration
 	clockError        time.Duration
 	samples           []ledger.Sample
+	budget            sampleBudget
 	gaps              []truth.Gap
 	// marks are those past the horizon, and lastMark is the last one before it.
 	marks    []truth.Mark
@@ -208,8 +209,10 @@ func (c *checker) syncHosts(ctx context.Context) (marks []truth.Mark, err error)
 		}
 	}
 	complete := c.clock.Now()
+	c.budget.listed = 0
 	err = ask(ctx, c, c.hosts, "Sync", func(h *process) any { return briefingFor(h.index) }, func(s *worker.Synced) {
 		addShares(s.Shares)
+		c.budget.listed += s.Listed
 		c.takeHarvest(&s.Harvest)
 		marks, complete = append(marks, s.Marks...), min(complete, s.Complete)
 	})
@@ -241,7 +244,9 @@ func (c *checker) nextBriefing() ledger.Briefing {
 		case s.Sent-b.Slack < c.horizon && s.Answer.Position < c.lastMark.Position:
 			// The ledgers have settled reports that this answer may rightly lack.
 		case s.Answered+2*b.Slack < c.complete:
-			b.Samples = append(b.Samples, s)
+			if c.budget.take(c.clock.Now()) {
+				b.Samples = append(b.Samples, s)
+			}
 		default:
 			horizon = min(horizon, s.Sent)
 			return false

@@ -24,8 +24,9 @@ const (
 	retryPause = 100 * time.Millisecond
 	// silentAfter is how long a leader may owe an answer, and give none, before the stream is given up.
 	silentAfter = 2 * time.Second
-	// A message is sent once it has this many reports, or bytes of keys.
-	fullReports, fullBytes = 1024, 1 << 20
+	// A message is sent once it has this many reports, or bytes of keys. The leader may save a longer
+	// one at several log positions, and the checks need each report's own.
+	fullReports, fullBytes = 512, 128 << 10
 )
 
 // Config sets up a Reporter.

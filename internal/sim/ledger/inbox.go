@@ -39,6 +39,7 @@ type Notes struct {
 	peers     []uint64
 	answers   pages[answerNote]
 	abandoned []abandonNote
+	skipped   pages[skipNote]
 	// until is a time before which everything is in these notes or in earlier ones.
 	until time.Duration
 }
@@ -56,6 +57,11 @@ type sentNote struct {
 type answerNote struct {
 	Answer
 	at time.Duration
+}
+
+type skipNote struct {
+	count int
+	due   time.Duration
 }
 
 type abandonNote struct {
@@ -90,6 +96,13 @@ func (in *Inbox) Sending(reports []region.Report, due time.Time, notice bool) (f
 		n.sent.add(note)
 	}
 	return in.lastTag + 1 - uint64(len(reports))
+}
+
+// Skipped notes heartbeats that fell due and will never be sent.
+func (in *Inbox) Skipped(count int, due time.Time) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.notes.skipped.add(skipNote{count, in.clock.Of(due)})
 }
 
 // Answered notes count answers that have just arrived.

@@ -142,6 +142,10 @@ func (l *Ledger) Enter(n *Notes) {
 		alarm.Yield(i)
 		l.enterAnswer(n.answers.at(i))
 	}
+	for i := range n.skipped.count {
+		note := n.skipped.at(i)
+		l.sheet.Series(measure.Heartbeat).RecordFailure(l.schedule, note.due, note.due, uint64(note.count))
+	}
 	if len(n.abandoned) > 0 {
 		lastTags := map[uint32]uint64{}
 		for _, note := range n.abandoned {
@@ -286,11 +290,13 @@ type Harvest struct {
 	Sheet   *measure.Sheet
 	// Complete is a time such that every report sent before it is answered or in doubt, and told of.
 	Complete time.Duration
+	// Listed counts the reports that the ledger holds. The sum of each size sample goes through them all.
+	Listed int
 }
 
 // Harvest returns what is new.
 func (l *Ledger) Harvest() Harvest {
-	h := Harvest{Marks: l.marks, Complete: l.until}
+	h := Harvest{Marks: l.marks, Complete: l.until, Listed: len(l.Reports)}
 	for i := range l.Reports {
 		alarm.Yield(i)
 		switch r := &l.Reports[i]; {

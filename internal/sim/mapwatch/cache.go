@@ -17,8 +17,10 @@ const (
 	// cachedKeys is how many keys each cache is asked for, over and over. Only the answers that it
 	// has dropped cost a lookup.
 	cachedKeys = 1 << 14
-	askPause   = 250 * time.Millisecond
-	askers     = 8
+	// A cache is asked more seldom where its keys are a small sample of the map, and so seldom change.
+	shortestAskPause, longestAskPause = 250 * time.Millisecond, 2 * time.Second
+	askPausePerRegion                 = time.Microsecond
+	askers                            = 8
 )
 
 // cache is one route cache, with room for every answer: it may drop one only for what its watch says.
@@ -48,9 +50,10 @@ func newCache(ctx context.Context, g *Group, index int, c *client.Client) *cache
 }
 
 func (c *cache) keepAsking(ctx context.Context) {
+	pause := min(max(time.Duration(c.Keys.Regions())*askPausePerRegion, shortestAskPause), longestAskPause)
 	for {
 		select {
-		case <-time.After(askPause):
+		case <-time.After(pause):
 		case <-ctx.Done():
 			return
 		}

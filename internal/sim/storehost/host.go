@@ -131,7 +131,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 	h.regions = newRegionSet(keys, incarnation, h.stores, h.batches, cfg.Writes)
 	h.reporting = &reporting{
 		run: run, clock: h.clock, batches: h.batches, stores: h.stores, regions: h.regions, observer: cfg.Reports, rng: rng,
-		heartbeats: &w.Heartbeats, delivery: &w.Delivery,
+		heartbeats: &w.Heartbeats, delivery: &w.Delivery, maxUnanswered: maxUnanswered,
 		sizes: sizer{rng: rng, table: h.regions.table, usual: &w.Cluster.RegionBytes, changedFraction: w.Heartbeats.ChangedFraction},
 	}
 	h.writes = &writeSet{

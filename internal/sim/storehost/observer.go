@@ -14,6 +14,8 @@ type ReportObserver interface {
 	// announcement is any report but a heartbeat. A late report or a duplicate is due when its delay
 	// ends. The pieces' answers carry consecutive tags from firstTag.
 	Sending(pieces []region.Report, due time.Time, announcement bool) (firstTag uint64)
+	// Skipped counts heartbeats that were never sent, because too many reports were unanswered.
+	Skipped(count int, due time.Time)
 	// Answered is called on a goroutine of the store's own, alongside any other call.
 	Answered(store uint64, answers []client.Answer)
 	// Abandoned says that a store was killed, so its open reports will get no answer. They may or
@@ -39,6 +41,7 @@ type noObserver struct{}
 
 func (noObserver) Sending([]region.Report, time.Time, bool) uint64 { return 0 }
 func (noObserver) Answered(uint64, []client.Answer)                {}
+func (noObserver) Skipped(int, time.Time)                          {}
 func (noObserver) Abandoned(uint64)                                {}
 func (noObserver) Saving(uint64, []region.Change)                  {}
 func (noObserver) Saved(uint64, time.Time)                         {}

@@ -10,8 +10,9 @@ import (
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
-// maxUnanswered is how many of one store's reports may wait. Further ones are never answered.
-const maxUnanswered = 1 << 22
+// maxUnanswered is how many of a host's reports may wait for answers: 8 s of them at 250,000 a second.
+// Past its share of that, a store skips its heartbeats. Otherwise a long overload would take all memory.
+const maxUnanswered = 1 << 21
 
 // reportSender is the Go client's Reporter, or one on plain gRPC.
 type reportSender interface {
@@ -51,7 +52,7 @@ func reporterFactory(cfg *Config, fail func(error)) func(store uint64) *reporter
 				Client: cfg.Client, Cluster: client.Config{Endpoints: cfg.Endpoints, TLS: cfg.TLS}, Alone: h.Tick == 0, OnAnswers: onAnswers,
 			})
 		} else {
-			r.reportSender = cfg.Client.NewReporter(client.ReporterConfig{MaxPending: maxUnanswered, OnAnswers: onAnswers})
+			r.reportSender = cfg.Client.NewReporter(client.ReporterConfig{MaxPending: 2 * maxUnanswered, OnAnswers: onAnswers})
 		}
 		return r
 	}

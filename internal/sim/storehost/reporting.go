@@ -31,6 +31,8 @@ type reporting struct {
 	rng        *rand.Rand
 	heartbeats *workload.Heartbeats
 	delivery   *workload.Delivery
+	// maxUnanswered is shared among the stores by their regions.
+	maxUnanswered int
 
 	sizes sizer
 	// nextHeartbeats holds each store at the time of its next heartbeat.
@@ -137,16 +139,30 @@ func (r *reporting) sendHeartbeats(now time.Time) {
 		if !ok {
 			return
 		}
+		room, skipped := r.roomOf(s), 0
 		for due := s.schedule.Due(); s.schedule.Due() == due && taken < maxBurst; taken++ {
-			row := r.reportable(s.schedule.Take())
-			if row != nil && s.live() {
+			switch row := r.reportable(s.schedule.Take()); {
+			case row == nil || !s.live():
+			case room <= 0:
+				skipped++
+			default:
 				r.sizes.update(row)
 				r.sendUnreliably(outgoing{via: s.reporter, pieces: r.regions.nextReport(row)}, at)
 			}
 		}
+		if skipped > 0 {
+			r.observer.Skipped(skipped, at)
+		}
 		r.flush(s.reporter)
 		r.scheduleHeartbeat(s)
 	}
+}
+
+// roomOf returns how many more of a store's reports may wait. One heartbeat of each region always may,
+// since a workload can make them all due at once.
+func (r *reporting) roomOf(s *store) int {
+	regions := len(s.schedule.Members())
+	return max(r.maxUnanswered*regions/max(r.regions.table.Len(), 1), regions) - int(s.reporter.unanswered.Load())
 }
 
 // sendUnreliably sends a report now or later, once or twice, as the workload says.

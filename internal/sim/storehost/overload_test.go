@@ -1,0 +1,46 @@
+package storehost
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+)
+
+// deafObserver keeps every answer from the stores until hearing is closed.
+type deafObserver struct {
+	noObserver
+	hearing           chan struct{}
+	skipped, answered atomic.Int64
+}
+
+func (o *deafObserver) Skipped(count int, _ time.Time) { o.skipped.Add(int64(count)) }
+
+func (o *deafObserver) Answered(_ uint64, answers []client.Answer) {
+	<-o.hearing
+	o.answered.Add(int64(len(answers)))
+}
+
+func TestStoresSkipHeartbeatsOnlyWhileTooManyAreUnanswered(t *testing.T) {
+	const regions, limit = 100, 300
+	c := startCluster(t, `"cluster": {"stores": 2, "store_hosts": 1, "regions": 100}, "heartbeats": {"interval_s": 0.05}`)
+	require.NoError(t, c.hosts[0].Close())
+	deaf := &deafObserver{hearing: make(chan struct{})}
+	c.configs[0].Reports = deaf
+	c.open(0)
+	h := c.hosts[0]
+	h.run.locked(func() { h.reporting.maxUnanswered = limit })
+	c.start()
+
+	c.until("heartbeats are skipped", func() bool { return deaf.skipped.Load() > 10*regions })
+	var unanswered int64
+	h.run.locked(func() { unanswered = h.reporting.unanswered() })
+	close(deaf.hearing)
+	require.EqualValues(t, limit, unanswered)
+	c.until("heartbeats are sent again", func() bool { return deaf.answered.Load() > 3*limit })
+	c.quiesce()
+	c.requireSameMap()
+}
