@@ -1,7 +1,8 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"errors"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,51 +17,93 @@ import (
 const (
 	// writeGap is the longest that a request waits for others to share its packet.
 	writeGap = time.Millisecond
-	// linkBytes is how much of small requests, or of large ones, a replica may leave unanswered
-	// before more are refused.
-	linkBytes = 16 << 20
+	// linkBytes is how much a replica may leave unanswered before more is refused, and as much again
+	// in long batches. Past half of it, lookups are refused, and stores that have over lightBytes there.
+	linkBytes, lightBytes = 16 << 20, 64 << 10
+	// requestBytes is added to each request's length, which bounds their number too.
+	requestBytes = linkBytes / framedserver.GatewayRequests
 )
+
+var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
 
 // link is the one connection to a replica that all clients share.
 type link struct {
 	conn *framed.Conn
-	// requests and bytes count what the replica has not answered.
-	requests atomic.Int64
-	bytes    framedserver.Backlog
-}
 
-// forward sends a request, whose answer goes to the replier, unless the replica owes too much.
-func (l *link) forward(frame wire.Frame, to framedserver.Replier) error {
-	r := &request{link: l, to: to, id: frame.ID, bytes: len(frame.Body)}
-	requests, bytes := l.requests.Add(1), l.bytes.Of(r.bytes).Add(int64(r.bytes))
-	if r.bytes > framedserver.LargeBytes {
-		// One can be as long as the limit, and would otherwise need the link to itself.
-		bytes -= int64(r.bytes) - 1
-	}
-	if requests > framedserver.GatewayRequests || bytes > linkBytes {
-		r.release()
-		return refusal.Overloaded.Because("%s has yet to answer %d requests or %d MiB from this gateway", l.conn.Target, framedserver.GatewayRequests, linkBytes>>20)
-	}
-	l.conn.Send(frame.Op, frame.Body, r)
-	return nil
+	// The counts are of what the replica has not answered: on conn, in long batches, and by store.
+	mu           sync.Mutex
+	shared, long int
+	stores       map[uint64]int
 }
 
 // request is a client's request on its way.
 type request struct {
-	link  *link
-	to    framedserver.Replier
-	id    uint32
-	bytes int
+	link    *link
+	session *session
+	to      framedserver.Replier
+	op      wire.Op
+	id      uint32
+	length  int
+	// store is who a batch of reports is charged to.
+	store uint64
 }
 
-func (r *request) release() {
-	r.link.requests.Add(-1)
-	r.link.bytes.Of(r.bytes).Add(int64(-r.bytes))
+// isLong reports whether a request would hold up those behind it on a shared connection.
+func isLong(length int) bool { return length > wire.WholeBatchBytes }
+
+// admit counts a request as unanswered, unless the replica owes too much, or too much to its store.
+func (l *link) admit(r *request) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting, own := l.shared+r.length+requestBytes, 0
+	if isLong(r.length) {
+		// One can be as long as the limit, and would otherwise need the link to itself.
+		waiting = l.long
+	}
+	if r.op == wire.OpReport {
+		own = l.stores[r.store]
+	}
+	switch {
+	case own > framedserver.StoreBytes:
+		return errOverShare
+	case waiting > linkBytes, waiting > linkBytes/2 && (own > lightBytes || r.op == wire.OpLookup):
+		return refusal.Overloaded.Because("%s has yet to answer too many requests from this gateway", l.conn.Target)
+	}
+	l.count(r, 1)
+	return nil
+}
+
+func (l *link) count(r *request, sign int) {
+	bytes := sign * (r.length + requestBytes)
+	if isLong(r.length) {
+		l.long += bytes
+	} else {
+		l.shared += bytes
+	}
+	if r.op != wire.OpReport {
+		return
+	}
+	l.stores[r.store] += bytes
+	if l.stores[r.store] == 0 {
+		delete(l.stores, r.store)
+	}
 }
 
 func (r *request) Answered(_ *framed.Conn, body []byte, err error) {
-	r.release()
+	r.link.mu.Lock()
+	r.link.count(r, -1)
+	r.link.mu.Unlock()
+	r.finish(body, err)
+}
+
+// finish answers the client, and pauses one whose reports were refused for overload.
+func (r *request) finish(body []byte, err error) {
+	if err != nil && r.op == wire.OpReport && errors.Is(err, refusal.Overloaded) {
+		r.session.sender.Refused(r.store, r.length)
+	}
 	r.to.Reply(r.id, body, err)
+	r.session.unanswered.Done()
+	r.session.open.Add(-1)
 }
 
 // announce tells the replica where clients reach this gateway, and returns its status. It travels

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net"
 	"testing"
 
@@ -8,46 +9,75 @@ import (
 
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
-func TestALinkHoldsABoundedBacklogAndAnswersAllOfItWhenItFails(t *testing.T) {
+// answers collects the outcomes of requests.
+type answers chan error
+
+func (a answers) Reply(_ uint32, _ []byte, err error) { a <- err }
+
+// silentLink returns a link to a replica that never answers.
+func silentLink(t *testing.T) (*link, net.Listener) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer silent.Close()
-	for bodyBytes, room := range map[int]int{1: framedserver.GatewayRequests, 1 << 20: linkBytes >> 20} {
-		near, far := net.Pipe()
-		outbox := framedserver.NewOutbox(t.Context(), near, room)
-		l := &link{conn: framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})}
-		frame := wire.Frame{Op: wire.OpReport, Body: make([]byte, bodyBytes)}
-		for range room {
-			require.True(t, outbox.TryReserve())
-			require.NoError(t, l.forward(frame, outbox))
-		}
-		require.ErrorIs(t, l.forward(frame, outbox), refusal.Overloaded)
-
-		l.conn.Fail(refusal.Unavailable.Because("gone"))
-		for answers := wire.NewFrameReader(far); room > 0; {
-			frames, err := answers.Next()
-			require.NoError(t, err)
-			require.ErrorIs(t, frames[0].Err(), refusal.Unavailable)
-			room -= len(frames)
-		}
-		require.Zero(t, l.bytes.Of(bodyBytes).Load()+l.requests.Load())
-	}
+	t.Cleanup(func() { _ = silent.Close() })
+	conn := framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})
+	return &link{conn: conn, stores: map[uint64]int{}}, silent
 }
 
-func TestTheLongestMessageNeitherWaitsForSmallOnesNorShutsThemOut(t *testing.T) {
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer silent.Close()
-	near, _ := net.Pipe()
-	defer near.Close()
-	outbox := framedserver.NewOutbox(t.Context(), near, 3)
-	l := &link{conn: framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})}
-	for _, length := range []int{64 << 10, wire.MaxBatchBytes, 64 << 10} {
-		require.True(t, outbox.TryReserve())
-		require.NoError(t, l.forward(wire.Frame{Op: wire.OpReport, Body: make([]byte, length)}, outbox))
+// forward sends a request of about this length, on a new client connection of the store's.
+func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to answers) {
+	c := &session{server: &Server{replicas: newReplicas(Config{})}, guard: &framedserver.Guard{Caller: security.Unchecked()}, link: l, received: func() {}}
+	c.sender.Intake = framedserver.NewIntake()
+	var encoder wire.ReportEncoder
+	encoder.Add(&region.Report{Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)
+	c.forward(ctx, wire.Frame{Op: op, Body: encoder.Buf}, to)
+}
+
+func TestALinkRefusesItsHeaviestUsersFirstAndAnswersAllWhenItFails(t *testing.T) {
+	l, _ := silentLink(t)
+	to, accepted := make(answers, framedserver.GatewayRequests), 0
+	fill := func(op wire.Op, length int, store func() uint64) (count int) {
+		for forward(t.Context(), l, op, store(), length, to); len(to) == 0; count++ {
+			forward(t.Context(), l, op, store(), length, to)
+		}
+		require.ErrorIs(t, <-to, refusal.Overloaded)
+		accepted += count
+		return count
 	}
+	require.InDelta(t, framedserver.StoreBytes>>17, fill(wire.OpReport, 128<<10, func() uint64 { return 1 }), 1)
+	require.Greater(t, fill(wire.OpLookup, 1, func() uint64 { return 0 }), 4000)
+	require.InDelta(t, lightBytes/requestBytes, fill(wire.OpReport, 1, func() uint64 { return 2 }), 2)
+	next := uint64(2)
+	require.Greater(t, fill(wire.OpReport, 1, func() uint64 { next++; return next }), 7000)
+	require.LessOrEqual(t, accepted, framedserver.GatewayRequests)
+
+	l.conn.Fail(refusal.Unavailable.Because("gone"))
+	for range accepted {
+		require.ErrorIs(t, <-to, refusal.Unavailable)
+	}
+	require.Zero(t, l.shared)
+	require.Empty(t, l.stores)
+}
+
+func TestTheLongestMessageHasItsOwnConnectionAndRoom(t *testing.T) {
+	l, replica := silentLink(t)
+	to := make(answers, 2)
+	shared, err := replica.Accept()
+	require.NoError(t, err)
+	defer shared.Close()
+	go forward(t.Context(), l, wire.OpReport, 1, wire.MaxBatchBytes-100, to)
+	own, err := replica.Accept()
+	require.NoError(t, err)
+
+	forward(t.Context(), l, wire.OpReport, 2, 64<<10, to)
+	require.Empty(t, to)
+	forward(t.Context(), l, wire.OpReport, 1, 10, to)
+	require.ErrorIs(t, <-to, refusal.Overloaded)
+	require.NoError(t, own.Close())
+	require.ErrorIs(t, <-to, refusal.Unavailable)
 }

@@ -59,7 +59,7 @@ func (r *replicas) keep(ctx context.Context, address string) {
 	var trouble string
 	for tick := time.Tick(wire.GatewayPeriod); ctx.Err() == nil && !r.forget(address); <-tick {
 		if l == nil {
-			l = &link{conn: framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: r.config.TLS, Gap: writeGap})}
+			l = &link{stores: map[uint64]int{}, conn: framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: r.config.TLS, Gap: writeGap})}
 		}
 		status, err := l.announce(r.config.Advertise)
 		if err == nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,10 +17,10 @@ import (
 const (
 	// entryBytes ends a log entry, which bounds one hold of the tree's lock: about 4,000 heartbeats.
 	entryBytes = 64 << 10
-	// reportQueueBytes is how much may be accepted and not yet applied before reports are refused.
-	// Other commands are small and few, and get twice that, so that they survive a flood of reports.
+	// reportQueueBytes is how much may bypass the fair queue and not yet be applied. Commands other
+	// than reports are small and few, and get twice that, so that they survive a flood of reports.
 	reportQueueBytes = 16 << 20
-	// commandOverhead is what a queued command costs beyond its payload.
+	// commandOverhead is what a queued command takes beyond its payload.
 	commandOverhead = 64
 )
 
@@ -34,20 +35,22 @@ type proposals struct {
 	wake    func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
-	// bytes is the cost of the commands accepted and not yet answered.
-	bytes framedserver.Backlog
+	// bytes is the memory of the commands that bypassed the fair queue and are not yet answered.
+	bytes atomic.Int64
 
 	mu      sync.Mutex
 	waiting []*batch
+	// begun counts the batches ever put in waiting.
+	begun int
+	heavy heavyWrites
 }
 
 // batch is one log entry and the askers of its commands, in order.
 type batch struct {
 	entry  []byte
 	askers []asker
-	// cost is its part of account, which is one of the counts in proposals.bytes.
-	cost    int
-	account *atomic.Int64
+	// bytes is its part of proposals.bytes, and heavyCost its part of the fair queue's window.
+	bytes, heavyCost int
 	// results has the indexes of askers once the entry is applied, and bodies holds their bytes.
 	results []state.Result
 	bodies  []byte
@@ -64,47 +67,79 @@ type asker struct {
 
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
 
-// admit refuses a command if too much is waiting.
-func (p *proposals) admit(kind state.Kind, length int) error {
-	waiting := p.bytes.Of(length).Load()
-	if waiting > 2*reportQueueBytes || waiting > reportQueueBytes && kind == state.Reports {
+// submit queues a command other than reports, copying its payload. Unless it is refused, the
+// replier gets exactly one reply.
+func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) error {
+	if p.bytes.Load() > 2*reportQueueBytes {
 		p.metrics.overloads.Add(1)
 		return errOverloaded
 	}
+	a := asker{replier: to, ticket: ticket, arrived: time.Now()}
+	p.mu.Lock()
+	p.gather(kind, payload, a)
+	p.mu.Unlock()
+	p.wake()
 	return nil
 }
 
-// submit queues an admitted command, copying its payload. The replier gets exactly one reply.
-func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) {
-	cost, account, arrived := len(payload)+commandOverhead, p.bytes.Of(len(payload)), time.Now()
-	account.Add(int64(cost))
-	p.mu.Lock()
-	idle := len(p.waiting) == 0
-	// A large command has an entry to itself, since it may fill one.
-	if idle || len(payload) > framedserver.LargeBytes || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
+// gather adds a command to the last waiting batch. The caller holds mu.
+func (p *proposals) gather(kind state.Kind, payload []byte, a asker) {
+	if len(p.waiting) == 0 || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
 		p.waiting = append(p.waiting, spareBatches.Get().(*batch))
+		p.begun++
 	}
 	b := p.waiting[len(p.waiting)-1]
-	b.entry = state.AppendCommand(b.entry, kind, payload)
-	b.askers = append(b.askers, asker{replier: to, ticket: ticket, arrived: arrived})
-	b.cost, b.account = b.cost+cost, account
-	p.mu.Unlock()
-	if idle {
-		p.wake()
-	}
+	b.entry, b.askers = state.AppendCommand(b.entry, kind, payload), append(b.askers, a)
+	b.bytes += len(payload) + commandOverhead
+	p.bytes.Add(int64(len(payload) + commandOverhead))
 }
 
-// Next hands the oldest batch to the consensus node.
+// Next hands a batch to the consensus node: in turn the oldest that waits, and a step from the fair queue.
 func (p *proposals) Next() (data []byte, waiter any) {
+	now := time.Now()
+	b, step := p.take(now)
+	if step != nil {
+		// The step may be 16 MiB, so it is copied without the lock.
+		b = spareBatches.Get().(*batch)
+		b.entry = state.AppendCommand(b.entry, state.Reports, step.Item.payload)
+		b.askers, b.heavyCost = append(b.askers, step.Item.asker), step.Cost
+	}
+	if b == nil {
+		return nil, nil
+	}
+	state.Stamp(b.entry, p.version(), now.UnixMilli())
+	return b.entry, b
+}
+
+func (p *proposals) take(now time.Time) (*batch, *heavyStep) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if !p.heavy.wentLast || len(p.waiting) == 0 {
+		if step := p.heavy.next(now, p.begun-len(p.waiting), p.wake); step != nil {
+			p.heavy.wentLast = true
+			return nil, step
+		}
+	}
 	if len(p.waiting) == 0 {
 		return nil, nil
 	}
 	b := p.waiting[0]
-	p.waiting[0], p.waiting = nil, p.waiting[1:]
-	state.Stamp(b.entry, p.version(), time.Now().UnixMilli())
-	return b.entry, b
+	p.waiting[0], p.waiting, p.heavy.wentLast = nil, p.waiting[1:], false
+	return b, nil
+}
+
+// release gives back the room that a batch took.
+func (p *proposals) release(b *batch) {
+	p.bytes.Add(int64(-b.bytes))
+	if b.heavyCost == 0 {
+		return
+	}
+	p.mu.Lock()
+	more := p.heavy.queue.Done(b.heavyCost)
+	p.mu.Unlock()
+	if more {
+		p.wake()
+	}
 }
 
 // Apply runs a committed entry, and only then answers its askers.
@@ -130,7 +165,7 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 }
 
 func (p *proposals) answer(b *batch) {
-	b.account.Add(int64(-b.cost))
+	p.release(b)
 	now := time.Now()
 	for i, a := range b.askers {
 		a.replier.Reply(a.ticket, b.results[i].Body, b.results[i].Err)
@@ -142,11 +177,15 @@ func (p *proposals) answer(b *batch) {
 	spareBatches.Put(b)
 }
 
-// Lost tells a batch's askers that its fate is unknown.
+// Lost tells a batch's askers that its fate is unknown. This replica no longer leads, so those in
+// the fair queue are told too, rather than at the pace of their turns.
 func (p *proposals) Lost(waiter any, err error) {
 	b, _ := waiter.(*batch)
-	b.account.Add(int64(-b.cost))
-	for _, a := range b.askers {
+	p.mu.Lock()
+	askers := slices.Concat(b.askers, p.heavy.drain())
+	p.mu.Unlock()
+	p.release(b)
+	for _, a := range askers {
 		a.replier.Reply(a.ticket, nil, refused(err))
 	}
 }

@@ -1,87 +1,185 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// reportRequest is one message of a gRPC report stream, on its way through the log.
-type reportRequest struct {
-	*future
-	pieces int
+// streamBytes is how much of a stream's reports may be unanswered before it is no longer read. A
+// refusal ends a stream, so one that is its store's only stream waits instead.
+const streamBytes = 1 << 20
+
+// reportStream is a gRPC report stream. One goroutine reads requests, and another sends the answers
+// in order. A request's ticket is its number.
+type reportStream struct {
+	server *Server
+	stream grpc.ServerStream
+	sender sender
+	// room has a weight for each unanswered request, which is never less than a slot's share.
+	room *semaphore.Weighted
+	// wake says that the next answer has come, or that the stream has ended.
+	wake chan struct{}
+
+	mu    sync.Mutex
+	slots [clientRequests]reportSlot
+	sent  uint32
+	ended error
 }
+
+type reportSlot struct {
+	pieces, weight int
+	answered       bool
+	body           []byte
+	err            error
+}
+
+var errStalled = refusal.Unavailable.Because("a long message was begun and not finished in time")
 
 // Report keeps reading while earlier requests commit, and answers them in order.
 func (s mapService) Report(stream quarryv1.MapService_ReportServer) error {
-	requests := make(chan reportRequest, clientRequests)
-	go s.receiveReports(stream, requests)
-	for request := range requests {
-		body, err := request.wait(stream.Context())
-		if err != nil {
-			return err
-		}
-		response, err := reportResponse(body, request.pieces)
-		if err != nil {
-			return err
-		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+	ctx := stream.Context()
+	r := &reportStream{server: s.Server, stream: stream, room: semaphore.NewWeighted(streamBytes), wake: make(chan struct{}, 1)}
+	r.sender.Caller, r.sender.Intake, r.sender.HangUp = security.PeerOf(ctx), s.intake, func() { r.end(errStalled) }
+	defer context.AfterFunc(ctx, func() { r.end(refused(ctx.Err())) })()
+	go r.receiveAll(ctx)
 
-// receiveReports ends with the stream, or with a request that carries the error that ended it.
-func (s mapService) receiveReports(stream quarryv1.MapService_ReportServer, requests chan<- reportRequest) {
-	defer close(requests)
-	caller := security.PeerOf(stream.Context())
+	var response quarryv1.ReportResponse
 	for {
-		message, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return
+		slot := r.nextAnswer()
+		switch {
+		case errors.Is(slot.err, io.EOF):
+			return nil
+		case slot.err != nil:
+			return refused(slot.err)
 		}
-		request := reportRequest{future: newFuture()}
+		if err := fillResponse(&response, slot.body, slot.pieces); err != nil {
+			return err
+		}
+		if err := stream.Send(&response); err != nil {
+			return err
+		}
+		r.room.Release(int64(slot.weight))
+	}
+}
+
+// nextAnswer waits for the next answer in order. Its body is good until its weight is released.
+func (r *reportStream) nextAnswer() reportSlot {
+	const keptBodyBytes = 64
+	for ; ; <-r.wake {
+		r.mu.Lock()
+		slot := &r.slots[r.sent%clientRequests]
+		next, ended := *slot, r.ended
+		if next.answered {
+			r.sent, slot.answered = r.sent+1, false
+			if cap(slot.body) > keptBodyBytes {
+				slot.body = nil
+			}
+		}
+		r.mu.Unlock()
+		if ended != nil {
+			return reportSlot{err: ended}
+		}
+		if next.answered {
+			return next
+		}
+	}
+}
+
+func (r *reportStream) Reply(ticket uint32, body []byte, err error) {
+	r.mu.Lock()
+	slot := &r.slots[ticket%clientRequests]
+	slot.answered, slot.body, slot.err = true, append(slot.body[:0], body...), err
+	next := ticket == r.sent
+	r.mu.Unlock()
+	if next {
+		r.signal()
+	}
+}
+
+func (r *reportStream) end(cause error) {
+	r.mu.Lock()
+	r.ended = cause
+	r.mu.Unlock()
+	r.signal()
+}
+
+func (r *reportStream) signal() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+// receiveAll gives the error that ends it, which is io.EOF if all is well, as the last answer.
+func (r *reportStream) receiveAll(ctx context.Context) {
+	const slotWeight = streamBytes / clientRequests
+	for ticket := uint32(0); r.room.Acquire(ctx, slotWeight) == nil; ticket++ {
+		length, err := port.NextLength(r.stream)
+		weight := min(max(length, slotWeight), streamBytes)
+		switch {
+		case err != nil:
+		case length > region.MaxMessageBytes:
+			err = wire.CheckBatchBytes(length)
+		case weight > slotWeight:
+			err = r.room.Acquire(ctx, int64(weight-slotWeight))
+		}
 		if err == nil {
-			var payload []byte
-			payload, request.pieces = encodeReports(message)
-			err = s.proposeReports(caller, payload, request.future, 0)
-		} else if refusal.From(err).Reason == refusal.Overloaded {
-			// gRPC's code for a message that is too long would invite a retry.
-			err = refusal.Invalid.If(err)
+			err = r.receive(ctx, ticket, length, weight)
 		}
 		if err != nil {
-			request.Reply(0, nil, err)
-		}
-		select {
-		case requests <- request:
-		case <-stream.Context().Done():
-			return
-		}
-		if err != nil {
+			// The client's next stream would have no pause to serve, so this one serves it.
+			r.sender.Pause(ctx)
+			r.Reply(ticket, nil, err)
 			return
 		}
 	}
 }
 
-func encodeReports(message *quarryv1.ReportRequest) (payload []byte, pieces int) {
-	var encoder wire.ReportEncoder
-	for _, report := range message.GetReports() {
-		for i, piece := range report.GetPieces() {
-			encoder.Add(&region.Report{
-				Region:  wire.RegionFromProto(piece.GetRegion()),
-				Counter: piece.GetCounter(), Unmeasured: piece.GetUnmeasured(), Short: piece.GetShort(),
-			}, i > 0)
-			pieces++
-		}
+var reportPayloads = sync.Pool{New: func() any { return new([]byte) }}
+
+func (r *reportStream) receive(ctx context.Context, ticket uint32, length, weight int) error {
+	release, err := r.sender.Admit(ctx, length)
+	if err != nil {
+		return err
 	}
-	return encoder.Buf, pieces
+	defer release()
+	parts, err := port.Receive(r.stream, length, false)
+	if err != nil {
+		return err
+	}
+	message := parts.MaterializeToBuffer(mem.DefaultBufferPool())
+	parts.Free()
+	defer message.Free()
+
+	buffer, _ := reportPayloads.Get().(*[]byte)
+	payload, pieces, err := wire.TranscodeReports(slices.Grow(*buffer, length), message.ReadOnlyData())
+	defer func() {
+		*buffer = wire.Recycle(payload)
+		reportPayloads.Put(buffer)
+	}()
+	if err != nil {
+		return refusal.Invalid.If(err)
+	}
+	r.mu.Lock()
+	slot := &r.slots[ticket%clientRequests]
+	slot.pieces, slot.weight = pieces, weight
+	r.mu.Unlock()
+	return r.server.proposeReports(&r.sender, payload, r, ticket)
 }
 
 var verdicts = [...]quarryv1.Verdict{
@@ -91,15 +189,14 @@ var verdicts = [...]quarryv1.Verdict{
 	region.Invalid:    quarryv1.Verdict_VERDICT_INVALID,
 }
 
-func reportResponse(body []byte, pieces int) (*quarryv1.ReportResponse, error) {
+// allSaved is shared by every response that has no exceptions.
+var allSaved = slices.Repeat([]*quarryv1.ReportAnswer{{Verdict: quarryv1.Verdict_VERDICT_SAVED}}, region.MaxBatch)
+
+func fillResponse(response *quarryv1.ReportResponse, body []byte, pieces int) error {
 	position, exceptions, err := wire.DecodeVerdicts(body, pieces)
-	if err != nil {
-		return nil, err
-	}
-	response := &quarryv1.ReportResponse{Position: position, Answers: make([]*quarryv1.ReportAnswer, pieces)}
-	saved := &quarryv1.ReportAnswer{Verdict: quarryv1.Verdict_VERDICT_SAVED}
-	for i := range response.Answers {
-		response.Answers[i] = saved
+	response.Position, response.Answers = position, allSaved[:pieces]
+	if len(exceptions) > 0 {
+		response.Answers = slices.Clone(response.GetAnswers())
 	}
 	for i := range exceptions {
 		e := &exceptions[i]
@@ -109,5 +206,5 @@ func reportResponse(body []byte, pieces int) (*quarryv1.ReportResponse, error) {
 		}
 		response.Answers[e.Index] = answer
 	}
-	return response, nil
+	return err
 }

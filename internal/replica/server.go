@@ -25,6 +25,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -50,6 +51,7 @@ type Server struct {
 	node      *consensus.Node
 	state     *state.Machine
 	proposals *proposals
+	intake    *framedserver.Intake
 	metrics   metrics
 	readProbe readProbe
 	gateways  gateways
@@ -64,6 +66,7 @@ type Server struct {
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
 	s := &Server{state: state.New(config.Logger), budget: newBudget(), operations: map[string]*operation{}}
+	s.intake = framedserver.NewIntake()
 	s.proposals = &proposals{state: s.state, metrics: &s.metrics}
 	for _, op := range s.listOperations() {
 		s.operations[op.method] = &op

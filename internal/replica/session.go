@@ -27,6 +27,7 @@ type session struct {
 	guard     *framedserver.Guard
 	clusterID uint64
 	outbox    *framedserver.Outbox
+	sender    sender
 	reads     *framedReads
 	// writes and gateway say what the connection has been used for.
 	writes, gateway bool
@@ -39,12 +40,13 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &session{caller: caller{transport: &overFrames, server: s, client: budget.ClientOf(ctx)}, conn: conn, guard: framedserver.NewGuard(ctx)}
+	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.intake, func() { _ = conn.Close() }
 	defer s.gateways.leave(c)
 	for reader := wire.NewFrameReader(conn); c.serveSome(ctx, reader) == nil; {
 	}
 }
 
-// serveSome handles the frames that have arrived. A long read is received only once it has room.
+// serveSome handles the frames that have arrived. A long request is received only once it has room.
 func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) error {
 	op, length, err := reader.Peek()
 	if err != nil {
@@ -52,6 +54,13 @@ func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) error
 	}
 	if row := c.server.framed[op]; length > budget.SmallRequestBytes && (row == nil || !row.writes || c.guard.Admit(op) != nil) {
 		release, err := c.client.Admit(ctx, length, time.Time{})
+		if err != nil {
+			return err
+		}
+		defer release()
+		defer reader.Shrink()
+	} else if length > framedserver.ShortBytes && !c.gateway {
+		release, err := c.sender.Admit(ctx, length)
 		if err != nil {
 			return err
 		}
@@ -86,7 +95,7 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) error {
 		if err := c.server.gateways.announce(c, string(frame.Body)); err != nil {
 			return err
 		}
-		c.gateway = true
+		c.gateway, c.sender.gateway = true, true
 		c.noteWrite()
 		return c.probe(frame.ID)
 	}

@@ -35,7 +35,8 @@ func (c *session) write(ctx context.Context, frame wire.Frame) {
 	case wire.OpTimestamps:
 		err = c.server.propose(state.AllocateTimestamps, frame.Body, c.outbox, frame.ID)
 	default:
-		err = c.server.proposeReports(c.guard.Caller, frame.Body, c.outbox, frame.ID)
+		c.sender.Pause(ctx)
+		err = c.server.proposeReports(&c.sender, frame.Body, c.outbox, frame.ID)
 	}
 	if err != nil {
 		c.outbox.Reply(frame.ID, nil, err)

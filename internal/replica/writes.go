@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -18,24 +17,23 @@ func (s *Server) propose(kind state.Kind, payload []byte, to replier, ticket uin
 	if len(payload) > framedserver.LargeBytes {
 		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
 	}
-	err := s.admit(kind, len(payload))
+	err := s.mayPropose(kind)
 	if err == nil && (kind == state.AllocateIDs || kind == state.AllocateTimestamps) {
 		err = s.skipAheadIfForced()
 	}
 	if err == nil {
-		s.proposals.submit(kind, payload, to, ticket)
+		err = s.proposals.submit(kind, payload, to, ticket)
 	}
 	return err
 }
 
-// admit says why a command cannot be taken now, if it cannot. It costs next to nothing, so that a
-// flood of retries takes no time from the commands that were accepted.
-func (s *Server) admit(kind state.Kind, length int) error {
+// mayPropose says why this replica cannot take a command of this kind now, if it cannot.
+func (s *Server) mayPropose(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
 	case self && !kind.KnownAt(s.proposals.version()):
 		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
 	case self:
-		return s.proposals.admit(kind, length)
+		return nil
 	case id == 0:
 		return refusal.Unavailable.Because("this replica knows of no leader")
 	default:
@@ -45,15 +43,11 @@ func (s *Server) admit(kind state.Kind, length int) error {
 
 // proposeReports is propose for a batch of reports, of which only the caller's own reach the log.
 // Those are judged when they are applied.
-func (s *Server) proposeReports(caller security.Identity, payload []byte, to replier, ticket uint32) error {
-	if err := s.admit(state.Reports, len(payload)); err != nil {
+func (s *Server) proposeReports(from *sender, payload []byte, to replier, ticket uint32) error {
+	if err := s.mayPropose(state.Reports); err != nil {
 		return err
 	}
-	payload, to, err := framedserver.ScreenReports(caller, payload, to)
-	if err == nil {
-		s.proposals.submit(state.Reports, payload, to, ticket)
-	}
-	return err
+	return s.proposals.submitReports(from, payload, to, ticket)
 }
 
 // future is a replier for a caller that waits.

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A message ends at either of these, except that it always holds one whole split or merge.
-	frameReports, frameBytes = 512, 256 << 10
+	frameReports, frameBytes = wire.WholeBatchReports, wire.WholeBatchBytes
 	// keptReports is the largest buffer that is kept for reuse.
 	keptReports = 2 * frameReports
 	// maxSuperseded is how many replaced reports of one region wait for the answer to the newest.

@@ -19,19 +19,37 @@ type Replier interface {
 
 var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
 
+// Reports is a batch on its way to the log, and who gets the answer to it.
+type Reports struct {
+	Payload []byte
+	To      Replier
+	// Count is how many reports it held when it arrived, and Full how many of those had their keys.
+	Count, Full int
+}
+
+// StoreOf returns the store that a batch is charged to: the leader of its first report, unless the
+// caller cannot speak for that one.
+func StoreOf(caller security.Identity, payload []byte) uint64 {
+	if store := wire.FirstLeader(payload); caller.SpeaksFor(store) == nil {
+		return store
+	}
+	return caller.Stores.First
+}
+
 // ScreenReports takes out of a batch the reports that must not reach the log: those that are not
 // the caller's own and, if the batch is too long for a log entry, the invalid ones. It returns the
-// rest, and a Replier that turns the answer to those into the whole batch's and gives it to to.
+// rest, with a Replier that turns the answer to those into the whole batch's and gives it to to.
 // A batch that is malformed, denied in full or still too long is refused.
-func ScreenReports(caller security.Identity, payload []byte, to Replier) ([]byte, Replier, error) {
+func ScreenReports(caller security.Identity, payload []byte, to Replier) (Reports, error) {
 	batch, _ := reportBatches.Get().(*wire.ReportBatch)
-	defer reportBatches.Put(batch)
+	defer recycle(batch)
 	if err := batch.Decode(payload); err != nil {
-		return nil, nil, refusal.Invalid.If(err)
+		return Reports{}, refusal.Invalid.If(err)
 	}
+	all := Reports{Payload: payload, To: to, Count: len(batch.Reports), Full: countFull(batch.Reports)}
 	tooLong := len(payload) > wire.MaxBatchBytes
 	if !tooLong && speaksForAll(caller, batch.Reports) == nil {
-		return payload, to, nil
+		return all, nil
 	}
 
 	s := &screened{to: to}
@@ -47,7 +65,7 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) ([]byte
 			denied += len(pieces)
 		}
 		if denied == len(batch.Reports) {
-			return nil, nil, cause
+			return Reports{}, cause
 		}
 		for i := 0; tooLong && cause == nil && i < len(pieces); i++ {
 			cause = pieces[i].Validate()
@@ -61,7 +79,23 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) ([]byte
 			}
 		}
 	}
-	return rest.Buf, s, wire.CheckBatchBytes(len(rest.Buf))
+	all.Payload, all.To = rest.Buf, s
+	return all, wire.CheckBatchBytes(len(rest.Buf))
+}
+
+// recycle empties a batch first, because its keys keep their whole message alive.
+func recycle(batch *wire.ReportBatch) {
+	clear(batch.Reports)
+	reportBatches.Put(batch)
+}
+
+func countFull(reports []region.Report) (full int) {
+	for i := range reports {
+		if !reports[i].Short {
+			full++
+		}
+	}
+	return full
 }
 
 func speaksForAll(caller security.Identity, reports []region.Report) error {

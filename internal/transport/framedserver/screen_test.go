@@ -30,7 +30,8 @@ func batchOf(groups ...[]uint64) []byte {
 
 func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
 	caller, to := security.Identity{Role: security.Store, Stores: security.Stores{First: 1, Last: 2}}, new(recorded)
-	rest, replier, err := ScreenReports(caller, batchOf([]uint64{9}, []uint64{1}, []uint64{1, 9}, []uint64{2, 1}), to)
+	screened, err := ScreenReports(caller, batchOf([]uint64{9}, []uint64{1}, []uint64{1, 9}, []uint64{2, 1}), to)
+	rest, replier := screened.Payload, screened.To
 	require.NoError(t, err)
 	var batch wire.ReportBatch
 	require.NoError(t, batch.Decode(rest))
@@ -50,6 +51,6 @@ func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
 	}
 	require.Equal(t, wire.Exception{Index: 4, Verdict: region.SendInFull}, exceptions[3])
 
-	_, _, err = ScreenReports(caller, batchOf([]uint64{9}, []uint64{1, 9}), to)
+	_, err = ScreenReports(caller, batchOf([]uint64{9}, []uint64{1, 9}), to)
 	require.ErrorIs(t, err, refusal.Denied)
 }

@@ -84,6 +84,23 @@ func MaxReportBytes(r *region.Report) int {
 	return len(r.Range.Start) + len(r.Range.End) + binary.MaxVarintLen64*(varints+len(r.Peers))
 }
 
+// FirstLeader returns the leader in a batch's first report, or 0 if it has none.
+func FirstLeader(batch []byte) uint64 {
+	const numbersBeforeLeader = 5
+	d := Decode(batch)
+	if d.Uint()&flagNewLeader == 0 {
+		return 0
+	}
+	for range numbersBeforeLeader {
+		d.Uint()
+	}
+	return d.Uint()
+}
+
+// A batch within both of these is applied at one log position. The separate reports of a larger
+// one may be spread over several.
+const WholeBatchReports, WholeBatchBytes = 512, 256 << 10
+
 // ReportBatch holds decoded reports, and is reused from one batch to the next.
 type ReportBatch struct {
 	Reports []region.Report

@@ -1,0 +1,202 @@
+// Package fairqueue decides in which order stores' reports enter the log.
+//
+// A store that sends little is light, and its messages bypass the queue. The others' wait here and
+// are served round-robin, a step at a time. Few such steps are in the log at once, so a light
+// message is never far behind. While there are light stores, a token bucket also limits each heavy one.
+//
+// A Queue has no lock and no clock. The caller supplies both.
+package fairqueue
+
+import "time"
+
+// Costs are in bytes of log, plus as many as would take the time that the step takes to apply.
+const (
+	// storeRate is what one store gets in a second beside light ones: about 60,000 full reports or
+	// 350,000 short heartbeats.
+	storeRate = 8 << 20
+	// A store is light while it is at most lightBurst ahead of that rate, and waits past heavyBurst.
+	lightBurst, heavyBurst = 4 * time.Millisecond, 128 * time.Millisecond
+
+	// A step that costs over longStep is one split or merge, and delays everybody. Such steps have a
+	// second bucket, which keeps them to about a hundredth of the time.
+	longStep     = 320 << 10
+	longStepRate = 1 << 20
+	// No store is more than longStepDebt behind, which is less than a client waits for an answer.
+	longStepBurst, longStepDebt = time.Second, 9 * time.Second
+
+	// window is how much of the queue may be in the log and not yet applied, about 3 ms of work.
+	// With no light store to delay, it is soleWindow.
+	window, soleWindow = 256 << 10, 1 << 20
+	// lightMemory is how long after a light message more are expected.
+	lightMemory = time.Second
+)
+
+// Step is the part of a message that is applied at once.
+type Step[T any] struct {
+	Item T
+	// Bytes is the memory that it holds.
+	Bytes, Cost int
+}
+
+// Store is one store's account.
+type Store[T any] struct {
+	steps []Step[T]
+	bytes int
+	// Each bucket is kept as the time at which it will be full again.
+	paid, longPaid time.Time
+}
+
+// Bytes returns how much of the store's waits in the queue.
+func (s *Store[T]) Bytes() int { return s.bytes }
+
+// Busy reports whether the store's earlier messages still bear on its next.
+func (s *Store[T]) Busy(now time.Time) bool {
+	return len(s.steps) > 0 || s.paid.After(now) || s.longPaid.After(now)
+}
+
+func charge(paid time.Time, cost, rate int, now time.Time) time.Time {
+	return later(paid, now).Add(time.Duration(cost) * time.Second / time.Duration(rate))
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// due returns when the buckets allow the store's next step.
+func (s *Store[T]) due() time.Time {
+	due := s.paid.Add(-heavyBurst)
+	if s.steps[0].Cost > longStep {
+		return later(due, s.longPaid.Add(-longStepBurst))
+	}
+	return due
+}
+
+// Queue holds heavy stores' steps. The zero Queue is empty.
+type Queue[T any] struct {
+	stores map[uint64]*Store[T]
+	// swept is how many stores were left when idle ones were last forgotten.
+	swept int
+	// turns holds the stores that have steps, the next first.
+	turns    []*Store[T]
+	inFlight int
+	// light holds the last two different stores that sent a light message, the latest first.
+	light [2]sighting[T]
+}
+
+type sighting[T any] struct {
+	store *Store[T]
+	at    time.Time
+}
+
+// Store returns a store's account. Ask again each time: one that is not Busy may be replaced.
+func (q *Queue[T]) Store(id uint64, now time.Time) *Store[T] {
+	const fewStores = 4096
+	if s := q.stores[id]; s != nil {
+		return s
+	}
+	if q.stores == nil || len(q.stores) > 2*q.swept+fewStores {
+		busy := map[uint64]*Store[T]{}
+		for id, s := range q.stores {
+			if s.Busy(now) {
+				busy[id] = s
+			}
+		}
+		q.stores, q.swept = busy, len(busy)
+	}
+	q.stores[id] = new(Store[T])
+	return q.stores[id]
+}
+
+// Bypass reports whether a message is light, and if so charges for it.
+func (q *Queue[T]) Bypass(s *Store[T], cost int, now time.Time) bool {
+	paid := charge(s.paid, cost, storeRate, now)
+	if len(s.steps) > 0 || paid.Sub(now) > lightBurst {
+		return false
+	}
+	s.paid = paid
+	if q.light[0].store != s {
+		q.light[1] = q.light[0]
+	}
+	q.light[0] = sighting[T]{store: s, at: now}
+	return true
+}
+
+// Add queues a step behind the store's others.
+func (q *Queue[T]) Add(s *Store[T], step Step[T]) {
+	if len(s.steps) == 0 {
+		q.turns = append(q.turns, s)
+	}
+	s.steps, s.bytes = append(s.steps, step), s.bytes+step.Bytes
+}
+
+// shared reports whether a store other than s is light.
+func (q *Queue[T]) shared(s *Store[T], now time.Time) bool {
+	other := q.light[0]
+	if other.store == s {
+		other = q.light[1]
+	}
+	return other.store != nil && now.Sub(other.at) < lightMemory
+}
+
+// Next takes the step whose turn it is, of those that are ready. Its cost must later be given to
+// Done. If there is none, retry is when a bucket will allow one, or zero if time alone will not help.
+func (q *Queue[T]) Next(now time.Time, ready func(*T) bool) (step Step[T], ok bool, retry time.Time) {
+	for range q.turns {
+		s := q.turns[0]
+		shared := q.shared(s, now)
+		if q.inFlight >= soleWindow || shared && q.inFlight >= window || !ready(&s.steps[0].Item) {
+			return step, false, time.Time{}
+		}
+		q.turns[0], q.turns = nil, q.turns[1:]
+		if due := s.due(); shared && due.After(now) {
+			q.turns = append(q.turns, s)
+			if retry.IsZero() || due.Before(retry) {
+				retry = due
+			}
+			continue
+		}
+		step = s.take(now, shared)
+		if len(s.steps) > 0 {
+			q.turns = append(q.turns, s)
+		}
+		q.inFlight += step.Cost
+		return step, true, time.Time{}
+	}
+	return step, false, retry
+}
+
+func (s *Store[T]) take(now time.Time, shared bool) Step[T] {
+	step := s.steps[0]
+	s.steps[0], s.steps, s.bytes = Step[T]{}, s.steps[1:], s.bytes-step.Bytes
+	if !shared {
+		// Capacity that nobody else wanted is free.
+		s.paid, s.longPaid = now, now
+	}
+	s.paid = charge(s.paid, min(step.Cost, longStep), storeRate, now)
+	if step.Cost > longStep {
+		s.longPaid = charge(s.longPaid, step.Cost, longStepRate, now)
+		if s.longPaid.Sub(now) > longStepDebt {
+			s.longPaid = now.Add(longStepDebt)
+		}
+	}
+	return step
+}
+
+// Done says that steps of this cost have left the log, and reports whether others wait.
+func (q *Queue[T]) Done(cost int) (more bool) {
+	q.inFlight -= cost
+	return len(q.turns) > 0
+}
+
+// Drain removes and returns every step.
+func (q *Queue[T]) Drain() (steps []Step[T]) {
+	for _, s := range q.turns {
+		steps = append(steps, s.steps...)
+		s.steps, s.bytes = nil, 0
+	}
+	q.turns = nil
+	return steps
+}

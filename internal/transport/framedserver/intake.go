@@ -1,0 +1,111 @@
+package framedserver
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/internal/transport/security"
+)
+
+const (
+	// StoreBytes is how much of one store's reports may wait in a server before more are refused.
+	// It is more than a Reporter leaves unanswered.
+	StoreBytes = 2<<20 + 256<<10
+	// ShortBytes is the longest batch that is read without waiting for room.
+	ShortBytes = 64 << 10
+	// intakeBytes is the room for reading large batches, and again for the others.
+	intakeBytes = 32 << 20
+	// Refusing a batch means reading it, which would otherwise take every core. So a store's refused
+	// batches are read at refusedRate, refusalPause apart. A new connection has no pause to serve, so a
+	// refused batch also keeps its room for that long.
+	refusedRate, refusalPause = 16 << 20, time.Millisecond
+	// A sender is cut off if its batch has not arrived after readPatience, and its time at slowestRate.
+	readPatience, slowestRate = 2 * time.Second, 1 << 20
+)
+
+// Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
+// those that it refuses.
+type Intake struct {
+	medium, large *semaphore.Weighted
+
+	mu sync.Mutex
+	// paused says until when each store has paid for its refusals. swept is how many were left when
+	// those in the past were last removed.
+	paused map[uint64]time.Time
+	swept  int
+}
+
+// NewIntake returns one server's Intake.
+func NewIntake() *Intake {
+	return &Intake{medium: semaphore.NewWeighted(intakeBytes), large: semaphore.NewWeighted(intakeBytes), paused: map[uint64]time.Time{}}
+}
+
+func readingTime(length int) time.Duration { return time.Duration(length) * time.Second / refusedRate }
+
+func (in *Intake) charge(store uint64, length int) (until time.Time) {
+	now := time.Now()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.paused) > 2*in.swept {
+		maps.DeleteFunc(in.paused, func(_ uint64, until time.Time) bool { return until.Before(now) })
+		in.swept = len(in.paused)
+	}
+	in.paused[store] = now.Add(max(in.paused[store].Sub(now), 0) + refusalPause + readingTime(length))
+	return in.paused[store]
+}
+
+// Sender is a connection or stream that carries reports.
+type Sender struct {
+	Caller security.Identity
+	Intake *Intake
+	// HangUp ends the connection or stream.
+	HangUp func()
+
+	pausedUntil atomic.Pointer[time.Time]
+}
+
+// Refused says that a store's batch was refused for overload, which delays the sender's next.
+func (s *Sender) Refused(store uint64, length int) {
+	s.pausedUntil.Store(new(s.Intake.charge(store, length)))
+}
+
+// Pause waits until the next batch may be read, or ctx ends.
+func (s *Sender) Pause(ctx context.Context) {
+	if s.pausedUntil.Load() == nil {
+		return
+	}
+	select {
+	case <-time.After(time.Until(*s.pausedUntil.Swap(nil))):
+	case <-ctx.Done():
+	}
+}
+
+// Admit waits for room to read a batch of this length. Call release once it has been read, and
+// either queued or refused.
+func (s *Sender) Admit(ctx context.Context, length int) (release func(), err error) {
+	s.Pause(ctx)
+	if length <= ShortBytes {
+		return func() {}, nil
+	}
+	room, size := s.Intake.medium, int64(length)
+	if length > LargeBytes {
+		room = s.Intake.large
+	}
+	if err := room.Acquire(ctx, size); err != nil {
+		return nil, err
+	}
+	stalled := time.AfterFunc(readPatience+time.Duration(size)*time.Second/slowestRate, s.HangUp)
+	return func() {
+		stalled.Stop()
+		if s.pausedUntil.Load() == nil {
+			room.Release(size)
+		} else {
+			time.AfterFunc(readingTime(length), func() { room.Release(size) })
+		}
+	}, nil
+}
