@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
@@ -35,6 +36,10 @@ func (s *Store) Adopt(handover Handover) error {
 	if err := handover.validate(); err != nil {
 		return err
 	}
+	var open holdtree.Tree
+	for _, write := range handover.Open {
+		open.Set(holdtree.Hold{Key: string(write.Key), Txn: write.Txn, After: write.After})
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, some := s.firstOwned(handover.Range); some {
@@ -42,11 +47,8 @@ func (s *Store) Adopt(handover Handover) error {
 	}
 	s.owned.Set(handover.Range, true)
 	s.floor = max(s.floor, handover.Promised)
-	for _, write := range handover.Open {
-		s.forget(write.Txn, write.Key)
-		s.keep(writeName{write.Txn, string(write.Key)}, openWrite{after: write.After})
-	}
-	s.publish(&storewire.Message{Op: storewire.Offer, Keys: handover.Range})
+	s.held.Paste(handover.Range.Start, open)
+	s.stream.publish(&storewire.Event{Kind: storewire.Offer, Keys: handover.Range})
 	return nil
 }
 
@@ -62,28 +64,33 @@ func (h *Handover) validate() error {
 // Release gives up keys, and returns what their next owner must Adopt. The writes that were open
 // on them are no longer open here. An empty or reversed range releases nothing.
 func (s *Store) Release(keys region.Range) Handover {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	handover := Handover{Range: keys.Clone(), Promised: s.floor}
-	if !keys.EndsAfter(keys.Start) {
-		return handover
-	}
-	s.owned.Set(keys, false)
-	// Leave goes before the holds are lifted, or the last tick would speak for the held keys.
-	s.publish(&storewire.Message{Op: storewire.Leave, Keys: keys})
-	for name, write := range s.open {
-		if keys.Contains([]byte(name.key)) {
-			handover.Open = append(handover.Open, OpenWrite{Txn: name.txn, Key: []byte(name.key), After: write.after})
-		}
+	promised, open := s.release(keys)
+	handover := Handover{Range: keys.Clone(), Promised: promised}
+	for write := range open.In(region.Range{}) {
+		handover.Open = append(handover.Open, OpenWrite{Txn: write.Txn, Key: []byte(write.Key), After: write.After})
 	}
 	slices.SortFunc(handover.Open, func(a, b OpenWrite) int {
 		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.After, b.After), cmp.Compare(a.Txn, b.Txn))
 	})
-	for _, write := range handover.Open {
-		s.forget(write.Txn, write.Key)
-	}
-	for _, session := range s.sessions {
-		session.disturbed = session.disturbed || session.reading.Overlaps(keys)
-	}
 	return handover
+}
+
+// release is the part of Release that needs the lock. It takes no longer for a large transaction.
+func (s *Store) release(keys region.Range) (promised region.Timestamp, open holdtree.Tree) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !keys.EndsAfter(keys.Start) {
+		return s.floor, open
+	}
+	s.owned.Set(keys, false)
+	// Feed servers keep the holds on keys that leave, until the next owner's replace them.
+	s.stream.publish(&storewire.Event{Kind: storewire.Leave, Keys: keys})
+	open = s.held.Cut(keys)
+	for _, write := range s.takeYoung(func(key string, _ region.Timestamp) bool { return keys.Contains([]byte(key)) }) {
+		open.Set(write)
+	}
+	for _, c := range s.scans {
+		c.release(keys)
+	}
+	return s.floor, open
 }

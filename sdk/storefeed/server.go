@@ -1,6 +1,7 @@
 package storefeed
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -19,9 +20,8 @@ import (
 const Protocol = storewire.Protocol
 
 const (
-	// flushInterval is the least time between two small writes to a feed server, ticks and offers
-	// apart. An event after a quiet spell goes at once; on a busy store, events share a write.
-	flushInterval = 20 * time.Millisecond
+	// scanTime is how long a scan goes on to further ranges, before it answers with those it has.
+	scanTime = 100 * time.Millisecond
 	// helloTimeout is how long a new connection has to name its store.
 	helloTimeout = 10 * time.Second
 )
@@ -114,12 +114,13 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	requests := make(chan []storewire.Message)
+	requests := make(chan wire.Frame)
 	reading.Go(func() {
 		defer close(requests)
+		defer stop()
 		readRequests(ctx, conn, requests)
 	})
-	if err := s.converse(conn, requests, denied); err != nil {
+	if err := s.converse(ctx, conn, requests, denied); err != nil {
 		if reason, ok := errors.AsType[refusal.Reason](err); ok && !errors.As(err, new(*refusal.Error)) {
 			err = reason.If(err)
 		}
@@ -127,88 +128,99 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	}
 }
 
-func (s *Server) converse(conn net.Conn, requests <-chan []storewire.Message, denied error) error {
+func (s *Server) converse(ctx context.Context, conn net.Conn, requests <-chan wire.Frame, denied error) error {
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
-	first := <-requests
+	hello := <-requests
 	_ = conn.SetReadDeadline(time.Time{})
-	if len(first) == 0 || first[0].Op != storewire.Hello {
-		return refusal.Invalid.Because("the connection did not start with a hello")
+	cluster, id, err := storewire.DecodePair(hello.Body)
+	if hello.Op != storewire.OpHello || err != nil {
+		return refusal.Invalid.Because("the connection did not start with this release's hello: is the feed server older than the store?")
 	}
 	if denied != nil {
 		return denied
 	}
-	if first[0].Cluster != s.cluster {
-		return refusal.WrongCluster.Because("this store is in cluster %d, not %d", s.cluster, first[0].Cluster)
+	if cluster != s.cluster {
+		return refusal.WrongCluster.Because("this store is in cluster %d, not %d", s.cluster, cluster)
 	}
-	found, _ := s.stores.Load(first[0].ID)
-	store, ok := found.(*Store)
-	if !ok {
-		return refusal.NotFound.Because("store %d is not at this address", first[0].ID)
-	}
-	session := store.connect(conn)
-	defer session.disconnect()
-	return session.run(first[1:], requests)
-}
-
-// run answers requests and writes live events, until the requests end.
-func (c *session) run(batch []storewire.Message, requests <-chan []storewire.Message) error {
-	pace := time.NewTimer(flushInterval)
-	defer pace.Stop()
-	for open := true; open; {
-		for i := range batch {
-			if err := c.handle(&batch[i]); err != nil {
-				return err
-			}
+	for {
+		if _, known := s.stores.Load(id); !known {
+			return refusal.NotFound.Because("store %d is not at this address", id)
 		}
-		if err := c.flush(); err != nil {
+		request, open := <-requests
+		if !open {
+			return nil
+		}
+		// A connection that was idle serves the store that has the ID now.
+		store, _ := s.stores.Load(id)
+		if err := store.(*Store).handle(ctx, conn, request); err != nil {
 			return err
 		}
-		batch, open = c.await(pace, requests)
 	}
-	return nil
 }
 
-// await returns when there is something to answer or write.
-func (c *session) await(pace *time.Timer, requests <-chan []storewire.Message) (batch []storewire.Message, open bool) {
-	flushed := time.Now()
+func (s *Store) handle(ctx context.Context, conn net.Conn, request wire.Frame) error {
+	switch request.Op {
+	case storewire.OpFollow:
+		run, position, err := storewire.DecodePair(request.Body)
+		if err != nil {
+			return refusal.Invalid.If(err)
+		}
+		f := s.follow(storewire.Cursor{Run: run, Position: position})
+		defer f.close()
+		return f.run(ctx, conn)
+	case storewire.OpScan:
+		var scan storewire.Scan
+		if err := scan.Decode(request.Body); err != nil {
+			return refusal.Invalid.If(err)
+		}
+		return s.answer(ctx, conn, &scan)
+	default:
+		return refusal.Invalid.Because("message %d is not a request", request.Op)
+	}
+}
+
+// answer runs a scan, and shows meanwhile that the store is alive, so that the scan needs no deadline.
+func (s *Store) answer(ctx context.Context, conn net.Conn, request *storewire.Scan) error {
+	var (
+		answer *storewire.Answer
+		err    error
+	)
+	done, began := make(chan struct{}), time.Now()
+	go func() {
+		defer close(done)
+		answer, err = s.scan(ctx, request, func() bool { return time.Since(began) > scanTime })
+	}()
+	alive := time.NewTicker(storewire.KeepAlive)
+	defer alive.Stop()
 	for {
 		select {
-		case batch, open = <-requests:
-			return batch, open
-		case <-c.waiting:
-			wait := flushInterval - time.Since(flushed)
-			if wait <= 0 {
-				pace.Stop()
-				return nil, true
+		case <-alive.C:
+			// A failed connection ends ctx, and so the scan, which must not outlive the call.
+			_, _ = conn.Write(wire.AppendFrame(nil, 0, storewire.OpWorking, nil))
+		case <-done:
+			if err == nil {
+				_, err = conn.Write(wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(nil, 0, storewire.OpAnswer), answer), 0))
 			}
-			pace.Reset(wait)
-		case <-pace.C:
-			return nil, true
-		case <-c.urgent:
-			return nil, true
+			return err
 		}
 	}
 }
 
-// readRequests passes on each batch of requests, until one is malformed or the connection ends.
-func readRequests(ctx context.Context, conn net.Conn, requests chan<- []storewire.Message) {
+// readRequests passes on each request, until the connection ends.
+func readRequests(ctx context.Context, conn net.Conn, requests chan<- wire.Frame) {
 	reader := wire.NewFrameReader(conn)
 	for {
 		frames, err := reader.Next()
 		if err != nil {
 			return
 		}
-		batch := make([]storewire.Message, len(frames))
-		for i, frame := range frames {
-			if batch[i].Decode(frame) != nil {
+		for _, frame := range frames {
+			frame.Body = bytes.Clone(frame.Body)
+			select {
+			case requests <- frame:
+			case <-ctx.Done():
 				return
 			}
-			batch[i].Keys = batch[i].Keys.Clone()
-		}
-		select {
-		case requests <- batch:
-		case <-ctx.Done():
-			return
 		}
 	}
 }

@@ -1,18 +1,18 @@
 package storefeed
 
 import (
-	"io"
+	"context"
 
 	"quarry.example/quarry/internal/feed/storestep"
+	"quarry.example/quarry/internal/feed/storewire"
 )
 
 func init() {
-	storestep.Connect = func(store any, to io.Writer) storestep.Session {
-		c := store.(*Store).connect(to)
-		return storestep.Session{
-			Handle: c.handle, Flush: c.flush, Disconnect: c.disconnect,
-			BacklogBytes: func() int { return len(c.backlog) },
-			Failure:      func() error { return c.failure },
-		}
+	storestep.Follow = func(store any, from storewire.Cursor) storestep.Follower {
+		f := store.(*Store).follow(from)
+		return storestep.Follower{Next: f.next, Close: f.close}
+	}
+	storestep.Scan = func(ctx context.Context, store any, request *storewire.Scan, overdue func() bool) (*storewire.Answer, error) {
+		return store.(*Store).scan(ctx, request, overdue)
 	}
 }

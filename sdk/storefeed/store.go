@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -29,24 +32,30 @@ var (
 	ErrPromised = errors.New("the timestamp is too old: take it after Begin")
 )
 
+// maxYoung is how many open writes feed servers may know nothing of. It bounds the work of a tick.
+const maxYoung = 1024
+
 // Store is the feed state of one store.
 type Store struct {
-	id      uint64
-	storage Storage
+	id                     uint64
+	storage                Storage
+	attachTurns, readTurns *semaphore.Weighted
 
 	mu    sync.Mutex
 	owned *keymap.Map[bool]
-	open  map[writeName]openWrite
+	// Each open write has the latest timestamp that it is known to commit after. It is young until a
+	// tick passes it, so most writes cost feed servers nothing, and is held from then on.
+	young map[writeName]region.Timestamp
+	held  holdtree.Tree
 	// tick is the latest timestamp promised here, and floor the highest promised here or by an
 	// earlier owner of any range.
 	tick, floor region.Timestamp
 	// stamped is just below the latest commit timestamp seen. A write that begins later is given a
 	// later one, so on a busy store a tick that passes it holds its key here, not a whole tick back.
-	stamped  region.Timestamp
-	lastHold uint64
-	sessions []*session
-	closed   bool
-	encoded  []byte
+	stamped region.Timestamp
+	stream  stream
+	scans   []*scan
+	closed  bool
 }
 
 type writeName struct {
@@ -54,17 +63,13 @@ type writeName struct {
 	key string
 }
 
-type openWrite struct {
-	// after is the latest timestamp that the write is known to commit after.
-	after region.Timestamp
-	// hold is the ID under which feed servers know of the write. It stays 0 unless a tick passes
-	// the write, so most writes cost them nothing.
-	hold uint64
-}
-
 // New returns the feed state of store id, which owns nothing yet. Add it to a Server.
 func New(id uint64, storage Storage) *Store {
-	return &Store{id: id, storage: storage, owned: keymap.New(false, nil), open: map[writeName]openWrite{}}
+	return &Store{
+		id: id, storage: storage, attachTurns: semaphore.NewWeighted(maxScans), readTurns: semaphore.NewWeighted(maxScans),
+		owned: keymap.New(false, nil), young: map[writeName]region.Timestamp{},
+		stream: stream{head: storewire.Cursor{Run: rand.Uint64() | 1}, chunks: make([]chunk, 1)},
+	}
 }
 
 // Begin opens a write to key. txn tells apart the writes that are open on one key, and names the
@@ -78,8 +83,13 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 	if !s.owned.At(key) {
 		return ErrNotOwned
 	}
-	if _, open := s.open[writeName{txn, string(key)}]; !open {
-		s.open[writeName{txn, string(key)}] = openWrite{after: max(s.floor, s.stamped)}
+	if _, _, open := s.find(txn, key); open {
+		return nil
+	}
+	if after := max(s.floor, s.stamped); len(s.young) < maxYoung {
+		s.young[writeName{txn, string(key)}] = after
+	} else {
+		s.hold(holdtree.Hold{Key: string(key), Txn: txn, After: after})
 	}
 	return nil
 }
@@ -89,12 +99,15 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	write, err := s.writeAt(txn, key, commit)
+	held, err := s.mayCommit(txn, key, commit)
 	if err != nil {
 		return err
 	}
-	write.after, s.stamped = commit-1, max(s.stamped, commit-1)
-	s.keep(writeName{txn, string(key)}, write)
+	if s.stamped = max(s.stamped, commit-1); held {
+		s.hold(holdtree.Hold{Key: string(key), Txn: txn, After: commit - 1})
+	} else {
+		s.young[writeName{txn, string(key)}] = commit - 1
+	}
 	return nil
 }
 
@@ -105,11 +118,12 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, err := s.writeAt(txn, change.Key, change.Timestamp); err != nil {
+	held, err := s.mayCommit(txn, change.Key, change.Timestamp)
+	if err != nil {
 		return err
 	}
-	s.publish(&storewire.Message{Op: storewire.Commit, Change: change})
-	s.forget(txn, change.Key)
+	s.stream.publish(&storewire.Event{Kind: storewire.Commit, Change: change})
+	s.forget(txn, change.Key, held)
 	return nil
 }
 
@@ -117,12 +131,14 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 func (s *Store) Abort(txn uint64, key []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.forget(txn, key)
+	if _, held, open := s.find(txn, key); open {
+		s.forget(txn, key, held)
+	}
 }
 
 // Tick promises that no key of the store will be committed at or before now, except by the writes
 // that are open. now must have been taken before the store's ownership was confirmed. The cost is
-// that of the open writes, however many regions there are.
+// bounded, however many regions and open writes there are.
 func (s *Store) Tick(now region.Timestamp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -130,21 +146,10 @@ func (s *Store) Tick(now region.Timestamp) {
 		return
 	}
 	s.tick, s.floor = now, max(s.floor, now)
-	for _, name := range s.openWhere(func(write openWrite) bool { return write.hold == 0 }) {
-		s.keep(name, s.open[name])
+	for _, passed := range s.takeYoung(func(_ string, after region.Timestamp) bool { return after < now }) {
+		s.hold(passed)
 	}
-	s.publish(&storewire.Message{Op: storewire.Tick, Timestamp: now})
-}
-
-// openWhere lists some open writes in a fixed order, so that the same calls give the same stream.
-func (s *Store) openWhere(wanted func(openWrite) bool) (names []writeName) {
-	for name, write := range s.open {
-		if wanted(write) {
-			names = append(names, name)
-		}
-	}
-	slices.SortFunc(names, func(a, b writeName) int { return cmp.Or(cmp.Compare(a.txn, b.txn), cmp.Compare(a.key, b.key)) })
-	return names
+	s.stream.publish(&storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: now}})
 }
 
 // Resolved returns a timestamp at or before which nothing more will be committed to keys, such as
@@ -152,7 +157,10 @@ func (s *Store) openWhere(wanted func(openWrite) bool) (names []writeName) {
 func (s *Store) Resolved(keys region.Range) (region.Timestamp, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.resolved(keys)
+	if owned, some := s.firstOwned(keys); !some || !owned.Equal(keys) {
+		return 0, false
+	}
+	return s.resolved(keys), true
 }
 
 // Close disconnects the feed servers and refuses new ones, as when the store stops.
@@ -160,22 +168,13 @@ func (s *Store) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closed = true
-	for _, session := range s.sessions {
-		session.fail(errClosed)
+	for _, f := range s.stream.followers {
+		signal(f.urgent)
 	}
 }
 
-func (s *Store) resolved(keys region.Range) (region.Timestamp, bool) {
-	if owned, some := s.firstOwned(keys); !some || !owned.Equal(keys) {
-		return 0, false
-	}
-	resolved := s.tick
-	for name, write := range s.open {
-		if write.after < resolved && keys.Contains([]byte(name.key)) {
-			resolved = write.after
-		}
-	}
-	return resolved, true
+func (s *Store) resolved(keys region.Range) region.Timestamp {
+	return min(s.tick, s.held.Lowest(keys))
 }
 
 // firstOwned returns the first stretch of keys that the store owns.
@@ -188,55 +187,50 @@ func (s *Store) firstOwned(keys region.Range) (region.Range, bool) {
 	return region.Range{}, false
 }
 
-// writeAt returns an open write that may commit at the timestamp.
-func (s *Store) writeAt(txn uint64, key []byte, commit region.Timestamp) (openWrite, error) {
-	switch write, open := s.open[writeName{txn, string(key)}]; {
+func (s *Store) find(txn uint64, key []byte) (after region.Timestamp, held, open bool) {
+	if after, open = s.young[writeName{txn, string(key)}]; open {
+		return after, false, true
+	}
+	after, open = s.held.Get(key, txn)
+	return after, open, open
+}
+
+// mayCommit checks that a write is open and may commit at the timestamp, and says whether it is held.
+func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (held bool, err error) {
+	switch after, held, open := s.find(txn, key); {
 	case !open:
-		return write, ErrNotOpen
-	case commit <= write.after:
-		return write, ErrPromised
+		return false, ErrNotOpen
+	case commit <= after:
+		return false, ErrPromised
 	default:
-		return write, nil
+		return held, nil
 	}
 }
 
-// keep records an open write, and tells the feed servers if they know of it or need to.
-func (s *Store) keep(name writeName, write openWrite) {
-	if write.hold == 0 && write.after < s.tick {
-		s.lastHold++
-		write.hold = s.lastHold
-	}
-	s.open[name] = write
-	if write.hold != 0 {
-		s.publish(holdMessage(name, write))
-	}
-}
-
-func holdMessage(name writeName, write openWrite) *storewire.Message {
-	return &storewire.Message{
-		Op: storewire.Hold, ID: write.hold, Txn: name.txn, After: write.after, Change: region.Change{Key: []byte(name.key)},
-	}
-}
-
-func (s *Store) forget(txn uint64, key []byte) {
-	name := writeName{txn, string(key)}
-	if hold := s.open[name].hold; hold != 0 {
-		s.publish(&storewire.Message{Op: storewire.Unhold, ID: hold})
-	}
-	delete(s.open, name)
-}
-
-// publish queues a live event for every feed server that follows the store.
-func (s *Store) publish(event *storewire.Message) {
-	s.encoded = wire.Recycle(s.encoded)
-	for _, session := range s.sessions {
-		if !session.following {
-			continue
+// takeYoung removes some young writes. They come in a fixed order, so that the same calls give the
+// same stream.
+func (s *Store) takeYoung(wanted func(key string, after region.Timestamp) bool) (taken []holdtree.Hold) {
+	for name, after := range s.young {
+		if wanted(name.key, after) {
+			taken = append(taken, holdtree.Hold{Key: name.key, Txn: name.txn, After: after})
+			delete(s.young, name)
 		}
-		if len(s.encoded) == 0 {
-			s.encoded = storewire.Append(s.encoded, event)
-		}
-		// Resolved timestamps wait for each tick, and for each range that has moved.
-		session.queue(s.encoded, event.Op == storewire.Tick || event.Op == storewire.Offer)
 	}
+	slices.SortFunc(taken, func(a, b holdtree.Hold) int { return cmp.Or(cmp.Compare(a.Txn, b.Txn), cmp.Compare(a.Key, b.Key)) })
+	return taken
+}
+
+// hold records an open write, and tells the feed servers.
+func (s *Store) hold(write holdtree.Hold) {
+	s.held.Set(write)
+	s.stream.publish(&storewire.Event{Kind: storewire.Hold, Txn: write.Txn, Change: region.Change{Key: []byte(write.Key), Timestamp: write.After}})
+}
+
+func (s *Store) forget(txn uint64, key []byte, held bool) {
+	if !held {
+		delete(s.young, writeName{txn, string(key)})
+		return
+	}
+	s.held.Delete(key, txn)
+	s.stream.publish(&storewire.Event{Kind: storewire.Unhold, Txn: txn, Change: region.Change{Key: key}})
 }

@@ -1,6 +1,7 @@
 package storefeed
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,7 +75,7 @@ func TestAWriteHoldsItsKeyNoFurtherBackThanTheLastStamp(t *testing.T) {
 	require.ErrorIs(t, store.Stamp(3, []byte("c"), 80), ErrPromised)
 }
 
-// writeLog is when a session has written.
+// writeLog is when a follower has written.
 type writeLog chan time.Time
 
 func (w writeLog) Write(frames []byte) (int, error) {
@@ -84,10 +85,11 @@ func (w writeLog) Write(frames []byte) (int, error) {
 
 func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, writes, requests := New(1, nil), make(writeLog, 10), make(chan []storewire.Message)
+		store, writes := New(1, nil), make(writeLog, 10)
+		ctx, stop := context.WithCancel(t.Context())
 		require.NoError(t, store.Adopt(Handover{Range: keysOf("a", "b")}))
 		ended := make(chan error)
-		go func() { ended <- store.connect(writes).run([]storewire.Message{{Op: storewire.Follow}}, requests) }()
+		go func() { ended <- store.follow(storewire.Cursor{}).run(ctx, writes) }()
 		last := <-writes
 		waited := func() time.Duration {
 			before := last
@@ -104,7 +106,8 @@ func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
 		require.Zero(t, waited())
 		require.NoError(t, store.Adopt(Handover{Range: keysOf("b", "c")}))
 		require.Zero(t, waited())
-		close(requests)
+		require.Equal(t, storewire.KeepAlive, waited())
+		stop()
 		require.NoError(t, <-ended)
 	})
 }

@@ -49,7 +49,7 @@ func admitted(t *testing.T, address string, config *tls.Config) bool {
 	conn, err := dial.Framed(t.Context(), address, config, security.StoreID(7), storefeed.Protocol)
 	require.NoError(t, err)
 	defer conn.Close()
-	_, err = conn.Write(storewire.Append(nil, &storewire.Message{Op: storewire.Hello, Cluster: 1, ID: 7}))
+	_, err = conn.Write(storewire.AppendHello(nil, 1, 7))
 	require.NoError(t, err)
 	frames, err := wire.NewFrameReader(conn).Next()
 	require.NoError(t, err)

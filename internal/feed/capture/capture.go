@@ -1,30 +1,24 @@
-// Package capture is the half of a feed server that faces the stores. A Capture follows the map
-// and the store list, keeps a connection to every store, and turns their streams into batches of
-// changes and the resolved timestamps of watched ranges. A Reader fetches older changes, and the
-// contents of a range, with or without a Capture.
+// Package capture is the half of a feed server that faces the stores. A Capture follows every store's
+// stream, attaches the keys that it has been told to Start, and gives out their changes and the
+// resolved timestamps of watched ranges. A Reader fetches older changes, and the contents of a range,
+// with or without a Capture. Both reach the stores by Routes.
 //
-// To order resolved timestamps with changes, call Advance and then read each Watch: every change
-// at or before what it returns has already been passed to OnChanges, and none will be again.
+// To order resolved timestamps with changes, call Advance and then read each Watch: every captured
+// change at or before what it returns has already been passed to OnChanges, and none will be again.
 package capture
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/transport/dial"
-	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
-
-// dialTimeout bounds one attempt to reach a store.
-const dialTimeout = 3 * time.Second
 
 // Cluster is the part of a *client.Client that this package uses.
 type Cluster interface {
@@ -34,56 +28,146 @@ type Cluster interface {
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
 }
 
-// Config sets up a Capture.
-type Config struct {
-	Cluster Cluster
-	// TLS is nil for plain TCP.
-	TLS    *tls.Config
-	Logger *slog.Logger
-	// After is where the capture starts: it takes every later change. Any timestamp from the
-	// retention point to now will do.
-	After region.Timestamp
-	// OnChanges is called with changes as they arrive, one call at a time. They are only lent. The
-	// first deliveries of a key's changes are in commit order, and a change may be repeated until
-	// its key is resolved past it. All capture waits for the call, which must not use the Capture.
-	OnChanges func([]region.Change)
+// Routes carry streams and scans between a feed server and the stores, by any path.
+type Routes interface {
+	// Follow passes on a store's batches, from a cursor if it can, until the path fails, deliver does,
+	// or ctx ends. A batch is only lent. One may overlap those before it; a gap is safe, but costly.
+	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
+	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer. It waits for as
+	// long as the store is alive and ctx lasts.
+	Scan(ctx context.Context, store uint64, request []byte) (answer []byte, err error)
+	// Want says which keys' events are needed from now on. It must not block. A batch that leaves
+	// others out must have the version that it went by as its Filter.
+	Want(version uint64, keys []region.Range)
 }
 
-// Holder is something that holds a range back.
-type Holder = frontier.Holder
+// Config sets up a Capture. All capture waits for its functions, which are called one at a time, are
+// only lent their arguments, and must not use the Capture.
+type Config struct {
+	Cluster Cluster
+	Routes  Routes
+	Logger  *slog.Logger
+	// OnChanges is given changes as package feedwire encodes them. The first deliveries of a key's
+	// changes are in commit order, and a change may be repeated until its key is resolved past it.
+	OnChanges func(encoded []byte)
+	// OnExpired says that keys have skipped ahead to through, because their store has discarded
+	// changes that were not captured. It is called before any watch passes the gap.
+	OnExpired func(keys region.Range, through region.Timestamp)
+}
 
-// Capture takes every change in the cluster once. It is safe for concurrent use.
+type (
+	// Holder is something that holds a range back.
+	Holder = frontier.Holder
+	// Mark is how far a range has been captured.
+	Mark = frontier.Mark
+)
+
+// Capture takes in the changes to some key ranges. It is safe for concurrent use.
 type Capture struct {
 	config Config
 
 	mu       sync.Mutex
 	frontier *frontier.Frontier
-	batch    []region.Change
-	// moved says that the frontier has had an event since the last Advance.
-	moved bool
+	changes  []byte
+
+	// advancing makes one Advance at a time, and is taken before mu.
+	advancing sync.Mutex
+
+	// announced is the last version given to Routes.Want. Its lock is taken before mu.
+	announcing sync.Mutex
+	announced  uint64
 
 	// waiting are the watches that have begun or ended since the frontier was last told.
 	waitingMu sync.Mutex
 	waiting   []watchChange
 }
 
-// New returns a capture that has yet to Run.
+// New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
 	c := &Capture{config: config}
-	c.frontier = frontier.New(config.After, func(change *region.Change) { c.batch = append(c.batch, *change) })
+	c.frontier = frontier.New(frontier.Output{
+		Change: func(encoded []byte) { c.changes = append(c.changes, encoded...) },
+		Expired: func(keys region.Range, through region.Timestamp) {
+			c.flush()
+			config.OnExpired(keys, through)
+		},
+	})
 	return c
 }
 
-// Advance brings every Watch up to date, and returns the whole keyspace's resolved timestamp. It
-// must be called regularly, watches or not, since it also frees what the frontier no longer needs.
-func (c *Capture) Advance() region.Timestamp {
+// unlock passes on the changes that the frontier has delivered, and releases c.mu.
+func (c *Capture) unlock() {
+	c.flush()
+	c.mu.Unlock()
+}
+
+func (c *Capture) flush() {
+	if len(c.changes) > 0 {
+		c.config.OnChanges(c.changes)
+		c.changes = wire.Recycle(c.changes)
+	}
+}
+
+// Start captures the changes later than after, to those of keys that are not captured already, and
+// returns their ranges. Any timestamp from the retention point to now will do. It costs a scan of
+// every store, though calls that come together share one.
+func (c *Capture) Start(keys region.Range, after region.Timestamp) (started []region.Range) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.admitWatches() || c.moved {
-		c.moved = false
-		c.frontier.Advance()
+	return c.frontier.Start(keys.Clone(), after)
+}
+
+// Stop ends the capture of keys. No change to them is delivered after it returns.
+func (c *Capture) Stop(keys region.Range) {
+	for more := true; more; {
+		c.mu.Lock()
+		keys, more = c.frontier.Stop(keys)
+		c.mu.Unlock()
 	}
-	return c.frontier.Resolved()
+}
+
+// Progress returns how far the captured part of keys has come, in key order: a successor may Start
+// each mark's keys from its timestamp. Neighbours that are at or past cutoff share a mark, and others
+// do as far as is needed to keep within limit.
+func (c *Capture) Progress(keys region.Range, cutoff region.Timestamp, limit int) []Mark {
+	progress := frontier.Progress{Left: keys, Cutoff: cutoff}
+	for more := true; more; {
+		c.mu.Lock()
+		more = c.frontier.Measure(&progress)
+		c.mu.Unlock()
+	}
+	return progress.Marks(limit)
+}
+
+// announce tells the routes which keys are captured, if that has changed.
+func (c *Capture) announce() {
+	c.announcing.Lock()
+	defer c.announcing.Unlock()
+	c.mu.Lock()
+	version := c.frontier.Version()
+	if version == c.announced {
+		c.mu.Unlock()
+		return
+	}
+	keys := c.frontier.Captured()
+	c.mu.Unlock()
+	c.announced = version
+	c.config.Routes.Want(version, keys)
+}
+
+// Advance brings every Watch up to date. It returns the lowest timestamp that stores have promised
+// for any captured key, which falls to 0 after a Start. It must be called regularly, watches or not,
+// since it also frees what the frontier no longer needs.
+func (c *Capture) Advance() region.Timestamp {
+	c.advancing.Lock()
+	defer c.advancing.Unlock()
+	c.announce()
+	c.admitWatches()
+	c.mu.Lock()
+	lowest := c.frontier.Advance()
+	c.mu.Unlock()
+	c.frontier.Publish()
+	return lowest
 }
 
 // Holders returns up to limit of the things that hold keys back, the furthest behind first. keys
@@ -92,22 +176,6 @@ func (c *Capture) Holders(keys region.Range, limit int) []Holder {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.frontier.Holders(keys, limit)
-}
-
-// dialStore opens a connection to a store. The store's refusal, if any, is its first frame.
-func dialStore(ctx context.Context, cluster Cluster, tlsConfig *tls.Config, store uint64, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	conn, err := dial.Framed(ctx, address, tlsConfig, security.StoreID(store), storewire.Protocol)
-	if err != nil {
-		return nil, err
-	}
-	hello := storewire.Message{Op: storewire.Hello, Cluster: cluster.ClusterID(), ID: store}
-	if _, err := conn.Write(storewire.Append(nil, &hello)); err != nil {
-		_ = conn.Close()
-		return nil, err
-	}
-	return conn, nil
 }
 
 // pause waits for d, or for a signal on early. It returns false if ctx ends first.

@@ -12,7 +12,6 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
@@ -78,23 +77,23 @@ func TestReconnectsToAStoreThatIsReplaced(t *testing.T) {
 	require.Equal(t, []region.Change{missed}, r.through(c.tick()))
 }
 
-func TestDiscardedHistoryIsAnErrorAndNotAGap(t *testing.T) {
-	c := newTestCluster(t, 2, 10)
+func TestDiscardedHistoryExpiresOnlyItsOwnRange(t *testing.T) {
+	c := newTestCluster(t, 10, 10)
 	c.discarded = c.put(1, "gone").Timestamp
+	kept := c.put(6, "kept")
+	now := c.tick()
 	r := startCapture(t, c, 1)
-	require.ErrorIs(t, <-r.ended, refusal.Expired)
-	require.Less(t, r.Advance(), c.discarded)
+	require.Equal(t, []region.Change{kept}, r.through(now))
+	require.Len(t, r.expired, 1)
+	require.True(t, r.expired[0].Contains(keyOf(1)) && !r.expired[0].Contains(keyOf(6)))
 }
 
 func TestStoreSaysWhyItRefuses(t *testing.T) {
 	c := newTestCluster(t, 1, 1)
 	for hello, reason := range map[[2]uint64]error{{testClusterID + 1, 1}: refusal.WrongCluster, {testClusterID, 2}: refusal.NotFound} {
-		conn, err := dialStore(t.Context(), otherCluster{c, hello[0]}, nil, hello[1], c.address)
-		require.NoError(t, err)
-		frames, err := wire.NewFrameReader(conn).Next()
-		require.NoError(t, err)
-		require.ErrorIs(t, new(storewire.Message).Decode(frames[0]), reason)
-		require.NoError(t, conn.Close())
+		direct := newTestRoutes(t, otherCluster{c, hello[0]})
+		direct.stores[hello[1]] = &address{host: c.address}
+		require.ErrorIs(t, direct.Follow(t.Context(), hello[1], storewire.Cursor{}, nil), reason)
 	}
 }
 

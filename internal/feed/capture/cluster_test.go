@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -199,11 +200,12 @@ func (c *testCluster) ScanPage(_ context.Context, keys region.Range, _ region.Fi
 // running is a Capture, and the first delivery of each of its changes.
 type running struct {
 	*Capture
-	tb     testing.TB
-	ended  chan error
-	lost   lostStores
-	mu     sync.Mutex
-	firsts []region.Change
+	tb      testing.TB
+	ended   chan error
+	lost    lostStores
+	mu      sync.Mutex
+	firsts  []region.Change
+	expired []region.Range
 }
 
 // lostStores is a log that counts the connections reported lost.
@@ -214,10 +216,23 @@ func (l *lostStores) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+func newTestRoutes(tb testing.TB, cluster Cluster) *Direct {
+	direct := NewDirect(cluster, nil)
+	tb.Cleanup(direct.Close)
+	return direct
+}
+
 func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *running {
 	r := &running{tb: tb, ended: make(chan error, 1)}
 	seen := map[region.Timestamp]bool{}
-	r.Capture = New(Config{Cluster: cluster, Logger: slog.New(slog.NewTextHandler(&r.lost, nil)), After: after, OnChanges: func(changes []region.Change) {
+	onExpired := func(keys region.Range, _ region.Timestamp) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.expired = append(r.expired, keys.Clone())
+	}
+	logger := slog.New(slog.NewTextHandler(&r.lost, nil))
+	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, OnExpired: onExpired, OnChanges: func(encoded []byte) {
+		changes, _ := feedwire.ReadChanges(nil, encoded)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		for i := range changes {
@@ -226,6 +241,7 @@ func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *runni
 			}
 		}
 	}})
+	r.Start(region.Range{}, after)
 	var stopped sync.WaitGroup
 	stopped.Go(func() { r.ended <- r.Run(tb.Context()) })
 	tb.Cleanup(stopped.Wait)

@@ -31,8 +31,7 @@ type follower struct {
 }
 
 // Run captures until ctx ends, and may be called once. It outlasts any failure of stores or of the
-// metadata service. It fails with refusal.Expired if a store has discarded a change that was not
-// captured, and then only a new Capture, from a later timestamp, can go on.
+// metadata service.
 func (c *Capture) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	f := &follower{capture: c, group: group, relist: make(chan struct{}, 1), links: map[uint64]*link{}}
@@ -81,17 +80,15 @@ func (f *follower) learn(ctx context.Context, update client.MapUpdate) {
 	}
 }
 
-// link starts a link to the store, unless there is one to the same address.
+// link starts a link to the store, or cuts short the backoff of one whose store has a new address.
 func (f *follower) link(ctx context.Context, store client.Store) {
-	old := f.links[store.ID]
-	if old != nil && old.address == store.Address {
-		return
+	l := f.links[store.ID]
+	if l == nil {
+		l = &link{capture: f.capture, store: store.ID, alive: make(chan struct{}, 1), wanted: make(chan struct{}, 1)}
+		f.links[store.ID] = l
+		f.group.Go(func() error { l.run(ctx); return nil })
+	} else if l.address != store.Address {
+		signal(l.alive)
 	}
-	if old != nil {
-		old.stop()
-	}
-	ctx, stop := context.WithCancel(ctx)
-	l := &link{capture: f.capture, store: store.ID, address: store.Address, stop: stop, alive: make(chan struct{}, 1)}
-	f.links[store.ID] = l
-	f.group.Go(func() error { return l.run(ctx) })
+	l.address = store.Address
 }

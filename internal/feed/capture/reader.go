@@ -4,46 +4,273 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/singleflight"
+	"golang.org/x/sync/semaphore"
 
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
 
-// A read asks for a page of regions at a time. Pages start small after each failure, so that
-// waiting for one region does not keep asking for thousands.
 const (
-	pageGrowth     = 16
-	maxPageRegions = 16384
+	// storeTurns is how many scans a Reader makes of one store at once.
+	storeTurns = 8
+	// A page is read in rounds, of one region at first and then more, since it is not known how many
+	// will fill it. leastShare is the fewest bytes asked of each store in a round.
+	roundGrowth, maxRoundRegions, leastShare = 16, 16384, 8 << 10
+	// recheckEvery is how often a read that waits for a store looks whether the keys have moved. One
+	// that has changes to return waits only that long, beyond what its earlier rounds suggest.
+	recheckEvery = 500 * time.Millisecond
+	// loopPageBytes is the size of the pages that History and Contents read.
+	loopPageBytes = 4 << 20
 )
 
 var errMissed = refusal.Unavailable.Because("the range has no store that has resolved it yet")
 
-// Reader reads the past from the stores that the map names. It is safe for concurrent use. A read
-// takes a connection to each store in its range, so callers should bound how many run at once.
-type Reader struct {
-	cluster Cluster
-	tls     *tls.Config
-
-	addresses sync.Map // store ID to address
-	listing   singleflight.Group
-
-	mu     sync.Mutex
-	idle   map[uint64][]*readConn
-	closed bool
+// Scan asks for the changes to Keys that are later than After and no later than Through, in key
+// order and each key's oldest first.
+type Scan struct {
+	Keys           region.Range
+	After, Through region.Timestamp
+	// Contents asks instead for the put that each key held at Through.
+	Contents bool
+	// ResumeAfter leaves out the changes to the first key that are at or before it.
+	ResumeAfter region.Timestamp
+	// MaxBytes bounds the page, unless it has only one change.
+	MaxBytes int
 }
 
-// NewReader returns a reader, which must be closed. tlsConfig is nil for plain TCP.
-func NewReader(cluster Cluster, tlsConfig *tls.Config) *Reader {
-	return &Reader{cluster: cluster, tls: tlsConfig, idle: map[uint64][]*readConn{}}
+// Page is the beginning of what a Scan asks for.
+type Page struct {
+	// Changes are as package feedwire encodes them.
+	Changes []byte
+	// Unless Done, the scan goes on with Next as Keys.Start and NextAfter as ResumeAfter.
+	Next      []byte
+	NextAfter region.Timestamp
+	Done      bool
+}
+
+// Reader reads the past from the stores that the map names. It is safe for concurrent use. Each
+// store has a budget of its own, so a dead or slow one delays only the reads that need it.
+type Reader struct {
+	cluster Cluster
+	routes  Routes
+	turns   sync.Map // store ID to *semaphore.Weighted
+}
+
+// NewReader returns a reader.
+func NewReader(cluster Cluster, routes Routes) *Reader {
+	return &Reader{cluster: cluster, routes: routes}
+}
+
+// reading is one call of Read. Scan is what is left to read, and Page what has been.
+type reading struct {
+	*Reader
+	Scan
+	Page
+	full  bool
+	began time.Time
+}
+
+// Read returns one page, which may be empty. It waits for a store that is slow, and fails only if it
+// can make no progress: with refusal.Expired if a store has discarded a change, and with a retryable
+// error if the first keys are moving, unreachable or not resolved that far.
+func (r *Reader) Read(ctx context.Context, scan Scan) (Page, error) {
+	if !scan.Keys.EndsAfter(scan.Keys.Start) {
+		return Page{}, refusal.Invalid.If(scan.Keys.Validate())
+	}
+	rd := &reading{Reader: r, Scan: scan, began: time.Now()}
+	var err error
+	for regions := 1; err == nil && !rd.Done && !rd.full; regions = min(regions*roundGrowth, maxRoundRegions) {
+		err = rd.round(ctx, regions)
+	}
+	if err == nil || rd.Done || rd.ResumeAfter != scan.ResumeAfter || !bytes.Equal(rd.Keys.Start, scan.Keys.Start) {
+		rd.Next, rd.NextAfter = bytes.Clone(rd.Keys.Start), rd.ResumeAfter
+		return rd.Page, nil
+	}
+	if ctx.Err() != nil {
+		return Page{}, ctx.Err()
+	}
+	if errors.Is(err, refusal.Expired) || errors.Is(err, refusal.Denied) {
+		return Page{}, err
+	}
+	return Page{}, refusal.Unavailable.If(err)
+}
+
+// visit is one store's scan in a round.
+type visit struct {
+	store    uint64
+	request  storewire.Scan
+	keyBytes int
+	// done is closed once answer or err is set.
+	done   chan struct{}
+	answer *storewire.Answer
+	err    error
+}
+
+// stretch is one range of a visit's request.
+type stretch struct {
+	*visit
+	index int
+}
+
+// round asks every store of the next regions at once, and takes the answers in key order.
+func (rd *reading) round(ctx context.Context, regions int) error {
+	plan, visits, err := rd.plan(ctx, regions)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer cancel()
+	room := rd.MaxBytes - len(rd.Changes)
+	for _, v := range visits {
+		v.request.MaxBytes = min(room, max(room/len(visits), leastShare))
+		asking.Go(func() { rd.call(ctx, v) })
+	}
+	patience := time.Now().Add(roundGrowth * time.Since(rd.began))
+	for _, next := range plan {
+		if err := rd.await(ctx, next.visit, patience); err != nil {
+			return err
+		}
+		// What is cut short is left for the next page, whose first round is small and has all the room.
+		if whole, err := rd.take(next); !whole {
+			rd.full = true
+			return err
+		}
+	}
+	return nil
+}
+
+// plan lists the next regions, up to the first gap.
+func (rd *reading) plan(ctx context.Context, regions int) (plan []stretch, visits map[uint64]*visit, err error) {
+	left := rd.Keys
+	page, err := rd.locate(ctx, regions)
+	visits = map[uint64]*visit{}
+	asked := storewire.Asked{Purpose: storewire.History, After: rd.After}
+	if rd.Scan.Contents {
+		asked.Purpose = storewire.Contents
+	}
+	for i := range page {
+		span := &page[i]
+		if span.IsGap() || !span.Range.Contains(left.Start) {
+			break
+		}
+		v := visits[span.Leader]
+		if v == nil {
+			v = &visit{store: span.Leader, request: storewire.Scan{Through: rd.Through}, done: make(chan struct{})}
+			visits[span.Leader] = v
+		}
+		if len(v.request.Ranges) == storewire.MaxRanges || v.keyBytes > storewire.MaxKeyBytes {
+			break
+		}
+		asked.Keys = keymap.Clip(left, span.Range)
+		resumes := rd.ResumeAfter > rd.After && !rd.Scan.Contents
+		if resumes {
+			asked.Keys, asked.After = keymap.Point(left.Start), rd.ResumeAfter
+		}
+		if n := len(v.request.Ranges); n > 0 && plan[len(plan)-1].visit == v {
+			v.request.Ranges[n-1].Keys.End = asked.Keys.End
+		} else {
+			plan, v.request.Ranges = append(plan, stretch{v, n}), append(v.request.Ranges, asked)
+		}
+		v.keyBytes += len(asked.Keys.Start) + len(asked.Keys.End)
+		if left.Start = asked.Keys.End; resumes || bytes.Equal(left.Start, left.End) {
+			break
+		}
+	}
+	if err == nil && len(plan) == 0 {
+		err = errMissed
+	}
+	return plan, visits, err
+}
+
+// locate asks the map for the next regions.
+func (rd *reading) locate(ctx context.Context, regions int) ([]region.Span, error) {
+	keys := rd.Keys
+	// The key after one of the longest is too long to ask the map about, and is in the same region.
+	keys.Start = keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]
+	if len(keys.End) > region.MaxKeyBytes {
+		keys.End = nil
+	}
+	page, err := rd.cluster.ScanPage(ctx, keys, region.Filter{}, regions)
+	return page.Spans, err
+}
+
+func (r *Reader) call(ctx context.Context, v *visit) {
+	defer close(v.done)
+	found, _ := r.turns.LoadOrStore(v.store, semaphore.NewWeighted(storeTurns))
+	turns := found.(*semaphore.Weighted)
+	if v.err = turns.Acquire(ctx, 1); v.err == nil {
+		defer turns.Release(1)
+		v.answer, v.err = ask(ctx, r.routes, v.store, &v.request)
+	}
+}
+
+// await waits for the store that has the next keys, for as long as it has them.
+func (rd *reading) await(ctx context.Context, v *visit, patience time.Time) error {
+	for {
+		select {
+		case <-v.done:
+			return v.err
+		case <-time.After(recheckEvery):
+		}
+		if len(rd.Changes) > 0 && time.Now().After(patience) {
+			return errMissed
+		}
+		asking, cancel := context.WithTimeout(ctx, recheckEvery)
+		spans, _ := rd.locate(asking, 1)
+		if cancel(); len(spans) > 0 && spans[0].Leader != v.store {
+			return errMissed
+		}
+	}
+}
+
+// take adds what a store said of a stretch to the page, and reports whether that was all of it.
+func (rd *reading) take(s stretch) (whole bool, err error) {
+	keys := s.request.Ranges[s.index].Keys
+	for len(s.answer.Parts) > 0 && s.answer.Parts[0].Asked == s.index {
+		part := &s.answer.Parts[0]
+		s.answer.Parts = s.answer.Parts[1:]
+		switch {
+		case !bytes.Equal(part.Keys.Start, rd.Keys.Start):
+			return false, errMissed
+		case part.Outcome == storewire.Expired:
+			return false, &refusal.Error{Reason: refusal.Expired, Cause: s.answer.Failure}
+		case part.Outcome == storewire.Failed:
+			return false, refusal.Unavailable.Because("store %d: %s", s.store, s.answer.Failure)
+		case part.Outcome > storewire.Partial:
+			return false, errMissed
+		case !rd.add(part.Changes):
+			return false, nil
+		case part.Outcome == storewire.Partial:
+			rd.ResumeAfter = part.Newest()
+			return false, nil
+		}
+		rd.Keys.Start, rd.ResumeAfter, rd.Done = part.Keys.End, 0, bytes.Equal(part.Keys.End, rd.Keys.End)
+		if bytes.Equal(part.Keys.End, keys.End) {
+			return true, nil
+		}
+	}
+	return false, errMissed
+}
+
+// add appends changes if they fit, or if they are the first.
+func (rd *reading) add(changes []byte) bool {
+	if len(rd.Changes) == 0 {
+		rd.Changes = changes[:len(changes):len(changes)]
+	} else if len(rd.Changes)+len(changes) > rd.MaxBytes {
+		return false
+	} else {
+		rd.Changes = append(rd.Changes, changes...)
+	}
+	return true
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
@@ -52,145 +279,30 @@ func NewReader(cluster Cluster, tlsConfig *tls.Config) *Reader {
 // It waits out moves, failed stores and writes open before through, until ctx ends or yield fails.
 // If a store has discarded any of the changes, the error is refusal.Expired.
 func (r *Reader) History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
-	return r.read(ctx, storewire.Message{Op: storewire.History, Keys: keys, After: after, Timestamp: through}, yield)
+	return r.each(ctx, Scan{Keys: keys, After: after, Through: through, MaxBytes: loopPageBytes}, yield)
 }
 
 // Contents yields, in key order, the put that each key of keys held at a timestamp. It is
 // otherwise like History.
 func (r *Reader) Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error {
-	return r.read(ctx, storewire.Message{Op: storewire.Contents, Keys: keys, Timestamp: at}, yield)
+	return r.each(ctx, Scan{Keys: keys, Through: at, Contents: true, MaxBytes: loopPageBytes}, yield)
 }
 
-// reading is one call of History or Contents.
-type reading struct {
-	*Reader
-	// request's Keys are those that are left.
-	request storewire.Message
-	done    bool
-	yield   func(*region.Change) error
-	// last is the last change yielded, by which a region that is read again is not repeated.
-	last     region.Change
-	yieldErr error
-	patience time.Duration
-}
-
-// stretch is keys to ask one store for.
-type stretch struct {
-	store uint64
-	keys  region.Range
-}
-
-func (r *Reader) read(ctx context.Context, request storewire.Message, yield func(*region.Change) error) error {
-	if err := request.Keys.Validate(); err != nil {
-		return refusal.Invalid.If(err)
-	}
-	rd := &reading{Reader: r, request: request, yield: yield, patience: answerTimeout}
-	retry := newBackoff()
-	for regions := pageGrowth; !rd.done; {
-		from := rd.request.Keys.Start
-		err := rd.readPage(ctx, regions)
-		if !bytes.Equal(from, rd.request.Keys.Start) {
-			retry.Reset()
+func (r *Reader) each(ctx context.Context, scan Scan, yield func(*region.Change) error) error {
+	for retry := newBackoff(); ; {
+		page, err := r.Read(ctx, scan)
+		if errors.Is(err, refusal.Unavailable) && pause(ctx, retry.NextBackOff(), nil) {
+			continue
 		}
-		switch {
-		case err == nil:
-			regions = min(regions*pageGrowth, maxPageRegions)
-		case rd.yieldErr != nil:
-			return rd.yieldErr
-		case errors.Is(err, refusal.Expired), errors.Is(err, refusal.Denied):
-			return err
-		case !pause(ctx, retry.NextBackOff(), nil):
-			return ctx.Err()
-		default:
-			regions = 1
+		var change region.Change
+		for err == nil && len(page.Changes) > 0 {
+			page.Changes = page.Changes[feedwire.ReadChange(page.Changes, &change):]
+			err = yield(&change)
 		}
-	}
-	return nil
-}
-
-// readPage asks every store of the next regions at once, and takes the answers in key order. What
-// is not yet wanted waits in the sockets, which bounds the memory.
-func (rd *reading) readPage(ctx context.Context, regions int) error {
-	page, err := rd.plan(ctx, regions)
-	if err != nil {
-		return err
-	}
-	conns := rd.ask(ctx, page)
-	defer func() {
-		for store, conn := range conns {
-			rd.release(store, conn)
+		if err != nil || page.Done {
+			return cmp.Or(ctx.Err(), err)
 		}
-	}()
-	for _, next := range page {
-		if err := conns[next.store].answer(rd.patience, rd.pass); err != nil {
-			rd.failed(next.store, err)
-			return err
-		}
-		rd.request.Keys.Start = next.keys.End
-		rd.done = bytes.Equal(next.keys.End, rd.request.Keys.End)
+		retry.Reset()
+		scan.Keys.Start, scan.ResumeAfter = page.Next, page.NextAfter
 	}
-	return nil
-}
-
-func (rd *reading) failed(store uint64, err error) {
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		rd.patience *= 2
-	}
-	if rd.yieldErr == nil && !errors.Is(err, errMissed) {
-		rd.forget(store)
-	}
-}
-
-// plan lists the next regions, up to the first gap.
-func (rd *reading) plan(ctx context.Context, regions int) ([]stretch, error) {
-	left := rd.request.Keys
-	page, err := rd.cluster.ScanPage(ctx, left, region.Filter{}, regions)
-	if err != nil {
-		return nil, err
-	}
-	var plan []stretch
-	for i := range page.Spans {
-		span := &page.Spans[i]
-		if span.IsGap() || !span.Range.Contains(left.Start) {
-			break
-		}
-		keys := keymap.Clip(left, span.Range)
-		if n := len(plan); n > 0 && plan[n-1].store == span.Leader {
-			plan[n-1].keys.End = keys.End
-		} else {
-			plan = append(plan, stretch{span.Leader, keys})
-		}
-		if left.Start = keys.End; bytes.Equal(keys.End, left.End) {
-			break
-		}
-	}
-	if len(plan) == 0 {
-		return nil, errMissed
-	}
-	return plan, nil
-}
-
-func (rd *reading) ask(ctx context.Context, page []stretch) map[uint64]*readConn {
-	conns := map[uint64]*readConn{}
-	request := rd.request
-	for _, next := range page {
-		if conns[next.store] == nil {
-			conns[next.store] = rd.acquire(next.store)
-		}
-		request.Keys = next.keys
-		conns[next.store].add(&request)
-	}
-	for store, conn := range conns {
-		conn.send(ctx, rd.Reader, store)
-	}
-	return conns
-}
-
-func (rd *reading) pass(change *region.Change) error {
-	if cmp.Or(bytes.Compare(change.Key, rd.last.Key), cmp.Compare(change.Timestamp, rd.last.Timestamp)) <= 0 {
-		return nil
-	}
-	rd.last.Key, rd.last.Timestamp = append(rd.last.Key[:0], change.Key...), change.Timestamp
-	rd.yieldErr = rd.yield(change)
-	return rd.yieldErr
 }

@@ -15,9 +15,7 @@ import (
 )
 
 func newTestReader(tb testing.TB, cluster Cluster) *Reader {
-	r := NewReader(cluster, nil)
-	tb.Cleanup(r.Close)
-	return r
+	return NewReader(cluster, newTestRoutes(tb, cluster))
 }
 
 func collect(into *[]region.Change) func(*region.Change) error {
@@ -54,16 +52,18 @@ func TestContentsAtATimestamp(t *testing.T) {
 	require.Equal(t, want, got)
 }
 
-// onRetry calls a function when a read asks the map for one region, as it does after a failure.
+// onRetry calls a function when a read asks the map about the same key twice running.
 type onRetry struct {
 	Cluster
 	call func()
+	last *region.Range
 }
 
-func (o onRetry) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
-	if limit == 1 {
+func (o *onRetry) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
+	if o.last != nil && o.last.Equal(keys) {
 		o.call()
 	}
+	o.last = &keys
 	return o.Cluster.ScanPage(ctx, keys, filter, limit)
 }
 
@@ -72,7 +72,7 @@ func TestHistoryWaitsForAnOpenWrite(t *testing.T) {
 	commit := c.open(4, []byte("held"))
 	c.put(8, "later")
 	now := c.tick()
-	r := newTestReader(t, onRetry{c, sync.OnceFunc(func() { commit() })})
+	r := newTestReader(t, &onRetry{Cluster: c, call: sync.OnceFunc(func() { commit() })})
 	var got []region.Change
 	require.NoError(t, r.History(t.Context(), region.Range{}, 0, now, collect(&got)))
 	require.Len(t, got, 2)
@@ -126,9 +126,9 @@ func TestReadsThatCannotSucceed(t *testing.T) {
 	c := newTestCluster(t, 2, 10)
 	c.discarded = c.put(6, "gone").Timestamp
 	ctx, cancel := context.WithCancel(t.Context())
-	now, r := c.tick(), newTestReader(t, onRetry{c, cancel})
+	now, r := c.tick(), newTestReader(t, &onRetry{Cluster: c, call: cancel})
 	var got []region.Change
-	require.ErrorIs(t, r.History(ctx, region.Range{}, 0, now, collect(&got)), refusal.Expired)
+	require.ErrorIs(t, newTestReader(t, c).History(ctx, region.Range{}, 0, now, collect(&got)), refusal.Expired)
 	require.ErrorIs(t, r.History(ctx, c.regions(5, 4), 0, now, collect(&got)), refusal.Invalid)
 	require.ErrorIs(t, r.Contents(ctx, region.Range{}, now+1, collect(&got)), context.Canceled)
 	require.Empty(t, got)

@@ -8,13 +8,12 @@ import (
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-// admitBudget is how long one Advance may hold up the capture for new and ended watches.
-const admitBudget = 5 * time.Millisecond
+// One Advance spends admitBudget on new and ended watches, and lets go of the frontier after each admitStep.
+const admitBudget, admitStep = 10 * time.Millisecond, 32
 
 // Watch is the resolved timestamp of one range.
 type Watch struct {
-	frontier *frontier.Frontier
-	keys     region.Range
+	keys region.Range
 	// own is nil until an Advance has admitted the watch.
 	own atomic.Pointer[frontier.Watch]
 }
@@ -24,22 +23,21 @@ type watchChange struct {
 	ended bool
 }
 
-// Resolved returns the range's timestamp as of the last Advance, without a lock. It never falls. A
-// new watch shows the whole keyspace's until its turn has come.
+// Resolved returns the range's timestamp as of the last Advance, without a lock. It never falls, and
+// is 0 until stores have promised something for all the keys. A watch must not outlast a Stop of any
+// of its keys if they may be started again.
 func (w *Watch) Resolved() region.Timestamp {
-	// The whole's is read first: a watch admitted meanwhile starts no lower.
-	whole := w.frontier.Resolved()
 	if own := w.own.Load(); own != nil {
 		return own.Resolved()
 	}
-	return whole
+	return 0
 }
 
 // Watch starts to track the resolved timestamp of keys, which must be a valid range. Like Unwatch
 // it leaves the work to Advance, since thousands come at once, and each would otherwise queue for
 // the frontier behind every store.
 func (c *Capture) Watch(keys region.Range) *Watch {
-	w := &Watch{frontier: c.frontier, keys: keys.Clone()}
+	w := &Watch{keys: keys.Clone()}
 	c.queue(watchChange{Watch: w})
 	return w
 }
@@ -53,20 +51,30 @@ func (c *Capture) queue(change watchChange) {
 	c.waiting = append(c.waiting, change)
 }
 
-// admitWatches tells the frontier of some waiting watches, and reports whether there were any. The
-// caller holds c.mu.
-func (c *Capture) admitWatches() bool {
+// admitWatches tells the frontier of some waiting watches.
+func (c *Capture) admitWatches() {
+	for began := time.Now(); time.Since(began) < admitBudget; {
+		changes := c.dequeue()
+		if len(changes) == 0 {
+			return
+		}
+		c.mu.Lock()
+		for _, change := range changes {
+			if change.ended {
+				c.frontier.Unwatch(change.own.Load())
+			} else {
+				change.own.Store(c.frontier.Watch(change.keys))
+			}
+		}
+		c.mu.Unlock()
+		clear(changes)
+	}
+}
+
+func (c *Capture) dequeue() []watchChange {
 	c.waitingMu.Lock()
 	defer c.waitingMu.Unlock()
-	done := 0
-	for began := time.Now(); done < len(c.waiting) && time.Since(began) < admitBudget; done++ {
-		if change := c.waiting[done]; change.ended {
-			c.frontier.Unwatch(change.own.Load())
-		} else {
-			change.own.Store(c.frontier.Watch(change.keys))
-		}
-	}
-	clear(c.waiting[:done])
-	c.waiting = c.waiting[done:]
-	return done > 0
+	first := c.waiting[:min(admitStep, len(c.waiting))]
+	c.waiting = c.waiting[len(first):]
+	return first
 }

@@ -1,38 +1,55 @@
 // Package frontier is a feed server's knowledge of how far each key has been captured. It turns
-// the streams of many stores into one stream of changes, and resolved timestamps for any ranges.
+// the streams and scans of many stores into one stream of changes, and resolved timestamps for any
+// ranges.
 //
-// Every key is attached to one source: a store's stream, or what was left of one when it ended or
-// gave the key up. A key is resolved as far as its source's latest tick, so a tick is one
-// assignment, and a key whose source has ended stays where it was. A key changes source only when
-// the new one has replayed its history from where the key stood.
+// Every key is attached to one source: a store's stream, or what was left of one when it broke or
+// gave the key up. A key is resolved as far as its source's latest tick, unless it is held. So a
+// tick is one assignment, and a key whose source has ended stays where it was. A key changes source
+// only when a scan has replayed its history from where it stood.
 //
-// The package has no goroutine, clock or I/O, and is not safe for concurrent use, except for
-// Watch.Resolved. The caller applies each source's events in the order they were sent, sends the
-// source's requests in the order they were made, and calls Advance regularly.
+// The package has no goroutine, clock or I/O, and is not safe for concurrent use, except as
+// Watch.Resolved and Publish say. The caller gives each Stream its store's batches, makes the scans
+// that it asks for, and calls Advance and then Publish regularly. No call's cost grows with the
+// number of regions or of open writes.
 package frontier
 
 import (
 	"bytes"
-	"fmt"
-	"slices"
-	"time"
+	"iter"
 
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
-	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
-// shortReplay is how much history a store that connects may be asked for without first listing its
-// ranges. Listing doubles the work of connecting, and avoids replaying what is captured already.
-const shortReplay = 30 * time.Second
+// stepPieces is about the most pieces that one call visits.
+const stepPieces = 4096
 
-// Frontier tracks the whole keyspace.
+// Output is where a frontier's results go. Its functions must not use the frontier, and are only
+// lent their arguments.
+type Output struct {
+	// Change is given a change as package feedwire encodes it. One may be given again until its key
+	// is resolved past it, and the first deliveries of a key's changes are in commit order.
+	Change func(encoded []byte)
+	// Expired says that changes to keys at or before through were discarded before they were
+	// captured, or may have been. The keys go on from there.
+	Expired func(keys region.Range, through region.Timestamp)
+}
+
+// Frontier tracks the keys that have been started.
 type Frontier struct {
-	deliver func(*region.Change)
-	pieces  *keymap.Map[piece]
-	sources slots[Source]
-	// newest is the latest tick of any source.
-	newest region.Timestamp
+	out      Output
+	pieces   *keymap.Map[piece]
+	holds    holdtree.Tree
+	captured *keymap.Map[start]
+	// version counts the changes to captured.
+	version uint64
+	sources slots[source]
+	streams []*Stream
+	// first and newest are the first tick heard and the latest, of any store.
+	first, newest region.Timestamp
+	// largeScans and keptBytes are what all the scans under way have taken of their shared budgets.
+	largeScans, keptBytes int
 	zoning
 	// swept is the key at which sweep goes on.
 	swept []byte
@@ -41,166 +58,123 @@ type Frontier struct {
 // piece is what the keys of one stretch have in common.
 type piece struct {
 	source, zone uint32
-	// floor is how far the keys were resolved when they were attached to the source, which may
-	// itself be further behind.
+	// floor is a timestamp through which the keys' changes need not be delivered, though their source
+	// may be further behind.
 	floor region.Timestamp
 }
 
-// New returns a frontier that captures the changes later than after. It passes each to deliver,
-// valid for that call only. A change may be delivered again until its key is resolved past it, and
-// the first deliveries of a key's changes are in commit order.
-func New(after region.Timestamp, deliver func(*region.Change)) *Frontier {
-	f := &Frontier{deliver: deliver, newest: after}
-	f.pieces = keymap.New(piece{source: f.addSource(0, Unclaimed, after).slot, zone: f.firstZone(), floor: after}, f.count)
-	f.whole = f.Watch(region.Range{})
-	f.whole.resolved.Store(uint64(after))
+// start is how keys came to be captured: from after, when the newest tick was at.
+type start struct {
+	captured  bool
+	after, at region.Timestamp
+}
+
+// New returns a frontier that captures nothing yet.
+func New(out Output) *Frontier {
+	f := &Frontier{out: out, captured: keymap.New(start{}, nil), version: 1}
+	f.addSource(0, Unclaimed, 0) // stopped
+	f.addSource(0, Unclaimed, 0) // unclaimed
+	f.firstZone = f.newZone(nil)
+	f.pieces = keymap.New(piece{source: stopped, zone: f.firstZone.slot}, f.count)
 	return f
 }
 
-// Apply takes in the next event of a connected source.
-func (f *Frontier) Apply(s *Source, event *storewire.Message) error {
-	switch event.Op {
-	case storewire.Commit:
-		if f.continues(s, &event.Change) {
-			f.deliver(&event.Change)
+// Start captures the changes later than after, to those of keys that are not captured already. It
+// returns their ranges.
+func (f *Frontier) Start(keys region.Range, after region.Timestamp) (started []region.Range) {
+	for part, was := range f.captured.Pieces(keys) {
+		if !was.captured {
+			started = append(started, part)
 		}
-	case storewire.Replay:
-		if !f.isResolved(&event.Change) {
-			f.deliver(&event.Change)
+	}
+	for _, part := range started {
+		f.version++
+		f.captured.Set(part, start{true, after, f.newest})
+		f.pieces.Update(part, func(p piece) piece { return piece{source: unclaimed, zone: p.zone, floor: after} })
+		for _, s := range f.streams {
+			s.want(part, survey)
 		}
-	case storewire.Hold:
-		s.holds[event.ID] = hold{key: bytes.Clone(event.Change.Key), txn: event.Txn, after: event.After}
-	case storewire.Unhold:
-		delete(s.holds, event.ID)
-	case storewire.Tick:
-		f.tick(s, event.Timestamp)
-	case storewire.Offer:
-		f.askFor(s, event.Keys)
-	case storewire.Attached:
-		f.attach(s, event.Keys)
-	case storewire.Leave:
-		f.leave(s, event.Keys)
-	case storewire.Done:
-		s.unanswered--
-	case storewire.Ping:
-	default:
-		return fmt.Errorf("message %d is not a live event", event.Op)
 	}
-	return nil
+	return started
 }
 
-// continues reports whether a live change is the next one for its key. A change to a key that is
-// not attached yet is not, and will be replayed when the key is.
-func (f *Frontier) continues(s *Source, change *region.Change) bool {
-	// Nearly always the answer is known without looking the key up, which would be most of the cost.
-	if s.allAttached() && change.Timestamp > s.highestFloor {
-		return true
-	}
-	p := f.pieces.At(change.Key)
-	return p.source == s.slot && change.Timestamp > p.floor
-}
-
-func (f *Frontier) isResolved(change *region.Change) bool {
-	p := f.pieces.At(change.Key)
-	s := f.sources.at(p.source)
-	return change.Timestamp <= p.floor || change.Timestamp <= s.tick && change.Timestamp <= s.resolvedAt(change.Key)
-}
-
-func (f *Frontier) tick(s *Source, now region.Timestamp) {
-	s.tick, f.newest = max(s.tick, now), max(f.newest, now)
-	if !s.greeted {
-		s.greeted = true
-		f.askForAll(s)
-	}
-	// A store that ticks still owns what it has not left, so it may ask for its keys back. One that
-	// was deposed cannot tick, and so cannot take them from their new owner twice.
-	f.askAgain(s)
-}
-
-// askAgain asks a source for the keys that others have taken from it.
-func (f *Frontier) askAgain(s *Source) {
-	for _, keys := range s.contested {
-		f.askFor(s, keys)
-	}
-	s.contested = nil
-}
-
-// askForAll asks a new source for everything that it owns.
-func (f *Frontier) askForAll(s *Source) {
-	f.Advance()
-	lowest := f.whole.Resolved()
-	if s.exact = s.exact || f.newest.Time().Sub(lowest.Time()) > shortReplay; s.exact {
-		s.ask(&storewire.Message{Op: storewire.List})
-	} else {
-		s.ask(&storewire.Message{Op: storewire.Attach, After: lowest})
-	}
-}
-
-// askFor asks a source to replay keys from the lowest point at which any of them stands.
-func (f *Frontier) askFor(s *Source, keys region.Range) {
-	lowest := never
-	for part, p := range f.pieces.Pieces(keys) {
-		lowest = min(lowest, max(p.floor, f.sources.at(p.source).resolved(part)))
-	}
-	s.ask(&storewire.Message{Op: storewire.Attach, Keys: keys, After: lowest})
-}
-
-// attach makes s the source of keys. Each key's floor becomes exactly where it stood: any higher
-// would drop a change, and any lower would repeat one that was resolved.
-func (f *Frontier) attach(s *Source, keys region.Range) {
-	var holding []*Source
-	take := func(p piece, stood region.Timestamp) piece {
-		f.sources.at(p.source).contest(keys)
-		s.highestFloor = max(s.highestFloor, p.floor, stood)
-		return piece{source: s.slot, zone: p.zone, floor: max(p.floor, stood)}
-	}
-	f.pieces.Update(keys, func(p piece) piece {
-		old := f.sources.at(p.source)
-		if old != s && len(old.holds) == 0 {
-			return take(p, old.tick)
-		}
-		if old != s && !slices.Contains(holding, old) {
-			holding = append(holding, old)
-		}
-		return p
+// Stop ends the capture of keys, or of the first of them. If more is set, call it again for the rest.
+func (f *Frontier) Stop(keys region.Range) (rest region.Range, more bool) {
+	now := f.window(keys, stepPieces)
+	f.version++
+	f.captured.Set(now, start{})
+	f.pieces.Update(now, func(p piece) piece {
+		f.touch(f.zones.at(p.zone))
+		return piece{source: stopped, zone: p.zone}
 	})
-	for _, old := range holding {
-		takeFromOld := func(part region.Range, stood region.Timestamp) {
-			f.pieces.Update(part, func(p piece) piece {
-				if p.source != old.slot {
-					return p
+	f.holds.Cut(now)
+	for _, s := range f.streams {
+		s.void(now)
+	}
+	return after(keys, now)
+}
+
+// Version changes whenever what Captured returns may have.
+func (f *Frontier) Version() uint64 { return f.version }
+
+// Captured returns the keys that are captured, in order.
+func (f *Frontier) Captured() (ranges []region.Range) {
+	for part, was := range f.captured.Pieces(region.Range{}) {
+		switch n := len(ranges); {
+		case !was.captured:
+		case n > 0 && bytes.Equal(ranges[n-1].End, part.Start):
+			ranges[n-1].End = part.End
+		default:
+			ranges = append(ranges, part)
+		}
+	}
+	return ranges
+}
+
+// window returns keys, cut short after a number of pieces.
+func (f *Frontier) window(keys region.Range, pieces int) region.Range {
+	for part := range f.pieces.Pieces(keys) {
+		if pieces--; pieces == 0 {
+			return region.Range{Start: keys.Start, End: part.End}
+		}
+	}
+	return keys
+}
+
+// after returns the keys of whole that follow part, if there are any.
+func after(whole, part region.Range) (rest region.Range, some bool) {
+	return region.Range{Start: part.End, End: whole.End}, len(part.End) > 0 && whole.EndsAfter(part.End)
+}
+
+// standing is how far some keys have been captured: every change at or before stood has been
+// delivered, or need not be.
+type standing struct {
+	piece
+	stood region.Timestamp
+}
+
+// standings yields keys in order, in stretches that each stand at one timestamp. The frontier must
+// not change meanwhile.
+func (f *Frontier) standings(keys region.Range) iter.Seq2[region.Range, standing] {
+	return func(yield func(region.Range, standing) bool) {
+		for part, p := range f.pieces.Pieces(keys) {
+			tick, some := f.sources.at(p.source).tick, true
+			free := standing{p, max(p.floor, tick)}
+			for hold := range f.holds.Before(part, tick) {
+				point := keymap.Point([]byte(hold.Key))
+				order := bytes.Compare(part.Start, point.Start)
+				if !some || order > 0 {
+					continue // another transaction on the same key
 				}
-				return take(p, stood)
-			})
-		}
-		for _, h := range old.holds {
-			if keys.Contains(h.key) {
-				takeFromOld(keymap.Point(h.key), old.resolvedAt(h.key))
+				if order < 0 && !yield(region.Range{Start: part.Start, End: point.Start}, free) ||
+					!yield(point, standing{p, max(p.floor, f.holds.Lowest(point))}) {
+					return
+				}
+				part, some = after(part, point)
 			}
-		}
-		takeFromOld(keys, old.tick)
-	}
-}
-
-// leave moves the keys that s gave up to a copy of s that will never advance.
-func (f *Frontier) leave(s *Source, keys region.Range) {
-	transit := f.addSource(s.store, InTransit, s.tick)
-	transit.span = keys.Clone()
-	for id, h := range s.holds {
-		if keys.Contains(h.key) {
-			transit.holds[id] = h
-		}
-	}
-	f.pieces.Update(keys, func(p piece) piece {
-		if p.source == s.slot {
-			p.source = transit.slot
-		}
-		return p
-	})
-	// If s was heard late, it may have taken the keys from the store that they have moved on to.
-	for _, other := range f.sources.all {
-		if other != nil && other != s && slices.ContainsFunc(other.contested, keys.Overlaps) {
-			f.askAgain(other)
+			if some && !yield(part, free) {
+				return
+			}
 		}
 	}
 }
@@ -211,21 +185,22 @@ const sweepPieces = 256
 // sweep clears the floors that their sources have passed, which lets neighbours join. Otherwise
 // every boundary that a region ever had would be kept.
 func (f *Frontier) sweep() {
-	window, seen, untidy := region.Range{Start: f.swept}, 0, false
-	for part, p := range f.pieces.Pieces(window) {
-		window.End, untidy = part.End, untidy || p.floor != 0
-		if seen++; seen == sweepPieces {
-			break
-		}
-	}
+	window := f.window(region.Range{Start: f.swept}, sweepPieces)
 	f.swept = window.End
-	if !untidy {
-		return
+	held, untidy := f.holds.Lowest(window), false
+	passed := func(p piece) bool { return p.floor != 0 && p.floor <= min(held, f.sources.at(p.source).tick) }
+	for _, p := range f.pieces.Pieces(window) {
+		untidy = untidy || passed(p)
 	}
-	f.pieces.Update(window, func(p piece) piece {
-		if p.floor <= f.sources.at(p.source).lowest {
-			p.floor = 0
-		}
-		return p
-	})
+	if untidy {
+		f.pieces.Update(window, func(p piece) piece {
+			if passed(p) {
+				p.floor = 0
+			}
+			return p
+		})
+	}
+	for z := f.zoneAt(window.Start); z != nil && window.EndsAfter(z.key); z = z.next {
+		f.mergeIfSmall(z, zonePieces/4)
+	}
 }

@@ -4,15 +4,17 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
-// The frontier's answers are checked against a model in package storefeed, where real stores drive
+// The frontier's answers are checked against a model in package simulation, where real stores drive
 // it. These tests are of its size and cost.
 
 // cluster is a frontier with regions scattered over stores at random.
@@ -20,10 +22,12 @@ type cluster struct {
 	*Frontier
 	tb      testing.TB
 	rng     *rand.Rand
-	stores  []*Source
+	stores  []*Stream
 	leaders []uint16
-	now     region.Timestamp
-	event   storewire.Message
+	// owns is each store's regions at the start.
+	owns   [][]region.Range
+	now    region.Timestamp
+	events []byte
 }
 
 // boundary is 32 bytes long, of which the first 11 say little.
@@ -38,31 +42,65 @@ func (c *cluster) regions(from, to int) region.Range {
 	return region.Range{Start: c.boundary(from), End: c.boundary(to)}
 }
 
-func (c *cluster) apply(s *Source, event storewire.Message) {
-	c.event = event
-	if err := c.Apply(s, &c.event); err != nil {
+func (c *cluster) apply(s *Stream, event storewire.Event) {
+	at := s.Cursor().Position
+	c.events = storewire.AppendEvent(c.events[:0], at, &event)
+	if err := s.Apply(&storewire.Batch{From: at, To: at + uint64(len(c.events)), Events: c.events}); err != nil {
 		c.tb.Fatal(err)
 	}
 }
 
+// answer has a store that owns some ranges, and has no history, answer its next scan.
+func (c *cluster) answer(s *Stream, owns []region.Range) bool {
+	scan := s.NextScan()
+	if scan == nil {
+		return !s.wanted.isEmpty()
+	}
+	answer := &storewire.Answer{Cursor: s.Cursor(), Covered: len(scan.Ranges)}
+	for i, asked := range scan.Ranges {
+		first := sort.Search(len(owns), func(i int) bool { return owns[i].EndsAfter(asked.Keys.Start) })
+		for _, keys := range owns[first:] {
+			if !keys.Overlaps(asked.Keys) || answer.Covered < len(scan.Ranges) {
+				break
+			}
+			if keys = keymap.Clip(keys, asked.Keys); len(answer.Parts) == storewire.MaxRanges {
+				answer.Covered, answer.Next = i, keys.Start
+			} else {
+				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys})
+			}
+		}
+	}
+	s.Answer(scan, answer)
+	return true
+}
+
 func newCluster(tb testing.TB, stores, regions int) *cluster {
-	c := &cluster{Frontier: New(1, func(*region.Change) {}), tb: tb, rng: rand.New(rand.NewPCG(1, 0)), now: 1}
-	led := make([][]int, stores)
+	c := &cluster{tb: tb, rng: rand.New(rand.NewPCG(1, 0)), leaders: make([]uint16, regions), owns: make([][]region.Range, stores)}
 	for i := range regions {
 		leader := c.rng.IntN(stores)
-		c.leaders, led[leader] = append(c.leaders, uint16(leader)), append(led[leader], i)
+		c.leaders[i], c.owns[leader] = uint16(leader), append(c.owns[leader], c.regions(i, i+1))
 	}
-	for store := range stores {
-		c.stores = append(c.stores, c.Connect(uint64(store+1), false, func() {}))
-		for _, i := range led[store] {
-			c.apply(c.stores[store], storewire.Message{Op: storewire.Attached, Keys: c.regions(i, i+1)})
+	c.attachAll()
+	return c
+}
+
+// attachAll starts a new frontier, as after a failover.
+func (c *cluster) attachAll() {
+	c.Frontier, c.stores = New(Output{Change: func([]byte) {}}), nil
+	c.Start(region.Range{}, 1)
+	for store := range c.owns {
+		c.stores = append(c.stores, c.Follow(uint64(store+1), func() {}))
+	}
+	c.tick()
+	for busy := true; busy; {
+		busy = false
+		for i, s := range c.stores {
+			if busy = c.answer(s, c.owns[i]) || busy; i%16 == 0 {
+				c.Advance()
+			}
 		}
 	}
 	c.tick()
-	for _, s := range c.stores {
-		c.apply(s, storewire.Message{Op: storewire.Done})
-	}
-	return c
 }
 
 func (c *cluster) watchMany(count, widest int) {
@@ -76,18 +114,18 @@ func (c *cluster) watchMany(count, widest int) {
 func (c *cluster) tick() {
 	c.now += 1000
 	for _, s := range c.stores {
-		c.apply(s, storewire.Message{Op: storewire.Tick, Timestamp: c.now + region.Timestamp(c.rng.IntN(1000))})
+		c.apply(s, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + region.Timestamp(c.rng.IntN(1000))}})
 	}
 	c.Advance()
+	c.Publish()
 }
 
 func (c *cluster) move(i, to int) {
 	keys := c.regions(i, i+1)
-	c.apply(c.stores[c.leaders[i]], storewire.Message{Op: storewire.Leave, Keys: keys})
-	c.apply(c.stores[to], storewire.Message{Op: storewire.Offer, Keys: keys})
-	c.stores[to].TakeRequests()
-	c.apply(c.stores[to], storewire.Message{Op: storewire.Attached, Keys: keys})
-	c.apply(c.stores[to], storewire.Message{Op: storewire.Done})
+	c.apply(c.stores[c.leaders[i]], storewire.Event{Kind: storewire.Leave, Keys: keys})
+	c.apply(c.stores[to], storewire.Event{Kind: storewire.Offer, Keys: keys})
+	for c.answer(c.stores[to], []region.Range{keys}) {
+	}
 	c.leaders[i] = uint16(to)
 }
 
@@ -103,7 +141,7 @@ func TestTickAllocatesNothing(t *testing.T) {
 	c.watchMany(300, 200)
 	c.settle()
 	require.Zero(t, testing.AllocsPerRun(100, c.tick))
-	require.GreaterOrEqual(t, c.Resolved(), c.now)
+	require.GreaterOrEqual(t, c.Advance(), c.now)
 }
 
 func TestNothingIsLeftOfOldBoundariesSourcesOrWatches(t *testing.T) {
@@ -115,12 +153,12 @@ func TestNothingIsLeftOfOldBoundariesSourcesOrWatches(t *testing.T) {
 			c.tick()
 		}
 	}
-	for len(c.watches) > 1 {
-		c.Unwatch(c.watches[1])
+	for len(c.watches) > 0 {
+		c.Unwatch(c.watches[0])
 	}
 	c.settle()
 	require.Equal(t, 1, c.pieces.Count(region.Range{}))
-	require.Len(t, c.cuts, 1)
+	require.Len(t, c.ordered, 1)
 	require.Len(t, c.zones.free, len(c.zones.all)-1)
 	require.Less(t, len(c.sources.all), 40)
 }
@@ -138,7 +176,7 @@ func TestEachWatchIsTheMinimumOverItsOwnStores(t *testing.T) {
 	for w, regions := range watched {
 		want := never
 		for _, leader := range c.leaders[regions[0]:regions[1]] {
-			want = min(want, c.stores[leader].tick)
+			want = min(want, c.stores[leader].source.tick)
 		}
 		require.Equal(t, want, w.Resolved())
 	}
@@ -169,7 +207,7 @@ func BenchmarkEvents(b *testing.B) {
 	b.Run("commit", func(b *testing.B) {
 		for b.Loop() {
 			i := c.rng.IntN(len(c.leaders))
-			c.apply(c.stores[c.leaders[i]], storewire.Message{Op: storewire.Commit, Change: region.Change{Key: c.boundary(i), Timestamp: never}})
+			c.apply(c.stores[c.leaders[i]], storewire.Event{Kind: storewire.Commit, Change: region.Change{Key: c.boundary(i), Timestamp: never}})
 		}
 	})
 	b.Run("watch", func(b *testing.B) {
@@ -188,25 +226,29 @@ func BenchmarkEvents(b *testing.B) {
 	})
 }
 
-// BenchmarkWalk is what a tick would cost without zones: a visit to each piece of each watch.
-func BenchmarkWalk(b *testing.B) {
+// BenchmarkNarrowWatches times the two halves of a round. Only Advance holds up events.
+func BenchmarkNarrowWatches(b *testing.B) {
 	c := newCluster(b, 600, 2_000_000)
-	c.watchMany(3000, 20_000)
-	c.tick()
-	for name, watches := range map[string][]*Watch{"watches=0": c.watches[:1], "watches=3000": c.watches} {
-		b.Run(name, func(b *testing.B) {
+	for _, watches := range []int{20_000, 60_000} {
+		c.watchMany(watches-len(c.watches), 4)
+		c.tick()
+		b.Run(fmt.Sprint("Advance/watches=", watches), func(b *testing.B) {
 			for b.Loop() {
-				for _, w := range watches {
-					keys, lowest := region.Range{Start: w.from.key}, never
-					if w.to != nil {
-						keys.End = w.to.key
-					}
-					for _, p := range c.pieces.Pieces(keys) {
-						lowest = min(lowest, c.sources.at(p.source).tick)
-					}
-					require.Equal(b, c.lowestBetween(w.from.index, c.endOf(w)), lowest)
-				}
+				c.Advance()
 			}
 		})
+		b.Run(fmt.Sprint("Publish/watches=", watches), func(b *testing.B) {
+			for b.Loop() {
+				c.Publish()
+			}
+		})
+	}
+}
+
+// BenchmarkAttach times a new frontier taking up a million regions.
+func BenchmarkAttach(b *testing.B) {
+	c := newCluster(b, 600, 1_000_000)
+	for b.Loop() {
+		c.attachAll()
 	}
 }

@@ -23,11 +23,13 @@ const (
 	Disconnected
 	// Unclaimed keys have been offered by no store since the capture began.
 	Unclaimed
+	// CatchingUp keys are being read from their store's history, while more is written to them.
+	CatchingUp
 )
 
 // String returns the cause in words.
 func (c Cause) String() string {
-	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store"}[c]
+	return [...]string{"waiting for the store's tick", "open transaction", "in transit", "store unreachable", "no store", "catching up"}[c]
 }
 
 // Holder is something that holds a range back.
@@ -42,48 +44,63 @@ type Holder struct {
 	Txn uint64
 }
 
-// Holders returns up to limit of the things that hold keys back, the furthest behind first.
+// Holders returns up to limit of the things that hold captured keys back, the furthest behind first.
 func (f *Frontier) Holders(keys region.Range, limit int) []Holder {
-	type candidate struct {
-		Holder
-		source *Source
-	}
-	var candidates []candidate
-	for _, s := range f.sourcesIn(keys) {
-		candidates = append(candidates, candidate{Holder{Cause: s.state, Resolved: s.tick, Store: s.store}, s})
-		for _, h := range s.holds {
-			if h.after < s.tick && keys.Contains(h.key) && f.pieces.At(h.key).source == s.slot {
-				candidates = append(candidates, candidate{Holder{OpenWrite, h.after, keymap.Point(h.key), s.store, h.txn}, s})
-			}
+	holders := append(f.lowestHolds(keys, limit), f.lowestSources(keys, limit)...)
+	slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(a.Resolved, b.Resolved) })
+	return holders[:min(max(limit, 0), len(holders))]
+}
+
+// lowestHolds finds the lowest hold, then the lowest on either side of it, and so on.
+func (f *Frontier) lowestHolds(keys region.Range, limit int) (holders []Holder) {
+	var left []Mark
+	add := func(keys region.Range, some bool) {
+		if lowest := f.holds.Lowest(keys); some && lowest != never {
+			i, _ := slices.BinarySearchFunc(left, lowest, func(m Mark, ts region.Timestamp) int { return cmp.Compare(m.Resolved, ts) })
+			left = slices.Insert(left, i, Mark{keys, lowest})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.Resolved, b.Resolved) })
-	holders := make([]Holder, min(max(limit, 0), len(candidates)))
-	for i := range holders {
-		if holders[i] = candidates[i].Holder; holders[i].Cause != OpenWrite {
-			holders[i].Keys = f.firstPiece(candidates[i].source, keys).Clone()
+	for add(keys, true); len(left) > 0 && limit > 0; limit-- {
+		next := left[0]
+		left = left[1:]
+		for hold := range f.holds.Before(next.Keys, next.Resolved+1) {
+			point := keymap.Point([]byte(hold.Key))
+			if s := f.sources.at(f.pieces.At(point.Start).source); hold.After < s.tick {
+				holders = append(holders, Holder{OpenWrite, hold.After, point, s.store, hold.Txn})
+			}
+			add(region.Range{Start: next.Keys.Start, End: point.Start}, hold.Key > string(next.Keys.Start))
+			add(after(next.Keys, point))
+			break
 		}
 	}
 	return holders
 }
 
-func (f *Frontier) sourcesIn(keys region.Range) (found []*Source) {
-	w := f.Watch(keys)
-	defer f.Unwatch(w)
-	cuts := f.cuts[w.from.index:f.endOf(w)]
-	for _, s := range f.sources.all {
-		if s != nil && slices.ContainsFunc(cuts, func(c *cut) bool { return c.zone.has(s.slot) }) {
-			found = append(found, s)
+func (f *Frontier) lowestSources(keys region.Range, limit int) (holders []Holder) {
+	ranked := slices.DeleteFunc(slices.Clone(f.sources.all), func(s *source) bool { return s == nil || s.pieces == 0 || s.slot == stopped })
+	slices.SortStableFunc(ranked, func(a, b *source) int { return cmp.Compare(a.tick, b.tick) })
+	first := f.zoneAt(keys.Start)
+	for _, s := range ranked {
+		if len(holders) >= limit {
+			break
+		}
+		if part, p, found := f.firstPiece(s, first, keys); found {
+			holders = append(holders, Holder{Cause: s.state, Resolved: cmp.Or(s.tick, p.floor), Keys: part.Clone(), Store: s.store})
 		}
 	}
-	return found
+	return holders
 }
 
-func (f *Frontier) firstPiece(s *Source, keys region.Range) region.Range {
-	for part, p := range f.pieces.Pieces(keymap.Clip(keys, s.span)) {
-		if p.source == s.slot {
-			return part
+func (f *Frontier) firstPiece(s *source, z *zone, keys region.Range) (region.Range, piece, bool) {
+	for ; z != nil && keys.EndsAfter(z.key); z = z.next {
+		if _, has := slices.BinarySearch(z.sources, s.slot); !has {
+			continue
+		}
+		for part, p := range f.pieces.Pieces(keymap.Clip(z.keys(), keys)) {
+			if p.source == s.slot {
+				return part, p, true
+			}
 		}
 	}
-	panic("frontier: a zone's census names a source with no piece in it")
+	return region.Range{}, piece{}, false
 }

@@ -11,25 +11,24 @@ import (
 // Watch is the resolved timestamp of one range.
 type Watch struct {
 	// to is nil at the end of the keyspace.
-	from, to *cut
+	from, to *zone
 	// index is the watch's place in zoning.watches.
 	index    int
 	resolved atomic.Uint64
 }
 
-// Resolved returns the range's timestamp as of the last Advance. It never falls. Every change to
-// the range at or before it has been delivered, and none will be again. Any goroutine may call it.
+// Resolved returns the range's timestamp as of the last Publish. Stores have promised it, so it is 0
+// at first, and stands still while any key is not captured. It never falls. Every captured change to
+// the range at or before it has been delivered, and none will be again, unless its key is stopped
+// and started. Any goroutine may call it.
 func (w *Watch) Resolved() region.Timestamp { return region.Timestamp(w.resolved.Load()) }
 
-// Watch starts to track keys, which must be a valid range. The cost is that of the pieces between
-// each end and the nearest end of another watch.
+// Watch starts to track keys, which must be a valid range.
 func (f *Frontier) Watch(keys region.Range) *Watch {
-	w := &Watch{from: f.addCut(keys.Start), index: len(f.watches)}
-	if len(keys.End) > 0 {
-		w.to = f.addCut(keys.End)
-	}
-	if f.whole != nil {
-		w.resolved.Store(f.whole.resolved.Load())
+	w := &Watch{from: f.cut(keys.Start), index: len(f.watches)}
+	if w.from.watches++; len(keys.End) > 0 {
+		w.to = f.cut(keys.End)
+		w.to.watches++
 	}
 	f.watches = append(f.watches, w)
 	return w
@@ -40,94 +39,101 @@ func (f *Frontier) Unwatch(w *Watch) {
 	last := f.watches[len(f.watches)-1]
 	f.watches[w.index], last.index = last, w.index
 	f.watches = slices.Delete(f.watches, len(f.watches)-1, len(f.watches))
-	f.dropCut(w.from)
-	if w.to != nil {
-		f.dropCut(w.to)
+	for _, end := range []*zone{w.from, w.to} {
+		if end != nil {
+			end.watches--
+			f.mergeIfSmall(end, zonePieces)
+		}
 	}
 }
 
-// Resolved is Watch.Resolved for the whole keyspace.
-func (f *Frontier) Resolved() region.Timestamp { return f.whole.Resolved() }
-
-type sourceTick struct {
-	tick region.Timestamp
-	slot uint32
-}
-
-// Advance brings every watch up to date. Its cost depends on the numbers of sources, holds and
-// watches, and not on the number of regions.
-func (f *Frontier) Advance() {
-	f.rankSources()
+// round is what Advance leaves for Publish, and Publish's working space.
+type round struct {
+	// ticks has each source's tick by slot, and ranked the sources that have keys.
+	ticks  []region.Timestamp
+	ranked []uint32
+	// ordered is the zones in key order, unless reordered is set.
+	ordered   []*zone
+	reordered bool
 	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
-	n := len(f.cuts)
-	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
-	for i, c := range f.cuts {
-		f.minima[n+i] = f.lowestTick(c.zone)
+	minima []region.Timestamp
+}
+
+// Advance notes the present state for Publish, and tidies up. Its cost depends on the number of
+// stores and on what has changed. It returns the lowest timestamp promised for any captured key, or
+// 0 if there is no such key.
+func (f *Frontier) Advance() region.Timestamp {
+	f.sweep()
+	f.refreshZones()
+	lowest := f.holds.Lowest(region.Range{})
+	f.ticks, f.ranked = slices.Grow(f.ticks[:0], len(f.sources.all))[:len(f.sources.all)], f.ranked[:0]
+	for _, s := range f.sources.all {
+		switch {
+		case s == nil:
+		case s.pieces > 0:
+			f.ticks[s.slot], f.ranked = s.tick, append(f.ranked, s.slot)
+			if s.slot != stopped {
+				lowest = min(lowest, f.ticks[s.slot])
+			}
+		case s.stream == nil && s.slot > unclaimed:
+			f.sources.remove(s.slot)
+		}
 	}
-	for _, ranked := range f.byTick {
-		f.lowerToHolds(f.sources.at(ranked.slot), f.minima[n:])
+	if lowest == never {
+		return 0
+	}
+	return lowest
+}
+
+// Publish brings every watch up to the last Advance, which must be later than any Watch or Unwatch.
+// It is the one call whose cost grows with watches, and so it may run beside any call but those three.
+func (f *Frontier) Publish() {
+	if f.reordered {
+		f.ordered, f.reordered = slices.Delete(f.ordered, 0, len(f.ordered)), false
+		for z := f.firstZone; z != nil; z = z.next {
+			z.index, f.ordered = len(f.ordered), append(f.ordered, z)
+		}
+	}
+	slices.SortFunc(f.ranked, func(a, b uint32) int { return cmp.Compare(f.ticks[a], f.ticks[b]) })
+	n := len(f.ordered)
+	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
+	for i, z := range f.ordered {
+		f.minima[n+i] = min(z.view.held, f.lowestTick(z.view.sources))
 	}
 	for i := n - 1; i > 0; i-- {
 		f.minima[i] = min(f.minima[2*i], f.minima[2*i+1])
 	}
 	for _, w := range f.watches {
-		if lowest := f.lowestBetween(w.from.index, f.endOf(w)); lowest > w.Resolved() {
+		to := n
+		if w.to != nil {
+			to = w.to.index
+		}
+		if lowest := f.lowestBetween(w.from.index, to); lowest > w.Resolved() {
 			w.resolved.Store(uint64(lowest))
 		}
 	}
-	f.sweep()
 }
 
-func (f *Frontier) endOf(w *Watch) int {
-	if w.to == nil {
-		return len(f.cuts)
-	}
-	return w.to.index
-}
-
-// rankSources lists the sources that have keys, the most behind first, and forgets the ones that
-// have ended and have none.
-func (f *Frontier) rankSources() {
-	f.byTick = f.byTick[:0]
-	for _, s := range f.sources.all {
-		switch {
-		case s == nil:
-		case s.pieces > 0:
-			f.byTick = append(f.byTick, sourceTick{s.tick, s.slot})
-		case s.state != Ticking:
-			f.sources.remove(s.slot)
+// lowestTick returns the least tick of some sources. Regions are scattered, so a zone with many is
+// likely to have one of the few that are furthest behind.
+func (r *round) lowestTick(sources []uint32) region.Timestamp {
+	for _, slot := range r.ranked[:len(sources)/32] {
+		if _, has := slices.BinarySearch(sources, slot); has {
+			return r.ticks[slot]
 		}
 	}
-	slices.SortFunc(f.byTick, func(a, b sourceTick) int { return cmp.Compare(a.tick, b.tick) })
-}
-
-// lowestTick stops at the first source present. Regions are scattered, so that is soon.
-func (f *Frontier) lowestTick(z *zone) region.Timestamp {
-	for _, ranked := range f.byTick {
-		if z.has(ranked.slot) {
-			return ranked.tick
-		}
+	lowest := never
+	for _, slot := range sources {
+		lowest = min(lowest, r.ticks[slot])
 	}
-	panic("frontier: a zone has no pieces")
-}
-
-func (f *Frontier) lowerToHolds(s *Source, zones []region.Timestamp) {
-	s.lowest = s.tick
-	for _, h := range s.holds {
-		s.lowest = min(s.lowest, h.after)
-		if zone := &zones[f.cutBefore(h.key)]; h.after < *zone {
-			if p := f.pieces.At(h.key); p.source == s.slot {
-				*zone = min(*zone, max(h.after, p.floor))
-			}
-		}
-	}
+	return lowest
 }
 
 // lowestBetween returns the minimum over the zones from index from up to, not including, to.
-func (f *Frontier) lowestBetween(from, to int) region.Timestamp {
-	lowest, n := never, len(f.cuts)
+func (r *round) lowestBetween(from, to int) region.Timestamp {
+	lowest, n := never, len(r.ordered)
 	for from, to = from+n, to+n; from < to; from, to = (from+1)/2, to/2 {
-		lowest = min(lowest, f.minima[from], f.minima[to-1])
+		lowest = min(lowest, r.minima[from], r.minima[to-1])
 	}
 	return lowest
 }

@@ -3,124 +3,135 @@ package frontier
 import (
 	"bytes"
 	"slices"
-	"sort"
 
 	"quarry.example/quarry/region"
 )
 
+// zonePieces is the size past which a zone is split, which bounds the cost of a new watch.
+const zonePieces = 4096
+
 // zoning cuts the keyspace at both ends of every watch, and counts each source's pieces between
 // two cuts. A watch's timestamp then follows from the sources' ticks without a look at any piece.
 type zoning struct {
-	zones slots[zone]
-	// cuts are in key order. The first is at the start of the keyspace.
-	cuts    []*cut
+	zones     slots[zone]
+	firstZone *zone
+	// touched are the zones whose view is out of date, or that are too large.
+	touched []*zone
 	watches []*Watch
-	whole   *Watch
-
-	// Working space for Advance.
-	byTick []sourceTick
-	minima []region.Timestamp
+	round
 }
 
-// zone is the census of the pieces between one cut and the next.
+// zone is the keys from one cut to the next.
 type zone struct {
-	slot     uint32
-	pieces   int
-	bySource []int32
-}
-
-type cut struct {
-	key     []byte
-	zone    *zone
+	slot           uint32
+	key            []byte
+	previous, next *zone
+	// watches is how many begin or end at key.
 	watches int
-	// index is the cut's place in zoning.cuts.
+	// sources lists in order those that have pieces here, and counts says how many each has.
+	sources []uint32
+	counts  []int32
+	pieces  int
+	touched bool
+	// view is the zone as of the last Advance, and index its place in key order.
+	view  view
 	index int
 }
 
-func (z *zone) has(source uint32) bool {
-	return int(source) < len(z.bySource) && z.bySource[source] > 0
+// view is what a zone's timestamp follows from.
+type view struct {
+	sources []uint32
+	held    region.Timestamp
 }
 
-func (z *zoning) newZone() *zone {
-	made := new(zone)
-	made.slot = z.zones.add(made)
+func (z *zone) keys() region.Range {
+	if z.next == nil {
+		return region.Range{Start: z.key}
+	}
+	return region.Range{Start: z.key, End: z.next.key}
+}
+
+func (z *zoning) newZone(key []byte) *zone {
+	made := &zone{key: bytes.Clone(key)}
+	made.slot, z.reordered = z.zones.add(made), true
 	return made
 }
 
-func (z *zoning) firstZone() uint32 {
-	z.cuts = []*cut{{zone: z.newZone()}}
-	return z.cuts[0].zone.slot
+func (z *zoning) touch(changed *zone) {
+	if !changed.touched {
+		changed.touched, z.touched = true, append(z.touched, changed)
+	}
 }
 
-// count keeps the censuses current as pieces come and go.
+func (f *Frontier) zoneAt(key []byte) *zone { return f.zones.at(f.pieces.At(key).zone) }
+
+// count keeps the zones' counts current as pieces come and go.
 func (f *Frontier) count(p piece, delta int) {
 	z := f.zones.at(p.zone)
-	if int(p.source) >= len(z.bySource) {
-		z.bySource = append(z.bySource, make([]int32, len(f.sources.all)-len(z.bySource))...)
-	}
-	z.bySource[p.source] += int32(delta)
-	z.pieces += delta
 	f.sources.at(p.source).pieces += delta
-}
-
-// cutBefore returns the index of the last cut at or before key.
-func (z *zoning) cutBefore(key []byte) int {
-	return sort.Search(len(z.cuts), func(i int) bool { return bytes.Compare(z.cuts[i].key, key) > 0 }) - 1
-}
-
-// addCut returns the cut at key, which it makes if there is none.
-func (f *Frontier) addCut(key []byte) *cut {
-	left := f.cutBefore(key)
-	if bytes.Equal(f.cuts[left].key, key) {
-		f.cuts[left].watches++
-		return f.cuts[left]
+	if z.pieces += delta; z.pieces > zonePieces {
+		f.touch(z)
 	}
-	made := &cut{key: bytes.Clone(key), zone: f.cuts[left].zone, watches: 1}
-	f.cuts = slices.Insert(f.cuts, left+1, made)
-	f.renumber(left + 1)
-	smaller := left
-	if 2*f.pieces.Count(f.between(left)) > made.zone.pieces {
-		smaller++
+	i, found := slices.BinarySearch(z.sources, p.source)
+	if !found {
+		z.sources, z.counts = slices.Insert(z.sources, i, p.source), slices.Insert(z.counts, i, 0)
+		f.touch(z)
 	}
-	f.rezone(smaller, f.newZone())
-	return made
+	if z.counts[i] += int32(delta); z.counts[i] == 0 {
+		z.sources, z.counts = slices.Delete(z.sources, i, i+1), slices.Delete(z.counts, i, i+1)
+		f.touch(z)
+	}
 }
 
-// dropCut removes a cut once no watch ends at it. The whole-keyspace watch keeps the first.
-func (f *Frontier) dropCut(c *cut) {
-	if c.watches--; c.watches > 0 {
+// cut returns the zone that begins at key, which it makes if there is none.
+func (f *Frontier) cut(key []byte) *zone {
+	left := f.zoneAt(key)
+	if bytes.Equal(left.key, key) {
+		return left
+	}
+	right := f.newZone(key)
+	if right.previous, right.next, left.next = left, left.next, right; right.next != nil {
+		right.next.previous = right
+	}
+	f.rezone(right.keys(), right)
+	f.touch(left)
+	return right
+}
+
+// mergeIfSmall makes a zone part of the one before it, unless a watch ends between them or they
+// have more than limit pieces.
+func (f *Frontier) mergeIfSmall(right *zone, limit int) {
+	left := right.previous
+	if left == nil || right.watches > 0 || left.pieces+right.pieces > limit {
 		return
 	}
-	smaller, larger := f.cuts[c.index-1], c
-	if smaller.zone.pieces > larger.zone.pieces {
-		smaller, larger = larger, smaller
+	f.rezone(right.keys(), left)
+	if left.next = right.next; left.next != nil {
+		left.next.previous = left
 	}
-	emptied := smaller.zone
-	f.rezone(smaller.index, larger.zone)
-	f.zones.remove(emptied.slot)
-	f.cuts = slices.Delete(f.cuts, c.index, c.index+1)
-	f.renumber(c.index)
+	f.touch(left)
+	f.zones.remove(right.slot)
+	f.reordered = true
 }
 
-func (z *zoning) renumber(from int) {
-	for i := from; i < len(z.cuts); i++ {
-		z.cuts[i].index = i
-	}
-}
-
-// between returns the keys from cut i to the next.
-func (z *zoning) between(i int) region.Range {
-	if i+1 == len(z.cuts) {
-		return region.Range{Start: z.cuts[i].key}
-	}
-	return region.Range{Start: z.cuts[i].key, End: z.cuts[i+1].key}
-}
-
-// rezone moves the pieces from cut i to the next into a zone.
-func (f *Frontier) rezone(i int, into *zone) {
-	f.cuts[i].zone = into
-	f.pieces.Update(f.between(i), func(p piece) piece {
+func (f *Frontier) rezone(keys region.Range, into *zone) {
+	f.pieces.Update(keys, func(p piece) piece {
 		p.zone = into.slot
 		return p
 	})
+}
+
+// refreshZones splits the zones that have grown too large, and brings every view up to date.
+func (f *Frontier) refreshZones() {
+	for len(f.touched) > 0 {
+		z := f.touched[len(f.touched)-1]
+		f.touched = slices.Delete(f.touched, len(f.touched)-1, len(f.touched))
+		switch z.touched = false; {
+		case f.zones.at(z.slot) != z:
+		case z.pieces > zonePieces:
+			f.cut(f.window(z.keys(), z.pieces/2).End)
+		default:
+			z.view = view{append(z.view.sources[:0], z.sources...), f.holds.Lowest(z.keys())}
+		}
+	}
 }

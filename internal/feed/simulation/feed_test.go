@@ -1,28 +1,38 @@
 package simulation
 
 import (
-	"bytes"
+	"context"
 	"hash/crc32"
 	"slices"
 
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/storestep"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
+	"quarry.example/quarry/storefeed"
 )
 
-// feed is a model feed server: a real frontier, its connections, and the checks on what it says.
+// feed is a model feed server: a real frontier, its paths to the stores, and the checks on what it says.
 type feed struct {
 	world    *world
-	after    region.Timestamp
 	frontier *frontier.Frontier
-	links    []*link // by node; nil while there is none
-	watches  []watch
-	// delivered is each key's newest delivered timestamp, and resolved the highest that any watch
-	// has shown for it.
-	delivered, resolved []region.Timestamp
-	repeats             int
+	// streams and links are by node. A link is nil while there is none.
+	streams []*frontier.Stream
+	links   []*link
+	watches []watch
+	keys    []capturedKey
+	// repeats and expired count the changes delivered again, and the keys skipped ahead.
+	repeats, expired int
+}
+
+// capturedKey is what a feed has said of one key since it was started.
+type capturedKey struct {
+	captured bool
+	// base is where it started or skipped to, delivered its newest delivered timestamp, and resolved the
+	// highest that any watch has shown for it.
+	base, delivered, resolved region.Timestamp
 }
 
 type watch struct {
@@ -30,23 +40,59 @@ type watch struct {
 	*frontier.Watch
 }
 
-// link is a connection, with whatever is on the wire in each direction.
+// link is one path to a store, with whatever is on its way.
 type link struct {
-	feed             *feed
-	node             *node
-	session          storestep.Session
-	source           *frontier.Source
-	requests, events []storewire.Message
-	// busy is set while the session is in a call, and ended once it has failed.
-	busy, ended bool
+	feed     *feed
+	node     *node
+	store    *storefeed.Store
+	stream   *frontier.Stream
+	follower storestep.Follower
+	// filter is the version of the ranges by which a relay leaves events out, or 0.
+	filter uint64
+	wanted []region.Range
+	// batches have one event each, at most.
+	batches []storewire.Batch
+	asked   []*frontier.Scan
+	answers []answered
+	ended   bool
 }
 
-func (w *world) addFeed(after region.Timestamp) *feed {
-	f := &feed{world: w, after: after, links: make([]*link, len(w.nodes))}
-	f.delivered, f.resolved = slices.Repeat([]region.Timestamp{after}, len(allKeys)), slices.Repeat([]region.Timestamp{after}, len(allKeys))
-	f.frontier = frontier.New(after, f.deliver)
+type answered struct {
+	scan   *frontier.Scan
+	answer *storewire.Answer
+}
+
+// addFeed returns a feed that captures nothing.
+func (w *world) addFeed() *feed {
+	f := &feed{world: w, links: make([]*link, len(w.nodes)), keys: make([]capturedKey, len(allKeys))}
+	f.frontier = frontier.New(frontier.Output{Change: f.deliver, Expired: f.expire})
+	for _, n := range w.nodes {
+		f.streams = append(f.streams, f.frontier.Follow(n.id, func() {}))
+	}
 	w.feeds = append(w.feeds, f)
 	return f
+}
+
+func (f *feed) start(keys region.Range, after region.Timestamp) *feed {
+	f.frontier.Start(keys, after)
+	for _, key := range keysIn(keys) {
+		if !f.keys[key].captured {
+			f.keys[key] = capturedKey{true, after, after, after}
+		}
+	}
+	return f
+}
+
+func (f *feed) stop(keys span) {
+	for left, more := keys.keys(), true; more; {
+		left, more = f.frontier.Stop(left)
+	}
+	clear(f.keys[keys.lo:keys.hi])
+	for i := len(f.watches) - 1; i >= 0; i-- {
+		if w := f.watches[i]; w.lo < keys.hi && keys.lo < w.hi {
+			f.unwatch(i)
+		}
+	}
 }
 
 func (f *feed) watch(keys span) watch {
@@ -54,142 +100,263 @@ func (f *feed) watch(keys span) watch {
 	return f.watches[len(f.watches)-1]
 }
 
-// deliver checks that a change is true, is in its key's order, and is not already resolved.
-func (f *feed) deliver(change *region.Change) {
+func (f *feed) unwatch(i int) {
+	f.frontier.Unwatch(f.watches[i].Watch)
+	f.watches = slices.Delete(f.watches, i, i+1)
+}
+
+// deliver checks that a change is true and wanted, is in its key's order, and is not already resolved.
+func (f *feed) deliver(encoded []byte) {
+	var change region.Change
+	feedwire.ReadChange(encoded, &change)
 	t, key := f.world.t, slices.Index(allKeys, string(change.Key))
-	truth := f.world.committed[key]
-	at := slices.IndexFunc(truth, func(c region.Change) bool { return sameChange(&c, change) })
+	truth, k := f.world.committed[key], &f.keys[key]
+	at := slices.IndexFunc(truth, func(c region.Change) bool { return sameChange(&c, &change) })
 	switch {
 	case at < 0:
 		t.Fatalf("key %q at %d was delivered, but never committed like that", change.Key, change.Timestamp)
-	case change.Timestamp <= f.resolved[key]:
-		t.Fatalf("key %q at %d was delivered after resolved timestamp %d", change.Key, change.Timestamp, f.resolved[key])
-	case at > 0 && truth[at-1].Timestamp > f.delivered[key]:
+	case !k.captured:
+		t.Fatalf("key %q at %d was delivered, but is not captured", change.Key, change.Timestamp)
+	case change.Timestamp <= k.resolved:
+		t.Fatalf("key %q at %d was delivered after resolved timestamp %d", change.Key, change.Timestamp, k.resolved)
+	case at > 0 && truth[at-1].Timestamp > k.delivered:
 		t.Fatalf("key %q at %d was delivered before its change at %d", change.Key, change.Timestamp, truth[at-1].Timestamp)
-	case change.Timestamp <= f.delivered[key]:
+	case change.Timestamp <= k.delivered:
 		f.repeats++
 	default:
-		f.delivered[key] = change.Timestamp
+		k.delivered = change.Timestamp
+	}
+}
+
+// expire checks that only keys that were behind the retention point skip ahead.
+func (f *feed) expire(keys region.Range, through region.Timestamp) {
+	for _, key := range keysIn(keys) {
+		k := &f.keys[key]
+		if !k.captured || k.resolved >= f.world.discarded {
+			f.world.t.Fatalf("key %q expired, though it was resolved to %d and history is kept after %d", allKeys[key], k.resolved, f.world.discarded)
+		}
+		k.base, k.delivered, k.resolved = max(k.base, through), max(k.delivered, through), max(k.resolved, through)
+		f.expired++
 	}
 }
 
 // advance checks that no watch has passed a change that is undelivered, or may yet be committed.
 func (f *feed) advance() {
-	f.frontier.Advance()
+	lowest := f.frontier.Advance()
+	f.frontier.Publish()
+	for key := range f.keys {
+		if !f.keys[key].captured {
+			continue
+		}
+		f.claim(key, lowest)
+	}
 	for _, w := range f.watches {
 		for key := w.lo; key < w.hi; key++ {
-			if owed := f.firstOwed(key); w.Resolved() >= owed {
-				f.world.t.Fatalf("keys %v are resolved to %d, past key %q at %d", w.span, w.Resolved(), allKeys[key], owed)
-			}
-			f.resolved[key] = max(f.resolved[key], w.Resolved())
+			f.claim(key, w.Resolved())
 		}
 	}
+}
+
+// claim checks and records that a key is resolved to a timestamp.
+func (f *feed) claim(key int, resolved region.Timestamp) {
+	if k := &f.keys[key]; resolved > k.resolved {
+		if owed := f.firstOwed(key); resolved >= owed || !k.captured {
+			f.world.t.Fatalf("key %q is resolved to %d, past its change at %d, or without being captured", allKeys[key], resolved, owed)
+		}
+		k.resolved = resolved
+	}
+}
+
+// progress returns the feed's marks, and checks that they cover just the captured keys.
+func (f *feed) progress(cutoff region.Timestamp, limit int) []frontier.Mark {
+	progress := frontier.Progress{Cutoff: cutoff}
+	for more := true; more; {
+		more = f.frontier.Measure(&progress)
+	}
+	marks, marked := progress.Marks(limit), make([]bool, len(allKeys))
+	for _, mark := range marks {
+		for _, key := range keysIn(mark.Keys) {
+			f.claim(key, mark.Resolved)
+			marked[key] = true
+		}
+	}
+	if !slices.EqualFunc(f.keys, marked, func(k capturedKey, marked bool) bool { return k.captured == marked }) {
+		f.world.t.Fatalf("marks %v do not cover the captured keys %v", marks, f.keys)
+	}
+	return marks
 }
 
 // firstOwed returns the earliest timestamp at which key has, or may get, an undelivered change.
 func (f *feed) firstOwed(key int) region.Timestamp {
 	owed := f.world.clock + 1
 	for _, change := range f.world.committed[key] {
-		if change.Timestamp > f.delivered[key] {
+		if change.Timestamp > f.keys[key].delivered {
 			owed = min(owed, change.Timestamp)
 		}
 	}
 	for _, wr := range f.world.writes {
-		if wr.key == key && wr.saved == nil && wr.commit > f.after {
+		if wr.key == key && wr.saved == nil && wr.commit > f.keys[key].base {
 			owed = min(owed, wr.commit)
 		}
 	}
 	return owed
 }
 
-func (f *feed) connect(n *node, exact bool) *link {
-	l := &link{feed: f, node: n, source: f.frontier.Connect(n.id, exact, func() {})}
-	l.session = storestep.Connect(n.store, l)
+// connect opens a path that resumes where the feed stands.
+func (f *feed) connect(n *node) *link { return f.connectFrom(n, f.streams[n.id-1].Cursor()) }
+
+func (f *feed) connectFrom(n *node, from storewire.Cursor) *link {
+	l := &link{feed: f, node: n, store: n.store, stream: f.streams[n.id-1], follower: storestep.Follow(n.store, from)}
 	f.links[n.id-1] = l
 	return l
 }
 
-// drop breaks the connection, and loses what is on the wire.
+// drop breaks the path, and loses what is on its way.
 func (l *link) drop() {
-	l.source.Disconnect()
-	l.session.Disconnect()
+	l.stream.Disconnect()
+	l.follower.Close()
 	l.feed.links[l.node.id-1] = nil
 }
 
-func (w *world) decode(frames []byte) (messages []storewire.Message) {
-	w.said = crc32.Update(w.said, crc32.IEEETable, frames)
-	for reader := wire.NewFrameReader(bytes.NewReader(frames)); ; {
-		batch, err := reader.Next()
-		if err != nil {
-			return messages
+// refilter has a relay hear which keys the feed captures.
+func (l *link) refilter() {
+	l.filter, l.wanted = l.feed.frontier.Version(), l.feed.frontier.Captured()
+}
+
+func (l *link) wants(key []byte) bool {
+	return l.filter == 0 || slices.ContainsFunc(l.wanted, func(keys region.Range) bool { return keys.Contains(key) })
+}
+
+// flush puts the store's events on their way.
+func (l *link) flush() {
+	w := l.feed.world
+	for !l.node.paused {
+		batch, err := l.follower.Next()
+		if l.ended = err != nil; l.ended {
+			return
 		}
-		for _, frame := range batch {
-			var m storewire.Message
-			frame.Body = bytes.Clone(frame.Body)
-			w.must(m.Decode(frame))
-			messages = append(messages, m)
+		batch.Filter = l.filter
+		events, err := storewire.AppendWanted(nil, batch.Events, l.wants)
+		w.must(err)
+		w.said = crc32.Update(w.said, crc32.IEEETable, events)
+		rest := batch
+		for rest.Events = nil; len(events) > 0; {
+			var event storewire.Event
+			one, size := rest, event.Read(events)
+			one.To, one.Events, events = batch.Position(&event), events[:size], events[size:]
+			l.batches, rest.From = append(l.batches, one), one.To
+		}
+		if len(l.batches) == 0 || rest.From < rest.To || l.batches[len(l.batches)-1].To != rest.To {
+			l.batches = append(l.batches, rest)
+		}
+		if len(batch.Events) == 0 {
+			return
 		}
 	}
 }
 
-// Write puts the session's output on the wire.
-func (l *link) Write(frames []byte) (int, error) {
-	l.events = append(l.events, l.feed.world.decode(frames)...)
-	l.feed.world.meanwhile()
-	return len(frames), nil
+// receive has the frontier apply up to limit events.
+func (l *link) receive(limit int) {
+	for ; limit > 0 && len(l.batches) > 0; limit-- {
+		batch := l.batches[0]
+		if l.batches = l.batches[1:]; l.stream.Apply(&batch) != nil {
+			if batch.Filter == 0 || batch.Filter == l.feed.frontier.Version() {
+				l.feed.world.t.Fatalf("a sound batch was refused: %v", batch)
+			}
+			l.ended, l.batches = true, nil
+			l.follower.Next = func() (storewire.Batch, error) { return batch, wire.ErrMalformed }
+		}
+	}
 }
 
-// serve has the store answer up to limit requests and then flush. It reports whether there were any.
-func (l *link) serve(limit int) (served bool) {
-	if l.busy || l.ended || l.node.paused {
-		return false
+// ask puts the next scan on its way. It reports whether there was one.
+func (l *link) ask() bool {
+	for range 2 { // the first call may only find that some keys are not needed
+		if scan := l.stream.NextScan(); scan != nil {
+			l.asked = append(l.asked, scan)
+			return true
+		}
 	}
-	l.busy = true
-	defer func() { l.busy = false }()
-	if requests := l.source.TakeRequests(); len(requests) > 0 {
-		l.requests = append(l.requests, l.feed.world.decode(requests)...)
-	}
-	for ; limit > 0 && len(l.requests) > 0 && !l.ended; limit-- {
-		l.ended, served = l.session.Handle(&l.requests[0]) != nil, true
-		l.requests = l.requests[1:]
-	}
-	l.ended = l.ended || l.session.Flush() != nil
-	return served
+	return false
 }
 
-// receive has the frontier apply up to limit events. It reports whether there were any.
-func (l *link) receive(limit int) (received bool) {
-	for ; limit > 0 && len(l.events) > 0; limit-- {
-		l.feed.world.must(l.feed.frontier.Apply(l.source, &l.events[0]))
-		l.events, received = l.events[1:], true
+// serve has the store answer a scan, if one has arrived. Other steps may be taken meanwhile.
+func (l *link) serve() {
+	if len(l.asked) == 0 || l.node.paused {
+		return
 	}
-	return received
+	w, scan := l.feed.world, l.asked[0]
+	l.asked = l.asked[1:]
+	var request storewire.Scan
+	encoded := storewire.AppendScan(nil, &scan.Scan)
+	w.said = crc32.Update(w.said, crc32.IEEETable, encoded)
+	w.must(request.Decode(encoded))
+	request.MaxBytes = min(request.MaxBytes, w.pieceBytes)
+	answer, err := storestep.Scan(context.Background(), l.store, &request, w.overdue)
+	if err == nil {
+		w.must(answer.Decode(storewire.AppendAnswer(nil, answer), &request))
+	}
+	l.answers = append(l.answers, answered{scan, answer})
 }
 
-const unlimited = 1 << 30
+// hear gives the frontier an answer, if one has arrived.
+func (l *link) hear(i int) {
+	if i >= len(l.answers) {
+		return
+	}
+	got := l.answers[i]
+	if l.answers = slices.Delete(l.answers, i, i+1); got.answer == nil {
+		l.stream.Fail(got.scan)
+	} else {
+		l.stream.Answer(got.scan, got.answer)
+	}
+}
 
-// sync lets a feed and the nodes, or else all nodes, talk until they have nothing more to say. It
-// checks the watches after every event.
+// roundTrip brings the feed up to date with the store's stream, and makes the scans that it then
+// needs. It checks the watches after every event, and reports whether there was anything to do.
+func (f *feed) roundTrip(n *node) (busy bool) {
+	l := f.links[n.id-1]
+	if l == nil {
+		l = f.connect(n)
+	}
+	if l.filter != 0 {
+		l.refilter()
+	}
+	drain := func() {
+		before := l.stream.Cursor()
+		for l.flush(); len(l.batches) > 0; f.advance() {
+			l.receive(1)
+		}
+		busy = busy || before != l.stream.Cursor()
+	}
+	for drain(); l.ask(); {
+		busy = true
+	}
+	for len(l.asked) > 0 && !n.paused {
+		l.serve()
+	}
+	for drain(); len(l.answers) > 0; f.advance() {
+		l.hear(0)
+		busy = true
+	}
+	if l.ended {
+		l.drop()
+	}
+	return busy || l.ended
+}
+
+// sync lets a feed and the nodes, or else all nodes, talk until they have nothing more to say.
 func (f *feed) sync(nodes ...*node) {
 	if len(nodes) == 0 {
 		nodes = f.world.nodes
 	}
-	for talking := true; talking; {
+	for talking, rounds := true, 0; talking; rounds++ {
 		talking = false
 		for _, n := range nodes {
-			l := f.links[n.id-1]
-			if l == nil {
-				l = f.connect(n, false)
-			}
-			talking = l.serve(unlimited) || talking
-			for l.receive(1) {
-				talking = true
-				f.advance()
-			}
-			if l.ended {
-				l.drop()
-				talking = true
-			}
+			talking = f.roundTrip(n) || talking
+		}
+		if rounds > 10_000 {
+			f.world.t.Fatal("the feed and the stores never stop talking")
 		}
 	}
 	f.advance()

@@ -6,10 +6,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/feed/storestep"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
@@ -20,8 +21,8 @@ var (
 )
 
 // TestAnyInterleaving takes random steps, and checks every delivery and resolved timestamp against
-// the truth. Now and then it lets the cluster settle, and requires each watch to be exactly as far
-// as its own range allows.
+// the truth. Now and then it requires every healthy range to catch up while writes go on. Then it
+// lets the cluster settle, and requires each watch to be exactly as far as its own range allows.
 func TestAnyInterleaving(t *testing.T) {
 	for seed := *first; seed < *first+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -44,6 +45,9 @@ func runSeed(t *testing.T, seed uint64) uint32 {
 		for range 1000 {
 			s.step()
 		}
+		if s.oneIn(2) {
+			s.converge()
+		}
 		s.settle()
 	}
 	require.NotZero(t, s.lastTxn)
@@ -56,23 +60,34 @@ type storm struct {
 	// steps has each kind of step as often as its weight, which differs from seed to seed.
 	steps []func()
 	calm  bool
+	// cursors are places in streams that a feed has been at.
+	cursors []storewire.Cursor
+	// depth is how many scans the current step is inside.
+	depth int
 }
 
 func newStorm(t *testing.T, seed uint64) *storm {
 	s := &storm{world: newWorld(t, 3), rng: rand.New(rand.NewPCG(seed, 0))}
-	s.addFeed(s.clock).watch(everything)
-	s.addFeed(s.clock)
+	s.pace = pick(s, []region.Timestamp{10, region.TimestampAt(time.UnixMilli(20)), region.TimestampAt(time.UnixMilli(400))})
+	s.pieceBytes = pick(s, []int{0, 60, 300, 1 << 20})
+	s.overdue = func() bool { return s.oneIn(4) }
+	s.addFeed().start(region.Range{}, s.clock).watch(everything)
+	s.addFeed().start(s.span().keys(), s.clock)
+	// History is costly: the world goes on while it is read.
+	cost := 2 + s.rng.IntN(4)
 	s.meanwhile = func() {
-		for !s.calm && s.rng.IntN(3) == 0 {
+		s.depth++
+		for !s.calm && s.depth < 4 && !s.oneIn(cost) {
 			s.step()
 		}
+		s.depth--
 	}
 	for _, kind := range []struct {
 		weight int
 		step   func()
 	}{
 		{10, s.beginStep}, {60, s.writeStep}, {40, s.tickStep}, {20, s.regionStep},
-		{120, s.linkStep}, {20, s.watchStep}, {6, s.faultStep},
+		{240, s.linkStep}, {20, s.watchStep}, {6, s.rangeStep}, {6, s.faultStep},
 	} {
 		s.steps = append(s.steps, slices.Repeat([]func(){kind.step}, 1+s.rng.IntN(kind.weight))...)
 	}
@@ -84,6 +99,13 @@ func pick[T any](s *storm, from []T) T { return from[s.rng.IntN(len(from))] }
 func (s *storm) oneIn(n int) bool { return s.rng.IntN(n) == 0 }
 func (s *storm) key() int         { return s.rng.IntN(len(allKeys)) }
 func (s *storm) step()            { pick(s, s.steps)() }
+
+func (s *storm) span() span {
+	a, b := s.key(), s.key()
+	return span{min(a, b), max(a, b) + 1}
+}
+
+func (s *storm) past() region.Timestamp { return region.Timestamp(s.rng.Uint64N(uint64(s.clock))) + 1 }
 
 func (s *storm) beginStep() {
 	if len(s.writes) < 8 {
@@ -103,8 +125,6 @@ func (s *storm) writeStep() {
 		s.finish(wr)
 	case s.oneIn(2):
 		s.stamp(wr)
-	case s.isNext(wr) && s.oneIn(30):
-		s.save(wr, storestep.WriteBytes) // makes a replay write in mid-scan
 	case s.isNext(wr):
 		s.save(wr, s.rng.IntN(4)-1)
 	}
@@ -132,35 +152,63 @@ func (s *storm) regionStep() {
 
 func (s *storm) linkStep() {
 	f, n := pick(s, s.feeds), pick(s, s.nodes)
-	switch l := f.links[n.id-1]; {
+	l := f.links[n.id-1]
+	switch step := s.rng.IntN(12); {
 	case l == nil:
-		f.connect(n, s.oneIn(2))
+		s.reroute(f, n)
 	case l.ended && s.oneIn(8):
 		l.drop()
-	case s.oneIn(2):
-		l.serve(s.rng.IntN(4))
-	default:
-		l.receive(s.rng.IntN(12))
+	case step < 2:
+		l.flush()
+	case step < 5:
+		l.receive(s.rng.IntN(16))
+	case step < 7:
+		l.ask()
+	case step < 9:
+		l.serve()
+	case step < 11:
+		l.hear(s.rng.IntN(2))
+	case l.filter != 0:
+		l.refilter()
+	}
+}
+
+// reroute opens another path, which may filter events, and may begin earlier or later than it should.
+func (s *storm) reroute(f *feed, n *node) {
+	from := f.streams[n.id-1].Cursor()
+	if s.cursors = append(s.cursors, from); s.oneIn(3) {
+		from = pick(s, s.cursors[max(len(s.cursors)-8, 0):])
+	}
+	if l := f.connectFrom(n, from); s.oneIn(2) {
+		l.refilter()
 	}
 }
 
 func (s *storm) watchStep() {
 	f := pick(s, s.feeds)
 	if i := s.rng.IntN(12); s.oneIn(4) && i < len(f.watches) {
-		f.frontier.Unwatch(f.watches[i].Watch)
-		f.watches = slices.Delete(f.watches, i, i+1)
+		f.unwatch(i)
 	} else if i >= len(f.watches) {
-		a, b := s.key(), s.key()
-		f.watch(span{min(a, b), max(a, b) + 1})
+		f.watch(s.span())
 	}
-	f.advance()
+	if f.advance(); s.oneIn(4) {
+		f.progress(s.past(), s.rng.IntN(12))
+	}
+}
+
+func (s *storm) rangeStep() {
+	if f := pick(s, s.feeds); s.oneIn(4) {
+		f.stop(s.span())
+	} else {
+		f.start(s.span().keys(), s.past())
+	}
 }
 
 func (s *storm) faultStep() {
 	f, n, r := pick(s, s.feeds), pick(s, s.nodes), pick(s, s.regions)
-	switch fault := s.rng.IntN(12); {
-	case fault < 3 && f.links[n.id-1] != nil:
-		f.links[n.id-1].drop()
+	switch fault, l := s.rng.IntN(16), f.links[n.id-1]; {
+	case fault < 3 && l != nil:
+		l.drop()
 	case fault < 6:
 		n.paused = !n.paused && s.oneIn(2)
 	case fault < 10 && r.owner != nil:
@@ -168,8 +216,73 @@ func (s *storm) faultStep() {
 	case fault == 10:
 		s.restart(n, s.oneIn(2))
 	case fault == 11:
+		// A successor takes each range over from its own point.
 		s.feeds = slices.DeleteFunc(s.feeds, func(other *feed) bool { return other == f })
-		s.addFeed(region.Timestamp(s.rng.Uint64N(uint64(s.clock))) + 1)
+		successor := s.addFeed()
+		for _, mark := range f.progress(s.past(), 1+s.rng.IntN(12)) {
+			successor.start(mark.Keys, mark.Resolved)
+		}
+	case fault == 12:
+		n.failing = !n.failing && s.oneIn(2)
+	case fault == 13 && l != nil && len(l.answers) > 0:
+		l.answers[0].answer = nil
+	case fault == 14 && s.oneIn(4):
+		s.discarded = max(s.discarded, s.past())
+	}
+}
+
+// heal ends the faults and handovers, except that sick, unless it is nil, is frozen.
+func (s *storm) heal(sick *node) {
+	for _, n := range s.nodes {
+		n.paused, n.failing = n == sick, false
+	}
+	for _, r := range s.regions {
+		for r.owner == nil {
+			if n := pick(s, s.nodes); !n.paused {
+				s.adopt(r, n)
+			}
+		}
+	}
+	for _, wr := range s.writes {
+		if s.regionOf(wr.key).served() {
+			s.stamp(wr)
+		}
+	}
+}
+
+// converge freezes one store, and goes on writing to the keys of the others, in the middle of every
+// scan too. With a tick and a round trip at a time, each of those keys must catch up with the ticks.
+func (s *storm) converge() {
+	defer func(meanwhile func(), pieceBytes int) { s.meanwhile, s.pieceBytes = meanwhile, pieceBytes }(s.meanwhile, s.pieceBytes)
+	s.heal(pick(s, s.nodes))
+	healthy := slices.DeleteFunc(keysIn(region.Range{}), func(key int) bool {
+		return !s.regionOf(key).served() || slices.ContainsFunc(s.writes, func(wr *write) bool { return wr.key == key })
+	})
+	if len(healthy) == 0 {
+		return
+	}
+	// History is read in pieces of about ten changes, and three times as fast as it is written.
+	s.pieceBytes, s.meanwhile = 200, func() {
+		if s.oneIn(3) {
+			s.put(pick(s, healthy))
+		}
+	}
+	for _, f := range s.feeds {
+		behind := slices.DeleteFunc(slices.Clone(healthy), func(key int) bool { return !f.keys[key].captured })
+		for rounds := 0; len(behind) > 0; rounds++ {
+			require.Less(s.t, rounds, 300, "keys %v do not catch up", behind)
+			s.put(pick(s, healthy))
+			now := s.tick()
+			for _, n := range s.nodes {
+				f.roundTrip(n)
+			}
+			behind = slices.DeleteFunc(behind, func(key int) bool {
+				w := f.watch(span{key, key + 1})
+				defer f.unwatch(len(f.watches) - 1)
+				f.advance()
+				return w.Resolved() == now
+			})
+		}
 	}
 }
 
@@ -177,17 +290,7 @@ func (s *storm) faultStep() {
 func (s *storm) settle() {
 	s.calm = true
 	defer func() { s.calm = false }()
-	for _, n := range s.nodes {
-		n.paused = false
-	}
-	for _, r := range s.regions {
-		if r.owner == nil {
-			s.adopt(r, pick(s, s.nodes))
-		}
-	}
-	for _, wr := range s.writes {
-		s.stamp(wr)
-	}
+	s.heal(nil)
 	for _, f := range s.feeds {
 		f.sync()
 	}
@@ -195,7 +298,9 @@ func (s *storm) settle() {
 	for _, f := range s.feeds {
 		f.sync()
 		for _, w := range f.watches {
-			s.checkSettled(f, w, now)
+			if !slices.ContainsFunc(f.keys[w.lo:w.hi], func(k capturedKey) bool { return !k.captured }) {
+				s.checkSettled(f, w, now)
+			}
 		}
 	}
 }
@@ -207,7 +312,7 @@ func (s *storm) checkSettled(f *feed, w watch, now region.Timestamp) {
 			want, cause = min(want, wr.commit-1), frontier.OpenWrite
 		}
 	}
-	require.Equal(s.t, max(want, f.after), w.Resolved(), "keys %v", w.span)
+	require.Equal(s.t, want, w.Resolved(), "keys %v", w.span)
 	holder := f.frontier.Holders(w.keys(), 1)[0]
 	require.Equal(s.t, cause, holder.Cause)
 	require.Equal(s.t, want, holder.Resolved)
@@ -216,6 +321,6 @@ func (s *storm) checkSettled(f *feed, w watch, now region.Timestamp) {
 		resolved, owned := s.regionOf(key).owner.store.Resolved(span{key, key + 1}.keys())
 		require.True(s.t, owned)
 		require.GreaterOrEqual(s.t, resolved, want)
-		require.Less(s.t, resolved, max(f.firstOwed(key), f.after+1))
+		require.Less(s.t, resolved, max(f.firstOwed(key), f.keys[key].base+1))
 	}
 }

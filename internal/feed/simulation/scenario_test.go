@@ -8,7 +8,6 @@ import (
 
 	"quarry.example/quarry/internal/feed/storestep"
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
@@ -28,7 +27,7 @@ const leftKey, middle, rightKey = 2, 6, 8
 
 func newScene(t *testing.T) *scene {
 	w := newWorld(t, 3)
-	s := &scene{world: w, a: w.nodes[0], b: w.nodes[1], c: w.nodes[2], feed: w.addFeed(w.clock)}
+	s := &scene{world: w, a: w.nodes[0], b: w.nodes[1], c: w.nodes[2], feed: w.addFeed().start(region.Range{}, w.clock)}
 	w.split(middle)
 	w.move(w.regionOf(rightKey), s.b)
 	s.left, s.right, s.whole = s.feed.watch(span{0, middle}), s.feed.watch(span{middle, len(allKeys)}), s.feed.watch(everything)
@@ -41,6 +40,25 @@ func (s *scene) step(nodes ...*node) region.Timestamp {
 	now := s.tick(nodes...)
 	s.feed.sync()
 	return now
+}
+
+// disconnect cuts the feed off from a node. The next path to it begins with a gap.
+func (s *scene) disconnect(n *node) (reconnect func() *link) {
+	s.feed.links[n.id-1].drop()
+	return func() *link {
+		s.tick(n)
+		l := s.feed.connectFrom(n, storewire.Cursor{})
+		l.flush()
+		l.receive(1)
+		return l
+	}
+}
+
+func (s *scene) putLarge(key, valueBytes int) region.Timestamp {
+	wr := s.open(key)
+	s.save(wr, valueBytes)
+	s.finish(wr)
+	return wr.commit
 }
 
 func (s *scene) requireHolder(cause frontier.Cause, store *node) frontier.Holder {
@@ -58,7 +76,7 @@ func TestOpenTransactionHoldsOnlyItsOwnKey(t *testing.T) {
 	for range 300 { // 30 seconds of ticks
 		beside := s.put(leftKey + 1)
 		now := s.step()
-		require.Equal(t, beside, s.feed.delivered[leftKey+1])
+		require.Equal(t, beside, s.feed.keys[leftKey+1].delivered)
 		require.Equal(t, now, neighbours.Resolved())
 		require.Equal(t, now, s.right.Resolved())
 		require.Equal(t, held.commit-1, s.left.Resolved())
@@ -92,8 +110,12 @@ func TestSplitsAndMergesSendNothing(t *testing.T) {
 	s.merge(s.regionOf(0))
 	s.tick()
 	l := s.feed.links[0]
-	require.False(t, l.serve(unlimited))
-	require.Equal(t, []storewire.Message{{Op: storewire.Tick, Timestamp: s.clock}}, l.events)
+	l.flush()
+	require.Len(t, l.batches, 1)
+	var event storewire.Event
+	require.Equal(t, len(l.batches[0].Events), event.Read(l.batches[0].Events))
+	require.Equal(t, storewire.Tick, event.Kind)
+	require.False(t, l.ask())
 }
 
 func TestNewOwnerHeardBeforeTheOldOne(t *testing.T) {
@@ -103,7 +125,7 @@ func TestNewOwnerHeardBeforeTheOldOne(t *testing.T) {
 	second := s.put(leftKey)
 	now := s.tick()
 	s.feed.sync(s.c)
-	require.Equal(t, second, s.feed.delivered[leftKey])
+	require.Equal(t, second, s.feed.keys[leftKey].delivered)
 	require.Equal(t, now, s.left.Resolved())
 	s.feed.sync()
 	require.Zero(t, s.feed.repeats, "the old owner's late words are dropped")
@@ -113,28 +135,31 @@ func TestLateWordOfAFormerOwnerCostsNoTick(t *testing.T) {
 	s := newScene(t)
 	s.move(s.regionOf(leftKey), s.b)
 	late := s.feed.links[1]
-	late.serve(unlimited)
-	late.receive(unlimited)
-	late.serve(unlimited) // b has attached the range, and its word of that is still on the wire
+	late.flush()
+	late.receive(len(late.batches))
+	late.ask()
+	late.serve() // b has read the range, and its answer is still on the way
 	s.move(s.regionOf(leftKey), s.c)
 	s.feed.sync(s.a, s.c)
+	late.hear(0)
 	s.feed.sync()
 	written := s.put(leftKey)
 	s.feed.sync()
-	require.Equal(t, written, s.feed.delivered[leftKey])
+	require.Equal(t, written, s.feed.keys[leftKey].delivered)
 }
 
 func TestDeposedStoreCannotKeepARange(t *testing.T) {
 	s := newScene(t)
-	s.feed.links[0].drop()
-	lost := s.regionOf(leftKey)
+	reconnect, lost := s.disconnect(s.a), s.regionOf(leftKey)
+	s.put(leftKey)
+	reconnect()
 	s.depose(lost, true)
 	s.adopt(lost, s.c)
 	s.feed.sync(s.c)
 	s.feed.sync(s.a) // thawed, and still claiming the range
 	written := s.put(leftKey)
 	now := s.step()
-	require.Equal(t, written, s.feed.delivered[leftKey])
+	require.Equal(t, written, s.feed.keys[leftKey].delivered)
 	require.Equal(t, now, s.whole.Resolved())
 }
 
@@ -152,17 +177,14 @@ func TestDeposedStoresOpenWriteHoldsNothing(t *testing.T) {
 }
 
 func TestRangeReleasedInMidScanSendsNoHalfDeletedHistory(t *testing.T) {
-	for _, padding := range []int{0, storestep.WriteBytes} {
+	for _, pieceBytes := range []int{0, 1 << 20} {
 		s := newScene(t)
-		s.feed.links[0].drop()
+		s.pieceBytes = pieceBytes
+		reconnect := s.disconnect(s.a)
 		for range 4 {
-			wr := s.open(leftKey)
-			s.save(wr, padding)
-			s.finish(wr)
+			s.put(leftKey)
 		}
-		l := s.feed.connect(s.a, false)
-		l.serve(unlimited)
-		l.receive(unlimited)
+		reconnect()
 		s.meanwhile = sync.OnceFunc(func() { s.release(s.regionOf(leftKey)) })
 		s.feed.sync(s.a)
 		s.adopt(s.regionOf(leftKey), s.c)
@@ -207,23 +229,23 @@ func TestMergeKeepsAnOpenWrite(t *testing.T) {
 	require.Equal(t, held.commit-1, s.whole.Resolved())
 	s.commit(held)
 	s.feed.sync()
-	require.Equal(t, held.commit, s.feed.delivered[leftKey])
+	require.Equal(t, held.commit, s.feed.keys[leftKey].delivered)
 	require.Equal(t, now, s.whole.Resolved())
 }
 
 func TestTicksAndCommitsDoNotOvertakeAStalledScan(t *testing.T) {
 	s := newScene(t)
-	s.feed.links[0].drop()
+	reconnect := s.disconnect(s.a)
 	s.put(leftKey)
-	s.save(s.open(leftKey), storestep.WriteBytes)
-	s.finish(s.writes[0])
+	s.put(leftKey)
+	l := reconnect()
 	s.meanwhile = func() {
-		if l := s.feed.links[0]; s.lastTxn < 20 {
+		if s.lastTxn < 20 {
 			s.finish(s.open(leftKey)) // rolled back
 			s.put(leftKey)
 			s.tick()
-			for l.receive(1) {
-				s.feed.advance()
+			for l.flush(); len(l.batches) > 0; s.feed.advance() {
+				l.receive(1)
 			}
 		}
 	}
@@ -235,37 +257,111 @@ func TestTicksAndCommitsDoNotOvertakeAStalledScan(t *testing.T) {
 
 func TestScanInterruptedTwiceLosesNothing(t *testing.T) {
 	s := newScene(t)
-	s.feed.links[0].drop()
+	s.pieceBytes = 40
+	reconnect := s.disconnect(s.a)
 	for key := range middle {
 		s.put(key)
 	}
-	for _, events := range []int{2, 4} {
-		l := s.feed.connect(s.a, false)
-		s.tick()
-		l.serve(unlimited)
-		l.receive(unlimited)
-		l.serve(unlimited)
-		l.receive(events)
-		s.feed.advance()
-		l.drop()
-		require.NotEqual(t, s.committed[middle-1][0].Timestamp, s.feed.delivered[middle-1])
+	for range 2 {
+		reconnect()
+		s.feed.roundTrip(s.a)
+		reconnect = s.disconnect(s.a)
+		require.NotEqual(t, s.committed[middle-1][0].Timestamp, s.feed.keys[middle-1].delivered)
 	}
 	require.Equal(t, s.step(), s.whole.Resolved())
 }
 
-func TestStalledFeedServerIsCutOffAndCatchesUp(t *testing.T) {
+func TestStalledFeedServerCatchesUpFromHistory(t *testing.T) {
 	s := newScene(t)
-	stalled, other := s.feed.links[0].session, s.addFeed(s.clock)
+	other := s.addFeed().start(region.Range{}, s.clock)
 	const valueBytes = 1 << 20
-	for range 2 * storestep.MaxBacklogBytes / valueBytes {
-		wr := s.open(leftKey)
-		s.save(wr, valueBytes)
-		s.finish(wr)
+	for range 2 * storestep.RingBytes / valueBytes {
+		written := s.putLarge(leftKey, valueBytes)
 		other.sync()
-		require.Equal(t, wr.commit, other.delivered[leftKey])
-		require.LessOrEqual(t, stalled.BacklogBytes(), storestep.MaxBacklogBytes+2*valueBytes)
+		require.Equal(t, written, other.keys[leftKey].delivered)
 	}
-	require.ErrorIs(t, stalled.Failure(), refusal.Overloaded)
+	stalled := s.feed.links[0]
+	stalled.flush()
+	require.Empty(t, stalled.batches[0].Events, "the store has not kept all that for one reader")
+	require.Equal(t, s.step(), s.whole.Resolved())
+}
+
+func TestResumingByAnotherPathReadsNoHistory(t *testing.T) {
+	s := newScene(t)
+	earlier := s.feed.streams[0].Cursor()
+	s.put(leftKey)
+	s.feed.sync()
+	s.feed.links[0].drop()
+	s.put(leftKey)
+	s.feed.connectFrom(s.a, earlier).refilter()
+	require.Equal(t, s.step(), s.whole.Resolved())
+	require.Zero(t, s.a.read+s.feed.repeats)
+}
+
+func TestAMoveDoesNotHoldUpItsStoresLiveEvents(t *testing.T) {
+	s := newScene(t)
+	s.move(s.regionOf(leftKey), s.b)
+	s.meanwhile = sync.OnceFunc(func() {
+		written, l := s.put(rightKey), s.feed.links[1]
+		now := s.tick()
+		l.flush()
+		l.receive(len(l.batches))
+		s.feed.advance()
+		require.Equal(t, written, s.feed.keys[rightKey].delivered)
+		require.Equal(t, now, s.right.Resolved())
+	})
+	require.Equal(t, s.step()+2*s.pace, s.whole.Resolved())
+}
+
+func TestAKeyTooHotToAttachStillMakesProgress(t *testing.T) {
+	s := newScene(t)
+	l := s.disconnect(s.a)()
+	promised := s.tick()
+	require.True(t, l.ask())
+	l.serve()
+	for range 5 { // more than is kept for a scan
+		s.putLarge(leftKey, 7<<20)
+		l.flush()
+		l.receive(len(l.batches))
+	}
+	l.hear(0)
+	s.feed.advance()
+	require.Equal(t, promised, s.left.Resolved())
+	require.Equal(t, frontier.CatchingUp, s.feed.frontier.Holders(s.left.keys(), 1)[0].Cause)
+	require.Equal(t, s.step(), s.whole.Resolved())
+}
+
+func TestASuccessorResumesEachRangeFromItsOwnPoint(t *testing.T) {
+	s := newScene(t)
+	held := s.open(leftKey)
+	for range 10 {
+		s.put(leftKey + 1)
+		s.put(rightKey)
+	}
+	now := s.step()
+	successor := s.addFeed()
+	marks := s.feed.progress(now, 10)
+	require.Len(t, marks, 3)
+	for _, mark := range marks {
+		successor.start(mark.Keys, mark.Resolved)
+	}
+	s.commit(held)
+	successor.sync()
+	require.Equal(t, held.commit, successor.keys[leftKey].delivered)
+	require.LessOrEqual(t, s.a.read+s.b.read, 1)
+}
+
+func TestOnlyAKeyHeldPastRetentionExpires(t *testing.T) {
+	s := newScene(t)
+	held := s.open(leftKey)
+	s.put(leftKey + 1)
+	s.discarded = s.step()
+	s.step()
+	require.Zero(t, s.feed.expired, "a live stream needs no history")
+	s.move(s.regionOf(leftKey), s.c)
+	s.step()
+	require.Equal(t, 1, s.feed.expired)
+	s.commit(held)
 	require.Equal(t, s.step(), s.whole.Resolved())
 }
 

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -10,7 +12,7 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-// The tests in this package run the real Store, session and frontier inside a model of a cluster,
+// The tests in this package run the real Store and frontier inside a model of a cluster,
 // one step at a time on one goroutine. This file is the stores' side of the model. It knows keys by
 // their index in allKeys, and shares no logic with what it checks.
 
@@ -31,9 +33,19 @@ func (s span) keys() region.Range {
 	return region.Range{Start: []byte(allKeys[s.lo]), End: []byte(allKeys[s.hi])}
 }
 
+func keysIn(keys region.Range) (found []int) {
+	for key, name := range allKeys {
+		if keys.Contains([]byte(name)) {
+			found = append(found, key)
+		}
+	}
+	return found
+}
+
 type world struct {
-	t     *testing.T
-	clock region.Timestamp
+	t *testing.T
+	// clock is the latest timestamp, and rises by pace for each. History through discarded is gone.
+	clock, pace, discarded region.Timestamp
 	// committed is the truth: each key's durable changes, oldest first.
 	committed [][]region.Change
 	nodes     []*node
@@ -43,8 +55,10 @@ type world struct {
 	lastTxn   uint64
 	// said is a checksum of every frame sent so far.
 	said uint32
-	// meanwhile runs in the middle of history scans and socket writes.
-	meanwhile func()
+	// meanwhile runs in the middle of history scans, which end after pieceBytes or when overdue.
+	meanwhile  func()
+	pieceBytes int
+	overdue    func() bool
 }
 
 type modelRegion struct {
@@ -66,6 +80,9 @@ type node struct {
 	taken     region.Timestamp
 	confirmed bool
 	paused    bool
+	// failing makes each read of history fail, and read counts the changes that they have yielded.
+	failing bool
+	read    int
 }
 
 type txn struct {
@@ -82,7 +99,8 @@ type write struct {
 
 // newWorld gives the first node one region with every key.
 func newWorld(t *testing.T, nodes int) *world {
-	w := &world{t: t, clock: 1, committed: make([][]region.Change, len(allKeys)), meanwhile: func() {}}
+	w := &world{t: t, clock: 1, pace: 10, committed: make([][]region.Change, len(allKeys))}
+	w.meanwhile, w.pieceBytes, w.overdue = func() {}, math.MaxInt, func() bool { return false }
 	for id := range uint64(nodes) {
 		n := &node{world: w, id: id + 1, disk: make([][]region.Change, len(allKeys))}
 		n.store = storefeed.New(n.id, n)
@@ -101,7 +119,7 @@ func (w *world) must(err error) {
 }
 
 func (w *world) timestamp() region.Timestamp {
-	w.clock += 10
+	w.clock += w.pace
 	return w.clock
 }
 
@@ -290,12 +308,20 @@ func (w *world) put(key int) region.Timestamp { return w.commit(w.open(key)) }
 
 // History reads the disk as it changes, with no snapshot, which is the least that Storage promises.
 func (n *node) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	if n.failing {
+		return errors.New("the disk has failed")
+	}
+	if after < n.world.discarded {
+		return storefeed.ErrExpired
+	}
+	n.world.meanwhile()
 	for key, name := range allKeys {
 		for i := 0; keys.Contains([]byte(name)) && i < len(n.disk[key]); i++ {
 			if change := n.disk[key][i]; after < change.Timestamp && change.Timestamp <= through {
 				if err := yield(change); err != nil {
 					return err
 				}
+				n.read++
 				n.world.meanwhile()
 			}
 		}

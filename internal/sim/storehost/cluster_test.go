@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/replica/replicatest"
@@ -166,7 +167,10 @@ func (c *cluster) follow() (requireSameWrites func()) {
 	var faults []string
 	var resolved region.Timestamp
 	live, last := map[string]bool{}, map[string]region.Timestamp{}
-	feed := capture.New(capture.Config{Cluster: c.client, Logger: c.configs[0].Logger, After: after, OnChanges: func(changes []region.Change) {
+	direct := capture.NewDirect(c.client, nil)
+	c.t.Cleanup(direct.Close)
+	feed := capture.New(capture.Config{Cluster: c.client, Routes: direct, Logger: c.configs[0].Logger, OnChanges: func(encoded []byte) {
+		changes, _ := feedwire.ReadChanges(nil, encoded)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, change := range changes {
@@ -176,6 +180,7 @@ func (c *cluster) follow() (requireSameWrites func()) {
 			live[show(&change)], last[string(change.Key)] = true, max(change.Timestamp, last[string(change.Key)])
 		}
 	}})
+	feed.Start(region.Range{}, after)
 	advance := func() region.Timestamp {
 		now := feed.Advance()
 		mu.Lock()
@@ -198,8 +203,7 @@ func (c *cluster) follow() (requireSameWrites func()) {
 			end = max(end, h.LastCommit())
 		}
 		c.until("the feed is resolved past the last write", func() bool { return advance() >= end })
-		reader, history := capture.NewReader(c.client, nil), map[string]bool{}
-		defer reader.Close()
+		reader, history := capture.NewReader(c.client, direct), map[string]bool{}
 		require.NoError(c.t, reader.History(c.ctx, region.Range{}, after, end, func(change *region.Change) error {
 			history[show(change)] = true
 			return nil

@@ -1,31 +1,28 @@
 // Package storestep lets the feed simulation, which is in the servers' module, drive a store's
-// session one step at a time, without that being part of package storefeed's API.
+// stream and scans one step at a time, without that being part of package storefeed's API.
 package storestep
 
 import (
-	"io"
+	"context"
 
 	"quarry.example/quarry/internal/feed/storewire"
 )
 
-// The limits of a session.
-const (
-	// MaxBacklogBytes is how far a feed server may fall behind one store's live events. Past it the
-	// connection ends, and the server reads what it missed from history.
-	MaxBacklogBytes = 8 << 20
-	// WriteBytes is how much is worth a write of its own.
-	WriteBytes = 64 << 10
-)
+// RingBytes is how much of its stream a store keeps. A feed server that falls further behind reads
+// what it missed from history.
+const RingBytes = 16 << 20
 
-// Session is a store's conversation with one feed server. It is not safe for concurrent use.
-type Session struct {
-	Handle     func(request *storewire.Message) error
-	Flush      func() error
-	Disconnect func()
-	// BacklogBytes is the size of the unsent live events, and Failure why the session ended, if it has.
-	BacklogBytes func() int
-	Failure      func() error
+// Follower reads a store's stream.
+type Follower struct {
+	// Next returns the next batch, which is empty if there is nothing new.
+	Next  func() (storewire.Batch, error)
+	Close func()
 }
 
-// Connect starts a session of a *storefeed.Store. Package storefeed sets it.
-var Connect func(store any, to io.Writer) Session
+// These take a *storefeed.Store. Package storefeed sets them.
+var (
+	// Follow starts a follower.
+	Follow func(store any, from storewire.Cursor) Follower
+	// Scan answers a request. It ends the answer between two ranges once overdue returns true.
+	Scan func(ctx context.Context, store any, request *storewire.Scan, overdue func() bool) (*storewire.Answer, error)
+)

@@ -1,69 +1,110 @@
 package storewire
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
-func samples() []Message {
-	keys := region.Range{Start: []byte("a"), End: []byte("b")}
-	return []Message{
-		{Op: Hello, Cluster: 1 << 60, ID: 7},
-		{Op: Follow}, {Op: Ping}, {Op: Done}, {Op: Missed},
-		{Op: List, Keys: keys}, {Op: Offer, Keys: keys}, {Op: Attached, Keys: keys}, {Op: Leave, Keys: keys},
-		{Op: Attach, Keys: keys, After: 5},
-		{Op: History, Keys: keys, After: 5, Timestamp: 9},
-		{Op: Contents, Keys: keys, Timestamp: 9},
-		{Op: Commit, Change: region.Change{Key: []byte("k"), Value: []byte("v"), Timestamp: 6}},
-		{Op: Commit, Change: region.Change{Key: []byte{}, Value: []byte{}, Timestamp: 6}},
-		{Op: Replay, Change: region.Change{Key: []byte("k"), Timestamp: 6, Deleted: true}},
-		{Op: Hold, ID: 3, Txn: 4, After: 5, Change: region.Change{Key: []byte("k")}},
-		{Op: Unhold, ID: 3},
-		{Op: Tick, Timestamp: 8},
+func keysOf(start, end string) region.Range {
+	return region.Range{Start: []byte(start), End: []byte(end)}
+}
+
+func sampleEvents() []Event {
+	return []Event{
+		{Kind: Commit, Change: region.Change{Key: []byte("k"), Value: []byte("v"), Timestamp: 6}},
+		{Kind: Commit, Change: region.Change{Key: []byte("other"), Timestamp: 6, Deleted: true}},
+		{Kind: Hold, Txn: 4, Change: region.Change{Key: []byte("k"), Timestamp: 5}},
+		{Kind: Unhold, Txn: 4, Change: region.Change{Key: []byte("other")}},
+		{Kind: Tick, Change: region.Change{Timestamp: 8}},
+		{Kind: Offer, Keys: keysOf("a", "b")},
+		{Kind: Leave, Keys: keysOf("a", "b")},
 	}
 }
 
-func frameOf(t testing.TB, m *Message) wire.Frame {
-	t.Helper()
-	frames, err := wire.NewFrameReader(bytes.NewReader(Append(nil, m))).Next()
+func TestFilteredEventsKeepTheirPositions(t *testing.T) {
+	sent := Batch{Run: 9, From: 1<<32 - 40, Filter: 3}
+	var want []Event
+	var positions []uint64
+	for _, event := range sampleEvents() {
+		sent.Events = AppendEvent(sent.Events, sent.From+uint64(len(sent.Events)), &event)
+		if sent.To = sent.From + uint64(len(sent.Events)); string(event.Key) != "other" {
+			want, positions = append(want, event), append(positions, sent.To)
+		}
+	}
+	var err error
+	sent.Events, err = AppendWanted(nil, sent.Events, func(key []byte) bool { return string(key) == "k" })
 	require.NoError(t, err)
-	require.Len(t, frames, 1)
-	return frames[0]
+	var got Batch
+	require.NoError(t, got.Decode(AppendBatch(nil, &sent)))
+	require.Equal(t, sent, got)
+	for i := range want {
+		var event Event
+		got.Events = got.Events[event.Read(got.Events):]
+		require.Equal(t, positions[i], got.Position(&event))
+		event.mark, event.Encoded = 0, nil
+		require.Equal(t, want[i], event)
+	}
+	require.Empty(t, got.Events)
 }
 
-func TestMessagesSurviveEncoding(t *testing.T) {
-	for _, sent := range samples() {
-		got := Message{ID: 99, After: 99}
-		require.NoError(t, got.Decode(frameOf(t, &sent)))
-		require.Equal(t, sent, got)
-	}
+func sampleScan() (Scan, Answer) {
+	change := feedwire.AppendChange(nil, &region.Change{Key: []byte("b"), Timestamp: 6})
+	return Scan{Ranges: []Asked{{keysOf("a", "c"), Attach, 5}, {keysOf("c", "f"), List, 0}}, Through: 9, MaxBytes: 100},
+		Answer{Cursor: Cursor{1, 2}, Tick: 3, Covered: 1, Next: []byte("d"), Full: true, Failure: "why", Parts: []Part{
+			{Keys: keysOf("b", "c"), Changes: change, Holds: []holdtree.Hold{{Key: "b", Txn: 4, After: 7}}},
+			{Asked: 1, Keys: keysOf("c", "d"), Outcome: Failed, Changes: []byte{}},
+		}}
 }
 
-func TestBadFramesAreRefused(t *testing.T) {
-	var m Message
-	reversed := frameOf(t, &Message{Op: Leave, Keys: region.Range{Start: []byte("b"), End: []byte("a")}})
-	for _, frame := range []wire.Frame{reversed, {Op: Tick}, {Op: Done, Body: []byte{1}}, {Op: 200}} {
-		require.ErrorIs(t, m.Decode(frame), wire.ErrMalformed)
+func TestScansSurviveEncoding(t *testing.T) {
+	scan, answer := sampleScan()
+	var gotScan Scan
+	var gotAnswer Answer
+	require.NoError(t, gotScan.Decode(AppendScan(nil, &scan)))
+	require.NoError(t, gotAnswer.Decode(AppendAnswer(nil, &answer), &scan))
+	require.Equal(t, scan, gotScan)
+	require.Equal(t, answer, gotAnswer)
+}
+
+func TestAnAnswerMustFitItsScan(t *testing.T) {
+	for name, spoil := range map[string]func(*Answer){
+		"keys not asked for":   func(a *Answer) { a.Parts[0].Keys = keysOf("b", "d") },
+		"a change outside":     func(a *Answer) { a.Parts[0].Keys = keysOf("a", "b") },
+		"parts out of order":   func(a *Answer) { a.Parts[0], a.Parts[1] = a.Parts[1], a.Parts[0] },
+		"no such range":        func(a *Answer) { a.Parts[1].Asked = 2 },
+		"going on from afar":   func(a *Answer) { a.Next = []byte("z") },
+		"a truncated change":   func(a *Answer) { a.Parts[0].Changes = a.Parts[0].Changes[:5] },
+		"an empty partial key": func(a *Answer) { a.Parts[1].Outcome = Partial },
+	} {
+		scan, answer := sampleScan()
+		spoil(&answer)
+		require.ErrorIs(t, new(Answer).Decode(AppendAnswer(nil, &answer), &scan), wire.ErrMalformed, name)
 	}
-	require.ErrorIs(t, m.Decode(wire.Frame{Op: wire.OpRefused, Body: []byte{byte(refusal.Expired)}}), refusal.Expired)
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, m := range samples() {
-		f.Add(uint8(m.Op), frameOf(f, &m).Body)
+	scan, answer := sampleScan()
+	f.Add(AppendScan(nil, &scan))
+	f.Add(AppendAnswer(nil, &answer))
+	for _, event := range sampleEvents() {
+		f.Add(AppendEvent(nil, 0, &event))
 	}
-	f.Fuzz(func(t *testing.T, op uint8, body []byte) {
-		var first, second Message
-		if first.Decode(wire.Frame{Op: wire.Op(op), Body: body}) != nil {
-			return
+	f.Fuzz(func(t *testing.T, body []byte) {
+		require.LessOrEqual(t, new(Event).Read(body), len(body))
+		var first, second Answer
+		if first.Decode(body, &scan) == nil {
+			require.NoError(t, second.Decode(AppendAnswer(nil, &first), &scan))
+			require.Equal(t, first.Parts, second.Parts)
 		}
-		require.NoError(t, second.Decode(frameOf(t, &first)))
-		require.Equal(t, first, second)
+		var request Scan
+		if request.Decode(body) == nil {
+			require.NoError(t, new(Scan).Decode(AppendScan(nil, &request)))
+		}
 	})
 }

@@ -1,0 +1,231 @@
+package frontier
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// The budgets of scans. Each store has its own, so that a dead one takes no other's turn. What is
+// shared only makes a scan larger, and is never waited for.
+const (
+	// maxScans is how many scans of one store may be under way.
+	maxScans = 4
+	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
+	smallScanBytes, maxLargeScans = 32 << 10, 8
+	// A scan keeps ownKeptBytes of live events, and up to maxKeptBytes while all keep under sharedKeptBytes.
+	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 32 << 10, 32 << 20, 64 << 20
+)
+
+const (
+	// freshStart is for how long after keys start a store is asked for their history from the starting
+	// point. Later it lists its ranges first, which is twice the work, but replays nothing captured.
+	freshStart = 5 * time.Second
+	// sameStanding is how far apart neighbours may stand and still be read as one range.
+	sameStanding = time.Second
+)
+
+// need is what must be asked of a store about some keys.
+type need uint8
+
+const (
+	none need = iota
+	// survey keys may be the store's.
+	survey
+	// owned keys are. offered ones are too, but are read apart from their neighbours, so that a region
+	// that keeps moving spoils no other's scan.
+	owned
+	offered
+	// exact keys are each read from just where they stand.
+	exact
+)
+
+// Scan is a request that a stream needs made. Pass it back with Answer or Fail.
+type Scan struct {
+	storewire.Scan
+	ranges []pending
+	// version is that of the captured ranges when the scan was asked for, and filteredThrough the last
+	// position of the stream that an older one filtered.
+	version, filteredThrough uint64
+	// void are keys that have since left the store, or been stopped.
+	void                rangeSet
+	keyBytes, keptBytes int
+	// answer waits here until the stream has reached its position.
+	answer *storewire.Answer
+}
+
+// pending is what goes with one range of a request.
+type pending struct {
+	need need
+	// kept is the range's live events since droppedThrough, each after its position.
+	kept           []byte
+	droppedThrough uint64
+}
+
+func (s *Stream) want(keys region.Range, n need) {
+	if s.source != nil {
+		s.wanted.add(keys, n)
+		s.wake()
+	}
+}
+
+// NextScan returns a scan to make, or nil if there is none to make now.
+func (s *Stream) NextScan() *Scan {
+	f := s.frontier
+	if s.wanted.isEmpty() || s.source.state != Ticking || len(s.scans) == maxScans {
+		return nil
+	}
+	if !s.wanted.overlaps(region.Range{Start: s.next}) {
+		s.next = nil
+	}
+	scan := &Scan{Scan: storewire.Scan{MaxBytes: smallScanBytes}, version: f.version}
+	taken := region.Range{Start: s.next, End: s.fill(scan)}
+	s.wanted.remove(taken)
+	if s.next = taken.End; !s.wanted.isEmpty() {
+		s.wake()
+	}
+	if len(scan.Ranges) == 0 {
+		return nil
+	}
+	if s.busy && f.largeScans < maxLargeScans {
+		scan.MaxBytes = storewire.MaxChangeBytes
+		f.largeScans++
+	}
+	s.scans = append(s.scans, scan)
+	return scan
+}
+
+// fill adds wanted keys to a scan until it is full, and returns the first one left, or nil.
+func (s *Stream) fill(scan *Scan) (rest []byte) {
+	f, steps := s.frontier, 0
+	full := func() bool {
+		steps++
+		return steps > stepPieces || len(scan.Ranges) == storewire.MaxRanges || scan.keyBytes > storewire.MaxKeyBytes
+	}
+	for keys, n := range s.wanted.needs.Pieces(region.Range{Start: s.next}) {
+		switch n {
+		case none:
+		case survey:
+			for part, began := range f.captured.Pieces(keys) {
+				switch {
+				case full():
+					return part.Start
+				case !began.captured:
+				case f.newest.Time().Sub(max(began.at, f.first).Time()) <= freshStart:
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, n)
+				default:
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
+				}
+			}
+		default:
+			// unheld is where the last range would stand if it had no holds. Those are left out of the
+			// comparison, or a large transaction would cost a read for each key.
+			var unheld region.Timestamp
+			joinable := false
+			for part, at := range f.standings(keys) {
+				here, last := max(at.floor, f.sources.at(at.source).tick), len(scan.Ranges)-1
+				switch {
+				case full():
+					return part.Start
+				case !s.mayTake(at.piece, part):
+					joinable = false
+				case joinable && n != exact && here.Time().Sub(unheld.Time()).Abs() <= sameStanding:
+					scan.keyBytes += len(part.End) - len(scan.Ranges[last].Keys.End)
+					scan.Ranges[last].Keys.End, scan.Ranges[last].After = part.End, min(scan.Ranges[last].After, at.stood)
+				default:
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: at.stood}, n)
+					joinable, unheld = true, here
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Scan) add(asked storewire.Asked, n need) {
+	c.Ranges, c.ranges = append(c.Ranges, asked), append(c.ranges, pending{need: n})
+	c.keyBytes += len(asked.Keys.Start) + len(asked.Keys.End)
+}
+
+// rangeAt returns the index of the first range that ends after key.
+func (c *Scan) rangeAt(key []byte) int {
+	return sort.Search(len(c.Ranges), func(i int) bool { return c.Ranges[i].Keys.EndsAfter(key) })
+}
+
+// keep saves a live event for when the scan's answer has been replayed. Past the budget, a range
+// that has more than its share loses its events, and will need another scan.
+func (s *Stream) keep(scan *Scan, key, event []byte) {
+	f, i := s.frontier, scan.rangeAt(key)
+	if i == len(scan.Ranges) || scan.Ranges[i].Purpose == storewire.List || bytes.Compare(key, scan.Ranges[i].Keys.Start) < 0 {
+		return
+	}
+	r := &scan.ranges[i]
+	r.kept = append(binary.LittleEndian.AppendUint64(r.kept, s.cursor.Position), event...)
+	scan.keptBytes, f.keptBytes = scan.keptBytes+8+len(event), f.keptBytes+8+len(event)
+	over := scan.keptBytes > maxKeptBytes || scan.keptBytes > ownKeptBytes && f.keptBytes > sharedKeptBytes
+	if over && len(r.kept)*len(scan.ranges) >= scan.keptBytes {
+		scan.keptBytes, f.keptBytes = scan.keptBytes-len(r.kept), f.keptBytes-len(r.kept)
+		r.kept, r.droppedThrough = nil, s.cursor.Position
+	}
+}
+
+// Answer takes in the answer to a scan, and keeps it until the stream has reached its position. A
+// scan that was given up is ignored.
+func (s *Stream) Answer(scan *Scan, answer *storewire.Answer) {
+	if answer.Run != s.cursor.Run {
+		s.Fail(scan)
+		return
+	}
+	scan.answer = answer
+	s.applyAnswers()
+}
+
+// Fail gives a scan up. Its keys are wanted again.
+func (s *Stream) Fail(scan *Scan) {
+	if s.finish(scan) {
+		s.wantFrom(scan, 0, scan.Ranges[0].Keys.Start)
+	}
+}
+
+// wantFrom wants a scan's keys again, from a key of one of its ranges on.
+func (s *Stream) wantFrom(scan *Scan, first int, key []byte) {
+	for i := first; i < len(scan.Ranges); i++ {
+		keys := scan.Ranges[i].Keys
+		if i == first {
+			keys.Start = key
+		}
+		s.want(keys, scan.ranges[i].need)
+	}
+}
+
+// finish frees a scan's budgets, and reports whether it was under way.
+func (s *Stream) finish(scan *Scan) bool {
+	f, i := s.frontier, slices.Index(s.scans, scan)
+	if i < 0 {
+		return false
+	}
+	s.scans = slices.Delete(s.scans, i, i+1)
+	if f.keptBytes -= scan.keptBytes; scan.MaxBytes > smallScanBytes {
+		f.largeScans--
+	}
+	if !s.wanted.isEmpty() {
+		s.wake()
+	}
+	return true
+}
+
+func (s *Stream) applyAnswers() {
+	for i := 0; i < len(s.scans); {
+		if scan := s.scans[i]; scan.answer != nil && scan.answer.Position <= s.cursor.Position {
+			s.finish(scan)
+			s.applyAnswer(scan)
+		} else {
+			i++
+		}
+	}
+}

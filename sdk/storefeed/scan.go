@@ -1,0 +1,206 @@
+package storefeed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/holdtree"
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// maxScans is how many scans of one store may call Storage at once to attach keys, and how many
+// more for subscribers. Any others wait their turn.
+const maxScans = 32
+
+var errFull = errors.New("the answer is full")
+
+// scan is one catch-up scan in progress.
+type scan struct {
+	store   *Store
+	request *storewire.Scan
+	answer  storewire.Answer
+	// planned is the parts to read, and released marks those that have lost a key since. The store's
+	// lock guards released.
+	planned  []storewire.Part
+	released []bool
+	// changes is those of all the parts, and count how many they are.
+	changes []byte
+	count   int
+}
+
+// scan reads one bounded piece. It holds the store's lock only to begin and to end, so live events
+// go on beside it. It ends between two ranges once it is overdue, and never drops what it has read.
+func (s *Store) scan(ctx context.Context, request *storewire.Scan, overdue func() bool) (*storewire.Answer, error) {
+	turns := s.attachTurns
+	if len(request.Ranges) > 0 && request.Ranges[0].Purpose >= storewire.History {
+		turns = s.readTurns
+	}
+	if err := turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer turns.Release(1)
+
+	c := &scan{store: s, request: request}
+	if err := c.begin(); err != nil {
+		return nil, err
+	}
+	c.answer.Parts = make([]storewire.Part, 0, len(c.planned)+1)
+	for i, part := range c.planned {
+		if i > 0 && (overdue() || ctx.Err() != nil) {
+			c.stopAt(part.Asked, part.Keys.Start)
+			break
+		}
+		if c.read(ctx, part); c.answer.Full {
+			break
+		}
+	}
+	c.end()
+	return &c.answer, ctx.Err()
+}
+
+func (c *scan) stopAt(asked int, key []byte) { c.answer.Covered, c.answer.Next = asked, key }
+
+// begin notes, at one position of the stream, what the store owns of the keys and what holds them.
+func (c *scan) begin() error {
+	s := c.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return errClosed
+	}
+	c.answer = storewire.Answer{Cursor: s.stream.head, Tick: s.tick, Covered: len(c.request.Ranges)}
+	c.plan()
+	c.released = make([]bool, len(c.planned))
+	s.scans = append(s.scans, c)
+	// The answer cannot be used before the stream has come this far.
+	s.stream.hurry()
+	return nil
+}
+
+func (c *scan) plan() {
+	s, keyBytes, holds := c.store, 0, 0
+	for i, asked := range c.request.Ranges {
+		for keys, owned := range s.owned.Pieces(asked.Keys) {
+			if !owned {
+				continue
+			}
+			if len(c.planned) == storewire.MaxRanges || keyBytes > storewire.MaxKeyBytes {
+				c.stopAt(i, keys.Start)
+				return
+			}
+			c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys})
+			part := &c.planned[len(c.planned)-1]
+			keyBytes += len(keys.Start) + len(keys.End)
+			if asked.Purpose >= storewire.History && s.resolved(keys) < c.request.Through {
+				part.Outcome = storewire.Unresolved
+			}
+			if asked.Purpose != storewire.Attach {
+				continue
+			}
+			for hold := range s.held.In(keys) {
+				n := len(part.Holds)
+				if n > 0 && part.Holds[n-1].Key != hold.Key && (holds >= storewire.MaxHolds || keyBytes > storewire.MaxKeyBytes) {
+					part.Keys.End = []byte(hold.Key)
+					c.stopAt(i, part.Keys.End)
+					return
+				}
+				part.Holds, holds, keyBytes = append(part.Holds, hold), holds+1, keyBytes+len(hold.Key)
+			}
+		}
+	}
+}
+
+// read adds a part to the answer, or as much of it as fits.
+func (c *scan) read(ctx context.Context, part storewire.Part) {
+	asked := c.request.Ranges[part.Asked]
+	if asked.Purpose == storewire.List || part.Outcome != storewire.Complete {
+		c.answer.Parts = append(c.answer.Parts, part)
+		return
+	}
+	// key is the last one yielded, and keyFrom where its changes begin.
+	var key []byte
+	from, keyFrom := len(c.changes), len(c.changes)
+	err := c.call(asked, part.Keys, func(change region.Change) error {
+		if c.answer.Full {
+			return errFull
+		}
+		if !bytes.Equal(key, change.Key) {
+			key, keyFrom = append(key[:0], change.Key...), len(c.changes)
+		}
+		if c.count > 0 && (len(c.changes)+len(change.Key)+len(change.Value) > c.request.MaxBytes || c.count == storewire.MaxChanges) {
+			c.answer.Full = true
+			return errFull
+		}
+		c.changes, c.count = feedwire.AppendChange(c.changes, &change), c.count+1
+		return ctx.Err()
+	})
+	switch {
+	case c.answer.Full:
+		c.cut(part, key, c.changes[from:keyFrom], c.changes[keyFrom:])
+		return
+	case errors.Is(err, ErrExpired):
+		part.Outcome, c.answer.Failure = storewire.Expired, fmt.Sprintf("%.500v", err)
+	case err != nil:
+		part.Outcome, c.answer.Failure = storewire.Failed, fmt.Sprintf("%.500v", err)
+	default:
+		part.Changes = c.changes[from:]
+	}
+	c.answer.Parts = append(c.answer.Parts, part)
+}
+
+func (c *scan) call(asked storewire.Asked, keys region.Range, yield func(region.Change) error) error {
+	switch asked.Purpose {
+	case storewire.Contents:
+		return c.store.storage.Contents(keys, c.request.Through, yield)
+	case storewire.History:
+		return c.store.storage.History(keys, asked.After, c.request.Through, yield)
+	default:
+		return c.store.storage.History(keys, asked.After, math.MaxUint64, yield)
+	}
+}
+
+// cut ends the answer at key, given the part's changes before that key and those read of it.
+func (c *scan) cut(part storewire.Part, key, before, partial []byte) {
+	c.stopAt(part.Asked, key)
+	if bytes.Compare(part.Keys.Start, key) < 0 {
+		part.Keys.End, part.Changes = key, before
+		part.Holds = slices.DeleteFunc(part.Holds, func(hold holdtree.Hold) bool { return hold.Key >= string(key) })
+		c.answer.Parts = append(c.answer.Parts, part)
+	}
+	if len(partial) > 0 {
+		c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: keymap.Point(key), Outcome: storewire.Partial, Changes: partial})
+	}
+}
+
+// release notes that keys have left the store. The caller holds the store's lock.
+func (c *scan) release(keys region.Range) {
+	first := sort.Search(len(c.planned), func(i int) bool { return c.planned[i].Keys.EndsAfter(keys.Start) })
+	for i := first; i < len(c.planned) && keys.EndsAfter(c.planned[i].Keys.Start); i++ {
+		c.released[i] = true
+	}
+}
+
+// end withdraws what was read of released ranges, whose history may have been half deleted.
+func (c *scan) end() {
+	c.store.mu.Lock()
+	c.store.scans = slices.DeleteFunc(c.store.scans, func(other *scan) bool { return other == c })
+	c.store.mu.Unlock()
+	planned := 0
+	for i := range c.answer.Parts {
+		part := &c.answer.Parts[i]
+		for planned < len(c.planned)-1 && !c.planned[planned].Keys.EndsAfter(part.Keys.Start) {
+			planned++
+		}
+		if c.released[planned] {
+			part.Outcome, part.Changes, part.Holds = storewire.Released, nil, nil
+		}
+	}
+}
