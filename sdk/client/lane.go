@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	maxCalls = 1 << 16
 	// promptTries is how often a call goes straight to another replica before it backs off.
 	promptTries = 2
+	// retryGrowth is how many times more parked calls are retried after a batch that all got through.
+	retryGrowth = 32
 )
 
 // lane carries one kind of call, and retries it. Kinds have separate lanes because a replica
@@ -32,6 +35,8 @@ type lane struct {
 	// parked calls wait together for the next round of probes.
 	parked    []*call
 	unparking bool
+	// failure is why the last call was parked.
+	failure error
 }
 
 type call struct {
@@ -42,6 +47,24 @@ type call struct {
 	done     func(body []byte, err error)
 	deadline time.Time
 	tries    int
+	// batch is set while the call is being retried, until the outcome is known.
+	batch *retryBatch
+}
+
+// retryBatch is some parked calls that are sent again together.
+type retryBatch struct {
+	open   sync.WaitGroup
+	failed atomic.Bool
+}
+
+// leaveBatch tells the call's batch, if it has one, of its outcome.
+func (c *call) leaveBatch(failed bool) {
+	if b := c.batch; b != nil {
+		if c.batch = nil; failed {
+			b.failed.Store(true)
+		}
+		b.open.Done()
+	}
 }
 
 func (c *Client) newLane(who audience) *lane {
@@ -123,43 +146,86 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 
 func (c *call) retry(err error, promptly bool) {
 	switch {
-	case !retryable(err) || c.ctx.Err() != nil || time.Until(c.deadline) < 0:
+	case !retryable(err) || c.expired(time.Now()):
 		c.finish(nil, err)
 	case promptly:
 		c.send()
 	default:
-		c.lane.park(c)
+		c.lane.park(c, err)
 	}
 }
 
+func (c *call) expired(now time.Time) bool { return c.ctx.Err() != nil || now.After(c.deadline) }
+
 func (c *call) finish(body []byte, err error) {
+	c.leaveBatch(err != nil && retryable(err))
 	c.lane.calls.Add(-1)
 	c.done(body, err)
 }
 
-func (l *lane) park(c *call) {
+func (l *lane) park(c *call, failure error) {
 	l.parking.Lock()
 	defer l.parking.Unlock()
-	l.parked = append(l.parked, c)
+	l.parked, l.failure = append(l.parked, c), failure
+	c.leaveBatch(true)
 	if !l.unparking {
 		l.unparking = true
 		go l.unpark(c.tries - promptTries)
 	}
 }
 
+// unpark retries the parked calls with a slow start: one tests the way, and more follow as they get
+// through. Retrying all each time would multiply the load on replicas that are already behind.
 func (l *lane) unpark(attempt int) {
-	for more := true; more; attempt++ {
+	for ; ; attempt++ {
 		l.directory.pause(attempt)
-		l.parking.Lock()
-		parked := l.parked
-		l.parked = nil
-		l.parking.Unlock()
-		for _, c := range parked {
-			c.send()
+		for count, through := 1, true; through; count = min(count*retryGrowth, maxCalls) {
+			calls := l.takeParked(count)
+			if len(calls) == 0 {
+				return
+			}
+			through = resend(calls)
 		}
-		l.parking.Lock()
-		more = len(l.parked) > 0
-		l.unparking = more
-		l.parking.Unlock()
+		l.failExpired()
+	}
+}
+
+// takeParked takes the calls that have waited longest. If there are none, unparking is over.
+func (l *lane) takeParked(most int) []*call {
+	l.parking.Lock()
+	defer l.parking.Unlock()
+	count := min(most, len(l.parked))
+	calls := slices.Clone(l.parked[:count])
+	l.parked, l.unparking = slices.Delete(l.parked, 0, count), count > 0
+	return calls
+}
+
+// resend reports whether all the calls got through.
+func resend(calls []*call) bool {
+	batch := new(retryBatch)
+	batch.open.Add(len(calls))
+	for _, c := range calls {
+		c.batch = batch
+		c.send()
+	}
+	batch.open.Wait()
+	return !batch.failed.Load()
+}
+
+func (l *lane) failExpired() {
+	var expired []*call
+	now := time.Now()
+	l.parking.Lock()
+	l.parked = slices.DeleteFunc(l.parked, func(c *call) bool {
+		late := c.expired(now)
+		if late {
+			expired = append(expired, c)
+		}
+		return late
+	})
+	failure := l.failure
+	l.parking.Unlock()
+	for _, c := range expired {
+		c.finish(nil, failure)
 	}
 }
