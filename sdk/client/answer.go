@@ -13,7 +13,7 @@ type Answer struct {
 	Tag   uint64
 	Piece int
 	// Verdict is Saved, Outdated, Invalid or Superseded. A superseded report is answered together
-	// with the one that took its place.
+	// with the one that took its place or, if many wait, sooner and with no Position or Replica.
 	Verdict region.Verdict
 	// Position is the log position at which the report was judged, and Replica who said so.
 	Position, Replica uint64

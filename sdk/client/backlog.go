@@ -12,9 +12,9 @@ const (
 	frameReports, frameBytes = wire.WholeBatchReports, wire.WholeBatchBytes
 	// keptReports is the largest buffer that is kept for reuse.
 	keptReports = 2 * frameReports
-	// maxSuperseded is how many replaced reports of one region wait for the answer to the newest.
-	// Past it, the oldest are answered with the next answer of any region.
-	maxSuperseded = 8
+	// maxSuperseded is how many replaced reports of one region wait for the answer to the newest, or
+	// only one once roomySuperseded wait in all. Past that, the oldest are answered at once.
+	maxSuperseded, roomySuperseded = 8, 4096
 )
 
 // queued is a report that has no answer yet.
@@ -35,13 +35,14 @@ type series struct {
 func (q *queued) series() series { return series{id: q.ID, leader: q.Leader, epoch: q.Epoch} }
 
 // backlog is the reports that wait to be sent. They go in the order given, unless they have to be
-// retried: then only the newest of each series is kept, and the newest that has a size.
+// retried or are far behind: then only the newest of each series is kept, and the newest that has a size.
 type backlog struct {
 	// again holds the reports that have to be sent again, which go before the queue.
 	again, queue []queued
 	// superseded holds the reports that a newer one in the queue stands for.
-	superseded map[series][]queued
-	// released holds the tags of superseded reports that no longer wait.
+	superseded      map[series][]queued
+	supersededCount int
+	// released holds the tags of superseded reports that are to be answered now.
 	released []uint64
 	// coalesced is how many reports were left by the last coalescing, and added how many came since.
 	coalesced, added int
@@ -107,7 +108,9 @@ func (b *backlog) coalesce(pressed bool) int {
 	if b.added <= b.coalesced/2 && (!pressed || b.added <= b.coalesced/16) {
 		return 0
 	}
-	b.queue, b.again = slices.Concat(b.again, b.queue), nil
+	if len(b.again) > 0 {
+		b.queue, b.again = slices.Concat(b.again, b.queue), nil
+	}
 	type latest struct{ report, measured *region.Report }
 	newest := make(map[series]latest, len(b.queue))
 	for i := range b.queue {
@@ -120,6 +123,10 @@ func (b *backlog) coalesce(pressed bool) int {
 			l.measured = &q.Report
 		}
 		newest[q.series()] = l
+	}
+	if len(newest) == len(b.queue) {
+		b.coalesced, b.added = len(b.queue), 0
+		return 0
 	}
 	kept := make([]queued, 0, len(newest))
 	for i := range b.queue {
@@ -141,7 +148,9 @@ func (b *backlog) supersede(q *queued) {
 	}
 	waiting := b.superseded[q.series()]
 	waiting = append(waiting, *q)
-	if len(waiting) > maxSuperseded {
+	b.supersededCount++
+	if len(waiting) > maxSuperseded || len(waiting) > 1 && b.supersededCount > roomySuperseded {
+		b.supersededCount--
 		b.released = append(b.released, waiting[0].tag)
 		waiting = slices.Delete(waiting, 0, 1)
 	}
@@ -156,13 +165,6 @@ func (b *backlog) settleSuperseded(answers []Answer, answered *queued) (_ []Answ
 		return answers, 0
 	}
 	last := answers[len(answers)-1]
-	add := func(tag uint64) {
-		answers = append(answers, Answer{Tag: tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
-	}
-	for _, tag := range b.released {
-		add(tag)
-	}
-	b.released = nil
 	var still []queued
 	for _, q := range b.superseded[answered.series()] {
 		switch {
@@ -172,10 +174,12 @@ func (b *backlog) settleSuperseded(answers []Answer, answered *queued) (_ []Answ
 			b.again = append(b.again, q)
 			revived++
 		default:
-			add(q.tag)
+			answers = append(answers, Answer{Tag: q.tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
 		}
 	}
-	if b.superseded[answered.series()] = still; len(still) == 0 {
+	b.supersededCount -= len(b.superseded[answered.series()]) - len(still)
+	b.superseded[answered.series()] = still
+	if len(still) == 0 {
 		delete(b.superseded, answered.series())
 	}
 	return answers, revived

@@ -22,6 +22,9 @@ const (
 	// A leader that refuses has a quarter of a second's work waiting, or more. Thousands of stores
 	// that came back sooner would only keep it busy refusing.
 	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
+	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
+	// refuses nothing would otherwise be left with every report that it fell behind by.
+	farBehind = time.Second
 )
 
 // ReporterConfig sets up a Reporter.
@@ -62,6 +65,10 @@ type Reporter struct {
 	pacer      reportPacer
 	// next has lent its buffer to the backlog, and will carry the next message.
 	next *frame
+	// behindSince is when a message first left reports in the backlog, or zero if the last left none.
+	behindSince time.Time
+	// releasing says that a goroutine is answering backlog.released.
+	releasing bool
 
 	delivering sync.Mutex
 }
@@ -162,10 +169,10 @@ func (r *Reporter) admit(count int) error {
 	case count > r.config.MaxPending:
 		return refusal.Invalid.Because("the reporter's MaxPending is %d, so it can never take %d at once", r.config.MaxPending, count)
 	}
-	if r.failures > 0 {
-		r.pending -= r.backlog.coalesce(r.pending+count > r.config.MaxPending)
+	if r.failures > 0 || !r.behindSince.IsZero() && r.pacer.lastSent.Sub(r.behindSince) > farBehind {
+		r.coalesce(r.pending+count > r.config.MaxPending)
 	}
-	if r.pending+count > r.config.MaxPending {
+	if r.pending+count > r.config.MaxPending || len(r.backlog.released) > r.config.MaxPending {
 		return errBacklogFull
 	}
 	r.pending += count
@@ -174,6 +181,35 @@ func (r *Reporter) admit(count int) error {
 		r.backlog.queue, r.next.reports = r.next.reports, nil
 	}
 	return nil
+}
+
+func (r *Reporter) coalesce(pressed bool) {
+	r.pending -= r.backlog.coalesce(pressed)
+	if len(r.backlog.released) > 0 && !r.releasing {
+		// This may be the goroutine that called Heartbeat, holding a lock that OnAnswers takes.
+		r.releasing = true
+		go r.answerReleased()
+	}
+}
+
+// answerReleased answers the superseded reports that no longer wait for their successors.
+func (r *Reporter) answerReleased() {
+	r.delivering.Lock()
+	defer r.delivering.Unlock()
+	r.mu.Lock()
+	tags := r.backlog.released
+	r.backlog.released, r.releasing = nil, false
+	r.mu.Unlock()
+	var answers []Answer
+	for some := range slices.Chunk(tags, frameReports) {
+		answers = answers[:0]
+		for _, tag := range some {
+			answers = append(answers, Answer{Tag: tag, Verdict: region.Superseded, Retried: true})
+		}
+		if r.config.OnAnswers != nil && r.route.life.Err() == nil {
+			r.config.OnAnswers(answers)
+		}
+	}
 }
 
 // pump sends the backlog, if it is due, as far as there is room.
@@ -211,6 +247,11 @@ func (r *Reporter) nextFrame() *frame {
 	}
 	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
 	f.sent, r.pacer.lastSent = now, now
+	if r.backlog.empty() {
+		r.behindSince = time.Time{}
+	} else if r.behindSince.IsZero() {
+		r.behindSince = now
+	}
 	r.frames = append(r.frames, f)
 	return f
 }
@@ -256,7 +297,7 @@ func (r *Reporter) recover(attempt int, overloaded bool) {
 		}
 	}
 	r.mu.Lock()
-	r.pending -= r.backlog.coalesce(false)
+	r.coalesce(false)
 	r.recovering = r.route.life.Err() != nil
 	r.mu.Unlock()
 	r.pump()
