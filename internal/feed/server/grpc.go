@@ -151,9 +151,11 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 
 // send sends one message, and calls progress as each part of it is written.
 func (g *grpcStream) send(ctx context.Context, parts [][]byte, progress func()) error {
-	g.sentAt = time.Now()
-	g.sender.blockedSince.Store(g.sentAt.UnixNano())
-	defer g.sender.blockedSince.Store(0)
+	g.sender.blockedSince.Store(time.Now().UnixNano())
+	defer func() {
+		g.sender.blockedSince.Store(0)
+		g.sentAt = time.Now()
+	}()
 	message, written, watched := make(mem.BufferSlice, len(parts)), make(writtenParts, len(parts)), 0
 	for i := range parts {
 		if message[i] = mem.NewBuffer(&parts[i], written); !mem.IsBelowBufferPoolingThreshold(cap(parts[i])) {

@@ -18,6 +18,8 @@ import (
 type past struct {
 	stores Stores
 	memory *memory
+	// windowBytes is half of the memory for pages, so that a crowd in one window can share all of it.
+	windowBytes int
 	// roomQueue puts the scans that wait for memory in order of arrival.
 	roomQueue *semaphore.Weighted
 	reads     atomic.Uint64
@@ -28,7 +30,7 @@ type past struct {
 }
 
 func newPast(stores Stores, memory *memory) *past {
-	return &past{stores: stores, memory: memory, roomQueue: semaphore.NewWeighted(1), pages: map[pageKey]*page{}}
+	return &past{stores: stores, memory: memory, windowBytes: int(memory.pages.free / 2), roomQueue: semaphore.NewWeighted(1), pages: map[pageKey]*page{}}
 }
 
 // query asks for the changes in a window that follow a position. For contents, it asks for each live

@@ -22,6 +22,8 @@ const (
 	// pageTime is how long a page waits to be filled, and how long a scan waits for its readers to want
 	// the next. So neither a slow store nor a slow reader holds memory.
 	pageTime = 100 * time.Millisecond
+	// roomPoll is how often the first scan in the queue looks for memory that has gone unused.
+	roomPoll = 2 * time.Millisecond
 )
 
 // scan reads the stores, and cuts what comes into pages. It has no deadline, and after a failure goes
@@ -101,32 +103,43 @@ func (s *scan) add(ctx context.Context, c *region.Change) error {
 		return context.Canceled
 	}
 	if s.reserved == nil {
-		if err := s.beginPage(ctx, max(size, pageBytes)); err != nil {
+		// No timer touches a page that has not begun, and an earlier page's must not be kept waiting.
+		s.mu.Unlock()
+		reserved, err := s.past.awaitRoom(ctx, s.page, max(size, pageBytes))
+		s.mu.Lock()
+		if err != nil {
 			return err
 		}
+		s.beginPage(reserved)
 	}
 	s.changes = feedwire.AppendChange(s.changes, c)
 	s.query.from = changelog.Position{Key: append(s.query.from.Key[:0], c.Key...), After: c.Timestamp}
 	return nil
 }
 
-// beginPage waits until the page is wanted, and then for its memory.
-func (s *scan) beginPage(ctx context.Context, size int) error {
-	begun := s.page
+// awaitRoom waits until a page is wanted, and then for its memory.
+func (p *past) awaitRoom(ctx context.Context, wanted *page, size int) (*holding, error) {
 	select {
-	case <-begun.asked:
+	case <-wanted.asked:
 	case <-ctx.Done():
-		return ctx.Err()
 	}
-	if err := s.past.roomQueue.Acquire(ctx, 1); err != nil {
-		return err
+	if err := p.roomQueue.Acquire(ctx, 1); err != nil {
+		return nil, err
 	}
-	defer s.past.roomQueue.Release(1)
-	for s.reserved = s.past.memory.pages.reserve(int64(size)); s.reserved == nil; s.reserved = s.past.memory.pages.reserve(int64(size)) {
-		if !sleep(ctx, time.Millisecond) {
-			return ctx.Err()
+	defer p.roomQueue.Release(1)
+	for {
+		if reserved := p.memory.pages.reserve(int64(size)); reserved != nil {
+			return reserved, nil
+		}
+		if !sleep(ctx, roomPoll) {
+			return nil, ctx.Err()
 		}
 	}
+}
+
+func (s *scan) beginPage(reserved *holding) {
+	begun := s.page
+	s.reserved = reserved
 	// The position is overwritten from here on, and until now was shared with the page's readers.
 	s.query.from.Key = bytes.Clone(s.query.from.Key)
 	time.AfterFunc(pageTime, func() {
@@ -136,7 +149,6 @@ func (s *scan) beginPage(ctx context.Context, size int) error {
 			s.publish()
 		}
 	})
-	return nil
 }
 
 // publish hands the page to its readers, and begins the next. The caller holds mu.

@@ -9,9 +9,9 @@ import (
 
 const (
 	// History is read in windows of time, each in key order, and is resolved only at a window's end. So
-	// a window is halved each time that it has given windowBytes. Since every window costs a visit to
+	// a window is halved each time that it has given past.windowBytes. Since every window costs a visit to
 	// each region, the first is as long as it can be, and one that gives little doubles the next.
-	windowBytes = 64 << 20
+	//
 	// A window's ends are multiples of grain, about a second, where they can be. Readers that are near
 	// each other in time then ask the same questions.
 	grain        = region.Timestamp(1 << 28)
@@ -161,7 +161,7 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 }
 
 func (s *session) turnPage() {
-	q, p := s.query, s.page
+	q, p, windowBytes := s.query, s.page, s.server.past.windowBytes
 	s.page, q.from = nil, p.next
 	switch {
 	case p.last:

@@ -36,6 +36,8 @@ type world struct {
 	client *client.Client
 	start  region.Timestamp
 
+	// memoryBytes is the limit of the servers started, or 0 for the default.
+	memoryBytes int64
 	// historyGate, while write-locked, stalls every read of history.
 	historyGate sync.RWMutex
 
@@ -235,7 +237,7 @@ var tiny = changelog.Limits{MemoryBytes: 64 << 10, DiskBytes: 128 << 10}
 // serve starts a feed server, and returns once it is registered.
 func (w *world) serve(limits changelog.Limits) *feedServer {
 	s, err := server.Listen(server.Config{
-		Cluster: w.client, Stores: w, Listen: "127.0.0.1:0", Dir: w.t.TempDir(), Limits: limits, Logger: slog.New(slog.DiscardHandler),
+		Cluster: w.client, Stores: w, Listen: "127.0.0.1:0", Dir: w.t.TempDir(), MemoryBytes: w.memoryBytes, Limits: limits, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(w.t, err)
 	conn, err := dial.GRPC(s.Address(), nil, security.Feed)

@@ -1,0 +1,331 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+)
+
+// logBase is where a bench's log begins, and how far it starts out resolved.
+const logBase = 1 << 40
+
+// bench is a server with no source and no sockets, on a test's own clock.
+type bench struct {
+	*Server
+	Stores
+	ctx     context.Context
+	serving sync.WaitGroup
+	// stored is the stores' history, in key order. beforeYield is called for each change read of it.
+	stored      []region.Change
+	beforeYield func(context.Context, *region.Change) error
+	yielded     atomic.Int64
+}
+
+func onBench(t *testing.T, test func(*testing.T, *bench)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		b := &bench{ctx: ctx, beforeYield: func(ctx context.Context, _ *region.Change) error { return ctx.Err() }}
+		limits := changelog.Limits{MemoryBytes: 1 << 20}
+		b.Server = newServer(Config{Stores: b, MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
+		b.log = changelog.New(t.TempDir(), logBase, limits)
+		b.resolve(logBase)
+		defer b.past.running.Wait()
+		defer b.serving.Wait()
+		defer cancel()
+		test(t, b)
+	})
+}
+
+func (b *bench) resolve(ts region.Timestamp) { b.spans.whole.raise(ts, 0) }
+
+// store gives each of some keys changes that are spread evenly over the time before logBase.
+func (b *bench) store(keys, each, valueBytes int) {
+	value := make([]byte, valueBytes)
+	for k := range keys {
+		for i := range each {
+			b.stored = append(b.stored, region.Change{Key: []byte{byte(k)}, Value: value, Timestamp: region.Timestamp(logBase / each * (i + 1))})
+		}
+	}
+}
+
+func (b *bench) History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
+	for _, c := range b.stored {
+		if !keys.Contains(c.Key) || c.Timestamp <= after || c.Timestamp > through {
+			continue
+		}
+		if err := b.beforeYield(ctx, &c); err != nil {
+			return err
+		}
+		b.yielded.Add(1)
+		if err := yield(&c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Contents is right if each key has one change.
+func (b *bench) Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error {
+	return b.History(ctx, keys, 0, at, yield)
+}
+
+// listener is a gRPC stream that records what a subscriber is sent.
+type listener struct {
+	grpc.ServerStream
+	ctx context.Context
+	// pause is how long each message takes.
+	pause time.Duration
+
+	mu                 sync.Mutex
+	messages, resolves []time.Time
+	resolved           region.Timestamp
+	// firsts counts the changes that came later than their key's last.
+	firsts, repeats int
+	newest          map[string]uint64
+}
+
+func (l *listener) Context() context.Context               { return l.ctx }
+func (l *listener) Send(*quarryv1.SubscribeResponse) error { return nil }
+
+func (l *listener) SendMsg(message any) error {
+	encoded := message.(mem.BufferSlice)
+	defer encoded.Free()
+	sleep(l.ctx, l.pause)
+	var response quarryv1.SubscribeResponse
+	err := proto.Unmarshal(encoded.Materialize(), &response)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range response.GetChanges() {
+		if key := string(c.GetKey()); c.GetTimestamp() > l.newest[key] {
+			l.newest[key], l.firsts = c.GetTimestamp(), l.firsts+1
+		} else {
+			l.repeats++
+		}
+	}
+	if l.messages = append(l.messages, time.Now()); response.GetResolved() != 0 {
+		l.resolves, l.resolved = append(l.resolves, time.Now()), region.Timestamp(response.GetResolved())
+	}
+	return err
+}
+
+func (b *bench) subscribe(request *quarryv1.SubscribeRequest, pause time.Duration) *listener {
+	l := &listener{ctx: b.ctx, pause: pause, newest: map[string]uint64{}}
+	b.serving.Go(func() { _ = b.Subscribe(request, l) })
+	return l
+}
+
+func (l *listener) requireCaughtUp(t *testing.T, changes int) {
+	t.Helper()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	require.Equal(t, changes, l.firsts)
+	require.EqualValues(t, logBase, l.resolved)
+}
+
+// take returns the gaps between messages, and between resolved timestamps, since the last call.
+func (l *listener) take() (messages, resolves []time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	gaps := func(times *[]time.Time) (gaps []time.Duration) {
+		for ; len(*times) > 1; *times = (*times)[1:] {
+			gaps = append(gaps, (*times)[1].Sub((*times)[0]))
+		}
+		return gaps
+	}
+	return gaps(&l.messages), gaps(&l.resolves)
+}
+
+// tickFor resolves further every millisecond, and returns how far.
+func (b *bench) tickFor(d time.Duration) (resolved region.Timestamp) {
+	for range d.Milliseconds() {
+		resolved = region.TimestampAt(time.Now())
+		b.resolve(resolved)
+		time.Sleep(time.Millisecond)
+	}
+	return resolved
+}
+
+func (b *bench) admitOne() (*subscriber, error) {
+	return b.admit(b.ctx, &quarryv1.SubscribeRequest{After: logBase}, new(sender), nil)
+}
+
+func oneKey(k byte) *quarryv1.KeyRange {
+	return wire.RangeToProto(region.Range{Start: []byte{k}, End: []byte{k + 1}})
+}
+
+func TestMessagesThinOutAsSubscribersCome(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
+		synctest.Wait()
+		for _, step := range []struct{ subscribers, millis int64 }{{1, 10}, {900, 10}, {3990, 40}, {7500, 75}, {20_000, 75}} {
+			for b.subscriberCount.Load() < step.subscribers {
+				_, err := b.admitOne()
+				require.NoError(t, err)
+			}
+			b.tickFor(time.Second)
+			gaps, _ := l.take()
+			require.Equal(t, time.Duration(step.millis)*time.Millisecond, gaps[len(gaps)-1], step.subscribers)
+		}
+	})
+}
+
+func TestAQuietSubscriberHearsTwiceASecond(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.senderCount.Add(1000)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
+		time.Sleep(30 * time.Second)
+		gaps, resolves := l.take()
+		require.Empty(t, resolves)
+		require.GreaterOrEqual(t, len(gaps), 59)
+		require.LessOrEqual(t, slices.Max(gaps), 500*time.Millisecond)
+	})
+}
+
+func TestResolvedEverySpacesResolvedTimestamps(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase, ResolvedEveryMillis: 700}, 0)
+		last := b.tickFor(5 * time.Second)
+		_, gaps := l.take()
+		require.Len(t, gaps, 7)
+		require.GreaterOrEqual(t, slices.Min(gaps), 700*time.Millisecond)
+
+		// The last advance is only put off, though no other follows it.
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Equal(t, last, l.resolved)
+	})
+}
+
+func TestAFullServerRefusesUntilOneLeaves(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		first, err := b.admitOne()
+		for err == nil {
+			_, err = b.admitOne()
+		}
+		require.ErrorIs(t, err, refusal.Overloaded)
+		require.Greater(t, b.subscriberCount.Load(), int64(20_000))
+		b.dismiss(first)
+		_, err = b.admitOne()
+		require.NoError(t, err)
+	})
+}
+
+func TestAReadOfAnyLengthEndsAndKeepsItsProgress(t *testing.T) {
+	for name, contents := range map[string]bool{"history": false, "contents": true} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				request := &quarryv1.SubscribeRequest{After: 1}
+				if contents {
+					request = &quarryv1.SubscribeRequest{After: logBase, Contents: true}
+					b.store(32, 1, 10)
+				} else {
+					b.store(2, 16, 10)
+				}
+				// Each change takes longer than a minute, and no call gets further than three.
+				var calls int
+				b.beforeYield = func(ctx context.Context, _ *region.Change) error {
+					if calls++; !sleep(ctx, 70*time.Second) || calls%4 == 0 {
+						return refusal.Unavailable.Because("the store has restarted")
+					}
+					return nil
+				}
+				b.senderCount.Add(1000)
+				l := b.subscribe(request, 0)
+				time.Sleep(time.Hour)
+				l.requireCaughtUp(t, 32)
+				require.Zero(t, l.repeats)
+				require.EqualValues(t, 32, b.yielded.Load())
+			})
+		})
+	}
+}
+
+func TestReadersOfADeadStoreTakeNothingFromOthers(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		const dead = 50
+		b.store(dead+2, 1, 100)
+		b.beforeYield = func(ctx context.Context, c *region.Change) error {
+			if c.Key[0] == dead {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		// Each has read a live store's keys before it comes to the dead one's.
+		for i := range byte(dead) {
+			keys := wire.RangeToProto(region.Range{Start: []byte{i}})
+			b.subscribe(&quarryv1.SubscribeRequest{Range: keys, After: 1}, 0)
+			b.subscribe(&quarryv1.SubscribeRequest{Range: keys, After: logBase, Contents: true}, 0)
+		}
+		time.Sleep(2 * time.Second)
+		rewinding := b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(dead + 1), After: 1}, 0)
+		copying := b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(dead + 1), After: logBase, Contents: true}, 0)
+		time.Sleep(time.Millisecond)
+		rewinding.requireCaughtUp(t, 1)
+		copying.requireCaughtUp(t, 1)
+	})
+}
+
+func TestACrowdThatRewindsReadsTheStoresOnce(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 32, 10<<10)
+		var crowd []*listener
+		for i := range uint64(30) {
+			crowd = append(crowd, b.subscribe(&quarryv1.SubscribeRequest{After: 1 + i}, time.Millisecond))
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		for _, l := range crowd {
+			l.requireCaughtUp(t, len(b.stored))
+		}
+		require.Less(t, b.yielded.Load(), int64(len(b.stored)*11/10))
+	})
+}
+
+func TestSlowReadersGetOnThoughTheirPagesAreEvicted(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		// Their pages together are twice the memory for pages.
+		b.memory.pages = newCache(2 * pageBytes)
+		b.store(4, 40, 30<<10)
+		var slow []*listener
+		for i := range byte(4) {
+			slow = append(slow, b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(i), After: 1}, time.Second))
+		}
+		time.Sleep(3 * time.Second)
+		quick := b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(0), After: logBase - 1}, 0)
+		time.Sleep(250 * time.Millisecond)
+		quick.requireCaughtUp(t, 1)
+		time.Sleep(time.Minute)
+		for _, l := range slow {
+			l.requireCaughtUp(t, 40)
+			require.Zero(t, l.repeats)
+		}
+	})
+}
+
+func TestLongHistoryIsResolvedOnTheWay(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 64, 128<<10)
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, time.Millisecond)
+		time.Sleep(time.Minute)
+		l.requireCaughtUp(t, len(b.stored))
+		_, gaps := l.take()
+		require.GreaterOrEqual(t, len(gaps), 2)
+		require.Less(t, l.repeats, len(b.stored)/2)
+	})
+}

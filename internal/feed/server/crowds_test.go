@@ -1,0 +1,167 @@
+package server_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/server"
+)
+
+// The tests here measure the heap, which holds the subscribers too, so they do not run in parallel.
+
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc + stats.StackInuse)
+}
+
+// stallOverGRPC opens streams, 100 to a connection, that read only their first message.
+func (f *feedServer) stallOverGRPC(n int, keys func(int) region.Range) (streams []quarryv1.FeedService_SubscribeClient) {
+	w := f.world
+	var feed quarryv1.FeedServiceClient
+	for i := range n {
+		if i%100 == 0 {
+			conn, err := dial.GRPC(f.address, nil, security.Feed, grpc.WithStaticStreamWindowSize(64<<10))
+			require.NoError(w.t, err)
+			w.t.Cleanup(func() { _ = conn.Close() })
+			feed = quarryv1.NewFeedServiceClient(conn)
+		}
+		stream, err := feed.Subscribe(w.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys(i)), After: uint64(w.start)})
+		require.NoError(w.t, err)
+		_, err = stream.Recv()
+		require.NoError(w.t, err)
+		streams = append(streams, stream)
+	}
+	return streams
+}
+
+func allKeys(int) region.Range { return region.Range{} }
+
+// awaitStalled waits until n subscribers, of at most 1,000, are said not to read.
+func (f *feedServer) awaitStalled(n int) {
+	require.Eventually(f.world.t, func() bool {
+		lag, err := f.Lag(f.world.ctx, &quarryv1.LagRequest{Limit: 1000})
+		stalled := 0
+		for _, sub := range lag.GetSubscribers() {
+			if sub.GetState() == "not reading fast enough" {
+				stalled++
+			}
+		}
+		return err == nil && stalled >= n
+	}, patience, 50*time.Millisecond)
+}
+
+func TestThoseWhoStallOnALargeValueShareIt(t *testing.T) {
+	w := newWorld(t)
+	s := w.serve(changelog.Limits{})
+	overGRPC := s.stallOverGRPC(200, allKeys)
+	var framed []*follower
+	for range 200 {
+		framed = append(framed, w.follow(client.SubscribeOptions{}))
+	}
+	live, before := w.follow(client.SubscribeOptions{}), liveBytes()
+	last := w.write(1, 1, region.MaxValueBytes)
+	live.expect(last)
+	s.awaitStalled(400)
+	require.Less(t, liveBytes()-before, int64(128<<20))
+
+	live.expect(w.write(10, 10, 10))
+	framed[0].expect(last)
+	require.Zero(t, framed[0].Reconnects())
+	for response := new(quarryv1.SubscribeResponse); len(response.GetChanges()) == 0; {
+		var err error
+		response, err = overGRPC[0].Recv()
+		require.NoError(t, err)
+		for _, c := range response.GetChanges() {
+			require.Len(t, c.GetValue(), region.MaxValueBytes)
+		}
+	}
+}
+
+func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
+	w := newWorld(t)
+	// The log takes so much of the limit that only two of the values can be held for subscribers.
+	w.memoryBytes = server.DefaultMemoryBytes
+	s := w.serve(changelog.Limits{MemoryBytes: 760 << 20})
+	overGRPC := s.stallOverGRPC(1, func(int) region.Range { return keys(0, 1) })
+	framed := []*follower{w.follow(client.SubscribeOptions{Range: keys(1, 2)})}
+	w.write(2, 2, region.MaxValueBytes)
+	s.awaitStalled(2)
+	for i := 2; i < 4; i++ {
+		framed = append(framed, w.follow(client.SubscribeOptions{Range: keys(i, i+1)}))
+		w.begin(key(i), region.MaxValueBytes)()
+	}
+	s.await("evicting", func(s *quarryv1.FeedStatusResponse) bool { return s.GetSentBytes() > 4*region.MaxValueBytes })
+	for _, f := range framed {
+		f.expect(w.last())
+	}
+	require.EqualValues(t, 1, framed[0].Reconnects())
+	var err error
+	for err == nil {
+		_, err = overGRPC[0].Recv()
+	}
+	require.ErrorContains(t, err, "Unavailable")
+}
+
+func TestThousandsRewindOverGRPCAndStall(t *testing.T) {
+	w := newWorld(t)
+	s := w.serve(tiny)
+	last := w.write(20_000, 1000, 1000)
+	s.awaitResolved(last)
+	before := liveBytes()
+	s.stallOverGRPC(3000, allKeys)
+	s.awaitStalled(1000)
+	// Each client holds its 64 KiB window, in buffers that are rounded up.
+	require.Less(t, liveBytes()-before, int64(3000*192<<10+128<<20))
+	w.follow(client.SubscribeOptions{}).expect(w.write(10, 10, 10))
+}
+
+func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
+	w := newWorld(t)
+	s := w.serve(changelog.Limits{})
+	before := liveBytes()
+	unread := w.follow(client.SubscribeOptions{})
+	followers := make([]*follower, 20_000)
+	for i := range followers {
+		followers[i] = w.follow(client.SubscribeOptions{Range: keys(i%5000, i%5000+1+i/5000)})
+	}
+	last := w.write(2000, 2000, 500)
+	for _, f := range followers {
+		require.NoError(t, f.readThrough(last))
+	}
+	require.Less(t, liveBytes()-before, int64(20_000*12<<10))
+	for i := 0; i < len(followers); i += 97 {
+		followers[i].expect(last)
+	}
+	lag, err := s.Lag(w.ctx, &quarryv1.LagRequest{Limit: 1000})
+	require.NoError(t, err)
+	for _, sub := range lag.GetSubscribers() {
+		require.Equal(t, lag.GetSubscribers()[0].GetAddress(), sub.GetAddress())
+	}
+	unread.expect(last)
+	require.Zero(t, unread.Reconnects())
+}
+
+func TestABudgetFitsItsLimit(t *testing.T) {
+	t.Parallel()
+	budget, err := server.NewBudget(0, 0)
+	require.NoError(t, err)
+	require.Equal(t, server.Budget{Total: 1536 << 20, Log: 256 << 20}, budget)
+	budget, err = server.NewBudget(0, 2304<<20)
+	require.NoError(t, err)
+	require.EqualValues(t, 4608<<20, budget.Total)
+	_, err = server.NewBudget(1<<30, 1<<30)
+	require.ErrorContains(t, err, "needs 1.9 GiB")
+}
