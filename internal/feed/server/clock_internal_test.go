@@ -300,19 +300,19 @@ func TestACrowdThatRewindsReadsTheStoresOnce(t *testing.T) {
 func TestSlowReadersGetOnThoughTheirPagesAreEvicted(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		// Their pages together are twice the memory for pages.
-		b.memory.pages = newCache(2 * pageBytes)
-		b.store(4, 40, 30<<10)
+		b.memory.pages = newCache(4 * firstPageBytes)
+		b.store(8, 32, 10<<10)
 		var slow []*listener
-		for i := range byte(4) {
+		for i := range byte(8) {
 			slow = append(slow, b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(i), After: 1}, time.Second))
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(3500 * time.Millisecond)
 		quick := b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(0), After: logBase - 1}, 0)
 		time.Sleep(250 * time.Millisecond)
 		quick.requireCaughtUp(t, 1)
 		time.Sleep(time.Minute)
 		for _, l := range slow {
-			l.requireCaughtUp(t, 40)
+			l.requireCaughtUp(t, 32)
 			require.Zero(t, l.repeats)
 		}
 	})

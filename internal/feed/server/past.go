@@ -82,7 +82,7 @@ func (p *past) request(q query, s *session) *page {
 		}
 		ctx, stop := context.WithCancel(context.Background())
 		found = p.add(q, stop)
-		started := &scan{past: p, query: q, page: found, stop: stop}
+		started := &scan{past: p, query: q, page: found, stop: stop, limit: firstPageBytes}
 		p.reads.Add(1)
 		p.running.Go(func() {
 			defer p.memory.subscribers.Release(scanBytes)

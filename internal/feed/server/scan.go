@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	pageBytes = 1 << 20
+	// A scan's pages double in size while they are read in time, so a reader that stalls wastes little.
+	firstPageBytes, pageBytes = 32 << 10, 1 << 20
 	// pageOverhead is what a page costs besides its changes and keys.
 	pageOverhead = 1 << 10
 	// pageTime is how long a page waits to be filled, and how long a scan waits for its readers to want
@@ -39,6 +40,7 @@ type scan struct {
 	page     *page
 	changes  []byte
 	reserved *holding
+	limit    int
 }
 
 func (s *scan) run(ctx context.Context) {
@@ -96,7 +98,8 @@ func (s *scan) add(ctx context.Context, c *region.Change) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	size := len(c.Key) + len(c.Value)
-	if len(s.changes) > 0 && len(s.changes)+size > pageBytes {
+	if len(s.changes) > 0 && len(s.changes)+size > s.limit {
+		s.limit = min(2*s.limit, pageBytes)
 		s.publish()
 	}
 	if s.page == nil {
@@ -105,7 +108,7 @@ func (s *scan) add(ctx context.Context, c *region.Change) error {
 	if s.reserved == nil {
 		// No timer touches a page that has not begun, and an earlier page's must not be kept waiting.
 		s.mu.Unlock()
-		reserved, err := s.past.awaitRoom(ctx, s.page, max(size, pageBytes))
+		reserved, err := s.past.awaitRoom(ctx, s.page, max(size, s.limit))
 		s.mu.Lock()
 		if err != nil {
 			return err

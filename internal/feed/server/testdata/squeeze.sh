@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # squeeze.sh QUARRY PACKETS_A_SECOND [QUEUE [LOSE_ONE_IN]]
 #
-# Runs squeeze.json, whose feed server sends 20,000 packets a second, in a network namespace of its
-# own. For 6 s those packets pass a link that carries only so many, whatever their size, queues 8mb or
+# Runs squeeze.json, or $WORKLOAD, in a network namespace of its own.
+# For 6 s the feed server's packets pass a link that carries only so many, whatever their size, queues 8mb or
 # QUEUE, and drops the rest without telling the sender. LOSE_ONE_IN, a power of two, drops more.
 set -eu
 [ -n "${SQUEEZE_INSIDE:-}" ] || SQUEEZE_INSIDE=1 exec unshare --map-root-user --net "$0" "$@"
@@ -24,14 +24,15 @@ divert() { tc filter add dev lo egress protocol ip pref "$1" u32 match ip sport 
 carry "$packets"
 tc qdisc add dev lo clsact
 
-"$quarry" sim run "$(dirname "$0")/squeeze.json" >"$output" 2>&1 &
+"$quarry" sim run "${WORKLOAD:-$(dirname "$0")/squeeze.json}" >"$output" 2>&1 &
 until grep -q Running "$output"; do
   kill -0 $! 2>/dev/null || { cat "$output" && exit 1; }
   sleep 0.1
 done
 sleep 3
-# The feed server's port is the one with the most connections.
-port=$(ss -Htn state established | awk '{sub(/.*:/, "", $3); print $3}' | sort | uniq -c | sort -rn | awk 'NR == 1 {print $2}')
+# The feed server's port is the one of its own with the most connections.
+feed=$(pgrep -P $! -f ' feed ')
+port=$(ss -Htnp state established | grep "pid=$feed," | awk '{sub(/.*:/, "", $3); print $3}' | sort | uniq -c | sort -rn | awk 'NR == 1 {print $2}')
 [ -z "$lose" ] || divert 1 hole match u16 0 "$(printf 0x%x $((lose - 1)))" at 4
 divert 2 link
 sleep 6
