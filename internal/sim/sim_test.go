@@ -143,6 +143,13 @@ func TestStoresReallyDiscardHistory(t *testing.T) {
 	require.EqualValues(t, 1, outcome.Feed.Expired, said)
 }
 
+func TestWorkThatAHostWasTooSlowToBeginVoidsTheRun(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 0.5, "cluster": {"replicas": 1, "stores": 1, "regions": 100},
+		"load": [{"kind": "write", "per_s": 1e7}]}`)
+	require.Greater(t, outcome.Load[0].OfferedPerS, 7e6, said)
+	require.Contains(t, said, "writes of load[0] were done")
+}
+
 func TestCrowdedWatchesAndRouteCachesEndWithThePresentMap(t *testing.T) {
 	outcome, said := simRun(t.Context(), t, `{"duration_s": 4, "cluster": {"replicas": 1, "stores": 6, "store_hosts": 2, "regions": 8000},
 		"heartbeats": {"interval_s": 1, "tick_ms": 50}, "watches": {"count": 40, "route_caches": 4},

@@ -3,6 +3,7 @@ package keyspace
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -74,6 +75,35 @@ type group struct {
 	prefix []byte
 	digits int
 	stride uint64
+}
+
+// strideOf returns the index of a stride, such that all later ones are above key.
+func (g *group) strideOf(a alphabet, key []byte) uint64 {
+	suffix, inGroup := bytes.CutPrefix(key, g.prefix)
+	switch {
+	case !inGroup && bytes.Compare(key, g.prefix) > 0:
+		return math.MaxUint64
+	case !inGroup:
+		return 0
+	}
+	// After a byte outside the alphabet, the rest count as all the lowest digit or all the highest.
+	var number uint64
+	low, high := int64(0), int64(a.base-1)
+	for i := range g.digits {
+		var digit int64
+		if i < len(suffix) {
+			digit = int64(suffix[i]) - int64(a.first)
+		}
+		clamped := min(max(digit, low), high)
+		if clamped != digit {
+			low, high = clamped, clamped
+		}
+		if number > math.MaxUint64/a.base-1 {
+			return math.MaxUint64
+		}
+		number = number*a.base + uint64(clamped)
+	}
+	return number / g.stride
 }
 
 // roomyStride is how many keys a slot has room for in its opening number, suffix length permitting.

@@ -223,10 +223,12 @@ func (m *Map) SlotOf(key []byte) int {
 	g := max(sort.Search(len(m.groups), func(g int) bool { return bytes.Compare(m.groups[g].prefix, key) > 0 })-1, 0)
 	first, count := m.groupStarts[g], m.groupStarts[g+1]-m.groupStarts[g]
 	var scratch [128]byte
-	above := sort.Search(count, func(i int) bool {
-		return bytes.Compare(m.appendInGroup(scratch[:0], g, first+i, 0), key) > 0
-	})
-	return max(first+above-1, 0)
+	// The number that opens the key's suffix is in the stride of its slot or of the next.
+	index := int(min(m.groups[g].strideOf(m.alphabet, key), uint64(count-1)))
+	for index >= 0 && bytes.Compare(m.appendInGroup(scratch[:0], g, first+index, 0), key) > 0 {
+		index--
+	}
+	return max(first+index, 0)
 }
 
 // Touched returns the first and the last slot that share a key with r.

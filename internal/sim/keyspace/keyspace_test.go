@@ -113,3 +113,18 @@ func TestStoresLeadTheirZipfShare(t *testing.T) {
 	}
 	require.Equal(t, map[uint64]int{1: 600, 2: 300, 3: 200}, led)
 }
+
+func TestSlotOfTakesKeysOfAnyShape(t *testing.T) {
+	for _, keys := range []string{`"suffix": "text"`, `"suffix": "random", "suffix_bytes": 1`, `"suffix": "counter", "suffix_bytes": 20`} {
+		w, err := workload.Parse([]byte(`{"cluster": {"regions": 3000}, "keys": {"groups": 7, ` + keys + `}}`))
+		require.NoError(t, err)
+		m, rng := keyspace.New(w, 1), w.Rand("test")
+		for range 5000 {
+			key := m.AppendKeyIn(nil, rng, rng.IntN(m.Regions()))
+			key[rng.IntN(len(key))] = byte(rng.Uint32())
+			key = key[:rng.IntN(len(key)+1)]
+			slot := m.SlotOf(key)
+			require.True(t, m.Range(slot, slot+1).Contains(key), "%s: %q", keys, key)
+		}
+	}
+}

@@ -14,6 +14,8 @@ type clock struct {
 	halts int
 	// resumedAt is when the clock last started or continued. What was due before is skipped.
 	resumedAt time.Duration
+	// haltedAt is when it last stopped running.
+	haltedAt time.Duration
 }
 
 func (c *clock) start(zero time.Time) {
@@ -26,3 +28,10 @@ func (c *clock) start(zero time.Time) {
 func (c *clock) running() bool { return c.started && c.halts == 0 }
 
 func (c *clock) elapsed() time.Duration { return time.Since(c.zero) }
+
+func (c *clock) halt() {
+	if c.running() {
+		c.haltedAt = c.elapsed()
+	}
+	c.halts++
+}

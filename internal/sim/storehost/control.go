@@ -30,7 +30,7 @@ func (h *Host) Start(zero time.Time) {
 
 // Halt stops anything new from falling due until Continue is called as many times. What has begun
 // goes on.
-func (h *Host) Halt() { h.run.locked(func() { h.clock.halts++ }) }
+func (h *Host) Halt() { h.run.locked(h.clock.halt) }
 
 // Continue undoes one Halt. Nothing is due for the time in between.
 func (h *Host) Continue() {
@@ -48,7 +48,7 @@ func (h *Host) Continue() {
 func (h *Host) Drain(ctx context.Context) (quiet bool, err error) {
 	err = h.run.await(ctx, func() bool {
 		h.reporting.sendDelayed(time.Now(), true)
-		if !h.run.idle() || !h.batches.idle() || !h.reporting.idle() || !h.writes.idle() {
+		if !h.run.idle() || !h.batches.idle() || !h.reporting.idle() || !h.writes.idle() || h.generator.isBehind() {
 			return false
 		}
 		progress := h.batches.saved + h.reporting.sent + h.executor.attempts

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/simpb"
+	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
@@ -20,6 +21,11 @@ const (
 	minGenerateInterval = time.Millisecond
 	// tasksPerStep is the most tasks generated from one stream in one step of the event loop.
 	tasksPerStep = 512
+	// overdue is how far behind the generator may be at a halt. Work due before that counts as not done.
+	overdue = 100 * time.Millisecond
+	// leastDrawRate is the rate down to which a host thins a uniform stream to its own share. The
+	// draws stay close enough to notice at once when that share changes.
+	leastDrawRate = 2000
 )
 
 // generator turns the workload's load entries into tasks, and offers the executor those that are
@@ -42,10 +48,12 @@ type stream struct {
 	*workload.Load
 	index int
 	span  region.Range
-	// sharedRNG, picker and next are the same on every host.
+	// sharedRNG, picker and next are the same on every host, unless the stream is thinned.
 	sharedRNG   *rand.Rand
 	picker      *keyspace.Picker
 	next, until time.Duration
+	// drawn is the share of the stream's rate at which next was drawn.
+	drawn float64
 	// extraKeys picks a transaction's keys after the first.
 	extraKeys *keyspace.Picker
 	count     *spanCount
@@ -61,7 +69,7 @@ func newStreams(w *workload.Workload, keys *keyspace.Map) (streams []*stream) {
 			continue
 		}
 		s := &stream{
-			Load: entry, index: i, span: keys.SpanRange(entry.Span), sharedRNG: w.Rand("work", i),
+			Load: entry, index: i, drawn: 1, span: keys.SpanRange(entry.Span), sharedRNG: w.Rand("work", i),
 			picker: keys.NewPicker(&entry.Where), extraKeys: keys.NewPicker(&entry.Where), until: entry.Until(w.Duration),
 		}
 		s.next = entry.From.Duration() + workload.PoissonGap(s.sharedRNG, entry.PerSecond)
@@ -82,7 +90,7 @@ func (g *generator) generate(now, limit time.Time) time.Time {
 	for _, s := range g.streams {
 		for n := 0; n < tasksPerStep && s.next <= elapsed && s.next < s.until; n++ {
 			g.offerNext(s)
-			s.next += workload.PoissonGap(s.sharedRNG, s.PerSecond)
+			g.advance(s)
 		}
 		switch wake := g.clock.zero.Add(max(s.next, elapsed+minGenerateInterval)); {
 		case s.next >= s.until:
@@ -95,13 +103,37 @@ func (g *generator) generate(now, limit time.Time) time.Time {
 	return limit
 }
 
+// advance draws when a stream's next task is due. Of a fast uniform stream a host draws only its own
+// tasks, so that its cost does not grow with the number of hosts.
+func (g *generator) advance(s *stream) {
+	rng := s.sharedRNG
+	if s.Pick == workload.PickUniform && s.PerSecond > leastDrawRate {
+		rng, s.drawn = g.rng, min(max(s.count.share(g.regions.table), leastDrawRate/s.PerSecond), 1)
+	}
+	s.next += workload.PoissonGap(rng, s.PerSecond*s.drawn)
+}
+
+// isBehind reports whether tasks that were overdue at the last halt have yet to be counted.
+func (g *generator) isBehind() bool {
+	return slices.ContainsFunc(g.streams, func(s *stream) bool { return s.next < min(g.clock.haltedAt-overdue, s.until) })
+}
+
+// offer passes a task on. One that the host was too slow to begin before a halt is left undone.
+func (g *generator) offer(t *task, row *table.Row) {
+	if g.clock.running() {
+		g.executor.offer(t, row)
+	} else {
+		g.executor.counts[t.index].Offered++
+	}
+}
+
 // offerNext offers a stream's next task, if it is this host's.
 func (g *generator) offerNext(s *stream) {
 	regions := g.regions.table
-	wanted := g.clock.running() && s.next >= g.clock.resumedAt
+	wanted := s.next >= g.clock.resumedAt && (g.clock.running() || s.next < g.clock.haltedAt-overdue)
 	if s.Pick == workload.PickUniform {
-		if wanted && g.rng.IntN(max(s.count.total, 1)) < s.count.local(regions) {
-			g.executor.offer(&task{stream: s, due: s.next}, s.count.randomLocal(regions, g.rng))
+		if wanted && g.rng.Float64()*s.drawn < s.count.share(regions) {
+			g.offer(&task{stream: s, due: s.next}, s.count.randomLocal(regions, g.rng))
 		}
 		return
 	}
@@ -115,7 +147,7 @@ func (g *generator) offerNext(s *stream) {
 		g.scratchKey = s.picker.AppendKey(g.scratchKey[:0], pick)
 		row := regions.FindNear(g.scratchKey, g.regions.hint(pick.Slot))
 		if row != nil {
-			g.executor.offer(&task{stream: s, due: s.next, key: bytes.Clone(g.scratchKey)}, row)
+			g.offer(&task{stream: s, due: s.next, key: bytes.Clone(g.scratchKey)}, row)
 		}
 	}
 }

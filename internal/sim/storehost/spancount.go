@@ -41,6 +41,11 @@ func (c *spanCount) local(t *table.Table) int {
 	return c.end - c.first
 }
 
+// share returns local as a part of the total.
+func (c *spanCount) share(t *table.Table) float64 {
+	return float64(c.local(t)) / float64(max(c.total, 1))
+}
+
 // randomLocal returns one of the host's regions in the span, or nil.
 func (c *spanCount) randomLocal(t *table.Table, rng *rand.Rand) *table.Row {
 	if c.local(t) == 0 {

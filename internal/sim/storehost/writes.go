@@ -163,9 +163,10 @@ func (set *writeSet) publish(w *write) {
 }
 
 func (set *writeSet) enqueue(w *write) *keyQueue {
-	q, found := set.queues.Get(string(w.Key))
-	if !found {
-		q = &keyQueue{key: string(w.Key)}
+	// Most keys have no other open write, and so cost one search.
+	q := &keyQueue{key: string(w.Key)}
+	if earlier, found := set.queues.Set(q.key, q); found {
+		q = earlier
 		set.queues.Set(q.key, q)
 	}
 	set.openBytes += w.bytes()

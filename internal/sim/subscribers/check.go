@@ -46,8 +46,8 @@ type Result struct {
 
 // Journal is one store host's record of its writes.
 type Journal struct {
-	// Open returns what writetruth's Export wrote.
-	Open func(context.Context) (io.ReadCloser, error)
+	// Open returns what writetruth's Export wrote for some keys.
+	Open func(context.Context, region.Range) (io.ReadCloser, error)
 	// Ahead is how far the host's wall clock is ahead of this machine's.
 	Ahead time.Duration
 }
@@ -62,7 +62,7 @@ func (g *Group) Check(ctx context.Context, journals []Journal, recorder Recorder
 	a := newAudit(g)
 	for host, source := range journals {
 		a.aheadMicros = source.Ahead.Microseconds()
-		journal, err := source.Open(ctx)
+		journal, err := source.Open(ctx, g.hull())
 		if err == nil {
 			err = errors.Join(writetruth.Read(journal, a), journal.Close())
 		}
@@ -72,6 +72,20 @@ func (g *Group) Check(ctx context.Context, journals []Journal, recorder Recorder
 	}
 	a.time(recorder)
 	return a.result(), nil
+}
+
+// hull returns the least range that holds those of all the subscribers.
+func (g *Group) hull() region.Range {
+	hull := g.subscribers[0].keys
+	for _, s := range g.subscribers {
+		if bytes.Compare(s.keys.Start, hull.Start) < 0 {
+			hull.Start = s.keys.Start
+		}
+		if len(hull.End) > 0 && s.keys.EndsAfter(hull.End) {
+			hull.End = s.keys.End
+		}
+	}
+	return hull
 }
 
 // cells is a run of the pieces into which the subscribers' ranges cut the keyspace.

@@ -82,10 +82,11 @@ func (b *bench) deliver(history string, millis int) {
 
 func (b *bench) judge(t *testing.T) (Result, timings) {
 	var exported bytes.Buffer
-	require.NoError(t, b.journal.Export(&exported))
 	var recorded timings
 	result, err := b.group.Check(t.Context(), []Journal{
-		{Open: func(context.Context) (io.ReadCloser, error) { return io.NopCloser(&exported), nil }},
+		{Open: func(_ context.Context, keys region.Range) (io.ReadCloser, error) {
+			return io.NopCloser(&exported), b.journal.Export(&exported, keys)
+		}},
 	}, &recorded)
 	require.NoError(t, err)
 	return result, recorded

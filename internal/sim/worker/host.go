@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"encoding/gob"
 	"net"
 	"path/filepath"
 	"sync"
@@ -19,7 +20,7 @@ import (
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// journalProtocol asks a store host for its journal of writes.
+// journalProtocol asks a store host for its journal of the writes to a range, which follows in gob.
 const journalProtocol = "QSJ1"
 
 // Host is a worker that runs simulated stores, and keeps the ledger of their reports.
@@ -88,8 +89,12 @@ func (h *Host) Open(None, *None) error {
 
 func (h *Host) exportJournal(ctx context.Context, conn net.Conn) {
 	err := security.PeerOf(ctx).May("read a store host's journal")
+	var keys region.Range
 	if err == nil {
-		err = h.journal.Export(conn)
+		err = gob.NewDecoder(conn).Decode(&keys)
+	}
+	if err == nil {
+		err = h.journal.Export(conn, keys)
 	}
 	if err != nil {
 		h.config.Logger.Error("exporting the journal of writes", "error", err)

@@ -1,8 +1,12 @@
 package worker
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
+	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
@@ -13,8 +17,6 @@ import (
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
-// subscribersConfig draws every subscriber's range, so that they do not depend on the number of
-// workers, and keeps those of this worker's connections.
 func (l *Load) subscribersConfig(share workload.Share, zero time.Duration) subscribers.Config {
 	w, turn := l.workload, 0
 	config := subscribers.Config{
@@ -27,15 +29,30 @@ func (l *Load) subscribersConfig(share workload.Share, zero time.Duration) subsc
 		if c.To >= w.Duration {
 			c.To = 0
 		}
-		cohort := subscribers.Cohort{Cohort: c, Index: i}
-		for n, keys := range l.keys.CohortRanges(i) {
-			if share.Has(turn + n/c.PerConnection) {
-				cohort.Ranges = append(cohort.Ranges, keys)
-			}
-		}
-		config.Cohorts, turn = append(config.Cohorts, cohort), turn+c.Connections()
+		config.Cohorts = append(config.Cohorts, subscribers.Cohort{Cohort: c, Index: i, Ranges: l.rangesOf(i, share, turn)})
+		turn += c.Connections()
 	}
 	return config
+}
+
+// rangesOf draws all of a cohort's ranges, so that they do not depend on the number of workers, and
+// returns this worker's. Workers take connections in turn, but neighbouring ranges, so that each reads
+// only a part of the journals.
+func (l *Load) rangesOf(cohort int, share workload.Share, turn int) []region.Range {
+	ranges := l.keys.CohortRanges(cohort)
+	var before, own int
+	for n := range ranges {
+		switch worker := (turn + n/l.workload.Subscribers[cohort].PerConnection) % share.Of; {
+		case worker < share.Index:
+			before++
+		case worker == share.Index:
+			own++
+		}
+	}
+	slices.SortStableFunc(ranges, func(a, b region.Range) int { return bytes.Compare(a.Start, b.Start) })
+	ranges = ranges[before:][:own]
+	l.workload.Rand("connections", cohort).Shuffle(own, func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
+	return ranges
 }
 
 // DrainOrder has the subscribers drain.
@@ -73,8 +90,15 @@ func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
 	}
 	var sources []subscribers.Journal
 	for _, j := range journals {
-		sources = append(sources, subscribers.Journal{Ahead: j.Ahead, Open: func(ctx context.Context) (io.ReadCloser, error) {
-			return dial.Framed(ctx, j.Address, l.config.TLS, security.Store, journalProtocol)
+		sources = append(sources, subscribers.Journal{Ahead: j.Ahead, Open: func(ctx context.Context, keys region.Range) (io.ReadCloser, error) {
+			conn, err := dial.Framed(ctx, j.Address, l.config.TLS, security.Store, journalProtocol)
+			if err != nil {
+				return nil, err
+			}
+			if err := gob.NewEncoder(conn).Encode(keys); err != nil {
+				return nil, errors.Join(err, conn.Close())
+			}
+			return conn, nil
 		}})
 	}
 	result, err := l.subscribers.Check(l.ctx, sources, feedRecorder{l, sheet, map[cohortMetric]measure.Series{}})

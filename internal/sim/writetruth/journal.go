@@ -130,8 +130,8 @@ func (j *Journal) Led(keys region.Range, at time.Time) {
 	}
 }
 
-// Export writes the journal so far to w, for Read.
-func (j *Journal) Export(w io.Writer) error {
+// Export writes the journal so far to w, for Read. It leaves out the writes that are not to keys.
+func (j *Journal) Export(w io.Writer, keys region.Range) error {
 	j.mu.Lock()
 	j.flush()
 	var ongoing []byte
@@ -143,11 +143,34 @@ func (j *Journal) Export(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if _, err := io.Copy(w, io.NewSectionReader(j.file, 0, size)); err != nil || len(ongoing) == 0 {
+	out := bufio.NewWriterSize(w, frameBytes)
+	var kept []byte
+	_, err = eachFrame(io.NewSectionReader(j.file, 0, size), func(frame wire.Frame) error {
+		kept = appendFrame(kept[:0], frame.Op, func(buf []byte) []byte { return appendWithin(buf, frame, keys) })
+		_, err := out.Write(kept)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	_, err = w.Write(ongoing)
-	return err
+	_, _ = out.Write(ongoing) // Flush has its error.
+	return out.Flush()
+}
+
+// appendWithin appends a frame's body, without any writes outside keys.
+func appendWithin(buf []byte, frame wire.Frame, keys region.Range) []byte {
+	if frame.Op != opSaving {
+		return append(buf, frame.Body...)
+	}
+	d := wire.Decode(frame.Body)
+	buf = wire.AppendUints(buf, d.Uint(), d.Uint())
+	for d.More() {
+		key, timestamp, fingerprint := d.Bytes(), d.Uint(), d.Uint()
+		if keys.Contains(key) {
+			buf = wire.AppendUints(wire.AppendBytes(buf, key), timestamp, fingerprint)
+		}
+	}
+	return buf
 }
 
 // Close writes what is left and closes the file.

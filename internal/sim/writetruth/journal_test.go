@@ -48,7 +48,7 @@ func TestAKillLeavesExactlyWhatCommitted(t *testing.T) {
 
 	var exported bytes.Buffer
 	var got collected
-	require.NoError(t, j.Export(&exported))
+	require.NoError(t, j.Export(&exported, region.Range{}))
 	require.NoError(t, Read(&exported, &got))
 	require.Equal(t, collected{[]string{"saved", "synced, not yet noted", "after the restart"}, []int64{9, math.MaxInt64}}, got)
 }
