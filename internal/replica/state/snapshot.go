@@ -38,7 +38,7 @@ type Snapshot struct {
 	version       Version
 	sections      []byte
 	numbers       []uint64
-	stores        []*quarryv1.Store
+	stores        []heardStore
 	servers       []*quarryv1.FeedServer
 	subscriptions []*quarryv1.Subscription
 	regions       *regionmap.Snapshot
@@ -49,12 +49,13 @@ func (m *Machine) Snapshot() *Snapshot {
 	s := &Snapshot{
 		version:       m.version,
 		numbers:       []uint64{m.lastID, uint64(m.lastTimestamp), uint64(m.feeds.retention), uint64(m.feeds.window), uint64(m.feeds.swept)},
+		stores:        make([]heardStore, len(m.stores.sorted)),
 		servers:       slices.Collect(maps.Values(m.feeds.servers)),
 		subscriptions: m.feeds.subscriptions.Values(),
 		regions:       m.Map.Snapshot(),
 	}
-	for _, store := range m.stores.sorted {
-		s.stores = append(s.stores, store.describe())
+	for i, store := range m.stores.sorted {
+		s.stores[i] = store.current()
 	}
 	if m.version >= Version2 {
 		for _, number := range slices.Sorted(maps.Keys(sections)) {
@@ -66,7 +67,11 @@ func (m *Machine) Snapshot() *Snapshot {
 
 // WriteTo writes the snapshot. The caller adds a checksum.
 func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	body, err := appendRecords(wire.AppendUints(nil, s.numbers...), s.stores)
+	stores := make([]*quarryv1.Store, len(s.stores))
+	for i := range stores {
+		stores[i] = s.stores[i].describe()
+	}
+	body, err := appendRecords(wire.AppendUints(nil, s.numbers...), stores)
 	if err == nil {
 		body, err = appendRecords(body, byAddress(s.servers))
 	}

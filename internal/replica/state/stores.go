@@ -120,10 +120,18 @@ func validateAddress(version Version, address string) error {
 	return nil
 }
 
-// describe returns the store as it is now. The labels are shared.
-func (s *store) describe() *quarryv1.Store {
+// heardStore is a store at one moment. Taking it allocates nothing.
+type heardStore struct {
+	record *quarryv1.Store
+	heard  int64
+}
+
+func (s *store) current() heardStore { return heardStore{s.record, s.heard.Load()} }
+
+// describe returns a record of its own, whose labels are shared.
+func (s heardStore) describe() *quarryv1.Store {
 	r := s.record
-	return &quarryv1.Store{Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard.Load()}
+	return &quarryv1.Store{Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard}
 }
 
 // Stores returns, in order, up to limit of the stores whose ID is above afterID and whose address
@@ -142,7 +150,7 @@ func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarr
 		if len(page) == limit {
 			return page, true
 		}
-		page = append(page, s.describe())
+		page = append(page, s.current().describe())
 	}
 	return page, false
 }
