@@ -7,6 +7,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 |---|---|
 | [tree-layout.md](tree-layout.md) | Why the region tree is flat slabs, and not a B-tree of pointers |
 | [tree-rules.md](tree-rules.md) | What the tree remembers of gaps and departed IDs, which reports it refuses, and resetting a range |
+| [bounded-applying.md](bounded-applying.md) | Wide reports, mass evictions, takeovers and catching up without a pause |
 | [size-index.md](size-index.md) | Five designs for size queries, and what the separate index buys |
 | [map-snapshots.md](map-snapshots.md) | Snapshots of the map without a pause |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |

@@ -216,7 +216,7 @@ func TestWideReportsAreAsReleasedUntilTheUpgrade(t *testing.T) {
 			}
 		}
 		s.now += 5000
-		fmt.Fprint(digest, s.verdicts(message))
+		fmt.Fprintf(digest, "%v", s.verdicts(message))
 		digest.Write(finish(s.tree.Capture()))
 	}
 	require.Equal(t, "dca97ed6908c40e574978735", fmt.Sprintf("%x", digest.Sum(nil)[:12]))

@@ -122,13 +122,13 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	entries := make(chan []byte, 256)
 	repeat(0, func() { t.offer(ctx, entries, l.now) })
 	others.Go(func() { l.Map.Run(ctx) })
-	var waits, sizes []time.Duration
+	var waits, sizes, lookups []time.Duration
 	repeat(time.Millisecond, func() {
 		start := time.Now()
 		_, _ = l.Map.Size(ctx, l.Map.Stats().Position, region.Range{})
 		sizes = append(sizes, time.Since(start))
 	})
-	repeat(time.Millisecond, func() { scanAndLookUp(l.Map, t.grid) })
+	repeat(time.Millisecond, func() { lookups = scanAndLookUp(l.Map, t.grid, lookups) })
 	var snapshot sink
 	if snapshots {
 		repeat(0, func() { snapshot.take(ctx, l.Map) })
@@ -149,6 +149,7 @@ func contend(b *testing.B, l *log, t *traffic, millions int, snapshots bool) {
 	others.Wait()
 	b.ReportMetric(float64(b.N*reports)/b.Elapsed().Seconds()/1e6, "M/s")
 	b.ReportMetric(p99(waits), "late-p99-ms")
+	b.ReportMetric(p99(lookups), "lookup-p99-ms")
 	b.ReportMetric(p99(sizes), "size-p99-ms")
 	b.ReportMetric(float64(snapshot.bytes)/b.Elapsed().Seconds()/1e6, "snapshot-MB/s")
 	require.Zero(b, l.Map.Stats().AuditMismatches)
@@ -167,7 +168,8 @@ func (t *traffic) offer(ctx context.Context, entries chan<- []byte, now int64) {
 }
 
 // scanAndLookUp reads a page of 1,024 spans and 32 single keys, in the holds that a server takes.
-func scanAndLookUp(m *regionmap.Map, grid regionmodel.Grid) {
+// It appends how long each lookup took.
+func scanAndLookUp(m *regionmap.Map, grid regionmodel.Grid, took []time.Duration) []time.Duration {
 	first := rand.IntN(grid.Regions - 1024)
 	for at := first; at < first+1024; at += 128 {
 		keys := region.Range{Start: grid.Key(at), End: grid.Key(at + 128)}
@@ -175,8 +177,11 @@ func scanAndLookUp(m *regionmap.Map, grid regionmodel.Grid) {
 	}
 	for range 32 {
 		queries := []region.Query{{Key: grid.Key(rand.IntN(grid.Regions))}}
+		start := time.Now()
 		m.Read(func(r *regionmap.Reader) { r.Lookup(queries, func(*region.Span) {}) })
+		took = append(took, time.Since(start))
 	}
+	return took
 }
 
 // sink counts the bytes of snapshots, until its context ends.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,7 +43,7 @@ func BenchmarkHeaviest(b *testing.B) {
 	// pieces divides region 1000 in count, at keys that are longer by padding.
 	pieces := func(e *wire.ReportEncoder, count, padding int) {
 		r := t.full(1000)
-		prefix, end := append(r.Range.Start, bytes.Repeat([]byte{1}, padding)...), r.Range.End
+		prefix, end := slices.Concat(r.Range.Start, bytes.Repeat([]byte{1}, padding)), r.Range.End
 		for i := range count {
 			if r.Range.End = fmt.Appendf(bytes.Clone(prefix), "%06d", i); i == count-1 {
 				r.Range.End = end
