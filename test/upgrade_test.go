@@ -18,11 +18,15 @@ import (
 // releasedCommit is the last release. These tests need a clone that has it.
 const releasedCommit = "8bd4cbb"
 
+func checkOutReleased(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", releasedCommit, dir))
+	return dir
+}
+
 func buildReleased(t *testing.T) (binary string) {
-	dir := t.TempDir()
-	build := exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"; go build -C "$2" -trimpath ./cmd/quarry`, "sh", releasedCommit, dir)
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	dir := checkOutReleased(t)
+	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "./cmd/quarry"))
 	return filepath.Join(dir, "quarry")
 }
 
