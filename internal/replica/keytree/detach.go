@@ -78,3 +78,12 @@ func (t *Tree) Discard(head Leaf) (next Leaf) {
 	t.leaves.Release(uint32(head))
 	return l.next
 }
+
+// Forget is for a caller that does not read detached leaves. Called once for each slot of a leaf, in
+// any order, it discards the leaf.
+func (t *Tree) Forget(id Leaf) {
+	l := t.leaf(id)
+	if l.count--; l.count == 0 {
+		t.Discard(id)
+	}
+}

@@ -35,36 +35,24 @@ type Map struct {
 	writer  Writer
 	readers sync.Pool
 	turns   chan struct{}
+	// detached wakes the sweeper.
+	detached chan struct{}
 }
 
 // New returns an empty map at position 0. logger receives the audit's findings, mass evictions
 // and resets.
 func New(logger *slog.Logger) *Map {
-	m := &Map{logger: logger, turns: make(chan struct{}, maxReaders), tree: regiontree.New()}
+	m := &Map{logger: logger, turns: make(chan struct{}, maxReaders), detached: make(chan struct{}, 1), tree: regiontree.New()}
 	m.index = sizeindex.New(m.hold, logger)
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m
 }
 
-// hold calls read under the read lock, at a moment when the tree is not Sweeping. Until then it
-// sweeps, so the work falls to the size index and to snapshots, which are the ones that wait for it.
 func (m *Map) hold(read func(*regiontree.Tree)) (position uint64) {
-	for m.mu.RLock(); m.tree.Sweeping(); m.mu.RLock() {
-		m.mu.RUnlock()
-		m.sweep()
-	}
+	m.mu.RLock()
 	defer m.mu.RUnlock()
 	read(m.tree)
 	return m.position.Load()
-}
-
-func (m *Map) sweep() {
-	m.mu.Lock()
-	news := m.logChanges(m.tree.Sweep())
-	m.mu.Unlock()
-	if news {
-		m.changed.raise()
-	}
 }
 
 // logChanges reports whether watchers have anything new to read.
@@ -76,9 +64,7 @@ func (m *Map) logChanges(rerouted []uint64) (news bool) {
 // Guess fills in a hint for each report, for Writer.Hinted. It is for the goroutine that applies the
 // log, so it does not queue behind the callers of Read.
 func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	m.tree.Guess(reports, hints)
+	m.hold(func(t *regiontree.Tree) { t.Guess(reports, hints) })
 }
 
 // Writer changes the map during one log entry. The reports given to it must have passed
@@ -128,6 +114,9 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 	}
 	news := m.logChanges(m.tree.End())
 	backlog, evictions := m.tree.Backlog(), m.tree.MassEvictions()
+	if m.tree.Sweeping() {
+		m.wakeSweeper()
+	}
 	m.mu.Unlock()
 
 	m.index.Applied(backlog)
@@ -181,12 +170,17 @@ func (m *Map) replace(tree *regiontree.Tree) {
 	m.changed.raise()
 }
 
-// Run builds the size index, keeps it fresh and audits it, until ctx ends.
-func (m *Map) Run(ctx context.Context) { m.index.Run(ctx) }
+// Run sweeps after mass evictions, and builds the size index, keeps it fresh and audits it, until ctx ends.
+func (m *Map) Run(ctx context.Context) {
+	var sweeper sync.WaitGroup
+	sweeper.Go(func() { m.runSweeper(ctx) })
+	m.index.Run(ctx)
+	sweeper.Wait()
+}
 
-// Step stands in for Run where no goroutine is wanted. It does a little of the index's build and
-// returns true, or publishes the applied position and returns false.
-func (m *Map) Step() (building bool) { return m.index.Step() }
+// Step stands in for Run where no goroutine is wanted. It does a little of the sweeping or of the
+// index's build and returns true, or publishes the applied position and returns false.
+func (m *Map) Step() (more bool) { return m.sweep() || m.index.Step() }
 
 // Stats describes a map.
 type Stats struct {

@@ -62,14 +62,16 @@ func (s *Snapshot) WriteTo(w io.Writer) (written int64, err error) {
 }
 
 func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
-	err = errSnapshotAbandoned
-	s.m.hold(func(t *regiontree.Tree) {
-		if s.capture != nil && t == s.tree {
-			buffer, more = s.capture.Step(buffer)
-			err = nil
-		}
-	})
-	return buffer, more, err
+	for s.m.mu.RLock(); s.m.tree.Sweeping(); s.m.mu.RLock() {
+		s.m.mu.RUnlock()
+		s.m.sweep()
+	}
+	defer s.m.mu.RUnlock()
+	if s.capture == nil || s.m.tree != s.tree {
+		return nil, false, errSnapshotAbandoned
+	}
+	buffer, more = s.capture.Step(buffer)
+	return buffer, more, nil
 }
 
 // Close releases the snapshot. It may be called at any time, and more than once.

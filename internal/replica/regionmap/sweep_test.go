@@ -2,6 +2,8 @@ package regionmap
 
 import (
 	"bytes"
+	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -36,6 +38,15 @@ func TestMassEvictionIsSeenWholeWhileItIsSwept(t *testing.T) {
 	require.True(t, r.tree.Sweeping())
 	require.Len(t, r.spans(everything), 3)
 	r.Read(func(reader *Reader) { require.False(t, reader.ByID(18_000, new(region.Span))) })
+
+	ended, end := context.WithCancel(t.Context())
+	end()
+	r.index.Step()
+	size, err := r.Size(ended, r.position, everything)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, size.Regions)
+	_, _, err = r.StoreTotals(ended, r.position)
+	require.ErrorIs(t, err, context.Canceled)
 
 	ids, upTo, ok := r.changesAfter(before)
 	require.True(t, ok)
@@ -76,9 +87,66 @@ func TestWorkerSweepsWhileEntriesAreApplied(t *testing.T) {
 		r.position++
 		r.Pass(r.position)
 	}
+	_, _, err := r.StoreTotals(t.Context(), r.position)
+	require.NoError(t, err)
 	size, err := r.Size(t.Context(), r.position, everything)
 	require.NoError(t, err)
 	require.EqualValues(t, 202, size.Regions)
 	require.Equal(t, r.Stats().Bytes, size.Bytes)
 	r.auditAll(grid.Regions)
+}
+
+// The index falls behind, and is rebuilt, at any point of the sweeping. Scans say what it must answer.
+func TestSizesAreExactWhileEvictionsAreSwept(t *testing.T) {
+	for seed := range uint64(4) {
+		grid, r, rng := regionmodel.Grid{Regions: 6000}, newReplica(t), rand.New(rand.NewPCG(seed, 5))
+		checkedWhileSweeping := 0
+		for round := range uint64(300) {
+			from, version := rng.IntN(grid.Regions)>>rng.IntN(3), round+1
+			to := min(from+1+rng.IntN(grid.Regions), grid.Regions)
+			var reports []region.Report
+			switch rng.IntN(6) {
+			case 0:
+				for i := from; i < to; i++ {
+					reports = append(reports, grid.Report(i))
+				}
+			case 1, 2:
+				reports = append(reports, grid.Report(from))
+				reports[0].Range.End = grid.Key(to)
+			case 3:
+				r.sweep()
+			case 4:
+				for range 20 {
+					reports = append(reports, grid.Report(rng.IntN(grid.Regions)))
+				}
+			default:
+				if rng.IntN(4) == 0 {
+					r.index.Rebuild(func() {})
+				}
+				r.index.Step()
+			}
+			for i := range reports {
+				reports[i].Epoch.Version = version
+			}
+			r.report(reports...)
+			if rng.IntN(2) == 0 || r.index.Step() {
+				continue
+			}
+			r.index.Audit()
+			for _, keys := range []region.Range{everything, {Start: grid.Key(from), End: grid.Key(to)}} {
+				var want region.Size
+				for _, span := range r.spans(keys) {
+					want.Bytes, want.Regions = want.Bytes+span.Bytes, want.Regions+min(span.ID, 1)
+				}
+				got, err := r.Size(t.Context(), r.position, keys)
+				require.NoError(t, err)
+				require.Equal(t, want, region.Size{Bytes: got.Bytes, Regions: got.Regions}, "seed %d, round %d", seed, round)
+			}
+			if r.tree.Sweeping() {
+				checkedWhileSweeping++
+			}
+		}
+		require.Greater(t, checkedWhileSweeping, 5)
+		r.auditAll(2 * grid.Regions)
+	}
 }

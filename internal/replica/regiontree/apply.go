@@ -47,14 +47,11 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 	last := t.records.Len() - 1
 	for start := 0; start < len(reports); start += 2 * warmGroup {
 		slots := hints[start:min(start+2*warmGroup, len(reports))]
-		short := true
 		for i := range slots {
-			slots[i], short = min(slots[i], last), short && reports[start+i].Short
+			slots[i] = min(slots[i], last)
 			slab.Prefetch(t.records.At(slots[i]))
 		}
-		if !short {
-			t.warmKeys(reports[start:], slots)
-		}
+		t.warmKeys(reports[start:], slots)
 		for i, own := range slots {
 			r := &reports[start+i]
 			if t.records.At(own).id != r.ID || t.Sweeping() {

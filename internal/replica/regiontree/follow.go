@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
 )
@@ -44,9 +45,11 @@ type Extent struct {
 }
 
 // Batch carries copies of slots to the tree's follower, the one derived structure that keeps up
-// with it through the dirty set. Each call that fills a Batch replaces its contents, and none may be
-// made while the tree is Sweeping.
+// with it through the dirty set. Each call that fills a Batch replaces its contents.
 type Batch struct {
+	// Emptied is filled only by TakeDirty, and comes first: the follower must take out every span that
+	// starts within one of these ranges, but not at its start. Each of those slots is or will be dirty.
+	Emptied []region.Range
 	Extents []Extent
 	// Sizes is filled only by TakeDirty, which puts no slot into both lists.
 	Sizes []Size
@@ -59,7 +62,8 @@ type Batch struct {
 }
 
 func (b *Batch) reset(t *Tree) {
-	b.Slots = t.records.Len()
+	clear(b.Emptied)
+	b.Slots, b.Emptied = t.records.Len(), b.Emptied[:0]
 	b.Extents, b.Sizes, b.keys, b.peers = spoil.Slice(b.Extents), spoil.Slice(b.Sizes), spoil.Slice(b.keys), spoil.Slice(b.peers)
 }
 
@@ -92,13 +96,17 @@ func (t *Tree) markDirty(slot uint32, r *record, dirt uint8) {
 	r.dirt |= dirt
 }
 
-// Backlog returns the size of the dirty set. It counts as the follower's call.
-func (t *Tree) Backlog() int { return int(t.dirty.Len()) }
+// Backlog returns how many slots and ranges TakeDirty has yet to give. It counts as the follower's call.
+func (t *Tree) Backlog() int { return int(t.dirty.Len()) + len(t.sweeper.lists) - t.sweeper.told }
 
 // TakeDirty moves up to limit slots from the dirty set into b. If none are left, a follower that
 // has applied every batch in order matches the tree at its current position.
 func (t *Tree) TakeDirty(b *Batch, limit int) {
 	b.reset(t)
+	for s := &t.sweeper; s.told < len(s.lists) && limit > 0; s.told++ {
+		b.Emptied = append(b.Emptied, s.lists[s.told].keys)
+		limit--
+	}
 	for t.dirty.Len() > 0 && limit > 0 {
 		var all [warmGroup]uint32
 		slots := all[:min(warmGroup, t.Backlog(), limit)]
@@ -118,6 +126,8 @@ func (b *Batch) take(t *Tree, slot uint32) (cost int) {
 	dirt := r.dirt
 	r.dirt = 0
 	switch {
+	case r.kind() == Unused || t.listOf(slot) != nil:
+		b.Extents = append(b.Extents, Extent{Slot: slot})
 	case dirt == dirtResized:
 		b.Sizes = append(b.Sizes, Size{Slot: slot, Bytes: r.bytes, Keys: r.keys})
 	case dirt&dirtMoved == 0:
@@ -143,7 +153,7 @@ func (t *Tree) LoadInOrder(b *Batch, from []byte, limit int) (next []byte, more 
 }
 
 // LoadSlots copies into b up to limit slots, used or not, from the given one on, and reports
-// whether more follow.
+// whether more follow. The tree must not be Sweeping.
 func (t *Tree) LoadSlots(b *Batch, from uint32, limit int) (more bool) {
 	b.reset(t)
 	for ; from < t.records.Len() && b.hasRoom(limit); from++ {

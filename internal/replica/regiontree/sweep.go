@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
 )
 
@@ -34,10 +35,13 @@ type sweeper struct {
 	spans uint64
 	// swept counts the lists finished since there were none, which makes a tag a place in lists.
 	swept uint32
+	// told counts the first lists, whose keys the follower has taken.
+	told int
 }
 
 // detachedList is the spans that one report detached.
 type detachedList struct {
+	keys region.Range
 	head keytree.Leaf
 	// tombstones is the queue as it was then, with places reserved from next on.
 	tombstones departures
@@ -46,8 +50,8 @@ type detachedList struct {
 	capture *Capture
 }
 
-// Sweeping reports whether detached spans remain. Until none do, neither the follower nor a
-// Capture may go on, End's IDs are incomplete, and Total includes the bytes and keys that remain.
+// Sweeping reports whether detached spans remain. Until none do, a Capture must wait,
+// End's IDs are incomplete, and Total includes the bytes and keys that remain.
 func (t *Tree) Sweeping() bool { return len(t.sweeper.lists) > 0 }
 
 // Sweep does a little of what is left, between entries, and returns IDs as End does. It counts as a
@@ -60,12 +64,12 @@ func (t *Tree) Sweep() (rerouted []uint64) {
 	return t.rerouted
 }
 
-// detach takes away the spans between first and last.
-func (t *Tree) detach(first, last uint32) {
+// detach takes away the spans between first and last, which are the outermost that keys touches.
+func (t *Tree) detach(keys region.Range, first, last uint32) {
 	s, queue := &t.sweeper, &t.memory.recent
 	head, weight := t.order.Detach(t.entry(first), t.entry(last), s.swept+uint32(len(s.lists))+1)
 	next := queue.reserve(int(weight.Regions))
-	s.lists = append(s.lists, detachedList{head: head, tombstones: *queue, next: next, capture: t.capture})
+	s.lists = append(s.lists, detachedList{keys: keys.Clone(), head: head, tombstones: *queue, next: next, capture: t.capture})
 	t.total = t.total.Minus(weight)
 	s.spans += weight.Regions + weight.Gaps
 	if t.upgraded {
@@ -131,7 +135,7 @@ func (t *Tree) sweepLeaf() {
 	if list.head = t.order.Discard(list.head); list.head != 0 {
 		return
 	}
-	*list = detachedList{}
+	*list, s.told = detachedList{}, max(s.told-1, 0)
 	if s.lists, s.swept = s.lists[1:], s.swept+1; len(s.lists) == 0 {
 		s.swept = 0
 	}

@@ -7,7 +7,7 @@
 // The caller brackets each log entry with Begin and End, passes only reports that have passed
 // their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
 // Between them any number of Views may read, together with one follower (see Batch) and one Capture.
-// Those two wait while the tree is Sweeping, so somebody must then call Sweep.
+// While the tree is Sweeping the Capture must wait, and somebody must call Sweep.
 package regiontree
 
 import (

@@ -31,9 +31,15 @@ func (x *Index) Audit() {
 	if s == nil {
 		return
 	}
+	sweeping := false
 	x.refresh(func(t *regiontree.Tree) {
-		sample.more, sample.total = t.LoadSlots(&sample.batch, s.audited, auditSlots), t.Total()
+		if sweeping = t.Sweeping(); !sweeping {
+			sample.more, sample.total = t.LoadSlots(&sample.batch, s.audited, auditSlots), t.Total()
+		}
 	})
+	if sweeping {
+		return
+	}
 	// No lock is needed: only the worker changes the index, and no query reads the recount.
 	if err := s.check(sample); err != nil {
 		x.logger.Error("the size index differs from the region tree, and will be rebuilt", "position", s.position, "mismatch", err)

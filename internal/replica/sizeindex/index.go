@@ -23,7 +23,7 @@ import (
 var ErrNotReady = errors.New("the size index is being built")
 
 // Source lends the index the tree. It must keep the tree from changing during the call to read,
-// when it must not be Sweeping, and returns a log position at which the tree was in that state.
+// and returns a log position at which the tree was in that state.
 type Source func(read func(*regiontree.Tree)) (position uint64)
 
 // Index is the size index of one tree.
@@ -52,10 +52,29 @@ type Index struct {
 
 // publication is the state of the index as queries see it.
 type publication struct {
-	ready    bool
-	position uint64
+	progress
 	// replaced is closed by the next publication.
 	replaced chan struct{}
+}
+
+// progress is how far an index has come.
+type progress struct {
+	ready bool
+	// storeTotals says that those are right too. They trail the sums while a mass eviction is swept.
+	storeTotals bool
+	position    uint64
+}
+
+// progress is zero for nil.
+func (s *sums) progress() progress {
+	if s == nil {
+		return progress{}
+	}
+	return progress{ready: true, storeTotals: s.detached == 0, position: s.position}
+}
+
+func (p progress) reaches(least progress) bool {
+	return p.ready && p.position >= least.position && (p.storeTotals || !least.storeTotals)
 }
 
 // Stats describes an index.
@@ -109,25 +128,25 @@ func (x *Index) nudge() {
 	}
 }
 
-func (x *Index) publish(ready bool, position uint64) {
-	if p := x.published.Load(); p.ready != ready || p.position != position {
+func (x *Index) publish(s *sums) {
+	if p := x.published.Load(); p.progress != s.progress() {
 		// Cleared first: a query that sets it afterwards is either woken below or leaves it set.
 		x.wanted.Store(false)
-		x.published.Store(&publication{ready: ready, position: position, replaced: make(chan struct{})})
+		x.published.Store(&publication{progress: s.progress(), replaced: make(chan struct{})})
 		close(p.replaced)
 	}
 }
 
-// read calls query on a state no older than minPosition, and returns that state's position. It
+// read calls query on a state that reaches least, and returns that state's position. It
 // consults ctx only if it has to wait.
-func (x *Index) read(ctx context.Context, minPosition uint64, query func(*sums)) (uint64, error) {
+func (x *Index) read(ctx context.Context, least progress, query func(*sums)) (uint64, error) {
 	for {
 		p := x.published.Load()
 		if !p.ready {
 			return 0, ErrNotReady
 		}
-		if p.position >= minPosition {
-			if position, ok := x.tryRead(minPosition, query); ok {
+		if p.reaches(least) {
+			if position, ok := x.tryRead(least, query); ok {
 				return position, nil
 			}
 			continue
@@ -142,11 +161,11 @@ func (x *Index) read(ctx context.Context, minPosition uint64, query func(*sums))
 	}
 }
 
-// tryRead fails only if the index was discarded since the caller looked.
-func (x *Index) tryRead(minPosition uint64, query func(*sums)) (position uint64, ok bool) {
+// tryRead fails only if the index has changed since the caller looked.
+func (x *Index) tryRead(least progress, query func(*sums)) (position uint64, ok bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if x.sums == nil || x.sums.position < minPosition {
+	if !x.sums.progress().reaches(least) {
 		return 0, false
 	}
 	query(x.sums)

@@ -125,7 +125,7 @@ func TestQueryThatHoldsTheLockDelaysNoReport(t *testing.T) {
 	grid := r.load(2000)
 	r.build()
 	defer r.startWorker()()
-	_, err := r.read(t.Context(), 0, func(s *sums) {
+	_, err := r.read(t.Context(), progress{}, func(s *sums) {
 		before := s.size(everything)
 		for i := range 50 * grid.Regions {
 			r.apply(grid.Heartbeat(i%grid.Regions, uint64(i+2)))

@@ -14,7 +14,7 @@ import (
 
 // Size totals the regions that touch the valid range r, at minPosition or later.
 func (x *Index) Size(ctx context.Context, minPosition uint64, r region.Range) (size region.Size, err error) {
-	position, err := x.read(ctx, minPosition, func(s *sums) { size = s.size(r) })
+	position, err := x.read(ctx, progress{position: minPosition}, func(s *sums) { size = s.size(r) })
 	size.Position = position
 	return size, err
 }
@@ -33,14 +33,14 @@ func (x *Index) CutSome(ctx context.Context, minPosition uint64, r region.Range,
 	if n < 1 || n > region.MaxParts {
 		return nil, nil, 0, fmt.Errorf("a range can be cut into 1 to %d parts, not %d", region.MaxParts, n)
 	}
-	position, err = x.read(ctx, minPosition, func(s *sums) { parts, next = s.cut(r.Clone(), uint64(n), keyBytes) })
+	position, err = x.read(ctx, progress{position: minPosition}, func(s *sums) { parts, next = s.cut(r.Clone(), uint64(n), keyBytes) })
 	return parts, next, position, err
 }
 
 // StoreTotals returns the total of each store that holds a region, in order of ID, at minPosition
 // or later.
 func (x *Index) StoreTotals(ctx context.Context, minPosition uint64) (totals []region.StoreTotal, position uint64, err error) {
-	position, err = x.read(ctx, minPosition, func(s *sums) {
+	position, err = x.read(ctx, progress{position: minPosition, storeTotals: true}, func(s *sums) {
 		totals = make([]region.StoreTotal, 0, len(s.stores))
 		for i := range s.stores {
 			if total := s.stores[i].total; total.PeerRegions > 0 {

@@ -19,6 +19,8 @@ type sums struct {
 	// stores is indexed by the numbers that entries know their peers by. Number 0 is not used.
 	stores  []store
 	numbers map[uint64]uint64
+	// detached counts the entries that have left the order with an emptied range, but still count for their stores.
+	detached uint64
 	// audited is the first slot that the audit's current pass has not reached.
 	audited uint32
 }
@@ -69,6 +71,9 @@ func (s *sums) extend(builder *keytree.Builder, batch *regiontree.Batch) {
 // apply makes each slot as the batch says.
 func (s *sums) apply(batch *regiontree.Batch) {
 	s.prepare(batch)
+	for _, keys := range batch.Emptied {
+		s.empty(keys)
+	}
 	for sizes := range slices.Chunk(batch.Sizes, keytree.MaxResizes) {
 		s.resize(sizes)
 	}
@@ -137,10 +142,36 @@ func (s *sums) move(x *regiontree.Extent) {
 }
 
 func (s *sums) remove(slot uint32) {
-	if e := s.entries.At(slot); e.kind != regiontree.Unused {
+	switch e := s.entries.At(slot); {
+	case e.kind == regiontree.Unused:
+		return
+	case s.detached > 0 && s.order.Tag(e.leaf) != 0:
+		s.order.Forget(e.leaf)
+		s.detached--
+	default:
 		s.order.Remove(e.leaf, slot)
-		s.unset(slot)
 	}
+	s.unset(slot)
+}
+
+// empty takes the entries that start within keys, but not at its start, out of the order and its sums.
+func (s *sums) empty(keys region.Range) {
+	var from, to keytree.Cursor
+	if from.Floor(s.order, keys.Start); !from.Next() || !keys.EndsAfter(from.Key) {
+		return
+	}
+	if len(keys.End) == 0 {
+		to.Last(s.order)
+	} else {
+		to.Below(s.order, keys.End)
+	}
+	first, last := keytree.Entry{Slot: from.Slot, Leaf: from.Leaf}, keytree.Entry{Slot: to.Slot, Leaf: to.Leaf}
+	if first != last && from.Next() && from.Slot != last.Slot {
+		_, weight := s.order.Detach(first, last, 1)
+		s.detached += weight.Regions + weight.Gaps
+	}
+	s.remove(first.Slot)
+	s.remove(last.Slot)
 }
 
 // set fills an unused entry, and counts it for its stores.

@@ -72,7 +72,7 @@ func (x *Index) Rebuild(replace func()) {
 }
 
 func (x *Index) discard() {
-	x.publish(false, 0)
+	x.publish(nil)
 	x.mu.Lock()
 	old := x.sums
 	x.sums = nil
@@ -110,7 +110,7 @@ func (x *Index) build() (building bool) {
 	x.mu.Lock()
 	x.sums, w.draft, w.builder = w.draft, nil, nil
 	x.mu.Unlock()
-	x.publish(true, x.sums.position)
+	x.publish(x.sums)
 	return false
 }
 
@@ -118,7 +118,7 @@ func (x *Index) refresh(atPosition func(*regiontree.Tree)) {
 	// The queries that the last publication woke get their turn while the worker waits for the tree.
 	x.catchUp(x.sums, atPosition, x.mu.Lock)
 	x.mu.Unlock()
-	x.publish(true, x.sums.position)
+	x.publish(x.sums)
 }
 
 // catchUp makes s equal to the tree at some position. Separate holds see different states, so

@@ -86,8 +86,10 @@ func BenchmarkHeaviest(b *testing.B) {
 				require.NoError(b, l.command(Reports, e.Buf).Err)
 			}
 			start := time.Now()
-			l.Map.Step()
-			b.ReportMetric(float64(time.Since(start).Milliseconds()), "index-ms")
+			for more := true; more; {
+				more = l.Map.Step()
+			}
+			b.ReportMetric(float64(time.Since(start).Milliseconds()), "sweep-and-index-ms")
 		})
 	}
 	b.Run("Tables", heaviestOnTables)
