@@ -1,0 +1,177 @@
+package budget
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// The tests run on synctest's clock, where work is a sleep.
+
+var limits = Limits{Connections: 1 << 20, OpenBytes: 1 << 40, RequestBytes: 32 << 20, AnswerBytes: 32 << 20, Stall: time.Second}
+
+type rig struct {
+	*Budget
+	ctx     context.Context
+	running sync.WaitGroup
+}
+
+func run(t *testing.T, limits Limits, test func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		r := &rig{Budget: New(limits), ctx: ctx}
+		defer r.running.Wait()
+		defer cancel()
+		r.SetShares(Share{Turns: 8, Cores: 0.5}, Share{Turns: 2, Cores: 1})
+		r.running.Go(func() { r.Run(ctx) })
+		test(t, r)
+	})
+}
+
+func (r *rig) join() context.Context {
+	ctx, _ := r.Join(r.ctx)
+	return ctx
+}
+
+// work does one read, and returns how long it waited.
+func work(ctx context.Context, cost time.Duration) (time.Duration, error) {
+	asked := time.Now()
+	turn, err := ClientOf(ctx).Take(ctx, cost < 100*time.Microsecond, time.Time{})
+	waited := time.Since(asked)
+	if err == nil {
+		time.Sleep(cost)
+		turn.Done(0)
+	}
+	return waited, err
+}
+
+// flood has a new client read without pause on so many streams, and returns the work that it gets.
+func (r *rig) flood(streams int, cost time.Duration) *atomic.Int64 {
+	ctx, worked := r.join(), new(atomic.Int64)
+	for range streams {
+		r.running.Go(func() {
+			for _, err := work(ctx, cost); err == nil && ctx.Err() == nil; _, err = work(ctx, cost) {
+				worked.Add(int64(cost))
+			}
+		})
+	}
+	return worked
+}
+
+func TestHeavyClientsDivideTheShareEqually(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		clients := []*atomic.Int64{r.flood(1000, time.Millisecond), r.flood(2, time.Millisecond), r.flood(2, 10*time.Millisecond), r.flood(50, 200*time.Microsecond)}
+		time.Sleep(4 * time.Second)
+		for _, worked := range clients {
+			require.InEpsilon(t, time.Second, worked.Load(), 0.05)
+		}
+	})
+}
+
+func TestALightClientGoesFirstThoughItAsksForMoreThanOthersGet(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		light := r.join()
+		time.Sleep(time.Second)
+		var floods []*atomic.Int64
+		for i := range 2000 {
+			floods = append(floods, r.flood(1, []time.Duration{50 * time.Microsecond, time.Millisecond}[i%2]))
+		}
+		for range 1000 {
+			waited, err := work(light, 50*time.Microsecond)
+			require.NoError(t, err)
+			require.Less(t, waited, time.Millisecond)
+			time.Sleep(2 * time.Millisecond)
+		}
+		for _, worked := range floods {
+			require.Positive(t, worked.Load())
+		}
+	})
+}
+
+func TestAClientThatDoesNotReadStopsOnlyItself(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		ctx := r.join()
+		deaf := ClientOf(ctx)
+		deaf.Owe(clientAnswerBytes + 1)
+		_, err := deaf.Take(ctx, true, time.Now().Add(5*time.Second))
+		require.ErrorIs(t, err, refusal.Overloaded)
+		require.NoError(t, ctx.Err(), "nobody needs its memory")
+
+		time.AfterFunc(time.Second, func() { deaf.Owe(-1) })
+		r.flood(1, time.Millisecond)
+		waited, err := work(ctx, time.Millisecond)
+		require.NoError(t, err)
+		require.InDelta(t, time.Second, waited, float64(5*time.Millisecond))
+		require.EqualValues(t, 1, r.Stats().Refusals)
+	})
+}
+
+func TestStalledClientsGiveUpMemoryThatOthersNeed(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		deaf, mute, good := r.join(), r.join(), r.join()
+		ClientOf(deaf).Owe(limits.AnswerBytes + 1)
+		waited, err := work(good, time.Microsecond)
+		require.NoError(t, err)
+		require.Zero(t, waited)
+		_, err = work(good, time.Millisecond)
+		require.NoError(t, err)
+		require.Error(t, deaf.Err())
+
+		release, err := ClientOf(mute).Admit(mute, limits.RequestBytes, time.Time{})
+		require.NoError(t, err)
+		context.AfterFunc(mute, release)
+		_, err = ClientOf(good).Admit(good, 1<<20, time.Now().Add(limits.Stall/2))
+		require.ErrorIs(t, err, refusal.Overloaded)
+		_, err = ClientOf(good).Admit(good, 1<<20, time.Time{})
+		require.NoError(t, err)
+		require.Error(t, mute.Err())
+		require.NoError(t, good.Err())
+	})
+}
+
+func TestConnectionsAreCappedAndWritersKeepTheirs(t *testing.T) {
+	few := limits
+	few.Connections, few.OpenBytes = 100, 8<<20
+	run(t, few, func(t *testing.T, r *rig) {
+		open := func(all []context.Context) (count int) {
+			for _, ctx := range all {
+				if ctx.Err() == nil {
+					count++
+				}
+			}
+			return count
+		}
+		replica := r.join()
+		ClientOf(replica).Exempt()
+		var readers, stores []context.Context
+		addStores := func(count int) {
+			for range count {
+				stores = append(stores, r.join())
+				ClientOf(stores[len(stores)-1]).Writes()
+			}
+		}
+		for i := range 1000 {
+			if readers = append(readers, r.join()); i%20 == 0 {
+				addStores(1)
+			}
+		}
+		require.Equal(t, []int{50, 50}, []int{open(stores), open(readers)})
+
+		// A connection with too many calls is the one to go.
+		fat := r.join()
+		ClientOf(fat).Grow(few.OpenBytes)
+		require.Error(t, fat.Err())
+		require.Equal(t, 49, open(readers))
+
+		addStores(1000)
+		require.Equal(t, []int{75, 25}, []int{open(stores), open(readers)})
+		require.NoError(t, replica.Err())
+	})
+}
