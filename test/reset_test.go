@@ -53,6 +53,8 @@ func TestResettingARangeAfterAWrongReport(t *testing.T) {
 		if role != security.Admin {
 			status, _ := c.holder(role).post(t, url, `{"range": {}}`)
 			require.Equal(t, http.StatusForbidden, status, role)
+			_, _, err := c.holder(role).ResetRange(t.Context(), region.Range{})
+			require.ErrorIs(t, err, client.ErrDenied, role)
 		}
 	}
 	for _, slip := range []string{``, `{}`, `{"range": {"from": "YQ=="}}`, `{"range": {}} {"range": {"start": "YQ=="}}`} {

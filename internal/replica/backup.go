@@ -53,7 +53,9 @@ func (w backupWriter) Write(p []byte) (int, error) {
 	defer w.stuck.Stop()
 	for chunk := range slices.Chunk(p, backupChunkBytes) {
 		w.stuck.Reset(backupPatience)
-		encode := func(out []byte) ([]byte, error) { return appendMessage(out, &quarryv1.BackupResponse{Chunk: chunk}) }
+		encode := func(_ *mapReader, out []byte) ([]byte, error) {
+			return appendMessage(out, &quarryv1.BackupResponse{Chunk: chunk})
+		}
 		_, err := w.caller.work(w.ctx, read{answer: encode}, time.Time{}, w.exchange.keep)
 		if err == nil {
 			err = w.exchange.send(pageBytes)

@@ -15,17 +15,18 @@ import (
 // stream waits for as long as it takes, since a refusal would end it.
 const readPatience = time.Second
 
-// transport is how one kind of connection encodes, and what it spends outside a turn on each
-// message and byte. A byte costs more than its copying, which bounds bandwidth along with cores.
+// transport is how one kind of connection encodes, and what it spends outside a turn: on a read
+// that has its system calls to itself, on one that shares them with the read before it, and on a
+// byte. A byte costs more than its copying, which bounds bandwidth along with cores.
 type transport struct {
-	codec               codec
-	perMessage, perByte time.Duration
+	codec                     codec
+	alone, pipelined, perByte time.Duration
 }
 
 var (
-	overFrames = transport{codec: compactCodec{}, perMessage: 5 * time.Microsecond, perByte: 3}
-	overGRPC   = transport{codec: protobufCodec{}, perMessage: 40 * time.Microsecond, perByte: 3}
-	overHTTP   = transport{codec: protobufCodec{}, perMessage: 200 * time.Microsecond, perByte: 100}
+	overFrames = transport{codec: compactCodec{}, alone: 8 * time.Microsecond, pipelined: time.Microsecond, perByte: 3}
+	overGRPC   = transport{codec: protobufCodec{}, alone: 120 * time.Microsecond, pipelined: 5 * time.Microsecond, perByte: 3}
+	overHTTP   = transport{codec: protobufCodec{}, alone: 300 * time.Microsecond, perByte: 100}
 )
 
 // caller is a client of the budget, on its transport.
@@ -42,15 +43,17 @@ type read struct {
 	// indexed says that the size index answers it, and so must have caught up.
 	indexed bool
 	// answer appends the encoded answer to out. It never waits for the network.
-	answer func(out []byte) ([]byte, error)
+	answer func(m *mapReader, out []byte) ([]byte, error)
 	// requestBytes is the length of the request.
 	requestBytes int
+	// pipelined says that it arrived with the read before it, whose answer is still unwritten.
+	pipelined bool
 }
 
-// pendingRead is a read, and the first round of the barrier to begin after it arrived.
+// pendingRead is a read, and the first ReadIndex batch to begin after it arrived.
 type pendingRead struct {
 	read
-	round *consensus.ReadBatch
+	batch *consensus.ReadBatch
 }
 
 // begin checks a request. A refusal waits for its turn as an answer would, so that a flood of bad
@@ -58,21 +61,24 @@ type pendingRead struct {
 func (c *caller) begin(open func(codec, []byte) (read, error), request []byte) pendingRead {
 	r, err := open(c.codec, request)
 	if err != nil {
-		return refusedRead(err, len(request))
+		return pendingRead{read: read{small: true, requestBytes: len(request), answer: func(_ *mapReader, out []byte) ([]byte, error) { return out, err }}}
 	}
 	r.requestBytes = len(request)
-	return pendingRead{read: r, round: c.server.node.NextReadBatch()}
+	return pendingRead{read: r, batch: c.server.node.NextReadBatch()}
 }
 
-func refusedRead(cause error, requestBytes int) pendingRead {
-	return pendingRead{read: read{small: true, requestBytes: requestBytes, answer: func(out []byte) ([]byte, error) { return out, cause }}}
+// pace slows a client down as a small read would, but never refuses it.
+func (c *caller) pace(ctx context.Context) {
+	if turn, err := c.client.Take(ctx, true, time.Now().Add(readPatience)); err == nil {
+		turn.Done(0, c.alone)
+	}
 }
 
 // finish waits until this replica has every write that was answered before the read arrived, and
 // then does the read's work.
 func (c *caller) finish(ctx context.Context, r pendingRead, deadline time.Time, keep func([]byte)) (waited bool, err error) {
-	if r.round != nil {
-		position, err := r.round.Wait(ctx)
+	if r.batch != nil {
+		position, err := r.batch.Wait(ctx)
 		if err == nil && r.indexed {
 			_, err = c.server.state.Map.Size(ctx, position, region.Range{})
 		}
@@ -86,7 +92,13 @@ func (c *caller) finish(ctx context.Context, r pendingRead, deadline time.Time, 
 // scratchBytes is the largest buffer that is kept for later answers.
 const scratchBytes = 4 << 20
 
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// workspace is what a turn works in.
+type workspace struct {
+	mapReader
+	out []byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 // work waits for a turn, answers the read in it, and lends the answer to keep.
 func (c *caller) work(ctx context.Context, r read, deadline time.Time, keep func([]byte)) (waited bool, err error) {
@@ -94,15 +106,21 @@ func (c *caller) work(ctx context.Context, r read, deadline time.Time, keep func
 	if err != nil {
 		return true, refused(err)
 	}
-	buf, _ := scratch.Get().(*[]byte)
-	answer, err := r.answer(*buf)
+	w, _ := workspaces.Get().(*workspace)
+	w.mapReader = mapReader{regions: c.server.state.Map}
+	answer, err := r.answer(&w.mapReader, w.out)
 	if err == nil {
 		keep(answer)
 	}
-	turn.Done(c.perMessage + time.Duration(r.requestBytes+len(answer))*c.perByte)
-	if cap(answer) <= scratchBytes {
-		*buf = spoil.Slice(answer)
+	cost := c.alone
+	if r.pipelined && !turn.Waited {
+		cost = c.pipelined
 	}
-	scratch.Put(buf)
+	turn.Done(w.blocked, cost+time.Duration(r.requestBytes+len(answer))*c.perByte)
+	if cap(answer) <= scratchBytes {
+		w.out = spoil.Slice(answer)
+	}
+	w.regions = nil
+	workspaces.Put(w)
 	return turn.Waited, refused(err)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -28,10 +29,7 @@ type exchange interface {
 
 // serve runs one call of an operation.
 func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
-	if err := security.PeerOf(ctx).May(op.method); err != nil {
-		return c.refuse(ctx, err)
-	}
-	if err := c.server.checkCaller(ctx); err != nil {
+	if err := cmp.Or(security.PeerOf(ctx).May(op.method), c.server.checkCaller(ctx)); err != nil {
 		return c.refuse(ctx, err)
 	}
 	if op.writes {
@@ -52,6 +50,9 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	if op.read != nil {
 		_, err = c.finish(ctx, c.begin(op.read, request), deadline, x.keep)
 	} else {
+		if !op.writes {
+			c.pace(ctx)
+		}
 		err = keepResponse(ctx, op, request, x)
 	}
 	if free(); err != nil {
@@ -81,7 +82,7 @@ func (c *caller) refuse(ctx context.Context, cause error) error {
 		cause = refusal.Invalid.Because("the call has no request")
 	}
 	if !errors.Is(cause, refusal.Overloaded) {
-		_, _ = c.work(ctx, refusedRead(cause, 0).read, time.Now().Add(readPatience), nil)
+		c.pace(ctx)
 	}
 	return refused(cause)
 }

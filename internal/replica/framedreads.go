@@ -15,7 +15,7 @@ import (
 const flushBytes = 16 << 10
 
 // framedReads answers one connection's reads in order, on a goroutine of its own. The connection is
-// read meanwhile, so a read never waits for the round of the barrier before its own, and a write
+// read meanwhile, so a read never waits for the ReadIndex batch before its own, and a write
 // never waits for a read.
 type framedReads struct {
 	*caller
@@ -80,12 +80,12 @@ func (f *framedReads) run(ctx context.Context) {
 		reads, f.waiting, f.weight = f.waiting, reads[:0], 0
 		f.mu.Unlock()
 		raise(f.taken)
-		var round *consensus.ReadBatch
+		var batch *consensus.ReadBatch
 		for _, r := range reads {
-			if r.round != round || !r.small {
+			if r.batch != batch || !r.small {
 				f.flush()
 			}
-			f.id, round = r.id, r.round
+			f.id, batch, r.pipelined = r.id, r.batch, len(f.out) > 0
 			waited, err := f.finish(ctx, r.pendingRead, r.deadline, keep)
 			if r.answered != nil {
 				close(r.answered)

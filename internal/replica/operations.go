@@ -116,7 +116,7 @@ func call[T any, Request message[T], Response proto.Message](
 func list[T any, Request message[T], Response proto.Message](answer func(Request) Response) func(codec, []byte) (read, error) {
 	return func(_ codec, body []byte) (read, error) {
 		request, err := decode[T, Request](body)
-		return read{answer: func(out []byte) ([]byte, error) { return appendMessage(out, answer(request)) }}, err
+		return read{answer: func(_ *mapReader, out []byte) ([]byte, error) { return appendMessage(out, answer(request)) }}, err
 	}
 }
 

@@ -60,7 +60,7 @@ func TestLookupsAreDecodedAsGeneratedCodeWould(t *testing.T) {
 		valid := proto.Unmarshal(body, &request) == nil
 		var want []region.Query
 		for _, q := range request.GetQueries() {
-			want, valid = append(want, wire.QueryFromProto(q)), valid && q.GetBy() != nil
+			want, valid = append(want, queryFromProto(q)), valid && q.GetBy() != nil
 		}
 		got, paged, err := protobufCodec{}.decodeLookup(nil, body)
 		if valid {
@@ -70,5 +70,16 @@ func TestLookupsAreDecodedAsGeneratedCodeWould(t *testing.T) {
 		} else if err == nil {
 			require.Error(t, proto.Unmarshal(body, &request), "%x has a query that names nothing", body)
 		}
+	}
+}
+
+func queryFromProto(q *quarryv1.Query) region.Query {
+	switch by := q.GetBy().(type) {
+	case *quarryv1.Query_Id:
+		return region.Query{By: region.ByID, ID: by.Id}
+	case *quarryv1.Query_BeforeKey:
+		return region.Query{By: region.BeforeKey, Key: by.BeforeKey}
+	default:
+		return region.Query{By: region.ByKey, Key: q.GetKey()}
 	}
 }

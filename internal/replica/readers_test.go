@@ -20,8 +20,8 @@ import (
 )
 
 // defaultClient has gRPC's default limits.
-func defaultClient(t *testing.T, address string) quarryv1.MapServiceClient {
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func defaultClient(t *testing.T, address string, options ...grpc.DialOption) quarryv1.MapServiceClient {
+	conn, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return quarryv1.NewMapServiceClient(conn)
@@ -113,14 +113,16 @@ func TestADefaultClientReadsEverythingInPages(t *testing.T) {
 
 func TestStreamsThatAreNeverReadHoldBoundedMemory(t *testing.T) {
 	cluster := withLongKeys(t)
-	ctx, deaf, budget := t.Context(), defaultClient(t, cluster.Endpoints[0]), cluster.Servers[0].Budget()
+	ctx, budget := t.Context(), cluster.Servers[0].Budget()
+	// By default the client itself would take in up to 16 MiB on each stream.
+	deaf := defaultClient(t, cluster.Endpoints[0], grpc.WithStaticStreamWindowSize(64<<10))
 	const streams = 500
 	for range streams {
 		stream, err := deaf.LookupStream(ctx)
 		require.NoError(t, err)
 		require.NoError(t, stream.Send(&quarryv1.LookupRequest{Queries: byIDs(30)}))
 	}
-	require.Eventually(t, func() bool { return budget.Stats().Waiting > streams-40 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return budget.Stats().Waiting > streams-40 }, 20*time.Second, time.Millisecond)
 
 	found, err := defaultClient(t, cluster.Endpoints[0]).Lookup(ctx, &quarryv1.LookupRequest{Queries: byIDs(30)})
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 
 const (
 	// Applying waits for readers, so a hold of the tree's lock covers at most this many.
-	lookupsPerHold, spansPerHold = 64, 128
+	lookupsPerHold, spansPerHold = 32, 128
 	defaultPageSpans             = 1024
 	// A page ends early after this many bytes, or this many spans that a filter dropped. With a hold's
 	// worth of the longest keys on top, it is within the 4 MiB that gRPC clients take by default.
@@ -57,11 +57,11 @@ func (s *Server) lookup(c codec, request []byte) (r read, err error) {
 			return nil
 		})
 	}
-	r.answer = func(out []byte) ([]byte, error) {
+	r.answer = func(m *mapReader, out []byte) ([]byte, error) {
 		err := withQueries(c, request, func(queries []region.Query, paged bool) error {
 			for chunk := range slices.Chunk(queries, lookupsPerHold) {
 				s.metrics.lookups.Add(uint64(len(chunk)))
-				s.state.Map.Read(func(r *regionmap.Reader) {
+				m.hold(func(r *regionmap.Reader) {
 					r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })
 				})
 				if paged && len(out) >= pageBytes {
@@ -84,9 +84,9 @@ func (s *Server) scan(c codec, body []byte) (read, error) {
 	spans := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch)
 	return read{
 		small: spans <= spansPerHold && filter == region.Filter{},
-		answer: func(out []byte) ([]byte, error) {
+		answer: func(m *mapReader, out []byte) ([]byte, error) {
 			skips := pageSkips
-			next := s.walk(keys, func(span *region.Span) bool {
+			next := m.walk(keys, func(span *region.Span) bool {
 				if filter.Keeps(span) {
 					out, spans = c.appendSpan(out, span), spans-1
 				} else {
@@ -99,37 +99,12 @@ func (s *Server) scan(c codec, body []byte) (read, error) {
 	}, cmp.Or(err, refusal.Invalid.If(cmp.Or(keys.Validate(), filter.Validate())))
 }
 
-// walk lends visit each span of keys until it returns false, with the tree locked. It returns where
-// the rest of keys starts, or nothing at their end.
-func (s *Server) walk(keys region.Range, visit func(*region.Span) bool) (next []byte) {
-	// A scan must not be given the key that is being overwritten, so two buffers take turns.
-	var spare []byte
-	for more := true; more; more = more && len(next) > 0 {
-		next, spare = spare[:0], next
-		held := 0
-		s.state.Map.Read(func(r *regionmap.Reader) {
-			r.Scan(keys, func(span *region.Span) bool {
-				more = visit(span)
-				if held++; more && held < spansPerHold {
-					return true
-				}
-				if keys.EndsAfter(span.Range.End) {
-					next = append(next, span.Range.End...)
-				}
-				return false
-			})
-		})
-		keys.Start = next
-	}
-	return next
-}
-
 // The size index has caught up before a read has its turn, so the reads below name no position to
 // wait for, and need no context.
 
 func (s *Server) size(c codec, request []byte) (read, error) {
 	keys, err := c.decodeSize(request)
-	return read{small: true, indexed: true, answer: func(out []byte) ([]byte, error) {
+	return read{small: true, indexed: true, answer: func(_ *mapReader, out []byte) ([]byte, error) {
 		s.metrics.sizes.Add(1)
 		size, err := s.state.Map.Size(context.Background(), 0, keys)
 		return c.appendSize(out, size), err
@@ -142,7 +117,7 @@ func (s *Server) cut(_ codec, body []byte) (read, error) {
 	if request.GetPaged() {
 		limit = pageBytes
 	}
-	return read{small: count <= smallCutParts, indexed: true, answer: func(out []byte) ([]byte, error) {
+	return read{small: count <= smallCutParts, indexed: true, answer: func(_ *mapReader, out []byte) ([]byte, error) {
 		// Each key between two parts is in the answer twice.
 		parts, next, position, err := s.state.Map.CutSome(context.Background(), 0, keys, count, limit/2)
 		if err != nil {
@@ -164,7 +139,7 @@ func (s *Server) cut(_ codec, body []byte) (read, error) {
 // stores to 3 MB.
 func (s *Server) storeTotals(_ codec, body []byte) (read, error) {
 	_, err := decode[quarryv1.StoreTotalsRequest](body)
-	return read{indexed: true, answer: func(out []byte) ([]byte, error) {
+	return read{indexed: true, answer: func(_ *mapReader, out []byte) ([]byte, error) {
 		totals, position, err := s.state.Map.StoreTotals(context.Background(), 0)
 		out = appendUint(out, 1, position)
 		for i := range totals {

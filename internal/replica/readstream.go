@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/server/internal/consensus"
 )
 
 // A client's reads are taken this far ahead of their answers, or by one request if that is larger.
@@ -21,7 +23,7 @@ func aheadWeight(length int) int64 {
 }
 
 // readStream serves a read on a stream. It keeps receiving while earlier requests wait, so that they
-// share rounds of the barrier.
+// share ReadIndex batches.
 func readStream(open func(codec, []byte) (read, error)) func(context.Context, *caller, exchange) error {
 	type received struct {
 		pendingRead
@@ -55,7 +57,9 @@ func readStream(open func(codec, []byte) (read, error)) func(context.Context, *c
 				waiting <- r
 			}
 		}()
+		var batch *consensus.ReadBatch
 		for r := range waiting {
+			r.pipelined, batch = r.batch == batch && batch != nil, r.batch
 			_, err := c.finish(ctx, r.pendingRead, time.Time{}, x.keep)
 			if r.free(); err == nil {
 				err = x.send(streamUnwrittenBytes)

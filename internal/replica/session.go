@@ -70,6 +70,7 @@ func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) error
 	frames, err := reader.Next()
 	for _, frame := range frames {
 		if err := c.handle(ctx, frame); err != nil {
+			c.paceReader(ctx)
 			c.out = wire.AppendRefusal(c.out, frame.ID, err)
 		}
 	}
@@ -110,6 +111,7 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) error {
 		c.write(ctx, frame)
 		return nil
 	default:
+		c.paceReader(ctx)
 		return c.probe(frame.ID)
 	}
 }
@@ -121,7 +123,15 @@ func (c *session) noteWrite() {
 	}
 }
 
-// probe answers outside the budget, since a client takes a slow answer for a failed replica.
+// paceReader is pace, unless that could delay a write.
+func (c *session) paceReader(ctx context.Context) {
+	if !c.writes {
+		c.wakeReads()
+		c.pace(ctx)
+	}
+}
+
+// probe answers ahead of the connection's reads, since a client takes a slow answer for a failed replica.
 func (c *session) probe(id uint32) error {
 	status, err := appendMessage(nil, c.server.role())
 	if err == nil {

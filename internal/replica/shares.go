@@ -13,8 +13,8 @@ const (
 	sharesPeriod = 20 * time.Millisecond
 	// Reads are held back for this long after a report was applied.
 	protectFor = time.Second
-	// mostHeavyTurns bounds the memory of answers that are being made, which can be 50 MB each.
-	mostHeavyTurns = 8
+	// mostLargeTurns bounds the memory of answers that are being made, which can be 50 MB each.
+	mostLargeTurns = 8
 )
 
 func newBudget() *budget.Budget {
@@ -25,17 +25,18 @@ func newBudget() *budget.Budget {
 
 // readShares says what reads may use of so many cores. A follower has about half of a leader's
 // work for each report, and is where the Go client sends its reads.
-func readShares(cores int, reports, leads bool) (light, heavy budget.Share) {
-	light.Turns = 4 * cores
-	switch all := float64(cores); {
-	case !reports:
-		heavy.Turns = min(cores, mostHeavyTurns)
-	case leads:
-		light.Cores, heavy = all/8, budget.Share{Turns: min(max(cores/4, 1), mostHeavyTurns), Cores: all / 5}
-	default:
-		light.Cores, heavy = all/2, budget.Share{Turns: min(max(cores/4, 1), mostHeavyTurns), Cores: all / 4}
+func readShares(cores int, reports, leads bool) (small, large budget.Share) {
+	// Most of those that have a small turn at any moment are waiting for the tree's lock.
+	small.Turns, large.Turns = 8*cores, min(cores, mostLargeTurns)
+	if !reports {
+		return small, large
 	}
-	return light, heavy
+	all := float64(cores)
+	small.Cores, large.Cores, large.Turns = all*5/8, all/4, min(max(cores/4, 1), mostLargeTurns)
+	if leads {
+		small.Cores, large.Cores = all/6, all/6
+	}
+	return small, large
 }
 
 // adjustShares keeps the read budget in step with the reports that there are to protect, until ctx ends.

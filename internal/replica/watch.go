@@ -94,14 +94,14 @@ func (w *watcher) follow(ctx context.Context, c *caller, x exchange) error {
 }
 
 // respond appends the next response.
-func (w *watcher) respond(out []byte) ([]byte, error) {
+func (w *watcher) respond(m *mapReader, out []byte) ([]byte, error) {
 	response := new(quarryv1.WatchResponse)
 	if w.round == nil {
-		response.Clear = w.beginRound()
+		response.Clear = w.beginRound(m)
 	}
 	round, more := w.round, true
-	if out = w.appendChanged(out); round.wholeMap {
-		out = w.appendMap(out)
+	if out = w.appendChanged(m, out); round.wholeMap {
+		out = w.appendMap(m, out)
 	}
 	if len(round.changed) == 0 && !round.wholeMap {
 		response.Stores, more = trimPage(w.state.Stores(round.storeAfter, w.after, storesPerPage))
@@ -117,14 +117,14 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 }
 
 // beginRound finds what has changed, and reports whether the watcher must start afresh.
-func (w *watcher) beginRound() (afresh bool) {
+func (w *watcher) beginRound(m *mapReader) (afresh bool) {
 	// Positions from before a forced recovery may have been used again.
 	if recovery := w.state.SkippedTerm(); recovery != w.recovery {
 		w.after, w.recovery = 0, recovery
 	}
 	round, kept := new(watchRound), false
 	var position, known uint64
-	w.state.Map.Read(func(r *regionmap.Reader) {
+	m.hold(func(r *regionmap.Reader) {
 		if position, known = r.Position(), r.ChangesUpTo(); w.after > 0 {
 			round.changed, round.upTo, kept = r.Changes(w.after, changesPerRound)
 		}
@@ -138,10 +138,10 @@ func (w *watcher) beginRound() (afresh bool) {
 	return !kept
 }
 
-func (w *watcher) appendChanged(out []byte) []byte {
+func (w *watcher) appendChanged(m *mapReader, out []byte) []byte {
 	var span region.Span
 	for round := w.round; len(round.changed) > 0 && len(out) < pageBytes; {
-		w.state.Map.Read(func(r *regionmap.Reader) {
+		m.hold(func(r *regionmap.Reader) {
 			for held := 0; held < lookupsPerHold && len(round.changed) > 0 && len(out) < pageBytes; held++ {
 				if id := round.changed[0]; r.ByID(id, &span) {
 					out = appendRegion(out, watchRegions, &span)
@@ -155,9 +155,9 @@ func (w *watcher) appendChanged(out []byte) []byte {
 	return out
 }
 
-func (w *watcher) appendMap(out []byte) []byte {
+func (w *watcher) appendMap(m *mapReader, out []byte) []byte {
 	round, skips := w.round, pageSkips
-	round.mapFrom = w.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
+	round.mapFrom = m.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
 		if span.IsGap() {
 			skips--
 		} else {

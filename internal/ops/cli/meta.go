@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
@@ -35,6 +36,8 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmd.checkServer(env, security.Replica, cmd.Listen, cmd.HTTP); err != nil {
 		return err
 	}
+	// With a thousand connections a collection takes tens of milliseconds, and heartbeats have to help.
+	defer runtime.KeepAlive(make([]byte, 2*ballastBytes))
 	server, err := replica.Open(replica.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
 	if err != nil {
 		return err

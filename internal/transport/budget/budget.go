@@ -69,18 +69,18 @@ func New(limits Limits) *Budget {
 		accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
-	b.lanes[light] = lane{burst: lightBurst, answerLimit: 2 * limits.AnswerBytes}
-	b.lanes[heavy] = lane{burst: heavyBurst, answerLimit: limits.AnswerBytes}
+	b.lanes[small] = lane{burst: smallBurst, answerLimit: 2 * limits.AnswerBytes}
+	b.lanes[large] = lane{burst: largeBurst, answerLimit: limits.AnswerBytes}
 	return b
 }
 
 func (b *Budget) now() time.Duration { return time.Since(b.began) }
 
-// SetShares sets what the small reads of light clients may use, and what all other reads may.
-func (b *Budget) SetShares(lightShare, heavyShare Share) {
+// SetShares sets what small reads may use, and what large ones may.
+func (b *Budget) SetShares(smallShare, largeShare Share) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.lanes[light].Share, b.lanes[heavy].Share = lightShare, heavyShare
+	b.lanes[small].Share, b.lanes[large].Share = smallShare, largeShare
 	b.dispatchAll(b.now())
 }
 

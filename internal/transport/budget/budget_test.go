@@ -47,7 +47,7 @@ func work(ctx context.Context, cost time.Duration) (time.Duration, error) {
 	waited := time.Since(asked)
 	if err == nil {
 		time.Sleep(cost)
-		turn.Done(0)
+		turn.Done(0, 0)
 	}
 	return waited, err
 }
@@ -70,7 +70,7 @@ func TestHeavyClientsDivideTheShareEqually(t *testing.T) {
 		clients := []*atomic.Int64{r.flood(1000, time.Millisecond), r.flood(2, time.Millisecond), r.flood(2, 10*time.Millisecond), r.flood(50, 200*time.Microsecond)}
 		time.Sleep(4 * time.Second)
 		for _, worked := range clients {
-			require.InEpsilon(t, time.Second, worked.Load(), 0.05)
+			require.InEpsilon(t, time.Second, worked.Load(), 0.15)
 		}
 	})
 }

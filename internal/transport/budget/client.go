@@ -27,7 +27,6 @@ type Client struct {
 
 	// The rest is guarded by the budget's lock.
 	queues [2]queue
-	credit credit
 	// in is the budget's set of readers or of writers, or nil once the client has left.
 	in                                   *map[*Client]struct{}
 	openBytes, requestBytes, answerBytes int
@@ -53,7 +52,7 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 
 	b.mu.Lock()
 	now := b.now()
-	c.credit = credit{balance: firstCredit, at: now}
+	c.queues[small].credit = credit{balance: firstCredit, at: now}
 	if len(b.readers)+len(b.writers) >= b.limits.Connections {
 		// Writers may take three quarters of the places, so that a leak among them shuts nobody out.
 		if len(b.readers) > b.limits.Connections/4 {
@@ -164,7 +163,7 @@ func mostBurdensome(clients map[*Client]struct{}, worst *Client) *Client {
 
 // burden is the client's memory, counted many times over if it is also asking for more than it gets.
 func (c *Client) burden() int {
-	if len(c.queues[heavy].waiters) > 0 || c.answerBytes > 0 || c.credit.balance < 0 {
+	if len(c.queues[large].waiters) > 0 || c.answerBytes > 0 || c.queues[small].credit.balance < 0 {
 		return 16 * c.openBytes
 	}
 	return c.openBytes

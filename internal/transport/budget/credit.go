@@ -3,7 +3,7 @@ package budget
 import "time"
 
 const (
-	// mostCredit bounds a balance either way, so a client changes lanes within about that long.
+	// mostCredit bounds a balance either way, so a client gains or loses its precedence within about that long.
 	mostCredit = time.Second
 	// firstCredit is low, so that a flood of new connections goes after the clients known to be light.
 	firstCredit = 100 * time.Millisecond

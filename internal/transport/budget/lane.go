@@ -5,13 +5,17 @@ import (
 	"time"
 )
 
-// The light lane serves small reads of clients with credit, those with most first. The heavy lane
-// serves all others by start-time fair queueing. Neither ever waits for the other.
-const light, heavy = 0, 1
+// Small reads and large ones have a lane each, so that neither waits for the other. A lane serves
+// its clients by start-time fair queueing, except that in the small one those with credit go first.
+const small, large = 0, 1
+
+// clientTurns is the most turns that one client has at once in a lane. It bounds how far a client's
+// answers can overshoot their limit.
+const clientTurns = 8
 
 // A lane saves up its share for this long. Timers are late by a millisecond, and small reads come
-// in bursts, one for each round of the read barrier.
-const lightBurst, heavyBurst = 5 * time.Millisecond, 2 * time.Millisecond
+// in bursts, one for each ReadIndex batch.
+const smallBurst, largeBurst = 3 * time.Millisecond, 2 * time.Millisecond
 
 // lane is a queue of clients, with a bound on its turns and a token bucket for their cost.
 type lane struct {
@@ -39,7 +43,13 @@ type queue struct {
 	// rank orders the lane, lowest first. index is the place in its heap, or -1.
 	rank  time.Duration
 	index int
+	// running counts its turns. Only a queue in the small lane earns credit.
+	running int
+	credit  credit
 }
+
+// blocked reports whether the client must finish a turn, or read an answer, before it gets another.
+func (q *queue) blocked() bool { return q.running == clientTurns || q.client.backedUp() }
 
 func (l *lane) charge(q *queue, cost, now time.Duration) {
 	q.used += cost
@@ -50,9 +60,12 @@ func (l *lane) charge(q *queue, cost, now time.Duration) {
 
 // start begins a turn of q's.
 func (l *lane) start(q *queue, now time.Duration) {
-	l.virtualTime = max(l.virtualTime, q.used)
+	if q.credit.balance <= 0 {
+		l.virtualTime = max(l.virtualTime, q.used)
+	}
 	q.used, q.client.moved = l.virtualTime, now
 	l.running++
+	q.running++
 }
 
 // hasRoom reports whether a turn may start, as far as turns and memory go.
@@ -69,8 +82,8 @@ func (b *Budget) enqueue(c *Client, which int) {
 		}
 		return
 	}
-	if q.rank = max(q.used, l.virtualTime); which == light {
-		q.rank = -c.credit.balance
+	if q.rank = max(q.used, l.virtualTime); q.credit.balance > 0 {
+		q.rank = -q.credit.balance
 	}
 	if q.index >= 0 {
 		heap.Fix(&l.ready, q.index)
@@ -80,12 +93,12 @@ func (b *Budget) enqueue(c *Client, which int) {
 }
 
 func (b *Budget) dispatchAll(now time.Duration) {
-	b.dispatch(light, now)
-	b.dispatch(heavy, now)
+	b.dispatch(small, now)
+	b.dispatch(large, now)
 }
 
-// dispatch grants as many turns as the lane can afford. A client that is behind with reading its
-// answers is dropped from the lane, and put back when one has been written.
+// dispatch grants as many turns as the lane can afford. A blocked client is dropped from the lane,
+// and put back when one of its turns ends or one of its answers has been written.
 func (b *Budget) dispatch(which int, now time.Duration) {
 	l := &b.lanes[which]
 	for len(l.ready) > 0 && b.hasRoom(l) {
@@ -94,7 +107,7 @@ func (b *Budget) dispatch(which int, now time.Duration) {
 			return
 		}
 		q := l.ready[0]
-		if q.client.backedUp() {
+		if q.blocked() {
 			heap.Pop(&l.ready)
 			continue
 		}

@@ -109,7 +109,7 @@ func (b *Budget) evictStalled() {
 	for _, clients := range []map[*Client]struct{}{b.readers, b.writers} {
 		for c := range clients {
 			holds := c.answerBytes > 0 && tight || c.requestBytes > 0 && b.admitting > 0
-			served := (c.queues[light].index >= 0 || c.queues[heavy].index >= 0) && !c.backedUp()
+			served := (c.queues[small].index >= 0 || c.queues[large].index >= 0) && !c.backedUp()
 			if holds && !served && now-c.moved > b.limits.Stall {
 				b.evict(c)
 			}

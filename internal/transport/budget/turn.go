@@ -17,24 +17,22 @@ type Turn struct {
 
 	client *Client
 	lane   int
-	small  bool
 	began  time.Duration
 }
 
-// Take waits for a turn. small says that the work takes no more than about 100 microseconds. Past
+// Take waits for a turn. isSmall says that the work takes no more than about 100 microseconds. Past
 // the deadline, unless that is zero, the read is refused as overloaded.
-func (c *Client) Take(ctx context.Context, small bool, deadline time.Time) (Turn, error) {
+func (c *Client) Take(ctx context.Context, isSmall bool, deadline time.Time) (Turn, error) {
 	b := c.budget
 	b.mu.Lock()
 	now := b.now()
-	t := Turn{client: c, lane: heavy, small: small, began: now}
-	if small {
-		if c.credit.count(1, now); c.credit.balance > 0 {
-			t.lane = light
-		}
+	t := Turn{client: c, lane: large, began: now}
+	if isSmall {
+		t.lane = small
+		c.queues[small].credit.count(1, now)
 	}
 	l, q := &b.lanes[t.lane], &c.queues[t.lane]
-	if len(l.ready) == 0 && len(q.waiters) == 0 && b.hasRoom(l) && l.paidUntil <= now && !c.backedUp() {
+	if len(l.ready) == 0 && len(q.waiters) == 0 && b.hasRoom(l) && l.paidUntil <= now && !q.blocked() {
 		l.start(q, now)
 		b.mu.Unlock()
 		return t, nil
@@ -79,8 +77,8 @@ func (t Turn) withdraw(granted chan struct{}, cause error) error {
 	if q.waiters = slices.Delete(q.waiters, i, i+1); len(q.waiters) == 0 {
 		b.enqueue(c, t.lane)
 	}
-	if t.small {
-		c.credit.count(-1, b.now())
+	if t.lane == small {
+		q.credit.count(-1, b.now())
 	}
 	if b.stats.Waiting--; cause == errBusy { //nolint:errorlint // it is never wrapped
 		b.stats.Refusals++
@@ -88,21 +86,21 @@ func (t Turn) withdraw(granted chan struct{}, cause error) error {
 	return cause
 }
 
-// Done ends the turn. The client is charged for its length, and for the transport's work outside it.
-func (t Turn) Done(transport time.Duration) {
+// Done ends the turn. The client is charged for its length, less the time that it spent waiting for
+// locks, and for the transport's work outside it.
+func (t Turn) Done(blocked, transport time.Duration) {
 	c, b := t.client, t.client.budget
-	worked := b.now() - t.began
+	worked := b.now() - t.began - blocked
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now, l, q := b.now(), &b.lanes[t.lane], &c.queues[t.lane]
 	l.running--
+	q.running--
 	l.charge(q, worked+transport, now)
-	if t.small {
-		c.credit.count(-1, now)
-		c.credit.balance -= transport
+	if t.lane == small {
+		q.credit.count(-1, now)
+		q.credit.balance -= transport
 	}
-	if q.index >= 0 {
-		b.enqueue(c, t.lane)
-	}
+	b.enqueue(c, t.lane)
 	b.dispatch(t.lane, now)
 }

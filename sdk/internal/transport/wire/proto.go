@@ -40,18 +40,6 @@ func SpanToProto(s *region.Span) *quarryv1.Span {
 	return &quarryv1.Span{Kind: &quarryv1.Span_Region{Region: RegionToProto(s)}}
 }
 
-// QueryFromProto converts q.
-func QueryFromProto(q *quarryv1.Query) region.Query {
-	switch by := q.GetBy().(type) {
-	case *quarryv1.Query_Id:
-		return region.Query{By: region.ByID, ID: by.Id}
-	case *quarryv1.Query_BeforeKey:
-		return region.Query{By: region.BeforeKey, Key: by.BeforeKey}
-	default:
-		return region.Query{By: region.ByKey, Key: q.GetKey()}
-	}
-}
-
 // FilterToProto converts f.
 func FilterToProto(f region.Filter) *quarryv1.ScanFilter {
 	return &quarryv1.ScanFilter{Store: f.Store, MinBytes: f.MinBytes, HeardBeforeMillis: f.HeardBeforeMillis, Gaps: f.Gaps}

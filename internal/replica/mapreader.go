@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"time"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+)
+
+// mapReader reads the map during one turn.
+type mapReader struct {
+	regions *regionmap.Map
+	// blocked is how long it has waited for the tree's lock, which takes no core and is not charged.
+	blocked time.Duration
+}
+
+// hold calls read with the tree locked.
+func (m *mapReader) hold(read func(*regionmap.Reader)) {
+	asked := time.Now()
+	m.regions.Read(func(r *regionmap.Reader) {
+		m.blocked += time.Since(asked)
+		read(r)
+	})
+}
+
+// walk lends visit each span of keys until it returns false, with the tree locked. It returns where
+// the rest of keys starts, or nothing at their end.
+func (m *mapReader) walk(keys region.Range, visit func(*region.Span) bool) (next []byte) {
+	// A scan must not be given the key that is being overwritten, so two buffers take turns.
+	var spare []byte
+	for more := true; more; more = more && len(next) > 0 {
+		next, spare = spare[:0], next
+		held := 0
+		m.hold(func(r *regionmap.Reader) {
+			r.Scan(keys, func(span *region.Span) bool {
+				more = visit(span)
+				if held++; more && held < spansPerHold {
+					return true
+				}
+				if keys.EndsAfter(span.Range.End) {
+					next = append(next, span.Range.End...)
+				}
+				return false
+			})
+		})
+		keys.Start = next
+	}
+	return next
+}
