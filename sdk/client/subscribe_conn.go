@@ -18,7 +18,7 @@ import (
 
 const (
 	// feedSilence is how long a client waits for a word from a feed server.
-	feedSilence = 5 * feedwire.KeepAlive
+	feedSilence = 4 * feedwire.KeepAlive
 	// feedDialTimeout leaves time for a lost SYN to be sent again.
 	feedDialTimeout = 2500 * time.Millisecond
 	// feedLinger is how long a connection without subscriptions is kept after it was last asked for.

@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,8 +56,11 @@ func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	defer remove()
-	limitUnsent(conn)
 	m := newMux(s, conn)
+	if socket, err := socketOf(conn); err == nil {
+		limitUnsent(socket)
+		m.pace.path = pathOf(socket)
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	var reading sync.WaitGroup
 	reading.Go(func() { cancel(m.readRequests(ctx, conn)) })
@@ -124,19 +129,20 @@ func (m *mux) decode(ctx context.Context, frame wire.Frame) (r request, err erro
 	return r, err
 }
 
-// limitUnsent keeps a backlog in the shared log, rather than in megabytes of socket buffer. What is in
-// flight is not limited.
-func limitUnsent(conn net.Conn) {
+func socketOf(conn net.Conn) (syscall.RawConn, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		return tcp.SyscallConn()
 	}
-	if socket, err := tcp.SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
-		})
-	}
+	return nil, errors.ErrUnsupported
+}
+
+// limitUnsent keeps a backlog in the shared log, rather than in megabytes of socket buffer. What is in
+// flight is not limited.
+func limitUnsent(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
 }

@@ -101,7 +101,7 @@ func (s *Server) addStream(address string) (remove func(), err error) {
 }
 
 func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
-	moment, due := rand.Float64(), time.NewTimer(0)
+	pace, due := pacer{moment: rand.Float64()}, time.NewTimer(0)
 	defer due.Stop()
 	for {
 		select {
@@ -116,7 +116,8 @@ func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
 				return err
 			}
 		}
-		due.Reset(g.server.untilRound(moment))
+		pace.adjust(g.server.usualPeriod())
+		due.Reset(pace.wait(time.Now()))
 	}
 }
 

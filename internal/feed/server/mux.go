@@ -38,6 +38,7 @@ type mux struct {
 	server   *Server
 	conn     net.Conn
 	requests chan request
+	pace     pacer
 	sweep    changelog.Sweep
 
 	byID         map[uint32]*stream
@@ -74,8 +75,9 @@ func newMux(s *Server, conn net.Conn) *mux {
 		return cmp.Or(bytes.Compare(a.span.keys.Start, b.span.keys.Start), cmp.Compare(a.id, b.id)) < 0
 	}
 	return &mux{
-		sender: sender{address: conn.RemoteAddr().String()}, server: s, conn: conn, requests: make(chan request, queuedRequests),
-		byID: map[uint32]*stream{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: make(chan struct{}, 1),
+		sender: sender{address: conn.RemoteAddr().String()}, server: s, conn: conn, pace: pacer{moment: rand.Float64()},
+		requests: make(chan request, queuedRequests),
+		byID:     map[uint32]*stream{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: make(chan struct{}, 1),
 	}
 }
 
@@ -87,7 +89,7 @@ var ready = func() <-chan struct{} {
 }()
 
 func (m *mux) run(ctx context.Context) error {
-	moment, due := rand.Float64(), time.NewTimer(0)
+	due := time.NewTimer(0)
 	defer due.Stop()
 	for m.err == nil {
 		var turn <-chan struct{}
@@ -100,7 +102,8 @@ func (m *mux) run(ctx context.Context) error {
 		case <-due.C:
 			m.round()
 			m.flush()
-			due.Reset(m.server.untilRound(moment))
+			m.pace.adjust(m.server.usualPeriod())
+			due.Reset(m.pace.wait(time.Now()))
 		case r := <-m.requests:
 			m.handle(r)
 		case <-m.wakeup:
@@ -184,7 +187,7 @@ func (m *mux) takeWoken() {
 
 func (m *mux) round() {
 	now := time.Now()
-	if now.Sub(m.aliveAt) >= feedwire.KeepAlive-longestRound {
+	if now.Sub(m.aliveAt) >= feedwire.KeepAlive-max(m.pace.period(), longestRound) {
 		m.aliveAt = now
 		m.room()
 		*m.buf = wire.AppendFrame(*m.buf, 0, feedwire.OpKeepAlive, nil)

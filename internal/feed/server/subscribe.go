@@ -15,16 +15,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-const (
-	maxLabelBytes = 256
-
-	// A write to a socket costs far more than the changes in it, and each message wakes a subscriber. So
-	// every connection, gRPC stream and subscription adds to the time between rounds of messages.
-	senderShare       = 100 * time.Microsecond
-	subscriptionShare = 10 * time.Microsecond
-	shortestRound     = 10 * time.Millisecond
-	longestRound      = 75 * time.Millisecond
-)
+const maxLabelBytes = 256
 
 var errFull = refusal.Overloaded.Because("this feed server has no memory for another subscriber")
 
@@ -92,14 +83,6 @@ func (s *Server) dismiss(sub *subscriber) {
 	s.subscribers.Delete(sub)
 	s.subscriberCount.Add(-1)
 	s.memory.subscribers.Release(sub.charged)
-}
-
-// untilRound returns the time until a sender's next round. moment is its own place in the period, from
-// 0 to 1, so that rounds stay spread out even after the whole process has stalled.
-func (s *Server) untilRound(moment float64) time.Duration {
-	period := time.Duration(s.senderCount.Load())*senderShare + time.Duration(s.subscriberCount.Load())*subscriptionShare
-	period = min(max(period, shortestRound), longestRound)
-	return period - (time.Duration(time.Now().UnixNano())+time.Duration(moment*float64(period)))%period
 }
 
 // resolve returns the resolved timestamp that should follow what has been produced, or 0.

@@ -29,7 +29,7 @@ const (
 
 const (
 	// KeepAlive is the longest that a feed server leaves a connection without a frame.
-	KeepAlive = 200 * time.Millisecond
+	KeepAlive = 250 * time.Millisecond
 	// InitialCredit is what a new subscription may be sent.
 	InitialCredit = 64 << 10
 	// HeaderBytes is the room that a batch needs in front of its changes.
