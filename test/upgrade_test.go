@@ -64,6 +64,8 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 		require.Equal(t, state.Version1, c.clusterVersion())
 	}
 
+	require.Contains(t, c.quarry("status"), "run a release that knows it: "+c.Replicas[2].Addr+"\n")
+
 	// An old replica can be refilled from a new one's snapshot, which a backup makes it take.
 	c.quarry("backup", filepath.Join(t.TempDir(), "backup"))
 	require.NoError(t, c.Replicas[2].Wipe())

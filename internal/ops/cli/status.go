@@ -30,6 +30,8 @@ type statusResult struct {
 	Gaps      uint64          `json:"gaps"`
 	Stores    uint64          `json:"stores"`
 	Replicas  []replicaResult `json:"replicas"`
+	// Version is the cluster version in force.
+	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
 	Gateways []string `json:"gateways,omitempty"`
 	// Feeds are the feed servers that have registered lately. They are not known without a leader.
@@ -51,7 +53,9 @@ type replicaResult struct {
 	Applied      uint64 `json:"applied"`
 	IndexReady   bool   `json:"index_ready"`
 	IndexBacklog uint64 `json:"index_backlog"`
-	Trouble      string `json:"trouble,omitempty"`
+	// NewestVersion is the last cluster version that its binary knows, or 0 if it did not answer.
+	NewestVersion uint32 `json:"newest_version"`
+	Trouble       string `json:"trouble,omitempty"`
 }
 
 func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
@@ -102,8 +106,14 @@ func newStatusResult(replicas survey.Replicas) *statusResult {
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
 	}
 	for _, r := range replicas {
+		var newestVersion uint32
+		if r.Status != nil {
+			// A replica of the first version names none.
+			newestVersion = max(r.Status.GetNewestVersion(), 1)
+			result.Version = max(result.Version, r.Status.GetClusterVersion(), 1)
+		}
 		result.Replicas = append(result.Replicas, replicaResult{
-			ID: r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(),
+			ID: r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), NewestVersion: newestVersion,
 			Term: r.Status.GetTerm(), Applied: r.Status.GetApplied(),
 			IndexReady: r.Status.GetIndexReady(), IndexBacklog: r.Status.GetIndexBacklog(),
 		})
@@ -113,7 +123,7 @@ func newStatusResult(replicas survey.Replicas) *statusResult {
 
 func (s *statusResult) write(w io.Writer) {
 	if s.ClusterID != 0 {
-		fmt.Fprintf(w, "Cluster %d: %s, %s, %s\n\n", s.ClusterID, plural(s.Regions, "region"), plural(s.Gaps, "gap"), plural(s.Stores, "store"))
+		fmt.Fprintf(w, "Cluster %d, version %d: %s, %s, %s\n\n", s.ClusterID, s.Version, plural(s.Regions, "region"), plural(s.Gaps, "gap"), plural(s.Stores, "store"))
 	}
 	fmt.Fprintln(w, "ID\tADDRESS\tSTATE\tTERM\tAPPLIED\tSIZE INDEX")
 	for _, r := range s.Replicas {
@@ -145,11 +155,29 @@ func (s *statusResult) write(w io.Writer) {
 	if len(s.Gateways) > 0 {
 		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))
 	}
+	s.writeUpgrade(w)
 	gap := "\n"
 	for _, r := range s.Replicas {
 		if r.Trouble != "" {
 			fmt.Fprintf(w, "%s%s: %s\n", gap, text(r.Address), r.Trouble)
 			gap = ""
 		}
+	}
+}
+
+// writeUpgrade names the members that keep the cluster below a version which another one knows.
+func (s *statusResult) writeUpgrade(w io.Writer) {
+	newest := s.Version
+	for _, r := range s.Replicas {
+		newest = max(newest, r.NewestVersion)
+	}
+	var waitsFor []string
+	for _, r := range s.Replicas {
+		if r.ID != 0 && r.NewestVersion < newest && newest > s.Version {
+			waitsFor = append(waitsFor, text(r.Address))
+		}
+	}
+	if len(waitsFor) > 0 {
+		fmt.Fprintf(w, "\nVersion %d starts once these members run a release that knows it: %s\n", newest, strings.Join(waitsFor, ", "))
 	}
 }
