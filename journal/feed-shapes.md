@@ -1,6 +1,7 @@
 # On arrival or sorted, and one tier or two
 
-The losing designs are `experiments/feedshapes`, a `quarry` whose feed servers take another shape:
+This is the capture of 8bd4cbb, which [feed-shards.md](feed-shards.md) replaced. The losing designs are
+`experiments/feedshapes` at that commit, a `quarry` whose feed servers take another shape:
 
 ```sh
 FEED_SHAPE=sorted go run ./experiments/feedshapes sim run experiments/feedshapes/shapes.json

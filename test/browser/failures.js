@@ -82,8 +82,8 @@ const cases = {
   },
 
   async "frozen relay"() {
-    await sees("#feeds", "relays from");
-    const [relay] = await addresses("#feeds", "relays from");
+    await sees("#feeds", " to ");
+    const [relay] = await addresses("#feeds", " to ");
     await inject("pause", relay);
     // The page shows each of these answers before it asks for the next.
     const nextRate = async () => {

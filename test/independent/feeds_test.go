@@ -193,12 +193,12 @@ func (f *feedClients) awaitResolved(subscribers []*subscriber, stamp region.Time
 	}
 }
 
-// capturing is the feed server that the others relay from, or any while that is being settled.
+// capturing is a feed server that holds a shard, or any while that is being settled.
 func (f *feedClients) capturing() []*localcluster.Process {
 	for i, server := range f.feeds {
 		ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
 		status, err := server.FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
-		if cancel(); err == nil && status.GetUpstream() == "" {
+		if cancel(); err == nil && status.GetShard() != nil {
 			return f.servers[i : i+1]
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -27,7 +28,7 @@ const logBase = 1 << 40
 // bench is a server with no source and no sockets, on a test's own clock.
 type bench struct {
 	*Server
-	Stores
+	capture stillCapture
 	ctx     context.Context
 	serving sync.WaitGroup
 	// stored is the stores' history, in key order. beforeYield is called for each change read of it.
@@ -42,8 +43,8 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		b := &bench{ctx: ctx, beforeYield: func(ctx context.Context, _ *region.Change) error { return ctx.Err() }}
 		limits := changelog.Limits{MemoryBytes: 1 << 20}
-		b.Server = newServer(Config{Stores: b, MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
-		b.log = changelog.New(t.TempDir(), logBase, limits)
+		b.Server = newServer(Config{Cluster: new(client.Client), Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
+		b.source.start(region.Range{}, logBase)
 		b.resolve(logBase)
 		defer b.past.running.Wait()
 		defer b.serving.Wait()
@@ -52,7 +53,23 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 	})
 }
 
-func (b *bench) resolve(ts region.Timestamp) { b.spans.whole.raise(ts, 0) }
+func (b *bench) resolve(ts region.Timestamp) { b.capture.resolved.Store(uint64(ts)) }
+
+// stillCapture gives no changes, and has all keys resolved alike.
+type stillCapture struct {
+	Capture
+	resolved atomic.Uint64
+}
+
+func (b *bench) NewCapture(func([]byte), func(region.Range, region.Timestamp)) Capture {
+	return &b.capture
+}
+
+func (*stillCapture) Start(region.Range, region.Timestamp) []region.Range { return nil }
+
+func (c *stillCapture) Follow(region.Range) Watch {
+	return Watch{Resolved: func() region.Timestamp { return region.Timestamp(c.resolved.Load()) }, Close: func() {}}
+}
 
 // store gives each of some keys changes that are spread evenly over the time before logBase.
 func (b *bench) store(keys, each, valueBytes int) {

@@ -110,6 +110,9 @@ func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
 		case <-ctx.Done():
 			return errStopping
 		}
+		if !g.server.source.healthy() {
+			return errGivingWay
+		}
 		for more := true; more && ctx.Err() == nil; {
 			var err error
 			if more, err = g.step(ctx); err != nil {

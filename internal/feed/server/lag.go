@@ -21,15 +21,13 @@ func (s *Server) FeedStatus(context.Context, *quarryv1.FeedStatusRequest) (*quar
 
 func (s *Server) status() *quarryv1.FeedStatusResponse {
 	usage := s.log.Usage()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return &quarryv1.FeedStatusResponse{
-		Address: s.Address(), ClusterId: s.cluster.ClusterID(), Started: uint64(s.started), Upstream: s.upstream,
-		Resolved: uint64(s.spans.resolved(s.spans.whole)),
+	status := &quarryv1.FeedStatusResponse{
+		Address: s.Address(), ClusterId: s.cluster.ClusterID(), Started: uint64(s.started),
 		LogAfter: uint64(usage.Base), LogMemoryBytes: uint64(usage.MemoryBytes), LogDiskBytes: uint64(usage.DiskBytes),
-		Subscribers: uint32(s.subscriberCount.Load()),
-		Changes:     s.changes.Load(), SentBytes: s.sentBytes.Load(), HistoryReads: s.past.reads.Load(),
+		Subscribers: uint32(s.subscriberCount.Load()), SentBytes: s.sentBytes.Load(), HistoryReads: s.past.reads.Load(),
 	}
+	s.source.describe(status)
+	return status
 }
 
 // Lag implements quarryv1.FeedServiceServer.
@@ -40,13 +38,11 @@ func (s *Server) Lag(_ context.Context, request *quarryv1.LagRequest) (*quarryv1
 	}
 	limit := int(min(cmp.Or(request.GetLimit(), defaultLagLimit), maxLagLimit))
 	response := &quarryv1.LagResponse{Status: s.status(), Subscribers: s.slowest(keys, limit)}
-	s.mu.Lock()
-	capture := s.capture
-	s.mu.Unlock()
-	if capture == nil {
+	// A stuck capture would not answer.
+	if response.GetStatus().GetGivingWay() {
 		return response, nil
 	}
-	for _, holder := range capture.Holders(keys, limit) {
+	for _, holder := range s.source.capture.Holders(keys, limit) {
 		response.Holders = append(response.Holders, &quarryv1.Holder{
 			Range: wire.RangeToProto(holder.Keys), Resolved: uint64(holder.Resolved), Store: holder.Store,
 			Cause: holder.Cause.String(), Transaction: holder.Txn,

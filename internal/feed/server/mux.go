@@ -100,6 +100,9 @@ func (m *mux) run(ctx context.Context) error {
 		}
 		select {
 		case <-due.C:
+			if !m.server.source.healthy() {
+				return errGivingWay
+			}
 			m.round()
 			m.flush()
 			m.pace.adjust(m.server.usualPeriod())

@@ -1,9 +1,9 @@
 // Package server is the feed server. It fills one shared log of changes, and serves subscribers
 // from it over gRPC and over the Go client's framed protocol.
 //
-// The oldest running server captures from the stores, and the others relay from it, so adding
-// servers adds no work for the stores. No election decides this: two servers capturing at once cost
-// time, never a right answer. A server keeps nothing that the stores cannot give again, so it may be
+// A server captures the shard that it holds the lease of, and on demand whatever else its subscribers
+// need. Leases only place work: two servers capturing one range cost time, never a right answer.
+// A server keeps nothing that the stores cannot give again, so it may be
 // killed at any moment, and a subscriber may resume on any other.
 package server
 
@@ -18,11 +18,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/relay"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -30,29 +34,27 @@ import (
 const DefaultDiskBytes = 4 << 30
 
 const (
-	// sealEvery is how long a change may wait for others to share its block.
-	sealEvery = 10 * time.Millisecond
-	// refreshEvery is how often the list of peers and the retention point are read.
+	// refreshEvery is how often the time, the feed servers and the retention point are read.
 	refreshEvery  = time.Second
 	registerEvery = 5 * time.Second
-	// warmStart is how far in the past the log begins, so that after a restart the subscribers that
-	// resume need nothing from the stores' history.
-	warmStart = 20 * time.Second
+	retryPause    = 50 * time.Millisecond
 )
 
 // Cluster is what a feed server needs of the metadata service. A *client.Client has it.
 type Cluster interface {
-	ClusterID() uint64
+	capture.Cluster
 	Timestamp(ctx context.Context) (region.Timestamp, error)
 	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
 	RegisterFeedServer(ctx context.Context, address string) error
-	FeedServers(ctx context.Context) ([]string, error)
+	FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error)
+	RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error)
 }
 
 // Config sets up a Server.
 type Config struct {
 	Cluster Cluster
-	Stores  Stores
+	// Stores is nil for those that the cluster lists.
+	Stores Stores
 	// Listen is the address to listen on. Advertise is where others reach it, if that differs.
 	Listen, Advertise string
 	// TLS is nil for plain TCP.
@@ -71,11 +73,13 @@ type Server struct {
 
 	config  Config
 	cluster Cluster
-	stores  Stores
 	port    *port.Server
 	started region.Timestamp
-	// after is where the log began, or where skipAhead last took it. Only fill uses it.
-	after region.Timestamp
+
+	direct *capture.Direct
+	mesh   *relay.Mesh
+	source *source
+	lease  lease
 
 	log    *changelog.Log
 	spans  *spans
@@ -83,22 +87,13 @@ type Server struct {
 	pins   *pins
 	memory memory
 
-	retention          atomic.Uint64
-	changes, sentBytes atomic.Uint64
+	sentBytes atomic.Uint64
 
 	subscribers                  sync.Map // of *subscriber
 	subscriberCount, senderCount atomic.Int64
 	// grpcStreams counts the subscribers on each gRPC connection, by its address.
 	grpcMu      sync.Mutex
 	grpcStreams map[string]int
-
-	mu    sync.Mutex
-	peers []string
-	// relays are signalled each time that the source has sealed the log and raised the spans.
-	relays map[chan struct{}]struct{}
-	// One of these is set, except between sources.
-	capture  Capture
-	upstream string
 }
 
 // Listen opens a server's port. The caller must then Run it.
@@ -120,6 +115,8 @@ func Listen(config Config) (*Server, error) {
 	s := newServer(config)
 	s.port = listening
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
+	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.mesh)
+	listening.Handle(relay.Protocol, s.mesh.Serve)
 	listening.Handle(feedwire.Protocol, s.serveFramed)
 	listening.Handle(earlierProtocol, refuseEarlierProtocol)
 	return s, nil
@@ -127,11 +124,16 @@ func Listen(config Config) (*Server, error) {
 
 func newServer(config Config) *Server {
 	s := &Server{
-		config: config, cluster: config.Cluster, stores: config.Stores,
-		spans: newSpans(), grpcStreams: map[string]int{},
-		relays: map[chan struct{}]struct{}{},
+		config: config, cluster: config.Cluster, grpcStreams: map[string]int{},
+		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}),
 	}
+	s.mesh = relay.New(relay.Config{Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Logger: config.Logger})
+	if config.Stores == nil {
+		config.Stores = newRealStores(capture.Config{Cluster: s.cluster, Routes: s.mesh, Logger: config.Logger})
+	}
+	s.source = newSource(config.Advertise, s.log, config.Stores, s.mesh)
+	s.spans = newSpans(s.source)
 	s.past, s.pins = newPast(config.Stores, &s.memory), newPins(s.memory.large)
 	return s
 }
@@ -142,6 +144,8 @@ func (s *Server) Address() string { return s.config.Advertise }
 // Run serves until ctx ends. It waits for a metadata service that is not there yet, and fails only
 // if that refuses it for good.
 func (s *Server) Run(ctx context.Context) error {
+	defer s.log.Close()
+	defer s.direct.Close()
 	if err := s.join(ctx); err != nil {
 		_ = s.port.Close()
 		if ctx.Err() != nil {
@@ -149,19 +153,28 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		return fmt.Errorf("joining the cluster: %w", err)
 	}
-	s.after = max(region.TimestampAt(s.started.Time().Add(-warmStart)), region.Timestamp(s.retention.Load()), 1)
-	s.log = changelog.New(s.config.Dir, s.after, s.config.Limits)
-	defer s.log.Close()
+	defer s.mesh.Wait()
 	defer s.past.running.Wait()
 
-	var running sync.WaitGroup
-	defer running.Wait()
-	running.Go(func() { s.fill(ctx) })
-	running.Go(func() { s.repeat(ctx, 0, "spilling the log to disk", s.trim) })
-	running.Go(func() { s.repeat(ctx, refreshEvery, "reading the feed registry", s.refresh) })
-	running.Go(func() { s.repeat(ctx, registerEvery, "registering", s.register) })
+	running, alive := errgroup.WithContext(ctx)
+	running.Go(func() error { return s.source.capture.Run(alive) })
+	for _, run := range []func(context.Context){
+		s.mesh.Run, s.source.advance, s.port.Serve,
+		s.repeat(0, "spilling the log to disk", s.trim),
+		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
+		s.repeat(registerEvery, "registering", s.register),
+		s.repeat(renewEvery, "renewing the lease", s.renew),
+		s.repeat(sweepEvery, "sweeping the captured ranges", s.sweep),
+	} {
+		running.Go(func() error {
+			run(alive)
+			return nil
+		})
+	}
 	s.config.Logger.Info("serving feeds", "address", s.Address())
-	s.port.Serve(ctx)
+	if err := running.Wait(); ctx.Err() == nil {
+		return fmt.Errorf("capturing: %w", err)
+	}
 	return nil
 }
 
@@ -196,37 +209,44 @@ func (s *Server) register(ctx context.Context) error {
 }
 
 func (s *Server) refresh(ctx context.Context) error {
-	point, _, err := s.cluster.Retention(ctx)
-	if err != nil {
+	var v view
+	var err error
+	if v.retention, _, err = s.cluster.Retention(ctx); err != nil {
 		return err
 	}
-	s.retention.Store(uint64(point))
-	peers, err := s.cluster.FeedServers(ctx)
-	if err != nil {
+	if v.directory, err = s.cluster.FeedDirectory(ctx); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.peers = peers
+	if v.now, err = s.cluster.Timestamp(ctx); err != nil {
+		return err
+	}
+	s.source.view.Store(&v)
+	var peers []string
+	for _, server := range v.directory.GetServers() {
+		peers = append(peers, server.GetAddress())
+	}
+	s.mesh.SetServers(peers)
 	return nil
 }
 
-// repeat does a chore until ctx ends, and logs the first of each run of failures.
-func (s *Server) repeat(ctx context.Context, every time.Duration, chore string, do func(context.Context) error) {
-	var lastFailure time.Time
-	for sleep(ctx, every) {
-		if err := do(ctx); err != nil && ctx.Err() == nil {
-			if time.Since(lastFailure) > time.Minute {
-				s.config.Logger.Warn(chore+" failed", "error", err)
-			}
-			lastFailure = time.Now()
-		}
-	}
+func (s *Server) sweep(context.Context) error {
+	s.source.sweep(s.spans.list())
+	return nil
 }
 
-func (s *Server) append(changes []region.Change) {
-	s.log.Append(changes)
-	s.changes.Add(uint64(len(changes)))
+// repeat returns a loop that does a chore until its context ends, and logs the first of each run of failures.
+func (s *Server) repeat(every time.Duration, chore string, do func(context.Context) error) func(context.Context) {
+	return func(ctx context.Context) {
+		var lastFailure time.Time
+		for alive := true; alive; alive = sleep(ctx, every) {
+			if err := do(ctx); err != nil && ctx.Err() == nil {
+				if time.Since(lastFailure) > time.Minute {
+					s.config.Logger.Warn(chore+" failed", "error", err)
+				}
+				lastFailure = time.Now()
+			}
+		}
+	}
 }
 
 // sleep reports whether ctx is still alive after d.

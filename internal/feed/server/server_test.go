@@ -19,8 +19,8 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-// TestPromisesHoldWhileServersComeAndGo stops servers at random, the capturing one too, under writes
-// that commit out of timestamp order. The logs are so small that readers keep moving between
+// TestPromisesHoldWhileServersComeAndGo stops servers at random, under writes that
+// commit out of timestamp order. The logs are so small that readers keep moving between
 // memory, disk and the stores' history.
 func TestPromisesHoldWhileServersComeAndGo(t *testing.T) {
 	for seed := range uint64(3) {
@@ -50,7 +50,9 @@ func TestPromisesHoldWhileServersComeAndGo(t *testing.T) {
 					w.mu.Lock()
 					resolved := w.resolved(region.Range{})
 					w.mu.Unlock()
-					servers[rng.IntN(len(servers))].awaitResolved(resolved)
+					servers[rng.IntN(len(servers))].await("resolving", func(s *quarryv1.FeedStatusResponse) bool {
+						return s.GetResolved() >= uint64(resolved) || s.GetCapturedRanges() == 0
+					})
 				}
 				if step%700 == 0 {
 					i := rng.IntN(len(servers))
@@ -70,25 +72,6 @@ func TestPromisesHoldWhileServersComeAndGo(t *testing.T) {
 			require.Positive(t, reconnects)
 		})
 	}
-}
-
-func TestOnlyTheOldestServerCaptures(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	first, second, third := w.serve(tiny), w.serve(tiny), w.serve(tiny)
-	relaysFrom := func(f *feedServer, upstream string) {
-		f.awaitResolved(w.write(10, 10, 1))
-		f.await("relaying", func(s *quarryv1.FeedStatusResponse) bool { return s.GetUpstream() == upstream })
-		require.Eventually(t, func() bool {
-			w.mu.Lock()
-			defer w.mu.Unlock()
-			return len(w.captures) == 1
-		}, patience, time.Millisecond)
-	}
-	relaysFrom(second, first.address)
-	relaysFrom(third, first.address)
-	first.stop()
-	relaysFrom(third, second.address)
 }
 
 func TestAnOpenWriteHoldsOnlyThoseWhoCoverIt(t *testing.T) {
@@ -167,6 +150,7 @@ func TestHistoryIsNotReadPastAnOpenWrite(t *testing.T) {
 
 	// A server whose log begins after the open write must not take that beginning for resolved.
 	late := w.serve(tiny)
+	late.readOver(region.Range{}, w.start, before)
 	for late.status().GetChanges() < 2 {
 		last = w.write(1, 1, 1)
 	}
@@ -179,37 +163,6 @@ func TestHistoryIsNotReadPastAnOpenWrite(t *testing.T) {
 	}
 	commit()
 	held.expect(last)
-}
-
-func TestARelayThatSkippedAheadKeepsResolving(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	capturing := w.serve(tiny)
-	var beforeEach []region.Timestamp
-	var commits []func()
-	for i := range 3 {
-		beforeEach = append(beforeEach, w.write(10, 10, 10))
-		commits = append(commits, w.begin(key(900+i), 10))
-	}
-	last := w.write(2000, 100, 500)
-	pastTheOpenWrites := func(s *quarryv1.FeedStatusResponse) bool { return s.GetLogAfter() > uint64(beforeEach[2]+1) }
-	capturing.await("dropping", pastTheOpenWrites)
-	relay := w.serve(changelog.Limits{})
-	relay.await("skipping", pastTheOpenWrites)
-	resolvesTo := func(ts region.Timestamp) {
-		relay.awaitResolved(ts)
-		require.EqualValues(t, ts, relay.status().GetResolved())
-	}
-	resolvesTo(beforeEach[0])
-	commits[0]()
-	resolvesTo(beforeEach[1])
-
-	// The same holds once it has turned to the stores.
-	capturing.stop()
-	commits[1]()
-	resolvesTo(beforeEach[2])
-	commits[2]()
-	w.follow(client.SubscribeOptions{}).expect(last)
 }
 
 func TestSubscribersShareReadsOfHistory(t *testing.T) {

@@ -51,7 +51,7 @@ var (
 )
 
 func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func()) *session {
-	n := &session{server: s, span: s.spans.acquire(keys), floor: after, wake: wake, reach: longestReach}
+	n := &session{server: s, span: s.spans.acquire(keys, after), floor: after, wake: wake, reach: longestReach}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)

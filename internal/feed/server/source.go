@@ -2,149 +2,115 @@ package server
 
 import (
 	"context"
-	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/relay"
 )
 
 const (
-	// probeTimeout is how long a peer has to say how old it is.
-	probeTimeout = 500 * time.Millisecond
-	// elderLeeway is how far behind this server an elder may be, and still be worth relaying from.
-	elderLeeway = 100 * time.Millisecond
-	retryPause  = 50 * time.Millisecond
-	// followTries is how often in a row relaying may fail at once before the server turns to the stores
-	// for a while, and shunTime is how long that is.
-	followTries = 5
-	shunTime    = time.Minute
+	// sealEvery is how long a change may wait for others to share its block.
+	sealEvery = 10 * time.Millisecond
+	// stuckAfter is how long a server may go without finishing a round, or without a word from any
+	// store or peer, before it gives way to the others.
+	stuckAfter = 750 * time.Millisecond
 )
 
-var errElderFound = errors.New("an older feed server is running")
+var errGivingWay = refusal.Unavailable.Because("this feed server is stuck or cut off from the stores, and gives way to the others")
 
-// fill keeps the log filled until ctx ends, from whichever source is right. Each source starts where
-// the whole keyspace was resolved by the one before, so the log may repeat changes but has no gap.
-func (s *Server) fill(ctx context.Context) {
-	for failures := 0; ctx.Err() == nil; sleep(ctx, retryPause) {
-		after := max(s.after, s.spans.resolved(s.spans.whole))
-		var err error
-		if elder := s.findElder(ctx); elder != nil && failures < followTries {
-			s.config.Logger.Info("relaying", "from", elder.GetAddress())
-			s.setSource(nil, elder.GetAddress())
-			began := time.Now()
-			if err = s.follow(ctx, elder.GetAddress(), after); time.Since(began) < 2*upstreamSilence {
-				failures++
-			} else {
-				failures = 0
-			}
-		} else {
-			s.config.Logger.Info("capturing from the stores")
-			err = s.runCapture(ctx, after, shunTime*time.Duration(failures/followTries))
-			failures = 0
-		}
-		s.setSource(nil, "")
-		if ctx.Err() != nil {
-			return
-		}
-		s.config.Logger.Info("changing source", "because", err)
-		if refusal.From(err).Reason == refusal.Expired {
-			s.skipAhead(ctx, after)
-		}
-	}
+// source fills the log. It captures the shard that the server holds, and on demand whatever else its
+// subscribers need.
+type source struct {
+	address string
+	log     *changelog.Log
+	capture Capture
+	mesh    *relay.Mesh
+
+	view              atomic.Pointer[view]
+	changes, expiries atomic.Uint64
+	writes            writeSample
+	// resolved is of all the keys captured.
+	resolved  atomic.Uint64
+	lastRound atomic.Pointer[time.Time]
+
+	mu sync.Mutex
+	// needed gives each captured key the number of the last sweep that it was needed at, and others 0.
+	needed *keymap.Map[uint64]
+	sweeps uint64
+	// ranges is at least how many ranges are captured, and shard is nil if the server holds none. They
+	// are changed under mu, and read without it, so that a stuck server can still say what it is doing.
+	ranges atomic.Int64
+	shard  atomic.Pointer[region.Range]
 }
 
-// skipAhead gives up on changes that the stores have discarded. Subscribers that need them are
-// refused when they turn to the stores' history.
-func (s *Server) skipAhead(ctx context.Context, after region.Timestamp) {
-	now, err := s.cluster.Timestamp(ctx)
-	if err != nil {
-		return
-	}
-	s.config.Logger.Warn("the stores have discarded changes that were not captured; going on from now", "lost_after", after)
-	s.log.Skip(region.Range{}, now)
-	s.after = now
+// view is what the metadata service last said.
+type view struct {
+	now, retention region.Timestamp
+	directory      *quarryv1.ListFeedServersResponse
 }
 
-func (s *Server) setSource(capture Capture, upstream string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.capture, s.upstream = capture, upstream
+// ago returns the timestamp of d before now.
+func (v *view) ago(d time.Duration) region.Timestamp {
+	return max(region.TimestampAt(v.now.Time().Add(-d)), 1)
 }
 
-// runCapture fills the log from the stores, for at least the given time, until it can relay instead.
-func (s *Server) runCapture(ctx context.Context, after region.Timestamp, atLeast time.Duration) error {
-	capture := s.stores.NewCapture(after, s.append)
-	s.setSource(capture, "")
-	all, ctx := errgroup.WithContext(ctx)
-	all.Go(func() error { return capture.Run(ctx) })
-	all.Go(func() error {
-		sleep(ctx, atLeast)
-		for sleep(ctx, refreshEvery) {
-			// An elder that has just thawed is far behind, and would stall the subscribers here.
-			bar := s.spans.resolved(s.spans.whole).Time().Add(-elderLeeway)
-			if elder := s.findElder(ctx); elder != nil && !region.Timestamp(elder.GetResolved()).Time().Before(bar) {
-				return errElderFound
-			}
-		}
-		return nil
-	})
-	var watches mirror[Watch]
+func newSource(address string, log *changelog.Log, stores Stores, mesh *relay.Mesh) *source {
+	s := &source{address: address, log: log, mesh: mesh, needed: keymap.New[uint64](0, nil), sweeps: 1}
+	s.view.Store(new(view))
+	s.lastRound.Store(new(time.Now()))
+	s.capture = stores.NewCapture(s.append, s.skip)
+	return s
+}
+
+func (s *source) append(encoded []byte) {
+	count := s.log.AppendEncoded(encoded)
+	s.changes.Add(uint64(count))
+	s.writes.add(encoded, count)
+}
+
+// skip gives up on changes that a store has discarded. Only subscribers that need them are refused.
+func (s *source) skip(keys region.Range, through region.Timestamp) {
+	s.log.Skip(keys, through)
+	s.expiries.Add(1)
+}
+
+// advance does a round of resolving and sealing every sealEvery, until ctx ends.
+func (s *source) advance(ctx context.Context) {
 	for sleep(ctx, sealEvery) {
-		watches.sync(s.spans, func(sp *span) Watch { return capture.Follow(sp.keys) }, func(w Watch) { w.Close() })
-		whole := capture.Advance()
+		s.resolved.Store(uint64(s.capture.Advance()))
 		s.log.Seal()
-		s.spans.whole.raise(whole, after)
-		for sp, watch := range watches.handles {
-			sp.raise(watch.Resolved(), after)
-		}
-		s.wakeRelays()
+		s.lastRound.Store(new(time.Now()))
 	}
-	return all.Wait()
 }
 
-// findElder returns the oldest peer that answers, if it is older than this server. Following only
-// elders rules out cycles.
-func (s *Server) findElder(ctx context.Context) *quarryv1.FeedStatusResponse {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	s.mu.Lock()
-	peers := s.peers
-	s.mu.Unlock()
-	answers := make([]*quarryv1.FeedStatusResponse, len(peers))
-	var probes sync.WaitGroup
-	for i, address := range peers {
-		if address != s.Address() {
-			probes.Go(func() { answers[i] = s.probe(ctx, address) })
+// healthy is false while this server cannot serve and another may: its capture is stuck, or it hears
+// neither stores nor peers. It then stops renewing its lease, and subscribers should be sent away.
+func (s *source) healthy() bool {
+	stuck := time.Since(*s.lastRound.Load()) > stuckAfter
+	if !stuck && !s.mesh.Isolated(stuckAfter) {
+		return true
+	}
+	for _, server := range s.view.Load().directory.GetServers() {
+		if server.GetLeased() && server.GetAddress() != s.address {
+			return false
 		}
 	}
-	probes.Wait()
-	var elder *quarryv1.FeedStatusResponse
-	oldest := uint64(s.started)
-	for _, answer := range answers {
-		if answer != nil && answer.GetStarted() < oldest {
-			elder, oldest = answer, answer.GetStarted()
-		}
-	}
-	return elder
+	return true
 }
 
-// probe returns nil if the peer does not answer, or serves another cluster.
-func (s *Server) probe(ctx context.Context, address string) *quarryv1.FeedStatusResponse {
-	conn, err := dial.GRPC(address, s.config.TLS, security.Feed)
-	if err != nil {
-		return nil
+// describe fills in the source's part of a status.
+func (s *source) describe(status *quarryv1.FeedStatusResponse) {
+	relaying := s.mesh.Status()
+	status.Resolved, status.Changes, status.ExpiredRanges = s.resolved.Load(), s.changes.Load(), s.expiries.Load()
+	status.RelayedStores, status.Peers, status.GivingWay = uint32(relaying.RelayedStores), uint32(relaying.Peers), !s.healthy()
+	status.CapturedRanges = uint32(s.ranges.Load())
+	if shard := s.shard.Load(); shard != nil {
+		status.Shard = &quarryv1.KeyRange{Start: shard.Start, End: shard.End}
 	}
-	defer conn.Close()
-	status, err := quarryv1.NewFeedServiceClient(conn).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
-	if err != nil || status.GetClusterId() != s.cluster.ClusterID() {
-		return nil
-	}
-	return status
 }

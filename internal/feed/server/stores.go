@@ -1,29 +1,26 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"crypto/tls"
-	"log/slog"
-	"sync/atomic"
 
-	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 )
 
 // Stores is where changes come from. Package capture describes each method.
 type Stores interface {
-	NewCapture(after region.Timestamp, onChanges func([]region.Change)) Capture
+	NewCapture(onChanges func(encoded []byte), onExpired func(keys region.Range, through region.Timestamp)) Capture
 	History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error
 	Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error
 }
 
-// Capture is one run of capturing from the stores.
+// Capture takes the changes to the keys that are started.
 type Capture interface {
 	Run(ctx context.Context) error
+	Start(keys region.Range, after region.Timestamp) (started []region.Range)
+	Stop(keys region.Range)
 	Advance() region.Timestamp
+	Progress(keys region.Range, cutoff region.Timestamp, limit int) []capture.Mark
 	Holders(keys region.Range, limit int) []capture.Holder
 	Follow(keys region.Range) Watch
 }
@@ -34,61 +31,25 @@ type Watch struct {
 	Close    func()
 }
 
-// RealStores is the Stores of a running cluster.
-type RealStores struct {
+// realStores is the Stores of a running cluster.
+type realStores struct {
 	*capture.Reader
-	*capture.Direct
 	config capture.Config
 }
 
-// ConnectStores returns the stores that cluster lists. The caller must Close them.
-func ConnectStores(cluster capture.Cluster, tlsConfig *tls.Config, logger *slog.Logger) *RealStores {
-	direct := capture.NewDirect(cluster, tlsConfig)
-	return &RealStores{capture.NewReader(cluster, direct), direct, capture.Config{Cluster: cluster, Routes: direct, Logger: logger}}
+func newRealStores(config capture.Config) realStores {
+	return realStores{capture.NewReader(config.Cluster, config.Routes), config}
 }
 
-// NewCapture implements Stores.
-func (r *RealStores) NewCapture(after region.Timestamp, onChanges func([]region.Change)) Capture {
+func (r realStores) NewCapture(onChanges func([]byte), onExpired func(region.Range, region.Timestamp)) Capture {
 	config := r.config
-	var changes []region.Change
-	config.OnChanges = func(encoded []byte) {
-		changes, _ = feedwire.ReadChanges(changes[:0], encoded)
-		onChanges(changes)
-	}
-	c := &realCapture{}
-	config.OnExpired = func(region.Range, region.Timestamp) {
-		c.expired.Store(true)
-		c.stop(refusal.Expired)
-	}
-	c.Capture = capture.New(config)
-	c.Start(region.Range{}, after)
-	return c
+	config.OnChanges, config.OnExpired = onChanges, onExpired
+	return realCapture{capture.New(config)}
 }
 
-// realCapture ends at the first expiry, and advances no further.
-type realCapture struct {
-	*capture.Capture
-	stop    context.CancelCauseFunc
-	expired atomic.Bool
-}
+type realCapture struct{ *capture.Capture }
 
-func (c *realCapture) Run(ctx context.Context) error {
-	ctx, c.stop = context.WithCancelCause(ctx)
-	defer c.stop(nil)
-	err := c.Capture.Run(ctx)
-	return cmp.Or(context.Cause(ctx), err)
-}
-
-func (c *realCapture) Advance() region.Timestamp { return c.unlessExpired(c.Capture.Advance()) }
-
-func (c *realCapture) unlessExpired(resolved region.Timestamp) region.Timestamp {
-	if c.expired.Load() {
-		return 0
-	}
-	return resolved
-}
-
-func (c *realCapture) Follow(keys region.Range) Watch {
+func (c realCapture) Follow(keys region.Range) Watch {
 	w := c.Watch(keys)
-	return Watch{Resolved: func() region.Timestamp { return c.unlessExpired(w.Resolved()) }, Close: func() { c.Unwatch(w) }}
+	return Watch{Resolved: w.Resolved, Close: func() { c.Unwatch(w) }}
 }

@@ -47,13 +47,16 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	if id := request.GetClusterId(); id != 0 && id != s.cluster.ClusterID() {
 		return nil, refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.Address(), s.cluster.ClusterID(), id)
 	}
+	if !s.source.healthy() {
+		return nil, errGivingWay
+	}
 	var err error
 	if after == 0 {
 		if after, err = s.cluster.Timestamp(ctx); err != nil {
 			return nil, refusal.From(err)
 		}
 	}
-	if point := region.Timestamp(s.retention.Load()); after < point {
+	if point := s.source.view.Load().retention; after < point {
 		return nil, refusal.Expired.Because("timestamp %d (%s) is before the retention point, %d (%s)",
 			after, after.Time().UTC().Format(time.RFC3339), point, point.Time().UTC().Format(time.RFC3339))
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -47,6 +50,7 @@ type world struct {
 	committed []region.Change
 	discarded region.Timestamp
 	captures  map[*fakeCapture]struct{}
+	newest    *fakeCapture
 }
 
 func newWorld(t testing.TB) *world {
@@ -83,7 +87,7 @@ func (w *world) begin(key []byte, valueBytes int) (commit func()) {
 		delete(w.open, string(key))
 		w.committed = append(w.committed, change)
 		for c := range w.captures {
-			c.onChanges([]region.Change{change})
+			c.take(&change)
 		}
 	}
 }
@@ -165,31 +169,32 @@ func (w *world) Contents(_ context.Context, keys region.Range, at region.Timesta
 	return nil
 }
 
+// fakeCapture is guarded by its world's lock.
 type fakeCapture struct {
 	*world
-	after     region.Timestamp
-	onChanges func([]region.Change)
-	watches   map[*fakeWatch]struct{}
+	onChanges func([]byte)
+	onExpired func(region.Range, region.Timestamp)
+	// after is where each captured key began, and 0 for the others.
+	after   *keymap.Map[region.Timestamp]
+	watches map[*fakeWatch]struct{}
+	// stuck, while locked, stalls Advance.
+	stuck sync.Mutex
 }
 
 type fakeWatch struct {
 	keys     region.Range
-	resolved region.Timestamp
+	resolved atomic.Uint64
 }
 
-func (w *world) NewCapture(after region.Timestamp, onChanges func([]region.Change)) server.Capture {
-	return &fakeCapture{world: w, after: after, onChanges: onChanges, watches: map[*fakeWatch]struct{}{}}
+func (w *world) NewCapture(onChanges func([]byte), onExpired func(region.Range, region.Timestamp)) server.Capture {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.newest = &fakeCapture{world: w, onChanges: onChanges, onExpired: onExpired, after: keymap.New[region.Timestamp](0, nil), watches: map[*fakeWatch]struct{}{}}
+	w.captures[w.newest] = struct{}{}
+	return w.newest
 }
 
 func (c *fakeCapture) Run(ctx context.Context) error {
-	c.mu.Lock()
-	if c.after < c.discarded {
-		c.mu.Unlock()
-		return refusal.Expired.Because("discarded")
-	}
-	c.onChanges(c.between(region.Range{}, c.after, c.now))
-	c.captures[c] = struct{}{}
-	c.mu.Unlock()
 	<-ctx.Done()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -197,22 +202,74 @@ func (c *fakeCapture) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *fakeCapture) Advance() region.Timestamp {
+func (c *fakeCapture) take(change *region.Change) {
+	if after := c.after.At(change.Key); after != 0 && change.Timestamp > after {
+		c.onChanges(feedwire.AppendChange(nil, change))
+	}
+}
+
+func (c *fakeCapture) Start(keys region.Range, after region.Timestamp) []region.Range {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, running := c.captures[c]; !running {
-		return c.after
+	if after < c.discarded {
+		after = c.discarded
+		c.onExpired(keys, after)
 	}
+	c.after.Set(keys, after)
+	for _, change := range c.between(keys, after, c.now) {
+		c.take(&change)
+	}
+	return []region.Range{keys}
+}
+
+func (c *fakeCapture) Stop(keys region.Range) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.after.Set(keys, 0)
+}
+
+func (c *fakeCapture) Advance() (lowest region.Timestamp) {
+	c.stuck.Lock()
+	defer c.stuck.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for watch := range c.watches {
-		watch.resolved = max(c.resolved(watch.keys), c.after)
+		watch.resolved.Store(uint64(c.resolved(watch.keys)))
 	}
-	return max(c.resolved(region.Range{}), c.after)
+	for keys, after := range c.after.Pieces(region.Range{}) {
+		if resolved := c.resolved(keys); after != 0 {
+			lowest = min(cmp.Or(lowest, resolved), resolved)
+		}
+	}
+	return lowest
+}
+
+func (c *fakeCapture) Progress(keys region.Range, _ region.Timestamp, _ int) []capture.Mark {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return []capture.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
 }
 
 func (c *fakeCapture) Follow(keys region.Range) server.Watch {
-	watch := &fakeWatch{keys: keys, resolved: c.after}
+	watch := &fakeWatch{keys: keys}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.watches[watch] = struct{}{}
-	return server.Watch{Resolved: func() region.Timestamp { return watch.resolved }, Close: func() { delete(c.watches, watch) }}
+	return server.Watch{Resolved: func() region.Timestamp { return region.Timestamp(watch.resolved.Load()) }, Close: func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.watches, watch)
+	}}
+}
+
+// stoppedClock is a metadata service whose time is the world's, which moves only with writes.
+type stoppedClock struct {
+	*client.Client
+	world *world
+}
+
+func (c stoppedClock) Timestamp(context.Context) (region.Timestamp, error) {
+	return c.world.last(), nil
 }
 
 func (c *fakeCapture) Holders(region.Range, int) (holders []capture.Holder) {
@@ -236,9 +293,12 @@ var tiny = changelog.Limits{MemoryBytes: 64 << 10, DiskBytes: 128 << 10}
 
 // serve starts a feed server, and returns once it is registered.
 func (w *world) serve(limits changelog.Limits) *feedServer {
-	s, err := server.Listen(server.Config{
-		Cluster: w.client, Stores: w, Listen: "127.0.0.1:0", Dir: w.t.TempDir(), MemoryBytes: w.memoryBytes, Limits: limits, Logger: slog.New(slog.DiscardHandler),
-	})
+	return w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, MemoryBytes: w.memoryBytes, Limits: limits})
+}
+
+func (w *world) serveWith(config server.Config) *feedServer {
+	config.Listen, config.Dir, config.Logger = "127.0.0.1:0", w.t.TempDir(), slog.New(slog.DiscardHandler)
+	s, err := server.Listen(config)
 	require.NoError(w.t, err)
 	conn, err := dial.GRPC(s.Address(), nil, security.Feed)
 	require.NoError(w.t, err)

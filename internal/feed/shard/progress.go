@@ -21,6 +21,8 @@ const (
 	MaxLagging = 64
 	// MaxQuantiles is the most keys that describe one load.
 	MaxQuantiles = 64
+	// MaxBoundaryBytes bounds the table. Keys that share a longer prefix stay in one shard.
+	MaxBoundaryBytes = 4 << 10
 	// maxLaggingBytes is the most that the listed ranges' keys take.
 	maxLaggingBytes = 32<<10 + 1
 )

@@ -25,12 +25,19 @@ func ListenFeed(ctx context.Context, config Config) (*Server, error) {
 }
 
 func measureFeed(m *meter, s *quarryv1.FeedStatusResponse) {
-	lag := math.Inf(1)
+	var lag float64
 	if s.GetResolved() != 0 {
 		lag = behind(s.GetResolved()).Seconds()
+	} else if s.GetCapturedRanges() > 0 {
+		lag = math.Inf(1)
 	}
-	m.gauge("feed_resolved_lag_seconds", lag, "How far the whole keyspace's resolved timestamp trails the clock.")
-	m.flag("feed_capturing", s.GetUpstream() == "", "1 if this server captures from the stores, 0 if it relays from another.")
+	m.gauge("feed_resolved_lag_seconds", lag, "How far the resolved timestamp of the keys that this server captures trails the clock.")
+	m.flag("feed_capturing", s.GetShard() != nil, "1 if this server holds a shard.")
+	m.flag("feed_giving_way", s.GetGivingWay(), "1 if this server is stuck or cut off, and leaves its work to the others.")
+	m.gauge("feed_captured_ranges", float64(s.GetCapturedRanges()), "Separate ranges captured: the shard, and what else subscribers need.")
+	m.gauge("feed_relayed_stores", float64(s.GetRelayedStores()), "Stores whose changes pass through this server.")
+	m.gauge("feed_peers", float64(s.GetPeers()), "Other feed servers that this one reaches.")
+	m.counter("feed_expired_ranges_total", s.GetExpiredRanges(), "Ranges skipped ahead because a store discarded changes before they were captured.")
 	m.gauge("feed_subscribers", float64(s.GetSubscribers()), "Connected subscribers.")
 	m.gauge("feed_log_memory_bytes", float64(s.GetLogMemoryBytes()), "The change log's size in memory.")
 	m.gauge("feed_log_disk_bytes", float64(s.GetLogDiskBytes()), "The change log's size on disk.")

@@ -47,10 +47,8 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 	}
 	limitCores()
 	return cmd.withClient(env, func(c *client.Client) error {
-		stores := server.ConnectStores(detoured{c, cmd.StoreVia}, env.TLS, env.Logger)
-		defer stores.Close()
 		feed, err := server.Listen(server.Config{
-			Cluster: c, Stores: stores, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
+			Cluster: detoured{c, cmd.StoreVia}, Listen: cmd.Listen, Advertise: cmd.Advertise, TLS: env.TLS, Dir: cmd.Data, Logger: env.Logger,
 			MemoryBytes: budget.Total, Limits: changelog.Limits{MemoryBytes: budget.Log, DiskBytes: int64(cmd.LogDisk)},
 		})
 		if err != nil {

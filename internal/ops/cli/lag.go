@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -31,11 +33,34 @@ type lagReport struct {
 }
 
 type lagServer struct {
-	Address     string `json:"address"`
-	Error       string `json:"error,omitempty"`
-	Upstream    string `json:"upstream,omitempty"`
-	Subscribers uint32 `json:"subscribers"`
-	Behind      *lag   `json:"behind_ms"`
+	Address string `json:"address"`
+	Error   string `json:"error,omitempty"`
+	// Shard is null if the server holds none.
+	Shard          *lagRange `json:"shard"`
+	CapturedRanges uint32    `json:"captured_ranges"`
+	RelayedStores  uint32    `json:"relayed_stores"`
+	GivingWay      bool      `json:"giving_way"`
+	Subscribers    uint32    `json:"subscribers"`
+	Behind         *lag      `json:"behind_ms"`
+}
+
+type lagRange struct {
+	Start Key `json:"start"`
+	End   Key `json:"end"`
+}
+
+// describe says what the server captures, or why it does not.
+func (s *lagServer) describe() string {
+	switch {
+	case s.Error != "":
+		return text(s.Error)
+	case s.GivingWay:
+		return "stuck or cut off: giving way"
+	case s.Shard == nil:
+		return "none"
+	default:
+		return keytext.Range(region.Range{Start: s.Shard.Start, End: s.Shard.End})
+	}
 }
 
 type lagHolder struct {
@@ -96,6 +121,7 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 		}
 		slices.SortStableFunc(report.Subscribers, func(a, b lagSubscriber) int { return cmp.Compare(*b.Unread, *a.Unread) })
 		report.Subscribers = report.Subscribers[:min(len(report.Subscribers), int(cmd.Limit))]
+		report.Holders = worstHolders(report.Holders, int(cmd.Limit))
 		for i := range report.Holders {
 			span, err := c.Locate(ctx, report.Holders[i].Start)
 			if err != nil {
@@ -113,18 +139,19 @@ func (r *lagReport) add(address string, answer *quarryv1.LagResponse, err error,
 		return
 	}
 	status := answer.GetStatus()
-	r.Servers = append(r.Servers, lagServer{
-		Address: address, Upstream: status.GetUpstream(), Subscribers: status.GetSubscribers(),
-		Behind: behind(region.Timestamp(status.GetResolved()), now),
-	})
-	// Two servers that both capture see the same causes.
-	if len(r.Holders) == 0 {
-		for _, h := range answer.GetHolders() {
-			r.Holders = append(r.Holders, lagHolder{
-				Behind: behind(region.Timestamp(h.GetResolved()), now), Cause: h.GetCause(), Store: h.GetStore(),
-				Transaction: h.GetTransaction(), Start: h.GetRange().GetStart(), End: h.GetRange().GetEnd(),
-			})
-		}
+	server := lagServer{
+		Address: address, Subscribers: status.GetSubscribers(), Behind: behind(region.Timestamp(status.GetResolved()), now),
+		CapturedRanges: status.GetCapturedRanges(), RelayedStores: status.GetRelayedStores(), GivingWay: status.GetGivingWay(),
+	}
+	if shard := status.GetShard(); shard != nil {
+		server.Shard = &lagRange{Start: shard.GetStart(), End: shard.GetEnd()}
+	}
+	r.Servers = append(r.Servers, server)
+	for _, h := range answer.GetHolders() {
+		r.Holders = append(r.Holders, lagHolder{
+			Behind: behind(region.Timestamp(h.GetResolved()), now), Cause: h.GetCause(), Store: h.GetStore(),
+			Transaction: h.GetTransaction(), Start: h.GetRange().GetStart(), End: h.GetRange().GetEnd(),
+		})
 	}
 	for _, s := range answer.GetSubscribers() {
 		r.Subscribers = append(r.Subscribers, lagSubscriber{
@@ -132,6 +159,28 @@ func (r *lagReport) add(address string, answer *quarryv1.LagResponse, err error,
 			Name: s.GetLabel(), Address: s.GetAddress(), Server: address, Start: s.GetRange().GetStart(), End: s.GetRange().GetEnd(),
 		})
 	}
+}
+
+// worstHolders returns the holders that are furthest behind. Servers that capture the same keys see
+// the same causes, and each is kept once.
+func worstHolders(all []lagHolder, limit int) (worst []lagHolder) {
+	slices.SortStableFunc(all, func(a, b lagHolder) int { return cmp.Compare(b.Behind.orForever(), a.Behind.orForever()) })
+	for _, h := range all {
+		seen := slices.ContainsFunc(worst, func(kept lagHolder) bool {
+			return kept.Cause == h.Cause && kept.Store == h.Store && kept.Transaction == h.Transaction && bytes.Equal(kept.Start, h.Start)
+		})
+		if !seen && len(worst) < limit {
+			worst = append(worst, h)
+		}
+	}
+	return worst
+}
+
+func (l *lag) orForever() lag {
+	if l == nil {
+		return math.MaxInt64
+	}
+	return *l
 }
 
 func (r *lagReport) write(w io.Writer) {
@@ -153,8 +202,8 @@ func (r *lagReport) write(w io.Writer) {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", s.Unread, text(s.Address), text(cmp.Or(s.Name, "-")), text(s.State), text(s.Server),
 			keytext.Range(region.Range{Start: s.Start, End: s.End}))
 	}
-	fmt.Fprintln(w, "\nFEED SERVER\tALL KEYS BEHIND\tSUBSCRIBERS\tSOURCE")
+	fmt.Fprintln(w, "\nFEED SERVER\tBEHIND\tSUBSCRIBERS\tRELAYED STORES\tSHARD")
 	for _, s := range r.Servers {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\n", text(s.Address), s.Behind, s.Subscribers, text(cmp.Or(s.Error, s.Upstream, "the stores")))
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", text(s.Address), s.Behind, s.Subscribers, s.RelayedStores, s.describe())
 	}
 }

@@ -55,7 +55,7 @@ func TestFeedCommands(t *testing.T) {
 
 	require.ElementsMatch(t, []string{"user/1=<Ada>", "user/1=", "user/2=0xff"}, watch("--prefix=user/", "--after=1m"))
 	require.Equal(t, []string{"other=x", "user/2=0xff"}, watch("--contents"))
-	require.Contains(t, succeeds("lag", "--prefix=user/"), "the stores")
+	require.Contains(t, succeeds("lag", "--prefix=user/"), "RELAYED STORES")
 	require.Contains(t, succeeds("subscription", "list"), "audit")
 	require.Contains(t, succeeds("subscription", "retention", "1h"), "1h0m0s")
 	succeeds("subscription", "drop", "audit")

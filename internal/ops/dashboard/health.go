@@ -80,6 +80,8 @@ func feedProblems(feeds []survey.Feed) (problems []string) {
 		switch {
 		case feed.Err != nil:
 			problems = append(problems, fmt.Sprintf("Feed server %s is unreachable.", feed.Address))
+		case feed.Lag.GetStatus().GetGivingWay():
+			problems = append(problems, fmt.Sprintf("Feed server %s is stuck or cut off, and gives way to the others.", feed.Address))
 		case !known:
 			problems = append(problems, fmt.Sprintf("Feed server %s has not yet heard from every store.", feed.Address))
 		case lag > maxFeedLag:

@@ -45,7 +45,7 @@ func TestEachFailureIsNamed(t *testing.T) {
 		"stores' state is unknown":             func(o *observation) { o.storesErr = client.ErrUnavailable },
 		"servers' state is unknown":            func(o *observation) { o.feeds, o.feedsErr = nil, client.ErrUnavailable },
 		"Feed server f is unreachable":         func(o *observation) { o.feeds[0] = survey.Feed{Address: "f", Err: client.ErrUnavailable} },
-		"not yet heard":                        func(o *observation) { o.feeds[0].Lag.Status.Resolved = 0 },
+		"not yet heard":                        func(o *observation) { o.feeds[0].Lag.Status = &quarryv1.FeedStatusResponse{CapturedRanges: 1} },
 		"5s behind":                            func(o *observation) { o.feeds[0].AnsweredAt = o.feeds[0].AnsweredAt.Add(5 * time.Second) },
 	} {
 		seen := healthyCluster()

@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/ops/survey"
@@ -62,6 +63,7 @@ type replicaRow struct {
 }
 
 type feedRow struct {
+	Shard   string `json:"shard"`
 	Address string `json:"address"`
 	Trouble string `json:"trouble"`
 	// Subscribers is null if the server did not answer, and LagMillis also until it has resolved.
@@ -193,8 +195,12 @@ func newFeedRow(feed survey.Feed) feedRow {
 		if store := holders[0].GetStore(); store != 0 {
 			row.HeldBy = fmt.Sprintf("store %d: %s", store, row.HeldBy)
 		}
-	} else if status.GetUpstream() != "" {
-		row.HeldBy = "relays from " + status.GetUpstream()
+	} else if status.GetGivingWay() {
+		row.HeldBy = "it is stuck or cut off"
+	}
+	if row.Shard = "none"; status.GetShard() != nil {
+		start, end := keytext.Bounds(wire.RangeFromProto(status.GetShard()))
+		row.Shard = fmt.Sprintf("%.24s to %.24s", start, end)
 	}
 	row.HeldBy = cmp.Or(row.HeldBy, "nothing")
 	return row

@@ -26,11 +26,11 @@ type Feed struct {
 }
 
 // Behind returns how far the server's resolved timestamp trailed this machine's clock when it
-// answered. That is unknown until it has heard from every store.
+// answered. That is unknown until a store has spoken for each key that it captures.
 func (f Feed) Behind() (lag time.Duration, known bool) {
 	resolved := region.Timestamp(f.Lag.GetStatus().GetResolved())
 	if resolved == 0 {
-		return 0, false
+		return 0, f.Lag != nil && f.Lag.GetStatus().GetCapturedRanges() == 0
 	}
 	return max(0, f.AnsweredAt.Sub(resolved.Time())), true
 }

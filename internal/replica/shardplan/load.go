@@ -14,11 +14,11 @@ import (
 const (
 	subscriptionCost = 10
 	// regionCost stands for a region's splits and moves, and places the shards before any write.
-	regionCost = 0.001
+	regionCost = 0.01
+	// fillerCost is spread over the first byte of keys, so that with nothing to go by every server still gets a shard.
+	fillerCost = 1e-6
 	// maxTotal keeps sums finite.
 	maxTotal = 1e12
-	// maxBoundaryBytes bounds the table. Keys that share a longer prefix stay in one shard.
-	maxBoundaryBytes = 4 << 10
 )
 
 // point is the load from one key up to the next point's.
@@ -49,7 +49,7 @@ func ReadReport(request *quarryv1.RenewFeedLeaseRequest) (Report, error) {
 }
 
 func newPoint(key []byte, weight float64) point {
-	return point{bytes.Clone(key[:min(len(key), maxBoundaryBytes)]), weight}
+	return point{bytes.Clone(key[:min(len(key), shard.MaxBoundaryBytes)]), weight}
 }
 
 // profile is the load on all keys, in key order and with no key twice.
@@ -59,6 +59,9 @@ func newProfile(points []point, regions []region.Part) (merged profile) {
 	points = slices.Clone(points)
 	for _, part := range regions {
 		points = append(points, newPoint(part.Range.Start, regionCost*float64(part.Regions)))
+	}
+	for i := range shard.MaxShards {
+		points = append(points, point{[]byte{byte(i*256/shard.MaxShards + 1)}, fillerCost})
 	}
 	slices.SortFunc(points, func(a, b point) int { return bytes.Compare(a.key, b.key) })
 	for _, p := range points {
@@ -71,7 +74,7 @@ func newProfile(points []point, regions []region.Part) (merged profile) {
 	return merged
 }
 
-// cut returns the first keys of up to n parts of nearly equal load. Each part aims at an equal share
+// cut returns the first keys of n parts of nearly equal load. Each part aims at an equal share
 // of what is left, so that one hot key does not leave other servers idle.
 func (p profile) cut(n int) [][]byte {
 	var left, part float64

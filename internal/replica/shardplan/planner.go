@@ -20,7 +20,7 @@ const (
 	trials = 2
 	// To win, a plan takes leastGainShare off the heaviest shard, and no less than leastGain.
 	leastGainShare = 0.1
-	leastGain      = 500
+	leastGain      = 200
 )
 
 // Planner is safe for concurrent use. The zero value is ready.
@@ -56,13 +56,13 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		return nil
 	}
 	load := newProfile(p.load, regions)
-	if vacant {
+	if vacant || complete && len(servers) > len(table.GetShards()) {
 		return p.adopt(table, load.cut(len(servers)), servers)
 	}
 	if !complete {
 		return nil
 	}
-	if len(p.candidate) > len(servers) || !beats(p.candidate, table, load) {
+	if len(p.candidate) != len(servers) || !beats(p.candidate, table, load) {
 		p.candidate, p.wins = load.cut(len(servers)), 0
 		return nil
 	}
@@ -114,24 +114,18 @@ func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete
 	return true
 }
 
-// beats says whether a plan is worth the cost of moving to it. Putting an idle server to work always is.
+// beats says whether a plan is worth the cost of moving to it.
 func beats(plan [][]byte, table *quarryv1.FeedShards, load profile) bool {
 	var present [][]byte
 	for _, held := range table.GetShards() {
 		present = append(present, held.GetRange().GetStart())
 	}
 	before, after := load.heaviest(present), load.heaviest(plan)
-	return len(plan) > len(present) || len(plan) > 0 && before-after >= max(leastGainShare*before, leastGain)
+	return before-after >= max(leastGainShare*before, leastGain)
 }
 
 func (p *Planner) adopt(table *quarryv1.FeedShards, starts [][]byte, servers []string) *quarryv1.FeedShards {
 	p.candidate, p.wins = nil, 0
-	// With fewer shards than servers, it is newcomers that go without.
-	for at := len(servers) - 1; len(servers) > len(starts) && at >= 0; at-- {
-		if !slices.ContainsFunc(table.GetShards(), func(s *quarryv1.FeedShard) bool { return s.GetServer() == servers[at] }) {
-			servers = slices.Delete(servers, at, at+1)
-		}
-	}
 	plan := &quarryv1.FeedShards{Generation: table.GetGeneration()}
 	for i, start := range starts {
 		keys := &quarryv1.KeyRange{Start: start}

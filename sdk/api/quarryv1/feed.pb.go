@@ -295,23 +295,34 @@ func (*FeedStatusRequest) Descriptor() ([]byte, []int) {
 type FeedStatusResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// A timestamp taken when the server started. The oldest server captures, and the others relay.
+	// A timestamp taken when the server started.
 	Started uint64 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
-	// The feed server that it relays from. Empty if it captures from the stores.
+	// Always empty: no server takes its log from another.
 	Upstream string `protobuf:"bytes,3,opt,name=upstream,proto3" json:"upstream,omitempty"`
-	// Of the whole keyspace; 0 until every store has been heard.
+	// Of all the keys that it captures; 0 if there are none, or until a store has spoken for each.
 	Resolved uint64 `protobuf:"varint,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// Its log holds every change later than this. Earlier ones are read from the stores.
+	// Its log holds every change to those keys later than this. Earlier ones are read from the stores.
 	LogAfter       uint64 `protobuf:"varint,5,opt,name=log_after,json=logAfter,proto3" json:"log_after,omitempty"`
 	LogMemoryBytes uint64 `protobuf:"varint,6,opt,name=log_memory_bytes,json=logMemoryBytes,proto3" json:"log_memory_bytes,omitempty"`
 	LogDiskBytes   uint64 `protobuf:"varint,7,opt,name=log_disk_bytes,json=logDiskBytes,proto3" json:"log_disk_bytes,omitempty"`
 	Subscribers    uint32 `protobuf:"varint,8,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	// Since it started: changes taken into the log, encoded changes sent to subscribers, and reads of
 	// the stores' history.
-	Changes       uint64 `protobuf:"varint,9,opt,name=changes,proto3" json:"changes,omitempty"`
-	SentBytes     uint64 `protobuf:"varint,10,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
-	HistoryReads  uint64 `protobuf:"varint,11,opt,name=history_reads,json=historyReads,proto3" json:"history_reads,omitempty"`
-	ClusterId     uint64 `protobuf:"varint,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Changes      uint64 `protobuf:"varint,9,opt,name=changes,proto3" json:"changes,omitempty"`
+	SentBytes    uint64 `protobuf:"varint,10,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	HistoryReads uint64 `protobuf:"varint,11,opt,name=history_reads,json=historyReads,proto3" json:"history_reads,omitempty"`
+	ClusterId    uint64 `protobuf:"varint,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The shard that it holds, if any.
+	Shard *KeyRange `protobuf:"bytes,20,opt,name=shard,proto3" json:"shard,omitempty"`
+	// How many separate ranges it captures: its shard, and whatever else its subscribers need.
+	CapturedRanges uint32 `protobuf:"varint,21,opt,name=captured_ranges,json=capturedRanges,proto3" json:"captured_ranges,omitempty"`
+	// How many stores send their changes through it, and how many other feed servers it reaches.
+	RelayedStores uint32 `protobuf:"varint,22,opt,name=relayed_stores,json=relayedStores,proto3" json:"relayed_stores,omitempty"`
+	Peers         uint32 `protobuf:"varint,23,opt,name=peers,proto3" json:"peers,omitempty"`
+	// It is stuck or cut off, and leaves its shard and its subscribers to the others.
+	GivingWay bool `protobuf:"varint,24,opt,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
+	// Since it started: ranges skipped ahead because a store had discarded changes before they were captured.
+	ExpiredRanges uint64 `protobuf:"varint,25,opt,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +437,48 @@ func (x *FeedStatusResponse) GetHistoryReads() uint64 {
 func (x *FeedStatusResponse) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *FeedStatusResponse) GetShard() *KeyRange {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *FeedStatusResponse) GetCapturedRanges() uint32 {
+	if x != nil {
+		return x.CapturedRanges
+	}
+	return 0
+}
+
+func (x *FeedStatusResponse) GetRelayedStores() uint32 {
+	if x != nil {
+		return x.RelayedStores
+	}
+	return 0
+}
+
+func (x *FeedStatusResponse) GetPeers() uint32 {
+	if x != nil {
+		return x.Peers
+	}
+	return 0
+}
+
+func (x *FeedStatusResponse) GetGivingWay() bool {
+	if x != nil {
+		return x.GivingWay
+	}
+	return false
+}
+
+func (x *FeedStatusResponse) GetExpiredRanges() uint64 {
+	if x != nil {
+		return x.ExpiredRanges
 	}
 	return 0
 }
@@ -655,7 +708,7 @@ func (x *Subscriber) GetState() string {
 type LagResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *FeedStatusResponse    `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	// The furthest behind first. Only a server that captures knows them.
+	// Among the keys that this server captures, the furthest behind first.
 	Holders []*Holder `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Those of this server that overlap the range, the slowest readers first.
 	Subscribers   []*Subscriber `protobuf:"bytes,3,rep,name=subscribers,proto3" json:"subscribers,omitempty"`
@@ -714,201 +767,6 @@ func (x *LagResponse) GetSubscribers() []*Subscriber {
 	return nil
 }
 
-// A range whose resolved timestamp the relaying server wants, under a number of its choice.
-type RelayRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Range         *KeyRange              `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayRange) Reset() {
-	*x = RelayRange{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayRange) ProtoMessage() {}
-
-func (x *RelayRange) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayRange.ProtoReflect.Descriptor instead.
-func (*RelayRange) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RelayRange) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *RelayRange) GetRange() *KeyRange {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-type RelayRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the first message only: send the changes later than this.
-	After         uint64        `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Add           []*RelayRange `protobuf:"bytes,2,rep,name=add,proto3" json:"add,omitempty"`
-	Remove        []uint64      `protobuf:"varint,3,rep,packed,name=remove,proto3" json:"remove,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayRequest) Reset() {
-	*x = RelayRequest{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayRequest) ProtoMessage() {}
-
-func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
-func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RelayRequest) GetAfter() uint64 {
-	if x != nil {
-		return x.After
-	}
-	return 0
-}
-
-func (x *RelayRequest) GetAdd() []*RelayRange {
-	if x != nil {
-		return x.Add
-	}
-	return nil
-}
-
-func (x *RelayRequest) GetRemove() []uint64 {
-	if x != nil {
-		return x.Remove
-	}
-	return nil
-}
-
-type RelayResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A SubscribeResponse that has only changes, encoded.
-	Changes []byte `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// Of the whole keyspace, or 0.
-	Resolved uint64 `protobuf:"varint,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// The ranges that are further on than that, and their resolved timestamps.
-	RangeIds      []uint64 `protobuf:"varint,3,rep,packed,name=range_ids,json=rangeIds,proto3" json:"range_ids,omitempty"`
-	RangeResolved []uint64 `protobuf:"fixed64,4,rep,packed,name=range_resolved,json=rangeResolved,proto3" json:"range_resolved,omitempty"`
-	// If not 0: this server's log no longer holds what comes next, so from this message on only the
-	// changes later than this are sent. Earlier ones must be read from the stores.
-	SkippedTo     uint64 `protobuf:"varint,5,opt,name=skipped_to,json=skippedTo,proto3" json:"skipped_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayResponse) Reset() {
-	*x = RelayResponse{}
-	mi := &file_quarry_v1_feed_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayResponse) ProtoMessage() {}
-
-func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
-func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *RelayResponse) GetChanges() []byte {
-	if x != nil {
-		return x.Changes
-	}
-	return nil
-}
-
-func (x *RelayResponse) GetResolved() uint64 {
-	if x != nil {
-		return x.Resolved
-	}
-	return 0
-}
-
-func (x *RelayResponse) GetRangeIds() []uint64 {
-	if x != nil {
-		return x.RangeIds
-	}
-	return nil
-}
-
-func (x *RelayResponse) GetRangeResolved() []uint64 {
-	if x != nil {
-		return x.RangeResolved
-	}
-	return nil
-}
-
-func (x *RelayResponse) GetSkippedTo() uint64 {
-	if x != nil {
-		return x.SkippedTo
-	}
-	return 0
-}
-
 var File_quarry_v1_feed_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_proto_rawDesc = "" +
@@ -932,7 +790,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\"\x13\n" +
-	"\x11FeedStatusRequest\"\x8c\x03\n" +
+	"\x11FeedStatusRequest\"\xe3\x04\n" +
 	"\x12FeedStatusResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x04R\astarted\x12\x1a\n" +
@@ -948,7 +806,14 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	" \x01(\x04R\tsentBytes\x12#\n" +
 	"\rhistory_reads\x18\v \x01(\x04R\fhistoryReads\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\f \x01(\x04R\tclusterId\"M\n" +
+	"cluster_id\x18\f \x01(\x04R\tclusterId\x12)\n" +
+	"\x05shard\x18\x14 \x01(\v2\x13.quarry.v1.KeyRangeR\x05shard\x12'\n" +
+	"\x0fcaptured_ranges\x18\x15 \x01(\rR\x0ecapturedRanges\x12%\n" +
+	"\x0erelayed_stores\x18\x16 \x01(\rR\rrelayedStores\x12\x14\n" +
+	"\x05peers\x18\x17 \x01(\rR\x05peers\x12\x1d\n" +
+	"\n" +
+	"giving_way\x18\x18 \x01(\bR\tgivingWay\x12%\n" +
+	"\x0eexpired_ranges\x18\x19 \x01(\x04R\rexpiredRanges\"M\n" +
 	"\n" +
 	"LagRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -970,28 +835,12 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\vLagResponse\x125\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.quarry.v1.FeedStatusResponseR\x06status\x12+\n" +
 	"\aholders\x18\x02 \x03(\v2\x11.quarry.v1.HolderR\aholders\x127\n" +
-	"\vsubscribers\x18\x03 \x03(\v2\x15.quarry.v1.SubscriberR\vsubscribers\"G\n" +
-	"\n" +
-	"RelayRange\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
-	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\"e\n" +
-	"\fRelayRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\x12'\n" +
-	"\x03add\x18\x02 \x03(\v2\x15.quarry.v1.RelayRangeR\x03add\x12\x16\n" +
-	"\x06remove\x18\x03 \x03(\x04R\x06remove\"\xa8\x01\n" +
-	"\rRelayResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x01(\fR\achanges\x12\x1a\n" +
-	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x1b\n" +
-	"\trange_ids\x18\x03 \x03(\x04R\brangeIds\x12%\n" +
-	"\x0erange_resolved\x18\x04 \x03(\x06R\rrangeResolved\x12\x1d\n" +
-	"\n" +
-	"skipped_to\x18\x05 \x01(\x04R\tskippedTo2\x98\x02\n" +
+	"\vsubscribers\x18\x03 \x03(\v2\x15.quarry.v1.SubscriberR\vsubscribers2\xd8\x01\n" +
 	"\vFeedService\x12H\n" +
 	"\tSubscribe\x12\x1b.quarry.v1.SubscribeRequest\x1a\x1c.quarry.v1.SubscribeResponse0\x01\x12I\n" +
 	"\n" +
 	"FeedStatus\x12\x1c.quarry.v1.FeedStatusRequest\x1a\x1d.quarry.v1.FeedStatusResponse\x124\n" +
-	"\x03Lag\x12\x15.quarry.v1.LagRequest\x1a\x16.quarry.v1.LagResponse\x12>\n" +
-	"\x05Relay\x12\x17.quarry.v1.RelayRequest\x1a\x18.quarry.v1.RelayResponse(\x010\x01B$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x03Lag\x12\x15.quarry.v1.LagRequest\x1a\x16.quarry.v1.LagResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_feed_proto_rawDescOnce sync.Once
@@ -1005,7 +854,7 @@ func file_quarry_v1_feed_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_feed_proto_rawDescData
 }
 
-var file_quarry_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_quarry_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quarry_v1_feed_proto_goTypes = []any{
 	(*Change)(nil),             // 0: quarry.v1.Change
 	(*SubscribeRequest)(nil),   // 1: quarry.v1.SubscribeRequest
@@ -1016,35 +865,29 @@ var file_quarry_v1_feed_proto_goTypes = []any{
 	(*Holder)(nil),             // 6: quarry.v1.Holder
 	(*Subscriber)(nil),         // 7: quarry.v1.Subscriber
 	(*LagResponse)(nil),        // 8: quarry.v1.LagResponse
-	(*RelayRange)(nil),         // 9: quarry.v1.RelayRange
-	(*RelayRequest)(nil),       // 10: quarry.v1.RelayRequest
-	(*RelayResponse)(nil),      // 11: quarry.v1.RelayResponse
-	(*KeyRange)(nil),           // 12: quarry.v1.KeyRange
+	(*KeyRange)(nil),           // 9: quarry.v1.KeyRange
 }
 var file_quarry_v1_feed_proto_depIdxs = []int32{
-	12, // 0: quarry.v1.SubscribeRequest.range:type_name -> quarry.v1.KeyRange
+	9,  // 0: quarry.v1.SubscribeRequest.range:type_name -> quarry.v1.KeyRange
 	0,  // 1: quarry.v1.SubscribeResponse.changes:type_name -> quarry.v1.Change
-	12, // 2: quarry.v1.LagRequest.range:type_name -> quarry.v1.KeyRange
-	12, // 3: quarry.v1.Holder.range:type_name -> quarry.v1.KeyRange
-	12, // 4: quarry.v1.Subscriber.range:type_name -> quarry.v1.KeyRange
-	4,  // 5: quarry.v1.LagResponse.status:type_name -> quarry.v1.FeedStatusResponse
-	6,  // 6: quarry.v1.LagResponse.holders:type_name -> quarry.v1.Holder
-	7,  // 7: quarry.v1.LagResponse.subscribers:type_name -> quarry.v1.Subscriber
-	12, // 8: quarry.v1.RelayRange.range:type_name -> quarry.v1.KeyRange
-	9,  // 9: quarry.v1.RelayRequest.add:type_name -> quarry.v1.RelayRange
-	1,  // 10: quarry.v1.FeedService.Subscribe:input_type -> quarry.v1.SubscribeRequest
-	3,  // 11: quarry.v1.FeedService.FeedStatus:input_type -> quarry.v1.FeedStatusRequest
-	5,  // 12: quarry.v1.FeedService.Lag:input_type -> quarry.v1.LagRequest
-	10, // 13: quarry.v1.FeedService.Relay:input_type -> quarry.v1.RelayRequest
-	2,  // 14: quarry.v1.FeedService.Subscribe:output_type -> quarry.v1.SubscribeResponse
-	4,  // 15: quarry.v1.FeedService.FeedStatus:output_type -> quarry.v1.FeedStatusResponse
-	8,  // 16: quarry.v1.FeedService.Lag:output_type -> quarry.v1.LagResponse
-	11, // 17: quarry.v1.FeedService.Relay:output_type -> quarry.v1.RelayResponse
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 2: quarry.v1.FeedStatusResponse.shard:type_name -> quarry.v1.KeyRange
+	9,  // 3: quarry.v1.LagRequest.range:type_name -> quarry.v1.KeyRange
+	9,  // 4: quarry.v1.Holder.range:type_name -> quarry.v1.KeyRange
+	9,  // 5: quarry.v1.Subscriber.range:type_name -> quarry.v1.KeyRange
+	4,  // 6: quarry.v1.LagResponse.status:type_name -> quarry.v1.FeedStatusResponse
+	6,  // 7: quarry.v1.LagResponse.holders:type_name -> quarry.v1.Holder
+	7,  // 8: quarry.v1.LagResponse.subscribers:type_name -> quarry.v1.Subscriber
+	1,  // 9: quarry.v1.FeedService.Subscribe:input_type -> quarry.v1.SubscribeRequest
+	3,  // 10: quarry.v1.FeedService.FeedStatus:input_type -> quarry.v1.FeedStatusRequest
+	5,  // 11: quarry.v1.FeedService.Lag:input_type -> quarry.v1.LagRequest
+	2,  // 12: quarry.v1.FeedService.Subscribe:output_type -> quarry.v1.SubscribeResponse
+	4,  // 13: quarry.v1.FeedService.FeedStatus:output_type -> quarry.v1.FeedStatusResponse
+	8,  // 14: quarry.v1.FeedService.Lag:output_type -> quarry.v1.LagResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_proto_init() }
@@ -1059,7 +902,7 @@ func file_quarry_v1_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_feed_proto_rawDesc), len(file_quarry_v1_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,7 +22,6 @@ const (
 	FeedService_Subscribe_FullMethodName  = "/quarry.v1.FeedService/Subscribe"
 	FeedService_FeedStatus_FullMethodName = "/quarry.v1.FeedService/FeedStatus"
 	FeedService_Lag_FullMethodName        = "/quarry.v1.FeedService/Lag"
-	FeedService_Relay_FullMethodName      = "/quarry.v1.FeedService/Relay"
 )
 
 // FeedServiceClient is the client API for FeedService service.
@@ -41,8 +40,6 @@ type FeedServiceClient interface {
 	FeedStatus(ctx context.Context, in *FeedStatusRequest, opts ...grpc.CallOption) (*FeedStatusResponse, error)
 	// Says what holds a range's resolved timestamp back, and which subscribers are slowest.
 	Lag(ctx context.Context, in *LagRequest, opts ...grpc.CallOption) (*LagResponse, error)
-	// Passes every change on to another feed server, so that stores send each change only once.
-	Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RelayRequest, RelayResponse], error)
 }
 
 type feedServiceClient struct {
@@ -92,19 +89,6 @@ func (c *feedServiceClient) Lag(ctx context.Context, in *LagRequest, opts ...grp
 	return out, nil
 }
 
-func (c *feedServiceClient) Relay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RelayRequest, RelayResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &FeedService_ServiceDesc.Streams[1], FeedService_Relay_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RelayRequest, RelayResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type FeedService_RelayClient = grpc.BidiStreamingClient[RelayRequest, RelayResponse]
-
 // FeedServiceServer is the server API for FeedService service.
 // All implementations must embed UnimplementedFeedServiceServer
 // for forward compatibility.
@@ -121,8 +105,6 @@ type FeedServiceServer interface {
 	FeedStatus(context.Context, *FeedStatusRequest) (*FeedStatusResponse, error)
 	// Says what holds a range's resolved timestamp back, and which subscribers are slowest.
 	Lag(context.Context, *LagRequest) (*LagResponse, error)
-	// Passes every change on to another feed server, so that stores send each change only once.
-	Relay(grpc.BidiStreamingServer[RelayRequest, RelayResponse]) error
 	mustEmbedUnimplementedFeedServiceServer()
 }
 
@@ -141,9 +123,6 @@ func (UnimplementedFeedServiceServer) FeedStatus(context.Context, *FeedStatusReq
 }
 func (UnimplementedFeedServiceServer) Lag(context.Context, *LagRequest) (*LagResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Lag not implemented")
-}
-func (UnimplementedFeedServiceServer) Relay(grpc.BidiStreamingServer[RelayRequest, RelayResponse]) error {
-	return status.Error(codes.Unimplemented, "method Relay not implemented")
 }
 func (UnimplementedFeedServiceServer) mustEmbedUnimplementedFeedServiceServer() {}
 func (UnimplementedFeedServiceServer) testEmbeddedByValue()                     {}
@@ -213,13 +192,6 @@ func _FeedService_Lag_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
-func _FeedService_Relay_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(FeedServiceServer).Relay(&grpc.GenericServerStream[RelayRequest, RelayResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type FeedService_RelayServer = grpc.BidiStreamingServer[RelayRequest, RelayResponse]
-
 // FeedService_ServiceDesc is the grpc.ServiceDesc for FeedService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -241,12 +213,6 @@ var FeedService_ServiceDesc = grpc.ServiceDesc{
 			StreamName:    "Subscribe",
 			Handler:       _FeedService_Subscribe_Handler,
 			ServerStreams: true,
-		},
-		{
-			StreamName:    "Relay",
-			Handler:       _FeedService_Relay_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
 		},
 	},
 	Metadata: "quarry/v1/feed.proto",

@@ -12,7 +12,7 @@
  * @typedef {{clusterId: string, term: string, applied: string, regions: string, gaps: string, stores: string,
  *   indexReady: boolean, indexBacklog: string, reports: string, reportLatency: Bucket[]}} Status
  * @typedef {{id: number, address: string, state: string, trouble: string, status: Status | null}} Replica
- * @typedef {{address: string, trouble: string, subscribers: number | null, lagMillis: number | null, heldBy: string}} Feed
+ * @typedef {{address: string, trouble: string, shard: string, subscribers: number | null, lagMillis: number | null, heldBy: string}} Feed
  * @typedef {{status: Status, ageMillis: number}} Leader
  * @typedef {{healthy: boolean, problems: string[], leader: Leader | null, replicas: Replica[], feeds: Feed[] | null}} Overview
  */

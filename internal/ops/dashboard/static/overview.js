@@ -87,10 +87,11 @@ function showFeeds(feeds) {
 }
 
 /** @param {api.Feed} feed */
-function feedRow({ address, trouble, subscribers, lagMillis, heldBy }) {
+function feedRow({ address, trouble, shard, subscribers, lagMillis, heldBy }) {
   if (trouble) return row(element("td", address), remark(trouble, "bad"));
   return row(
     element("td", address),
+    element("td", shard),
     element("td", format.count(subscribers ?? 0), "number"),
     element("td", lagMillis === null ? "unknown" : format.millis(lagMillis), "number"),
     element("td", heldBy),

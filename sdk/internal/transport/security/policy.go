@@ -58,7 +58,8 @@ var policy = map[string][]Role{
 	"/quarry.v1.FeedService/Subscribe":  {Subscriber, Feed},
 	"/quarry.v1.FeedService/FeedStatus": Roles,
 	"/quarry.v1.FeedService/Lag":        Roles,
-	"/quarry.v1.FeedService/Relay":      {Feed},
+
+	"/quarry.v1.FeedRelayService/RelayScan": {Feed},
 
 	"/quarry.v1.SimStoreService/Put":    {Store},
 	"/quarry.v1.SimStoreService/Delete": {Store},

@@ -1,0 +1,212 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// redialAfter is how long a store's failure answers for it, however many servers ask.
+const redialAfter = 100 * time.Millisecond
+
+var errCaughtUp = errors.New("the follower has joined the live stream")
+
+// hub shares one live stream from each store among the servers that follow it through this relay.
+//
+// A live stream waits for nobody. A follower that is behind it, or whose queue is full, reads from the
+// store's ring on a connection of its own, at its own pace, and joins again once it has caught up.
+type hub struct {
+	stores  Stores
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	streams map[uint64]*stream
+}
+
+// stream is a store's live events.
+type stream struct {
+	store uint64
+	// users is guarded by the hub's lock.
+	users int
+	stop  context.CancelFunc
+	// heard is closed by the first batch, and ended once err and endedAt are set.
+	heard, ended chan struct{}
+	err          error
+	endedAt      time.Time
+
+	mu        sync.Mutex
+	at        storewire.Cursor
+	followers map[*follower]struct{}
+}
+
+// follower is one peer's interest in one store.
+type follower struct {
+	peer *peer
+	id   uint32
+	// at belongs to the stream while the follower is joined.
+	at      storewire.Cursor
+	evicted chan struct{}
+}
+
+// scratch is space for one batch.
+type scratch struct{ events, frame []byte }
+
+// follow sends the store's events to f until ctx ends or the store is lost.
+func (h *hub) follow(ctx context.Context, store uint64, f *follower) error {
+	s := h.acquire(store)
+	defer h.release(s)
+	defer s.leave(f)
+	for next := (<-chan struct{})(s.heard); ; next = f.evicted {
+		select {
+		case <-next:
+		case <-s.ended:
+			return s.err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := f.peer.out.awaitRoom(ctx, f.peer.catchUpLimit()); err != nil {
+			return err
+		}
+		if s.join(f) {
+			continue
+		}
+		if err := h.catchUp(ctx, s, f); !errors.Is(err, errCaughtUp) {
+			return err
+		}
+	}
+}
+
+func (h *hub) catchUp(ctx context.Context, s *stream, f *follower) error {
+	var space scratch
+	return h.stores.Follow(ctx, s.store, f.at, func(batch *storewire.Batch) error {
+		for {
+			sent, err := f.send(batch, &space, f.peer.catchUpLimit())
+			if err == nil && !sent {
+				err = f.peer.out.awaitRoom(ctx, f.peer.catchUpLimit())
+			}
+			switch {
+			case err != nil:
+				return err
+			case sent && s.join(f):
+				return errCaughtUp
+			case sent:
+				return nil
+			}
+		}
+	})
+}
+
+func (h *hub) acquire(store uint64) *stream {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s := h.streams[store]
+	if s == nil || s.hasEnded() && time.Since(s.endedAt) > redialAfter {
+		ctx, stop := context.WithCancel(context.Background())
+		s = &stream{store: store, stop: stop, heard: make(chan struct{}), ended: make(chan struct{}), followers: map[*follower]struct{}{}}
+		h.streams[store] = s
+		h.running.Go(func() { s.run(ctx, h.stores) })
+	}
+	s.users++
+	return s
+}
+
+func (h *hub) release(s *stream) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.users--; s.users > 0 {
+		return
+	}
+	if !s.hasEnded() {
+		delete(h.streams, s.store)
+	}
+	s.stop()
+}
+
+// liveStreams returns how many stores this relay is connected to, or connecting.
+func (h *hub) liveStreams() (count int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, s := range h.streams {
+		if !s.hasEnded() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *stream) hasEnded() bool {
+	select {
+	case <-s.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *stream) run(ctx context.Context, stores Stores) {
+	var space scratch
+	hear := sync.OnceFunc(func() { close(s.heard) })
+	s.err = stores.Follow(ctx, s.store, storewire.Cursor{}, func(batch *storewire.Batch) error {
+		defer hear()
+		return s.broadcast(batch, &space)
+	})
+	s.endedAt = time.Now()
+	close(s.ended)
+}
+
+func (s *stream) broadcast(batch *storewire.Batch, space *scratch) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.at = storewire.Cursor{Run: batch.Run, Position: batch.To}
+	for f := range s.followers {
+		if f.at.Run == batch.Run && f.at.Position > batch.To {
+			continue
+		}
+		sent, err := f.send(batch, space, f.peer.liveLimit())
+		if err != nil {
+			return err
+		}
+		if !sent {
+			delete(s.followers, f)
+			signal(f.evicted)
+		}
+	}
+	return nil
+}
+
+// join adds f to the live stream, unless that would leave it a gap.
+func (s *stream) join(f *follower) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	joins := f.at == storewire.Cursor{} || f.at.Run == s.at.Run && f.at.Position >= s.at.Position
+	if joins {
+		s.followers[f] = struct{}{}
+	}
+	return joins
+}
+
+func (s *stream) leave(f *follower) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.followers, f)
+}
+
+// send queues the peer's part of a batch, unless limit bytes are waiting already.
+func (f *follower) send(batch *storewire.Batch, space *scratch, limit int) (sent bool, err error) {
+	part := *batch
+	if want := f.peer.filter.Load(); want.version != 0 {
+		if space.events, err = storewire.AppendWanted(wire.Recycle(space.events), batch.Events, want.wants); err != nil {
+			return false, err
+		}
+		part.Filter, part.Events = want.version, space.events
+	}
+	space.frame = wire.EndFrame(storewire.AppendBatch(wire.BeginFrame(wire.Recycle(space.frame), f.id, opBatch), &part), 0)
+	if sent = f.peer.out.offer(space.frame, limit); sent {
+		f.at = storewire.Cursor{Run: batch.Run, Position: batch.To}
+	}
+	return sent, nil
+}

@@ -1,0 +1,172 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"hash/fnv"
+	"net"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+const (
+	// relaySilence ends a connection to a relay. Its stores have turned to others long before.
+	relaySilence   = 3 * time.Second
+	reconnectPause = 250 * time.Millisecond
+)
+
+// link is one connection to a relay.
+type link struct {
+	address string
+	seed    uint64
+	out     *outbox
+	// scans is nil for this server's own relay. It is another connection, so that no live event waits for a scan.
+	scans quarryv1.FeedRelayServiceClient
+
+	mu     sync.Mutex
+	lastID uint32
+	// attempts is nil once the link has failed.
+	attempts map[uint32]*attempt
+}
+
+// connect keeps a link to a relay until ctx ends.
+func (m *Mesh) connect(ctx context.Context, address string) {
+	for complained := false; ; {
+		connect := m.connectRemote
+		if address == m.config.Address {
+			connect = m.connectLocal
+		}
+		began := time.Now()
+		err := connect(ctx, newLink(address))
+		if ctx.Err() == nil && (!complained || time.Since(began) > 2*relaySilence) {
+			m.config.Logger.Info("lost a feed server, and will keep trying", "address", address, "cause", err)
+		}
+		complained = true
+		select {
+		case <-time.After(reconnectPause):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func newLink(address string) *link {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(address))
+	return &link{address: address, seed: hash.Sum64(), out: newOutbox(), attempts: map[uint32]*attempt{}}
+}
+
+func (m *Mesh) connectLocal(ctx context.Context, l *link) error {
+	near, far := net.Pipe()
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	serving.Go(func() { m.servePeer(ctx, far) })
+	return l.run(ctx, m, near)
+}
+
+func (m *Mesh) connectRemote(ctx context.Context, l *link) error {
+	scans, err := dial.GRPC(l.address, m.config.TLS, security.Feed)
+	if err != nil {
+		return err
+	}
+	defer scans.Close()
+	l.scans = quarryv1.NewFeedRelayServiceClient(scans)
+	dialing, cancel := context.WithTimeout(ctx, relaySilence)
+	defer cancel()
+	conn, err := dial.Framed(dialing, l.address, m.config.TLS, security.Feed, Protocol)
+	if err != nil {
+		return err
+	}
+	return l.run(ctx, m, conn)
+}
+
+// run offers the link to m from the relay's first word until the connection fails.
+func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	l.out.put(wire.AppendFrame(nil, 0, opHello, wire.AppendUints(nil, m.config.ClusterID())))
+	writing.Go(func() { l.out.write(ctx, conn) })
+
+	up := sync.OnceFunc(func() { m.linkUp(l) })
+	var batch storewire.Batch
+	err := readFrames(conn, relaySilence, func(frame wire.Frame) error {
+		if frame.ID != 0 {
+			return l.receive(frame, &batch)
+		}
+		if frame.Op == opPing {
+			up()
+		}
+		if frame.Op == opPing && l.scans != nil {
+			m.hear(m.clock())
+		}
+		return frame.Err()
+	})
+	m.linkDown(l)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, a := range l.attempts {
+		a.fail(refusal.Unavailable.Because("the relay %s: %v", l.address, err))
+	}
+	l.attempts = nil
+	return err
+}
+
+func (l *link) receive(frame wire.Frame, batch *storewire.Batch) error {
+	l.mu.Lock()
+	a := l.attempts[frame.ID]
+	l.mu.Unlock()
+	switch {
+	case a == nil:
+	case frame.Op != opBatch:
+		a.fail(fmt.Errorf("through %s: %w", l.address, frame.Err()))
+	default:
+		if err := batch.Decode(frame.Body); err != nil {
+			return err
+		}
+		a.deliver(batch)
+	}
+	return nil
+}
+
+func (l *link) follow(a *attempt, store uint64, from storewire.Cursor) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.attempts == nil {
+		a.fail(refusal.Unavailable.Because("the relay %s was lost", l.address))
+		return
+	}
+	for a.id == 0 || l.attempts[a.id] != nil {
+		l.lastID++
+		a.id = l.lastID
+	}
+	l.attempts[a.id] = a
+	l.out.put(wire.AppendFrame(nil, a.id, opFollow, wire.AppendUints(nil, store, from.Run, from.Position)))
+}
+
+func (l *link) unfollow(a *attempt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.attempts[a.id] == a {
+		delete(l.attempts, a.id)
+		l.out.put(wire.AppendFrame(nil, a.id, opUnfollow, nil))
+	}
+}
+
+// score ranks the relay for a store, by rendezvous hashing. The mixing is SplitMix64's, since every
+// server must get the same answer.
+func (l *link) score(store uint64) uint64 {
+	x := l.seed + store*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -1,0 +1,233 @@
+// Package relay gives every feed server the events of every store, while each store sends them once.
+//
+// Each store is connected to one server, its relay, chosen by rendezvous hashing. The relay leaves out
+// the writes that a server does not capture, and forwards the rest, many stores to a write. It keeps no
+// frontier and no history. A server that hears nothing of a store turns to the next relay in order, and
+// resumes at its own position, so servers need not agree on anything.
+//
+// Run the Mesh, tell it of the other servers, and serve Protocol and FeedRelayService on its address.
+package relay
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// Stores is the direct way to the stores, as capture.Direct describes it.
+type Stores interface {
+	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
+	Scan(ctx context.Context, store uint64, request []byte) ([]byte, error)
+}
+
+// Config sets up a Mesh.
+type Config struct {
+	Stores Stores
+	// Address is this server's, as the others know it.
+	Address   string
+	ClusterID func() uint64
+	// TLS is nil for plain TCP.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Mesh is one server's relay, and its way to the stores through all relays. It implements
+// capture.Routes, and is safe for concurrent use.
+type Mesh struct {
+	quarryv1.UnimplementedFeedRelayServiceServer
+
+	config  Config
+	began   time.Time
+	hub     hub
+	servers chan []string
+	members atomic.Pointer[members]
+	// peers counts the servers that are connected to this relay.
+	peers atomic.Int64
+	// heard is the clock at the last word from any store or other server. It is 0 until a store is followed.
+	heard atomic.Int64
+
+	mu sync.Mutex
+	// want is the last opWant frame.
+	want  []byte
+	paths map[uint64]*path
+}
+
+// members is the links that are up. It is replaced, never changed.
+type members struct {
+	links   []*link
+	changed chan struct{}
+}
+
+// path is the way that a store's scans take: the relay that carries its events, or else none.
+type path struct {
+	via *link
+	// inUse ends when the store takes another path.
+	inUse context.Context
+	end   context.CancelFunc
+}
+
+// New returns a mesh that has yet to Run.
+func New(config Config) *Mesh {
+	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}}
+	m.hub.stores, m.hub.streams = config.Stores, map[uint64]*stream{}
+	m.members.Store(&members{changed: make(chan struct{})})
+	return m
+}
+
+func (m *Mesh) hear(now time.Duration) {
+	if m.heard.Load() != 0 {
+		m.heard.Store(int64(now))
+	}
+}
+
+func (m *Mesh) clock() time.Duration { return time.Since(m.began) }
+
+// SetServers says which feed servers there are. Calls must not overlap.
+func (m *Mesh) SetServers(addresses []string) {
+	select {
+	case <-m.servers:
+	default:
+	}
+	m.servers <- addresses
+}
+
+// Run keeps a link to each server until ctx ends.
+func (m *Mesh) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { m.connect(ctx, m.config.Address) })
+	stops := map[string]context.CancelFunc{}
+	for {
+		var addresses []string
+		select {
+		case addresses = <-m.servers:
+		case <-ctx.Done():
+			return
+		}
+		for address, stop := range stops {
+			if !slices.Contains(addresses, address) {
+				stop()
+				delete(stops, address)
+			}
+		}
+		for _, address := range addresses {
+			if stops[address] == nil && address != m.config.Address {
+				ctx, stop := context.WithCancel(ctx)
+				stops[address] = stop
+				running.Go(func() { m.connect(ctx, address) })
+			}
+		}
+	}
+}
+
+// Wait waits for the connections to stores to close, once Run and every Serve have returned.
+func (m *Mesh) Wait() { m.hub.running.Wait() }
+
+func (m *Mesh) linkUp(l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.out.put(m.want)
+	m.setLinks(append(slices.Clone(m.members.Load().links), l))
+}
+
+func (m *Mesh) linkDown(l *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	links := m.members.Load().links
+	if at := slices.Index(links, l); at >= 0 {
+		m.setLinks(slices.Delete(slices.Clone(links), at, at+1))
+	}
+}
+
+func (m *Mesh) setLinks(links []*link) {
+	close(m.members.Swap(&members{links: links, changed: make(chan struct{})}).changed)
+}
+
+// Want tells every relay which keys this server captures.
+func (m *Mesh) Want(version uint64, keys []region.Range) {
+	frame := wire.EndFrame(appendFilter(wire.BeginFrame(nil, 0, opWant), version, keys), 0)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.want = frame
+	for _, l := range m.members.Load().links {
+		l.out.put(frame)
+	}
+}
+
+func (m *Mesh) setPath(store uint64, via *link) {
+	if via != nil && via.scans == nil {
+		via = nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if old := m.pathLocked(store); old.via != via {
+		old.end()
+		delete(m.paths, store)
+		m.pathLocked(store).via = via
+	}
+}
+
+func (m *Mesh) pathLocked(store uint64) *path {
+	if m.paths[store] == nil {
+		inUse, end := context.WithCancel(context.Background())
+		m.paths[store] = &path{inUse: inUse, end: end}
+	}
+	return m.paths[store]
+}
+
+// Scan takes the path of the store's events, which is known to work, and moves when they do.
+func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
+	for {
+		m.mu.Lock()
+		p := m.pathLocked(store)
+		m.mu.Unlock()
+		answer, err := m.scanOn(ctx, p, store, request)
+		if err == nil || ctx.Err() != nil || p.inUse.Err() == nil {
+			return answer, err
+		}
+	}
+}
+
+func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.inUse, cancel)()
+	if p.via == nil {
+		return m.config.Stores.Scan(ctx, store, request)
+	}
+	response, err := p.via.scans.RelayScan(ctx, &quarryv1.RelayScanRequest{Store: store, Request: request})
+	if err != nil {
+		return nil, refusal.From(err)
+	}
+	return response.GetAnswer(), nil
+}
+
+// Status is what a mesh is doing.
+type Status struct {
+	// RelayedStores is how many stores this server is the relay of.
+	RelayedStores int
+	// Peers is how many other servers it has a link to.
+	Peers int
+}
+
+// Status returns the present figures.
+func (m *Mesh) Status() Status {
+	return Status{RelayedStores: m.hub.liveStreams(), Peers: max(len(m.members.Load().links)-1, 0)}
+}
+
+// Isolated reports whether stores are followed, and yet neither they nor any other server has been
+// heard for d.
+func (m *Mesh) Isolated(d time.Duration) bool {
+	heard := m.heard.Load()
+	return heard != 0 && m.clock()-time.Duration(heard) > d
+}

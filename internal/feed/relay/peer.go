@@ -1,0 +1,133 @@
+package relay
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+const (
+	// peerSilence is how long a relay keeps the follows of a server that says nothing.
+	peerSilence = 3 * time.Second
+	// queueBytes is shared equally by a relay's peers. Each may go past its share by one batch, and
+	// have as much again on its way to the socket.
+	queueBytes = 32 << 20
+	// maxFollows is the most stores that one peer follows through one relay.
+	maxFollows = 1 << 17
+)
+
+// peer is a server that follows stores through this relay.
+type peer struct {
+	mesh   *Mesh
+	out    *outbox
+	filter atomic.Pointer[filter]
+
+	greeted bool
+	running sync.WaitGroup
+	mu      sync.Mutex
+	follows map[uint32]context.CancelFunc
+}
+
+func (p *peer) liveLimit() int { return queueBytes / int(max(p.mesh.peers.Load(), 1)) }
+
+// catchUpLimit leaves room for the stores on which the peer is not behind.
+func (p *peer) catchUpLimit() int { return p.liveLimit() / 4 }
+
+// Serve is the handler of Protocol.
+func (m *Mesh) Serve(ctx context.Context, conn net.Conn) {
+	if err := security.PeerOf(ctx).May(security.OpCapture); err != nil {
+		_, _ = conn.Write(wire.AppendRefusal(nil, 0, err))
+		return
+	}
+	m.servePeer(ctx, conn)
+}
+
+func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
+	m.peers.Add(1)
+	defer m.peers.Add(-1)
+	p := &peer{mesh: m, out: newOutbox(), follows: map[uint32]context.CancelFunc{}}
+	p.filter.Store(new(filter))
+	defer p.running.Wait()
+	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_ = readFrames(conn, peerSilence, func(frame wire.Frame) error {
+		if p.greeted {
+			return p.handle(ctx, frame)
+		}
+		if d := wire.Decode(frame.Body); frame.Op != opHello || d.Uint() != m.config.ClusterID() {
+			err := refusal.WrongCluster.Because("this feed server belongs to cluster %d", m.config.ClusterID())
+			_, _ = conn.Write(wire.AppendRefusal(nil, 0, err))
+			return err
+		}
+		p.greeted = true
+		p.running.Go(func() { p.out.write(ctx, conn) })
+		return nil
+	})
+}
+
+func (p *peer) handle(ctx context.Context, frame wire.Frame) error {
+	switch frame.Op {
+	case opWant:
+		want, err := decodeFilter(frame.Body)
+		if err == nil {
+			p.filter.Store(want)
+		}
+		return err
+	case opFollow:
+		return p.follow(ctx, frame)
+	case opUnfollow:
+		p.forget(frame.ID)
+		return nil
+	case opPing:
+		return nil
+	default:
+		return wire.ErrMalformed
+	}
+}
+
+func (p *peer) follow(ctx context.Context, frame wire.Frame) error {
+	d := wire.Decode(frame.Body)
+	store, from := d.Uint(), storewire.Cursor{Run: d.Uint(), Position: d.Uint()}
+	f := &follower{peer: p, id: frame.ID, at: from, evicted: make(chan struct{}, 1)}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if d.Err() != nil || p.follows[f.id] != nil || len(p.follows) == maxFollows {
+		return wire.ErrMalformed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	p.follows[f.id] = cancel
+	p.running.Go(func() {
+		defer p.forget(f.id)
+		if err := p.mesh.hub.follow(ctx, store, f); ctx.Err() == nil {
+			p.out.put(wire.AppendRefusal(nil, f.id, err))
+		}
+	})
+	return nil
+}
+
+func (p *peer) forget(id uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if cancel := p.follows[id]; cancel != nil {
+		cancel()
+		delete(p.follows, id)
+	}
+}
+
+// RelayScan implements quarryv1.FeedRelayServiceServer.
+func (m *Mesh) RelayScan(ctx context.Context, request *quarryv1.RelayScanRequest) (*quarryv1.RelayScanResponse, error) {
+	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest())
+	if err != nil {
+		return nil, refusal.From(err)
+	}
+	return &quarryv1.RelayScanResponse{Answer: answer}, nil
+}

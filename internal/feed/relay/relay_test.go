@@ -1,0 +1,325 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+const (
+	patience   = time.Minute
+	testStores = 12
+)
+
+// world is stores that all have the same stream, kept whole, and servers that follow every one.
+type world struct {
+	*testing.T
+	servers []*server
+
+	mu      sync.Mutex
+	batches []storewire.Batch
+	end     uint64
+	commits int64
+	// connections counts the open follows at stores.
+	connections atomic.Int64
+}
+
+type server struct {
+	*Mesh
+	world *world
+	stop  func()
+	// cut makes the stores silent for this server, dead makes them refuse it, and frozen stops its relay's writes.
+	cut, dead, frozen atomic.Bool
+	// reading, while locked, stalls deliveries to this server.
+	reading sync.RWMutex
+	// commits counts those that came in order and without a gap.
+	commits, scans atomic.Int64
+	ended          chan error
+}
+
+func newWorld(t *testing.T, servers int) *world {
+	w := &world{T: t}
+	var addresses []string
+	for range servers {
+		w.servers = append(w.servers, w.serve(1))
+		addresses = append(addresses, w.servers[len(w.servers)-1].config.Address)
+	}
+	for _, s := range w.servers {
+		s.SetServers(addresses)
+	}
+	for _, s := range w.servers {
+		w.await(func() bool { return len(s.members.Load().links) == servers })
+	}
+	return w
+}
+
+func (w *world) await(holds func() bool) {
+	w.Helper()
+	require.Eventually(w, holds, patience, time.Millisecond)
+}
+
+func (w *world) serve(cluster uint64) *server {
+	listening, err := port.Listen("127.0.0.1:0", nil)
+	require.NoError(w, err)
+	s := &server{world: w, ended: make(chan error, testStores)}
+	s.Mesh = New(Config{Stores: direct{s}, Address: listening.Address(), ClusterID: func() uint64 { return cluster }, Logger: slog.New(slog.DiscardHandler)})
+	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) { s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen}) })
+	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.Mesh)
+	ctx, cancel := context.WithCancel(w.Context())
+	var running sync.WaitGroup
+	running.Go(func() { s.Run(ctx) })
+	running.Go(func() { listening.Serve(ctx) })
+	s.stop = func() {
+		cancel()
+		running.Wait()
+		s.Wait()
+	}
+	w.Cleanup(s.stop)
+	return s
+}
+
+type freezable struct {
+	net.Conn
+	done   <-chan struct{}
+	frozen *atomic.Bool
+}
+
+func (c freezable) Write(p []byte) (int, error) {
+	for c.frozen.Load() {
+		select {
+		case <-c.done:
+			return 0, net.ErrClosed
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return c.Conn.Write(p)
+}
+
+type direct struct{ *server }
+
+func (d direct) Follow(ctx context.Context, _ uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
+	w := d.world
+	w.connections.Add(1)
+	defer w.connections.Add(-1)
+	for at := from; ctx.Err() == nil; {
+		if d.dead.Load() {
+			return refusal.Unavailable.Because("connection refused")
+		}
+		batch := w.after(&at)
+		if !d.cut.Load() {
+			if err := deliver(&batch); err != nil {
+				return err
+			}
+			at.Position = batch.To
+		}
+		if len(batch.Events) == 0 || d.cut.Load() {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+	return ctx.Err()
+}
+
+func (d direct) Scan(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+	if d.cut.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	d.scans.Add(1)
+	if len(request) == 0 {
+		return nil, refusal.Expired.Because("discarded")
+	}
+	return request, nil
+}
+
+func (w *world) after(at *storewire.Cursor) storewire.Batch {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if at.Run == 0 {
+		*at = storewire.Cursor{Run: 7, Position: w.end}
+	}
+	for _, batch := range w.batches {
+		if batch.From == at.Position {
+			return batch
+		}
+	}
+	return storewire.Batch{Run: 7, From: w.end, To: w.end}
+}
+
+// write commits to the keys "a" and "b" at every store.
+func (w *world) write(valueBytes int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.commits++
+	var events []byte
+	for _, key := range []string{"a", "b"} {
+		change := region.Change{Key: []byte(key), Value: make([]byte, valueBytes), Timestamp: region.Timestamp(w.commits)}
+		events = storewire.AppendEvent(events, w.end+uint64(len(events)), &storewire.Event{Kind: storewire.Commit, Change: change})
+	}
+	w.batches = append(w.batches, storewire.Batch{Run: 7, From: w.end, To: w.end + uint64(len(events)), Events: events})
+	w.end += uint64(len(events))
+}
+
+// follow follows every store from its beginning.
+func (s *server) follow() {
+	var following sync.WaitGroup
+	s.world.Cleanup(following.Wait)
+	for store := range uint64(testStores) {
+		at := storewire.Cursor{Run: 7}
+		following.Go(func() {
+			s.ended <- s.Follow(s.world.Context(), store, at, func(batch *storewire.Batch) error {
+				s.reading.RLock()
+				defer s.reading.RUnlock()
+				if batch.From > at.Position {
+					return fmt.Errorf("a gap from %d to %d", at.Position, batch.From)
+				}
+				var event storewire.Event
+				for events := batch.Events; batch.To > at.Position && len(events) > 0; s.commits.Add(1) {
+					events = events[event.Read(events):]
+				}
+				at.Position = max(at.Position, batch.To)
+				return nil
+			})
+		})
+	}
+}
+
+func (w *world) follow() {
+	for _, s := range w.servers {
+		s.follow()
+	}
+}
+
+// expect writes, and waits until the servers have had every commit.
+func (w *world) expect(servers ...*server) {
+	w.Helper()
+	w.write(10)
+	for _, s := range servers {
+		w.await(func() bool { return s.commits.Load() == 2*testStores*w.commits || len(s.ended) > 0 })
+		if len(s.ended) > 0 {
+			w.Fatal(<-s.ended)
+		}
+	}
+}
+
+func (w *world) awaitOneStreamEach() {
+	w.Helper()
+	w.await(func() bool { return w.connections.Load() == testStores })
+}
+
+func TestEachStoreSendsOnceAndEachServerGetsOnlyItsKeys(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.write(10)
+	w.servers[0].Want(3, []region.Range{{Start: []byte("b"), End: []byte("c")}})
+	w.follow()
+	w.expect(w.servers[1:]...)
+	w.await(func() bool { return w.servers[0].commits.Load() == 2*testStores })
+	w.awaitOneStreamEach()
+	w.expect(w.servers[1:]...)
+	w.await(func() bool { return w.servers[0].commits.Load() == 3*testStores })
+}
+
+func TestAFailedRelayCostsNoEventAndGetsItsStoresBack(t *testing.T) {
+	for name, trouble := range map[string]func(*server) *atomic.Bool{
+		"cut off from the stores": func(s *server) *atomic.Bool { return &s.cut },
+		"refused by them":         func(s *server) *atomic.Bool { return &s.dead },
+		"frozen":                  func(s *server) *atomic.Bool { return &s.frozen },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 3)
+			w.follow()
+			w.expect(w.servers...)
+			w.awaitOneStreamEach()
+			for _, s := range w.servers {
+				relayed := s.Status().RelayedStores
+				trouble(s).Store(true)
+				w.expect(w.servers...)
+				for store := range uint64(testStores) {
+					answer, err := s.Scan(t.Context(), store, []byte("x"))
+					require.NoError(t, err)
+					require.Equal(t, "x", string(answer))
+				}
+				trouble(s).Store(false)
+				w.await(func() bool { return s.Status().RelayedStores == relayed && w.connections.Load() == testStores })
+				w.expect(w.servers...)
+			}
+			w.servers[0].stop()
+			w.expect(w.servers[1:]...)
+			w.awaitOneStreamEach()
+		})
+	}
+}
+
+func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.follow()
+	w.expect(w.servers...)
+	stalled := w.servers[0]
+	stalled.reading.Lock()
+	// Each relay has about three times its queue for the stalled server.
+	for range 40 {
+		w.write(128 << 10)
+		w.expect(w.servers[1:]...)
+	}
+	for _, s := range w.servers {
+		s.hub.mu.Lock()
+		for _, live := range s.hub.streams {
+			live.mu.Lock()
+			for f := range live.followers {
+				f.peer.out.mu.Lock()
+				require.Less(t, len(f.peer.out.buf), queueBytes/3+300<<10)
+				f.peer.out.mu.Unlock()
+			}
+			live.mu.Unlock()
+		}
+		s.hub.mu.Unlock()
+	}
+	stalled.reading.Unlock()
+	w.expect(w.servers...)
+	w.awaitOneStreamEach()
+}
+
+func TestAFollowEndsOnlyWhenEveryRelayHasLostTheStore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.follow()
+	w.servers[0].dead.Store(true)
+	w.servers[1].dead.Store(true)
+	w.expect(w.servers...)
+	_, err := w.servers[0].Scan(t.Context(), 1, nil)
+	require.ErrorIs(t, err, refusal.Expired)
+	w.servers[2].dead.Store(true)
+	for range testStores {
+		require.ErrorContains(t, <-w.servers[0].ended, "connection refused")
+	}
+}
+
+func TestTheCallersRefusalEndsAFollow(t *testing.T) {
+	t.Parallel()
+	w, refused := newWorld(t, 1), errors.New("malformed")
+	require.ErrorIs(t, w.servers[0].Follow(t.Context(), 1, storewire.Cursor{}, func(*storewire.Batch) error { return refused }), refused)
+	w.await(func() bool { return w.connections.Load() == 0 })
+}
+
+func TestAnotherClustersServerIsNoRelay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	err := w.servers[0].connectRemote(t.Context(), newLink(w.serve(2).config.Address))
+	require.ErrorIs(t, err, refusal.WrongCluster)
+}

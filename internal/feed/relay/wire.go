@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"bytes"
+	"net"
+	"sort"
+	"time"
+
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// Protocol opens a feed server's connection to a relay.
+const Protocol = "QFR1"
+
+// The frames. A follow is named by its frames' ID, and the relay ends one with a refusal.
+const (
+	opHello    wire.Op = iota + 1 // to the relay, first: the cluster's ID
+	opWant                        // to the relay: a filter
+	opFollow                      // to the relay: a store, a run and a position
+	opUnfollow                    // to the relay: nothing
+	opBatch                       // from the relay: a storewire.Batch
+	opPing                        // either way: nothing
+)
+
+// maxFilterBytes bounds an encoded filter. A server whose ranges take more asks for every key.
+const maxFilterBytes = 4 << 20
+
+// filter is the keys that a server captures. Version 0 stands for all keys.
+type filter struct {
+	version uint64
+	// ranges are sorted and disjoint.
+	ranges []region.Range
+}
+
+func appendFilter(buf []byte, version uint64, ranges []region.Range) []byte {
+	start := len(buf)
+	buf = wire.AppendUints(buf, version)
+	for _, keys := range ranges {
+		buf = wire.AppendRange(buf, keys)
+	}
+	if len(buf)-start > maxFilterBytes || len(ranges) == 1 && ranges[0].Equal(region.Range{}) {
+		return wire.AppendUints(buf[:start], 0)
+	}
+	return buf
+}
+
+func decodeFilter(body []byte) (*filter, error) {
+	d := wire.Decode(bytes.Clone(body))
+	f := &filter{version: d.Uint()}
+	for d.More() {
+		f.ranges = append(f.ranges, d.Range())
+	}
+	return f, d.Err()
+}
+
+func (f *filter) wants(key []byte) bool {
+	at := sort.Search(len(f.ranges), func(i int) bool { return f.ranges[i].EndsAfter(key) })
+	return at < len(f.ranges) && bytes.Compare(f.ranges[at].Start, key) <= 0
+}
+
+// impatientReader fails a read that waits too long. Time between reads does not count, so a busy
+// reader never blames the other end.
+type impatientReader struct {
+	conn  net.Conn
+	limit time.Duration
+}
+
+func (r impatientReader) Read(p []byte) (int, error) {
+	_ = r.conn.SetReadDeadline(time.Now().Add(r.limit))
+	return r.conn.Read(p)
+}
+
+// readFrames passes each frame to handle until that or the connection fails.
+func readFrames(conn net.Conn, silence time.Duration, handle func(wire.Frame) error) error {
+	reader := wire.NewFrameReader(impatientReader{conn, silence})
+	reader.BacklogBytes = 256 << 10
+	for {
+		frames, err := reader.Next()
+		if err != nil {
+			return err
+		}
+		for _, frame := range frames {
+			if err := handle(frame); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/feed/shard"
+)
+
+const (
+	renewEvery = 750 * time.Millisecond
+	// laggingAfter is how far behind a range must be to have a point of its own in the saved progress.
+	laggingAfter = 2 * time.Second
+	// progressMarks is how finely lagging ranges are told from their healthy neighbours.
+	progressMarks = 16 * shard.MaxLagging
+)
+
+// lease is a server's hold on its shard. Only the goroutine that renews it uses it.
+type lease struct {
+	generation uint64
+	// inherited is the shard's progress when it was taken up, at adopted. A key's capture may start later
+	// than it says, and until a store speaks for the key, retention must go on waiting where it was.
+	inherited *quarryv1.CaptureProgress
+	adopted   region.Timestamp
+}
+
+// renew saves the shard's progress, reports the load, and takes up whichever shard it is given.
+func (s *Server) renew(ctx context.Context) error {
+	v, held := s.source.view.Load(), s.source.shard.Load()
+	if v.directory.GetShards() == nil || !s.source.healthy() {
+		return nil
+	}
+	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.take(held)}
+	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
+	if cutoff := v.ago(laggingAfter); held != nil && cutoff > s.lease.adopted {
+		request.Progress = s.lease.progress(s.source.capture.Progress(*held, cutoff, progressMarks), cutoff, v)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
+	defer cancel()
+	response, err := s.cluster.RenewFeedLease(ctx, request)
+	if err != nil || response.GetGeneration() == s.lease.generation {
+		return err
+	}
+	s.lease = lease{generation: response.GetGeneration(), inherited: response.GetShard().GetProgress(), adopted: s.source.view.Load().now}
+	s.source.adopt(response.GetShard())
+	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
+	return nil
+}
+
+// adopt starts each range of a shard from its saved point. The keys of the last shard linger.
+func (s *source) adopt(given *quarryv1.FeedShard) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if given == nil {
+		s.shard.Store(nil)
+		return
+	}
+	v, keys, progress := s.view.Load(), wire.RangeFromProto(given.GetRange()), given.GetProgress()
+	after := region.Timestamp(progress.GetResumeAfter())
+	if after < v.ago(longestReplay) {
+		after = v.now
+	}
+	for _, lagging := range progress.GetLagging() {
+		if held := wire.RangeFromProto(lagging.GetRange()); covers(keys, held) {
+			s.start(held, region.Timestamp(lagging.GetCaptured()))
+		}
+	}
+	s.start(keys, min(after, v.ago(resumeMargin)))
+	s.shard.Store(&keys)
+}
+
+// progress turns a capture's marks into what is saved.
+func (l *lease) progress(marks []capture.Mark, cutoff region.Timestamp, v *view) *quarryv1.CaptureProgress {
+	healthy := v.now
+	progress := new(quarryv1.CaptureProgress)
+	for _, mark := range marks {
+		if mark.Resolved >= cutoff {
+			healthy = min(healthy, mark.Resolved)
+			continue
+		}
+		if mark.Resolved <= l.adopted {
+			held := &quarryv1.FeedShard{Progress: l.inherited}
+			oldest, _ := shard.OldestAfter(shard.Inherit([]*quarryv1.FeedShard{held}, mark.Keys, mark.Resolved), 0)
+			mark.Resolved = oldest
+		}
+		// A range that retention has passed would only take the place of one that it can still wait for.
+		if mark.Resolved >= v.retention {
+			progress.Lagging = append(progress.Lagging, &quarryv1.LaggingRange{Range: wire.RangeToProto(mark.Keys), Captured: uint64(mark.Resolved)})
+		}
+	}
+	progress.ResumeAfter, progress.Captured = uint64(healthy), uint64(healthy)
+	shard.Bound(progress)
+	return progress
+}

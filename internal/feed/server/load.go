@@ -1,0 +1,85 @@
+package server
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/shard"
+)
+
+// sampledKeys is the most keys in a sample of writes.
+const sampledKeys = 4096
+
+// writeSample is an even sample of the keys changed since it was last taken.
+type writeSample struct {
+	mu    sync.Mutex
+	keys  [][]byte
+	since time.Time
+	// One change in 1<<thinning is sampled, and skip is how many to pass over before the next.
+	thinning, skip int
+}
+
+func (w *writeSample) add(encoded []byte, count int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var change region.Change
+	for w.skip < count {
+		for range w.skip + 1 {
+			encoded = encoded[feedwire.ReadChange(encoded, &change):]
+		}
+		count -= w.skip + 1
+		w.keys = append(w.keys, bytes.Clone(change.Key[:min(len(change.Key), shard.MaxBoundaryBytes)]))
+		if len(w.keys) == sampledKeys {
+			w.keys = slices.DeleteFunc(w.keys, func([]byte) bool { return rand.IntN(2) == 0 })
+			w.thinning++
+		}
+		w.skip = rand.IntN(2<<w.thinning - 1)
+	}
+	w.skip -= count
+}
+
+// take returns the rate of changes within keys, which may be nil, and starts a new sample.
+func (w *writeSample) take(keys *region.Range) *quarryv1.KeyLoad {
+	w.mu.Lock()
+	sample, each := w.keys, float64(int(1)<<w.thinning)/time.Since(w.since).Seconds()
+	w.keys, w.since, w.thinning, w.skip = nil, time.Now(), 0, 0
+	w.mu.Unlock()
+	sample = slices.DeleteFunc(sample, func(key []byte) bool { return keys == nil || !keys.Contains(key) })
+	slices.SortFunc(sample, bytes.Compare)
+	return keyLoad(sample, each)
+}
+
+// subscriptionLoad returns the subscriptions that go where their keys are held, and the count of all.
+// One that covers a whole shard costs the same wherever the boundaries are.
+func subscriptionLoad(spans []*span, v *view) (narrow *quarryv1.KeyLoad, all uint32) {
+	var starts [][]byte
+	shards := v.directory.GetShards().GetShards()
+	for _, sp := range spans {
+		users := sp.users.Load()
+		all += uint32(users)
+		for len(shards) > 0 && bytes.Compare(shards[0].GetRange().GetStart(), sp.keys.Start) < 0 {
+			shards = shards[1:]
+		}
+		if len(shards) == 0 || !covers(sp.keys, wire.RangeFromProto(shards[0].GetRange())) {
+			start := sp.keys.Start[:min(len(sp.keys.Start), shard.MaxBoundaryBytes)]
+			starts = append(starts, slices.Repeat([][]byte{start}, int(users))...)
+		}
+	}
+	return keyLoad(starts, 1), all
+}
+
+// keyLoad describes sorted keys that each stand for the same load.
+func keyLoad(keys [][]byte, each float64) *quarryv1.KeyLoad {
+	load, n := &quarryv1.KeyLoad{Total: each * float64(len(keys))}, min(len(keys), shard.MaxQuantiles)
+	for i := range n {
+		load.Quantiles = append(load.Quantiles, keys[i*len(keys)/n])
+	}
+	return load
+}

@@ -1,0 +1,206 @@
+package server_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/server"
+)
+
+// awaitSaved waits until the healthy keys of every shard are saved as captured past ts.
+func (w *world) awaitSaved(ts region.Timestamp) {
+	w.t.Helper()
+	w.await("saving progress", func() bool {
+		shards := w.shards()
+		for _, s := range shards {
+			if s.GetProgress().GetResumeAfter() <= uint64(ts) {
+				return false
+			}
+		}
+		return len(shards) > 0
+	})
+}
+
+func later(ts region.Timestamp, d time.Duration) region.Timestamp {
+	return region.TimestampAt(ts.Time().Add(d))
+}
+
+// readOver subscribes on one server, and reads as far as ts.
+func (f *feedServer) readOver(keys region.Range, after, ts region.Timestamp) (changes int) {
+	stream, err := f.Subscribe(f.world.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys), After: uint64(after)})
+	require.NoError(f.world.t, err)
+	for response := new(quarryv1.SubscribeResponse); response.GetResolved() < uint64(ts); changes += len(response.GetChanges()) {
+		response, err = stream.Recv()
+		require.NoError(f.world.t, err)
+	}
+	return changes
+}
+
+func TestASuccessorResumesEachRangeFromItsOwnPoint(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	first := f.serve()
+	f.awaitSaved(f.start)
+	commit := f.stores[0].open(7, 1)
+	opened := f.timestamp()
+	f.stores[0].put(100, 2000)
+	f.awaitSaved(later(f.stores[1].put(6000, 2000), 3*time.Second))
+	require.Less(t, f.shards()[0].GetProgress().GetCaptured(), uint64(opened))
+
+	first.stop()
+	f.await("lapsing", func() bool {
+		directory, err := f.client.FeedDirectory(f.ctx)
+		return err == nil && !directory.GetServers()[0].GetLeased()
+	})
+	successor := f.serve()
+	f.awaitSaved(f.timestamp())
+	require.Less(t, f.shards()[0].GetProgress().GetCaptured(), uint64(opened), "the held key must go on holding retention")
+	successor.awaitResolved(commit())
+	require.EqualValues(t, 1, successor.status().GetChanges())
+}
+
+func TestAServerCutOffFromAStoreHearsItThroughAnother(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	// Whichever relay each store prefers, neither server can do without the other.
+	servers := []*feedServer{f.serveCutOffFrom(f.stores[0]), f.serveCutOffFrom(f.stores[1])}
+	f.stores[0].put(0, 10)
+	last := f.stores[1].put(6000, 10)
+	for _, s := range servers {
+		require.Equal(t, 20, s.readOver(region.Range{}, f.start, last))
+	}
+}
+
+func TestAStuckServerGivesWay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	first := w.serve(changelog.Limits{})
+	capture := w.newest
+	f := w.follow(client.SubscribeOptions{})
+	second := w.serve(changelog.Limits{})
+	w.awaitShards(2)
+
+	capture.stuck.Lock()
+	f.expect(w.write(10, 10, 10))
+	require.True(t, first.status().GetGivingWay())
+	w.awaitShards(1)
+	require.Equal(t, second.address, w.shards()[0].GetServer())
+	capture.stuck.Unlock()
+	w.awaitShards(2)
+}
+
+func TestRetentionWaitsForAStoreThatIsDown(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	require.NoError(t, f.client.SetRetention(f.ctx, time.Second))
+	first := f.serve()
+	f.awaitSaved(f.start)
+	after := f.timestamp()
+	all, healthy := f.follow(client.SubscribeOptions{After: after}), f.follow(client.SubscribeOptions{Range: left, After: after})
+	all.expect(f.stores[1].put(6000, 10))
+
+	// The store saves a change and dies before it can send it. Then the feed server dies too.
+	f.stores[1].disconnect()
+	unsent := f.record(key(6000), f.timestamp()).Timestamp
+	f.awaitSaved(later(unsent, 3*time.Second))
+	healthy.expect(f.timestamp())
+	f.serve()
+	first.stop()
+	f.awaitSaved(later(f.timestamp(), 8*time.Second))
+	require.Less(t, f.retention(), unsent)
+
+	f.stores[1].restart()
+	all.expect(f.stores[0].put(0, 10))
+	f.await("moving retention on", func() bool { return f.retention() > unsent })
+}
+
+func TestRetentionWaitsForAnOpenTransaction(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	require.NoError(t, f.client.SetRetention(f.ctx, time.Second))
+	first := f.serve()
+	f.awaitSaved(f.start)
+	all := f.follow(client.SubscribeOptions{After: f.timestamp()})
+	commit := f.stores[0].open(7, 1)
+	f.awaitSaved(later(f.stores[1].put(6000, 10), 5*time.Second))
+	f.serve()
+	first.stop()
+	all.expect(commit())
+}
+
+func TestPastTheCapOnlyTheRangeThatWasWaitedForExpires(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	require.NoError(t, f.client.SetRetentionLimits(f.ctx, time.Second, 4*time.Second))
+	s := f.serve()
+	f.awaitSaved(f.start)
+	after := f.timestamp()
+	lost, healthy := f.follow(client.SubscribeOptions{Range: right, After: after}), f.follow(client.SubscribeOptions{Range: left, After: after})
+	lost.expect(f.stores[1].put(6000, 10))
+	f.stores[1].disconnect()
+	unsent := f.record(key(6000), f.timestamp()).Timestamp
+	f.stores[0].put(0, 10)
+	f.await("giving up", func() bool { return f.retention() > unsent })
+
+	f.stores[1].restart()
+	require.ErrorIs(t, lost.readThrough(unsent), client.ErrExpired)
+	healthy.expect(f.stores[0].put(0, 10))
+	require.Zero(t, healthy.Reconnects())
+	require.Positive(t, s.status().GetExpiredRanges())
+	f.follow(client.SubscribeOptions{Range: right, After: f.timestamp()}).expect(f.stores[1].put(6000, 10))
+}
+
+func TestShardsFollowWritesAndSubscribersFollowShards(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	servers := []*feedServer{f.serve(), f.serve()}
+	f.awaitShards(2)
+	followers := []*follower{f.follow(client.SubscribeOptions{Range: keys(0, 10)}), f.follow(client.SubscribeOptions{Range: keys(390, 400)})}
+	f.await("splitting the written keys", func() bool {
+		last := f.stores[0].put(0, 400)
+		for _, follower := range followers {
+			follower.expect(last)
+		}
+		boundary := f.shards()[1].GetRange().GetStart()
+		return keys(100, 300).Contains(boundary) && servers[0].status().GetSubscribers() == 1 && servers[1].status().GetSubscribers() == 1
+	})
+}
+
+// unversioned is a metadata service whose replicas do not all know of shards yet.
+type unversioned struct{ *client.Client }
+
+func (u unversioned) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	directory, err := u.Client.FeedDirectory(ctx)
+	return &quarryv1.ListFeedServersResponse{Servers: directory.GetServers()}, err
+}
+
+func TestWithoutShardsAServerCapturesOnDemand(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	s := f.serveWith(server.Config{Cluster: unversioned{f.client}})
+	last := f.stores[0].put(0, 1000)
+	narrow := f.follow(client.SubscribeOptions{Range: keys(0, 10)})
+	narrow.expect(last)
+	require.EqualValues(t, 10, s.status().GetChanges())
+
+	var many []*follower
+	for i := range 200 {
+		many = append(many, f.follow(client.SubscribeOptions{Range: keys(20+2*i, 21+2*i)}))
+	}
+	for _, follower := range append(many, narrow) {
+		follower.expect(last)
+		require.NoError(t, follower.Close())
+	}
+	require.Less(t, s.status().GetCapturedRanges(), uint32(150))
+	s.await("letting go", func(status *quarryv1.FeedStatusResponse) bool { return status.GetCapturedRanges() == 0 })
+	f.follow(client.SubscribeOptions{}).expect(f.stores[0].put(0, 1000))
+	require.Empty(t, f.shards())
+}
