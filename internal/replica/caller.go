@@ -25,7 +25,8 @@ type transport struct {
 
 var (
 	overFrames = transport{codec: compactCodec{}, alone: 8 * time.Microsecond, pipelined: time.Microsecond, perByte: 3}
-	overGRPC   = transport{codec: protobufCodec{}, alone: 120 * time.Microsecond, pipelined: 5 * time.Microsecond, perByte: 3}
+	overGRPC   = transport{codec: protobufCodec{}, alone: 120 * time.Microsecond, perByte: 3}
+	overStream = transport{codec: protobufCodec{}, alone: 50 * time.Microsecond, pipelined: 5 * time.Microsecond, perByte: 3}
 	overHTTP   = transport{codec: protobufCodec{}, alone: 300 * time.Microsecond, perByte: 100}
 )
 

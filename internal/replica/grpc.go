@@ -36,10 +36,14 @@ func (s *Server) registerGRPC() error {
 			if op == nil {
 				return fmt.Errorf("the method %s has no operation", method.StreamName)
 			}
+			over := &overGRPC
+			if method.ServerStreams {
+				over = &overStream
+			}
 			methods[i].Handler = func(_ any, stream grpc.ServerStream) error {
 				ctx := stream.Context()
 				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: make(chan struct{}, 1)}
-				x.caller = caller{transport: &overGRPC, server: s, client: port.ClientOf(ctx)}
+				x.caller = caller{transport: over, server: s, client: port.ClientOf(ctx)}
 				return x.serve(ctx, op, x)
 			}
 		}
