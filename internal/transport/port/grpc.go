@@ -70,6 +70,7 @@ type lentConn struct {
 	caller security.Identity
 	client *budget.Client
 	closed func()
+	out    pingDelayer
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.
