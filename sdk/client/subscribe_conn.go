@@ -20,7 +20,7 @@ const (
 	// feedSilence is how long a client waits for a word from a feed server.
 	feedSilence = 4 * feedwire.KeepAlive
 	// feedDialTimeout leaves time for a lost SYN to be sent again.
-	feedDialTimeout = 2500 * time.Millisecond
+	feedDialTimeout = 1500 * time.Millisecond
 	// feedLinger is how long a connection without subscriptions is kept after it was last asked for.
 	feedLinger    = 3 * placementEvery
 	feedReadBytes = 256 << 10

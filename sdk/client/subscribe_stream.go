@@ -130,6 +130,9 @@ func (s *feedStream) read(changes []region.Change) ([]region.Change, region.Time
 	s.done++
 	s.owed += len(data)
 	if batch.part {
+		if s.partial == nil {
+			s.partial = make([]byte, 0, feedwire.ChangeBytes(data))
+		}
 		s.partial = append(s.partial, data...)
 		return changes, 0, nil
 	}

@@ -22,7 +22,7 @@ import (
 const (
 	// queuedRequests is how many of a client's requests may wait for the mux.
 	queuedRequests = 64
-	// leastRoom is the least that a batch is given of the send buffer, whatever its credit.
+	// leastRoom is the least that a batch is given of the send buffer.
 	leastRoom = narrowBytes / 2
 )
 

@@ -16,7 +16,7 @@ func (m *mux) step(st *stream, now time.Time) {
 		return
 	}
 	room := m.room()
-	room = room[:0:min(int64(cap(room)), max(st.credit, leastRoom))]
+	room = room[:0:min(int64(cap(room)), max(st.credit, feedwire.Overdraft))]
 	more, err := true, error(nil)
 	if st.pin == nil {
 		more, err = m.sendBatch(st, room, now)

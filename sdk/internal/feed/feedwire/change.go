@@ -80,6 +80,19 @@ func ReadChange(data []byte, c *region.Change) int {
 	return size
 }
 
+// ChangeBytes returns the length of the change that data is the beginning of, or of the longest
+// message if it says more than that. It returns 0 if data is too short to say.
+func ChangeBytes(data []byte) int {
+	if len(data) == 0 {
+		return 0
+	}
+	length, n := binary.Uvarint(data[1:])
+	if n <= 0 {
+		return 0
+	}
+	return 1 + n + int(min(length, region.MaxMessageBytes))
+}
+
 // field reads a byte string with the given tag. It returns the length read, which is 0 on failure.
 func field(data []byte, tag byte) (body []byte, size int) {
 	if len(data) < 2 || data[0] != tag {

@@ -14,7 +14,7 @@ import (
 // refusal with ID 0 ends them all.
 //
 // The server sends a subscription nothing while it has no credit. It starts with InitialCredit, and
-// each byte of changes uses one. A frame may overdraw it by a few KiB.
+// each byte of changes uses one. A frame may overdraw it by up to Overdraft.
 const Protocol = "QFS2"
 
 // The ops of Protocol, besides wire.OpRefused.
@@ -32,6 +32,8 @@ const (
 	KeepAlive = 250 * time.Millisecond
 	// InitialCredit is what a new subscription may be sent.
 	InitialCredit = 64 << 10
+	// Overdraft lets a change of ordinary size be sent whole, however little credit is left.
+	Overdraft = 16 << 10
 	// HeaderBytes is the room that a batch needs in front of its changes.
 	HeaderBytes = 17
 )
