@@ -243,3 +243,42 @@ func (m *bench) restoreAndBuild(b *testing.B) {
 	}
 	b.ReportMetric(float64(tree.Milliseconds())/float64(b.N), "tree-ms")
 }
+
+// BenchmarkEviction evicts half the map. Until that has been swept it applies an entry of heartbeats,
+// looks up a key and asks for a size, in turn, and reports the worst of each. Run it with -benchtime 1x.
+func BenchmarkEviction(b *testing.B) {
+	r, grid := newReplica(b), benchGrid()
+	r.load(grid, shuffled(grid.Regions))
+	r.publish()
+	r.run()
+	worst := map[string]time.Duration{}
+	timed := func(unit string, do func()) {
+		start := time.Now()
+		do()
+		worst[unit] = max(worst[unit], time.Since(start))
+	}
+	wide, heartbeats := grid.Report(0), make([]region.Report, entryReports)
+	wide.Range.End, wide.Epoch.Version = grid.Key(grid.Regions/2), 2
+	for b.Loop() {
+		timed("evict-ms", func() { r.report(wide) })
+		for sweeping := true; sweeping; time.Sleep(time.Millisecond) {
+			for i := range heartbeats {
+				heartbeats[i] = grid.Heartbeat(rand.IntN(grid.Regions), r.position)
+			}
+			timed("entry-ms", func() { r.report(heartbeats...) })
+			timed("lookup-ms", func() {
+				r.Read(func(reader *Reader) {
+					reader.Lookup([]region.Query{{Key: wide.Range.End}}, func(*region.Span) {})
+					sweeping = r.tree.Sweeping()
+				})
+			})
+			timed("size-ms", func() {
+				_, err := r.Size(b.Context(), r.position, everything)
+				require.NoError(b, err)
+			})
+		}
+	}
+	for unit, took := range worst {
+		b.ReportMetric(took.Seconds()*1000, unit)
+	}
+}

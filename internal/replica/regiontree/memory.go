@@ -7,6 +7,8 @@ const (
 	// A region leaves at most once for each reshape, so that keeps up with any load.
 	compactionsPerEntry   = 64
 	compactionsPerReshape = 2
+	// lookupsPerCompaction is how many IDs, looked up to join runs, count as one more.
+	lookupsPerCompaction = 8
 	// legacyRoundMillis is the shortest round before Upgrade.
 	legacyRoundMillis = 60_000
 )
@@ -66,10 +68,12 @@ func (t *Tree) endRoundIfDue() {
 	}
 }
 
-// compact moves up to steps tombstones on, if so many are due.
+// compact moves up to steps tombstones on, if so many are due. What the last call of
+// this entry overspent is taken off.
 func (t *Tree) compact(steps int) {
 	m, keep := &t.memory, t.limits.tombstones
-	for ; steps > 0 && t.upgraded && t.sweeper.debt == 0; steps-- {
+	t.compactionCredit = min(t.compactionCredit, 0) + steps*lookupsPerCompaction
+	for ; t.compactionCredit > 0 && t.upgraded && t.sweeper.debt == 0; t.compactionCredit -= lookupsPerCompaction {
 		if m.recent.count > keep && (m.ripe > 0 || m.recent.count > keep+int(t.spans())) {
 			m.ripe, m.beforeRound = max(m.ripe-1, 0), max(m.beforeRound-1, 0)
 			switch gone, last := m.recent.pop(); {
@@ -93,7 +97,11 @@ func (t *Tree) compact(steps int) {
 
 func (t *Tree) addToRuns(gone departure) {
 	runs := &t.memory.runs
-	runs.add(gone, t.knows)
+	runs.add(gone, func(id uint64) bool {
+		t.visits++
+		t.compactionCredit--
+		return t.knows(id)
+	})
 	if runs.byLast.Len() > t.limits.runs {
 		runs.joinLowest()
 	}

@@ -247,3 +247,21 @@ func BenchmarkChurn(b *testing.B) {
 		})
 	}
 }
+
+// Each of these tombstones has a long stretch of live IDs between it and the last.
+func TestCompactionInALargeSplitLooksUpFewIDs(t *testing.T) {
+	const stride, pieces = maxBridge, 200
+	grid := regionmodel.Grid{Regions: 1000 * stride}
+	s := gridScene(t, grid, true)
+	for i := stride; i < grid.Regions; i += stride {
+		s.expect("saved", cover(grid, uint64(i), i-1, i+1, 2))
+	}
+	s.tree.limits.tombstones, s.tree.memory.ripe = 0, s.tree.memory.recent.count
+	var split []region.Report
+	for i := range pieces {
+		split = append(split, cover(grid, 1<<30+uint64(i), i, i+1, 3))
+	}
+	work := s.work(func() { s.send(split...) })
+	require.Greater(t, work, uint64(10*maxBridge))
+	require.Less(t, work, uint64(pieces+(compactionsPerEntry+pieces*compactionsPerReshape)*lookupsPerCompaction+2*maxBridge))
+}

@@ -40,6 +40,8 @@ type Tree struct {
 	now      int64
 	// stamp is what a region reported in this entry is given.
 	stamp heard
+	// compactionCredit is what compaction may still spend in this entry, in lookups of IDs.
+	compactionCredit int
 
 	dirty     slab.Array[uint32]
 	rerouted  []uint64
@@ -55,7 +57,7 @@ type Tree struct {
 	last    keytree.Cursor
 	// near is a slot, in any state, that the next new ID is likely to lie beside.
 	near uint32
-	// visits counts the spans that were walked over or swept, so that tests can bound the work.
+	// visits counts the spans walked over or swept and the IDs looked up, so that tests can bound the work.
 	visits uint64
 }
 
@@ -98,6 +100,7 @@ func (t *Tree) Upgrade() { t.upgraded = true }
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
 	t.stamp, t.evictions = heardAt(nowMillis, t.memory.round), nil
+	t.compactionCredit = 0
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
 	}
