@@ -43,7 +43,9 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 	defer s.clients.Add(-1)
 	c := &session{server: s, guard: framedserver.NewGuard(ctx), outbox: framedserver.NewOutbox(ctx, conn, clientRequests)}
 	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.intake, func() { _ = conn.Close() }
-	for reader := wire.NewFrameReader(conn); c.serveSome(ctx, reader); {
+	reader := wire.NewFrameReader(conn)
+	for more := true; more; {
+		more = c.serveSome(ctx, reader)
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	// batches are read at refusedRate, refusalPause apart. A new connection has no pause to serve, so a
 	// refused batch also keeps its room for that long.
 	refusedRate, refusalPause = 16 << 20, time.Millisecond
+	// longestPause lets a store recover soon after its flood, however long that lasted.
+	longestPause = 5 * time.Second
 	// A sender is cut off if its batch has not arrived after readPatience, and its time at slowestRate.
 	readPatience, slowestRate = 2 * time.Second, 1 << 20
 )
@@ -55,7 +57,7 @@ func (in *Intake) charge(store uint64, length int) (until time.Time) {
 		maps.DeleteFunc(in.paused, func(_ uint64, until time.Time) bool { return until.Before(now) })
 		in.swept = len(in.paused)
 	}
-	in.paused[store] = now.Add(max(in.paused[store].Sub(now), 0) + refusalPause + readingTime(length))
+	in.paused[store] = now.Add(min(max(in.paused[store].Sub(now), 0)+refusalPause+readingTime(length), longestPause))
 	return in.paused[store]
 }
 

@@ -99,7 +99,10 @@ func FirstLeader(batch []byte) uint64 {
 
 // A batch within both of these is applied at one log position. The separate reports of a larger
 // one may be spread over several.
-const WholeBatchReports, WholeBatchBytes = 512, 256 << 10
+const (
+	WholeBatchReports = 512
+	WholeBatchBytes   = 256 << 10
+)
 
 // ReportBatch holds decoded reports, and is reused from one batch to the next.
 type ReportBatch struct {
