@@ -31,6 +31,8 @@ type batchWriter struct {
 	open      *disk.Batch
 	commits   []region.Change
 	callbacks []func()
+	// spare is the commits of the last batch to have been closed, whose memory the next one reuses.
+	spare []region.Change
 	// saved is the number of the last batch on disk.
 	saved uint64
 	wake  chan struct{}
@@ -105,20 +107,20 @@ func (b *batchWriter) saveOpenBatch() error {
 	b.run.mu.Lock()
 	b.record.Batch++
 	b.record.Newest = b.newestVersion.Load()
-	batch, callbacks, record, hasCommits := b.open, b.callbacks, proto.CloneOf(b.record), len(b.commits) > 0
-	if hasCommits {
-		b.observer.Saving(record.GetBatch(), b.commits)
-	}
-	b.open, b.callbacks, b.commits = b.disk.NewBatch(), nil, b.commits[:0]
+	batch, callbacks, record, commits := b.open, b.callbacks, proto.CloneOf(b.record), b.commits
+	b.open, b.callbacks, b.commits, b.spare = b.disk.NewBatch(), make([]func(), 0, len(callbacks)), b.spare[:0], commits
 	b.run.mu.Unlock()
 
+	if len(commits) > 0 {
+		b.observer.Saving(record.GetBatch(), commits)
+	}
 	if err := batch.Commit(record); err != nil {
 		return err
 	}
 
 	b.run.mu.Lock()
 	defer b.run.mu.Unlock()
-	if hasCommits {
+	if len(commits) > 0 {
 		b.observer.Saved(record.GetBatch(), time.Now())
 	}
 	for i, do := range callbacks {

@@ -3,9 +3,11 @@ package storehost
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 )
@@ -15,15 +17,35 @@ func (e *executor) transact(t *task, row *table.Row) {
 	if key == nil {
 		key = e.randomKeyIn(t, row)
 	}
-	first := &write{Change: e.randomChange(t, key), hold: t.HoldMillis.Millis(e.rng), credit: uint32(t.index + 1)}
+	first := &write{Change: randomChange(e.rng, t, key), hold: t.HoldMillis.Millis(e.rng), credit: uint32(t.index + 1)}
 	count := min(t.Batch.Int(e.rng), maxGroupKeys)
 	if count <= 1 {
 		// A host with too many open writes leaves the task undone, which voids the run.
 		_ = e.stamper.beginSingle(first, row)
 		return
 	}
-	txn := e.newTransaction(t, first, count)
+	first.txn = e.txnIDs.next()
+	plan := txnPlan{task: t, first: first, keys: t.keptKeys[:min(len(t.keptKeys), count-1)]}
+	plan.picks = make([]keyspace.Pick, count-1-len(plan.keys))
+	now := e.clock.elapsed()
+	for i := range plan.picks {
+		plan.picks[i] = t.extraKeys.Next(e.rng, now)
+	}
+	t.keptKeys = nil
 	t.inFlight++
+	if count <= itemsPerStep {
+		e.submit(t, plan.fill(e.rng))
+		return
+	}
+	// Making thousands of keys and values under the lock would make heartbeats late.
+	rng := rand.New(rand.NewPCG(e.rng.Uint64(), 0))
+	e.run.background(func() {
+		txn := plan.fill(rng)
+		e.run.locked(func() { e.submit(t, txn) })
+	})
+}
+
+func (e *executor) submit(t *task, txn *transaction) {
 	txn.onEnd = func() {
 		t.inFlight--
 		if txn.failed {
@@ -35,21 +57,26 @@ func (e *executor) transact(t *task, row *table.Row) {
 	e.coordinator.submit(txn)
 }
 
-// newTransaction adds random writes to the first, up to count in all.
-func (e *executor) newTransaction(t *task, first *write, count int) *transaction {
-	first.txn = e.txnIDs.next()
-	txn := &transaction{writes: []*simpb.SimOpenWrite{writeToProto(first)}, bytes: first.bytes()}
-	keys := t.keptKeys
-	t.keptKeys = nil
-	for len(keys) < count-1 {
-		keys = append(keys, t.extraKeys.AppendKey(nil, t.extraKeys.Next(e.rng, e.clock.elapsed())))
+// txnPlan is a transaction's first write, and where the others go.
+type txnPlan struct {
+	*task
+	first *write
+	keys  [][]byte
+	picks []keyspace.Pick
+}
+
+// fill makes the other writes. It needs no lock.
+func (p *txnPlan) fill(rng *rand.Rand) *transaction {
+	txn := &transaction{writes: []*simpb.SimOpenWrite{writeToProto(p.first)}, bytes: p.first.bytes()}
+	for _, pick := range p.picks {
+		p.keys = append(p.keys, p.extraKeys.AppendKey(nil, pick))
 	}
-	seen := map[string]bool{string(first.Key): true}
-	for _, key := range keys[:count-1] {
+	seen := map[string]bool{string(p.first.Key): true}
+	for _, key := range p.keys {
 		if seen[string(key)] {
 			continue
 		}
-		w := &write{Change: e.randomChange(t, key), hold: first.hold, txn: first.txn}
+		w := &write{Change: randomChange(rng, p.task, key), hold: p.first.hold, txn: p.first.txn}
 		if txn.bytes+w.bytes() > maxGroupBytes {
 			break
 		}
@@ -60,12 +87,12 @@ func (e *executor) newTransaction(t *task, first *write, count int) *transaction
 }
 
 // randomChange makes a value of one random word, repeated, which keeps the host's compactions small.
-func (e *executor) randomChange(t *task, key []byte) region.Change {
-	if chance(e.rng, t.DeleteFraction) {
+func randomChange(rng *rand.Rand, t *task, key []byte) region.Change {
+	if chance(rng, t.DeleteFraction) {
 		return region.Change{Key: key, Deleted: true}
 	}
 	var word [8]byte
-	binary.BigEndian.PutUint64(word[:], e.rng.Uint64())
-	length := min(t.ValueBytes.Int(e.rng), region.MaxValueBytes)
+	binary.BigEndian.PutUint64(word[:], rng.Uint64())
+	length := min(t.ValueBytes.Int(rng), region.MaxValueBytes)
 	return region.Change{Key: key, Value: bytes.Repeat(word[:], length/len(word)+1)[:length]}
 }

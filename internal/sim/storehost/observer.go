@@ -23,8 +23,8 @@ type ReportObserver interface {
 	Abandoned(store uint64)
 }
 
-// WriteObserver is told, one call at a time, what subscribers are owed. What it is given is valid
-// only during the call. It must be quick, and must not call the host.
+// WriteObserver is told what subscribers are owed. What it is given is valid only during the call.
+// It must be quick and safe for concurrent use, and must not call the host.
 type WriteObserver interface {
 	// Saving is called before a batch of commits goes to disk, and Saved once it is there.
 	Saving(batch uint64, changes []region.Change)

@@ -37,7 +37,7 @@ func (p *participant) OpenWrites(ctx context.Context, request *simpb.OpenWritesR
 		if len(w.Value) > region.MaxValueBytes {
 			continue
 		}
-		p.run.locked(func() {
+		p.run.lockedInTurn(func() {
 			if err := p.writes.begin(w, p.table.Find(w.Key)); err == nil {
 				tickets[i] = p.writes.ids.next()
 				p.tickets[tickets[i]] = w
@@ -63,7 +63,7 @@ func (p *participant) resolve(tickets, timestamps []uint64) {
 		if ticket == 0 {
 			continue
 		}
-		p.run.locked(func() {
+		p.run.lockedInTurn(func() {
 			w := p.tickets[ticket]
 			if w == nil || p.run.ctx.Err() != nil {
 				return

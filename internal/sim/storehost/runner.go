@@ -69,6 +69,13 @@ func (r *runner) lockWithPriority() {
 	r.turnstile.Unlock()
 }
 
+// lockedInTurn is locked for each step of a long job, which must let a waiting event loop go first.
+func (r *runner) lockedInTurn(do func()) {
+	r.lockWithPriority()
+	defer r.mu.Unlock()
+	do()
+}
+
 // yield is called with the index of each item of a long job. Every so often it lets the event loop
 // have the lock. A plain unlock would not, since the job would win it straight back.
 func (r *runner) yield(item int) {
