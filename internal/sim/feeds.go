@@ -34,6 +34,7 @@ func (r *run) waitForFeeds() error {
 	}
 	ctx, cancel := context.WithTimeoutCause(r.ctx, readyWait, errors.New("gave up waiting for the feed servers"))
 	defer cancel()
+	r.waitForShards(ctx)
 	// A server that lags by more than this at the start would spoil the first window.
 	const current = 500 * time.Millisecond
 	for {
@@ -44,6 +45,21 @@ func (r *run) waitForFeeds() error {
 		}
 		if !r.sleepUntil(ctx, r.clock.Now()+probePause) {
 			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+}
+
+// waitForShards gives each feed server a few seconds to get a shard. A map of few regions may have none for it.
+func (r *run) waitForShards(ctx context.Context) {
+	const patience = 5 * time.Second
+	for giveUp := r.clock.Now() + patience; r.clock.Now() < giveUp && r.sleepUntil(ctx, r.clock.Now()+probePause); {
+		holders := map[string]bool{}
+		directory, _ := r.client.FeedDirectory(ctx) // Without it there are no holders.
+		for _, shard := range directory.GetShards().GetShards() {
+			holders[shard.GetServer()] = true
+		}
+		if len(holders) >= len(r.crew.feeds) {
+			return
 		}
 	}
 }
