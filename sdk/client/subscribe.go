@@ -66,10 +66,12 @@ type Subscription struct {
 	unhook  func() bool
 
 	stream *feedStream
-	// placeAt is when to check again that the stream is on the right server.
-	placeAt    time.Time
-	reconnects atomic.Uint64
-	changes    []region.Change
+	// placeAt is when to check again that the stream is on the right server. That waits for a resolved
+	// timestamp, because a move starts again from the last one.
+	justResolved bool
+	placeAt      time.Time
+	reconnects   atomic.Uint64
+	changes      []region.Change
 	// resolved is where to resume.
 	resolved region.Timestamp
 	// inContents lasts until the first resolved timestamp. lastKey is nil until a key has come.
@@ -126,8 +128,10 @@ func (s *Subscription) Next() (Batch, error) {
 	if !s.options.ManualCheckpoint {
 		s.markConsumed()
 	}
-	for s.ctx.Err() == nil {
+	if s.justResolved && s.ctx.Err() == nil {
 		s.followPlacement()
+	}
+	for s.ctx.Err() == nil {
 		var batch Batch
 		var err error
 		if s.changes, batch.Resolved, err = s.stream.read(spoil.Slice(s.changes)); err != nil {
@@ -138,7 +142,7 @@ func (s *Subscription) Next() (Batch, error) {
 			s.resolved, s.inContents = batch.Resolved, false
 			maps.DeleteFunc(s.newest, func(_ string, ts region.Timestamp) bool { return ts <= s.resolved })
 		}
-		if len(batch.Changes) > 0 || batch.Resolved != 0 {
+		if s.justResolved = batch.Resolved != 0; s.justResolved || len(batch.Changes) > 0 {
 			return batch, nil
 		}
 	}

@@ -17,7 +17,8 @@ func (m *mux) step(st *stream, now time.Time) {
 	}
 	room := m.room()
 	room = room[:0:min(int64(cap(room)), max(st.credit, feedwire.Overdraft))]
-	more, err := true, error(nil)
+	var err error
+	more := true
 	if st.pin == nil {
 		more, err = m.sendBatch(st, room, now)
 	} else {
@@ -69,7 +70,7 @@ func (m *mux) sendPart(st *stream, room []byte) error {
 	if left == nil {
 		return errEvicted
 	}
-	part, op := append(room, (*left)[:min(cap(room), len(*left))]...), feedwire.OpPart
+	part, op := room[:copy(room[:cap(room)], *left)], feedwire.OpPart
 	st.pin.touch()
 	if *left = (*left)[len(part):]; len(*left) == 0 {
 		st.unpin()
