@@ -1,6 +1,6 @@
 // Package storefeed is the part of a change feed that runs inside a storage node. It tracks the
-// node's open writes, works out how far each range is resolved, and serves feed servers history
-// and then live changes, with no gap between the two.
+// node's open writes, works out how far each range is resolved, and serves feed servers its live
+// events and its history, so that they can join the two with no gap.
 //
 // It deals in keys, not regions. An open write holds back its own key only, and a split or merge
 // inside one store needs no call at all. It keeps nothing on disk and no history: the node's

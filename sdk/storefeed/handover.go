@@ -40,15 +40,20 @@ func (s *Store) Adopt(handover Handover) error {
 	for _, write := range handover.Open {
 		open.Set(holdtree.Hold{Key: string(write.Key), Txn: write.Txn, After: write.After})
 	}
+	return s.adopt(handover.Range, handover.Promised, open)
+}
+
+// adopt is the part of Adopt that needs the lock. It takes no longer for a large transaction.
+func (s *Store) adopt(keys region.Range, promised region.Timestamp, open holdtree.Tree) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, some := s.firstOwned(handover.Range); some {
+	if _, some := s.firstOwned(keys); some {
 		return ErrOwned
 	}
-	s.owned.Set(handover.Range, true)
-	s.floor = max(s.floor, handover.Promised)
-	s.held.Paste(handover.Range.Start, open)
-	s.stream.publish(&storewire.Event{Kind: storewire.Offer, Keys: handover.Range})
+	s.owned.Set(keys, true)
+	s.floor = max(s.floor, promised)
+	s.held.Paste(keys.Start, open)
+	s.stream.publish(&storewire.Event{Kind: storewire.Offer, Keys: keys})
 	return nil
 }
 

@@ -2,6 +2,7 @@ package storefeed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,8 +63,10 @@ func (s *Store) scan(ctx context.Context, request *storewire.Scan, overdue func(
 			break
 		}
 	}
-	c.end()
-	return &c.answer, ctx.Err()
+	if err := cmp.Or(c.end(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return &c.answer, nil
 }
 
 func (c *scan) stopAt(asked int, key []byte) { c.answer.Covered, c.answer.Next = asked, key }
@@ -92,7 +95,7 @@ func (c *scan) plan() {
 			if !owned {
 				continue
 			}
-			if len(c.planned) == storewire.MaxRanges || keyBytes > storewire.MaxKeyBytes {
+			if len(c.planned) == cmp.Or(c.request.MaxParts, storewire.MaxRanges) || keyBytes > storewire.MaxKeyBytes {
 				c.stopAt(i, keys.Start)
 				return
 			}
@@ -188,11 +191,16 @@ func (c *scan) release(keys region.Range) {
 	}
 }
 
-// end withdraws what was read of released ranges, whose history may have been half deleted.
-func (c *scan) end() {
+// end withdraws what was read of released ranges, whose history may have been half deleted. A store
+// that has been closed hears of no release, so then nothing can be trusted.
+func (c *scan) end() error {
 	c.store.mu.Lock()
 	c.store.scans = slices.DeleteFunc(c.store.scans, func(other *scan) bool { return other == c })
+	closed := c.store.closed
 	c.store.mu.Unlock()
+	if closed {
+		return errClosed
+	}
 	planned := 0
 	for i := range c.answer.Parts {
 		part := &c.answer.Parts[i]
@@ -203,4 +211,5 @@ func (c *scan) end() {
 			part.Outcome, part.Changes, part.Holds = storewire.Released, nil, nil
 		}
 	}
+	return nil
 }

@@ -12,15 +12,15 @@ const ErrExpired = refusal.Expired
 // Storage is a node's committed data. It is called from several goroutines at once, with no lock
 // of the Store held, and while writes go on.
 //
-// Both methods stop and return the error if yield returns one. yield copies what it is given, and
-// may wait for a slow reader, so it must not be called under a lock that writes need. If the keys
-// are released during a call, its result is ignored.
+// Both methods stop and return the error if yield returns one. That is how a long read is cut
+// into pieces, each a call that begins where the last one stopped. yield copies what it is given. If
+// the keys are released during a call, its result is ignored.
 type Storage interface {
 	// History yields the changes to keys that are later than after and no later than through, in
 	// key order and each key's oldest first. It yields all those committed before the call, and
 	// never a change without the ones before it on the same key.
 	//
-	// A feed server that connects causes a call for each range that the store owns, and most of
+	// A feed server that starts causes a call for each range that the store owns, and most of
 	// them have nothing to yield. That case should be quick.
 	History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error
 

@@ -2,6 +2,7 @@ package storefeed
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,5 +110,63 @@ func TestCommitsShareAWriteButTicksAndOffersDoNotWait(t *testing.T) {
 		require.Equal(t, storewire.KeepAlive, waited())
 		stop()
 		require.NoError(t, <-ended)
+	})
+}
+
+func openMany(tb testing.TB, store *Store, keys int) {
+	for i := range keys {
+		require.NoError(tb, store.Begin(1, fmt.Appendf(nil, "key%06d", i)))
+	}
+}
+
+func TestALargeTransactionCostsATickOrAMoveLittle(t *testing.T) {
+	store := New(1, nil)
+	require.NoError(t, store.Adopt(Handover{}))
+	openMany(t, store, 50_000)
+	before := store.stream.head.Position
+	store.Tick(10)
+	handover := store.Release(region.Range{})
+	require.Len(t, handover.Open, 50_000)
+	require.NoError(t, store.Adopt(handover))
+	require.Less(t, store.stream.head.Position-before, uint64(maxYoung*32))
+	resolved, _ := store.Resolved(region.Range{})
+	require.Zero(t, resolved)
+}
+
+func TestOldEventsAreDroppedUnlessAFollowerNeedsThem(t *testing.T) {
+	store := New(1, nil)
+	start := store.stream.head
+	f := store.follow(start)
+	for now := range region.Timestamp(10 * ringTicks) {
+		store.Tick(now + 1)
+	}
+	batch, err := f.next()
+	require.NoError(t, err)
+	require.Equal(t, start.Position, batch.From)
+	f.close()
+	for now := range region.Timestamp(ringTicks) {
+		store.Tick(now + 1000)
+	}
+	batch, err = store.follow(start).next()
+	require.NoError(t, err)
+	require.Equal(t, store.stream.head.Position, batch.From)
+}
+
+// BenchmarkLargeTransaction times what holds the store's lock while 100,000 keys are open.
+func BenchmarkLargeTransaction(b *testing.B) {
+	store, now := New(1, nil), region.Timestamp(0)
+	require.NoError(b, store.Adopt(Handover{}))
+	openMany(b, store, 100_000)
+	b.Run("tick", func(b *testing.B) {
+		for b.Loop() {
+			now++
+			store.Tick(now)
+		}
+	})
+	b.Run("move", func(b *testing.B) {
+		for keys := keysOf("key01", "key09"); b.Loop(); {
+			_, open := store.release(keys)
+			require.NoError(b, store.adopt(keys, 0, open))
+		}
 	})
 }

@@ -1,8 +1,11 @@
 package capture
 
 import (
+	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -124,6 +128,46 @@ func BenchmarkStart(b *testing.B) {
 		r.Advance()
 	}
 	b.ReportMetric(float64(cpuTime(b)-used)/float64(time.Since(began))/float64(b.N), "idle-cores")
+}
+
+// BenchmarkIntake times changes of 100 bytes from 16 stores, through sockets and the frontier.
+func BenchmarkIntake(b *testing.B) {
+	const stores, regions, burst = 16, 100_000, 2000
+	c, taken := newTestCluster(b, stores, regions), 0
+	r := New(Config{Cluster: c, Routes: newTestRoutes(b, c), Logger: slog.New(slog.DiscardHandler), OnChanges: func(encoded []byte) {
+		for change := new(region.Change); len(encoded) > 0; taken++ {
+			encoded = encoded[feedwire.ReadChange(encoded, change):]
+		}
+	}})
+	r.Start(region.Range{}, 1)
+	go func() { _ = r.Run(b.Context()) }()
+	catchUp := func() {
+		for now := c.tick(); r.Advance() < now; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	catchUp()
+	keys, value := make([][][]byte, stores), make([]byte, 100)
+	for i, leader := range c.leaders {
+		keys[leader] = append(keys[leader], keyOf(i))
+	}
+	for b.Loop() {
+		c.clock++
+		var writers sync.WaitGroup
+		for i, store := range c.stores {
+			writers.Go(func() {
+				for _, key := range keys[i][:burst] {
+					if err := errors.Join(store.Begin(1, key), store.Commit(1, region.Change{Key: key, Value: value, Timestamp: c.clock})); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+		}
+		writers.Wait()
+		catchUp()
+	}
+	require.Equal(b, b.N*stores*burst, taken)
+	b.ReportMetric(float64(taken)/b.Elapsed().Seconds(), "changes/s")
 }
 
 func heapBytes() uint64 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sort"
 	"sync"
@@ -40,12 +41,20 @@ type testCluster struct {
 	discarded region.Timestamp
 	// onYield, if set, is called for each change that a store reads.
 	onYield func(region.Change)
+	// inMemory replaces the sockets with pipes, for a test with a fake clock. dead is then a store that
+	// never accepts one.
+	inMemory bool
+	dead     uint64
 }
 
 func keyOf(i int) []byte { return fmt.Appendf(nil, "tablespace/%09d/..........", i) }
 
 func newTestCluster(tb testing.TB, stores, regions int) *testCluster {
-	c := &testCluster{tb: tb, updates: make(chan client.MapUpdate), clock: 1, stores: make([]*storefeed.Store, stores)}
+	return newCluster(tb, stores, regions, false)
+}
+
+func newCluster(tb testing.TB, stores, regions int, inMemory bool) *testCluster {
+	c := &testCluster{tb: tb, inMemory: inMemory, updates: make(chan client.MapUpdate), clock: 1, stores: make([]*storefeed.Store, stores)}
 	for i := range regions {
 		c.leaders = append(c.leaders, uint16(uint64(i)*2654435761>>8%uint64(stores)))
 	}
@@ -65,10 +74,23 @@ func (c *testCluster) start() {
 	for i, leader := range c.leaders {
 		require.NoError(c.tb, c.stores[leader].Adopt(storefeed.Handover{Range: c.regions(i, i+1)}))
 	}
+	if c.address = "memory"; c.inMemory {
+		return
+	}
 	ctx, stop := context.WithCancel(c.tb.Context())
 	address, err := c.server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:0"})
 	require.NoError(c.tb, err)
 	c.address, c.stop = address, stop
+}
+
+func (c *testCluster) pipe(ctx context.Context, _ string, store uint64) (net.Conn, error) {
+	if store == c.dead {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	near, far := net.Pipe()
+	go c.server.ServeInsecure(c.tb.Context(), far)
+	return near, nil
 }
 
 func (c *testCluster) regions(from, to int) (keys region.Range) {
@@ -219,6 +241,9 @@ func (l *lostStores) Write(line []byte) (int, error) {
 func newTestRoutes(tb testing.TB, cluster Cluster) *Direct {
 	direct := NewDirect(cluster, nil)
 	tb.Cleanup(direct.Close)
+	if c, ok := cluster.(*testCluster); ok && c.inMemory {
+		direct.connect = c.pipe
+	}
 	return direct
 }
 

@@ -33,7 +33,7 @@ const (
 // Direct is the Routes that connect straight to each store. It must be closed.
 type Direct struct {
 	cluster Cluster
-	tls     *tls.Config
+	connect func(ctx context.Context, host string, store uint64) (net.Conn, error)
 	listing singleflight.Group
 
 	mu     sync.Mutex
@@ -62,7 +62,10 @@ func (c *storeConn) Read(buf []byte) (int, error) {
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
 func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
-	return &Direct{cluster: cluster, tls: tlsConfig, stores: map[uint64]*address{}}
+	connect := func(ctx context.Context, host string, store uint64) (net.Conn, error) {
+		return dial.Framed(ctx, host, tlsConfig, security.StoreID(store), storewire.Protocol)
+	}
+	return &Direct{cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
 // Want implements Routes. Stores send every event.
@@ -153,7 +156,7 @@ func (d *Direct) dial(ctx context.Context, store uint64) (*storeConn, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
-	conn, err := dial.Framed(ctx, host, d.tls, security.StoreID(store), storewire.Protocol)
+	conn, err := d.connect(ctx, host, store)
 	if err != nil {
 		d.doubt(store)
 		return nil, err

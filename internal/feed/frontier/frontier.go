@@ -48,8 +48,8 @@ type Frontier struct {
 	streams []*Stream
 	// first and newest are the first tick heard and the latest, of any store.
 	first, newest region.Timestamp
-	// largeScans and keptBytes are what all the scans under way have taken of their shared budgets.
-	largeScans, keptBytes int
+	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
+	scans, largeScans, keptBytes int
 	zoning
 	// swept is the key at which sweep goes on.
 	swept []byte

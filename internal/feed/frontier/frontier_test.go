@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"testing"
 
@@ -45,14 +46,14 @@ func (c *cluster) regions(from, to int) region.Range {
 func (c *cluster) apply(s *Stream, event storewire.Event) {
 	at := s.Cursor().Position
 	c.events = storewire.AppendEvent(c.events[:0], at, &event)
-	if err := s.Apply(&storewire.Batch{From: at, To: at + uint64(len(c.events)), Events: c.events}); err != nil {
+	if err := s.Apply(&storewire.Batch{Run: s.Cursor().Run, From: at, To: at + uint64(len(c.events)), Events: c.events}); err != nil {
 		c.tb.Fatal(err)
 	}
 }
 
-// answer has a store that owns some ranges, and has no history, answer its next scan.
-func (c *cluster) answer(s *Stream, owns []region.Range) bool {
-	scan := s.NextScan()
+// answer has a store that owns some ranges, and has no history, answer a scan, unless that is nil.
+// It reports whether there may be more.
+func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 	if scan == nil {
 		return !s.wanted.isEmpty()
 	}
@@ -63,7 +64,7 @@ func (c *cluster) answer(s *Stream, owns []region.Range) bool {
 			if !keys.Overlaps(asked.Keys) || answer.Covered < len(scan.Ranges) {
 				break
 			}
-			if keys = keymap.Clip(keys, asked.Keys); len(answer.Parts) == storewire.MaxRanges {
+			if keys = keymap.Clip(keys, asked.Keys); len(answer.Parts) == scan.MaxParts {
 				answer.Covered, answer.Next = i, keys.Start
 			} else {
 				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys})
@@ -92,12 +93,15 @@ func (c *cluster) attachAll() {
 		c.stores = append(c.stores, c.Follow(uint64(store+1), func() {}))
 	}
 	c.tick()
+	scans := make([]*Scan, len(c.stores))
 	for busy := true; busy; {
 		busy = false
 		for i, s := range c.stores {
-			if busy = c.answer(s, c.owns[i]) || busy; i%16 == 0 {
+			busy = c.answer(s, scans[i], c.owns[i]) || busy
+			if scans[i] = s.NextScan(); i%300 == 0 {
 				c.Advance()
 			}
+			busy = busy || scans[i] != nil
 		}
 	}
 	c.tick()
@@ -124,7 +128,7 @@ func (c *cluster) move(i, to int) {
 	keys := c.regions(i, i+1)
 	c.apply(c.stores[c.leaders[i]], storewire.Event{Kind: storewire.Leave, Keys: keys})
 	c.apply(c.stores[to], storewire.Event{Kind: storewire.Offer, Keys: keys})
-	for c.answer(c.stores[to], []region.Range{keys}) {
+	for c.answer(c.stores[to], c.stores[to].NextScan(), []region.Range{keys}) {
 	}
 	c.leaders[i] = uint16(to)
 }
@@ -179,6 +183,79 @@ func TestEachWatchIsTheMinimumOverItsOwnStores(t *testing.T) {
 			want = min(want, c.stores[leader].source.tick)
 		}
 		require.Equal(t, want, w.Resolved())
+	}
+}
+
+func TestDeposedStoresThatReturnDisturbNothing(t *testing.T) {
+	const deposed = 10
+	c := newCluster(t, 30, 30_000)
+	returning := c.stores[:deposed]
+	c.stores = c.stores[deposed:]
+	c.tick()
+	for i, owns := range c.owns[:deposed] {
+		for _, keys := range owns {
+			c.apply(c.stores[i], storewire.Event{Kind: storewire.Offer, Keys: keys})
+		}
+		for c.answer(c.stores[i], c.stores[i].NextScan(), owns) {
+		}
+	}
+	c.tick()
+	sources, pieces := len(c.sources.all), c.pieces.Count(region.Range{})
+	for i, s := range returning {
+		// Half of them have lost their place in the stream, and say that they own what they had.
+		if i%2 == 0 {
+			require.NoError(t, s.Apply(&storewire.Batch{Run: 1}))
+			for c.answer(s, s.NextScan(), c.owns[i]) {
+			}
+		}
+		for _, keys := range c.owns[i] {
+			c.apply(s, storewire.Event{Kind: storewire.Leave, Keys: keys})
+		}
+		require.GreaterOrEqual(t, c.Advance(), c.now)
+	}
+	require.LessOrEqual(t, len(c.sources.all), sources+deposed/2)
+	require.LessOrEqual(t, c.pieces.Count(region.Range{}), pieces)
+	for _, s := range slices.Concat(returning, c.stores) {
+		require.True(t, s.wanted.isEmpty() && s.deferred.isEmpty())
+	}
+}
+
+func TestARoundVisitsOnlyTheZonesThatChanged(t *testing.T) {
+	c := newCluster(t, 60, 100_000)
+	c.watchMany(20_000, 4)
+	c.settle()
+	c.move(500, int(c.leaders[500]+1)%60)
+	require.LessOrEqual(t, len(c.touched), 2)
+	for z := c.firstZone; z != nil; z = z.next {
+		require.LessOrEqual(t, z.pieces, zonePieces)
+	}
+}
+
+func TestProgressKeepsTheRangesThatLagApart(t *testing.T) {
+	c := newCluster(t, 50, 50_000)
+	dead, last := c.stores[0], c.stores[0].source.tick
+	c.stores = c.stores[1:]
+	c.tick()
+	c.tick()
+	dead.Disconnect()
+	progress, steps := Progress{Cutoff: c.now}, 1
+	for c.Measure(&progress) {
+		steps++
+	}
+	require.Greater(t, steps, 5)
+	for limit, mostBehind := range map[int]int{1 << 20: len(c.owns[0]), 1000: 10_000, 1: len(c.leaders)} {
+		marks, behind := progress.Marks(limit), 0
+		require.LessOrEqual(t, len(marks), limit)
+		for i, leader := range c.leaders {
+			if !marks[0].Keys.Contains(c.boundary(i)) {
+				marks = marks[1:]
+			}
+			require.True(t, marks[0].Resolved == last || leader != 0 && marks[0].Resolved >= c.now)
+			if marks[0].Resolved == last {
+				behind++
+			}
+		}
+		require.LessOrEqual(t, behind, mostBehind)
 	}
 }
 
@@ -237,8 +314,10 @@ func BenchmarkNarrowWatches(b *testing.B) {
 				c.Advance()
 			}
 		})
-		b.Run(fmt.Sprint("Publish/watches=", watches), func(b *testing.B) {
+		b.Run(fmt.Sprint("both/watches=", watches), func(b *testing.B) {
 			for b.Loop() {
+				c.changed = true
+				c.Advance()
 				c.Publish()
 			}
 		})

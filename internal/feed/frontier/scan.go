@@ -22,6 +22,10 @@ const (
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 32 << 10, 32 << 20, 64 << 20
 )
 
+// Stores that attach together share out cachedPieces among their answers. So they go through the
+// keyspace side by side, and the pieces that they are cutting stay in the processor's cache.
+const cachedPieces, leastParts = 16384, 16
+
 const (
 	// freshStart is for how long after keys start a store is asked for their history from the starting
 	// point. Later it lists its ranges first, which is twice the work, but replays nothing captured.
@@ -84,6 +88,7 @@ func (s *Stream) NextScan() *Scan {
 		s.next = nil
 	}
 	scan := &Scan{Scan: storewire.Scan{MaxBytes: smallScanBytes}, version: f.version}
+	scan.MaxParts = min(max(cachedPieces/(f.scans+1), leastParts), storewire.MaxRanges)
 	taken := region.Range{Start: s.next, End: s.fill(scan)}
 	s.wanted.remove(taken)
 	if s.next = taken.End; !s.wanted.isEmpty() {
@@ -96,7 +101,7 @@ func (s *Stream) NextScan() *Scan {
 		scan.MaxBytes = storewire.MaxChangeBytes
 		f.largeScans++
 	}
-	s.scans = append(s.scans, scan)
+	s.scans, f.scans = append(s.scans, scan), f.scans+1
 	return scan
 }
 
@@ -105,7 +110,7 @@ func (s *Stream) fill(scan *Scan) (rest []byte) {
 	f, steps := s.frontier, 0
 	full := func() bool {
 		steps++
-		return steps > stepPieces || len(scan.Ranges) == storewire.MaxRanges || scan.keyBytes > storewire.MaxKeyBytes
+		return steps > stepPieces || len(scan.Ranges) == scan.MaxParts || scan.keyBytes > storewire.MaxKeyBytes
 	}
 	for keys, n := range s.wanted.needs.Pieces(region.Range{Start: s.next}) {
 		switch n {
@@ -209,7 +214,7 @@ func (s *Stream) finish(scan *Scan) bool {
 	if i < 0 {
 		return false
 	}
-	s.scans = slices.Delete(s.scans, i, i+1)
+	s.scans, f.scans = slices.Delete(s.scans, i, i+1), f.scans-1
 	if f.keptBytes -= scan.keptBytes; scan.MaxBytes > smallScanBytes {
 		f.largeScans--
 	}

@@ -153,7 +153,7 @@ func (f *Frontier) applyHold(event *storewire.Event, p piece) {
 func (s *Stream) tick(now region.Timestamp) {
 	f := s.frontier
 	s.source.tick, f.newest = max(s.source.tick, now), max(f.newest, now)
-	if f.first == 0 {
+	if f.changed = true; f.first == 0 {
 		f.first = now
 	}
 }

@@ -30,7 +30,7 @@ func (f *Frontier) Watch(keys region.Range) *Watch {
 		w.to = f.cut(keys.End)
 		w.to.watches++
 	}
-	f.watches = append(f.watches, w)
+	f.watches, f.reordered = append(f.watches, w), true
 	return w
 }
 
@@ -39,6 +39,7 @@ func (f *Frontier) Unwatch(w *Watch) {
 	last := f.watches[len(f.watches)-1]
 	f.watches[w.index], last.index = last, w.index
 	f.watches = slices.Delete(f.watches, len(f.watches)-1, len(f.watches))
+	f.reordered = true
 	for _, end := range []*zone{w.from, w.to} {
 		if end != nil {
 			end.watches--
@@ -52,8 +53,13 @@ type round struct {
 	// ticks has each source's tick by slot, and ranked the sources that have keys.
 	ticks  []region.Timestamp
 	ranked []uint32
-	// ordered is the zones in key order, unless reordered is set.
-	ordered   []*zone
+	// views is by slot, and fresh says that they or the ticks have changed since the last Publish.
+	views []view
+	fresh bool
+	// ordered has the zones' slots in key order, and ends each watch's first zone and the one after its
+	// last, unless reordered is set.
+	ordered   []uint32
+	ends      [][2]int32
 	reordered bool
 	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
 	minima []region.Timestamp
@@ -65,6 +71,7 @@ type round struct {
 func (f *Frontier) Advance() region.Timestamp {
 	f.sweep()
 	f.refreshZones()
+	f.fresh, f.changed = f.fresh || f.changed, false
 	lowest := f.holds.Lowest(region.Range{})
 	f.ticks, f.ranked = slices.Grow(f.ticks[:0], len(f.sources.all))[:len(f.sources.all)], f.ranked[:0]
 	for _, s := range f.sources.all {
@@ -89,28 +96,38 @@ func (f *Frontier) Advance() region.Timestamp {
 // It is the one call whose cost grows with watches, and so it may run beside any call but those three.
 func (f *Frontier) Publish() {
 	if f.reordered {
-		f.ordered, f.reordered = slices.Delete(f.ordered, 0, len(f.ordered)), false
-		for z := f.firstZone; z != nil; z = z.next {
-			z.index, f.ordered = len(f.ordered), append(f.ordered, z)
-		}
+		f.reorder()
+	} else if !f.fresh {
+		return
 	}
+	f.fresh = false
 	slices.SortFunc(f.ranked, func(a, b uint32) int { return cmp.Compare(f.ticks[a], f.ticks[b]) })
 	n := len(f.ordered)
 	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
-	for i, z := range f.ordered {
-		f.minima[n+i] = min(z.view.held, f.lowestTick(z.view.sources))
+	for i, slot := range f.ordered {
+		f.minima[n+i] = min(f.views[slot].held, f.lowestTick(f.views[slot].sources()))
 	}
 	for i := n - 1; i > 0; i-- {
 		f.minima[i] = min(f.minima[2*i], f.minima[2*i+1])
 	}
-	for _, w := range f.watches {
-		to := n
+	for i, w := range f.watches {
+		if lowest := f.lowestBetween(int(f.ends[i][0]), int(f.ends[i][1])); lowest > w.Resolved() {
+			w.resolved.Store(uint64(lowest))
+		}
+	}
+}
+
+func (z *zoning) reorder() {
+	z.ordered, z.ends, z.reordered = z.ordered[:0], z.ends[:0], false
+	for at := z.firstZone; at != nil; at = at.next {
+		at.index, z.ordered = len(z.ordered), append(z.ordered, at.slot)
+	}
+	for _, w := range z.watches {
+		to := len(z.ordered)
 		if w.to != nil {
 			to = w.to.index
 		}
-		if lowest := f.lowestBetween(w.from.index, to); lowest > w.Resolved() {
-			w.resolved.Store(uint64(lowest))
-		}
+		z.ends = append(z.ends, [2]int32{int32(w.from.index), int32(to)})
 	}
 }
 

@@ -17,6 +17,8 @@ type zoning struct {
 	firstZone *zone
 	// touched are the zones whose view is out of date, or that are too large.
 	touched []*zone
+	// changed says that there has been a tick or a new view since the last Advance.
+	changed bool
 	watches []*Watch
 	round
 }
@@ -33,15 +35,30 @@ type zone struct {
 	counts  []int32
 	pieces  int
 	touched bool
-	// view is the zone as of the last Advance, and index its place in key order.
-	view  view
+	// index is the zone's place in key order.
 	index int
 }
 
-// view is what a zone's timestamp follows from.
+// view is what a zone's timestamp follows from. Most zones of narrow watches have few sources, which
+// then lie in the view itself.
 type view struct {
-	sources []uint32
-	held    region.Timestamp
+	held  region.Timestamp
+	count uint32
+	few   [7]uint32
+	many  []uint32
+}
+
+func (v *view) set(sources []uint32, held region.Timestamp) {
+	if v.held, v.count = held, uint32(len(sources)); copy(v.few[:], sources) < len(sources) {
+		v.many = append(v.many[:0], sources...)
+	}
+}
+
+func (v *view) sources() []uint32 {
+	if int(v.count) > len(v.few) {
+		return v.many
+	}
+	return v.few[:v.count]
 }
 
 func (z *zone) keys() region.Range {
@@ -54,6 +71,9 @@ func (z *zone) keys() region.Range {
 func (z *zoning) newZone(key []byte) *zone {
 	made := &zone{key: bytes.Clone(key)}
 	made.slot, z.reordered = z.zones.add(made), true
+	if int(made.slot) == len(z.views) {
+		z.views = append(z.views, view{})
+	}
 	return made
 }
 
@@ -131,7 +151,8 @@ func (f *Frontier) refreshZones() {
 		case z.pieces > zonePieces:
 			f.cut(f.window(z.keys(), z.pieces/2).End)
 		default:
-			z.view = view{append(z.view.sources[:0], z.sources...), f.holds.Lowest(z.keys())}
+			f.views[z.slot].set(z.sources, f.holds.Lowest(z.keys()))
+			f.changed = true
 		}
 	}
 }

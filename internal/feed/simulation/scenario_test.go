@@ -192,6 +192,22 @@ func TestRangeReleasedInMidScanSendsNoHalfDeletedHistory(t *testing.T) {
 	}
 }
 
+func TestStoreReplacedInMidScanSendsNoHalfDeletedHistory(t *testing.T) {
+	s := newScene(t)
+	reconnect := s.disconnect(s.a)
+	for range 4 {
+		s.put(leftKey)
+	}
+	reconnect()
+	s.meanwhile = sync.OnceFunc(func() {
+		s.restart(s.a, true)
+		s.adopt(s.regionOf(leftKey), s.a)
+		s.move(s.regionOf(leftKey), s.c)
+	})
+	s.feed.sync(s.a)
+	require.Equal(t, s.step(), s.whole.Resolved())
+}
+
 func TestNothingResolvedIsReplayedAfterAMerge(t *testing.T) {
 	s := newScene(t)
 	s.put(leftKey)

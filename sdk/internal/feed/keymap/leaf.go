@@ -2,6 +2,7 @@ package keymap
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -16,6 +17,10 @@ type leaf[V comparable] struct {
 	arena          []byte
 	entries        []entry[V]
 	previous, next *leaf[V]
+	// All the keys share their first shared bytes, and heads has the four that follow in each. A search
+	// of a leaf that is not in the processor's cache then reads few keys.
+	shared int
+	heads  []uint32
 }
 
 // entry is a piece: where its first key lies in the arena, and its value.
@@ -31,9 +36,12 @@ func (l *leaf[V]) key(i int) []byte {
 
 // search returns the last entry that starts at or before key. The first one does.
 func (l *leaf[V]) search(key []byte) int {
-	low, high := 0, len(l.entries)
+	if !bytes.HasPrefix(key, l.key(0)[:l.shared]) {
+		return len(l.entries) - 1
+	}
+	low, high, head := 0, len(l.entries), headOf(key[l.shared:])
 	for high-low > 1 {
-		if middle := (low + high) / 2; bytes.Compare(l.key(middle), key) <= 0 {
+		if middle := (low + high) / 2; l.heads[middle] < head || l.heads[middle] == head && bytes.Compare(l.key(middle), key) <= 0 {
 			low = middle
 		} else {
 			high = middle
@@ -49,11 +57,39 @@ func (l *leaf[V]) insert(i int, key []byte, value V) {
 	}
 	l.entries = slices.Insert(l.entries, i, entry[V]{uint32(len(l.arena)), uint32(len(key)), value})
 	l.arena = append(l.arena, key...)
+	if i > 0 && (i < len(l.heads) || bytes.HasPrefix(key, l.key(0)[:l.shared])) {
+		l.heads = slices.Insert(l.heads, i, headOf(key[l.shared:]))
+	} else {
+		l.abbreviate()
+	}
+}
+
+// headOf returns the first four bytes of a key, padded with zeros, as a number that sorts as they do.
+func headOf(key []byte) uint32 {
+	if len(key) >= 4 {
+		return binary.BigEndian.Uint32(key)
+	}
+	var head [4]byte
+	copy(head[:], key)
+	return binary.BigEndian.Uint32(head[:])
+}
+
+// abbreviate works out shared and heads afresh.
+func (l *leaf[V]) abbreviate() {
+	first, last := l.key(0), l.key(len(l.entries)-1)
+	for l.shared = 0; l.shared < min(len(first), len(last)) && first[l.shared] == last[l.shared]; {
+		l.shared++
+	}
+	l.heads = slices.Grow(l.heads[:0], cap(l.entries))
+	for i := range l.entries {
+		l.heads = append(l.heads, headOf(l.key(i)[l.shared:]))
+	}
 }
 
 // remove deletes an entry, and unlinks the leaf with its last one. The keyspace's first entry is
 // never removed.
 func (l *leaf[V]) remove(i int) {
+	l.heads = slices.Delete(l.heads, i, i+1)
 	if l.entries = slices.Delete(l.entries, i, i+1); len(l.entries) > 0 {
 		return
 	}
@@ -71,6 +107,8 @@ func (l *leaf[V]) split() *leaf[V] {
 	right.repack(len(l.arena))
 	l.entries = l.entries[:half]
 	l.repack(l.keyBytes())
+	l.abbreviate()
+	right.abbreviate()
 	if l.next != nil {
 		l.next.previous = right
 	}

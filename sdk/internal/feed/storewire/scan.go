@@ -43,6 +43,8 @@ type Scan struct {
 	Through region.Timestamp
 	// MaxBytes bounds the answer's changes, unless there is only one.
 	MaxBytes int
+	// MaxParts, unless 0, lowers MaxRanges for the answer.
+	MaxParts int
 }
 
 // Asked is one range of a scan.
@@ -100,7 +102,7 @@ type Part struct {
 
 // AppendScan appends s, without a frame's header.
 func AppendScan(buf []byte, s *Scan) []byte {
-	buf = wire.AppendUints(buf, uint64(s.Through), uint64(s.MaxBytes))
+	buf = wire.AppendUints(buf, uint64(s.Through), uint64(s.MaxBytes), uint64(s.MaxParts))
 	for i := range s.Ranges {
 		r := &s.Ranges[i]
 		buf = wire.AppendUints(wire.AppendRange(buf, r.Keys), uint64(r.Purpose), uint64(r.After))
@@ -111,7 +113,7 @@ func AppendScan(buf []byte, s *Scan) []byte {
 // Decode sets s from what AppendScan wrote.
 func (s *Scan) Decode(body []byte) error {
 	d := wire.Decode(body)
-	*s = Scan{Through: region.Timestamp(d.Uint()), MaxBytes: int(min(d.Uint(), MaxChangeBytes))}
+	*s = Scan{Through: region.Timestamp(d.Uint()), MaxBytes: int(min(d.Uint(), MaxChangeBytes)), MaxParts: int(min(d.Uint(), MaxRanges))}
 	for d.More() {
 		r, n := Asked{Keys: readKeys(&d), Purpose: Purpose(d.Uint()), After: region.Timestamp(d.Uint())}, len(s.Ranges)
 		if r.Purpose > Contents || n == MaxRanges || n > 0 && s.Ranges[n-1].Keys.EndsAfter(r.Keys.Start) {
