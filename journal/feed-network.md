@@ -58,6 +58,19 @@ p99 rose from 109 to 119 and 172 ms. The kernel had sent about 670 tail probes i
 back as duplicates. Those are now subtracted. A subscriber that gets more than two packets at a time is also
 left alone, since fewer messages would save it no packets.
 
+## With credit
+
+When subscriptions came to share connections ([feed-serving.md](feed-serving.md)), the pacer was deleted (bf402ac), on the guess
+that credit made it needless. But credit counts bytes, and 1,500 separate clients still have one small packet under
+way each. The same script at 10,000 packets a second, on a machine busy with other work:
+
+| | Delivery p99, ms | Reconnects | Packets dropped |
+|---|---|---|---|
+| Before, with the pacer | 528 | 0 | 5,623 |
+| Credit, no pacer | 5,833 and 7,045 | 2,480 and 2,627 | 48,061 and 48,781 |
+
+The second row also gives up a silent server after 1 s, not 2.5. The pacer is back, for each connection.
+
 ## Left as it is
 
 A relay gives up an upstream that is silent for 1 s, and turns to the stores if a probe then goes 0.5 s
