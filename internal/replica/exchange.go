@@ -42,13 +42,13 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	if op.stream != nil {
 		return op.stream(ctx, c, x)
 	}
-	deadline := time.Now().Add(readPatience)
-	request, free, err := c.receive(ctx, x, deadline)
+	request, free, err := c.receive(ctx, x, time.Now().Add(readPatience))
 	if err != nil {
 		return c.refuse(ctx, err)
 	}
 	if op.read != nil {
-		_, err = c.finish(ctx, c.begin(op.read, request), deadline, x.keep)
+		// Its patience starts again, or a long request would be received only to be refused.
+		_, err = c.finish(ctx, c.begin(op.read, request), time.Now().Add(readPatience), x.keep)
 	} else {
 		if !op.writes {
 			c.pace(ctx)

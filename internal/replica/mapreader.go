@@ -10,7 +10,7 @@ import (
 // mapReader reads the map during one turn.
 type mapReader struct {
 	regions *regionmap.Map
-	// blocked is how long it has waited for the tree's lock, which takes no core and is not charged.
+	// blocked is how long it has waited for locks, which takes no core and is not charged.
 	blocked time.Duration
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -21,6 +22,8 @@ const (
 	// A page ends early after this many bytes, or this many spans that a filter dropped. With a hold's
 	// worth of the longest keys on top, it is within the 4 MiB that gRPC clients take by default.
 	pageBytes, pageSkips = 1 << 20, 1 << 15
+	// sizeWork is as long as a size takes. Any more was spent waiting for the index's lock.
+	sizeWork = 10 * time.Microsecond
 	// smallCutParts is the most parts of a small cut.
 	smallCutParts = 32
 	// cutBytes is the longest answer to a cut that is not paged, and what the Go client takes.
@@ -104,9 +107,11 @@ func (s *Server) scan(c codec, body []byte) (read, error) {
 
 func (s *Server) size(c codec, request []byte) (read, error) {
 	keys, err := c.decodeSize(request)
-	return read{small: true, indexed: true, answer: func(_ *mapReader, out []byte) ([]byte, error) {
+	return read{small: true, indexed: true, answer: func(m *mapReader, out []byte) ([]byte, error) {
 		s.metrics.sizes.Add(1)
+		asked := time.Now()
 		size, err := s.state.Map.Size(context.Background(), 0, keys)
+		m.blocked += max(time.Since(asked)-sizeWork, 0)
 		return c.appendSize(out, size), err
 	}}, cmp.Or(err, refusal.Invalid.If(keys.Validate()))
 }

@@ -10,7 +10,11 @@ import (
 
 var errBusy = refusal.Overloaded.Because("this replica has more reads than it has room for beside its writes")
 
-// Turn is leave to work. Its holder must not wait for the network.
+// smallWork is the most that a small turn is charged for. A longer one was descheduled, along with
+// dozens of others, and paying for that would stop the lane just when it is behind.
+const smallWork = 250 * time.Microsecond
+
+// Turn is permission to work. Its holder must not wait for the network.
 type Turn struct {
 	// Waited says that the turn was not granted at once.
 	Waited bool
@@ -91,6 +95,9 @@ func (t Turn) withdraw(granted chan struct{}, cause error) error {
 func (t Turn) Done(blocked, transport time.Duration) {
 	c, b := t.client, t.client.budget
 	worked := b.now() - t.began - blocked
+	if t.lane == small {
+		worked = min(worked, smallWork)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now, l, q := b.now(), &b.lanes[t.lane], &c.queues[t.lane]
