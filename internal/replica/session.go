@@ -42,7 +42,10 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 	c := &session{caller: caller{transport: &overFrames, server: s, client: budget.ClientOf(ctx)}, conn: conn, guard: framedserver.NewGuard(ctx)}
 	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.intake, func() { _ = conn.Close() }
 	defer s.gateways.leave(c)
-	for reader := wire.NewFrameReader(conn); c.serveSome(ctx, reader) == nil; {
+	for reader := wire.NewFrameReader(conn); ; {
+		if c.serveSome(ctx, reader) != nil {
+			return
+		}
 	}
 }
 
