@@ -85,7 +85,7 @@ func (p *placement) choose(keys region.Range, current, avoid string, now time.Ti
 		}
 		shed := rand.Float64()*float64(here.GetSubscribers()) < excess(here, crowdedShare)
 		drawn := !suits(here) && slices.ContainsFunc(usable, func(s *quarryv1.FeedServer) bool {
-			return s.GetLeased() && suits(s) && excess(s, roomyShare) <= 0
+			return s.GetCaughtUp() && suits(s) && excess(s, roomyShare) <= 0
 		})
 		if !shed && !drawn {
 			return current

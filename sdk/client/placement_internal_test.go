@@ -19,7 +19,7 @@ func fourShards() *placement {
 	directory := &quarryv1.ListFeedServersResponse{Shards: new(quarryv1.FeedShards)}
 	edges := []string{"", "g", "n", "t", ""}
 	for i, name := range []string{"A", "B", "C", "D"} {
-		directory.Servers = append(directory.Servers, &quarryv1.FeedServer{Address: name, Leased: true})
+		directory.Servers = append(directory.Servers, &quarryv1.FeedServer{Address: name, Leased: true, CaughtUp: true})
 		keys := &quarryv1.KeyRange{Start: []byte(edges[i]), End: []byte(edges[i+1])}
 		directory.Shards.Shards = append(directory.Shards.Shards, &quarryv1.FeedShard{Range: keys, Server: name})
 	}
@@ -51,9 +51,12 @@ func TestAFailedHolderIsPassedOverUntilItIsBack(t *testing.T) {
 	require.Equal(t, map[string]int{"A": 4, "C": 4, "D": 4}, p.deal(keys, "", now))
 	require.Equal(t, map[string]int{"A": 12}, p.deal(keys, "A", now))
 	now = now.Add(2 * shunTime)
-	p.directory.Servers[1].Leased = false
+	holder := p.directory.GetServers()[1]
+	holder.Leased, holder.CaughtUp = false, false
+	require.NotContains(t, p.deal(keys, "", now), "B")
+	holder.Leased = true
 	require.Equal(t, map[string]int{"A": 12}, p.deal(keys, "A", now))
-	p.directory.Servers[1].Leased = true
+	holder.CaughtUp = true
 	require.Equal(t, map[string]int{"B": 12}, p.deal(keys, "A", now))
 }
 

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"quarry.example/quarry/api/quarryv1"
 )
 
@@ -37,7 +35,7 @@ func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
 
 // SetRetentionLimits is SetRetention that also sets how long retention waits for capture.
 func (c *Client) SetRetentionLimits(ctx context.Context, window, maxWait time.Duration) error {
-	request := &quarryv1.SetRetentionRequest{WindowMillis: window.Milliseconds(), MaxWaitMillis: proto.Int64(maxWait.Milliseconds())}
+	request := &quarryv1.SetRetentionRequest{WindowMillis: window.Milliseconds(), MaxWaitMillis: new(maxWait.Milliseconds())}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
 	return err
 }

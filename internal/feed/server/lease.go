@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -15,6 +16,8 @@ const (
 	renewEvery = 750 * time.Millisecond
 	// laggingAfter is how far behind a range must be to have a point of its own in the saved progress.
 	laggingAfter = 2 * time.Second
+	// longestCatchUp is when keys that are still behind are put down to their stores.
+	longestCatchUp = 8 * time.Second
 	// progressMarks is how finely lagging ranges are told from their healthy neighbours.
 	progressMarks = 16 * shard.MaxLagging
 )
@@ -31,13 +34,16 @@ type lease struct {
 // renew saves the shard's progress, reports the load, and takes up whichever shard it is given.
 func (s *Server) renew(ctx context.Context) error {
 	v, held := s.source.view.Load(), s.source.shard.Load()
-	if v.directory.GetShards() == nil || !s.source.healthy() {
+	if v.directory.GetShards() == nil {
 		return nil
+	}
+	if !s.source.healthy() {
+		return errGivingWay
 	}
 	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.take(held)}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
-	if cutoff := v.ago(laggingAfter); held != nil && cutoff > s.lease.adopted {
-		request.Progress = s.lease.progress(s.source.capture.Progress(*held, cutoff, progressMarks), cutoff, v)
+	if held != nil {
+		s.lease.report(request, s.source.capture.Progress(*held, v.ago(laggingAfter), progressMarks), v)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
 	defer cancel()
@@ -73,9 +79,19 @@ func (s *source) adopt(given *quarryv1.FeedShard) {
 	s.shard.Store(&keys)
 }
 
+// report says in a renewal how far the shard has come.
+func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, marks []capture.Mark, v *view) {
+	behind := slices.ContainsFunc(marks, func(mark capture.Mark) bool { return mark.Resolved <= l.adopted })
+	request.CaughtUp = !behind || v.ago(longestCatchUp) > l.adopted
+	// Sooner, a range that has yet to be attached could not be told from one that is held.
+	if v.ago(laggingAfter) > l.adopted {
+		request.Progress = l.progress(marks, v)
+	}
+}
+
 // progress turns a capture's marks into what is saved.
-func (l *lease) progress(marks []capture.Mark, cutoff region.Timestamp, v *view) *quarryv1.CaptureProgress {
-	healthy := v.now
+func (l *lease) progress(marks []capture.Mark, v *view) *quarryv1.CaptureProgress {
+	healthy, cutoff := v.now, v.ago(laggingAfter)
 	progress := new(quarryv1.CaptureProgress)
 	for _, mark := range marks {
 		if mark.Resolved >= cutoff {

@@ -38,6 +38,8 @@ type shardTable struct {
 type serverLease struct {
 	renewed     int64
 	subscribers uint32
+	// caughtUp is the generation whose shard the server has caught up with, or 0.
+	caughtUp uint64
 }
 
 func newShardTable() shardTable {
@@ -70,7 +72,11 @@ func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseReq
 	if _, err := t.registerServer(s, &quarryv1.RegisterFeedServerRequest{Address: address}); err != nil {
 		return nil, err
 	}
-	table.leases[address] = serverLease{t.uptime, request.GetSubscribers()}
+	lease := serverLease{renewed: t.uptime, subscribers: request.GetSubscribers()}
+	if request.GetCaughtUp() {
+		lease.caughtUp = request.GetGeneration()
+	}
+	table.leases[address] = lease
 	response := &quarryv1.RenewFeedLeaseResponse{Generation: table.generation}
 	at := slices.IndexFunc(table.shards, func(held *quarryv1.FeedShard) bool { return held.GetServer() == address })
 	if at < 0 {
@@ -122,7 +128,7 @@ func saveShards(all *tables) []byte {
 	buf = wire.AppendUints(buf, uint64(len(t.leases)))
 	for _, address := range slices.Sorted(maps.Keys(t.leases)) {
 		lease := t.leases[address]
-		buf = wire.AppendUints(wire.AppendBytes(buf, []byte(address)), uint64(lease.renewed), uint64(lease.subscribers))
+		buf = wire.AppendUints(wire.AppendBytes(buf, []byte(address)), uint64(lease.renewed), uint64(lease.subscribers), lease.caughtUp)
 	}
 	// Only text that is not UTF-8 fails to encode, and these records were decoded from the log.
 	buf, _ = appendRecords(buf, t.shards)
@@ -134,7 +140,7 @@ func loadShards(all *tables, d *wire.Decoder) {
 	t.generation, t.maxWait, t.newest = d.Uint(), int64(d.Uint()), readTimeline(d)
 	readEach(d, func() {
 		address := string(d.Bytes())
-		t.leases[address] = serverLease{int64(d.Uint()), uint32(d.Uint())}
+		t.leases[address] = serverLease{int64(d.Uint()), uint32(d.Uint()), d.Uint()}
 	})
 	readRecords(d, func(s *quarryv1.FeedShard) { t.shards = append(t.shards, s) })
 }
@@ -152,7 +158,7 @@ func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 	for i, server := range directory.GetServers() {
 		lease, leased := t.leases[server.GetAddress()]
 		server = proto.CloneOf(server)
-		server.Leased, server.Subscribers = leased, lease.subscribers
+		server.Leased, server.Subscribers, server.CaughtUp = leased, lease.subscribers, leased && lease.caughtUp == t.generation
 		directory.Servers[i] = server
 	}
 	directory.Shards = &quarryv1.FeedShards{Generation: t.generation}

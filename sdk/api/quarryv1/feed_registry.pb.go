@@ -30,7 +30,9 @@ type FeedServer struct {
 	// In answers: whether its lease is current. One that is dead or stuck is listed for longer than that.
 	Leased bool `protobuf:"varint,3,opt,name=leased,proto3" json:"leased,omitempty"`
 	// In answers: how many subscriptions it had at its last renewal.
-	Subscribers   uint32 `protobuf:"varint,4,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	Subscribers uint32 `protobuf:"varint,4,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// In answers: whether it has caught up with its present shard, so that moving to it costs no lag.
+	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,6 +93,13 @@ func (x *FeedServer) GetSubscribers() uint32 {
 		return x.Subscribers
 	}
 	return 0
+}
+
+func (x *FeedServer) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
 }
 
 // The keys that one feed server captures whether or not anyone subscribes. Any server serves any
@@ -391,7 +400,9 @@ type RenewFeedLeaseRequest struct {
 	// Its subscriptions that follow the shards, by first key.
 	Subscriptions *KeyLoad `protobuf:"bytes,5,opt,name=subscriptions,proto3" json:"subscriptions,omitempty"`
 	// All its subscriptions.
-	Subscribers   uint32 `protobuf:"varint,6,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	Subscribers uint32 `protobuf:"varint,6,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
+	// It has caught up with its shard, as far as the stores allow.
+	CaughtUp      bool `protobuf:"varint,7,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +477,13 @@ func (x *RenewFeedLeaseRequest) GetSubscribers() uint32 {
 		return x.Subscribers
 	}
 	return 0
+}
+
+func (x *RenewFeedLeaseRequest) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
 }
 
 type RenewFeedLeaseResponse struct {
@@ -1299,13 +1317,14 @@ var File_quarry_v1_feed_registry_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1dquarry/v1/feed_registry.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x83\x01\n" +
+	"\x1dquarry/v1/feed_registry.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xa0\x01\n" +
 	"\n" +
 	"FeedServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fheard_millis\x18\x02 \x01(\x03R\vheardMillis\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\bR\x06leased\x12 \n" +
-	"\vsubscribers\x18\x04 \x01(\rR\vsubscribers\"\x86\x01\n" +
+	"\vsubscribers\x18\x04 \x01(\rR\vsubscribers\x12\x1b\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\x86\x01\n" +
 	"\tFeedShard\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x126\n" +
@@ -1325,7 +1344,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x14.quarry.v1.FeedShardR\x06shards\"=\n" +
 	"\aKeyLoad\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1c\n" +
-	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\x91\x02\n" +
+	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\xae\x02\n" +
 	"\x15RenewFeedLeaseRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
@@ -1334,7 +1353,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x1a.quarry.v1.CaptureProgressR\bprogress\x12*\n" +
 	"\x06writes\x18\x04 \x01(\v2\x12.quarry.v1.KeyLoadR\x06writes\x128\n" +
 	"\rsubscriptions\x18\x05 \x01(\v2\x12.quarry.v1.KeyLoadR\rsubscriptions\x12 \n" +
-	"\vsubscribers\x18\x06 \x01(\rR\vsubscribers\"d\n" +
+	"\vsubscribers\x18\x06 \x01(\rR\vsubscribers\x12\x1b\n" +
+	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\"d\n" +
 	"\x16RenewFeedLeaseResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
