@@ -38,6 +38,7 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 	paced := demand{processors: pacedProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Paced }}
 	eager := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Eager }}
 	subscribers := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Subscribers }}
+	bystanders := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Bystanders }}
 	for i := range w.Load {
 		switch l := &w.Load[i]; {
 		case !l.IsRead():
@@ -50,15 +51,19 @@ func demandsOf(w *workload.Workload) (demands []demand) {
 		}
 	}
 	for _, cohort := range w.Subscribers {
-		subscribers.size += max(float64(cohort.Connections())/connectionsPerWorker, float64(cohort.Count)/subscribersPerWorker)
-		subscribers.clients += cohort.Connections()
+		d := &subscribers
+		if cohort.IsBystander() {
+			d = &bystanders
+		}
+		d.size += max(float64(cohort.Connections())/connectionsPerWorker, float64(cohort.Count)/subscribersPerWorker)
+		d.clients += cohort.Connections()
 	}
 	abusers := demand{processors: plainProcessors, share: func(s *worker.Shares) *workload.Share { return &s.Abusers }}
 	for _, a := range w.Abusers {
 		abusers.size += 1.0 / abusersPerWorker
 		abusers.clients += a.Clients
 	}
-	for _, d := range []demand{paced, eager, subscribers, abusers} {
+	for _, d := range []demand{paced, eager, subscribers, bystanders, abusers} {
 		if d.clients > 0 {
 			demands = append(demands, d)
 		}

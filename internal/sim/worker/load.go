@@ -55,8 +55,8 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 	if l.abusers != nil {
 		l.abusers.Start(l.ctx, zero)
 	}
-	if share := l.assigned.Subscribers; share.Of > 0 {
-		l.subscribers = subscribers.Start(l.ctx, l.subscribersConfig(share, zero))
+	if l.assigned.Subscribers.Of+l.assigned.Bystanders.Of > 0 {
+		l.subscribers = subscribers.Start(l.ctx, l.subscribersConfig(zero))
 	}
 	if l.routers == nil {
 		return nil

@@ -17,20 +17,24 @@ import (
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
-func (l *Load) subscribersConfig(share workload.Share, zero time.Duration) subscribers.Config {
-	w, turn := l.workload, 0
+func (l *Load) subscribersConfig(zero time.Duration) subscribers.Config {
+	w, turns := l.workload, map[bool]int{}
 	config := subscribers.Config{
-		Registry: l.client, Client: l.clientConfig(), Epoch: l.clock.Local(zero), Seed: w.Rand("subscribers", share.Index).Uint64(), Outages: w.FeedOutages(),
+		Registry: l.client, Client: l.clientConfig(), Epoch: l.clock.Local(zero), Seed: w.Rand("subscribers", l.config.Index).Uint64(), Outages: w.FeedOutages(),
 	}
 	for i, c := range w.Subscribers {
-		if c.From >= w.Duration {
+		share := l.assigned.Subscribers
+		if c.IsBystander() {
+			share = l.assigned.Bystanders
+		}
+		if c.From >= w.Duration || share.Of == 0 {
 			continue
 		}
 		if c.To >= w.Duration {
 			c.To = 0
 		}
-		config.Cohorts = append(config.Cohorts, subscribers.Cohort{Cohort: c, Index: i, Ranges: l.rangesOf(i, share, turn)})
-		turn += c.Connections()
+		config.Cohorts = append(config.Cohorts, subscribers.Cohort{Cohort: c, Index: i, Ranges: l.rangesOf(i, share, turns[c.IsBystander()])})
+		turns[c.IsBystander()] += c.Connections()
 	}
 	return config
 }

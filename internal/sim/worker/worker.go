@@ -83,7 +83,7 @@ type base struct {
 
 // Shares is a load worker's part of each kind of work.
 type Shares struct {
-	Paced, Eager, Subscribers, Abusers workload.Share
+	Paced, Eager, Subscribers, Bystanders, Abusers workload.Share
 }
 
 // OnlyAbusers reports whether the worker has nothing to check, and nothing to do on time.

@@ -34,6 +34,10 @@ func (c *Cohort) Connections() int { return (c.Count + c.PerConnection - 1) / c.
 // IsLive reports whether the cohort starts in the present and reads at once, so that it can be timed.
 func (c *Cohort) IsLive() bool { return c.ReadPerSecond == 0 && c.Rewind == 0 && !c.Contents }
 
+// IsBystander reports whether the cohort has limits of its own on delivery or lag. It then runs apart
+// from the others, whose work would delay it.
+func (c *Cohort) IsBystander() bool { return c.Limits != FeedLimits{Converge: c.Limits.Converge} }
+
 func (c *Cohort) validate(p problems) {
 	c.Where.validate(p)
 	between(p, "count", c.Count, 0, maxCount)
@@ -45,7 +49,7 @@ func (c *Cohort) validate(p problems) {
 	const maxStreams = 1024
 	p.refuse(c.Protocol == ProtocolGRPC && c.PerConnection > maxStreams, "per_connection", "a gRPC connection carries at most %d calls", maxStreams)
 	c.Limits.validate(p.in("limits"))
-	p.refuse(!c.IsLive() && c.Limits != FeedLimits{Converge: c.Limits.Converge}, "limits",
+	p.refuse(!c.IsLive() && c.IsBystander(), "limits",
 		"a cohort with read_per_s, rewind_s or contents is behind by design, so only converge_s can be limited")
 }
 
