@@ -96,7 +96,7 @@ order of a Go map. They are sorted now, and 1,000 seeds each gave the same bytes
 | cockroach#118477, an apparent abort releases the watermark | Cannot arise. The library never infers a transaction's fate: a hold ends only when the key's owner calls `Commit` or `Abort` |
 | cockroach#123371, a scan restarted twice loses rows | `TestScanInterruptedTwiceLosesNothing`, `TestHistoryOfARegionThatMovesInMidRead` |
 | cockroach#132438, a slow reader starves catch-ups | `TestStalledReadDoesNotHoldUpAnother`. A store has no shared scan slots |
-| ticdc#3462, a stalled sink exhausts memory | `TestStalledFeedServerIsCutOffAndCatchesUp` |
+| ticdc#3462, a stalled sink exhausts memory | `TestStalledFeedServerCatchesUpFromHistory` |
 | etcd#15220, progress overtakes a backlog | Cannot arise between store and server: ticks share one queue with changes. The scenarios check the watches after every event |
-| etcd#17529, a silent gap after compaction | `TestDiscardedHistoryIsAnErrorAndNotAGap`, `TestReadsThatCannotSucceed` |
+| etcd#17529, a silent gap after compaction | `TestDiscardedHistoryExpiresOnlyItsOwnRange`, `TestReadsThatCannotSucceed` |
 | tikv#15999, one slow store delays many regions | `TestSilentStoreHoldsOnlyItsOwnRanges`. Confirming ownership is the node's job |
