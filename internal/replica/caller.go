@@ -21,13 +21,15 @@ const readPatience = time.Second
 type transport struct {
 	codec                     codec
 	alone, pipelined, perByte time.Duration
+	// admitted says that the transport has made room for each request itself.
+	admitted bool
 }
 
 var (
 	overFrames = transport{codec: compactCodec{}, alone: 8 * time.Microsecond, pipelined: time.Microsecond, perByte: 3}
 	overGRPC   = transport{codec: protobufCodec{}, alone: 120 * time.Microsecond, perByte: 3}
 	overStream = transport{codec: protobufCodec{}, alone: 50 * time.Microsecond, pipelined: 5 * time.Microsecond, perByte: 3}
-	overHTTP   = transport{codec: protobufCodec{}, alone: 300 * time.Microsecond, perByte: 100}
+	overHTTP   = transport{codec: protobufCodec{}, alone: 300 * time.Microsecond, perByte: 100, admitted: true}
 )
 
 // caller is a client of the budget, on its transport.

@@ -107,7 +107,7 @@ func (c *caller) receive(ctx context.Context, x exchange, deadline time.Time) (r
 	if err != nil {
 		return nil, nil, err
 	}
-	if length <= budget.SmallRequestBytes {
+	if length <= budget.SmallRequestBytes || c.admitted {
 		return x.receive(length)
 	}
 	c.client.Grow(streamWindowBytes)

@@ -22,6 +22,7 @@ type framedReads struct {
 	conn net.Conn
 	// wake says that there are reads waiting, and taken that they have been taken.
 	wake, taken chan struct{}
+	stopped     chan struct{}
 
 	mu      sync.Mutex
 	waiting []framedRead
@@ -42,7 +43,7 @@ type framedRead struct {
 }
 
 func startFramedReads(ctx context.Context, c *caller, conn net.Conn) *framedReads {
-	f := &framedReads{caller: c, conn: conn, wake: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+	f := &framedReads{caller: c, conn: conn, wake: make(chan struct{}, 1), taken: make(chan struct{}, 1), stopped: make(chan struct{})}
 	go f.run(ctx)
 	return f
 }
@@ -69,6 +70,7 @@ func raise(signal chan<- struct{}) {
 }
 
 func (f *framedReads) run(ctx context.Context) {
+	defer close(f.stopped)
 	var reads []framedRead
 	for keep := f.keep; ; clear(reads) {
 		select {

@@ -19,7 +19,7 @@ const jsonGrowth = 12
 
 // Local returns a connection that runs this replica's operations within the process, for its HTTP
 // port. The context of each call must come from Budget's Join and name the caller, as
-// security.WithPeer does. It must end once the answer has been written.
+// security.WithCaller does. It must end once the answer has been written. Long requests must have been admitted.
 func (s *Server) Local() grpc.ClientConnInterface { return localConn{s} }
 
 // Budget returns the budget that every connection to this replica must join.

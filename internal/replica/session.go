@@ -151,12 +151,12 @@ func (c *session) read(ctx context.Context, op *operation, frame wire.Frame) err
 		return errGatewayReads
 	}
 	for !c.gateway && !c.reads.hasRoom(aheadBytes) && ctx.Err() == nil {
-		c.await(ctx, c.reads.taken)
+		c.await(c.reads.taken)
 	}
 	r := framedRead{id: frame.ID, deadline: time.Now().Add(readPatience)}
 	if len(frame.Body) > budget.SmallRequestBytes {
 		r.answered = make(chan struct{})
-		defer c.await(ctx, r.answered)
+		defer c.await(r.answered)
 	} else {
 		frame.Body = bytes.Clone(frame.Body)
 	}
@@ -172,10 +172,10 @@ func (c *session) wakeReads() {
 	}
 }
 
-func (c *session) await(ctx context.Context, signal <-chan struct{}) {
+func (c *session) await(signal <-chan struct{}) {
 	c.wakeReads()
 	select {
 	case <-signal:
-	case <-ctx.Done():
+	case <-c.reads.stopped:
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
@@ -63,6 +64,27 @@ func TestRoutes(t *testing.T) {
 		require.NoError(t, errors.Join(err, response.Body.Close()))
 		require.Equal(t, test.status, response.StatusCode, "%s: %s", test.path, body)
 		require.Contains(t, string(body), test.want, test.path)
+	}
+}
+
+func TestLongBodiesAreAnsweredUpToTheLimitOnQueries(t *testing.T) {
+	url := serve(t)
+	query := `{"key": "` + strings.Repeat("YWJj", 60) + `"}`
+	for queries, want := range map[int]int{1: 200, region.MaxBatch: 200, region.MaxBatch + 1: 400} {
+		body := `{"queries": [` + strings.Repeat(query+",", queries-1) + query + `]}`
+		// A MultiReader has no length, and so is sent in chunks.
+		for _, reader := range []io.Reader{strings.NewReader(body), io.MultiReader(strings.NewReader(body))} {
+			request, err := http.NewRequestWithContext(t.Context(), "POST", url+"/v1/lookup", reader)
+			require.NoError(t, err)
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			answer, err := io.ReadAll(response.Body)
+			require.NoError(t, errors.Join(err, response.Body.Close()))
+			require.Equal(t, want, response.StatusCode, "%d queries: %.200s", queries, answer)
+			if want == 200 {
+				require.Equal(t, queries, strings.Count(string(answer), `"gap"`))
+			}
+		}
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A long body waits this long for room, and for its turn.
+	// A long body waits this long for room, and again for its turn.
 	bodyPatience = time.Second
 	// decodeByteCost is about how long a byte of JSON takes to decode.
 	decodeByteCost = 30 * time.Nanosecond
@@ -43,8 +43,11 @@ func joinConnections(server *http.Server, join func(context.Context) (context.Co
 // sizedBodies has a long body admitted by the budget, and paid for, before it is decoded.
 func sizedBodies(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		client, deadline := budget.ClientOf(r.Context()), time.Now().Add(bodyPatience)
-		if client == nil || r.ContentLength >= 0 && r.ContentLength <= budget.SmallRequestBytes {
+		// A chunked body has no stated length.
+		head, _ := io.ReadAll(io.LimitReader(r.Body, budget.SmallRequestBytes)) // An error recurs in the next read.
+		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(head), r.Body))
+		client := budget.ClientOf(r.Context())
+		if client == nil || len(head) < budget.SmallRequestBytes {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -53,7 +56,7 @@ func sizedBodies(next http.Handler) http.Handler {
 			length = int(min(r.ContentLength, region.MaxMessageBytes))
 		}
 		// The decoder keeps two more copies.
-		release, err := client.Admit(r.Context(), 3*length, deadline)
+		release, err := client.Admit(r.Context(), 3*length, time.Now().Add(bodyPatience))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusTooManyRequests)
 			return
@@ -64,7 +67,7 @@ func sizedBodies(next http.Handler) http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		turn, err := client.Take(r.Context(), false, deadline)
+		turn, err := client.Take(r.Context(), false, time.Now().Add(bodyPatience))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusTooManyRequests)
 			return
