@@ -17,8 +17,8 @@ import (
 const (
 	// sealEvery is how long a change may wait for others to share its block.
 	sealEvery = 10 * time.Millisecond
-	// stuckAfter is how long a server may go without finishing a round, or without a word from any
-	// store or peer, before it gives way to the others.
+	// stuckAfter is how long a server may go without a round or a change, or without a word from any
+	// store or peer, before it gives way to the others. One that is only busy would pass its overload on.
 	stuckAfter = 750 * time.Millisecond
 )
 
@@ -36,8 +36,10 @@ type source struct {
 	changes, expiries atomic.Uint64
 	writes            writeSample
 	// resolved is of all the keys captured.
-	resolved  atomic.Uint64
-	lastRound atomic.Pointer[time.Time]
+	resolved atomic.Uint64
+	// worked is how long after began the last round ended, or the last change came.
+	began  time.Time
+	worked atomic.Int64
 
 	mu sync.Mutex
 	// needed gives each captured key the number of the last sweep that it was needed at, and others 0.
@@ -61,9 +63,8 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 }
 
 func newSource(address string, log *changelog.Log, stores Stores, mesh *relay.Mesh) *source {
-	s := &source{address: address, log: log, mesh: mesh, needed: keymap.New[uint64](0, nil), sweeps: 1}
+	s := &source{address: address, log: log, mesh: mesh, needed: keymap.New[uint64](0, nil), sweeps: 1, began: time.Now()}
 	s.view.Store(new(view))
-	s.lastRound.Store(new(time.Now()))
 	s.capture = stores.NewCapture(s.append, s.skip)
 	return s
 }
@@ -72,6 +73,7 @@ func (s *source) append(encoded []byte) {
 	count := s.log.AppendEncoded(encoded)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
+	s.worked.Store(int64(time.Since(s.began)))
 }
 
 // skip gives up on changes that a store has discarded. Only subscribers that need them are refused.
@@ -85,14 +87,14 @@ func (s *source) advance(ctx context.Context) {
 	for sleep(ctx, sealEvery) {
 		s.resolved.Store(uint64(s.capture.Advance()))
 		s.log.Seal()
-		s.lastRound.Store(new(time.Now()))
+		s.worked.Store(int64(time.Since(s.began)))
 	}
 }
 
 // healthy is false while this server cannot serve and another may: its capture is stuck, or it hears
 // neither stores nor peers. It then stops renewing its lease, and subscribers should be sent away.
 func (s *source) healthy() bool {
-	stuck := time.Since(*s.lastRound.Load()) > stuckAfter
+	stuck := time.Since(s.began)-time.Duration(s.worked.Load()) > stuckAfter
 	if !stuck && !s.mesh.Isolated(stuckAfter) {
 		return true
 	}
