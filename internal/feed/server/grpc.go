@@ -101,15 +101,9 @@ func (s *Server) addStream(address string) (remove func(), err error) {
 }
 
 func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
-	pace, due := pacer{moment: rand.Float64()}, time.NewTimer(0)
+	pace, due := pacer{moment: rand.Float64()}, time.NewTimer(longestRound)
 	defer due.Stop()
 	for {
-		select {
-		case <-due.C:
-		case <-wakeup:
-		case <-ctx.Done():
-			return errStopping
-		}
 		if !g.server.source.healthy() {
 			return errGivingWay
 		}
@@ -121,6 +115,12 @@ func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
 		}
 		pace.adjust(g.server.usualPeriod())
 		due.Reset(pace.wait(time.Now()))
+		select {
+		case <-due.C:
+		case <-wakeup:
+		case <-ctx.Done():
+			return errStopping
+		}
 	}
 }
 
