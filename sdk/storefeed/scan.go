@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/holdtree"
@@ -23,33 +24,41 @@ const maxScans = 32
 
 var errFull = errors.New("the answer is full")
 
-// scan is one catch-up scan in progress.
+// scan is one catch-up scan: a bounded piece of the past. It holds the store's lock only to begin and
+// to end, so live events go on beside it.
 type scan struct {
 	store   *Store
 	request *storewire.Scan
-	answer  storewire.Answer
 	// planned is the parts to read, and released marks those that have lost a key since. The store's
 	// lock guards released.
 	planned  []storewire.Part
 	released []bool
+
+	// mu guards the rest. It is not held while Storage works.
+	mu     sync.Mutex
+	answer storewire.Answer
 	// changes is those of all the parts, and count how many they are.
 	changes []byte
 	count   int
+	// reading is the number, from 1, of the part that Storage is reading, and noticed that of the one
+	// that it was reading at the last call of skipSlowPart.
+	reading, noticed int
+	ended            bool
 }
 
-// scan reads one bounded piece. It holds the store's lock only to begin and to end, so live events
-// go on beside it. It ends between two ranges once it is overdue, and never drops what it has read.
-func (s *Store) scan(ctx context.Context, request *storewire.Scan, overdue func() bool) (*storewire.Answer, error) {
-	turns := s.attachTurns
-	if len(request.Ranges) > 0 && request.Ranges[0].Purpose >= storewire.History {
-		turns = s.readTurns
+// run reads the piece. It ends between two ranges once it is overdue. It returns nil if skipSlowPart
+// has given the answer.
+func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer, error) {
+	turns := c.store.readTurns
+	if c.attaches() {
+		turns = c.store.attachTurns
 	}
 	if err := turns.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer turns.Release(1)
-
-	c := &scan{store: s, request: request}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if err := c.begin(); err != nil {
 		return nil, err
 	}
@@ -59,7 +68,11 @@ func (s *Store) scan(ctx context.Context, request *storewire.Scan, overdue func(
 			c.stopAt(part.Asked, part.Keys.Start)
 			break
 		}
-		if c.read(ctx, part); c.answer.Full {
+		c.reading = i + 1
+		if c.read(ctx, part); c.ended {
+			return nil, nil
+		}
+		if c.answer.Full {
 			break
 		}
 	}
@@ -67,6 +80,27 @@ func (s *Store) scan(ctx context.Context, request *storewire.Scan, overdue func(
 		return nil, err
 	}
 	return &c.answer, nil
+}
+
+func (c *scan) attaches() bool {
+	return len(c.request.Ranges) > 0 && c.request.Ranges[0].Purpose <= storewire.Attach
+}
+
+// skipSlowPart ends a scan to attach several parts, if one has been read since the last call, and
+// returns its answer. That part is left for a scan of its own, so that the others need not wait.
+func (c *scan) skipSlowPart() (*storewire.Answer, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended || c.reading == 0 || c.reading != c.noticed || len(c.planned) == 1 || !c.attaches() {
+		c.noticed = c.reading
+		return nil, nil
+	}
+	slow := c.planned[c.reading-1]
+	c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: slow.Asked, Keys: slow.Keys, Outcome: storewire.Slow})
+	if c.reading < len(c.planned) {
+		c.stopAt(c.planned[c.reading].Asked, c.planned[c.reading].Keys.Start)
+	}
+	return &c.answer, c.end()
 }
 
 func (c *scan) stopAt(asked int, key []byte) { c.answer.Covered, c.answer.Next = asked, key }
@@ -132,7 +166,9 @@ func (c *scan) read(ctx context.Context, part storewire.Part) {
 	var key []byte
 	from, keyFrom := len(c.changes), len(c.changes)
 	err := c.call(asked, part.Keys, func(change region.Change) error {
-		if c.answer.Full {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.answer.Full || c.ended {
 			return errFull
 		}
 		if !bytes.Equal(key, change.Key) {
@@ -146,6 +182,8 @@ func (c *scan) read(ctx context.Context, part storewire.Part) {
 		return ctx.Err()
 	})
 	switch {
+	case c.ended:
+		return
 	case c.answer.Full:
 		c.cut(part, key, c.changes[from:keyFrom], c.changes[keyFrom:])
 		return
@@ -160,6 +198,8 @@ func (c *scan) read(ctx context.Context, part storewire.Part) {
 }
 
 func (c *scan) call(asked storewire.Asked, keys region.Range, yield func(region.Change) error) error {
+	c.mu.Unlock()
+	defer c.mu.Lock()
 	switch asked.Purpose {
 	case storewire.Contents:
 		return c.store.storage.Contents(keys, c.request.Through, yield)
@@ -194,6 +234,7 @@ func (c *scan) release(keys region.Range) {
 // end withdraws what was read of released ranges, whose history may have been half deleted. A store
 // that has been closed hears of no release, so then nothing can be trusted.
 func (c *scan) end() error {
+	c.ended = true
 	c.store.mu.Lock()
 	c.store.scans = slices.DeleteFunc(c.store.scans, func(other *scan) bool { return other == c })
 	closed := c.store.closed

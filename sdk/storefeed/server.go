@@ -21,6 +21,7 @@ const Protocol = storewire.Protocol
 
 const (
 	// scanTime is how long a scan goes on to further ranges, before it answers with those it has.
+	// One range that takes as long, or up to twice that, is slow.
 	scanTime = 100 * time.Millisecond
 	// helloTimeout is how long a new connection has to name its store.
 	helloTimeout = 10 * time.Second
@@ -109,18 +110,18 @@ func checkLoopback(conn *net.TCPConn) error {
 // serve answers the hello with denied, unless that is nil.
 func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	ctx, stop := context.WithCancel(ctx)
-	var reading sync.WaitGroup
-	defer reading.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
 	requests := make(chan wire.Frame)
-	reading.Go(func() {
+	running.Go(func() {
 		defer close(requests)
 		defer stop()
 		readRequests(ctx, conn, requests)
 	})
-	if err := s.converse(ctx, conn, requests, denied); err != nil {
+	if err := s.converse(ctx, conn, requests, &running, denied); err != nil {
 		if reason, ok := errors.AsType[refusal.Reason](err); ok && !errors.As(err, new(*refusal.Error)) {
 			err = reason.If(err)
 		}
@@ -128,7 +129,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	}
 }
 
-func (s *Server) converse(ctx context.Context, conn net.Conn, requests <-chan wire.Frame, denied error) error {
+func (s *Server) converse(ctx context.Context, conn net.Conn, requests <-chan wire.Frame, running *sync.WaitGroup, denied error) error {
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
 	hello := <-requests
 	_ = conn.SetReadDeadline(time.Time{})
@@ -152,13 +153,13 @@ func (s *Server) converse(ctx context.Context, conn net.Conn, requests <-chan wi
 		}
 		// A connection that was idle serves the store that has the ID now.
 		store, _ := s.stores.Load(id)
-		if err := store.(*Store).handle(ctx, conn, request); err != nil {
+		if err := store.(*Store).handle(ctx, conn, request, running); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Store) handle(ctx context.Context, conn net.Conn, request wire.Frame) error {
+func (s *Store) handle(ctx context.Context, conn net.Conn, request wire.Frame, running *sync.WaitGroup) error {
 	switch request.Op {
 	case storewire.OpFollow:
 		run, position, err := storewire.DecodePair(request.Body)
@@ -169,38 +170,45 @@ func (s *Store) handle(ctx context.Context, conn net.Conn, request wire.Frame) e
 		defer f.close()
 		return f.run(ctx, conn)
 	case storewire.OpScan:
-		var scan storewire.Scan
-		if err := scan.Decode(request.Body); err != nil {
+		c := &scan{store: s, request: new(storewire.Scan)}
+		if err := c.request.Decode(request.Body); err != nil {
 			return refusal.Invalid.If(err)
 		}
-		return s.answer(ctx, conn, &scan)
+		return c.serve(ctx, conn, running)
 	default:
 		return refusal.Invalid.Because("message %d is not a request", request.Op)
 	}
 }
 
-// answer runs a scan, and shows meanwhile that the store is alive, so that the scan needs no deadline.
-func (s *Store) answer(ctx context.Context, conn net.Conn, request *storewire.Scan) error {
-	var (
+// serve runs a scan, and shows meanwhile that the store is alive, so that the scan needs no deadline.
+// A slow call of Storage may outlast it, and is then still one of running.
+func (c *scan) serve(ctx context.Context, conn net.Conn, running *sync.WaitGroup) error {
+	type result struct {
 		answer *storewire.Answer
 		err    error
-	)
-	done, began := make(chan struct{}), time.Now()
-	go func() {
-		defer close(done)
-		answer, err = s.scan(ctx, request, func() bool { return time.Since(began) > scanTime })
-	}()
-	alive := time.NewTicker(storewire.KeepAlive)
-	defer alive.Stop()
+	}
+	done, began := make(chan result, 1), time.Now()
+	running.Go(func() {
+		answer, err := c.run(ctx, func() bool { return time.Since(began) > scanTime })
+		done <- result{answer, err}
+	})
+	check := time.NewTicker(scanTime)
+	defer check.Stop()
 	for {
+		var r result
 		select {
-		case <-alive.C:
-			// A failed connection ends ctx, and so the scan, which must not outlive the call.
-			_, _ = conn.Write(wire.AppendFrame(nil, 0, storewire.OpWorking, nil))
-		case <-done:
-			if err == nil {
-				_, err = conn.Write(wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(nil, 0, storewire.OpAnswer), answer), 0))
-			}
+		case r = <-done:
+		case <-check.C:
+			r.answer, r.err = c.skipSlowPart()
+		}
+		switch {
+		case r.err != nil:
+			return r.err
+		case r.answer != nil:
+			_, err := conn.Write(wire.EndFrame(storewire.AppendAnswer(wire.BeginFrame(nil, 0, storewire.OpAnswer), r.answer), 0))
+			return err
+		}
+		if _, err := conn.Write(wire.AppendFrame(nil, 0, storewire.OpWorking, nil)); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,6 @@ func init() {
 		return storestep.Follower{Next: f.next, Close: f.close}
 	}
 	storestep.Scan = func(ctx context.Context, store any, request *storewire.Scan, overdue func() bool) (*storewire.Answer, error) {
-		return store.(*Store).scan(ctx, request, overdue)
+		return (&scan{store: store.(*Store), request: request}).run(ctx, overdue)
 	}
 }

@@ -172,7 +172,7 @@ func (r *round) await(ctx context.Context, v *visit) error {
 			return v.err
 		case <-time.After(wait):
 		}
-		if r.reserved.Load() > 0 && r.shortages.Load() != shortages {
+		if len(r.stretches) > 1 && r.reserved.Load() > 0 && r.shortages.Load() != shortages {
 			return errMissed
 		}
 		asking, cancel := context.WithTimeout(ctx, wait)

@@ -51,6 +51,28 @@ func TestASilentScanIsWaitedForBesideLiveEvents(t *testing.T) {
 	})
 }
 
+func TestASlowRangeHoldsUpNoOtherOfItsStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 50
+		c := newCluster(t, 2, 100, true)
+		for i := range 100 {
+			c.put(i, "history")
+		}
+		c.onYield = func(change region.Change) {
+			if bytes.Equal(change.Key, keyOf(slow)) {
+				time.Sleep(16 * time.Second)
+			}
+		}
+		began, now := time.Now(), c.tick()
+		r := startCapture(t, c, 1)
+		before, after := r.Watch(c.regions(0, slow-3)), r.Watch(c.regions(slow+3, 100))
+		r.await(func() bool { return before.Resolved() == now && after.Resolved() == now })
+		require.Less(t, time.Since(began), 250*time.Millisecond)
+		require.Equal(t, c.history, r.through(now))
+		require.Less(t, time.Since(began), 17*time.Second)
+	})
+}
+
 func TestALongHistoryIsReadOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 10, true)

@@ -48,6 +48,8 @@ func (a *attaching) applyRange(asked int, parts []storewire.Part) {
 			a.raise(&part)
 		case part.Outcome == storewire.Expired:
 			a.eachValid(part.Keys, func(keys region.Range) { a.expire(keys, a.scan.Ranges[asked].After) })
+		case part.Outcome == storewire.Slow:
+			a.eachValid(part.Keys, func(keys region.Range) { a.want(keys, slow) })
 		case part.Outcome != storewire.Complete:
 			a.deferred.add(part.Keys, owned)
 		default:

@@ -17,6 +17,7 @@ const (
 	// maxScans is how many scans of one store may be under way.
 	maxScans = 4
 	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
+	// Half of those are kept for stores whose last answer was full.
 	smallScanBytes, maxLargeScans = 32 << 10, 8
 	// A scan keeps ownKeptBytes of live events, and up to maxKeptBytes while all keep under sharedKeptBytes.
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 32 << 10, 32 << 20, 64 << 20
@@ -47,6 +48,8 @@ const (
 	offered
 	// exact keys are each read from just where they stand.
 	exact
+	// slow keys have held up a scan.
+	slow
 )
 
 // Scan is a request that a stream needs made. Pass it back with Answer or Fail.
@@ -72,32 +75,50 @@ type pending struct {
 }
 
 func (s *Stream) want(keys region.Range, n need) {
-	if s.source != nil {
+	switch {
+	case s.source == nil:
+		return
+	case n == slow:
+		s.wanted.remove(keys)
+		s.slow.add(keys, n)
+	default:
 		s.wanted.add(keys, n)
-		s.wake()
 	}
+	s.wake()
 }
+
+func (s *Stream) wants() bool { return !s.wanted.isEmpty() || !s.slow.isEmpty() }
 
 // NextScan returns a scan to make, or nil if there is none to make now.
 func (s *Stream) NextScan() *Scan {
 	f := s.frontier
-	if s.wanted.isEmpty() || s.source.state != Ticking || len(s.scans) == maxScans {
+	if !s.wants() || s.source.state != Ticking || len(s.scans) == maxScans {
 		return nil
 	}
-	if !s.wanted.overlaps(region.Range{Start: s.next}) {
-		s.next = nil
-	}
 	scan := &Scan{Scan: storewire.Scan{MaxBytes: smallScanBytes}, version: f.version}
-	scan.MaxParts = min(max(cachedPieces/(f.scans+1), leastParts), storewire.MaxRanges)
-	taken := region.Range{Start: s.next, End: s.fill(scan)}
-	s.wanted.remove(taken)
-	if s.next = taken.End; !s.wanted.isEmpty() {
+	switch {
+	// Slow ranges always leave a turn for the others.
+	case !s.slow.isEmpty() && len(s.scans) < maxScans-1:
+		scan.MaxParts = 1
+		s.slow.remove(region.Range{End: s.fill(scan, &s.slow, nil)})
+	case s.wanted.isEmpty():
+		return nil
+	default:
+		if !s.wanted.overlaps(region.Range{Start: s.next}) {
+			s.next = nil
+		}
+		scan.MaxParts = min(max(cachedPieces/(f.scans+1), leastParts), storewire.MaxRanges)
+		taken := region.Range{Start: s.next, End: s.fill(scan, &s.wanted, s.next)}
+		s.wanted.remove(taken)
+		s.next = taken.End
+	}
+	if s.wants() {
 		s.wake()
 	}
 	if len(scan.Ranges) == 0 {
 		return nil
 	}
-	if s.busy && f.largeScans < maxLargeScans {
+	if f.largeScans < maxLargeScans/2 || s.busy && f.largeScans < maxLargeScans {
 		scan.MaxBytes = storewire.MaxChangeBytes
 		f.largeScans++
 	}
@@ -105,20 +126,20 @@ func (s *Stream) NextScan() *Scan {
 	return scan
 }
 
-// fill adds wanted keys to a scan until it is full, and returns the first one left, or nil.
-func (s *Stream) fill(scan *Scan) (rest []byte) {
+// fill adds a set's keys to a scan until it is full, and returns the first one left, or nil.
+func (s *Stream) fill(scan *Scan, set *rangeSet, from []byte) (rest []byte) {
 	f, steps := s.frontier, 0
-	full := func() bool {
+	full := func(joins bool) bool {
 		steps++
-		return steps > stepPieces || len(scan.Ranges) == scan.MaxParts || scan.keyBytes > storewire.MaxKeyBytes
+		return steps > stepPieces || !joins && len(scan.Ranges) == scan.MaxParts || scan.keyBytes > storewire.MaxKeyBytes
 	}
-	for keys, n := range s.wanted.needs.Pieces(region.Range{Start: s.next}) {
+	for keys, n := range set.needs.Pieces(region.Range{Start: from}) {
 		switch n {
 		case none:
 		case survey:
 			for part, began := range f.captured.Pieces(keys) {
 				switch {
-				case full():
+				case full(false):
 					return part.Start
 				case !began.captured:
 				case f.newest.Time().Sub(max(began.at, f.first).Time()) <= freshStart:
@@ -134,12 +155,13 @@ func (s *Stream) fill(scan *Scan) (rest []byte) {
 			joinable := false
 			for part, at := range f.standings(keys) {
 				here, last := max(at.floor, f.sources.at(at.source).tick), len(scan.Ranges)-1
+				joins := joinable && n != exact && here.Time().Sub(unheld.Time()).Abs() <= sameStanding
 				switch {
-				case full():
+				case full(joins):
 					return part.Start
 				case !s.mayTake(at.piece, part):
 					joinable = false
-				case joinable && n != exact && here.Time().Sub(unheld.Time()).Abs() <= sameStanding:
+				case joins:
 					scan.keyBytes += len(part.End) - len(scan.Ranges[last].Keys.End)
 					scan.Ranges[last].Keys.End, scan.Ranges[last].After = part.End, min(scan.Ranges[last].After, at.stood)
 				default:
@@ -218,7 +240,7 @@ func (s *Stream) finish(scan *Scan) bool {
 	if f.keptBytes -= scan.keptBytes; scan.MaxBytes > smallScanBytes {
 		f.largeScans--
 	}
-	if !s.wanted.isEmpty() {
+	if s.wants() {
 		s.wake()
 	}
 	return true

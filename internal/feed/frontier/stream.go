@@ -30,7 +30,9 @@ type Stream struct {
 	// Requests take turns through wanted, from the key next.
 	wanted rangeSet
 	next   []byte
-	scans  []*Scan
+	// slow are wanted too, but each range in a scan of its own, where it holds up no other.
+	slow  rangeSet
+	scans []*Scan
 	// busy says that the last answer was full.
 	busy bool
 	// deferred are keys to want again once the store has ticked, which shows that it still owns what
@@ -98,7 +100,8 @@ func (s *Stream) restart(at storewire.Cursor) {
 	if s.Disconnect(); s.source != nil {
 		s.source.stream = nil
 	}
-	s.cursor, s.filter, s.transit, s.wanted, s.deferred = at, 0, nil, rangeSet{}, rangeSet{}
+	s.cursor, s.filter, s.transit = at, 0, nil
+	s.wanted, s.slow, s.deferred = rangeSet{}, rangeSet{}, rangeSet{}
 	s.source = s.frontier.addSource(s.store, Ticking, 0)
 	s.source.stream = s
 	s.want(region.Range{}, survey)
@@ -135,7 +138,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 func (s *Stream) continues(change *region.Change) bool {
 	f := s.frontier
 	// Nearly always the answer is known without finding the key's piece, which would be most of the cost.
-	if change.Timestamp > s.highestFloor && s.wanted.isEmpty() && len(s.scans) == 0 && s.deferred.isEmpty() {
+	if change.Timestamp > s.highestFloor && !s.wants() && len(s.scans) == 0 && s.deferred.isEmpty() {
 		return f.captured.At(change.Key).captured
 	}
 	p := f.pieces.At(change.Key)
@@ -162,6 +165,7 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	f, moved := s.frontier, false
 	s.wanted.remove(keys)
+	s.slow.remove(keys)
 	s.deferred.remove(keys)
 	s.void(keys)
 	f.pieces.Update(keys, func(p piece) piece {

@@ -88,8 +88,8 @@ func (f *feed) stop(keys span) {
 		left, more = f.frontier.Stop(left)
 	}
 	clear(f.keys[keys.lo:keys.hi])
-	for i := len(f.watches) - 1; i >= 0; i-- {
-		if w := f.watches[i]; w.lo < keys.hi && keys.lo < w.hi {
+	for i, w := range slices.Backward(f.watches) {
+		if w.lo < keys.hi && keys.lo < w.hi {
 			f.unwatch(i)
 		}
 	}
@@ -295,6 +295,12 @@ func (l *link) serve() {
 	answer, err := storestep.Scan(context.Background(), l.store, &request, w.overdue)
 	if err == nil {
 		w.must(answer.Decode(storewire.AppendAnswer(nil, answer), &request))
+	}
+	if err == nil && len(answer.Parts) > 1 && w.overdue() {
+		// A store does this by its clock.
+		if last := &answer.Parts[len(answer.Parts)-1]; request.Ranges[last.Asked].Purpose == storewire.Attach {
+			last.Outcome, last.Changes, last.Holds = storewire.Slow, nil, nil
+		}
 	}
 	l.answers = append(l.answers, answered{scan, answer})
 }

@@ -16,7 +16,8 @@ const (
 	// MaxKeyBytes is about the most that the keys of ranges and holds take up in either.
 	MaxKeyBytes = 256 << 10
 	// MaxHolds and MaxChanges bound what a feed server does with an answer in one hold of its lock.
-	MaxHolds, MaxChanges = 2048, 32 << 10
+	MaxHolds   = 2048
+	MaxChanges = 32 << 10
 	// MaxChangeBytes caps Scan.MaxBytes.
 	MaxChangeBytes = 8 << 20
 )
@@ -69,6 +70,8 @@ const (
 	Unresolved
 	// Expired keys have lost some of the changes asked for.
 	Expired
+	// Slow keys were holding up the rest of a scan to attach them, and need one of their own.
+	Slow
 	// Failed keys could not be read, for the reason in Answer.Failure.
 	Failed
 )
