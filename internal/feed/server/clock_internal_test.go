@@ -123,7 +123,10 @@ func (l *listener) Send(*quarryv1.SubscribeResponse) error { return nil }
 func (l *listener) SendMsg(message any) error {
 	encoded := message.(mem.BufferSlice)
 	defer encoded.Free()
-	sleep(l.ctx, l.pause)
+	// Timers that are due at once, on many goroutines of one fake clock, crash the race detector.
+	if l.pause > 0 {
+		sleep(l.ctx, l.pause)
+	}
 	var response quarryv1.SubscribeResponse
 	err := proto.Unmarshal(encoded.Materialize(), &response)
 	l.mu.Lock()
