@@ -23,6 +23,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |
 | [counters.md](counters.md) | IDs, timestamps and log positions across restores |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
+| [fair-writes.md](fair-writes.md) | Sharing the write path among stores, bounding the reporter, and reports on plain gRPC |
 | [shared-messages.md](shared-messages.md) | Keeping one report or message from spoiling others, and a retry from losing sizes |
 | [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |

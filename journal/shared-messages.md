@@ -40,6 +40,7 @@ The same message also took all the room in the leader's queue and in a gateway's
 others were told *overloaded*, and a busy gateway never had room for it. Large messages are now
 counted apart. They still share the gateway's connection and the log, and delay what is behind them.
 Sending them round the gateway would let a piece's heartbeat overtake its split.
+[fair-writes.md](fair-writes.md) has what was later done about that.
 
 ## A denied report
 
