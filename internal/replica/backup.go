@@ -56,7 +56,7 @@ func (w backupWriter) Write(p []byte) (int, error) {
 		encode := func(_ *mapReader, out []byte) ([]byte, error) {
 			return appendMessage(out, &quarryv1.BackupResponse{Chunk: chunk})
 		}
-		_, err := w.caller.work(w.ctx, read{answer: encode}, time.Time{}, w.exchange.keep)
+		err := w.caller.work(w.ctx, read{answer: encode}, time.Time{}, w.exchange.keep)
 		if err == nil {
 			err = w.exchange.send(pageBytes)
 		}

@@ -2,10 +2,8 @@ package replica
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/transport/budget"
@@ -64,9 +62,9 @@ type pendingRead struct {
 func (c *caller) begin(open func(codec, []byte) (read, error), request []byte) pendingRead {
 	r, err := open(c.codec, request)
 	if err != nil {
-		return pendingRead{read: read{small: true, requestBytes: len(request), answer: func(_ *mapReader, out []byte) ([]byte, error) { return out, err }}}
+		return pendingRead{read: read{small: len(request) <= budget.SmallRequestBytes, requestBytes: len(request), answer: func(_ *mapReader, out []byte) ([]byte, error) { return out, err }}}
 	}
-	r.requestBytes = len(request)
+	r.requestBytes, r.small = len(request), r.small && len(request) <= budget.SmallRequestBytes
 	return pendingRead{read: r, batch: c.server.node.NextReadBatch()}
 }
 
@@ -77,53 +75,32 @@ func (c *caller) pace(ctx context.Context) {
 	}
 }
 
-// finish waits until this replica has every write that was answered before the read arrived, and
-// then does the read's work.
-func (c *caller) finish(ctx context.Context, r pendingRead, deadline time.Time, keep func([]byte)) (waited bool, err error) {
-	if r.batch != nil {
-		position, err := r.batch.Wait(ctx)
-		if err == nil && r.indexed {
-			_, err = c.server.state.Map.Size(ctx, position, region.Range{})
-		}
-		if err != nil {
-			return false, refused(err)
-		}
+// await returns once this replica has every write that was answered before the read arrived.
+func (c *caller) await(ctx context.Context, r *pendingRead) error {
+	if r.batch == nil {
+		return nil
+	}
+	position, err := r.batch.Wait(ctx)
+	if err == nil && r.indexed {
+		_, err = c.server.state.Map.Size(ctx, position, region.Range{})
+	}
+	return refused(err)
+}
+
+// finish awaits a read and does its work.
+func (c *caller) finish(ctx context.Context, r pendingRead, deadline time.Time, keep func([]byte)) error {
+	if err := c.await(ctx, &r); err != nil {
+		return err
 	}
 	return c.work(ctx, r.read, deadline, keep)
 }
 
-// scratchBytes is the largest buffer that is kept for later answers.
-const scratchBytes = 4 << 20
-
-// workspace is what a turn works in.
-type workspace struct {
-	mapReader
-	out []byte
-}
-
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
-
-// work waits for a turn, answers the read in it, and lends the answer to keep.
-func (c *caller) work(ctx context.Context, r read, deadline time.Time, keep func([]byte)) (waited bool, err error) {
-	turn, err := c.client.Take(ctx, r.small && r.requestBytes <= budget.SmallRequestBytes, deadline)
+// work answers one read in a turn of its own, and lends the answer to keep.
+func (c *caller) work(ctx context.Context, r read, deadline time.Time, keep func([]byte)) error {
+	t, err := c.takeTurn(ctx, &r, deadline)
 	if err != nil {
-		return true, refused(err)
+		return err
 	}
-	w, _ := workspaces.Get().(*workspace)
-	w.mapReader = mapReader{regions: c.server.state.Map}
-	answer, err := r.answer(&w.mapReader, w.out)
-	if err == nil {
-		keep(answer)
-	}
-	cost := c.alone
-	if r.pipelined && !turn.Waited {
-		cost = c.pipelined
-	}
-	turn.Done(w.blocked, cost+time.Duration(r.requestBytes+len(answer))*c.perByte)
-	if cap(answer) <= scratchBytes {
-		w.out = spoil.Slice(answer)
-	}
-	w.regions = nil
-	workspaces.Put(w)
-	return turn.Waited, refused(err)
+	defer t.end()
+	return t.answer(&r, keep)
 }

@@ -48,7 +48,7 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	}
 	if op.read != nil {
 		// Its patience starts again, or a long request would be received only to be refused.
-		_, err = c.finish(ctx, c.begin(op.read, request), time.Now().Add(readPatience), x.keep)
+		err = c.finish(ctx, c.begin(op.read, request), time.Now().Add(readPatience), x.keep)
 	} else {
 		if !op.writes {
 			c.pace(ctx)

@@ -8,11 +8,10 @@ import (
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/consensus"
 )
 
-// flushBytes is how many bytes of short answers are gathered before they are written.
-const flushBytes = 16 << 10
+// A turn ends, and its answers are written, after this many reads or bytes.
+const readsPerTurn, flushBytes = 64, 16 << 10
 
 // framedReads answers one connection's reads in order, on a goroutine of its own. The connection is
 // read meanwhile, so a read never waits for the ReadIndex batch before its own, and a write
@@ -82,24 +81,51 @@ func (f *framedReads) run(ctx context.Context) {
 		reads, f.waiting, f.weight = f.waiting, reads[:0], 0
 		f.mu.Unlock()
 		raise(f.taken)
-		var batch *consensus.ReadBatch
-		for _, r := range reads {
-			if r.batch != batch || !r.small {
-				f.flush()
-			}
-			f.id, batch, r.pipelined = r.id, r.batch, len(f.out) > 0
-			waited, err := f.finish(ctx, r.pendingRead, r.deadline, keep)
-			if r.answered != nil {
-				close(r.answered)
-			}
-			if err != nil {
-				f.out = wire.AppendRefusal(f.out, r.id, err)
-			}
-			if waited || f.long != nil || len(f.out) >= flushBytes {
-				f.flush()
-			}
+		for rest := reads; len(rest) > 0; f.flush() {
+			rest = rest[f.answerSome(ctx, rest, keep):]
 		}
-		f.flush()
+	}
+}
+
+// answerSome answers the first read and, in the same turn, small ones behind it that need no wait.
+// A connection that has fallen behind thus costs less for each read, not more.
+func (f *framedReads) answerSome(ctx context.Context, reads []framedRead, keep func([]byte)) (count int) {
+	first := &reads[0]
+	var t *turn
+	err := f.await(ctx, &first.pendingRead)
+	if err == nil {
+		t, err = f.takeTurn(ctx, &first.read, first.deadline)
+	}
+	if err != nil {
+		f.settle(first, err)
+		return 1
+	}
+	defer t.end()
+	for count == 0 || count < min(len(reads), readsPerTurn) && f.long == nil && len(f.out) < flushBytes && reads[count].mayJoin(first) {
+		r := &reads[count]
+		f.id, count = r.id, count+1
+		f.settle(r, t.answer(&r.read, keep))
+	}
+	return count
+}
+
+// mayJoin reports whether r can be answered in the turn of first, which has been awaited.
+func (r *framedRead) mayJoin(first *framedRead) bool {
+	if !first.small || !r.small || r.batch == nil {
+		return false
+	}
+	if r.indexed {
+		return first.indexed && r.batch == first.batch
+	}
+	return r.batch.Passed()
+}
+
+func (f *framedReads) settle(r *framedRead, err error) {
+	if r.answered != nil {
+		close(r.answered)
+	}
+	if err != nil {
+		f.out = wire.AppendRefusal(f.out, r.id, err)
 	}
 }
 

@@ -60,7 +60,7 @@ func readStream(open func(codec, []byte) (read, error)) func(context.Context, *c
 		var batch *consensus.ReadBatch
 		for r := range waiting {
 			r.pipelined, batch = r.batch == batch && batch != nil, r.batch
-			_, err := c.finish(ctx, r.pendingRead, time.Time{}, x.keep)
+			err := c.finish(ctx, r.pendingRead, time.Time{}, x.keep)
 			if r.free(); err == nil {
 				err = x.send(streamUnwrittenBytes)
 			}

@@ -114,7 +114,6 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) error {
 		c.write(ctx, frame)
 		return nil
 	default:
-		c.paceReader(ctx)
 		return c.probe(frame.ID)
 	}
 }
@@ -134,7 +133,7 @@ func (c *session) paceReader(ctx context.Context) {
 	}
 }
 
-// probe answers ahead of the connection's reads, since a client takes a slow answer for a failed replica.
+// probe answers outside the budget, since a client takes a slow answer for a failed replica.
 func (c *session) probe(id uint32) error {
 	status, err := appendMessage(nil, c.server.role())
 	if err == nil {
@@ -151,12 +150,12 @@ func (c *session) read(ctx context.Context, op *operation, frame wire.Frame) err
 		return errGatewayReads
 	}
 	for !c.gateway && !c.reads.hasRoom(aheadBytes) && ctx.Err() == nil {
-		c.await(c.reads.taken)
+		c.waitFor(c.reads.taken)
 	}
 	r := framedRead{id: frame.ID, deadline: time.Now().Add(readPatience)}
 	if len(frame.Body) > budget.SmallRequestBytes {
 		r.answered = make(chan struct{})
-		defer c.await(r.answered)
+		defer c.waitFor(r.answered)
 	} else {
 		frame.Body = bytes.Clone(frame.Body)
 	}
@@ -172,7 +171,7 @@ func (c *session) wakeReads() {
 	}
 }
 
-func (c *session) await(signal <-chan struct{}) {
+func (c *session) waitFor(signal <-chan struct{}) {
 	c.wakeReads()
 	select {
 	case <-signal:

@@ -76,7 +76,7 @@ func (w *watcher) follow(ctx context.Context, c *caller, x exchange) error {
 	respond, keep := read{answer: w.respond}, x.keep
 	for sent := false; !sent || pulse.Err() == nil || w.round != nil; sent = true {
 		changed := w.state.Map.Changed()
-		if _, err := c.work(ctx, respond, time.Time{}, keep); err != nil {
+		if err := c.work(ctx, respond, time.Time{}, keep); err != nil {
 			return err
 		}
 		if err := x.send(0); err != nil {
