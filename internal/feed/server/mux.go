@@ -196,6 +196,12 @@ func (m *mux) round() {
 		*m.buf = wire.AppendFrame(*m.buf, 0, feedwire.OpKeepAlive, nil)
 	}
 	due := m.dueStreams()
+	// A sweep searches the blocks as a read does, so one stream alone would only search them twice.
+	if len(due) == 1 {
+		m.step(due[0], now)
+		due[0] = nil
+		return
+	}
 	m.sweep.Begin(m.server.log)
 	for _, st := range due {
 		st.idle = st.pin == nil && st.skip(&m.sweep, st.resolvable)
