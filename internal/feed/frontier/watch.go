@@ -56,9 +56,10 @@ type round struct {
 	// views is by slot, and fresh says that they or the ticks have changed since the last Publish.
 	views []view
 	fresh bool
-	// ordered has the zones' slots in key order, and ends each watch's first zone and the one after its
-	// last, unless reordered is set.
+	// ordered has the zones' slots in key order, covering how many watches each is in, and ends each
+	// watch's first zone and the one after its last, unless reordered is set.
 	ordered   []uint32
+	covering  []int32
 	ends      [][2]int32
 	reordered bool
 	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
@@ -105,7 +106,9 @@ func (f *Frontier) Publish() {
 	n := len(f.ordered)
 	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
 	for i, slot := range f.ordered {
-		f.minima[n+i] = min(f.views[slot].held, f.lowestTick(f.views[slot].sources()))
+		if f.covering[i] > 0 {
+			f.minima[n+i] = min(f.views[slot].held, f.lowestTick(f.views[slot].sources()))
+		}
 	}
 	for i := n - 1; i > 0; i-- {
 		f.minima[i] = min(f.minima[2*i], f.minima[2*i+1])
@@ -122,12 +125,18 @@ func (z *zoning) reorder() {
 	for at := z.firstZone; at != nil; at = at.next {
 		at.index, z.ordered = len(z.ordered), append(z.ordered, at.slot)
 	}
+	z.covering = append(z.covering[:0], make([]int32, len(z.ordered)+1)...)
 	for _, w := range z.watches {
 		to := len(z.ordered)
 		if w.to != nil {
 			to = w.to.index
 		}
 		z.ends = append(z.ends, [2]int32{int32(w.from.index), int32(to)})
+		z.covering[w.from.index]++
+		z.covering[to]--
+	}
+	for i := range z.ordered {
+		z.covering[i+1] += z.covering[i]
 	}
 }
 
