@@ -69,6 +69,8 @@ type Capture struct {
 	mu       sync.Mutex
 	frontier *frontier.Frontier
 	changes  []byte
+	// queued is signalled when the frontier has answers to apply.
+	queued chan struct{}
 
 	// advancing makes one Advance at a time, and is taken before mu.
 	advancing sync.Mutex
@@ -84,7 +86,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{config: config}
+	c := &Capture{config: config, queued: make(chan struct{}, 1)}
 	c.frontier = frontier.New(frontier.Output{
 		Change: func(encoded []byte) { c.changes = append(c.changes, encoded...) },
 		Expired: func(keys region.Range, through region.Timestamp) {
@@ -97,8 +99,25 @@ func New(config Config) *Capture {
 
 // unlock passes on the changes that the frontier has delivered, and releases c.mu.
 func (c *Capture) unlock() {
-	c.flush()
+	if c.flush(); c.frontier.Queued() {
+		signal(c.queued)
+	}
 	c.mu.Unlock()
+}
+
+// applyQueued works through the long answers until ctx ends, and lets live events in between.
+func (c *Capture) applyQueued(ctx context.Context) error {
+	const turns = 256
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.queued:
+		}
+		c.mu.Lock()
+		c.frontier.ApplyQueued(turns)
+		c.unlock()
+	}
 }
 
 func (c *Capture) flush() {

@@ -37,6 +37,7 @@ func (c *Capture) Run(ctx context.Context) error {
 	f := &follower{capture: c, group: group, relist: make(chan struct{}, 1), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
+	group.Go(func() error { return c.applyQueued(ctx) })
 	return group.Wait()
 }
 

@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// attaching is the work of applying one answer. The stream is at or past the answer's position.
+// attaching is the work of applying some parts of an answer. The stream is at or past the answer's position.
 type attaching struct {
 	*Stream
 	scan *Scan
@@ -20,15 +20,20 @@ type attaching struct {
 	holdsLeft int
 }
 
+// applyAnswer applies what is left of an answer, and ends its scan.
 func (s *Stream) applyAnswer(scan *Scan) {
 	answer := scan.answer
-	s.tick(answer.Tick)
+	s.finish(scan)
 	s.busy = answer.Full
 	if answer.Covered < len(scan.Ranges) {
 		s.wantFrom(scan, answer.Covered, answer.Next)
 	}
+	s.applyParts(scan, answer.Parts)
+}
+
+func (s *Stream) applyParts(scan *Scan, parts []storewire.Part) {
 	a := attaching{Stream: s, scan: scan, holdsLeft: stepPieces}
-	for parts := answer.Parts; len(parts) > 0; {
+	for len(parts) > 0 {
 		asked := parts[0].Asked
 		n := sort.Search(len(parts), func(i int) bool { return parts[i].Asked > asked })
 		a.applyRange(asked, parts[:n])

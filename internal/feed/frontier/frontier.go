@@ -9,8 +9,8 @@
 //
 // The package has no goroutine, clock or I/O, and is not safe for concurrent use, except as
 // Watch.Resolved and Publish say. The caller gives each Stream its store's batches, makes the scans
-// that it asks for, and calls Advance and then Publish regularly. No call's cost grows with the
-// number of regions or of open writes.
+// that it asks for, calls ApplyQueued while there is any answer Queued, and calls Advance and then
+// Publish regularly. No call's cost grows with the number of regions or of open writes.
 package frontier
 
 import (
@@ -50,6 +50,7 @@ type Frontier struct {
 	first, newest region.Timestamp
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
 	scans, largeScans, keptBytes int
+	queue                        queue
 	zoning
 	// swept is the key at which sweep goes on.
 	swept []byte

@@ -29,6 +29,8 @@ type cluster struct {
 	owns   [][]region.Range
 	now    region.Timestamp
 	events []byte
+	// merging leaves answers queued until every store has given one.
+	merging bool
 }
 
 // boundary is 32 bytes long, of which the first 11 say little.
@@ -71,7 +73,9 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 			}
 		}
 	}
-	s.Answer(scan, answer)
+	for s.Answer(scan, answer); c.Queued() && !c.merging; {
+		c.ApplyQueued(1000)
+	}
 	return true
 }
 
@@ -94,14 +98,16 @@ func (c *cluster) attachAll() {
 	}
 	c.tick()
 	scans := make([]*Scan, len(c.stores))
-	for busy := true; busy; {
-		busy = false
+	for c.merging = true; c.merging; {
+		for i, s := range c.stores {
+			scans[i] = s.NextScan()
+		}
+		busy := false
 		for i, s := range c.stores {
 			busy = c.answer(s, scans[i], c.owns[i]) || busy
-			if scans[i] = s.NextScan(); i%300 == 0 {
-				c.Advance()
-			}
-			busy = busy || scans[i] != nil
+		}
+		for c.merging = busy; c.Queued(); c.Advance() {
+			c.ApplyQueued(3000)
 		}
 	}
 	c.tick()

@@ -23,9 +23,8 @@ const (
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 32 << 10, 32 << 20, 64 << 20
 )
 
-// Stores that attach together share out cachedPieces among their answers. So they go through the
-// keyspace side by side, and the pieces that they are cutting stay in the processor's cache.
-const cachedPieces, leastParts = 16384, 16
+// The scans under way share out queuedParts among their answers, which bounds the memory of those.
+const queuedParts, leastParts = 128 << 10, 16
 
 const (
 	// freshStart is for how long after keys start a store is asked for their history from the starting
@@ -62,8 +61,9 @@ type Scan struct {
 	// void are keys that have since left the store, or been stopped.
 	void                rangeSet
 	keyBytes, keptBytes int
-	// answer waits here until the stream has reached its position.
-	answer *storewire.Answer
+	// answer waits here until the stream has reached its position, and it is ready.
+	answer          *storewire.Answer
+	ready, finished bool
 }
 
 // pending is what goes with one range of a request.
@@ -107,7 +107,7 @@ func (s *Stream) NextScan() *Scan {
 		if !s.wanted.overlaps(region.Range{Start: s.next}) {
 			s.next = nil
 		}
-		scan.MaxParts = min(max(cachedPieces/(f.scans+1), leastParts), storewire.MaxRanges)
+		scan.MaxParts = min(max(queuedParts/(f.scans+1), leastParts), storewire.MaxRanges)
 		taken := region.Range{Start: s.next, End: s.fill(scan, &s.wanted, s.next)}
 		s.wanted.remove(taken)
 		s.next = taken.End
@@ -236,6 +236,7 @@ func (s *Stream) finish(scan *Scan) bool {
 	if i < 0 {
 		return false
 	}
+	scan.finished = true
 	s.scans, f.scans = slices.Delete(s.scans, i, i+1), f.scans-1
 	if f.keptBytes -= scan.keptBytes; scan.MaxBytes > smallScanBytes {
 		f.largeScans--
@@ -244,15 +245,4 @@ func (s *Stream) finish(scan *Scan) bool {
 		s.wake()
 	}
 	return true
-}
-
-func (s *Stream) applyAnswers() {
-	for i := 0; i < len(s.scans); {
-		if scan := s.scans[i]; scan.answer != nil && scan.answer.Position <= s.cursor.Position {
-			s.finish(scan)
-			s.applyAnswer(scan)
-		} else {
-			i++
-		}
-	}
 }

@@ -92,7 +92,11 @@ func (f *Frontier) count(p piece, delta int) {
 	if z.pieces += delta; z.pieces > zonePieces {
 		f.touch(z)
 	}
-	i, found := slices.BinarySearch(z.sources, p.source)
+	// Most counting is of the unclaimed source, which sorts first.
+	i, found := 0, len(z.sources) > 0 && z.sources[0] == p.source
+	if !found {
+		i, found = slices.BinarySearch(z.sources, p.source)
+	}
 	if !found {
 		z.sources, z.counts = slices.Insert(z.sources, i, p.source), slices.Insert(z.counts, i, 0)
 		f.touch(z)

@@ -345,6 +345,10 @@ func (f *feed) roundTrip(n *node) (busy bool) {
 		l.hear(0)
 		busy = true
 	}
+	for ; f.frontier.Queued(); f.advance() {
+		f.frontier.ApplyQueued(1)
+		busy = true
+	}
 	if l.ended {
 		l.drop()
 	}

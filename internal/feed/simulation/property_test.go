@@ -153,7 +153,9 @@ func (s *storm) regionStep() {
 func (s *storm) linkStep() {
 	f, n := pick(s, s.feeds), pick(s, s.nodes)
 	l := f.links[n.id-1]
-	switch step := s.rng.IntN(12); {
+	switch step := s.rng.IntN(13); {
+	case step == 12:
+		f.frontier.ApplyQueued(1)
 	case l == nil:
 		s.reroute(f, n)
 	case l.ended && s.oneIn(8):

@@ -19,6 +19,8 @@ import (
 type Map[V comparable] struct {
 	leaves  *btree.BTreeG[filed[V]]
 	observe func(value V, delta int)
+	// updated is the path of the last update, which the next is often near.
+	updated btree.PathHint
 }
 
 // filed is a leaf under its first key.
@@ -101,7 +103,7 @@ func (m *Map[V]) Set(keys region.Range, value V) {
 // Update replaces the value of every piece of keys, which must not be empty, with what change
 // returns for it. change must not use the map.
 func (m *Map[V]) Update(keys region.Range, change func(V) V) {
-	at := m.seek(keys.Start)
+	at := m.seekNear(keys.Start, &m.updated)
 	first := at.leaf
 	if !bytes.Equal(at.key(), keys.Start) {
 		at = m.cut(at, keys.Start)
@@ -126,12 +128,14 @@ func (m *Map[V]) Update(keys region.Range, change func(V) V) {
 }
 
 // seek finds the piece that holds key.
-func (m *Map[V]) seek(key []byte) cursor[V] {
+func (m *Map[V]) seek(key []byte) cursor[V] { return m.seekNear(key, nil) }
+
+func (m *Map[V]) seekNear(key []byte, hint *btree.PathHint) cursor[V] {
 	var found *leaf[V]
-	m.leaves.Descend(filed[V]{first: key}, func(f filed[V]) bool {
+	m.leaves.DescendHint(filed[V]{first: key}, func(f filed[V]) bool {
 		found = f.leaf
 		return false
-	})
+	}, hint)
 	return cursor[V]{found, found.search(key)}
 }
 
