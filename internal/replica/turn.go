@@ -20,9 +20,13 @@ type turn struct {
 	// cost is the transport's, so far.
 	cost    time.Duration
 	scratch []byte
+	pool    *sync.Pool
 }
 
-var spareTurns = sync.Pool{New: func() any { return new(turn) }}
+// Small turns are many, and would otherwise each come to hold a large one's buffer.
+var smallTurns, largeTurns = sync.Pool{New: newTurn}, sync.Pool{New: newTurn}
+
+func newTurn() any { return new(turn) }
 
 // takeTurn waits for a turn in which to answer first, and perhaps small reads behind it.
 func (c *caller) takeTurn(ctx context.Context, first *read, deadline time.Time) (*turn, error) {
@@ -30,7 +34,12 @@ func (c *caller) takeTurn(ctx context.Context, first *read, deadline time.Time) 
 	if err != nil {
 		return nil, refused(err)
 	}
-	t, _ := spareTurns.Get().(*turn)
+	pool := &largeTurns
+	if first.small {
+		pool = &smallTurns
+	}
+	t, _ := pool.Get().(*turn)
+	t.pool = pool
 	t.regions, t.granted, t.transport = c.server.state.Map, granted, c.transport
 	if !first.pipelined || granted.Waited {
 		t.cost = c.alone - c.pipelined
@@ -53,6 +62,6 @@ func (t *turn) answer(r *read, keep func([]byte)) error {
 
 func (t *turn) end() {
 	t.granted.Done(t.blocked, t.cost)
-	*t = turn{scratch: t.scratch}
-	spareTurns.Put(t)
+	*t = turn{scratch: t.scratch, pool: t.pool}
+	t.pool.Put(t)
 }

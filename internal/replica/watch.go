@@ -20,8 +20,9 @@ const (
 	watchPulse = 200 * time.Millisecond
 	// changesPerRound is how many changed IDs a watcher takes from the map at a time.
 	changesPerRound = 1024
-	// mapPageBytes ends a response while the whole map is sent. It is what a watcher that never reads holds.
-	mapPageBytes = 30 << 10
+	// While the whole map is sent, responses grow with what the watcher has taken. One that stops
+	// reading holds the last.
+	firstMapPageBytes, mapPageBytes, mapPageGrowth = 7 << 10, 60 << 10, 128
 )
 
 // The fields of a WatchResponse that are encoded by hand.
@@ -46,6 +47,7 @@ type watchRound struct {
 	changed    []uint64
 	wholeMap   bool
 	mapFrom    []byte
+	mapBytes   int
 	storeAfter uint64
 }
 
@@ -157,14 +159,15 @@ func (w *watcher) appendChanged(m *mapReader, out []byte) []byte {
 
 func (w *watcher) appendMap(m *mapReader, out []byte) []byte {
 	round, skips := w.round, pageSkips
+	limit := min(firstMapPageBytes+round.mapBytes/mapPageGrowth, mapPageBytes)
 	round.mapFrom = m.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
 		if span.IsGap() {
 			skips--
 		} else {
 			out = appendRegion(out, watchRegions, span)
 		}
-		return skips > 0 && len(out) < mapPageBytes
+		return skips > 0 && len(out) < limit
 	})
-	round.wholeMap = len(round.mapFrom) > 0
+	round.wholeMap, round.mapBytes = len(round.mapFrom) > 0, round.mapBytes+len(out)
 	return out
 }

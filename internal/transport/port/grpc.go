@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -16,6 +17,10 @@ import (
 
 // grpcConnectionBytes is about what gRPC adds to the memory of an idle connection.
 const grpcConnectionBytes = 24 << 10
+
+// Setting up a gRPC connection is paid for from the budget, since thousands at once would take every
+// core. Past its patience it goes ahead, as the client may be a store.
+const setUpCost, setUpPatience = 300 * time.Microsecond, 3 * time.Second
 
 func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if err := security.PeerOf(ctx).May(info.FullMethod); err != nil {
@@ -44,6 +49,9 @@ func (h *handoff) serve(ctx context.Context, conn net.Conn) {
 	defer closed()
 	client := budget.ClientOf(ctx)
 	if client != nil {
+		if turn, err := client.Take(ctx, true, time.Now().Add(setUpPatience)); err == nil {
+			turn.Done(0, setUpCost)
+		}
 		client.Grow(grpcConnectionBytes)
 	}
 	select {
