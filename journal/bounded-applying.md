@@ -46,24 +46,32 @@ Version 1 has no debt, so its entries sweep all that they detach. Its verdicts a
 **My first version made the size index wait for the sweep,** which needed no change to it. Heartbeats were fine, at a p99 of 6.9 ms in `bench/crowd/evict.json`,
 but sizes had 1,720 ms. The index now detaches the same range from its own tree. Only the stores' totals wait, since no subtree has those.
 
+| One run of 10 s, p99 in ms | Heartbeats | Lookups | Sizes |
+|---|---|---|---|
+| `outdated.json` | 7.7 | 4.6 | 4.8 |
+| `evict.json`, the index waiting | 6.9 | 151 | 1,720 |
+| `evict.json`, as it ships | 9.3 | **34** | **32** |
+
+So readers still miss 20 ms during an eviction, for a reason not yet found. In `BenchmarkEviction` † the worst lookup took 2 to 6 ms and the worst size 18 to 24.
+
 ## What one command costs now
 
     go test ./internal/replica/state -run '^$' -bench Heaviest -benchtime 1x
 
 | Command | Applying it |
 |---|---|
-| 1,000 whole-keyspace reports, outdated by the last region | 2.4 ms |
+| 1,000 whole-keyspace reports, outdated by the last region | 2.4 and 4.9 ms |
 | One report that evicts a million regions | 0.26 ms |
-| 999 that evict 2,000 each | 19 ms |
-| 1,000 that evict 16 each, one by one | 18 ms |
-| A split in 16,384 | 32 ms, and 20 † after the changes below |
+| 999 that evict 2,000 each | 19 and 15 ms |
+| 1,000 that evict 16 each, one by one | 18 and 14 ms |
+| A split in 16,384 | 32 ms the first time; 20 † when repeated |
 | A split at 16 KB keys that fills a message | 22 ms the first time; 5.8 † once its buffers exist |
 | A tick with 16,384 subscriptions | 2.4 ms |
 | Registering the 65,536th store | 0.05 ms |
 | Starting a snapshot with both tables full | 21 ms, and 4 to 7 † since the stores are described later |
 
 These depend on the message, not on the map. The write path cuts a long message into slices, but never a split, so **the largest split
-still holds everything for about 20 ms.** Its profile is flat.
+still holds everything for 20 to 32 ms.** Its profile is flat.
 
 Compacting one tombstone can look up 128 IDs to join runs, and each piece of a split pays for two compactions. Those lookups now count against
 the same allowance, eight as one compaction.
@@ -82,13 +90,18 @@ its neighbour's leaf, without a descent.
 A takeover's reports are full ones, since the new leader has had none acknowledged. Each is compared with its keys, which is two more cache misses than a short
 one has, and they were taken one report at a time. They are now fetched for 128 reports together.
 
-| `BenchmarkMap` †, two alternating runs | Before the summaries | Now |
+| `BenchmarkMap`, two alternating runs | Before the summaries | Now |
 |---|---|---|
-| A full heartbeat | 678, 859 ns | 397, 353 ns |
-| A split and a merge | 7.0, 6.0 µs | 5.9, 5.6 µs |
-| A short heartbeat | 91, 63 ns | 79, 81 ns |
+| A full heartbeat | 561, 644 ns | 353, 341 ns |
+| A split and a merge | 5.4, 5.3 µs | 5.1, 5.0 µs |
+| A short heartbeat | 54, 61 ns | 59, 62 ns |
 
 The tree and the index grew from 390.9 to 391.9 MB.
+
+**That did not cure the takeover, so the target is missed.** With 30 stores taken over at one instant under the rated load, heartbeat p99 was 42 ms before the
+prefetching, and 77 and 38 after. Lookups had 132, 457 and 696 ms. The later build also had the read budget and the fair queue, and all three runs were void for late routers.
+Two runs with feeds, one on each side of the change, had 32 and 151 ms, the second with the simulator 51 ms late. The tree's share of the burst is now about 35 ms of work;
+where the rest of the wait lies has not been found.
 
 ## A follower's catching up
 
