@@ -90,11 +90,11 @@ its neighbour's leaf, without a descent.
 A takeover's reports are full ones, since the new leader has had none acknowledged. Each is compared with its keys, which is two more cache misses than a short
 one has, and they were taken one report at a time. They are now fetched for 128 reports together.
 
-| `BenchmarkMap`, two alternating runs | Before the summaries | Now |
+| `BenchmarkMap`, three alternating runs | Before the summaries | Now |
 |---|---|---|
-| A full heartbeat | 561, 644 ns | 353, 341 ns |
-| A split and a merge | 5.4, 5.3 µs | 5.1, 5.0 µs |
-| A short heartbeat | 54, 61 ns | 59, 62 ns |
+| A full heartbeat | 561, 644, 618 ns | 353, 341, 365 ns |
+| A split and a merge | 5.4, 5.3, 5.5 µs | 5.1, 5.0, 5.0 µs |
+| A short heartbeat | 54, 61, 58 ns | **59, 62, 65 ns** |
 
 The tree and the index grew from 390.9 to 391.9 MB.
 
