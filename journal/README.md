@@ -36,6 +36,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 |---|---|
 | [capture-protocol.md](capture-protocol.md) | The protocol between stores and feed servers: keys, not regions |
 | [capture-frontier.md](capture-frontier.md) | A frontier whose tick costs the same for any number of regions |
+| [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
 | [feed-serving.md](feed-serving.md) | Credit in bytes, one memory limit, and history in pages |
 | [feed-network.md](feed-network.md) | Feeds on a full network |

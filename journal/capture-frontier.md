@@ -17,7 +17,7 @@ asking for a minimum.
 
 | Option | A round, no subscribers | A round, 3,000 ranges of up to 20,000 regions |
 |---|---|---|
-| Visit each piece of each range (`BenchmarkWalk`), 2 million regions | 41 ms | 1,150 ms |
+| Visit each piece of each range (`BenchmarkWalk`, at 8bd4cbb), 2 million regions | 41 ms | 1,150 ms |
 | Zones (`BenchmarkTick`), 2 million regions | 0.08 ms | 0.72 ms |
 | Zones, 20 million regions | 0.10 ms | 0.25 ms |
 

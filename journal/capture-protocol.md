@@ -1,5 +1,7 @@
 # The protocol between stores and feed servers
 
+This is the first protocol. [capture-scans.md](capture-scans.md) says what replaced its connections and replays.
+
 The problem: get every change to a feed server once, in per-key order, with resolved timestamps that
 survive 833 splits and merges and 200 moves a second, takeovers, and restarts of either side.
 
@@ -95,7 +97,7 @@ order of a Go map. They are sorted now, and 1,000 seeds each gave the same bytes
 | tiflow#5477, commits and rollbacks in mid-scan lose data | The same test; the model compares values |
 | cockroach#118477, an apparent abort releases the watermark | Cannot arise. The library never infers a transaction's fate: a hold ends only when the key's owner calls `Commit` or `Abort` |
 | cockroach#123371, a scan restarted twice loses rows | `TestScanInterruptedTwiceLosesNothing`, `TestHistoryOfARegionThatMovesInMidRead` |
-| cockroach#132438, a slow reader starves catch-ups | `TestStalledReadDoesNotHoldUpAnother`. A store has no shared scan slots |
+| cockroach#132438, a slow reader starves catch-ups | `TestStalledReadDoesNotHoldUpAnother`. No turn is held while a reader waits |
 | ticdc#3462, a stalled sink exhausts memory | `TestStalledFeedServerCatchesUpFromHistory` |
 | etcd#15220, progress overtakes a backlog | Cannot arise between store and server: ticks share one queue with changes. The scenarios check the watches after every event |
 | etcd#17529, a silent gap after compaction | `TestDiscardedHistoryExpiresOnlyItsOwnRange`, `TestReadsThatCannotSucceed` |
