@@ -51,6 +51,27 @@ Short windows would each visit every region, so the first is the whole gap, and 
 proves large. Pages are shared by exact question, with times rounded to a second. **Subscribers with
 different ranges do not share, even if the ranges overlap;** the old rounds could.
 
+## The rows
+
+The workloads are in `bench/feeds`. Only the first run here was not void.
+
+| Workload | Server's peak memory | Subscribers of healthy ranges |
+|---|---|---|
+| `dead-store-readers` | 66 MiB | Delivery at most 67 ms, lag at most 207 ms |
+| `long-history` | 109 MiB | 88 and 226 ms |
+| `stalled-on-large-value` | 189, 244 MiB | See below |
+| `grpc-rewind` | 434, 389 MiB | **Missed:** delivery at most 9.3 s, then 1.0 s with a process of their own. The 3,000 had not caught up after 24 s |
+
+In `grpc-rewind` the server used 1.2 cores of a machine that had none to spare. Holding all backlogs to 20,000
+messages a second was tried, on a shorter rewind. It gave 1.4 s, with the server at 0.46 cores, and was dropped.
+Whether the server or the machine is the cause is not known.
+
+One server with 120,000 narrow subscriptions and 20,000 writes a second, on 18 cores, took 578 MiB and 2.6 cores.
+Delivery p99 was 148 ms. **Their resolved timestamps took 7 s to start,** which failed the run; lag p99 was then 254 to 281 ms.
+
+**A resolved lag p99 of 150 ms on `rated` was not reached.** With a few connections for all subscribers, and before
+capture was sharded, it was 154 ms. With a connection each, a round is 75 ms, on top of the stores' tick of 100.
+
 ## What failed
 
 - **Deleting the TCP pacer.** See [feed-network.md](feed-network.md#with-credit).
