@@ -120,3 +120,31 @@ func TestTheShardTableIsBounded(t *testing.T) {
 		require.ErrorIs(t, l.assign(starts...), refusal.Invalid)
 	}
 }
+
+// BenchmarkHeaviestShardCommands gives the apply time of each command on a table at its limits.
+func BenchmarkHeaviestShardCommands(b *testing.B) {
+	l, starts := newLog(b), []string{""}
+	for i := 1; i < shard.MaxShards; i++ {
+		starts = append(starts, fmt.Sprintf("%02d", i))
+	}
+	require.NoError(b, l.assign(starts...))
+	var renewal []byte
+	for i := range shard.MaxShards {
+		progress := new(quarryv1.CaptureProgress)
+		for j := range shard.MaxLagging {
+			key := fmt.Sprintf("%02d/%0250d", i, j)
+			progress.Lagging = append(progress.Lagging, lag(key, key+"z", uint64(j+1)))
+		}
+		renewal, _ = proto.Marshal(&quarryv1.RenewFeedLeaseRequest{Address: fmt.Sprint("f:", i+1), Generation: 1, Progress: progress})
+		require.NoError(b, l.command(RenewFeedLease, renewal).Err)
+	}
+	for name, apply := range map[string]func(){
+		"renew": func() { l.command(RenewFeedLease, renewal) }, "tick": func() { l.feeds.shards.tick(0, 1) }, "assign": func() { _ = l.assign(starts...) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				apply()
+			}
+		})
+	}
+}
