@@ -30,17 +30,17 @@ type hub struct {
 // stream is a store's live events.
 type stream struct {
 	store uint64
-	// users is guarded by the hub's lock.
-	users int
 	stop  context.CancelFunc
 	// heard is closed by the first batch, and ended once err and endedAt are set.
 	heard, ended chan struct{}
 	err          error
 	endedAt      time.Time
 
-	mu        sync.Mutex
-	at        storewire.Cursor
-	followers map[*follower]struct{}
+	mu sync.Mutex
+	at storewire.Cursor
+	// followers says of each whether it is joined. They come and go under the hub's lock too.
+	followers map[*follower]bool
+	silent    bool
 }
 
 // follower is one peer's interest in one store.
@@ -57,9 +57,8 @@ type scratch struct{ events, frame []byte }
 
 // follow sends the store's events to f until ctx ends or the store is lost.
 func (h *hub) follow(ctx context.Context, store uint64, f *follower) error {
-	s := h.acquire(store)
-	defer h.release(s)
-	defer s.leave(f)
+	s := h.acquire(store, f)
+	defer h.release(s, f)
 	for next := (<-chan struct{})(s.heard); ; next = f.evicted {
 		select {
 		case <-next:
@@ -81,6 +80,10 @@ func (h *hub) follow(ctx context.Context, store uint64, f *follower) error {
 }
 
 func (h *hub) catchUp(ctx context.Context, s *stream, f *follower) error {
+	if err := f.peer.catchUps.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.peer.catchUps.Release(1)
 	var space scratch
 	return h.stores.Follow(ctx, s.store, f.at, func(batch *storewire.Batch) error {
 		for {
@@ -100,24 +103,30 @@ func (h *hub) catchUp(ctx context.Context, s *stream, f *follower) error {
 	})
 }
 
-func (h *hub) acquire(store uint64) *stream {
+func (h *hub) acquire(store uint64, f *follower) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := h.streams[store]
 	if s == nil || s.hasEnded() && time.Since(s.endedAt) > redialAfter {
 		ctx, stop := context.WithCancel(context.Background())
-		s = &stream{store: store, stop: stop, heard: make(chan struct{}), ended: make(chan struct{}), followers: map[*follower]struct{}{}}
+		s = &stream{store: store, stop: stop, heard: make(chan struct{}), ended: make(chan struct{}), followers: map[*follower]bool{}}
 		h.streams[store] = s
 		h.running.Go(func() { s.run(ctx, h.stores) })
 	}
-	s.users++
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.followers[f] = false; s.silent {
+		f.warn()
+	}
 	return s
 }
 
-func (h *hub) release(s *stream) {
+func (h *hub) release(s *stream, f *follower) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if s.users--; s.users > 0 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.followers, f); len(s.followers) > 0 {
 		return
 	}
 	if !s.hasEnded() {
@@ -150,20 +159,35 @@ func (s *stream) hasEnded() bool {
 func (s *stream) run(ctx context.Context, stores Stores) {
 	var space scratch
 	hear := sync.OnceFunc(func() { close(s.heard) })
+	watchdog := time.AfterFunc(hedgeAfter, s.warn)
+	defer watchdog.Stop()
 	s.err = stores.Follow(ctx, s.store, storewire.Cursor{}, func(batch *storewire.Batch) error {
 		defer hear()
+		watchdog.Reset(hedgeAfter)
 		return s.broadcast(batch, &space)
 	})
 	s.endedAt = time.Now()
 	close(s.ended)
 }
 
+// warn tells the followers that the store is silent. They cannot tell that from a backlog of their own.
+func (s *stream) warn() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.silent = true
+	for f := range s.followers {
+		f.warn()
+	}
+}
+
+func (f *follower) warn() { f.peer.out.put(wire.AppendFrame(nil, f.id, opSilent, nil)) }
+
 func (s *stream) broadcast(batch *storewire.Batch, space *scratch) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.at = storewire.Cursor{Run: batch.Run, Position: batch.To}
-	for f := range s.followers {
-		if f.at.Run == batch.Run && f.at.Position > batch.To {
+	s.at, s.silent = storewire.Cursor{Run: batch.Run, Position: batch.To}, false
+	for f, joined := range s.followers {
+		if !joined || f.at.Run == batch.Run && f.at.Position > batch.To {
 			continue
 		}
 		sent, err := f.send(batch, space, f.peer.liveLimit())
@@ -171,7 +195,7 @@ func (s *stream) broadcast(batch *storewire.Batch, space *scratch) error {
 			return err
 		}
 		if !sent {
-			delete(s.followers, f)
+			s.followers[f] = false
 			signal(f.evicted)
 		}
 	}
@@ -182,17 +206,11 @@ func (s *stream) broadcast(batch *storewire.Batch, space *scratch) error {
 func (s *stream) join(f *follower) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	joins := f.at == storewire.Cursor{} || f.at.Run == s.at.Run && f.at.Position >= s.at.Position
-	if joins {
-		s.followers[f] = struct{}{}
+	s.followers[f] = f.at == storewire.Cursor{} || f.at.Run == s.at.Run && f.at.Position >= s.at.Position
+	if s.followers[f] && s.silent {
+		f.warn()
 	}
-	return joins
-}
-
-func (s *stream) leave(f *follower) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.followers, f)
+	return s.followers[f]
 }
 
 // send queues the peer's part of a batch, unless limit bytes are waiting already.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"hash/fnv"
+	"math"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -29,9 +31,13 @@ type link struct {
 	out     *outbox
 	// scans is nil for this server's own relay. It is another connection, so that no live event waits for a scan.
 	scans quarryv1.FeedRelayServiceClient
+	// quiet is set while the link's reader has waited hedgeAfter for a byte.
+	quiet atomic.Bool
 
 	mu     sync.Mutex
 	lastID uint32
+	// unconfirmed has a channel for each filter sent, oldest first, to close when the relay confirms it.
+	unconfirmed []chan struct{}
 	// attempts is nil once the link has failed.
 	attempts map[uint32]*attempt
 }
@@ -99,9 +105,21 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 
 	up := sync.OnceFunc(func() { m.linkUp(l) })
 	var batch storewire.Batch
-	err := readFrames(conn, relaySilence, func(frame wire.Frame) error {
+	watchdog := time.AfterFunc(hedgeAfter, func() { m.setQuiet(l, true) })
+	defer watchdog.Stop()
+	waiting := func(begins bool) {
+		if begins {
+			watchdog.Reset(hedgeAfter)
+		} else if watchdog.Stop(); l.quiet.Load() {
+			m.setQuiet(l, false)
+		}
+	}
+	err := readFrames(impatientReader{conn, relaySilence, waiting}, func(frame wire.Frame) error {
 		if frame.ID != 0 {
 			return l.receive(frame, &batch)
+		}
+		if frame.Op == opWant {
+			l.confirm(1)
 		}
 		if frame.Op == opPing {
 			up()
@@ -112,6 +130,7 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 		return frame.Err()
 	})
 	m.linkDown(l)
+	l.confirm(math.MaxInt)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, a := range l.attempts {
@@ -127,6 +146,9 @@ func (l *link) receive(frame wire.Frame, batch *storewire.Batch) error {
 	l.mu.Unlock()
 	switch {
 	case a == nil:
+	case frame.Op == opSilent:
+		a.silent.Store(true)
+		signal(a.route.news)
 	case frame.Op != opBatch:
 		a.fail(fmt.Errorf("through %s: %w", l.address, frame.Err()))
 	default:
@@ -136,6 +158,37 @@ func (l *link) receive(frame wire.Frame, batch *storewire.Batch) error {
 		a.deliver(batch)
 	}
 	return nil
+}
+
+func (l *link) want(frame []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unconfirmed = append(l.unconfirmed, make(chan struct{}))
+	l.out.put(frame)
+}
+
+func (l *link) confirm(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for ; n > 0 && len(l.unconfirmed) > 0; n-- {
+		close(l.unconfirmed[0])
+		l.unconfirmed = l.unconfirmed[1:]
+	}
+}
+
+// awaitFilter returns once the relay goes by the last filter sent. A scan that overtook it would be
+// followed by batches that lack its keys, and the store's stream would have to be read again.
+func (l *link) awaitFilter(ctx context.Context) error {
+	l.mu.Lock()
+	pending := l.unconfirmed
+	l.mu.Unlock()
+	if len(pending) > 0 {
+		select {
+		case <-pending[len(pending)-1]:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 func (l *link) follow(a *attempt, store uint64, from storewire.Cursor) {

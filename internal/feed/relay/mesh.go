@@ -2,7 +2,7 @@
 //
 // Each store is connected to one server, its relay, chosen by rendezvous hashing. The relay leaves out
 // the writes that a server does not capture, and forwards the rest, many stores to a write. It keeps no
-// frontier and no history. A server that hears nothing of a store turns to the next relay in order, and
+// frontier and no history. A server whose relay is silent, or hears nothing of a store, turns to the next relay in order, and
 // resumes at its own position, so servers need not agree on anything.
 //
 // Run the Mesh, tell it of the other servers, and serve Protocol and FeedRelayService on its address.
@@ -71,7 +71,7 @@ type members struct {
 // path is the way that a store's scans take: the relay that carries its events, or else none.
 type path struct {
 	via *link
-	// inUse ends when the store takes another path.
+	// inUse ends when the store leaves a path that has failed.
 	inUse context.Context
 	end   context.CancelFunc
 }
@@ -136,7 +136,9 @@ func (m *Mesh) Wait() { m.hub.running.Wait() }
 func (m *Mesh) linkUp(l *link) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l.out.put(m.want)
+	if m.want != nil {
+		l.want(m.want)
+	}
 	m.setLinks(append(slices.Clone(m.members.Load().links), l))
 }
 
@@ -149,6 +151,14 @@ func (m *Mesh) linkDown(l *link) {
 	}
 }
 
+func (m *Mesh) setQuiet(l *link, quiet bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	l.quiet.Store(quiet)
+	m.setLinks(m.members.Load().links)
+}
+
+// setLinks has every route look at the links again.
 func (m *Mesh) setLinks(links []*link) {
 	close(m.members.Swap(&members{links: links, changed: make(chan struct{})}).changed)
 }
@@ -160,20 +170,23 @@ func (m *Mesh) Want(version uint64, keys []region.Range) {
 	defer m.mu.Unlock()
 	m.want = frame
 	for _, l := range m.members.Load().links {
-		l.out.put(frame)
+		l.want(frame)
 	}
 }
 
-func (m *Mesh) setPath(store uint64, via *link) {
-	if via != nil && via.scans == nil {
-		via = nil
-	}
+// setPath sends the store's later scans another way. Those under way follow only if theirs has failed.
+func (m *Mesh) setPath(store uint64, via *link, failed bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if old := m.pathLocked(store); old.via != via {
+	old := m.pathLocked(store)
+	switch {
+	case old.via == via:
+	case failed:
 		old.end()
 		delete(m.paths, store)
 		m.pathLocked(store).via = via
+	default:
+		m.paths[store] = &path{via: via, inUse: old.inUse, end: old.end}
 	}
 }
 
@@ -185,7 +198,7 @@ func (m *Mesh) pathLocked(store uint64) *path {
 	return m.paths[store]
 }
 
-// Scan takes the path of the store's events, which is known to work, and moves when they do.
+// Scan takes the path of the store's events, which is known to work, and starts again if that fails them.
 func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
 	for {
 		m.mu.Lock()
@@ -202,7 +215,12 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.inUse, cancel)()
-	if p.via == nil {
+	if p.via != nil {
+		if err := p.via.awaitFilter(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if p.via == nil || p.via.scans == nil {
 		return m.config.Stores.Scan(ctx, store, request)
 	}
 	response, err := p.via.scans.RelayScan(ctx, &quarryv1.RelayScanRequest{Store: store, Request: request})

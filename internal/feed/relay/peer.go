@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -20,15 +22,19 @@ const (
 	// queueBytes is shared equally by a relay's peers. Each may go past its share by one batch, and
 	// have as much again on its way to the socket.
 	queueBytes = 32 << 20
+	// maxCatchUps is how many stores a peer catches up on at once. Each costs the store's whole stream
+	// again, so if all shared the bandwidth, none might ever finish.
+	maxCatchUps = 8
 	// maxFollows is the most stores that one peer follows through one relay.
 	maxFollows = 1 << 17
 )
 
 // peer is a server that follows stores through this relay.
 type peer struct {
-	mesh   *Mesh
-	out    *outbox
-	filter atomic.Pointer[filter]
+	mesh     *Mesh
+	out      *outbox
+	filter   atomic.Pointer[filter]
+	catchUps *semaphore.Weighted
 
 	greeted bool
 	running sync.WaitGroup
@@ -53,13 +59,13 @@ func (m *Mesh) Serve(ctx context.Context, conn net.Conn) {
 func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 	m.peers.Add(1)
 	defer m.peers.Add(-1)
-	p := &peer{mesh: m, out: newOutbox(), follows: map[uint32]context.CancelFunc{}}
+	p := &peer{mesh: m, out: newOutbox(), catchUps: semaphore.NewWeighted(maxCatchUps), follows: map[uint32]context.CancelFunc{}}
 	p.filter.Store(new(filter))
 	defer p.running.Wait()
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_ = readFrames(conn, peerSilence, func(frame wire.Frame) error {
+	_ = readFrames(impatientReader{conn: conn, limit: peerSilence}, func(frame wire.Frame) error {
 		if p.greeted {
 			return p.handle(ctx, frame)
 		}
@@ -80,6 +86,7 @@ func (p *peer) handle(ctx context.Context, frame wire.Frame) error {
 		want, err := decodeFilter(frame.Body)
 		if err == nil {
 			p.filter.Store(want)
+			p.out.put(wire.AppendFrame(nil, 0, opWant, nil))
 		}
 		return err
 	case opFollow:

@@ -34,8 +34,8 @@ type world struct {
 	batches []storewire.Batch
 	end     uint64
 	commits int64
-	// connections counts the open follows at stores.
-	connections atomic.Int64
+	// connections counts the open follows at stores, and dials all that there have been.
+	connections, dials atomic.Int64
 }
 
 type server struct {
@@ -113,6 +113,7 @@ type direct struct{ *server }
 
 func (d direct) Follow(ctx context.Context, _ uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
 	w := d.world
+	w.dials.Add(1)
 	w.connections.Add(1)
 	defer w.connections.Add(-1)
 	for at := from; ctx.Err() == nil; {
@@ -293,6 +294,45 @@ func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
 	stalled.reading.Unlock()
 	w.expect(w.servers...)
 	w.awaitOneStreamEach()
+}
+
+func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.follow()
+	w.expect(w.servers...)
+	w.awaitOneStreamEach()
+	before := w.dials.Load()
+	w.servers[0].reading.Lock()
+	time.Sleep(3 * hedgeAfter)
+	w.servers[0].reading.Unlock()
+	w.expect(w.servers...)
+	require.Equal(t, before, w.dials.Load())
+}
+
+func TestAScanNeverOvertakesTheFilterBeforeIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	s := w.servers[0]
+	s.follow()
+	w.expect(s)
+	var followed *follower
+	w.await(func() bool {
+		s.hub.mu.Lock()
+		defer s.hub.mu.Unlock()
+		for followed = range s.hub.streams[1].followers {
+			break
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.pathLocked(1).via != nil
+	})
+	for version := uint64(1); version < 50; version++ {
+		s.Want(version, []region.Range{{Start: []byte("b")}})
+		_, err := s.Scan(t.Context(), 1, []byte("x"))
+		require.NoError(t, err)
+		require.Equal(t, version, followed.peer.filter.Load().version)
+	}
 }
 
 func TestAFollowEndsOnlyWhenEveryRelayHasLostTheStore(t *testing.T) {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// hedgeAfter is how long a store may be silent before it is also tried through the next relay.
-	// A store speaks at least four times a second.
+	// hedgeAfter is how long a relay may wait for a store, or a server for a relay, before the next relay
+	// is tried too. Both speak at least four times a second. Only waiting counts, never a backlog: hedging
+	// adds load, and would turn a busy moment into a collapse.
 	hedgeAfter = 500 * time.Millisecond
 	// retryAfter is how soon a relay that failed is asked for the same store again.
 	retryAfter = 2 * time.Second
@@ -27,10 +28,9 @@ type route struct {
 	store uint64
 	news  chan struct{}
 	// attempts are by relay. One that has failed stays until it is tried again.
-	attempts  map[*link]*attempt
-	lastBegun time.Time
-	current   atomic.Pointer[attempt]
-	at        atomic.Pointer[storewire.Cursor]
+	attempts map[*link]*attempt
+	current  atomic.Pointer[attempt]
+	at       atomic.Pointer[storewire.Cursor]
 
 	// mu makes deliveries take turns. deliver is nil once Follow has returned.
 	mu      sync.Mutex
@@ -41,10 +41,11 @@ type route struct {
 // attempt is a route's follow through one relay.
 type attempt struct {
 	route *route
+	link  *link
 	id    uint32
-	// heard is the mesh's clock at the last batch, or 0.
-	heard   atomic.Int64
-	failure atomic.Pointer[failure]
+	// heard is set by the first batch that was news, and silent from the relay's warning until the next.
+	heard, silent atomic.Bool
+	failure       atomic.Pointer[failure]
 }
 
 type failure struct {
@@ -58,17 +59,14 @@ func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, 
 	r.at.Store(&from)
 	m.heard.CompareAndSwap(0, int64(m.clock()))
 	defer r.close()
-	timer := time.NewTimer(hedgeAfter)
-	defer timer.Stop()
 	for {
 		members := m.members.Load()
-		wait, err := r.steer(members.links)
+		retry, err := r.steer(members.links)
 		if err != nil {
 			return err
 		}
-		timer.Reset(wait)
 		select {
-		case <-timer.C:
+		case <-retry:
 		case <-r.news:
 		case <-members.changed:
 		case <-ctx.Done():
@@ -77,58 +75,57 @@ func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, 
 	}
 }
 
-// steer starts and ends attempts, and returns when to look again.
-func (r *route) steer(links []*link) (wait time.Duration, err error) {
+// steer starts and ends attempts. It returns when to look again, if nothing happens before.
+func (r *route) steer(links []*link) (retry <-chan time.Time, err error) {
 	if refused := r.refused.Load(); refused != nil {
-		return 0, *refused
+		return nil, *refused
 	}
 	order := slices.SortedFunc(slices.Values(links), func(a, b *link) int { return cmp.Compare(b.score(r.store), a.score(r.store)) })
-	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].silence() < hedgeAfter })
+	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].works() })
 	if best < 0 {
 		r.keepOnly(order)
-		return r.hedge(order)
+		return nil, r.hedge(order)
+	}
+	now := r.attempts[order[best]]
+	if before := r.current.Swap(now); before != now {
+		r.mesh.setPath(r.store, now.link, !before.works())
 	}
 	r.keepOnly(order[:best+1])
 	for _, better := range order[:best] {
-		if r.attempts[better].isDue() {
+		if r.attempts[better].isDue() && !better.quiet.Load() {
 			r.begin(better)
 		}
+		retry = time.After(retryAfter)
 	}
-	if a := r.attempts[order[best]]; r.current.Swap(a) != a {
-		r.mesh.setPath(r.store, order[best])
-	}
-	return hedgeAfter - r.attempts[order[best]].silence(), nil
+	return retry, nil
 }
 
-// hedge tries one more relay, unless the last has yet to have its chance.
-func (r *route) hedge(order []*link) (wait time.Duration, err error) {
+// hedge tries one more relay, unless one has yet to have its chance. It fails if all have.
+func (r *route) hedge(order []*link) (err error) {
 	r.current.Store(nil)
-	failed, untried := 0, -1
-	for i, l := range order {
-		if a := r.attempts[l]; a == nil && untried < 0 {
-			untried = i
-		} else if a != nil && a.failure.Load() != nil {
-			failed, err = failed+1, cmp.Or(err, a.failure.Load().err)
+	failed := 0
+	for _, a := range r.attempts {
+		if f := a.failure.Load(); f != nil {
+			failed, err = failed+1, f.err
+		} else if a.isHopeful() {
+			return nil
 		}
 	}
 	if failed > 0 && failed == len(order) {
-		return 0, err
+		return err
 	}
-	if left := hedgeAfter - time.Since(r.lastBegun); left > 0 && failed < len(r.attempts) {
-		return left, nil
+	if next := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l] == nil && !l.quiet.Load() }); next >= 0 {
+		r.begin(order[next])
 	}
-	if untried >= 0 {
-		r.begin(order[untried])
-	}
-	return hedgeAfter, nil
+	return nil
 }
 
 func (r *route) begin(l *link) {
 	if old := r.attempts[l]; old != nil {
 		l.unfollow(old)
 	}
-	a := &attempt{route: r}
-	r.attempts[l], r.lastBegun = a, time.Now()
+	a := &attempt{route: r, link: l}
+	r.attempts[l] = a
 	l.follow(a, r.store, *r.at.Load())
 }
 
@@ -143,19 +140,17 @@ func (r *route) keepOnly(links []*link) {
 
 func (r *route) close() {
 	r.keepOnly(nil)
-	r.mesh.setPath(r.store, nil)
+	r.mesh.setPath(r.store, nil, true)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.deliver = nil
 }
 
-// silence is how long ago the attempt last delivered. It is for ever if it has not, or has failed.
-func (a *attempt) silence() time.Duration {
-	if a == nil || a.heard.Load() == 0 || a.failure.Load() != nil {
-		return 1<<63 - 1
-	}
-	return a.route.mesh.clock() - time.Duration(a.heard.Load())
+func (a *attempt) isHopeful() bool {
+	return a != nil && a.failure.Load() == nil && !a.silent.Load() && !a.link.quiet.Load()
 }
+
+func (a *attempt) works() bool { return a.isHopeful() && a.heard.Load() }
 
 func (a *attempt) isDue() bool {
 	return a == nil || a.failure.Load() != nil && time.Since(a.failure.Load().at) > retryAfter
@@ -178,10 +173,9 @@ func (a *attempt) deliver(batch *storewire.Batch) {
 	if r.isPast(batch) {
 		return
 	}
-	now := r.mesh.clock()
-	a.heard.Store(int64(now))
-	r.mesh.hear(now)
-	if r.current.Load() != a {
+	r.mesh.hear(r.mesh.clock())
+	a.heard.Store(true)
+	if wasSilent := a.silent.Swap(false); wasSilent || r.current.Load() != a {
 		signal(r.news)
 	}
 	r.mu.Lock()

@@ -16,10 +16,11 @@ const Protocol = "QFR1"
 // The frames. A follow is named by its frames' ID, and the relay ends one with a refusal.
 const (
 	opHello    wire.Op = iota + 1 // to the relay, first: the cluster's ID
-	opWant                        // to the relay: a filter
+	opWant                        // to the relay: a filter. From it: nothing, once the filter is in force
 	opFollow                      // to the relay: a store, a run and a position
 	opUnfollow                    // to the relay: nothing
 	opBatch                       // from the relay: a storewire.Batch
+	opSilent                      // from the relay: nothing. The store has not spoken for hedgeAfter
 	opPing                        // either way: nothing
 )
 
@@ -64,16 +65,22 @@ func (f *filter) wants(key []byte) bool {
 type impatientReader struct {
 	conn  net.Conn
 	limit time.Duration
+	// waiting, if set, is told as each read begins and ends.
+	waiting func(bool)
 }
 
 func (r impatientReader) Read(p []byte) (int, error) {
 	_ = r.conn.SetReadDeadline(time.Now().Add(r.limit))
+	if r.waiting != nil {
+		r.waiting(true)
+		defer r.waiting(false)
+	}
 	return r.conn.Read(p)
 }
 
 // readFrames passes each frame to handle until that or the connection fails.
-func readFrames(conn net.Conn, silence time.Duration, handle func(wire.Frame) error) error {
-	reader := wire.NewFrameReader(impatientReader{conn, silence})
+func readFrames(from impatientReader, handle func(wire.Frame) error) error {
+	reader := wire.NewFrameReader(from)
 	reader.BacklogBytes = 256 << 10
 	for {
 		frames, err := reader.Next()

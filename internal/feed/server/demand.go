@@ -11,7 +11,7 @@ import (
 const (
 	sweepEvery = time.Second
 	// lingerSweeps is how long keys are captured after the last need of them, in case it comes back.
-	lingerSweeps = 10
+	lingerSweeps = 3
 	// exactRanges is how many ranges are captured as they are asked for. Each costs a question to every
 	// store and a place in every relay's filter, so past that whole shards are taken.
 	exactRanges = 64
