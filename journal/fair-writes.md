@@ -35,12 +35,18 @@ flood on ever new connections would have left its store paused for hours. It is 
 
 A gateway does the same, with a count for each store. A message of over 256 KiB goes on a connection of its own, after the
 client's earlier ones are answered and before its later ones are sent, so it neither blocks the shared one nor is overtaken.
+Lookups are counted apart, so that they cannot fill the room for reports.
 
 | Beside 200,000 heartbeats a second, replicas on 4 cores | Heartbeat p50; p99, ms | Peak MiB | The flood's reports a second |
 |---|---|---|---|
 | Nothing | 1.22; 3.3 | 610 | |
 | `flood` (gRPC; an earlier build, and another minute) | 1.3; 4.64 | 644 | 83,558 |
 | `flood-framed` | 1.34; 4.35 | 652 | 83,558 |
+| `flood-gateway`, with no quiet run through a gateway to compare | 2.27; 6.3 | 630 | 83,558 |
+| `flood-framed` with `key_bytes` 480: messages of nearly 16 MiB | 1.23; 7.07 | 761 | 6,554 |
+
+The last two ran twenty minutes after the first. **With the longest messages the aim of 2 ms is missed**, by 1.8 ms against that quiet
+run. It had a sync of 40 ms, and was not profiled.
 
 Ten flooding stores were tried only at a tenth of the size on busy cores, where the runs were void. Through a gateway, and
 with messages of 16 MiB, there was no election and the peaks were 335 and 579 MiB. With the long messages only seven of the
@@ -70,8 +76,10 @@ a further packet each way. The server cannot turn that off, but it can be slow t
 |---|---|---|---|
 | `grpc-10ms`, before pings were delayed | 12.5; 32.5 | 4.5 | 7.9: void |
 | `grpc-single`, the same | 32; 83 | 4.7 | 11.9: void |
+| `grpc-10ms`, after | 3.8; 13.6 | 3.9 | 2.4: void |
+| `grpc-single`, after | 26; 91 | 4.8 | 6.7: void |
 
-**The targets of 10 and 20 ms are not shown to be met.** The simulator's gRPC stores took seven cores of the same 18.
+**The targets of 10 and 20 ms are missed in these runs**, the second by far. The machine's other load differed between them, and the simulator's gRPC stores took seven cores of the same 18.
 
 Pre-encoding answers was left out: marshalling is 2% of the profile. The goroutine that sends answers stays, because
 `SendMsg` blocks on a client that does not read.

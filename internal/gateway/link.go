@@ -17,10 +17,10 @@ import (
 const (
 	// writeGap is the longest that a request waits for others to share its packet.
 	writeGap = time.Millisecond
-	// linkBytes is how much a replica may leave unanswered before more is refused, and as much again
-	// in long batches. Past half of it, lookups are refused, and stores that have over lightBytes there.
+	// linkBytes is how much a replica may leave unanswered of lookups, of long batches, and of other
+	// writes. Past half of it, stores that have over lightBytes there are refused.
 	linkBytes, lightBytes = 16 << 20, 64 << 10
-	// requestBytes is added to each request's length, which bounds their number too.
+	// requestBytes is added to each write's length, which bounds their number too.
 	requestBytes = linkBytes / framedserver.GatewayRequests
 )
 
@@ -34,6 +34,8 @@ type link struct {
 	mu           sync.Mutex
 	shared, long int
 	stores       map[uint64]int
+	// Lookups are counted apart, so that they cannot shut out writes.
+	lookups, lookupBytes int
 }
 
 // request is a client's request on its way.
@@ -56,7 +58,9 @@ func (l *link) admit(r *request) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	waiting, own := l.shared+r.length+requestBytes, 0
-	if isLong(r.length) {
+	if r.op == wire.OpLookup {
+		waiting = max(l.lookupBytes+r.length, (l.lookups+1)*requestBytes)
+	} else if isLong(r.length) {
 		// One can be as long as the limit, and would otherwise need the link to itself.
 		waiting = l.long
 	}
@@ -66,7 +70,7 @@ func (l *link) admit(r *request) error {
 	switch {
 	case own > framedserver.StoreBytes:
 		return errOverShare
-	case waiting > linkBytes, waiting > linkBytes/2 && (own > lightBytes || r.op == wire.OpLookup):
+	case waiting > linkBytes, waiting > linkBytes/2 && own > lightBytes:
 		return refusal.Overloaded.Because("%s has yet to answer too many requests from this gateway", l.conn.Target)
 	}
 	l.count(r, 1)
@@ -74,6 +78,10 @@ func (l *link) admit(r *request) error {
 }
 
 func (l *link) count(r *request, sign int) {
+	if r.op == wire.OpLookup {
+		l.lookups, l.lookupBytes = l.lookups+sign, l.lookupBytes+sign*r.length
+		return
+	}
 	bytes := sign * (r.length + requestBytes)
 	if isLong(r.length) {
 		l.long += bytes

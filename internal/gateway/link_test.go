@@ -40,7 +40,7 @@ func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int,
 
 func TestALinkRefusesItsHeaviestUsersFirstAndAnswersAllWhenItFails(t *testing.T) {
 	l, _ := silentLink(t)
-	to, accepted := make(answers, framedserver.GatewayRequests), 0
+	to, accepted := make(answers, 2*framedserver.GatewayRequests), 0
 	fill := func(op wire.Op, length int, store func() uint64) (count int) {
 		for forward(t.Context(), l, op, store(), length, to); len(to) == 0; count++ {
 			forward(t.Context(), l, op, store(), length, to)
@@ -50,17 +50,20 @@ func TestALinkRefusesItsHeaviestUsersFirstAndAnswersAllWhenItFails(t *testing.T)
 		return count
 	}
 	require.InDelta(t, framedserver.StoreBytes>>17, fill(wire.OpReport, 128<<10, func() uint64 { return 1 }), 1)
-	require.Greater(t, fill(wire.OpLookup, 1, func() uint64 { return 0 }), 4000)
+	require.Equal(t, framedserver.GatewayRequests, fill(wire.OpLookup, 1, func() uint64 { return 0 }))
+	for store := uint64(200); l.shared <= linkBytes/2; store++ {
+		fill(wire.OpReport, 128<<10, func() uint64 { return store })
+	}
 	require.InDelta(t, lightBytes/requestBytes, fill(wire.OpReport, 1, func() uint64 { return 2 }), 2)
-	next := uint64(2)
+	next := uint64(1000)
 	require.Greater(t, fill(wire.OpReport, 1, func() uint64 { next++; return next }), 7000)
-	require.LessOrEqual(t, accepted, framedserver.GatewayRequests)
+	require.LessOrEqual(t, accepted, 2*framedserver.GatewayRequests)
 
 	l.conn.Fail(refusal.Unavailable.Because("gone"))
 	for range accepted {
 		require.ErrorIs(t, <-to, refusal.Unavailable)
 	}
-	require.Zero(t, l.shared)
+	require.Zero(t, l.shared+l.lookups+l.lookupBytes)
 	require.Empty(t, l.stores)
 }
 

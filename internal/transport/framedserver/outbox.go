@@ -8,7 +8,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-// GatewayRequests is the most requests that a gateway has unanswered at one replica. The replica
+// GatewayRequests is the most writes, or lookups, that a gateway has unanswered at one replica. The replica
 // makes room for them all, so that it never stops reading a connection that many clients share.
 const GatewayRequests = 16 << 10
 
