@@ -56,6 +56,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [subscriptions.md](subscriptions.md) | Uptime in place of clocks, fencing tokens and store leases |
 | [map-watch.md](map-watch.md) | How the map watch lost changes, and how the simulator checks it |
 | [storehost.md](storehost.md) | The parts of a simulated store host |
+| [crowd.md](crowd.md) | Abusers in the simulator, and overload that outlasts its cause |
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs.md](runs.md) | The runs behind the published figures, failures included |
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
