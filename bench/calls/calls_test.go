@@ -128,7 +128,8 @@ func start(tb testing.TB, s shape) *fixture {
 		})
 	}
 	for slot := range s.regions {
-		if f.bytes += f.keys.Bytes(slot); slices.Contains(f.keys.AppendPeers(nil, slot), 1) {
+		f.bytes += f.keys.Bytes(slot)
+		if slices.Contains(f.keys.AppendPeers(nil, slot), 1) {
 			f.held++
 		}
 	}

@@ -127,7 +127,8 @@ func all(n int, start func(i int, done chan<- error)) (err error) {
 func (f *fixture) scan(filter region.Filter, want int) error {
 	count := 0
 	for _, err := range f.Client.Scan(f.tb.Context(), region.Range{}, filter) {
-		if count++; err != nil {
+		count++
+		if err != nil {
 			return err
 		}
 	}
@@ -138,7 +139,8 @@ func (f *fixture) scan(filter region.Filter, want int) error {
 func (f *fixture) watchMap(from client.MapWatch, want int) error {
 	count := 0
 	err := f.Client.WatchMap(f.tb.Context(), from, func(update client.MapUpdate) error {
-		if count += len(update.Regions); update.Position != 0 {
+		count += len(update.Regions)
+		if update.Position != 0 {
 			return errEnough
 		}
 		return nil

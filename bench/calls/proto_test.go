@@ -133,7 +133,8 @@ func (f *fixture) readWatch(body io.Reader) error {
 			}
 		}
 		err := lines.Decode(&line)
-		if count += len(line.Result.Regions); err != nil || line.Result.Position != "0" {
+		count += len(line.Result.Regions)
+		if err != nil || line.Result.Position != "0" {
 			return same(count, f.regions, err)
 		}
 	}

@@ -93,7 +93,8 @@ func (s *etcdStore) take() (ticks []tick) {
 		next := &s.waiting[0]
 		count := min(room, next.count)
 		ticks, room = append(ticks, tick{next.first, count, next.due}), room-count
-		if next.first, next.count = next.first+count, next.count-count; next.count == 0 {
+		next.first, next.count = next.first+count, next.count-count
+		if next.count == 0 {
 			s.waiting = s.waiting[1:]
 		}
 	}

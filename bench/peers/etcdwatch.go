@@ -133,7 +133,8 @@ func (a *audience) deliver(watcher int, response []byte) {
 		}
 		due, run, marks = next, run+1, marks+binary.LittleEndian.Uint64(value[8:])
 	}
-	if a.seen[watcher].Add(marks); run > 0 {
+	a.seen[watcher].Add(marks)
+	if run > 0 {
 		a.answer(watcher, run, time.Duration(due))
 	}
 }

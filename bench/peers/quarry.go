@@ -82,7 +82,8 @@ func (s *quarryStore) answered(answers []client.Answer) {
 		} else {
 			s.fleet.fail(a.Err)
 		}
-		if run++; i == len(answers)-1 || answers[i+1].Tag != a.Tag {
+		run++
+		if i == len(answers)-1 || answers[i+1].Tag != a.Tag {
 			s.fleet.acknowledged(s.store, run, time.Duration(a.Tag))
 			run = 0
 		}

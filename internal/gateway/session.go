@@ -102,7 +102,8 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 		return true
 	}
 	if c.link == nil || c.link.conn.Failed() {
-		if c.link = c.server.replicas.find(c.replica); c.link == nil {
+		c.link = c.server.replicas.find(c.replica)
+		if c.link == nil {
 			return false
 		}
 	}

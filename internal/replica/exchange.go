@@ -55,7 +55,8 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 		}
 		err = keepResponse(ctx, op, request, x)
 	}
-	if free(); err != nil {
+	free()
+	if err != nil {
 		return err
 	}
 	return x.send(anyBytes)
@@ -112,7 +113,8 @@ func (c *caller) receive(ctx context.Context, x exchange, deadline time.Time) (r
 	}
 	c.client.Grow(streamWindowBytes)
 	release, err := c.client.Admit(ctx, length, deadline)
-	if c.client.Grow(-streamWindowBytes); err != nil {
+	c.client.Grow(-streamWindowBytes)
+	if err != nil {
 		return nil, nil, err
 	}
 	request, freeRequest, err := x.receive(length)

@@ -103,7 +103,8 @@ func (x *localExchange) RecvMsg(response any) error {
 		raise(x.asks)
 	}
 	var answer []byte
-	if answer, x.answered = <-x.answers; !x.answered {
+	answer, x.answered = <-x.answers
+	if !x.answered {
 		return cmp.Or(x.err, io.EOF)
 	}
 	return proto.Unmarshal(answer, response.(proto.Message))

@@ -34,7 +34,8 @@ func (m *mapReader) walk(keys region.Range, visit func(*region.Span) bool) (next
 		m.hold(func(r *regionmap.Reader) {
 			r.Scan(keys, func(span *region.Span) bool {
 				more = visit(span)
-				if held++; more && held < spansPerHold {
+				held++
+				if more && held < spansPerHold {
 					return true
 				}
 				if keys.EndsAfter(span.Range.End) {

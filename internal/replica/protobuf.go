@@ -35,7 +35,8 @@ func (f *field) is(number protowire.Number, kind protowire.Type) bool {
 // read takes the first field of message, and returns the rest.
 func (f *field) read(message []byte) (rest []byte, err error) {
 	var n int
-	if f.number, f.kind, n = protowire.ConsumeTag(message); n < 0 {
+	f.number, f.kind, n = protowire.ConsumeTag(message)
+	if n < 0 {
 		return nil, errMalformed
 	}
 	switch message = message[n:]; f.kind {

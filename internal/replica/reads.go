@@ -128,7 +128,8 @@ func (s *Server) cut(_ codec, body []byte) (read, error) {
 		if err != nil {
 			return out, err
 		}
-		if out = appendUint(out, 1, position); next == nil || request.GetPaged() {
+		out = appendUint(out, 1, position)
+		if next == nil || request.GetPaged() {
 			for i := range parts {
 				out = appendPart(out, &parts[i])
 			}

@@ -61,7 +61,8 @@ func readStream(open func(codec, []byte) (read, error)) func(context.Context, *c
 		for r := range waiting {
 			r.pipelined, batch = r.batch == batch && batch != nil, r.batch
 			err := c.finish(ctx, r.pendingRead, time.Time{}, x.keep)
-			if r.free(); err == nil {
+			r.free()
+			if err == nil {
 				err = x.send(streamUnwrittenBytes)
 			}
 			if err != nil {

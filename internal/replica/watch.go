@@ -102,7 +102,8 @@ func (w *watcher) respond(m *mapReader, out []byte) ([]byte, error) {
 		response.Clear = w.beginRound(m)
 	}
 	round, more := w.round, true
-	if out = w.appendChanged(m, out); round.wholeMap {
+	out = w.appendChanged(m, out)
+	if round.wholeMap {
 		out = w.appendMap(m, out)
 	}
 	if len(round.changed) == 0 && !round.wholeMap {
@@ -127,7 +128,8 @@ func (w *watcher) beginRound(m *mapReader) (afresh bool) {
 	round, kept := new(watchRound), false
 	var position, known uint64
 	m.hold(func(r *regionmap.Reader) {
-		if position, known = r.Position(), r.ChangesUpTo(); w.after > 0 {
+		position, known = r.Position(), r.ChangesUpTo()
+		if w.after > 0 {
 			round.changed, round.upTo, kept = r.Changes(w.after, changesPerRound)
 		}
 	})

@@ -126,7 +126,7 @@ func (c *checker) round() error {
 	}
 	news := c.history.TakeNews()
 	for _, n := range news {
-		if n.End != truth.Unborn {
+		if n.End != truth.Unsent {
 			host := c.keys.HostOf(n.Store)
 			n.Start = nil
 			c.ends[host] = c.ends[host].With(n)

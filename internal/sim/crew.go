@@ -159,7 +159,8 @@ func (c *crew) greet(ctx context.Context, conn net.Conn) {
 		if i >= 0 {
 			arrivals = c.all[i].arrivals
 		}
-		if c.mu.Unlock(); i < 0 {
+		c.mu.Unlock()
+		if i < 0 {
 			return
 		}
 	}

@@ -59,7 +59,8 @@ func Demo(ctx context.Context, cluster *localcluster.Cluster, config DemoConfig,
 		return os.WriteFile(shapePath, text, 0o600)
 	}
 	err = r.take(func() error { return r.spawnHere(cluster) }, claim, r.loadMap, r.startLoad, func() error {
-		if ready(); config.Load {
+		ready()
+		if config.Load {
 			r.Progress = figures
 		}
 		r.showProgress(demoPeriod)

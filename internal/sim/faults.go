@@ -274,7 +274,8 @@ func (d *director) noteCutoffs(afterFault bool) {
 	reachable := 0
 	for _, p := range d.crew.replicas {
 		f := d.faults[p]
-		if f.felt = f.felt && !f.sound(); !f.felt {
+		f.felt = f.felt && !f.sound()
+		if !f.felt {
 			reachable++
 		}
 	}

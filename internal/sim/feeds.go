@@ -118,7 +118,8 @@ func (r *run) checkFeeds(lastCommit region.Timestamp) {
 		drained = measure.Never
 	}
 	r.record(func(result *report.Run) {
-		if result.Drain = drained; drained != measure.Never {
+		result.Drain = drained
+		if drained != measure.Never {
 			result.Drain -= end
 		}
 	})

@@ -97,7 +97,8 @@ func (r *run) tryQuiesce(ctx context.Context, q *quiet) (disturbed bool, err err
 	c.rounds(1)
 	var newest truth.Mark
 	c.locked(func() {
-		if newest = c.newestMark(); newest.At == q.At && err == nil {
+		newest = c.newestMark()
+		if newest.At == q.At && err == nil {
 			c.sheet.Merge(findings)
 		} else {
 			c.quiets = slices.DeleteFunc(c.quiets, func(other *quiet) bool { return other == q })

@@ -12,7 +12,8 @@ func TestOnlyALostGatewaysOwnClientsMove(t *testing.T) {
 	for range 4000 {
 		seed := maphash.MakeSeed()
 		chosen := chooseGateway(seed, all)
-		if shares[chosen]++; chosen != all[0] {
+		shares[chosen]++
+		if chosen != all[0] {
 			require.Equal(t, chosen, chooseGateway(seed, all[1:]))
 		}
 	}

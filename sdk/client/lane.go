@@ -60,7 +60,8 @@ type retryBatch struct {
 // leaveBatch tells the call's batch, if it has one, of its outcome.
 func (c *call) leaveBatch(failed bool) {
 	if b := c.batch; b != nil {
-		if c.batch = nil; failed {
+		c.batch = nil
+		if failed {
 			b.failed.Store(true)
 		}
 		b.open.Done()

@@ -20,7 +20,8 @@ func TestProbesThinOutWhileTroubleLasts(t *testing.T) {
 		if now.Sub(start) < electionSpell {
 			require.LessOrEqual(t, wait, electionGap)
 		}
-		if now = now.Add(wait); now.Sub(start) > 4*time.Second {
+		now = now.Add(wait)
+		if now.Sub(start) > 4*time.Second {
 			inLastSecond++
 		}
 	}

@@ -143,7 +143,8 @@ func (p *placement) refresh(ctx context.Context, c *Client, wait bool) error {
 			p.turn, p.shunned = int(rand.Int32N(1<<30)), map[string]time.Time{}
 		}
 		// After a long outage of the metadata service, every registration has lapsed for a moment.
-		if p.listed = time.Now(); len(directory.GetServers()) > 0 {
+		p.listed = time.Now()
+		if len(directory.GetServers()) > 0 {
 			p.directory = directory
 		}
 		return nil, err

@@ -242,7 +242,8 @@ func (r *Reporter) nextFrame() *frame {
 		return nil
 	}
 	f := r.next
-	if r.next = nil; f == nil {
+	r.next = nil
+	if f == nil {
 		f = spareFrames.Get().(*frame)
 	}
 	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
@@ -312,7 +313,8 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 		q := &f.reports[i]
 		answers = append(answers, Answer{Tag: q.tag, Piece: int(q.piece), Retried: q.retried})
 		last := len(answers) - 1
-		if judge(i, &answers[last]); answers[last].Verdict == region.SendInFull {
+		judge(i, &answers[last])
+		if answers[last].Verdict == region.SendInFull {
 			answers, q.Short, r.due = answers[:last], false, true
 			r.backlog.putBack(f.reports[i:i+1], false)
 			continue

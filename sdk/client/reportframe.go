@@ -75,7 +75,8 @@ func (f *frame) Answered(from *framed.Conn, body []byte, err error) {
 	if err == nil {
 		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
 	}
-	if r.route.heard(from, err); err != nil {
+	r.route.heard(from, err)
+	if err != nil {
 		r.failed(f, err, true)
 		return
 	}

@@ -65,7 +65,8 @@ func (c *Client) Scan(ctx context.Context, keys region.Range, filter region.Filt
 					return
 				}
 			}
-			if rest.Start = page.Next; len(page.Next) == 0 {
+			rest.Start = page.Next
+			if len(page.Next) == 0 {
 				return
 			}
 		}

@@ -69,7 +69,8 @@ func (d *directory) publish() {
 
 // chooseReaders takes the replicas that serve, those of them that are not stuck, and those not behind.
 func (v *view) chooseReaders(serving, unstuck, prompt []framed.Target) {
-	if v.readers = unstuck; len(unstuck) == 0 {
+	v.readers = unstuck
+	if len(unstuck) == 0 {
 		v.readers = serving
 	}
 	// If most are slow the cause is load, and crowding onto the rest would only spread it.

@@ -158,7 +158,8 @@ func TestWatchGetsThroughWhenOneResponseTakesOverASecond(t *testing.T) {
 		if update.Clear {
 			regions = 0
 		}
-		if regions += len(update.Regions); update.Position > 0 {
+		regions += len(update.Regions)
+		if update.Position > 0 {
 			return errCaughtUp
 		}
 		return nil

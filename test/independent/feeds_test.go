@@ -132,7 +132,8 @@ func (f *feedClients) write(rng *rand.Rand) {
 	} else {
 		answer, err = store.Put(ctx, &simpb.PutRequest{Key: key, Value: value})
 	}
-	if w.back = now(); err == nil {
+	w.back = now()
+	if err == nil {
 		w.stamp = region.Timestamp(answer.GetCommitTimestamp())
 		f.committed.Add(1)
 	}
@@ -198,7 +199,8 @@ func (f *feedClients) capturing() []*localcluster.Process {
 	for i, server := range f.feeds {
 		ctx, cancel := context.WithTimeout(f.ctx, tryTimeout)
 		status, err := server.FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
-		if cancel(); err == nil && status.GetShard() != nil {
+		cancel()
+		if err == nil && status.GetShard() != nil {
 			return f.servers[i : i+1]
 		}
 	}

@@ -81,7 +81,8 @@ func (m *mapClients) reportByGateway(g *gateway, to *replica, c *call) (answered
 	}
 	c.position, c.saved = position, slices.Repeat([]bool{true}, len(c.report))
 	for _, exception := range exceptions {
-		if c.saved[exception.Index] = false; exception.Verdict != region.Outdated {
+		c.saved[exception.Index] = false
+		if exception.Verdict != region.Outdated {
 			m.t.Errorf("%+v was answered %+v", c.report, exception)
 		}
 	}

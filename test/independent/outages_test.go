@@ -67,7 +67,8 @@ func (c *cluster) endGateways(m []*replica, victims []*gateway, end func(*localc
 func (c *cluster) cutGateways(replicas []*replica, victims []*gateway, requestsToo bool) (mend func()) {
 	for _, g := range victims {
 		for _, r := range replicas {
-			if c.network.sever(route{r.id, g.id}); requestsToo {
+			c.network.sever(route{r.id, g.id})
+			if requestsToo {
 				c.network.sever(route{g.id, r.id})
 			}
 		}

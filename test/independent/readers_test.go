@@ -180,7 +180,8 @@ func (m *mapClients) scan(from *replica, lane int) {
 	defer cancel()
 	c := call{kind: keyLookup, sent: now(), replica: from.id, lane: lane}
 	page, err := from.Scan(ctx, &quarryv1.ScanRequest{Range: cellRange(lane, 0, cells)})
-	if c.back = now(); err != nil {
+	c.back = now()
+	if err != nil {
 		return
 	}
 	for c.from = range cells {

@@ -80,7 +80,8 @@ func (s *subscriber) stream(ctx context.Context, server quarryv1.FeedServiceClie
 		for _, c := range message.GetChanges() {
 			d.changes = append(d.changes, changeOf(c.GetKey(), c.GetValue(), region.Timestamp(c.GetTimestamp()), c.GetDeleted()))
 		}
-		if s.got(d); first {
+		s.got(d)
+		if first {
 			s.connections.Add(1)
 			opened()
 		}

@@ -238,7 +238,8 @@ func (m *mapClients) allocate(rng *rand.Rand, what kind) {
 		first, err = m.newest.Load().Timestamps(ctx, c.count)
 		c.via, c.first = byClient, uint64(first)
 	}
-	if c.back = now(); err == nil {
+	c.back = now()
+	if err == nil {
 		m.calls.add(c)
 	}
 }

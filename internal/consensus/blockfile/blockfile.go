@@ -147,7 +147,8 @@ func (r *Reader) block() ([]byte, error) {
 	if err := readFull(r.r, data); err != nil {
 		return nil, err
 	}
-	if r.crc = chain(r.crc, head[:4], data); r.crc != binary.LittleEndian.Uint32(head[4:]) {
+	r.crc = chain(r.crc, head[:4], data)
+	if r.crc != binary.LittleEndian.Uint32(head[4:]) {
 		return nil, fmt.Errorf("%w: a block fails its checksum", disk.ErrDamaged)
 	}
 	return data, nil

@@ -148,7 +148,8 @@ func (m model) vote(s state, candidate, voter int, next func(state)) {
 		return
 	}
 	v.voted = true
-	if c.tally |= 1 << voter; m.majority(c.tally.size()) {
+	c.tally |= 1 << voter
+	if m.majority(c.tally.size()) {
 		c.leading, c.tally = true, 1<<candidate
 		c.log |= 1 << c.term
 		s.twoLed = s.written[c.term] != 0
@@ -165,7 +166,8 @@ func (m model) replicate(s state, from, to int, next func(state)) {
 	}
 	f.log, f.standing, f.tally = s.written[f.term], false, 0
 	if l.leading && l.term == f.term {
-		if l.tally |= 1 << to; m.majority(l.tally.size()) {
+		l.tally |= 1 << to
+		if m.majority(l.tally.size()) {
 			s.committed |= 1 << l.term
 			l.tally = m.all()
 		}

@@ -198,7 +198,8 @@ func (w *world) read(r *replica) *outcome {
 	p.whenRunning(func() {
 		p.do(func() {
 			p.core.Read(func(at uint64, err error) {
-				if *result = (outcome{done: true, err: err}); err != nil {
+				*result = (outcome{done: true, err: err})
+				if err != nil {
 					return
 				}
 				if at < index || p.app.index < at {

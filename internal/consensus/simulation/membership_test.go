@@ -98,7 +98,8 @@ func TestARemovalAndALostDiskCannotEraseACommit(t *testing.T) {
 				losing := append([]*replica{leader}, followers[1+size/2:]...)
 				old := map[*replica]*memdisk.Disk{}
 				for _, r := range losing {
-					if old[r] = r.disk.Copy(); empty {
+					old[r] = r.disk.Copy()
+					if empty {
 						old[r] = memdisk.New()
 					}
 				}

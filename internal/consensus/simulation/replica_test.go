@@ -257,7 +257,8 @@ func (p *process) Send(m core.Message) {
 		return
 	}
 	// The library readdresses a forwarded read in place, so those are sent once.
-	if deliver(); p.chance(p.network.repeats) && m.Raft.GetType() != pb.MsgReadIndex {
+	deliver()
+	if p.chance(p.network.repeats) && m.Raft.GetType() != pb.MsgReadIndex {
 		deliver()
 	}
 }
@@ -306,7 +307,8 @@ func (p *process) SendSnapshot(m *pb.Message, file string) (cancel func()) {
 func (p *process) Pace(int) error { return nil }
 
 func (p *process) Run(queue core.Queue, work func() error, done func()) {
-	if p.work[queue] = append(p.work[queue], job{work, done}); len(p.work[queue]) == 1 {
+	p.work[queue] = append(p.work[queue], job{work, done})
+	if len(p.work[queue]) == 1 {
 		p.runQueue(queue)
 	}
 }
@@ -337,7 +339,8 @@ func (p *process) runQueue(queue core.Queue) {
 			if j.done != nil {
 				p.do(j.done)
 			}
-			if p.work[queue] = p.work[queue][1:]; len(p.work[queue]) > 0 {
+			p.work[queue] = p.work[queue][1:]
+			if len(p.work[queue]) > 0 {
 				p.runQueue(queue)
 			}
 		})

@@ -131,7 +131,8 @@ func (r *replay) openFiles() error {
 	slices.SortFunc(r.free, func(a, b *segment) int { return cmp.Compare(a.header.Sequence, b.header.Sequence) })
 	start := len(r.free)
 	for start > 0 && r.free[start-1].header.Sequence != 0 {
-		if start--; r.free[start].header.After.Index <= r.options.Snapshot.Index {
+		start--
+		if r.free[start].header.After.Index <= r.options.Snapshot.Index {
 			break
 		}
 	}

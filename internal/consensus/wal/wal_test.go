@@ -100,7 +100,8 @@ func TestPowerLossKeepsWhatWasSyncedAndIsNeverCalledDamage(t *testing.T) {
 			possible, err := [][]*pb.Entry{s.entries}, error(nil)
 			for err == nil {
 				s.release(s.random.IntN(len(s.entries)+1) / 2)
-				if possible = [][]*pb.Entry{s.entries}; s.log.WantsPrepare() && s.random.IntN(2) == 0 {
+				possible = [][]*pb.Entry{s.entries}
+				if s.log.WantsPrepare() && s.random.IntN(2) == 0 {
 					err = s.log.Prepare(disk.Unpaced)
 				} else {
 					possible, err = s.write(max(s.random.IntN(12)-8, 0), 1+s.random.IntN(4))

@@ -74,7 +74,8 @@ func sizedBodies(next http.Handler) http.Handler {
 		}
 		// Keys are in base64, so each brace is an object, and only a lookup has many.
 		queries := bytes.Count(body, []byte("{")) - 1
-		if turn.Done(0, time.Duration(len(body))*decodeByteCost); queries > region.MaxBatch {
+		turn.Done(0, time.Duration(len(body))*decodeByteCost)
+		if queries > region.MaxBatch {
 			http.Error(w, fmt.Sprintf("invalid: %d queries are past the limit of %d", queries, region.MaxBatch), http.StatusBadRequest)
 			return
 		}

@@ -58,7 +58,8 @@ func (m *meter) latency(name string, buckets []*quarryv1.LatencyBucket, sumMicro
 	var total uint64
 	atMost := map[float64]uint64{}
 	for i, bucket := range buckets {
-		if total += bucket.GetCount(); i < len(buckets)-1 {
+		total += bucket.GetCount()
+		if i < len(buckets)-1 {
 			atMost[float64(bucket.GetUpperMicros())/1e6] = total
 		}
 	}

@@ -43,7 +43,8 @@ type Authority struct {
 // Open loads the authority in dir, creating one if dir holds neither of its files.
 func Open(dir string) (authority *Authority, created bool, err error) {
 	certPath, keyPath := filepath.Join(dir, tlsfolder.AuthorityFile), filepath.Join(dir, authorityKeyFile)
-	if created = missing(certPath) && missing(keyPath); created {
+	created = missing(certPath) && missing(keyPath)
+	if created {
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: "Quarry CA " + rand.Text()[:8]},
 			NotAfter: time.Now().Add(authorityLife),

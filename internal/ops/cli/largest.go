@@ -48,7 +48,8 @@ func findLargest(ctx context.Context, c *client.Client, keys region.Range, filte
 				found[span.ID] = span
 			}
 		}
-		if keys.Start = page.Next; len(page.Next) == 0 {
+		keys.Start = page.Next
+		if len(page.Next) == 0 {
 			return keepLargest(found, n), nil
 		}
 		if len(found) >= 2*n {

@@ -85,7 +85,8 @@ func (cmd *rebalanceCmd) describe(w io.Writer, plan *rebalance.Plan) {
 	var bytes uint64
 	fmt.Fprintln(w, "\nREGION\tFROM\tTO\tSIZE\tSTART\tEND")
 	for i, m := range plan.Moves {
-		if bytes += m.Bytes; i < shownRows {
+		bytes += m.Bytes
+		if i < shownRows {
 			start, end := keytext.Bounds(m.Range)
 			fmt.Fprintf(w, "%d\t%d\t%d\t%s\t%s\t%s\n", m.Region, m.From, m.To, humanize.IBytes(m.Bytes), start, end)
 		}

@@ -107,7 +107,8 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		decoders(),
 		kong.BindFor(ctx),
 	)
-	if kongplete.Complete(parser); helped {
+	kongplete.Complete(parser)
+	if helped {
 		return 0
 	}
 	parsed, err := parser.Parse(args)

@@ -53,7 +53,8 @@ func (cmd *scanCmd) Run(ctx context.Context, env *Env) error {
 			if err != nil {
 				return err
 			}
-			if listed++; listed > cmd.Limit && cmd.Limit > 0 {
+			listed++
+			if listed > cmd.Limit && cmd.Limit > 0 {
 				defer cmd.offerNextPage(env, region.Range{Start: span.Range.Start, End: keys.End}.Clone())
 				break
 			}

@@ -86,7 +86,8 @@ func (s *seconds) UnmarshalText(typed []byte) error {
 	if duration, durationErr := time.ParseDuration(string(typed)); durationErr == nil {
 		number, err = duration.Seconds(), nil
 	}
-	if *s = seconds(number); err != nil || !(number > 0) {
+	*s = seconds(number)
+	if err != nil || !(number > 0) {
 		return fmt.Errorf("%q is not a time above 0, such as 20 or 30m", typed)
 	}
 	return nil

@@ -28,7 +28,8 @@ func TestOnlyAConfirmationMovesACheckpoint(t *testing.T) {
 		for text := range strings.Lines(ends("", append([]string{"watch", "--name=audit", fmt.Sprint("--until=", now), "--resolved-every=0s"}, args...)...)) {
 			var line struct{ Key, Receipt string }
 			require.NoError(t, json.Unmarshal([]byte(text), &line))
-			if receipt = line.Receipt; line.Key != "" {
+			receipt = line.Receipt
+			if line.Key != "" {
 				keys = append(keys, line.Key)
 			}
 		}

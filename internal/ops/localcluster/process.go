@@ -80,7 +80,8 @@ func (p *Process) Start() error {
 	started := make(chan error)
 	go func() {
 		err := startChild(cmd, p.cpus)
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			p.reap(cmd, run)
 		}
 	}()

@@ -27,7 +27,8 @@ func newPlanner(stores []Store, options *Options) (*planner, error) {
 	p := &planner{options: options, byID: map[uint64]*Store{}, moved: map[uint64]bool{}, allowed: 1}
 	for i := range stores {
 		s := &stores[i]
-		if p.byID[s.ID] = s; !s.Silent && !s.Draining {
+		p.byID[s.ID] = s
+		if !s.Silent && !s.Draining {
 			p.takers = append(p.takers, s)
 			p.mean += float64(s.Before)
 		}
@@ -65,7 +66,8 @@ func (p *planner) consider(r *region.Region) {
 	if !from.Draining && !p.evensOut(from, to, float64(r.Bytes)) {
 		return
 	}
-	if p.cut = len(p.moves) == p.options.MaxMoves; p.cut {
+	p.cut = len(p.moves) == p.options.MaxMoves
+	if p.cut {
 		return
 	}
 	p.moved[r.ID] = true
@@ -85,7 +87,8 @@ func (p *planner) evensOut(from, to *Store, bytes float64) bool {
 
 func (p *planner) reweigh(s *Store, bytes uint64) {
 	at, takes := slices.BinarySearchFunc(p.takers, s, lighter)
-	if s.After = bytes; takes {
+	s.After = bytes
+	if takes {
 		p.takers = slices.Delete(p.takers, at, at+1)
 		at, _ = slices.BinarySearchFunc(p.takers, s, lighter)
 		p.takers = slices.Insert(p.takers, at, s)

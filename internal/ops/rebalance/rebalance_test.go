@@ -81,7 +81,8 @@ func TestPlans(t *testing.T) {
 			surplus += max(float64(s.Before)-mean, 0)
 		}
 		for _, m := range p.Moves {
-			if moved += float64(m.Bytes); m.Region <= regions/2 {
+			moved += float64(m.Bytes)
+			if m.Region <= regions/2 {
 				inFirstHalf++
 			}
 		}

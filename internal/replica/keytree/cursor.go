@@ -13,12 +13,12 @@ type Cursor struct {
 	next, offset int
 }
 
-// Floor moves to the last key that is not above key. If there is none it returns false, and Next
+// SeekLE moves to the last key that is not above key. If there is none it returns false, and Next
 // then moves to the first key.
-func (c *Cursor) Floor(t *Tree, key []byte) bool { return c.seek(t, key, true) }
+func (c *Cursor) SeekLE(t *Tree, key []byte) bool { return c.seek(t, key, true) }
 
-// FloorNear is Floor, and saves the descent if the answer is plainly in the given leaf, or 0 for none.
-func (c *Cursor) FloorNear(t *Tree, key []byte, near Leaf) bool {
+// SeekLENear is SeekLE, and saves the descent if the answer is plainly in the given leaf, or 0 for none.
+func (c *Cursor) SeekLENear(t *Tree, key []byte, near Leaf) bool {
 	if near != 0 {
 		c.enter(t, near)
 		if count, _, exact := c.page.search(key); exact || count > 0 && count < len(c.page.headers) {
@@ -26,10 +26,10 @@ func (c *Cursor) FloorNear(t *Tree, key []byte, near Leaf) bool {
 			return true
 		}
 	}
-	return c.Floor(t, key)
+	return c.SeekLE(t, key)
 }
 
-// Below is like Floor, but passes over key itself.
+// Below is like SeekLE, but passes over key itself.
 func (c *Cursor) Below(t *Tree, key []byte) bool { return c.seek(t, key, false) }
 
 // Last moves to the last key, which must exist.

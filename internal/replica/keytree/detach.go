@@ -67,7 +67,8 @@ func (t *Tree) Discard(head Leaf) (next Leaf) {
 	l := t.leaf(head)
 	for id := l.parent; id != 0; {
 		b := t.branches.At(id)
-		if b.count--; b.count > 0 {
+		b.count--
+		if b.count > 0 {
 			break
 		}
 		t.arena.Release(b.separators)
@@ -83,7 +84,8 @@ func (t *Tree) Discard(head Leaf) (next Leaf) {
 // any order, it discards the leaf.
 func (t *Tree) Forget(id Leaf) {
 	l := t.leaf(id)
-	if l.count--; l.count == 0 {
+	l.count--
+	if l.count == 0 {
 		t.Discard(id)
 	}
 }

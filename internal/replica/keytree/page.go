@@ -57,7 +57,8 @@ func (p *page) key(dst []byte, i int) (key []byte, end int) {
 	key = slices.Grow(dst[:0], missing)[:missing]
 	for offset := end; missing > 0; i-- {
 		h := p.headers[i]
-		if offset -= int(h.length); int(h.shared) < missing {
+		offset -= int(h.length)
+		if int(h.shared) < missing {
 			copy(key[h.shared:missing], p.suffixes[offset:])
 			missing = int(h.shared)
 		}
@@ -80,7 +81,8 @@ func (p *page) search(key []byte) (count, shared int, exact bool) {
 			if n < len(suffix) && (n == len(rest) || suffix[n] > rest[n]) {
 				return i, shared, false
 			}
-			if shared += n; shared == len(key) {
+			shared += n
+			if shared == len(key) {
 				return i + 1, shared, true
 			}
 		}

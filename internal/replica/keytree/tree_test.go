@@ -81,9 +81,9 @@ func (f *fixture) check() {
 			}
 			last, total = slot, total.Plus(f.weights[slot])
 		}
-		must(c.Floor(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "Floor", slot)
+		must(c.SeekLE(f.tree, key) == (last != 0) && (last == 0 || on(&c, last)), "SeekLE", slot)
 		for _, near := range []Leaf{0, f.leaves[last], walk.Leaf} {
-			must(c.FloorNear(f.tree, key, near) == (last != 0) && (last == 0 || on(&c, last)), "FloorNear", slot)
+			must(c.SeekLENear(f.tree, key, near) == (last != 0) && (last == 0 || on(&c, last)), "SeekLENear", slot)
 		}
 		if last != 0 {
 			floor, before, exact := f.tree.Rank(key)
@@ -144,7 +144,8 @@ func TestMemoryIsReusedAsKeysMoveOn(t *testing.T) {
 	}
 	f, early := newFixture(t, all), 0
 	for slot := uint32(1); slot <= keys; slot++ {
-		if f.set(slot, true); slot > window {
+		f.set(slot, true)
+		if slot > window {
 			f.set(slot-window, false)
 		}
 		if slot == 2*window {

@@ -32,7 +32,8 @@ func (t *Tree) findHighest(id Leaf, ceiling uint64) {
 	}
 	var highest uint64
 	for _, h := range t.page(id).headers {
-		if highest = max(highest, t.versions.Version(h.slot)); highest == ceiling {
+		highest = max(highest, t.versions.Version(h.slot))
+		if highest == ceiling {
 			break
 		}
 	}

@@ -106,7 +106,8 @@ func (m *bench) heartbeats(b *testing.B, short bool) {
 		m.position++
 		for j := range reports {
 			i := m.rng.IntN(m.grid.Regions)
-			if reports[j] = m.grid.Heartbeat(i, m.counter); !short {
+			reports[j] = m.grid.Heartbeat(i, m.counter)
+			if !short {
 				full := m.grid.Report(i)
 				reports[j].Short, reports[j].Range, reports[j].Peers = false, full.Range, full.Peers
 			}

@@ -64,11 +64,13 @@ func (t *trial) checkLookups() {
 		require.Len(t, all, answered)
 		r.Lookup([]region.Query{{Key: keys.Start}}, func(found *region.Span) { require.Equal(t, all[i], *found) })
 		r.Lookup([]region.Query{{By: region.BeforeKey, Key: keys.Start}}, func(found *region.Span) {
-			if require.Equal(t, i > 0, found != nil); i > 0 {
+			require.Equal(t, i > 0, found != nil)
+			if i > 0 {
 				require.Equal(t, all[i-1], *found)
 			}
 		})
-		if require.Equal(t, held, r.ByID(id, &span)); held {
+		require.Equal(t, held, r.ByID(id, &span))
+		if held {
 			require.Equal(t, want, span)
 		}
 		require.Equal(t, t.model.Size(everything).Regions, r.m.tree.Total().Regions)
@@ -257,7 +259,8 @@ func TestWatcherThatReloadsChangedIDsHasEveryRoute(t *testing.T) {
 					seen = upTo
 					for _, id := range ids {
 						var span region.Span
-						if delete(cache, id); r.ByID(id, &span) {
+						delete(cache, id)
+						if r.ByID(id, &span) {
 							cache[id] = route(&span)
 						}
 					}

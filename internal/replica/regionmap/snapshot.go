@@ -22,16 +22,16 @@ type Snapshot struct {
 	m       *Map
 	tree    *regiontree.Tree
 	checker *regiontree.Checker
-	// capture is nil once the snapshot is closed. The map's lock guards it.
-	capture *regiontree.Capture
+	// snapshotter is nil once the snapshot is closed. The map's lock guards it.
+	snapshotter *regiontree.Snapshotter
 }
 
 // Snapshot fixes the map's current state, without copying it. The last Snapshot must be closed.
 func (m *Map) Snapshot() *Snapshot {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	capture := m.tree.Capture()
-	return &Snapshot{m: m, tree: m.tree, capture: capture, checker: capture.Checker()}
+	snapshotter := m.tree.NewSnapshotter()
+	return &Snapshot{m: m, tree: m.tree, snapshotter: snapshotter, checker: snapshotter.Checker()}
 }
 
 // WriteTo writes the snapshot, once, while entries go on being applied. It holds the tree's lock
@@ -67,22 +67,23 @@ func (s *Snapshot) step(buffer []byte) (_ []byte, more bool, err error) {
 		s.m.sweep()
 	}
 	defer s.m.mu.RUnlock()
-	if s.capture == nil || s.m.tree != s.tree {
+	if s.snapshotter == nil || s.m.tree != s.tree {
 		return nil, false, errSnapshotAbandoned
 	}
-	buffer, more = s.capture.Step(buffer)
+	buffer, more = s.snapshotter.Step(buffer)
 	return buffer, more, nil
 }
 
 // Close releases the snapshot. It may be called at any time, and more than once.
 func (s *Snapshot) Close() {
 	s.m.mu.Lock()
-	capture := s.capture
-	if s.capture = nil; capture != nil {
-		capture.Detach()
+	snapshotter := s.snapshotter
+	s.snapshotter = nil
+	if snapshotter != nil {
+		snapshotter.Detach()
 	}
 	s.m.mu.Unlock()
-	if capture != nil {
-		capture.Free()
+	if snapshotter != nil {
+		snapshotter.Free()
 	}
 }

@@ -144,13 +144,13 @@ func (t *Tree) resize(slot uint32, held *record, bytes, keys uint64) {
 
 func (t *Tree) hear(r *region.Report, held *record) {
 	if !t.isFresh(held) {
-		t.memory.reported++
+		t.tombstones.reported++
 	}
 	held.counter, held.heard = r.Counter, t.stamp
 }
 
-// isFresh reports whether a span's keys have been reported in this round.
-func (t *Tree) isFresh(span *record) bool { return span.heard.round() == t.memory.round }
+// isFresh reports whether a span's keys have been reported in this cycle.
+func (t *Tree) isFresh(span *record) bool { return span.heard.cycle() == t.tombstones.cycle }
 
 // reshape puts a report in place of the spans in t.overlap. Whatever it leaves uncovered of them,
 // and of its own former range, becomes a gap.
@@ -170,11 +170,11 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	covered := t.overlap.slots
 	var left, right uint32
 	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
-		right = t.addGap(r.Range.End, last.version, last.heard.round(), last.leaf)
+		right = t.addGap(r.Range.End, last.version, last.heard.cycle(), last.leaf)
 	}
 	slot := covered[0]
 	if !t.overlap.sameStart {
-		left, slot = slot, t.addGap(r.Range.Start, 0, t.memory.round, t.records.At(slot).leaf)
+		left, slot = slot, t.addGap(r.Range.Start, 0, t.tombstones.cycle, t.records.At(slot).leaf)
 	}
 	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
 	t.occupy(r, slot, bytes, keys)
@@ -212,7 +212,7 @@ func (t *Tree) vacate(slot uint32) {
 	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	*held = record{version: held.version, heard: heardAt(0, held.heard.round()), leaf: held.leaf, fate: held.fate, dirt: held.dirt}
+	*held = record{version: held.version, heard: heardAt(0, held.heard.cycle()), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
 	t.markDirty(slot, held, dirtRouted)
 }
 
@@ -231,14 +231,14 @@ func (t *Tree) unfile(slot uint32, held *record) {
 }
 
 // addGap starts a gap at a key where no span starts, probably in the leaf near.
-func (t *Tree) addGap(start []byte, floor uint64, round bool, near keytree.Leaf) uint32 {
+func (t *Tree) addGap(start []byte, floor uint64, cycle bool, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
-	*gap = record{version: floor, heard: heardAt(0, round), dirt: gap.dirt}
+	*gap = record{version: floor, heard: heardAt(0, cycle), dirt: gap.dirt}
 	t.count(gap)
 	t.order.InsertNear(start, slot, near)
 	t.markDirty(slot, gap, dirtMoved)
-	if t.capture != nil {
-		gap.fate = t.capture.done
+	if t.snapshotter != nil {
+		gap.mark = t.snapshotter.done
 	}
 	return slot
 }
@@ -247,19 +247,19 @@ func (t *Tree) addGap(start []byte, floor uint64, round bool, near keytree.Leaf)
 func (t *Tree) count(span *record) {
 	t.total = t.total.Plus(span.newWeight())
 	if t.isFresh(span) {
-		t.memory.reported++
+		t.tombstones.reported++
 	}
 }
 
 // dropGap gives a gap's keys to the span before it.
 func (t *Tree) dropGap(slot uint32) {
 	gap := t.edit(slot)
-	if t.capture != nil {
-		t.capture.dropping(slot, gap)
+	if t.snapshotter != nil {
+		t.snapshotter.dropping(slot, gap)
 	}
 	t.total.Gaps--
 	if t.isFresh(gap) {
-		t.memory.reported--
+		t.tombstones.reported--
 	}
 	t.order.Remove(gap.leaf, slot)
 	t.release(slot, gap)
@@ -287,7 +287,7 @@ func (t *Tree) joinGaps(slot uint32) {
 		}
 		if t.isFresh(first) && !t.isFresh(second) {
 			t.edit(pair[0]).heard = second.heard
-			t.memory.reported--
+			t.tombstones.reported--
 		}
 		t.dropGap(pair[1])
 	}
@@ -296,8 +296,8 @@ func (t *Tree) joinGaps(slot uint32) {
 // edit returns a record that is about to change.
 func (t *Tree) edit(slot uint32) *record {
 	r := t.records.At(slot)
-	if t.capture != nil {
-		t.capture.preserve(r)
+	if t.snapshotter != nil {
+		t.snapshotter.preserve(r)
 	}
 	return r
 }

@@ -22,7 +22,7 @@ type Checker struct {
 // census is what the tree knows of its spans without walking them.
 type census struct {
 	total keytree.Weight
-	// reported counts the spans reported in this round, and idSum adds up the regions' IDs.
+	// reported counts the spans reported in this cycle, and idSum adds up the regions' IDs.
 	reported, idSum uint64
 }
 
@@ -30,14 +30,14 @@ func (c *census) subtract(other census) {
 	*c = census{total: c.total.Minus(other.total), reported: c.reported - other.reported, idSum: c.idSum - other.idSum}
 }
 
-// Checker returns a checker for the capture's parts.
-func (c *Capture) Checker() *Checker {
+// Checker returns a checker for the snapshotter's parts.
+func (c *Snapshotter) Checker() *Checker {
 	checker := &Checker{want: &c.census}
 	checker.decoder = newDecoder(&checker.part)
 	return checker
 }
 
-// Check takes what the next one or more calls of Capture.Step gave, and whether more follows. After
+// Check takes what the next one or more calls of Snapshotter.Step gave, and whether more follows. After
 // an error the whole snapshot must be thrown away.
 func (c *Checker) Check(part []byte, more bool) error {
 	for c.part.Reset(part); c.part.Len() > 0; {
@@ -45,7 +45,8 @@ func (c *Checker) Check(part []byte, more bool) error {
 			return err
 		}
 	}
-	if c.got.total = c.decoder.total; !more && c.got != *c.want {
+	c.got.total = c.decoder.total
+	if !more && c.got != *c.want {
 		return fmt.Errorf("its spans add up to %+v, but it had counted %+v", c.got, *c.want)
 	}
 	return nil
@@ -57,7 +58,7 @@ func (c *Checker) next() error {
 		return d.header()
 	case c.departures < d.older+d.recent:
 		c.departures++
-		_, err := d.departure()
+		_, err := d.tombstone()
 		return err
 	case c.departures < d.older+d.recent+d.runs:
 		c.departures++
@@ -66,7 +67,7 @@ func (c *Checker) next() error {
 	default:
 		var r record
 		err := d.span(&r)
-		c.got.reported += bit(r.heard.round() == d.round)
+		c.got.reported += bit(r.heard.cycle() == d.cycle)
 		c.got.idSum += r.id
 		return err
 	}

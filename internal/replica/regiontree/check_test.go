@@ -13,16 +13,16 @@ import (
 
 // check takes a snapshot and checks it. It calls between before each step.
 func check(t *testing.T, tree *Tree, between func()) error {
-	capture := tree.Capture()
-	checker := capture.Checker()
-	defer capture.Free()
-	defer capture.Detach()
+	snapshotter := tree.NewSnapshotter()
+	checker := snapshotter.Checker()
+	defer snapshotter.Free()
+	defer snapshotter.Detach()
 	var part []byte
 	for steps, more := 0, true; more; steps++ {
-		require.Less(t, steps, 1000, "the capture does not end")
+		require.Less(t, steps, 1000, "the snapshotter does not end")
 		between()
 		tree.sweepDownTo(0)
-		part, more = capture.Step(part[:0])
+		part, more = snapshotter.Step(part[:0])
 		if err := checker.Check(part, more); err != nil {
 			return err
 		}
@@ -43,7 +43,7 @@ func TestCheckerPassesASoundTreeThatGoesOnChanging(t *testing.T) {
 		require.NoError(t, check(t, tree, advance))
 		play(tree, world.Settle())
 	}
-	require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the captures took too few steps")
+	require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the snapshotters took too few steps")
 }
 
 func TestCheckerFindsDamage(t *testing.T) {
@@ -56,8 +56,8 @@ func TestCheckerFindsDamage(t *testing.T) {
 		"a size":               {func(_ *Tree, _ uint32, r *record) { r.bytes ^= 1 << 40 }, miscounted},
 		"a key count":          {func(_ *Tree, _ uint32, r *record) { r.keys++ }, miscounted},
 		"another region's ID":  {func(_ *Tree, _ uint32, r *record) { r.id = 2 }, miscounted},
-		"a round":              {func(_ *Tree, _ uint32, r *record) { r.heard[0] ^= 1 }, miscounted},
-		"a mark of being done": {func(_ *Tree, _ uint32, r *record) { r.fate++ }, miscounted},
+		"a cycle":              {func(_ *Tree, _ uint32, r *record) { r.heard[0] ^= 1 }, miscounted},
+		"a mark of being done": {func(_ *Tree, _ uint32, r *record) { r.mark++ }, miscounted},
 		"a lost span":          {func(t *Tree, slot uint32, r *record) { t.order.Remove(r.leaf, slot) }, miscounted},
 		"too low a count":      {func(t *Tree, _ uint32, _ *record) { t.total.Regions -= 2 * stepSpans }, miscounted},
 		"a leader":             {func(_ *Tree, _ uint32, r *record) { r.leader = 3 }, "is led by peer 3 of 3"},
@@ -77,7 +77,7 @@ func TestCheckerFindsDamage(t *testing.T) {
 	}
 }
 
-// Where a step ends at the wrong key, the next one starts from it and the walk could go round for ever.
+// Where a step ends at the wrong key, the next one starts from it and the walk could go cycle for ever.
 func TestCheckerFindsAKeyOutOfOrder(t *testing.T) {
 	grid := regionmodel.Grid{Regions: 5 * stepSpans}
 	for at := 2*stepSpans - 2; at < 2*stepSpans+2; at++ {

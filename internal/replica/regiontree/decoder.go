@@ -27,10 +27,10 @@ type decoder struct {
 	fields fields
 
 	// The header.
-	upgraded, round            bool
+	upgraded, cycle            bool
 	began                      int64
 	older, recent, runs, spans uint64
-	trusted, beforeRound, ripe uint64
+	trusted, beforeCycle, ripe uint64
 	debt                       uint64
 	lingering                  loads
 
@@ -57,25 +57,25 @@ func (d *decoder) numbers(targets ...*uint64) (err error) {
 }
 
 func (d *decoder) header() error {
-	var format, round, began uint64
+	var format, cycle, began uint64
 	if err := d.numbers(&format); err != nil {
 		return err
 	}
 	if format != legacyFormat && format != snapshotFormat {
 		return fmt.Errorf("it has format %d, and this version of Quarry reads formats %d to %d", format, legacyFormat, snapshotFormat)
 	}
-	if err := d.numbers(&round, &began, &d.older, &d.recent, &d.spans); err != nil {
+	if err := d.numbers(&cycle, &began, &d.older, &d.recent, &d.spans); err != nil {
 		return err
 	}
 	if d.spans == 0 || d.spans >= math.MaxUint32 {
 		return fmt.Errorf("it claims %d spans", d.spans)
 	}
-	d.upgraded, d.round, d.began = format != legacyFormat, round != 0, int64(began)
+	d.upgraded, d.cycle, d.began = format != legacyFormat, cycle != 0, int64(began)
 	if !d.upgraded {
 		return nil
 	}
 	var stores uint64
-	err := d.numbers(&d.runs, &d.trusted, &d.beforeRound, &d.ripe, &d.debt, &stores)
+	err := d.numbers(&d.runs, &d.trusted, &d.beforeCycle, &d.ripe, &d.debt, &stores)
 	for ; stores > 0 && err == nil; stores-- {
 		var store uint64
 		var lingering load
@@ -85,7 +85,7 @@ func (d *decoder) header() error {
 	return err
 }
 
-func (d *decoder) departure() (gone departure, err error) {
+func (d *decoder) tombstone() (gone tombstone, err error) {
 	var partial uint64
 	err = d.numbers(&gone.id, &gone.version)
 	if err == nil && d.upgraded {
@@ -166,15 +166,15 @@ func (d *decoder) startKey(first bool) error {
 func (d *decoder) state(r *record) error {
 	f := &d.fields
 	shape := f.number()
-	round, count := shape&1 != 0, shape/2
-	r.heard, r.version, d.peers = heardAt(0, round), f.number(), d.peers[:0]
+	cycle, count := shape&1 != 0, shape/2
+	r.heard, r.version, d.peers = heardAt(0, cycle), f.number(), d.peers[:0]
 	if count == 0 {
 		return nil
 	}
 	r.id, r.confVer, r.term, r.counter = f.number(), f.number(), f.number(), f.number()
 	r.bytes, r.keys = f.number(), f.number()
 	heard, leader := f.number(), f.number()
-	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), round), uint8(leader)
+	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), cycle), uint8(leader)
 	switch {
 	case r.id == 0 || count > region.MaxPeers || leader >= count:
 		return fmt.Errorf("region %d is led by peer %d of %d", r.id, leader, count)

@@ -26,7 +26,7 @@ func TestFirstFormatIsStillRead(t *testing.T) {
 	restored, err := Restore(2, source)
 	require.NoError(t, err)
 	defer restored.Free()
-	require.Equal(t, finish(s.tree.Capture()), finish(restored.Capture()))
+	require.Equal(t, finish(s.tree.NewSnapshotter()), finish(restored.NewSnapshotter()))
 	require.Equal(t, len("rest"), source.Len())
 
 	for length := range encoded {
@@ -48,7 +48,7 @@ func play(t *Tree, message regionmodel.Message) {
 	}
 }
 
-// A twin that stops at the moment of each capture says what the snapshot must hold.
+// A twin that stops at the moment of each snapshotter says what the snapshot must hold.
 func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 	for seed := range uint64(3) {
 		world, tree, twin := regionmodel.NewWorld(seed+1, 2500), New(), New()
@@ -62,26 +62,26 @@ func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 			}
 		}
 		advance(4000)
-		tree.lastFate = maxLastFate - 3
-		for round := range 8 {
+		tree.lastMark = maxLastMark - 3
+		for cycle := range 8 {
 			for _, message := range owed {
 				play(twin, message)
 			}
 			owed = nil
-			capture, abandon := tree.Capture(), round%3 == 2
+			snapshotter, abandon := tree.NewSnapshotter(), cycle%3 == 2
 			var encoded []byte
 			for steps, more := 0, true; more && (!abandon || steps < 6); steps++ {
 				advance(60)
-				encoded, more = capture.Step(encoded)
+				encoded, more = snapshotter.Step(encoded)
 			}
-			capture.Detach()
-			capture.Free()
-			if want := finish(twin.Capture()); !abandon {
-				require.True(t, bytes.Equal(want, encoded), "seed %d, round %d", seed, round)
+			snapshotter.Detach()
+			snapshotter.Free()
+			if want := finish(twin.NewSnapshotter()); !abandon {
+				require.True(t, bytes.Equal(want, encoded), "seed %d, cycle %d", seed, cycle)
 			}
 		}
-		require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the captures took too few steps")
-		require.Less(t, tree.lastFate, fate(maxLastFate), "the fates never started over")
+		require.Greater(t, tree.Total().Regions, uint64(2*stepSpans), "the snapshotters took too few steps")
+		require.Less(t, tree.lastMark, snapshotMark(maxLastMark), "the marks never started over")
 	}
 }
 
@@ -90,14 +90,14 @@ func TestCaptureWritesAReplacedSpanOnce(t *testing.T) {
 	grid := regionmodel.Grid{Regions: 3 * stepSpans}
 	for at := stepSpans - 4; at < stepSpans+4; at++ {
 		tree := gridTree(grid)
-		want, capture := finish(tree.Capture()), tree.Capture()
+		want, snapshotter := finish(tree.NewSnapshotter()), tree.NewSnapshotter()
 		left, right, merged := grid.Report(at-1), grid.Report(at), grid.Report(at-1)
 		merged.Range.End = right.Range.End
 		merged.Epoch.Version += 10
 		left.Epoch.Version += 20
 		right.Epoch.Version += 20
 		play(tree, regionmodel.Message{Reports: []region.Report{merged, left, right}})
-		require.True(t, bytes.Equal(want, finish(capture)), "region %d", at)
+		require.True(t, bytes.Equal(want, finish(snapshotter)), "region %d", at)
 		tree.Free()
 	}
 }
@@ -110,7 +110,7 @@ func TestSnapshotWithARepeatedSpanIsRead(t *testing.T) {
 	tree, err := Restore(2, bytes.NewReader(encoded))
 	require.NoError(t, err)
 	defer tree.Free()
-	require.Equal(t, formatOne, hex.EncodeToString(finish(tree.Capture())))
+	require.Equal(t, formatOne, hex.EncodeToString(finish(tree.NewSnapshotter())))
 }
 
 func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
@@ -121,17 +121,18 @@ func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
 		reports[i] = grid.Report(i)
 	}
 	play(tree, regionmodel.Message{Reports: reports})
-	want, capture, held := finish(tree.Capture()), tree.Capture(), 0
+	want, snapshotter, held := finish(tree.NewSnapshotter()), tree.NewSnapshotter(), 0
 	for counter := range uint64(4) {
 		for i := range reports {
 			reports[i] = grid.Heartbeat(i, counter+2)
 		}
-		if play(tree, regionmodel.Message{Reports: reports}); counter == 0 {
-			held = capture.pool.Bytes()
+		play(tree, regionmodel.Message{Reports: reports})
+		if counter == 0 {
+			held = snapshotter.pool.Bytes()
 		}
 	}
-	require.Equal(t, held, capture.pool.Bytes())
-	require.True(t, bytes.Equal(want, finish(capture)))
+	require.Equal(t, held, snapshotter.pool.Bytes())
+	require.True(t, bytes.Equal(want, finish(snapshotter)))
 }
 
 // Whatever Restore accepts must be a map that works.
@@ -142,7 +143,7 @@ func FuzzRestore(f *testing.F) {
 		for range 40 {
 			play(tree, world.Next())
 		}
-		f.Add(finish(tree.Capture()))
+		f.Add(finish(tree.NewSnapshotter()))
 		tree.Free()
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -167,10 +168,10 @@ func FuzzRestore(f *testing.F) {
 		require.Empty(t, end)
 		require.Equal(t, tree.Total().Regions+tree.Total().Gaps, spans)
 		require.NoError(t, check(t, tree, func() {}))
-		encoded = finish(tree.Capture())
+		encoded = finish(tree.NewSnapshotter())
 		again, err := Restore(1, bytes.NewReader(encoded))
 		require.NoError(t, err)
 		defer again.Free()
-		require.Equal(t, encoded, finish(again.Capture()))
+		require.Equal(t, encoded, finish(again.NewSnapshotter()))
 	})
 }

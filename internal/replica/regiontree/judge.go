@@ -107,7 +107,7 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	}
 	o, held := &t.overlap, t.records.At(own)
 	switch {
-	case own == 0 && r.Epoch.Version <= t.memory.lastVersion(r.ID):
+	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID):
 		return outdatedBy(0)
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)
@@ -131,8 +131,9 @@ func overflows(r *region.Report, restBytes, restKeys uint64) bool {
 func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) bool {
 	t.sweepDownTo(0)
 	c, rest := &t.cursor, t.total.Minus(t.records.At(own).weight())
-	for more := replaces && c.Floor(t.order, r.Range.Start); more; more = c.Next() && r.Range.EndsAfter(c.Key) {
-		if t.visits++; c.Slot != own {
+	for more := replaces && c.SeekLE(t.order, r.Range.Start); more; more = c.Next() && r.Range.EndsAfter(c.Key) {
+		t.visits++
+		if c.Slot != own {
 			rest = rest.Minus(t.records.At(c.Slot).weight())
 		}
 	}
@@ -171,7 +172,7 @@ func nameOf(r *region.Report) reportName {
 
 // Explain gives the grounds of a verdict passed in the current entry: for an Outdated report a
 // copy of the span that the map holds against it, and for an Invalid one the cause. If only the
-// memory of a departed ID stands against a report, the span is a gap over the report's range whose
+// tombstone of a departed ID stands against a report, the span is a gap over the report's range whose
 // floor is the version that the ID must exceed.
 func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
 	if verdict == region.Invalid {
@@ -185,7 +186,7 @@ func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Sp
 		view := View{tree: t}
 		view.bySlot(obstacle, &held)
 	} else {
-		held.Range, held.Epoch.Version = r.Range.Clone(), t.memory.lastVersion(r.ID)
+		held.Range, held.Epoch.Version = r.Range.Clone(), t.tombstones.lastVersion(r.ID)
 	}
 	return held, nil
 }

@@ -31,7 +31,7 @@ func TestTreeIsAsReleasedUntilItIsUpgraded(t *testing.T) {
 			message = regionmodel.Message{Reports: append(message.Reports[:0:0], message.Reports[0])}
 			message.Reports[0].Bytes++
 			play(tree, message)
-			digest.Write(finish(tree.Capture()))
+			digest.Write(finish(tree.NewSnapshotter()))
 		}
 		tree.Free()
 	}

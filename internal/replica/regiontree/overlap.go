@@ -26,7 +26,7 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 	if t.listOf(t.near) != nil {
 		t.near = 0
 	}
-	c.FloorNear(t.order, r.Range.Start, t.records.At(cmp.Or(own, t.near)).leaf)
+	c.SeekLENear(t.order, r.Range.Start, t.records.At(cmp.Or(own, t.near)).leaf)
 	*o = overlap{slots: o.slots[:0], sameStart: bytes.Equal(c.Key, r.Range.Start)}
 	for {
 		t.visits++
@@ -43,7 +43,8 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 			t.skip(r, leaf)
 		}
 	}
-	if o.wide = len(o.slots) > t.limits.narrow; o.wide {
+	o.wide = len(o.slots) > t.limits.narrow
+	if o.wide {
 		o.slots = append(o.slots[:1], o.slots[len(o.slots)-1])
 	}
 	return 0

@@ -112,13 +112,13 @@ func TestResetGoesInSteps(t *testing.T) {
 	grid := regionmodel.Grid{Regions: 3 * resetSpans}
 	s := &scene{T: t, tree: gridTree(grid)}
 	defer s.tree.Free()
-	want, capture := finish(s.tree.Capture()), s.tree.Capture()
+	want, snapshotter := finish(s.tree.NewSnapshotter()), s.tree.NewSnapshotter()
 	done := Reset{Range: region.Range{End: grid.Key(1)}, More: true}
 	for done.More {
 		done = s.tree.Reset(region.Range{Start: done.Range.End, End: grid.Key(grid.Regions - 1)})
 		require.LessOrEqual(t, done.Regions, uint64(resetSpans))
 	}
-	require.Equal(t, want, finish(capture))
+	require.Equal(t, want, finish(snapshotter))
 	require.Len(t, s.spans(), 3)
 	require.EqualValues(t, 2, s.tree.Total().Regions)
 	require.NoError(t, check(t, s.tree, func() {}))

@@ -29,16 +29,16 @@ func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
 }
 
 // record is one span, in 80 bytes. Its start key is in the order, and it ends where the next one
-// starts. A gap has only a version, its floor, and a round.
+// starts. A gap has only a version, its floor, and a cycle.
 //
-// The follower writes dirt and the capture writes fate while others read, so readers must take
+// The follower writes dirt and the snapshotter writes mark while others read, so readers must take
 // the fields that they need and never copy a whole record.
 type record struct {
 	id, version, confVer, term, counter uint64
 	bytes, keys                         uint64
 	peers                               slab.List
 	leaf                                keytree.Leaf
-	fate                                fate
+	mark                                snapshotMark
 	heard                               heard
 	// leader is the leader's place among the peers.
 	leader uint8
@@ -62,17 +62,17 @@ func (r *record) weight() keytree.Weight { return r.kind().Weight(r.bytes, r.key
 func (r *record) newWeight() keytree.Weight { return max(r.kind(), Gap).Weight(r.bytes, r.keys) }
 
 // heard is when a span's keys were last reported: the Unix milliseconds, in 47 bits, and the
-// parity of the round (see memory).
+// parity of the cycle (see tombstones).
 type heard [3]uint16
 
-func heardAt(millis int64, round bool) heard {
-	packed := uint64(millis)<<1 | bit(round)
+func heardAt(millis int64, cycle bool) heard {
+	packed := uint64(millis)<<1 | bit(cycle)
 	return heard{uint16(packed), uint16(packed >> 16), uint16(packed >> 32)}
 }
 
 func (h *heard) millis() int64 { return (int64(h[0]) | int64(h[1])<<16 | int64(h[2])<<32) >> 1 }
 
-func (h *heard) round() bool { return h[0]&1 != 0 }
+func (h *heard) cycle() bool { return h[0]&1 != 0 }
 
 func bit(b bool) uint64 {
 	if b {

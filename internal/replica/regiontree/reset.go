@@ -24,14 +24,14 @@ type Reset struct {
 // had, so all of them go.
 func (t *Tree) Reset(keys region.Range) (done Reset) {
 	c := &t.cursor
-	c.Floor(t.order, keys.Start)
+	c.SeekLE(t.order, keys.Start)
 	start := bytes.Clone(c.Key)
 	for n := 0; n < resetSpans && c.Below(t.order, start) && t.records.At(c.Slot).kind() == Gap; n++ {
 		start = append(start[:0], c.Key...)
 	}
 	done.Range.Start = start
 
-	c.Floor(t.order, start)
+	c.SeekLE(t.order, start)
 	slots := []uint32{c.Slot}
 	for taken := 0; c.Next(); slots = append(slots, c.Slot) {
 		if bytes.Compare(c.Key, keys.Start) > 0 {
@@ -63,6 +63,6 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	gap.version = 0
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
-	t.memory.forget()
+	t.tombstones.forget()
 	return done
 }

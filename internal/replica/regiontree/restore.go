@@ -8,7 +8,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/keytree"
 )
 
-// Restore builds the tree that a Capture encoded at position. It reads nothing past the
+// Restore builds the tree that a Snapshotter encoded at position. It reads nothing past the
 // snapshot's end.
 func Restore(position uint64, source Source) (*Tree, error) {
 	t := newEmpty()
@@ -29,10 +29,10 @@ func (t *Tree) restore(d *decoder) error {
 	}
 	t.upgraded, t.trusted = d.upgraded, d.trusted
 	t.sweeper.debt, t.sweeper.lingering = d.debt, d.lingering
-	if err := t.memory.restore(d); err != nil {
+	if err := t.tombstones.restore(d); err != nil {
 		return err
 	}
-	t.highestID = max(t.memory.older.highestID(), t.memory.recent.highestID(), d.lastID)
+	t.highestID = max(t.tombstones.older.highestID(), t.tombstones.recent.highestID(), d.lastID)
 	order := keytree.NewBuilder(t.order)
 	for left := d.spans; left > 0; left -= min(left, warmGroup) {
 		first := t.records.Len()
@@ -57,8 +57,8 @@ func (t *Tree) restore(d *decoder) error {
 	return nil
 }
 
-func (m *memory) restore(d *decoder) error {
-	m.round, m.began, m.beforeRound, m.ripe = d.round, d.began, int(d.beforeRound), int(d.ripe)
+func (m *tombstones) restore(d *decoder) error {
+	m.cycle, m.began, m.beforeCycle, m.ripe = d.cycle, d.began, int(d.beforeCycle), int(d.ripe)
 	if err := m.older.restore(d, d.older); err != nil {
 		return err
 	}
@@ -75,9 +75,9 @@ func (m *memory) restore(d *decoder) error {
 	return nil
 }
 
-func (d *departures) restore(from *decoder, count uint64) error {
+func (d *tombstoneQueue) restore(from *decoder, count uint64) error {
 	for range count {
-		gone, err := from.departure()
+		gone, err := from.tombstone()
 		if err != nil {
 			return err
 		}

@@ -115,7 +115,7 @@ func (s *scene) region(id uint64) (span region.Span) {
 	return span
 }
 
-func finish(c *Capture) (encoded []byte) {
+func finish(c *Snapshotter) (encoded []byte) {
 	c.tree.sweepDownTo(0)
 	for more := true; more; {
 		encoded, more = c.Step(encoded)
@@ -126,7 +126,7 @@ func finish(c *Capture) (encoded []byte) {
 }
 
 func (s *scene) restart() {
-	restored, err := Restore(s.tree.Position(), bytes.NewReader(finish(s.tree.Capture())))
+	restored, err := Restore(s.tree.Position(), bytes.NewReader(finish(s.tree.NewSnapshotter())))
 	require.NoError(s, err)
 	s.tree.Free()
 	s.tree, restored.limits = restored, s.tree.limits
@@ -223,7 +223,7 @@ func TestShortReportNeedsItsEpochInTheMap(t *testing.T) {
 func TestContradictionsAreInvalidAndChangeNothing(t *testing.T) {
 	s := newScene(t)
 	s.send(at(1, "-m", 1), at(2, "m-", 1, sized(0, math.MaxUint64-10)))
-	before := finish(s.tree.Capture())
+	before := finish(s.tree.NewSnapshotter())
 	for cause, report := range map[string]region.Report{
 		"store 9, is not among the peers [1 2 3]": at(1, "-m", 1, short, led(9, 2)),
 		"must raise the version":                  at(1, "-k", 1, sized(1, 1)),
@@ -234,7 +234,7 @@ func TestContradictionsAreInvalidAndChangeNothing(t *testing.T) {
 		require.Regexp(t, "^invalid: ", s.send(report))
 		require.Contains(t, s.send(report), cause)
 	}
-	require.Equal(t, before, finish(s.tree.Capture()))
+	require.Equal(t, before, finish(s.tree.NewSnapshotter()))
 	s.expect("saved", at(3, "-", 2, sized(1, math.MaxUint64), led(2, 1)))
 }
 
@@ -245,11 +245,11 @@ func TestDepartedIDDoesNotReturnToKeysThatAreOutOfDate(t *testing.T) {
 	s.send(at(9, "-c", 1), at(1, "c-", 6))
 	s.expect("saved", at(2, "c-", 7))
 	for counter := range uint64(5) {
-		s.now += legacyRoundMillis
+		s.now += legacyCycleMillis
 		s.expect("saved, saved", at(9, "-c", 1, sized(counter+1, 1)), at(2, "c-", 7, sized(counter+1, 1)))
 		s.restart()
 		s.expect("outdated by gap -c v6", at(1, "-c", 4))
 	}
-	require.Zero(t, s.tree.memory.exactVersion(1), "the tombstone was never compacted")
+	require.Zero(t, s.tree.tombstones.exactVersion(1), "the tombstone was never compacted")
 	s.expect("saved", at(8, "-c", 6))
 }

@@ -36,7 +36,7 @@ func (s *runs) version(id uint64) uint64 {
 
 // add takes in a tombstone. A run may also cover the IDs for which known is true, because it is not
 // asked about those.
-func (s *runs) add(gone departure, known func(id uint64) bool) {
+func (s *runs) add(gone tombstone, known func(id uint64) bool) {
 	added := run{first: gone.id, last: gone.id, version: gone.version}
 	if next, found := s.from(gone.id); found && (next.first <= gone.id || bridged(gone.id, next.first, known)) {
 		added = s.absorb(added, next)

@@ -12,7 +12,7 @@ import (
 //
 // Replicas sweep at their own pace, so no rule may depend on how far they have got. The rules see
 // only the debt: the number of spans detached, less a fixed number for each later entry and reshape.
-// While there is any, no round ends, no tombstone is compacted, and detached regions still count
+// While there is any, no cycle ends, no tombstone is compacted, and detached regions still count
 // against their leaders. No replica has more spans left to sweep than the debt. Before Upgrade
 // there is none, so an entry ends with everything swept.
 
@@ -44,13 +44,13 @@ type detachedList struct {
 	keys region.Range
 	head keytree.Leaf
 	// tombstones is the queue as it was then, with places reserved from next on.
-	tombstones departures
+	tombstones tombstoneQueue
 	next       int
-	// capture was attached then. A later one has no use for these spans.
-	capture *Capture
+	// snapshotter was attached then. A later one has no use for these spans.
+	snapshotter *Snapshotter
 }
 
-// Sweeping reports whether detached spans remain. Until none do, a Capture must wait,
+// Sweeping reports whether detached spans remain. Until none do, a Snapshotter must wait,
 // End's IDs are incomplete, and Total includes the bytes and keys that remain.
 func (t *Tree) Sweeping() bool { return len(t.sweeper.lists) > 0 }
 
@@ -66,10 +66,10 @@ func (t *Tree) Sweep() (rerouted []uint64) {
 
 // detach takes away the spans between first and last, which are the outermost that keys touches.
 func (t *Tree) detach(keys region.Range, first, last uint32) {
-	s, queue := &t.sweeper, &t.memory.recent
+	s, queue := &t.sweeper, &t.tombstones.recent
 	head, weight := t.order.Detach(t.entry(first), t.entry(last), s.swept+uint32(len(s.lists))+1)
 	next := queue.reserve(int(weight.Regions))
-	s.lists = append(s.lists, detachedList{keys: keys.Clone(), head: head, tombstones: *queue, next: next, capture: t.capture})
+	s.lists = append(s.lists, detachedList{keys: keys.Clone(), head: head, tombstones: *queue, next: next, snapshotter: t.snapshotter})
 	t.total = t.total.Minus(weight)
 	s.spans += weight.Regions + weight.Gaps
 	if t.upgraded {
@@ -132,11 +132,13 @@ func (t *Tree) sweepLeaf() {
 	for slot := range t.order.Slots(list.head) {
 		t.sweepSpan(list, slot)
 	}
-	if list.head = t.order.Discard(list.head); list.head != 0 {
+	list.head = t.order.Discard(list.head)
+	if list.head != 0 {
 		return
 	}
 	*list, s.told = detachedList{}, max(s.told-1, 0)
-	if s.lists, s.swept = s.lists[1:], s.swept+1; len(s.lists) == 0 {
+	s.lists, s.swept = s.lists[1:], s.swept+1
+	if len(s.lists) == 0 {
 		s.swept = 0
 	}
 }
@@ -144,7 +146,7 @@ func (t *Tree) sweepLeaf() {
 func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
 	span := t.records.At(slot)
 	gone := census{total: keytree.Weight{Bytes: span.bytes, Keys: span.keys}, reported: bit(t.isFresh(span)), idSum: span.id}
-	if c := t.capture; c != nil && c == list.capture {
+	if c := t.snapshotter; c != nil && c == list.snapshotter {
 		c.preserve(span)
 		c.dropping(slot, span)
 	} else if c != nil {
@@ -152,13 +154,13 @@ func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
 		t.linger(&c.lingering, span)
 	}
 	if span.kind() == Region {
-		list.tombstones.set(list.next, departure{id: span.id, version: span.version})
+		list.tombstones.set(list.next, tombstone{id: span.id, version: span.version})
 		list.tombstones.remember(span.id, span.version)
 		list.next++
 		t.linger(&t.sweeper.lingering, span)
 		t.unfile(slot, span)
 	}
-	t.total, t.memory.reported = t.total.Minus(gone.total), t.memory.reported-gone.reported
+	t.total, t.tombstones.reported = t.total.Minus(gone.total), t.tombstones.reported-gone.reported
 	t.sweeper.spans--
 	t.visits++
 	t.release(slot, span)

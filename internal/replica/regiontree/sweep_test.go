@@ -143,7 +143,7 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 			traffic := wideTraffic{grid: regionmodel.Grid{Regions: 4000}, rng: rand.New(rand.NewPCG(seed, 1))}
 			lazy, eager := gridScene(t, traffic.grid, true), gridScene(t, traffic.grid, true)
 			lazy.tree.limits.tombstones, eager.tree.limits.tombstones = 500, 500
-			var capture *Capture
+			var snapshotter *Snapshotter
 			var want []byte
 			behind := 0
 			for i := range 300 {
@@ -162,10 +162,10 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 				behind += int(bit(lazy.tree.Sweeping()))
 				switch i % 10 {
 				case 0:
-					capture, want = lazy.tree.Capture(), finish(eager.tree.Capture())
+					snapshotter, want = lazy.tree.NewSnapshotter(), finish(eager.tree.NewSnapshotter())
 					eager.restart()
 				case 6:
-					checker, got := capture.Checker(), finish(capture)
+					checker, got := snapshotter.Checker(), finish(snapshotter)
 					require.True(t, bytes.Equal(want, got), "message %d", i)
 					require.NoError(t, checker.Check(got, false))
 				}
@@ -217,7 +217,7 @@ func TestWideReportsAreAsReleasedUntilTheUpgrade(t *testing.T) {
 		}
 		s.now += 5000
 		fmt.Fprintf(digest, "%v", s.verdicts(message))
-		digest.Write(finish(s.tree.Capture()))
+		digest.Write(finish(s.tree.NewSnapshotter()))
 	}
 	require.Equal(t, "dca97ed6908c40e574978735", fmt.Sprintf("%x", digest.Sum(nil)[:12]))
 }

@@ -6,8 +6,8 @@
 //
 // The caller brackets each log entry with Begin and End, passes only reports that have passed
 // their Validate, and calls Free when done. Reports are only borrowed. Changes must run alone.
-// Between them any number of Views may read, together with one follower (see Batch) and one Capture.
-// While the tree is Sweeping the Capture must wait, and somebody must call Sweep.
+// Between them any number of Views may read, together with one follower (see Batch) and one Snapshotter.
+// While the tree is Sweeping the Snapshotter must wait, and somebody must call Sweep.
 package regiontree
 
 import (
@@ -18,15 +18,15 @@ import (
 
 // Tree is the region map.
 type Tree struct {
-	pool    slab.Pool
-	records records
-	peers   *slab.Arena
-	order   *keytree.Tree
-	ids     idTable
-	total   keytree.Weight
-	memory  memory
-	sweeper sweeper
-	limits  limits
+	pool       slab.Pool
+	records    records
+	peers      *slab.Arena
+	order      *keytree.Tree
+	ids        idTable
+	total      keytree.Weight
+	tombstones tombstones
+	sweeper    sweeper
+	limits     limits
 
 	upgraded bool
 	// trusted is the highest version that the map's history accounts for.
@@ -43,13 +43,13 @@ type Tree struct {
 	// compactionCredit is what compaction may still spend in this entry, in lookups of IDs.
 	compactionCredit int
 
-	dirty     slab.Array[uint32]
-	rerouted  []uint64
-	evictions []Eviction
-	invalid   map[reportName]error
-	capture   *Capture
-	// lastFate is at least the fate of every record, while no capture is attached.
-	lastFate fate
+	dirty       slab.Array[uint32]
+	rerouted    []uint64
+	evictions   []Eviction
+	invalid     map[reportName]error
+	snapshotter *Snapshotter
+	// lastMark is at least the mark of every record, while no snapshotter is attached.
+	lastMark snapshotMark
 
 	// Working space for judging.
 	cursor  keytree.Cursor
@@ -63,7 +63,7 @@ type Tree struct {
 
 // limits are part of the rules, so only tests may choose others.
 type limits struct {
-	// tombstones is how many each queue of a memory keeps in any case, and runs the most that it has.
+	// tombstones is how many each queue of tombstones keeps in any case, and runs the most that it has.
 	tombstones, runs int
 	// narrow is the most spans that a report replaces one by one. It is at least 2.
 	narrow int
@@ -74,7 +74,7 @@ var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16}
 // New returns a map that is one gap.
 func New() *Tree {
 	t := newEmpty()
-	t.addGap(nil, 0, !t.memory.round, 0)
+	t.addGap(nil, 0, !t.tombstones.cycle, 0)
 	return t
 }
 
@@ -99,7 +99,7 @@ func (t *Tree) Upgrade() { t.upgraded = true }
 // without a stamp passes 0, and must hold no reports.
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
-	t.stamp, t.evictions = heardAt(nowMillis, t.memory.round), nil
+	t.stamp, t.evictions = heardAt(nowMillis, t.tombstones.cycle), nil
 	t.compactionCredit = 0
 	if len(t.invalid) > 0 {
 		clear(t.invalid)
@@ -111,7 +111,7 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 func (t *Tree) End() (rerouted []uint64) {
 	if t.now != 0 {
 		t.pay(paidPerEntry)
-		t.endRoundIfDue()
+		t.endCycleIfDue()
 		t.compact(compactionsPerEntry)
 	}
 	return t.rerouted
@@ -126,7 +126,7 @@ func (t *Tree) Total() keytree.Weight { return t.total }
 func (t *Tree) spans() uint64 { return t.total.Regions + t.total.Gaps }
 
 // Departed returns how many tombstones, and runs of them, the tree keeps.
-func (t *Tree) Departed() int { return t.memory.records() }
+func (t *Tree) Departed() int { return t.tombstones.records() }
 
 // Bytes returns how much memory the spans take.
 func (t *Tree) Bytes() int { return t.pool.Bytes() }

@@ -39,7 +39,8 @@ func (v *View) Lookup(queries []region.Query, span *region.Span, visit func(*reg
 			queries = queries[v.locateRun(queries, span, visit):]
 			continue
 		}
-		if queries = queries[1:]; found {
+		queries = queries[1:]
+		if found {
 			visit(span)
 		} else {
 			visit(nil)
@@ -49,12 +50,12 @@ func (v *View) Lookup(queries []region.Query, span *region.Span, visit func(*reg
 
 // locateRun answers the leading queries by key together, and returns how many those were.
 func (v *View) locateRun(queries []region.Query, span *region.Span, visit func(*region.Span)) (count int) {
-	var keys [keytree.MaxFloors][]byte
-	var spots [keytree.MaxFloors]keytree.Spot
+	var keys [keytree.MaxSeeks][]byte
+	var spots [keytree.MaxSeeks]keytree.Spot
 	for ; count < min(len(queries), len(keys)) && queries[count].By == region.ByKey; count++ {
 		keys[count] = queries[count].Key
 	}
-	v.tree.order.Floors(keys[:count], spots[:count])
+	v.tree.order.SeekMany(keys[:count], spots[:count])
 	for _, spot := range spots[:count] {
 		slab.Prefetch(v.tree.records.At(spot.Slot))
 	}
@@ -68,7 +69,7 @@ func (v *View) locateRun(queries []region.Query, span *region.Span, visit func(*
 
 // previous finds the span before the one that holds key, if there is one.
 func (v *View) previous(key []byte, span *region.Span) bool {
-	v.cursor.Floor(v.tree.order, key)
+	v.cursor.SeekLE(v.tree.order, key)
 	v.start = append(v.start[:0], v.cursor.Key...)
 	if !v.cursor.Below(v.tree.order, v.start) {
 		return false
@@ -91,7 +92,7 @@ func (v *View) ByID(id uint64, span *region.Span) bool {
 // returns false. visit must not use the View.
 func (v *View) Scan(r region.Range, span *region.Span, visit func(*region.Span) bool) {
 	c := &v.cursor
-	c.Floor(v.tree.order, r.Start)
+	c.SeekLE(v.tree.order, r.Start)
 	for warmed := keytree.Leaf(0); ; {
 		v.tree.warm(&warmed, c.Leaf)
 		if more := v.read(span); !visit(span) || !more || !r.EndsAfter(c.Key) {
@@ -120,7 +121,8 @@ func (v *View) read(span *region.Span) (more bool) {
 		v.start = append(v.start[:0], c.Key...)
 		span.Range.Start = v.start
 	}
-	if more = c.Next(); more {
+	more = c.Next()
+	if more {
 		span.Range.End = c.Key
 	}
 	return more

@@ -66,7 +66,8 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		p.candidate, p.wins = load.cut(len(servers)), 0
 		return nil
 	}
-	if p.wins++; p.wins < trials {
+	p.wins++
+	if p.wins < trials {
 		return nil
 	}
 	return p.adopt(table, p.candidate, servers)

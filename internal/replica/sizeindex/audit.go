@@ -33,7 +33,8 @@ func (x *Index) Audit() {
 	}
 	sweeping := false
 	x.refresh(func(t *regiontree.Tree) {
-		if sweeping = t.Sweeping(); !sweeping {
+		sweeping = t.Sweeping()
+		if !sweeping {
 			sample.more, sample.total = t.LoadSlots(&sample.batch, s.audited, auditSlots), t.Total()
 		}
 	})
@@ -89,7 +90,7 @@ func (s *sums) checkSlot(want *regiontree.Extent, cursor *keytree.Cursor) error 
 		return errors.New("its leader or peers differ")
 	case e.kind == regiontree.Unused:
 		return nil
-	case !cursor.Floor(s.order, want.Start) || cursor.Slot != want.Slot || cursor.Leaf != e.leaf || !bytes.Equal(cursor.Key, want.Start):
+	case !cursor.SeekLE(s.order, want.Start) || cursor.Slot != want.Slot || cursor.Leaf != e.leaf || !bytes.Equal(cursor.Key, want.Start):
 		return errors.New("its start key differs")
 	case !s.order.AddsUp(e.leaf):
 		return errors.New("the sums above it do not add up")

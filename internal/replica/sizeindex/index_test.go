@@ -184,7 +184,8 @@ func TestOnlyWholeStatesArePublished(t *testing.T) {
 			storm(rng.IntN(60))
 		}
 		for round := range 6 {
-			if storm(600); round%2 == 0 {
+			storm(600)
+			if round%2 == 0 {
 				r.Rebuild(func() {})
 			}
 			holds = 0

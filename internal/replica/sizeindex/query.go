@@ -99,7 +99,8 @@ func (s *sums) cut(r region.Range, n uint64, keyBytes int) (parts []region.Part,
 		key := bytes.Clone(cursor.Key)
 		parts = append(parts, partOf(region.Range{Start: r.Start, End: key}, at.Minus(from)))
 		r.Start, from = key, at
-		if keyBytes -= len(key); keyBytes <= 0 {
+		keyBytes -= len(key)
+		if keyBytes <= 0 {
 			return parts, key
 		}
 	}

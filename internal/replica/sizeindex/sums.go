@@ -157,7 +157,8 @@ func (s *sums) remove(slot uint32) {
 // empty takes the entries that start within keys, but not at its start, out of the order and its sums.
 func (s *sums) empty(keys region.Range) {
 	var from, to keytree.Cursor
-	if from.Floor(s.order, keys.Start); !from.Next() || !keys.EndsAfter(from.Key) {
+	from.SeekLE(s.order, keys.Start)
+	if !from.Next() || !keys.EndsAfter(from.Key) {
 		return
 	}
 	if len(keys.End) == 0 {

@@ -59,7 +59,8 @@ func (s *reportedIDs) add(id uint64) {
 	default:
 		ranges[i] = idRange{min(ranges[i].first, id), max(ranges[i].last, id)}
 	}
-	if *s = ranges; len(ranges) > maxReportedRanges {
+	*s = ranges
+	if len(ranges) > maxReportedRanges {
 		*s = ranges.joinNearest()
 	}
 }

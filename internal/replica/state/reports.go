@@ -47,7 +47,8 @@ func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 	run := c.first
 	for _, b := range c.breaks {
 		m.saveHeartbeats(s, c, run, b.start)
-		if run = b.end; b.cause != nil {
+		run = b.end
+		if b.cause != nil {
 			m.refuse(s, c, b)
 			continue
 		}
@@ -114,7 +115,8 @@ func (m *Machine) explain(s step, c *command, start, end int) {
 		e := wire.Exception{Index: i - c.first, Verdict: verdict}
 		if verdict != region.SendInFull {
 			held, cause := s.writer.Explain(&m.batch.Reports[i], verdict)
-			if e.Held = held; cause != nil {
+			e.Held = held
+			if cause != nil {
 				e.Cause = cause.Error()
 			}
 		}

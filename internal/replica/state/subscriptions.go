@@ -116,7 +116,8 @@ func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page 
 	var timeLeft []int64
 	m.mu.RLock()
 	m.feeds.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
-		if more = len(page) == limit; !more && name != after {
+		more = len(page) == limit
+		if !more && name != after {
 			page, timeLeft = append(page, s), append(timeLeft, m.feeds.timeLeft(s))
 		}
 		return !more

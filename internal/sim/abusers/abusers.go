@@ -85,11 +85,13 @@ func Prepare(ctx context.Context, config Config) (*Group, error) {
 		e := &entry{Abuser: &config.Workload.Abusers[i], index: i}
 		e.requests = g.encodeLookups(e)
 		for range e.Clients {
-			if number++; !config.Share.Has(number) {
+			number++
+			if !config.Share.Has(number) {
 				continue
 			}
 			a := &abuser{entry: e, group: g, number: number}
-			if g.abusers = append(g.abusers, a); e.IsStore() {
+			g.abusers = append(g.abusers, a)
+			if e.IsStore() {
 				loading.Go(func() error { return a.loadStore(ctx) })
 			}
 		}

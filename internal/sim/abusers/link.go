@@ -76,7 +76,8 @@ func (l *grpcLink) close() { _ = l.conn.Close() }
 // taker counts an answer's bytes, and joins them only if there is someone to read them.
 func (l *grpcLink) taker(read func([]byte)) func(mem.BufferSlice) {
 	return func(data mem.BufferSlice) {
-		if l.owner.received.Add(uint64(data.Len())); read != nil {
+		l.owner.received.Add(uint64(data.Len()))
+		if read != nil {
 			whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 			defer whole.Free()
 			read(whole.ReadOnlyData())
@@ -150,7 +151,8 @@ func (l *framedLink) close() { l.conn.Fail(context.Canceled) }
 func (l *framedLink) call(_ context.Context, method string, request []byte, read func([]byte)) error {
 	done := make(chan error, 1)
 	l.conn.Send(ops[method], request, exchange(func(answer []byte, err error) {
-		if l.owner.received.Add(uint64(len(answer))); err == nil && read != nil {
+		l.owner.received.Add(uint64(len(answer)))
+		if err == nil && read != nil {
 			read(answer)
 		}
 		done <- err
@@ -163,7 +165,8 @@ func (l *framedLink) report(ctx context.Context, window int, next func() []byte,
 	defer fail(nil)
 	open := make(chan struct{}, window)
 	take := exchange(func(answer []byte, err error) {
-		if l.owner.received.Add(uint64(len(answer))); err == nil || isRefusal(err) {
+		l.owner.received.Add(uint64(len(answer)))
+		if err == nil || isRefusal(err) {
 			answered(answer, err)
 		} else {
 			fail(err)

@@ -236,7 +236,8 @@ func (m *Map) Touched(r region.Range) (first, last int) {
 	first, last = m.SlotOf(r.Start), m.Regions()-1
 	if len(r.End) > 0 {
 		var scratch [128]byte
-		if last = m.SlotOf(r.End); bytes.Equal(m.AppendStart(scratch[:0], last), r.End) {
+		last = m.SlotOf(r.End)
+		if bytes.Equal(m.AppendStart(scratch[:0], last), r.End) {
 			last--
 		}
 	}
@@ -274,7 +275,8 @@ func (s *shuffle) forward(i int) int {
 		for round := range uint64(shuffleRounds) {
 			left, right = right, left^s.round(right, round)
 		}
-		if x = left<<s.half | right; x < s.n {
+		x = left<<s.half | right
+		if x < s.n {
 			return int(x)
 		}
 	}
@@ -286,7 +288,8 @@ func (s *shuffle) backward(i int) int {
 		for round := uint64(shuffleRounds); round > 0; round-- {
 			left, right = right^s.round(left, round-1), left
 		}
-		if x = left<<s.half | right; x < s.n {
+		x = left<<s.half | right
+		if x < s.n {
 			return int(x)
 		}
 	}

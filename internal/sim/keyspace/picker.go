@@ -94,7 +94,8 @@ func (p *Picker) NextRange(rng *rand.Rand, due time.Duration) region.Range {
 		r.End = p.keys.AppendStart(nil, p.high)
 		return r
 	}
-	if r.End = p.keys.AppendKeyIn(nil, rng, last); bytes.Compare(r.End, r.Start) <= 0 {
+	r.End = p.keys.AppendKeyIn(nil, rng, last)
+	if bytes.Compare(r.End, r.Start) <= 0 {
 		r.End = p.keys.AppendStart(nil, last+1)
 	}
 	return r

@@ -31,7 +31,7 @@ type Ledger struct {
 	free     []int32
 	// inTurn is the last life that was reported in the order of the initial map's reports.
 	inTurn int32
-	// changed holds the lives with a fate to tell, and ending those that something replaces.
+	// changed holds the lives with milestones to tell, and ending those that something replaces.
 	changed, ending map[int32]struct{}
 	marks           []truth.Mark
 	sheet           *measure.Sheet
@@ -76,8 +76,8 @@ type size struct {
 }
 
 type story struct {
-	Region    region.Region
-	Fate, End truth.Fate
+	Region          region.Region
+	Milestones, End truth.Milestones
 }
 
 type report struct {
@@ -116,7 +116,7 @@ func Adopt(keys *keyspace.Map, state State) *Ledger {
 		}
 	}
 	for i, s := range l.Stories {
-		if s.End != truth.Unborn {
+		if s.End != truth.Unsent {
 			l.ending[i] = struct{}{}
 		}
 	}
@@ -206,17 +206,17 @@ func (l *Ledger) addLife(note *sentNote, shape *region.Region) int32 {
 	// Once the load runs, an initial region that is not listed has been replaced and forgotten.
 	if l.schedule != nil || note.slot == truth.NoSlot {
 		l.Lives[i].Initial = false
-		l.Stories[i] = &story{Region: shape.Clone(), Fate: truth.Unborn, End: truth.Unborn}
-		fate := truth.Unborn
-		fate.Sent = note.at
-		l.tell(i, fate)
+		l.Stories[i] = &story{Region: shape.Clone(), Milestones: truth.Unsent, End: truth.Unsent}
+		milestones := truth.Unsent
+		milestones.Sent = note.at
+		l.tell(i, milestones)
 	}
 	return i
 }
 
-// tell adds to a life's fate, which the coordinator must then hear of.
-func (l *Ledger) tell(i int32, fate truth.Fate) {
-	if !l.Lives[i].Initial && l.Stories[i].Fate.Merge(fate) {
+// tell adds to a life's milestones, which the coordinator must then hear of.
+func (l *Ledger) tell(i int32, milestones truth.Milestones) {
+	if !l.Lives[i].Initial && l.Stories[i].Milestones.Merge(milestones) {
 		l.changed[i] = struct{}{}
 	}
 }
@@ -249,9 +249,9 @@ func (l *Ledger) enterAnswer(note *answerNote) {
 		return
 	}
 	life.Acked = max(life.Acked, r.Counter)
-	fate := truth.Unborn
-	fate.Acked, fate.Position = note.at, note.Position
-	l.tell(r.Life, fate)
+	milestones := truth.Unsent
+	milestones.Acked, milestones.Position = note.at, note.Position
+	l.tell(r.Life, milestones)
 
 	at := note.at.Truncate(truth.MarkStep) + truth.MarkStep
 	if len(l.marks) == 0 || l.marks[len(l.marks)-1].At != at {
@@ -263,9 +263,9 @@ func (l *Ledger) enterAnswer(note *answerNote) {
 
 func (l *Ledger) doubt(r *report) {
 	r.Doubted = true
-	fate := truth.Unborn
-	fate.Doubted = r.Sent
-	l.tell(r.Life, fate)
+	milestones := truth.Unsent
+	milestones.Doubted = r.Sent
+	l.tell(r.Life, milestones)
 }
 
 // abandon stops waiting for some of the open reports. A stopped store has nothing due.
@@ -311,7 +311,7 @@ func (l *Ledger) Harvest() Harvest {
 	h.Records = make([]truth.Record, 0, len(l.changed))
 	for i := range l.changed {
 		alarm.Yield(len(h.Records))
-		h.Records = append(h.Records, truth.Record{Region: l.Stories[i].Region, Fate: l.Stories[i].Fate})
+		h.Records = append(h.Records, truth.Record{Region: l.Stories[i].Region, Milestones: l.Stories[i].Milestones})
 	}
 	compared := 0
 	slices.SortFunc(h.Records, func(a, b truth.Record) int {
@@ -333,12 +333,12 @@ func (l *Ledger) rangeOf(i int32) region.Range {
 	return l.scratch.Range
 }
 
-// endOf returns the fate of the reports that replace a life.
-func (l *Ledger) endOf(i int32) truth.Fate {
+// endOf returns the milestones of the reports that replace a life.
+func (l *Ledger) endOf(i int32) truth.Milestones {
 	if l.Lives[i].Ending {
 		return l.Stories[i].End
 	}
-	return truth.Unborn
+	return truth.Unsent
 }
 
 func within(inner, outer region.Range) bool {

@@ -36,7 +36,7 @@ func (l *Ledger) Brief(b *Briefing) []Share {
 	for news := range b.Ends.All() {
 		if i, ok := l.index[news.Name.Hash()]; ok {
 			if l.Stories[i] == nil {
-				l.Stories[i] = &story{End: truth.Unborn}
+				l.Stories[i] = &story{End: truth.Unsent}
 			}
 			l.Stories[i].End.Merge(news.End)
 			l.Lives[i].Ending, l.ending[i] = true, struct{}{}

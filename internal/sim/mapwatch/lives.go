@@ -12,7 +12,7 @@ import (
 // remembered is how long an ended life is kept. After that, it cannot be told from one that was made up.
 const remembered = time.Minute
 
-// lives holds the fate and end of every region form that has been in the news, by print.
+// lives holds the milestones and end of every region form that has been in the news, by print.
 type lives struct {
 	keys    *keyspace.Map
 	byPrint map[uint64]*life
@@ -22,10 +22,10 @@ type lives struct {
 }
 
 type life struct {
-	name      truth.Name
-	print     uint64
-	slot      int
-	fate, end truth.Fate
+	name            truth.Name
+	print           uint64
+	slot            int
+	milestones, end truth.Milestones
 }
 
 // change says that by a log position the map had gained or lost a life.
@@ -44,16 +44,16 @@ func (ls *lives) learn(news []truth.News, now time.Duration) (changes []change) 
 		n := &news[i]
 		l := ls.byPrint[n.Print]
 		if l == nil {
-			l = &life{name: n.Name, print: n.Print, slot: n.Slot, fate: truth.Unborn, end: truth.Unborn}
+			l = &life{name: n.Name, print: n.Print, slot: n.Slot, milestones: truth.Unsent, end: truth.Unsent}
 			ls.byPrint[n.Print] = l
 		}
 		before := *l
-		l.fate.Merge(truth.Fate{Sent: n.Sent, Position: n.Position, Acked: measure.Never, Doubted: measure.Never})
+		l.milestones.Merge(truth.Milestones{Sent: n.Sent, Position: n.Position, Acked: measure.Never, Doubted: measure.Never})
 		l.end.Merge(n.End)
 		if l.slot != truth.NoSlot {
 			ls.disturbed.Add(l.slot)
-		} else if l.fate.Position < before.fate.Position {
-			changes = append(changes, change{l, l.fate.Position})
+		} else if l.milestones.Position < before.milestones.Position {
+			changes = append(changes, change{l, l.milestones.Position})
 		}
 		if l.end.Position < before.end.Position {
 			changes = append(changes, change{l, l.end.Position})
@@ -69,8 +69,8 @@ func (ls *lives) learn(news []truth.News, now time.Duration) (changes []change) 
 	return changes
 }
 
-func (l *life) saved() bool    { return l.fate.Position != truth.Unborn.Position }
-func (l *life) replaced() bool { return l.end.Position != truth.Unborn.Position }
+func (l *life) saved() bool    { return l.milestones.Position != truth.Unsent.Position }
+func (l *life) replaced() bool { return l.end.Position != truth.Unsent.Position }
 
 // find returns the life that was sighted, which is nil for an initial region that nothing has
 // touched. ok is false if no store has reported such a region lately.
@@ -86,7 +86,8 @@ func (ls *lives) find(s truth.Sighting) (l *life, ok bool) {
 func sight(keys *keyspace.Map, r, scratch *region.Region) truth.Sighting {
 	s := truth.Sight(keys, r)
 	if s.Slot != truth.NoSlot {
-		if keys.Fill(scratch, int(s.Slot)); truth.Print(scratch) != s.Print {
+		keys.Fill(scratch, int(s.Slot))
+		if truth.Print(scratch) != s.Print {
 			s.Slot = truth.NoSlot
 		}
 	}

@@ -53,7 +53,8 @@ func (w *watch) follow(ctx context.Context, c *client.Client) {
 	var once sync.Once
 	var scratch region.Region
 	err := c.WatchMap(ctx, client.MapWatch{ChangesOnly: !w.whole}, func(u client.MapUpdate) error {
-		if w.note(u, w.Clock.Now(), &scratch); u.Position > 0 {
+		w.note(u, w.Clock.Now(), &scratch)
+		if u.Position > 0 {
 			once.Do(func() { w.started <- nil })
 		}
 		return nil
@@ -143,7 +144,7 @@ func (w *watch) judge(l *life, slack time.Duration, sheet *measure.Sheet) {
 	last, told := w.told[l.name.ID]
 	holds := last == l.print || !told && l.slot != truth.NoSlot && w.initial.Has(l.slot)
 	// A watch of changes alone is owed nothing that may have happened before its last Clear.
-	sinceClear := func(f truth.Fate) bool { return f.Sent > w.cleared+slack }
+	sinceClear := func(f truth.Milestones) bool { return f.Sent > w.cleared+slack }
 	switch {
 	case l.end.Position <= w.position:
 		if holds || !w.whole && !told && l.saved() && sinceClear(l.end) {
@@ -151,10 +152,10 @@ func (w *watch) judge(l *life, slack time.Duration, sheet *measure.Sheet) {
 				w.index, w.position, l.name, l.end.Position)
 			w.told[l.name.ID] = 0
 		}
-	case l.fate.Position <= w.position && l.end.Sent > w.updated+slack:
-		if !holds && (w.whole || sinceClear(l.fate)) {
+	case l.milestones.Position <= w.position && l.end.Sent > w.updated+slack:
+		if !holds && (w.whole || sinceClear(l.milestones)) {
 			sheet.Fault(measure.StaleWatches, "watch %d reached position %d without %v, which was saved at %d",
-				w.index, w.position, l.name, l.fate.Position)
+				w.index, w.position, l.name, l.milestones.Position)
 			w.told[l.name.ID] = l.print
 		}
 	}

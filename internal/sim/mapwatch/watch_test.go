@@ -34,7 +34,7 @@ func newMerged() *merged {
 	m.union = m.initial[0]
 	m.union.Range.End, m.union.Epoch.Version = m.initial[1].Range.End, 2
 	history := truth.NewHistory(keys)
-	history.Add(&truth.Record{Region: m.union, Fate: truth.Fate{Sent: 5 * time.Second, Acked: 6 * time.Second, Position: 10, Doubted: measure.Never}})
+	history.Add(&truth.Record{Region: m.union, Milestones: truth.Milestones{Sent: 5 * time.Second, Acked: 6 * time.Second, Position: 10, Doubted: measure.Never}})
 	m.news = history.TakeNews()
 	return m
 }

@@ -159,7 +159,8 @@ func (r *Run) writesMeet(keys *keyspace.Map, l *workload.Load, ranges []region.R
 	end := min(l.Until(r.Workload.Duration), in.To)
 	var key []byte
 	for due := l.From.Duration(); met < surelySome; {
-		if due += workload.PoissonGap(rng, l.PerSecond); due >= end {
+		due += workload.PoissonGap(rng, l.PerSecond)
+		if due >= end {
 			return false
 		}
 		key = picker.AppendKey(key[:0], picker.Next(rng, due))

@@ -19,7 +19,7 @@ func TestLookupsPickAmongCurrentRegions(t *testing.T) {
 	starts := []string{"", string(first), string(first) + "a", string(first) + "b", string(keys.AppendStart(nil, 2))}
 	news := []truth.News{{Slot: 1}, {Slot: 2}, {Slot: 3}}
 	for i, start := range starts[1:] {
-		news = append(news, truth.News{Slot: truth.NoSlot, Print: uint64(i + 1), Start: []byte(start), End: truth.Unborn})
+		news = append(news, truth.News{Slot: truth.NoSlot, Print: uint64(i + 1), Start: []byte(start), End: truth.Unsent})
 	}
 	current := newCurrentRegions(w, keys)
 	current.learn(truth.Bulletin{}.With(news...))

@@ -73,11 +73,13 @@ func Connect(ctx context.Context, config Config) (*Group, error) {
 		if !e.IsRead() {
 			continue
 		}
-		if e.share = config.Paced; e.IsEager() {
+		e.share = config.Paced
+		if e.IsEager() {
 			e.share = config.Eager
 		}
 		for range e.Clients {
-			if turns[e.IsEager()]++; !e.share.Has(turns[e.IsEager()]) {
+			turns[e.IsEager()]++
+			if !e.share.Has(turns[e.IsEager()]) {
 				continue
 			}
 			c, err := client.New(config.Client)

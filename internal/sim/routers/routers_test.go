@@ -53,7 +53,7 @@ func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), ne
 
 func TestEveryAnswerIsChecked(t *testing.T) {
 	replaced := func(r *region.Region) []truth.News {
-		return []truth.News{{Print: truth.Print(r), Slot: spoilt, End: truth.Fate{Acked: -time.Second}}}
+		return []truth.News{{Print: truth.Print(r), Slot: spoilt, End: truth.Milestones{Acked: -time.Second}}}
 	}
 	for _, entry := range []string{
 		`{"kind":"lookup","per_s":2000,"clients":3}`,

@@ -75,7 +75,8 @@ func (c *Client) connection(store uint64) (conn *grpc.ClientConn, err error) {
 	if address == "" {
 		return nil, refusal.Unavailable.Because("store %d has not registered", store)
 	}
-	if conn = c.conns[address]; conn == nil {
+	conn = c.conns[address]
+	if conn == nil {
 		if conn, err = dial.GRPC(address, c.tls, security.Store, grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window)); err == nil {
 			c.conns[address] = conn
 		}

@@ -246,7 +246,8 @@ func BenchmarkStream(b *testing.B) {
 	for b.Loop() {
 		c.Timestamp++
 		binary.BigEndian.PutUint64(c.Key, uint64(c.Timestamp))
-		if s.take(&c); c.Timestamp%400 == 0 {
+		s.take(&c)
+		if c.Timestamp%400 == 0 {
 			s.resolve(c.Timestamp - 400)
 		}
 	}

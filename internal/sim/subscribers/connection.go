@@ -49,7 +49,8 @@ func (c *connection) acquire() (err error) {
 func (c *connection) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.users--; c.users == 0 {
+	c.users--
+	if c.users == 0 {
 		c.client.Close()
 		c.grpc.close()
 	}

@@ -118,7 +118,8 @@ func newGroup(config Config) *Group {
 // undo they resume from their last resolved timestamps.
 func (g *Group) Kill(cohort int, fraction float64) (undo func()) {
 	return g.afflict(cohort, fraction, func(s *subscriber, change int) {
-		if s.kills += change; change > 0 {
+		s.kills += change
+		if change > 0 {
 			s.disconnect()
 		}
 	})

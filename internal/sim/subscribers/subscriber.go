@@ -73,7 +73,8 @@ func (s *subscriber) run(ctx context.Context) {
 	for s.wantsMore() && s.waitUntil(ctx, func() bool { return s.kills == 0 }) {
 		life, disconnect := context.WithCancel(ctx)
 		s.update(func() {
-			if s.disconnect = disconnect; s.kills > 0 {
+			s.disconnect = disconnect
+			if s.kills > 0 {
 				disconnect()
 			}
 		})
@@ -118,7 +119,8 @@ func (s *subscriber) live(ctx context.Context) error {
 	}
 	defer func() { s.reconnects += feed.Reconnects() }()
 	defer feed.Close()
-	if s.stream.promised = feed.After(); s.stream.promised > s.stream.resolved {
+	s.stream.promised = feed.After()
+	if s.stream.promised > s.stream.resolved {
 		return refusal.Invalid.Because("it resumed after %d, but had consumed only up to %d", s.stream.promised, s.stream.resolved)
 	}
 	s.connectedMicros.Store(time.Now().UnixMicro())
@@ -164,7 +166,8 @@ func (s *subscriber) check(changes []region.Change, now int64) {
 			continue
 		}
 		if fingerprint, first := s.stream.take(&changes[i]); first {
-			if s.untilSample--; s.untilSample <= 0 {
+			s.untilSample--
+			if s.untilSample <= 0 {
 				s.sampleArrival(changes[i].Timestamp, fingerprint, now)
 			}
 		}

@@ -35,7 +35,7 @@ func (b Bulletin) All() iter.Seq[*News] {
 			n = News{
 				Start: d.Bytes(), Name: Name{d.Uint(), region.Epoch{Version: d.Uint(), ConfVer: d.Uint()}, d.Uint()},
 				Print: d.Uint(), Store: d.Uint(), Slot: int(d.Uint()) + NoSlot,
-				Sent: at(), End: Fate{Sent: at(), Acked: at(), Position: d.Uint(), Doubted: at()},
+				Sent: at(), End: Milestones{Sent: at(), Acked: at(), Position: d.Uint(), Doubted: at()},
 			}
 			if !yield(&n) {
 				return

@@ -15,7 +15,7 @@ import (
 )
 
 // History finds each life's end, from records that may arrive in any order. It keeps the lives
-// whose fate or end may still change, and the newest settled life of each key, and those only for
+// whose milestones or end may still change, and the newest settled life of each key, and those only for
 // the slots that have seen a change.
 type History struct {
 	keys *keyspace.Map
@@ -39,7 +39,7 @@ type life struct {
 	start, limit string // an empty limit is the end of the keyspace
 	// startSlot and limitSlot hold those two keys.
 	startSlot, limitSlot int32
-	fate, end            Fate
+	milestones, end      Milestones
 	// stretches counts those of which the life is the newest.
 	stretches        int
 	changed, settled bool
@@ -70,8 +70,9 @@ func (h *History) Add(record *Record) {
 	r, name := &record.Region, NameOf(&record.Region)
 	if h.open[name] == nil {
 		first, last := h.keys.Touched(r.Range)
-		l := h.newLife(r, Unborn, first, last)
-		if h.scratch = h.keys.AppendStart(h.scratch[:0], last+1); string(h.scratch) == l.limit {
+		l := h.newLife(r, Unsent, first, last)
+		h.scratch = h.keys.AppendStart(h.scratch[:0], last+1)
+		if string(h.scratch) == l.limit {
 			l.limitSlot++
 		}
 		h.enterSlots(first, last)
@@ -91,15 +92,15 @@ func (h *History) Add(record *Record) {
 		}
 	}
 	l := h.open[name]
-	l.fate.Merge(record.Fate)
+	l.milestones.Merge(record.Milestones)
 	l.changed, h.added = true, true
 }
 
-func (h *History) newLife(r *region.Region, fate Fate, startSlot, limitSlot int) *life {
+func (h *History) newLife(r *region.Region, milestones Milestones, startSlot, limitSlot int) *life {
 	l := &life{
 		name: NameOf(r), print: Print(r), store: r.Leader, slot: NoSlot,
 		start: string(r.Range.Start), limit: string(r.Range.End), startSlot: int32(startSlot), limitSlot: int32(limitSlot),
-		fate: fate, end: Unborn,
+		milestones: milestones, end: Unsent,
 	}
 	if slot, ok := h.keys.InitialSlot(r); ok {
 		l.slot = slot
@@ -113,7 +114,7 @@ func (h *History) enterSlots(first, last int) {
 		if !h.entered.Has(slot) {
 			h.entered.Add(slot)
 			h.keys.Fill(&initial, slot)
-			h.settle(h.newLife(&initial, Fate{}, slot, slot+1))
+			h.settle(h.newLife(&initial, Milestones{}, slot, slot+1))
 		}
 	}
 }
@@ -178,26 +179,26 @@ func (h *History) settle(l *life) {
 }
 
 // TakeNews works out the ends, and returns what was learnt since the last call. It goes from the
-// newest life to the oldest, so each one's end is the earliest fate seen so far on its keys or ID.
+// newest life to the oldest, so each one ends at the earliest milestones seen so far on its keys or ID.
 func (h *History) TakeNews() (news []News) {
 	if !h.added {
 		return nil
 	}
 	h.added = false
 	lives := slices.SortedFunc(maps.Values(h.open), byAgeThenPlace)
-	onKeys, onID := newFateLine(lives), make(map[uint64]Fate, len(lives))
+	onKeys, onID := newSegmentTree(lives), make(map[uint64]Milestones, len(lives))
 	for i, l := range slices.Backward(lives) {
 		ofID, seen := onID[l.name.ID]
 		if !seen {
-			ofID = Unborn
+			ofID = Unsent
 		}
-		end := onKeys.exchange(i, l.fate)
+		end := onKeys.exchange(i, l.milestones)
 		end.Merge(ofID)
-		ofID.Merge(l.fate)
+		ofID.Merge(l.milestones)
 		onID[l.name.ID] = ofID
 		if l.end.Merge(end) || l.changed {
 			news = append(news, News{
-				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.fate.Sent, Position: l.fate.Position, End: l.end,
+				Name: l.name, Print: l.print, Store: l.store, Slot: l.slot, Start: []byte(l.start), Sent: l.milestones.Sent, Position: l.milestones.Position, End: l.end,
 			})
 		}
 		l.changed = false
@@ -206,12 +207,12 @@ func (h *History) TakeNews() (news []News) {
 }
 
 // Forget settles the lives that were acknowledged before the horizon, and drops those that were
-// replaced by then. The fate of every report sent before then must have been added and its news
+// replaced by then. The milestones of every report sent before then must have been added and its news
 // taken, so that no later record can make their ends any earlier.
 func (h *History) Forget(horizon time.Duration) {
 	var settling []*life
 	for name, l := range h.open {
-		acked := l.fate.Acked < horizon
+		acked := l.milestones.Acked < horizon
 		if acked && !l.settled {
 			settling = append(settling, l)
 		}
@@ -248,7 +249,8 @@ func (h *History) CheckGaps(gaps []Gap, slack time.Duration, sheet *measure.Shee
 		slot := h.keys.SlotOf(gap.Key)
 		h.enterSlots(slot, slot)
 		settled, _ := h.newest.Get(h.stretchAt(string(gap.Key)))
-		if hold(i, settled); !blamed[i] && gap.Floor > highest[i] {
+		hold(i, settled)
+		if !blamed[i] && gap.Floor > highest[i] {
 			sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap of version %d, which it never had", gap.Sent, gap.Key, gap.Floor)
 		}
 	}
@@ -257,11 +259,11 @@ func (h *History) CheckGaps(gaps []Gap, slack time.Duration, sheet *measure.Shee
 // contradicts counts a fault if a life that covers a gap's key shows the gap to be wrong.
 func contradicts(l *life, gap *Gap, slack time.Duration, sheet *measure.Sheet) bool {
 	switch {
-	case l.fate.Acked >= gap.Sent-slack:
+	case l.milestones.Acked >= gap.Sent-slack:
 		return false
 	case l.name.Epoch.Version > gap.Floor:
 		sheet.Fault(measure.StaleEpochLookups, "at %v, key %.64q was in a gap of version %d, but %v was acknowledged at %v",
-			gap.Sent, gap.Key, gap.Floor, l.name, l.fate.Acked)
+			gap.Sent, gap.Key, gap.Floor, l.name, l.milestones.Acked)
 	case l.end.Sent > gap.Answered+slack:
 		sheet.Fault(measure.WrongAnswers, "at %v, key %.64q was in a gap, but nothing had replaced %v", gap.Sent, gap.Key, l.name)
 	default:

@@ -13,8 +13,8 @@ import (
 	"quarry.example/quarry/server/internal/sim/workload"
 )
 
-func savedAt(position int) truth.Fate {
-	return truth.Fate{Sent: time.Duration(position), Acked: time.Duration(position), Position: uint64(position), Doubted: measure.Never}
+func savedAt(position int) truth.Milestones {
+	return truth.Milestones{Sent: time.Duration(position), Acked: time.Duration(position), Position: uint64(position), Doubted: measure.Never}
 }
 
 func oneRegion(t testing.TB) (*keyspace.Map, region.Region) {
@@ -35,7 +35,7 @@ func TestALongRunOfTailSplitsToldInAnyOrder(t *testing.T) {
 		tail.Epoch.Version++
 		left, key := tail, []byte{byte(i >> 8), byte(i)}
 		left.ID, left.Range.End, tail.Range.Start = uint64(i+1), key, key
-		records = append(records, truth.Record{Region: left, Fate: savedAt(i)}, truth.Record{Region: tail, Fate: savedAt(i)})
+		records = append(records, truth.Record{Region: left, Milestones: savedAt(i)}, truth.Record{Region: tail, Milestones: savedAt(i)})
 	}
 	history := truth.NewHistory(keys)
 	for _, i := range workload.Default().Rand("test").Perm(len(records)) {
@@ -47,7 +47,7 @@ func TestALongRunOfTailSplitsToldInAnyOrder(t *testing.T) {
 		if version := int(n.Name.Epoch.Version); n.Name.ID == 1 && version <= splits {
 			require.Equal(t, savedAt(version), n.End)
 		} else {
-			require.Equal(t, truth.Unborn, n.End)
+			require.Equal(t, truth.Unsent, n.End)
 		}
 	}
 
@@ -74,7 +74,7 @@ func TestGapsThatCannotHaveBeen(t *testing.T) {
 	} {
 		for _, horizon := range []time.Duration{0, 100} {
 			history, sheet := truth.NewHistory(keys), measure.NewSheet()
-			history.Add(&truth.Record{Region: right, Fate: savedAt(10)})
+			history.Add(&truth.Record{Region: right, Milestones: savedAt(10)})
 			history.TakeNews()
 			history.Forget(horizon)
 			history.CheckGaps([]truth.Gap{c.gap}, 0, sheet)

@@ -2,8 +2,8 @@
 // and the answers that they got. It shares no logic with the region tree.
 //
 // Its unit is the life: one region ID at one epoch and term, which has one range, one leader and
-// one set of peers. A life's Fate says when its reports were sent and saved. Its end is the
-// earliest fate of all the lives that replace it. The map holds a life from its fate to its end.
+// one set of peers. A life's Milestones say when its reports were sent and saved. Its end is the
+// earliest milestones of all the lives that replace it. The map holds a life from its milestones to its end.
 //
 // Store hosts send Records to the coordinator's History, which finds the ends. Its News go back to
 // the hosts, and to the View against which each load worker checks its answers. Nothing here is
@@ -52,8 +52,8 @@ func Print(r *region.Region) uint64 {
 	return sum
 }
 
-// Fate is the earliest that anything happened to a set of reports.
-type Fate struct {
+// Milestones are the earliest times at which any of a set of reports was sent, acknowledged and so on.
+type Milestones struct {
 	Sent, Acked time.Duration
 	// Position is the lowest log position at which one is known to have been saved.
 	Position uint64
@@ -62,20 +62,20 @@ type Fate struct {
 	Doubted time.Duration
 }
 
-// Unborn is the fate of no reports.
-var Unborn = Fate{Sent: measure.Never, Acked: measure.Never, Position: math.MaxUint64, Doubted: measure.Never}
+// Unsent is the milestones of no reports.
+var Unsent = Milestones{Sent: measure.Never, Acked: measure.Never, Position: math.MaxUint64, Doubted: measure.Never}
 
 // Merge adds other's reports, and reports whether that changed f.
-func (f *Fate) Merge(other Fate) bool {
+func (f *Milestones) Merge(other Milestones) bool {
 	before := *f
-	*f = Fate{min(f.Sent, other.Sent), min(f.Acked, other.Acked), min(f.Position, other.Position), min(f.Doubted, other.Doubted)}
+	*f = Milestones{min(f.Sent, other.Sent), min(f.Acked, other.Acked), min(f.Position, other.Position), min(f.Doubted, other.Doubted)}
 	return *f != before
 }
 
-// Record is what a store host knows of a life. It is sent again whenever the fate changes.
+// Record is what a store host knows of a life. It is sent again whenever the milestones change.
 type Record struct {
-	Region region.Region
-	Fate   Fate
+	Region     region.Region
+	Milestones Milestones
 }
 
 // NoSlot is the slot of a life that is not one of the initial regions.
@@ -88,10 +88,10 @@ type News struct {
 	Store uint64
 	Slot  int
 	Start []byte
-	// Sent and Position are those of the life's own fate. Position stays with the coordinator.
+	// Sent and Position are those of the life's own milestones. Position stays with the coordinator.
 	Sent     time.Duration
 	Position uint64
-	End      Fate
+	End      Milestones
 }
 
 // Mark says that a log position had been acknowledged to some store by a certain time.

@@ -19,7 +19,8 @@ func (undos *inForce) set(active []Active, begin func(Active) (undo func())) {
 	next := inForce{}
 	for _, a := range active {
 		undo, begun := (*undos)[a.Index]
-		if delete(*undos, a.Index); !begun {
+		delete(*undos, a.Index)
+		if !begun {
 			undo = begin(a)
 		}
 		next[a.Index] = undo

@@ -68,7 +68,8 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 func (l *Load) Sync(b *routers.Briefing, f *routers.Findings) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if f.Sheet = measure.NewSheet(); l.routers != nil {
+	f.Sheet = measure.NewSheet()
+	if l.routers != nil {
 		*f = l.routers.Check(b)
 		collectEarly()
 	}

@@ -89,7 +89,8 @@ type Journal struct {
 
 // CheckFeeds stops the subscribers, and holds what they got against the hosts' journals.
 func (l *Load) CheckFeeds(journals []Journal, sheet *measure.Sheet) error {
-	if *sheet = *measure.NewSheet(); l.subscribers == nil {
+	*sheet = *measure.NewSheet()
+	if l.subscribers == nil {
 		return nil
 	}
 	var sources []subscribers.Journal

@@ -158,7 +158,8 @@ func TestConnectionsAreCappedAndWritersKeepTheirs(t *testing.T) {
 			}
 		}
 		for i := range 1000 {
-			if readers = append(readers, r.join()); i%20 == 0 {
+			readers = append(readers, r.join())
+			if i%20 == 0 {
 				addStores(1)
 			}
 		}

@@ -119,7 +119,8 @@ func (c *Client) moveTo(set *map[*Client]struct{}) {
 		b.openBytes -= c.openBytes
 	}
 	delete(*c.in, c)
-	if c.in = set; set != nil {
+	c.in = set
+	if set != nil {
 		(*set)[c] = struct{}{}
 	}
 	if set == &b.readers {
@@ -154,7 +155,8 @@ func mostBurdensome(clients map[*Client]struct{}, worst *Client) *Client {
 		if worst == nil || c.burden() > worst.burden() {
 			worst = c
 		}
-		if seen++; seen == evictionSample {
+		seen++
+		if seen == evictionSample {
 			break
 		}
 	}

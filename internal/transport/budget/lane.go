@@ -82,7 +82,8 @@ func (b *Budget) enqueue(c *Client, which int) {
 		}
 		return
 	}
-	if q.rank = max(q.used, l.virtualTime); q.credit.balance > 0 {
+	q.rank = max(q.used, l.virtualTime)
+	if q.credit.balance > 0 {
 		q.rank = -q.credit.balance
 	}
 	if q.index >= 0 {

@@ -78,7 +78,8 @@ func (t Turn) withdraw(granted chan struct{}, cause error) error {
 	if i < 0 {
 		return nil
 	}
-	if q.waiters = slices.Delete(q.waiters, i, i+1); len(q.waiters) == 0 {
+	q.waiters = slices.Delete(q.waiters, i, i+1)
+	if len(q.waiters) == 0 {
 		b.enqueue(c, t.lane)
 	}
 	if t.lane == small {

@@ -50,7 +50,8 @@ func Receive(stream grpc.ServerStream, length int, last bool) (mem.BufferSlice, 
 	if _, err = NextLength(stream); errors.Is(err, io.EOF) {
 		return message, nil
 	}
-	if message.Free(); err == nil {
+	message.Free()
+	if err == nil {
 		err = refusal.Invalid.Because("the call takes one request")
 	}
 	return nil, err

@@ -65,7 +65,8 @@ func (d *Disk) FailAfter(changes int, failure error) {
 func (d *Disk) change(apply func() error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.failAfter--; d.failure != nil && d.failAfter < 0 {
+	d.failAfter--
+	if d.failure != nil && d.failAfter < 0 {
 		return d.failure
 	}
 	return apply()
@@ -109,7 +110,8 @@ func (d *Disk) Rot(name string, offset int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if f := d.names[name]; len(f.cached) > 0 {
-		if offset %= len(f.cached); offset < len(f.kept) {
+		offset %= len(f.cached)
+		if offset < len(f.kept) {
 			f.kept[offset] ^= 0x10
 		}
 		f.cached[offset] ^= 0x10
@@ -119,7 +121,8 @@ func (d *Disk) Rot(name string, offset int) {
 func (d *Disk) rename(from, to string, f *file) error {
 	return d.change(func() error {
 		if f == nil {
-			if f = d.names[from]; f == nil {
+			f = d.names[from]
+			if f == nil {
 				return &fs.PathError{Op: "unlink", Path: from, Err: fs.ErrNotExist}
 			}
 			delete(d.names, from)

@@ -137,7 +137,8 @@ func (c *Conn) claim(waiting []Exchange, frames []wire.Frame) []Exchange {
 		waiting = append(waiting, c.pending[frame.ID])
 		delete(c.pending, frame.ID)
 	}
-	if c.owed -= len(frames); c.owed > 0 {
+	c.owed -= len(frames)
+	if c.owed > 0 {
 		c.quietSince = time.Now()
 	} else {
 		c.owed, c.owedBytes = 0, 0
@@ -157,7 +158,8 @@ func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
 	c.pending[c.nextID] = e
 	c.out = wire.AppendFrame(c.out, c.nextID, op, body)
 	c.owedBytes += len(body)
-	if c.owed++; c.owed == 1 {
+	c.owed++
+	if c.owed == 1 {
 		c.quietSince = time.Now()
 		c.watch(stallAfter)
 	}

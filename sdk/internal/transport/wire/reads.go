@@ -16,7 +16,8 @@ var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d 
 // CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session.
 func CheckCount(body []byte) error {
 	d := Decode(body)
-	if d.Uint(); d.More() {
+	d.Uint()
+	if d.More() {
 		d.Uint()
 	}
 	if d.More() {

@@ -65,7 +65,8 @@ func TranscodeReports(batch, message []byte) (_ []byte, pieces int, err error) {
 			if report.tag != 1<<3|bytesField {
 				continue
 			}
-			if pieces++; pieces > region.MaxBatch {
+			pieces++
+			if pieces > region.MaxBatch {
 				return batch, 0, fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
 			}
 			r := readPiece(&report, peers[:0])

@@ -7,17 +7,17 @@ import (
 	"strings"
 )
 
-// fateLine lays fates over ranges of keys, and finds the earliest on any range, each in logarithmic
+// segmentTree lays milestones over ranges of keys, and finds the earliest on any range, each in logarithmic
 // time. It is a segment tree whose leaves are the stretches between the ends of some lives.
-type fateLine struct {
+type segmentTree struct {
 	// ranks holds the leaves at which life i starts and ends, at 2i and 2i+1.
 	ranks  []int32
 	leaves int
-	// over holds the fates laid over all of a node's keys, and within those laid on any of them.
-	over, within []Fate
+	// over holds the milestones laid over all of a node's keys, and within those laid on any of them.
+	over, within []Milestones
 }
 
-func newFateLine(lives []*life) *fateLine {
+func newSegmentTree(lives []*life) *segmentTree {
 	// Slots decide most comparisons without a look at the keys, which lie all over memory.
 	type cut struct {
 		slot, index int32
@@ -38,22 +38,22 @@ func newFateLine(lives []*life) *fateLine {
 		return strings.Compare(a.key, b.key)
 	}
 	slices.SortFunc(cuts, compare)
-	f := &fateLine{ranks: make([]int32, len(cuts))}
+	f := &segmentTree{ranks: make([]int32, len(cuts))}
 	for i, c := range cuts {
 		if i > 0 && compare(cuts[i-1], c) != 0 {
 			f.leaves++
 		}
 		f.ranks[c.index] = int32(f.leaves)
 	}
-	f.over = slices.Repeat([]Fate{Unborn}, 2*f.leaves)
+	f.over = slices.Repeat([]Milestones{Unsent}, 2*f.leaves)
 	f.within = slices.Clone(f.over)
 	return f
 }
 
-// exchange returns the earliest of the fates on the keys of life i, and then lays another there.
-func (f *fateLine) exchange(i int, fate Fate) Fate {
+// exchange returns the earliest of the milestones on the keys of life i, and then lays another there.
+func (f *segmentTree) exchange(i int, milestones Milestones) Milestones {
 	first, past := int(f.ranks[2*i]), int(f.ranks[2*i+1])
-	earliest := Unborn
+	earliest := Unsent
 	// A node's left child follows it, and its right child follows all that is under the left one.
 	var visit func(node, low, high int)
 	visit = func(node, low, high int) {
@@ -62,13 +62,13 @@ func (f *fateLine) exchange(i int, fate Fate) Fate {
 			return
 		case first <= low && high <= past:
 			earliest.Merge(f.within[node])
-			f.over[node].Merge(fate)
+			f.over[node].Merge(milestones)
 		default:
 			earliest.Merge(f.over[node])
 			visit(node+1, low, middle)
 			visit(node+2*(middle-low), middle, high)
 		}
-		f.within[node].Merge(fate)
+		f.within[node].Merge(milestones)
 	}
 	visit(0, 0, f.leaves)
 	return earliest

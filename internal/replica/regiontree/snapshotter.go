@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// stepSpans is the usual work of one Capture.Step. However seldom it is called, it does a span
+	// stepSpans is the usual work of one Snapshotter.Step. However seldom it is called, it does a span
 	// for every editsPerSpan changes since the last, up to maxStepSpans and stepBytes. Otherwise a
 	// busy tree could hold off the snapshot, and with it the truncation of the log.
 	stepSpans    = 128
@@ -18,20 +18,20 @@ const (
 	stepBytes    = 128 << 10
 )
 
-// Capture encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
+// Snapshotter encodes the tree as it was at one moment, a few spans at a time, while the tree goes on
 // changing. A span that changes before its turn has its record copied aside until then. That
-// happens once to a span at most, so even a capture that stalls holds less memory than the tree.
-type Capture struct {
+// happens once to a span at most, so even a snapshotter that stalls holds less memory than the tree.
+type Snapshotter struct {
 	tree *Tree
 	pool slab.Pool
-	done fate
+	done snapshotMark
 	// states holds the records that have been set aside, and peers their long lists of peers.
 	states states
 	peers  *slab.Arena
 	// dropped orders the states of the spans that have lost their slots.
 	dropped *keytree.Tree
 
-	memory         memory
+	tombstones     tombstones
 	upgraded       bool
 	trusted, spans uint64
 	debt           uint64
@@ -51,14 +51,14 @@ type Capture struct {
 	state, fields []byte
 }
 
-// fate says what the capture needs of a record. Below the capture's done, the record is as it was
+// snapshotMark says what the snapshotter needs of a record. Below the snapshotter's done, the record is as it was
 // at the start. At done it has been written, or is newer than the snapshot. Above, its old state
-// has been set aside, and the difference is that state's number. Each capture counts from higher
+// has been set aside, and the difference is that state's number. Each snapshotter counts from higher
 // up than the last, so that starting one touches no record.
-type fate uint32
+type snapshotMark uint32
 
-// maxLastFate leaves room above it for a state of every span.
-const maxLastFate = 1 << 31
+// maxLastMark leaves room above it for a state of every span.
+const maxLastMark = 1 << 31
 
 type states struct {
 	slab.Table[record]
@@ -68,54 +68,54 @@ func (*states) Place(uint32, keytree.Leaf) {}
 
 func (*states) Weigh(uint32) keytree.Weight { return keytree.Weight{} }
 
-// Capture starts a snapshot of the tree as it is, between entries. It counts as a change, and no
-// other capture may be attached.
-func (t *Tree) Capture() *Capture {
-	if t.capture != nil {
+// NewSnapshotter starts a snapshot of the tree as it is, between entries. It counts as a change, and no
+// other snapshotter may be attached.
+func (t *Tree) NewSnapshotter() *Snapshotter {
+	if t.snapshotter != nil {
 		panic("regiontree: a snapshot is already being taken")
 	}
-	if t.lastFate >= maxLastFate {
-		// It takes hundreds of large captures, all abandoned late, to get here.
+	if t.lastMark >= maxLastMark {
+		// It takes hundreds of large snapshotters, all abandoned late, to get here.
 		for slot := range t.records.Len() {
-			t.records.At(slot).fate = 0
+			t.records.At(slot).mark = 0
 		}
-		t.lastFate = 0
+		t.lastMark = 0
 	}
-	c := &Capture{tree: t, done: t.lastFate + 1, memory: t.memory, upgraded: t.upgraded, trusted: t.trusted, spans: t.spans()}
+	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, upgraded: t.upgraded, trusted: t.trusted, spans: t.spans()}
 	c.debt = t.sweeper.debt
 	for store, lingering := range t.sweeper.lingering {
 		c.lingering.add(store, lingering)
 	}
-	c.census = census{total: t.total, reported: t.memory.reported, idSum: t.ids.sum}
-	c.memory.runs.byLast = *t.memory.runs.byLast.Copy()
+	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
+	c.tombstones.runs.byLast = *t.tombstones.runs.byLast.Copy()
 	c.peers = slab.NewArena(&c.pool)
 	c.states.Table = slab.NewTable[record](&c.pool)
 	c.dropped = keytree.New(&c.pool, &c.states)
-	t.capture = c
+	t.snapshotter = c
 	return c
 }
 
-// Detach stops the tree from keeping the capture informed. It counts as a change.
-func (c *Capture) Detach() {
-	c.tree.capture, c.tree.lastFate = nil, c.done
+// Detach stops the tree from keeping the snapshotter informed. It counts as a change.
+func (c *Snapshotter) Detach() {
+	c.tree.snapshotter, c.tree.lastMark = nil, c.done
 	if c.written < c.spans {
-		c.tree.lastFate += fate(c.states.Len())
+		c.tree.lastMark += snapshotMark(c.states.Len())
 	}
 }
 
-// Free releases the memory of a detached capture.
-func (c *Capture) Free() { c.pool.Free() }
+// Free releases the memory of a detached snapshotter.
+func (c *Snapshotter) Free() { c.pool.Free() }
 
 // Step appends the next part of the snapshot to dst, and reports whether more follows. It counts
 // as a read, and the tree must not be Sweeping. The parts together are the same on every replica.
-func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
+func (c *Snapshotter) Step(dst []byte) (_ []byte, more bool) {
 	if !c.started {
 		c.started = true
 		return c.appendHeader(dst), true
 	}
-	if end := min(c.departures+maxStepSpans, c.memory.records()); c.departures < end {
+	if end := min(c.departures+maxStepSpans, c.tombstones.records()); c.departures < end {
 		for ; c.departures < end; c.departures++ {
-			dst = c.appendDeparture(dst, c.departures)
+			dst = c.appendTombstone(dst, c.departures)
 		}
 		return dst, true
 	}
@@ -125,7 +125,7 @@ func (c *Capture) Step(dst []byte) (_ []byte, more bool) {
 
 // appendSpans merges the spans still in the tree with those dropped from it, and reports whether
 // the walk can go on. In a damaged tree it may run out of spans early, or turn back.
-func (c *Capture) appendSpans(dst []byte) (_ []byte, more bool) {
+func (c *Snapshotter) appendSpans(dst []byte) (_ []byte, more bool) {
 	t, limit := c.tree, len(dst)+stepBytes
 	spans := min(max(c.edits/editsPerSpan, stepSpans), maxStepSpans)
 	c.edits = 0
@@ -160,30 +160,30 @@ func (c *Capture) appendSpans(dst []byte) (_ []byte, more bool) {
 }
 
 // warmAside fetches the states set aside for a leaf's spans.
-func (c *Capture) warmAside(leaf keytree.Leaf) {
+func (c *Snapshotter) warmAside(leaf keytree.Leaf) {
 	for slot := range c.tree.order.Slots(leaf) {
 		// State 0 stands in for those that have none, which spares a branch.
-		slab.Prefetch(c.states.At(uint32(max(c.tree.records.At(slot).fate, c.done) - c.done)))
+		slab.Prefetch(c.states.At(uint32(max(c.tree.records.At(slot).mark, c.done) - c.done)))
 	}
 }
 
-func (c *Capture) appendLive(dst, key []byte, slot uint32) []byte {
+func (c *Snapshotter) appendLive(dst, key []byte, slot uint32) []byte {
 	r := c.tree.records.At(slot)
-	if r.fate < c.done {
+	if r.mark < c.done {
 		dst = c.appendSpan(dst, key, c.encode(r, c.tree.peers))
-	} else if number := uint32(r.fate - c.done); number != 0 {
+	} else if number := uint32(r.mark - c.done); number != 0 {
 		dst = c.appendAside(dst, key, number)
 		c.states.Release(number)
 	}
-	r.fate = c.done
+	r.mark = c.done
 	return dst
 }
 
-func (c *Capture) appendAside(dst, key []byte, number uint32) []byte {
+func (c *Snapshotter) appendAside(dst, key []byte, number uint32) []byte {
 	return c.appendSpan(dst, key, c.encode(c.states.At(number), c.peers))
 }
 
-func (c *Capture) appendSpan(dst, key, state []byte) []byte {
+func (c *Snapshotter) appendSpan(dst, key, state []byte) []byte {
 	shared := keytree.SharedPrefix(c.last, key)
 	c.last = append(c.last[:shared], key[shared:]...)
 	c.written++
@@ -192,26 +192,26 @@ func (c *Capture) appendSpan(dst, key, state []byte) []byte {
 	return append(append(append(dst, c.fields...), key[shared:]...), state...)
 }
 
-func (c *Capture) encode(r *record, peers *slab.Arena) []byte {
-	c.state = appendState(c.state[:0], r, peers, c.memory.began)
+func (c *Snapshotter) encode(r *record, peers *slab.Arena) []byte {
+	c.state = appendState(c.state[:0], r, peers, c.tombstones.began)
 	return c.state
 }
 
 // preserve sets aside the state of a span that is about to change.
-func (c *Capture) preserve(r *record) {
+func (c *Snapshotter) preserve(r *record) {
 	c.edits++
-	if r.fate < c.done {
+	if r.mark < c.done {
 		number, state := c.states.Alloc()
 		*state = *r
-		state.peers, r.fate = c.peers.CopyList(c.tree.peers, r.peers), c.done+fate(number)
+		state.peers, r.mark = c.peers.CopyList(c.tree.peers, r.peers), c.done+snapshotMark(number)
 		slab.Prefetch(c.states.At(c.states.Upcoming()))
 	}
 }
 
 // dropping keeps the key of a preserved span that is about to lose its slot.
-func (c *Capture) dropping(slot uint32, r *record) {
-	if r.fate != c.done {
+func (c *Snapshotter) dropping(slot uint32, r *record) {
+	if r.mark != c.done {
 		c.live.Find(c.tree.order, r.leaf, slot)
-		c.dropped.Insert(c.live.Key, uint32(r.fate-c.done))
+		c.dropped.Insert(c.live.Key, uint32(r.mark-c.done))
 	}
 }

@@ -90,7 +90,7 @@ func (s *scene) replay(seed uint64, all []region.Report) (fell bool) {
 			r.Region = held[rng.IntN(len(held))].Region
 		}
 		r.Counter = entry
-		s.now += legacyRoundMillis
+		s.now += legacyCycleMillis
 		if s.send(r) == "saved" {
 			fell = fell || r.Epoch.Version < highest[r.ID]
 			highest[r.ID] = r.Epoch.Version
@@ -149,7 +149,7 @@ func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
 
 	// An ID that was handed out long ago gets in once its version passes the floor that it is told.
 	refusal := s.send(at(103, "b-c", 2))
-	floor := s.tree.memory.lastVersion(103)
+	floor := s.tree.tombstones.lastVersion(103)
 	require.Equal(t, fmt.Sprint("outdated by gap b-c v", floor), refusal)
 	s.expect("saved", at(103, "b-c", floor+1))
 }
@@ -165,10 +165,10 @@ func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
 			if i%100 == 0 {
 				message = world.Settle()
 			}
-			want, capture := finish(twin.tree.Capture()), s.tree.Capture()
+			want, snapshotter := finish(twin.tree.NewSnapshotter()), s.tree.NewSnapshotter()
 			play(s.tree, message)
 			play(twin.tree, message)
-			require.True(t, bytes.Equal(want, finish(capture)), "seed %d, message %d", seed, i)
+			require.True(t, bytes.Equal(want, finish(snapshotter)), "seed %d, message %d", seed, i)
 			if i%37 == 0 {
 				require.NoError(t, check(t, s.tree, func() {}))
 				s.restart()
@@ -177,16 +177,16 @@ func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
 				highest[span.ID] = max(highest[span.ID], span.Epoch.Version)
 			}
 			for id, version := range highest {
-				if id != 0 && s.tree.ids.find(id) == 0 && s.tree.memory.lastVersion(id) < version {
+				if id != 0 && s.tree.ids.find(id) == 0 && s.tree.tombstones.lastVersion(id) < version {
 					t.Fatalf("seed %d, message %d: region %d could return below version %d", seed, i, id, version)
 				}
 			}
 		}
-		require.Positive(t, s.tree.memory.runs.byLast.Len())
+		require.Positive(t, s.tree.tombstones.runs.byLast.Len())
 	}
 }
 
-// After a restore the map is far behind, so that one round of heartbeats evicts most of it, live
+// After a restore the map is far behind, so that one cycle of heartbeats evicts most of it, live
 // regions included.
 func TestLiveRegionsReturnToAMapThatIsFarBehind(t *testing.T) {
 	for seed := range uint64(3) {
@@ -200,7 +200,7 @@ func TestLiveRegionsReturnToAMapThatIsFarBehind(t *testing.T) {
 				s.expect("saved", r)
 			}
 		}
-		require.Positive(t, s.tree.memory.runs.byLast.Len())
+		require.Positive(t, s.tree.tombstones.runs.byLast.Len())
 	}
 }
 
@@ -242,8 +242,8 @@ func BenchmarkChurn(b *testing.B) {
 				play(tree, regionmodel.Message{Reports: append(pieces, *parent)})
 			}
 			b.ReportMetric(float64(tree.Departed()), "records")
-			b.ReportMetric(float64(tree.memory.runs.byLast.Len()), "runs")
-			b.ReportMetric(float64(len(finish(tree.Capture())))/1e6, "snapshot-MB")
+			b.ReportMetric(float64(tree.tombstones.runs.byLast.Len()), "runs")
+			b.ReportMetric(float64(len(finish(tree.NewSnapshotter())))/1e6, "snapshot-MB")
 		})
 	}
 }
@@ -256,7 +256,7 @@ func TestCompactionInALargeSplitLooksUpFewIDs(t *testing.T) {
 	for i := stride; i < grid.Regions; i += stride {
 		s.expect("saved", cover(grid, uint64(i), i-1, i+1, 2))
 	}
-	s.tree.limits.tombstones, s.tree.memory.ripe = 0, s.tree.memory.recent.count
+	s.tree.limits.tombstones, s.tree.tombstones.ripe = 0, s.tree.tombstones.recent.count
 	var split []region.Report
 	for i := range pieces {
 		split = append(split, cover(grid, 1<<30+uint64(i), i, i+1, 3))

@@ -2,56 +2,56 @@ package regiontree
 
 const blockDepartures = 1024
 
-// departure is the tombstone of an ID that left the map at a version.
-type departure struct {
+// tombstone is the tombstone of an ID that left the map at a version.
+type tombstone struct {
 	id, version uint64
 	// partial says that some of its keys became a gap, as when half of a split is reported. Such a
 	// region is probably alive.
 	partial bool
 }
 
-// departures is a queue of tombstones, oldest first, that can be searched by ID.
-type departures struct {
+// tombstoneQueue is a queue of tombstones, oldest first, that can be searched by ID.
+type tombstoneQueue struct {
 	// versions has each ID's last tombstone in the queue.
 	versions map[uint64]uint64
 	// log holds the queue from first on. Nothing in it is overwritten, so a copy of the queue can share it.
-	log          []*departureBlock
+	log          []*tombstoneBlock
 	first, count int
 }
 
-// departureBlock takes its memory when it is first written to, so that reserving costs little.
-type departureBlock struct {
-	items *[blockDepartures]departure
+// tombstoneBlock takes its memory when it is first written to, so that reserving costs little.
+type tombstoneBlock struct {
+	items *[blockDepartures]tombstone
 }
 
-func (d *departures) push(gone departure) {
+func (d *tombstoneQueue) push(gone tombstone) {
 	d.set(d.reserve(1), gone)
 	d.versions[gone.id] = gone.version
 }
 
 // reserve lengthens the queue by n places, to be set before they are read, and returns the first.
-func (d *departures) reserve(n int) (first int) {
+func (d *tombstoneQueue) reserve(n int) (first int) {
 	if d.versions == nil {
 		d.versions = map[uint64]uint64{}
 	}
 	d.count += n
 	for len(d.log)*blockDepartures < d.first+d.count {
-		d.log = append(d.log, new(departureBlock))
+		d.log = append(d.log, new(tombstoneBlock))
 	}
 	return d.count - n
 }
 
-func (d *departures) set(i int, gone departure) {
+func (d *tombstoneQueue) set(i int, gone tombstone) {
 	if block := d.log[(d.first+i)/blockDepartures]; block.items == nil {
-		block.items = new([blockDepartures]departure)
+		block.items = new([blockDepartures]tombstone)
 	}
 	*d.at(i) = gone
 }
 
 // remember notes a tombstone that has a place reserved. An ID's last has its highest version.
-func (d *departures) remember(id, version uint64) { d.versions[id] = max(d.versions[id], version) }
+func (d *tombstoneQueue) remember(id, version uint64) { d.versions[id] = max(d.versions[id], version) }
 
-func (d *departures) highestID() (highest uint64) {
+func (d *tombstoneQueue) highestID() (highest uint64) {
 	for i := range d.count {
 		highest = max(highest, d.at(i).id)
 	}
@@ -59,7 +59,7 @@ func (d *departures) highestID() (highest uint64) {
 }
 
 // pop removes the oldest tombstone, and reports whether it was its ID's last in the queue.
-func (d *departures) pop() (gone departure, last bool) {
+func (d *tombstoneQueue) pop() (gone tombstone, last bool) {
 	gone = *d.at(0)
 	d.first++
 	d.count--
@@ -73,7 +73,7 @@ func (d *departures) pop() (gone departure, last bool) {
 	return gone, last
 }
 
-func (d *departures) at(i int) *departure {
+func (d *tombstoneQueue) at(i int) *tombstone {
 	i += d.first
 	return &d.log[i/blockDepartures].items[i%blockDepartures]
 }

@@ -2,8 +2,8 @@ package keytree
 
 import "quarry.example/quarry/server/internal/replica/slab"
 
-// MaxFloors is the most keys that Floors takes at once.
-const MaxFloors = 32
+// MaxSeeks is the most keys that SeekMany takes at once.
+const MaxSeeks = 32
 
 // Spot is an entry of a tree, until the tree next changes.
 type Spot struct {
@@ -12,17 +12,18 @@ type Spot struct {
 	at   int
 }
 
-// Floors finds, for each key, the last key that is not above it, which must exist. A search is a
+// SeekMany finds, for each key, the last key that is not above it, which must exist. A search is a
 // chain of cache misses and little else; taking each step for all keys together overlaps them.
-func (t *Tree) Floors(keys [][]byte, spots []Spot) {
-	var allNodes [MaxFloors]uint32
-	var known [MaxFloors]bounds
+func (t *Tree) SeekMany(keys [][]byte, spots []Spot) {
+	var allNodes [MaxSeeks]uint32
+	var known [MaxSeeks]bounds
 	nodes := allNodes[:len(keys)]
 	for i := range nodes {
 		nodes[i] = t.root
 	}
 	for bottom := len(keys) == 0; !bottom; {
-		if bottom = t.branches.At(nodes[0]).bottom; bottom {
+		bottom = t.branches.At(nodes[0]).bottom
+		if bottom {
 			t.warmBranches(nodes)
 		}
 		for i, id := range nodes {
