@@ -102,6 +102,10 @@ func (s *subscriber) resolve(now time.Time) region.Timestamp {
 
 // produce is session.next, counted.
 func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
+	// Contents that end in a large value are not yet marked as ended, and no change may come before that.
+	if s.told == 0 && !s.inContents() {
+		return true, nil
+	}
 	if more, err = s.next(out); out.Size() > 0 {
 		s.server.sentBytes.Add(uint64(out.Size()))
 	}
