@@ -66,11 +66,13 @@ type (
 type Capture struct {
 	config Config
 
+	// mu is taken by lock and released by unlock.
 	mu       sync.Mutex
 	frontier *frontier.Frontier
 	changes  []byte
-	// queued is signalled when the frontier has answers to apply.
-	queued chan struct{}
+	spare    backlog
+
+	inbox inbox
 
 	// advancing makes one Advance at a time, and is taken before mu.
 	advancing sync.Mutex
@@ -86,7 +88,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{config: config, queued: make(chan struct{}, 1)}
+	c := &Capture{config: config, inbox: inbox{filled: make(chan struct{}, 1)}}
 	c.frontier = frontier.New(frontier.Output{
 		Change: func(encoded []byte) { c.changes = append(c.changes, encoded...) },
 		Expired: func(keys region.Range, through region.Timestamp) {
@@ -95,29 +97,6 @@ func New(config Config) *Capture {
 		},
 	})
 	return c
-}
-
-// unlock passes on the changes that the frontier has delivered, and releases c.mu.
-func (c *Capture) unlock() {
-	if c.flush(); c.frontier.Queued() {
-		signal(c.queued)
-	}
-	c.mu.Unlock()
-}
-
-// applyQueued works through the long answers until ctx ends, and lets live events in between.
-func (c *Capture) applyQueued(ctx context.Context) error {
-	const turns = 256
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-c.queued:
-		}
-		c.mu.Lock()
-		c.frontier.ApplyQueued(turns)
-		c.unlock()
-	}
 }
 
 func (c *Capture) flush() {
@@ -131,17 +110,17 @@ func (c *Capture) flush() {
 // returns their ranges. Any timestamp from the retention point to now will do. It costs a scan of
 // every store, though calls that come together share one.
 func (c *Capture) Start(keys region.Range, after region.Timestamp) (started []region.Range) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.lock()
+	defer c.unlock()
 	return c.frontier.Start(keys.Clone(), after)
 }
 
 // Stop ends the capture of keys. No change to them is delivered after it returns.
 func (c *Capture) Stop(keys region.Range) {
 	for more := true; more; {
-		c.mu.Lock()
+		c.lock()
 		keys, more = c.frontier.Stop(keys)
-		c.mu.Unlock()
+		c.unlock()
 	}
 }
 
@@ -151,27 +130,25 @@ func (c *Capture) Stop(keys region.Range) {
 func (c *Capture) Progress(keys region.Range, cutoff region.Timestamp, limit int) []Mark {
 	progress := frontier.Progress{Left: keys, Cutoff: cutoff}
 	for more := true; more; {
-		c.mu.Lock()
+		c.lock()
 		more = c.frontier.Measure(&progress)
-		c.mu.Unlock()
+		c.unlock()
 	}
 	return progress.Marks(limit)
 }
 
-// announce tells the routes which keys are captured, if that has changed.
-func (c *Capture) announce() {
+// announce tells the routes which keys are captured, unless they have been told of version already.
+func (c *Capture) announce(version uint64) {
 	c.announcing.Lock()
 	defer c.announcing.Unlock()
-	c.mu.Lock()
-	version := c.frontier.Version()
-	if version == c.announced {
-		c.mu.Unlock()
+	if version <= c.announced {
 		return
 	}
+	c.lock()
+	c.announced = c.frontier.Version()
 	keys := c.frontier.Captured()
-	c.mu.Unlock()
-	c.announced = version
-	c.config.Routes.Want(version, keys)
+	c.unlock()
+	c.config.Routes.Want(c.announced, keys)
 }
 
 // Advance brings every Watch up to date. It returns the lowest timestamp that stores have promised
@@ -180,20 +157,20 @@ func (c *Capture) announce() {
 func (c *Capture) Advance() region.Timestamp {
 	c.advancing.Lock()
 	defer c.advancing.Unlock()
-	c.announce()
 	c.admitWatches()
-	c.mu.Lock()
-	lowest := c.frontier.Advance()
-	c.mu.Unlock()
+	c.lock()
+	lowest, version := c.frontier.Advance(), c.frontier.Version()
+	c.unlock()
 	c.frontier.Publish()
+	c.announce(version)
 	return lowest
 }
 
 // Holders returns up to limit of the things that hold keys back, the furthest behind first. keys
 // must be a valid range.
 func (c *Capture) Holders(keys region.Range, limit int) []Holder {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.lock()
+	defer c.unlock()
 	return c.frontier.Holders(keys, limit)
 }
 

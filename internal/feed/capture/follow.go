@@ -37,7 +37,7 @@ func (c *Capture) Run(ctx context.Context) error {
 	f := &follower{capture: c, group: group, relist: make(chan struct{}, 1), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
-	group.Go(func() error { return c.applyQueued(ctx) })
+	group.Go(func() error { return c.takeTurns(ctx) })
 	return group.Wait()
 }
 
@@ -85,7 +85,7 @@ func (f *follower) learn(ctx context.Context, update client.MapUpdate) {
 func (f *follower) link(ctx context.Context, store client.Store) {
 	l := f.links[store.ID]
 	if l == nil {
-		l = &link{capture: f.capture, store: store.ID, alive: make(chan struct{}, 1), wanted: make(chan struct{}, 1)}
+		l = &link{capture: f.capture, store: store.ID, alive: make(chan struct{}, 1)}
 		f.links[store.ID] = l
 		f.group.Go(func() error { l.run(ctx); return nil })
 	} else if l.address != store.Address {

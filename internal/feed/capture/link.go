@@ -1,6 +1,7 @@
 package capture
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -19,12 +20,25 @@ type link struct {
 	store   uint64
 	// address belongs to the follower.
 	address string
+	// alive is signalled when the map shows that the store has reported.
+	alive chan struct{}
+
+	// The capture's lock guards the rest. askScan is nil between paths, and due says that a chore will call it.
 	stream  *frontier.Stream
-	// alive is signalled when the map shows that the store has reported, and wanted when the stream
-	// may have a scan to make.
-	alive, wanted chan struct{}
-	// complaint limits the log to one failed scan between reconnections.
-	complaint *sync.Once
+	askScan func()
+	due     bool
+}
+
+// path is one call of Routes.Follow.
+type path struct {
+	*link
+	end   context.CancelFunc
+	scans sync.WaitGroup
+	// complaint limits the log to one failed scan.
+	complaint sync.Once
+	// The capture's lock guards heard and refused. After a batch is refused, the rest are dropped.
+	heard   bool
+	refused error
 }
 
 func newBackoff() *backoff.ExponentialBackOff {
@@ -33,9 +47,9 @@ func newBackoff() *backoff.ExponentialBackOff {
 
 func (l *link) run(ctx context.Context) {
 	c := l.capture
-	c.mu.Lock()
-	l.stream = c.frontier.Follow(l.store, func() { signal(l.wanted) })
-	c.mu.Unlock()
+	c.lock()
+	l.stream = c.frontier.Follow(l.store, l.wake)
+	c.unlock()
 	retry, complained := newBackoff(), false
 	for {
 		began := time.Now()
@@ -59,51 +73,64 @@ func (l *link) run(ctx context.Context) {
 func (l *link) follow(ctx context.Context) (heard bool, err error) {
 	c := l.capture
 	ctx, cancel := context.WithCancel(ctx)
-	var scans sync.WaitGroup
-	l.complaint = new(sync.Once)
-	scans.Go(func() { l.startScans(ctx, &scans) })
+	p := &path{link: l, end: cancel}
+	defer p.scans.Wait()
+	defer cancel()
 
-	c.announce()
-	c.mu.Lock()
-	from := l.stream.Cursor()
-	c.mu.Unlock()
+	c.lock()
+	from, version := l.stream.Cursor(), c.frontier.Version()
+	l.askScan = func() { p.startScan(ctx) }
+	c.unlock()
+	c.announce(version)
 	err = c.config.Routes.Follow(ctx, l.store, from, func(batch *storewire.Batch) error {
-		c.mu.Lock()
-		defer c.unlock()
-		heard = true
-		return l.stream.Apply(batch)
+		c.receive(p, batch)
+		return nil
 	})
 
-	cancel()
-	scans.Wait()
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.lock()
+	defer c.unlock()
+	l.askScan = nil
 	l.stream.Disconnect()
-	return heard, err
+	return p.heard, cmp.Or(p.refused, err)
 }
 
-func (l *link) startScans(ctx context.Context, scans *sync.WaitGroup) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.wanted:
+// wake is called when the stream may have a scan to make.
+func (l *link) wake() {
+	if l.due {
+		return
+	}
+	l.due = true
+	l.capture.inbox.addChore(func() {
+		if l.due = false; l.askScan != nil {
+			l.askScan()
 		}
-		l.capture.mu.Lock()
-		scan := l.stream.NextScan()
-		l.capture.mu.Unlock()
-		if scan != nil {
-			scans.Go(func() { l.scan(ctx, scan) })
-		}
+	})
+}
+
+func (p *path) apply(batch *storewire.Batch) {
+	if p.refused != nil {
+		return
+	}
+	if p.heard, p.refused = true, p.stream.Apply(batch); p.refused != nil {
+		p.end()
 	}
 }
 
-func (l *link) scan(ctx context.Context, scan *frontier.Scan) {
-	c := l.capture
-	c.announce()
-	answer, err := ask(ctx, c.config.Routes, l.store, &scan.Scan)
+func (p *path) startScan(ctx context.Context) {
+	scan, version := p.stream.NextScan(), p.capture.frontier.Version()
+	if scan != nil {
+		p.scans.Go(func() {
+			p.capture.announce(version)
+			p.scan(ctx, scan)
+		})
+	}
+}
+
+func (p *path) scan(ctx context.Context, scan *frontier.Scan) {
+	c := p.capture
+	answer, err := ask(ctx, c.config.Routes, p.store, &scan.Scan)
 	complain := func(cause any) {
-		l.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", l.store, "cause", cause) })
+		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", p.store, "cause", cause) })
 	}
 	switch {
 	case err != nil && pause(ctx, slowestRetry/5, nil):
@@ -111,12 +138,10 @@ func (l *link) scan(ctx context.Context, scan *frontier.Scan) {
 	case err == nil && answer.Failure != "":
 		complain(answer.Failure)
 	}
-	c.mu.Lock()
-	defer c.unlock()
 	if err != nil {
-		l.stream.Fail(scan)
+		c.inbox.addChore(func() { p.stream.Fail(scan) })
 	} else {
-		l.stream.Answer(scan, answer)
+		c.inbox.addChore(func() { p.stream.Answer(scan, answer) })
 	}
 }
 

@@ -58,7 +58,7 @@ func (c *Capture) admitWatches() {
 		if len(changes) == 0 {
 			return
 		}
-		c.mu.Lock()
+		c.lock()
 		for _, change := range changes {
 			if change.ended {
 				c.frontier.Unwatch(change.own.Load())
@@ -66,7 +66,7 @@ func (c *Capture) admitWatches() {
 				change.own.Store(c.frontier.Watch(change.keys))
 			}
 		}
-		c.mu.Unlock()
+		c.unlock()
 		clear(changes)
 	}
 }
