@@ -130,23 +130,30 @@ func (a *attaching) clip(part *storewire.Part) {
 	}
 }
 
+// replay delivers a part's changes. They are in key order, so each piece is looked up once.
 func (a *attaching) replay(part *storewire.Part) {
 	var change region.Change
-	for rest := part.Changes; len(rest) > 0; {
-		size := feedwire.ReadChange(rest, &change)
-		if !part.Keys.EndsAfter(change.Key) {
-			return
+	rest := part.Changes
+	if len(rest) == 0 {
+		return
+	}
+	for keys, p := range a.frontier.pieces.Pieces(part.Keys) {
+		for len(rest) > 0 {
+			size := feedwire.ReadChange(rest, &change)
+			if !keys.EndsAfter(change.Key) {
+				break
+			}
+			a.deliver(p, &change, rest[:size])
+			rest = rest[size:]
 		}
-		a.deliver(&change, rest[:size])
-		rest = rest[size:]
 	}
 }
 
-// deliver passes a change on, unless its key is resolved past it.
-func (a *attaching) deliver(change *region.Change, encoded []byte) {
+// deliver passes on a change to a key of p, unless the key is resolved past it.
+func (a *attaching) deliver(p piece, change *region.Change, encoded []byte) {
 	f := a.frontier
-	p, taken := a.pieceOf(change.Key)
-	if taken && change.Timestamp > p.floor && (change.Timestamp > f.sources.at(p.source).tick || change.Timestamp > f.holds.LowestAt(change.Key)) {
+	unresolved := change.Timestamp > p.floor && (change.Timestamp > f.sources.at(p.source).tick || change.Timestamp > f.holds.LowestAt(change.Key))
+	if unresolved && a.takes(p) && !a.scan.void.has(change.Key) {
 		f.out.Change(encoded)
 	}
 }
@@ -162,7 +169,7 @@ func (a *attaching) replayKept(kept []byte, parts []storewire.Part) (holds []sto
 		switch {
 		case position <= a.scan.answer.Position || i == len(parts) || !parts[i].Keys.Contains(event.Key):
 		case event.Kind == storewire.Commit:
-			a.deliver(&event.Change, event.Encoded)
+			a.deliver(a.frontier.pieces.At(event.Key), &event.Change, event.Encoded)
 		default:
 			holds = append(holds, event)
 		}

@@ -93,7 +93,7 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) (started []r
 		f.captured.Set(part, start{true, after, f.newest})
 		f.pieces.Update(part, func(p piece) piece { return piece{source: unclaimed, zone: p.zone, floor: after} })
 		for _, s := range f.streams {
-			s.want(part, survey)
+			s.want(part, fresh)
 		}
 	}
 	return started

@@ -3,11 +3,16 @@ package frontier
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
+
+// finelyLagging is how many of a zone's pieces may lag before the zone is one mark. So many could not be
+// saved apart, and would only have to be sorted and joined.
+const finelyLagging = 128
 
 // Mark says that every change to Keys at or before Resolved has been captured, or was not wanted.
 type Mark struct {
@@ -22,6 +27,8 @@ type Progress struct {
 	// Neighbours that are both at or past Cutoff share a mark.
 	Cutoff region.Timestamp
 	marks  []weighedMark
+	// coarse joins the next mark to the last, wherever they stand.
+	coarse bool
 }
 
 // weighedMark has about as much weight as it has regions.
@@ -35,34 +42,55 @@ func (f *Frontier) Measure(p *Progress) (more bool) {
 	steps := 0
 	for z := f.zoneAt(p.Left.Start); z != nil && p.Left.EndsAfter(z.key); z = z.next {
 		keys := keymap.Clip(z.keys(), p.Left)
-		lowest := f.holds.Lowest(keys)
-		for _, slot := range z.sources {
-			lowest = min(lowest, f.sources.at(slot).tick)
+		held := f.holds.Lowest(keys)
+		lowest, lagging := held, 0
+		for i, slot := range z.sources {
+			tick := f.sources.at(slot).tick
+			if lowest = min(lowest, tick); tick < p.Cutoff && slot != stopped {
+				lagging += int(z.counts[i])
+			}
 		}
 		if steps > stepPieces {
 			p.Left.Start = keys.Start
 			return true
 		}
+		p.coarse = false
 		if steps += 1 + len(z.sources)/16; lowest >= max(p.Cutoff, 1) {
 			p.add(Mark{keys, lowest}, z.pieces)
 			continue
 		}
-		for part, at := range f.standings(keys) {
+		for part, at := range f.standingsBefore(keys, held, p.Cutoff) {
 			if steps++; steps > 2*stepPieces {
 				p.Left.Start = part.Start
 				return true
 			}
 			if at.source != stopped {
 				p.add(Mark{part, at.stood}, 1)
+				p.coarse = lagging > finelyLagging
 			}
 		}
 	}
 	return false
 }
 
+// standingsBefore is standings, given the lowest hold on keys, but exact only below cutoff. That nearly
+// always spares it a search of the holds for each piece.
+func (f *Frontier) standingsBefore(keys region.Range, held, cutoff region.Timestamp) iter.Seq2[region.Range, standing] {
+	if held < cutoff {
+		return f.standings(keys)
+	}
+	return func(yield func(region.Range, standing) bool) {
+		for part, p := range f.pieces.Pieces(keys) {
+			if !yield(part, standing{p, max(p.floor, min(held, f.sources.at(p.source).tick))}) {
+				return
+			}
+		}
+	}
+}
+
 func (p *Progress) add(mark Mark, weight int) {
 	if n := len(p.marks); n > 0 && bytes.Equal(p.marks[n-1].Keys.End, mark.Keys.Start) {
-		if last := &p.marks[n-1]; last.Resolved == mark.Resolved || min(last.Resolved, mark.Resolved) >= p.Cutoff {
+		if last := &p.marks[n-1]; p.coarse || last.Resolved == mark.Resolved || min(last.Resolved, mark.Resolved) >= p.Cutoff {
 			last.Keys.End, last.Resolved, last.weight = mark.Keys.End, min(last.Resolved, mark.Resolved), last.weight+weight
 			return
 		}
@@ -90,7 +118,7 @@ func (p *Progress) Marks(limit int) []Mark {
 		}
 		joins = append(joins, join{i, float64(high.weight) * float64(high.Resolved-low.Resolved)})
 	}
-	slices.SortStableFunc(joins, func(a, b join) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortFunc(joins, func(a, b join) int { return cmp.Or(cmp.Compare(a.cost, b.cost), a.right-b.right) })
 	joined := make([]bool, len(p.marks))
 	for _, j := range joins[:min(len(joins), max(len(p.marks)-limit, 0))] {
 		joined[j.right] = true

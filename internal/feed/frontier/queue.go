@@ -67,8 +67,7 @@ func (s *Stream) applyAnswers() {
 		}
 		scan.ready = true
 		s.tick(scan.answer.Tick)
-		// An answer that is mostly changes gains nothing by waiting.
-		if len(scan.answer.Parts) <= turnParts || scan.answer.Full {
+		if len(scan.answer.Parts) <= turnParts {
 			s.applyAnswer(scan)
 		} else {
 			heap.Push(&s.frontier.queue, queued{scan.answer.Parts[0].Keys.Start, scan, s})

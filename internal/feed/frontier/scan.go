@@ -39,7 +39,9 @@ type need uint8
 
 const (
 	none need = iota
-	// survey keys may be the store's.
+	// fresh and survey keys may be the store's. Fresh ones have had no source since they were started,
+	// or only for a moment, so they stay fresh however long they take to attach.
+	fresh
 	survey
 	// owned keys are. offered ones are too, but are read apart from their neighbours, so that a region
 	// that keeps moving spoils no other's scan.
@@ -136,14 +138,14 @@ func (s *Stream) fill(scan *Scan, set *rangeSet, from []byte) (rest []byte) {
 	for keys, n := range set.needs.Pieces(region.Range{Start: from}) {
 		switch n {
 		case none:
-		case survey:
+		case fresh, survey:
 			for part, began := range f.captured.Pieces(keys) {
 				switch {
 				case full(false):
 					return part.Start
 				case !began.captured:
-				case f.newest.Time().Sub(max(began.at, f.first).Time()) <= freshStart:
-					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, n)
+				case n == fresh || f.newest.Time().Sub(max(began.at, f.first).Time()) <= freshStart:
+					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
 				}
@@ -184,11 +186,30 @@ func (c *Scan) rangeAt(key []byte) int {
 	return sort.Search(len(c.Ranges), func(i int) bool { return c.Ranges[i].Keys.EndsAfter(key) })
 }
 
+// rangeOf returns the index of the range that has key, if any.
+func (c *Scan) rangeOf(key []byte) (i int, found bool) {
+	i = c.rangeAt(key)
+	return i, i < len(c.Ranges) && bytes.Compare(c.Ranges[i].Keys.Start, key) <= 0
+}
+
+// needs reports whether what is left of the scan's answer may depend on a key's live events.
+func (c *Scan) needs(key []byte) bool {
+	if c.answer == nil {
+		return true
+	}
+	parts := c.answer.Parts
+	return len(parts) > 0 && region.Range{Start: parts[0].Keys.Start, End: parts[len(parts)-1].Keys.End}.Contains(key)
+}
+
 // keep saves a live event for when the scan's answer has been replayed. Past the budget, a range
 // that has more than its share loses its events, and will need another scan.
 func (s *Stream) keep(scan *Scan, key, event []byte) {
-	f, i := s.frontier, scan.rangeAt(key)
-	if i == len(scan.Ranges) || scan.Ranges[i].Purpose == storewire.List || bytes.Compare(key, scan.Ranges[i].Keys.Start) < 0 {
+	if !scan.needs(key) {
+		return
+	}
+	f := s.frontier
+	i, asked := scan.rangeOf(key)
+	if !asked || scan.Ranges[i].Purpose == storewire.List {
 		return
 	}
 	r := &scan.ranges[i]
@@ -201,14 +222,33 @@ func (s *Stream) keep(scan *Scan, key, event []byte) {
 	}
 }
 
+// trimKept drops the kept events that the answer has, or does not reach. Those are nearly all.
+func (s *Stream) trimKept(scan *Scan) {
+	for i := range scan.ranges {
+		r, used := &scan.ranges[i], 0
+		for rest := r.kept; len(rest) > 0; {
+			var event storewire.Event
+			size := 8 + event.Read(rest[8:])
+			if binary.LittleEndian.Uint64(rest) > scan.answer.Position && scan.needs(event.Key) {
+				used += copy(r.kept[used:], rest[:size])
+			}
+			rest = rest[size:]
+		}
+		scan.keptBytes -= len(r.kept) - used
+		s.frontier.keptBytes -= len(r.kept) - used
+		r.kept = append([]byte(nil), r.kept[:used]...)
+	}
+}
+
 // Answer takes in the answer to a scan, and keeps it until the stream has reached its position. A
 // scan that was given up is ignored.
 func (s *Stream) Answer(scan *Scan, answer *storewire.Answer) {
-	if answer.Run != s.cursor.Run {
+	if scan.finished || answer.Run != s.cursor.Run {
 		s.Fail(scan)
 		return
 	}
 	scan.answer = answer
+	s.trimKept(scan)
 	s.applyAnswers()
 }
 

@@ -138,11 +138,21 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 func (s *Stream) continues(change *region.Change) bool {
 	f := s.frontier
 	// Nearly always the answer is known without finding the key's piece, which would be most of the cost.
-	if change.Timestamp > s.highestFloor && !s.wants() && len(s.scans) == 0 && s.deferred.isEmpty() {
+	if change.Timestamp > s.highestFloor && !s.awaits(change.Key) {
 		return f.captured.At(change.Key).captured
 	}
 	p := f.pieces.At(change.Key)
 	return p.source == s.source.slot && change.Timestamp > p.floor
+}
+
+// awaits reports whether a key may be the store's, and captured, without being attached to it.
+func (s *Stream) awaits(key []byte) bool {
+	for _, scan := range s.scans {
+		if _, asked := scan.rangeOf(key); asked {
+			return true
+		}
+	}
+	return s.wanted.has(key) || s.slow.has(key) || s.deferred.has(key)
 }
 
 func (f *Frontier) applyHold(event *storewire.Event, p piece) {

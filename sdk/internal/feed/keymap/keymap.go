@@ -8,6 +8,7 @@ package keymap
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 
 	"github.com/tidwall/btree"
@@ -23,10 +24,28 @@ type Map[V comparable] struct {
 	updated btree.PathHint
 }
 
-// filed is a leaf under its first key.
+// filed is a leaf under its first key. prefix is the start of that key, as numbers that sort as it
+// does, which settles most comparisons without a cache miss.
 type filed[V comparable] struct {
-	first []byte
-	leaf  *leaf[V]
+	prefix [3]uint64
+	first  []byte
+	leaf   *leaf[V]
+}
+
+func fileUnder[V comparable](first []byte, l *leaf[V]) filed[V] {
+	var padded [24]byte
+	copy(padded[:], first)
+	order := binary.BigEndian
+	return filed[V]{[3]uint64{order.Uint64(padded[:]), order.Uint64(padded[8:]), order.Uint64(padded[16:])}, first, l}
+}
+
+func (a filed[V]) less(b filed[V]) bool {
+	for i := range a.prefix {
+		if a.prefix[i] != b.prefix[i] {
+			return a.prefix[i] < b.prefix[i]
+		}
+	}
+	return bytes.Compare(a.first, b.first) < 0
 }
 
 // New returns a map in which every key has the value initial. If observe is not nil, it is called
@@ -35,8 +54,7 @@ func New[V comparable](initial V, observe func(value V, delta int)) *Map[V] {
 	if observe == nil {
 		observe = func(V, int) {}
 	}
-	less := func(a, b filed[V]) bool { return bytes.Compare(a.first, b.first) < 0 }
-	m := &Map[V]{leaves: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true}), observe: observe}
+	m := &Map[V]{leaves: btree.NewBTreeGOptions(filed[V].less, btree.Options{NoLocks: true}), observe: observe}
 	first := new(leaf[V])
 	m.insert(first, 0, nil, initial)
 	m.file(first)
@@ -132,7 +150,7 @@ func (m *Map[V]) seek(key []byte) cursor[V] { return m.seekNear(key, nil) }
 
 func (m *Map[V]) seekNear(key []byte, hint *btree.PathHint) cursor[V] {
 	var found *leaf[V]
-	m.leaves.DescendHint(filed[V]{first: key}, func(f filed[V]) bool {
+	m.leaves.DescendHint(fileUnder[V](key, nil), func(f filed[V]) bool {
 		found = f.leaf
 		return false
 	}, hint)
@@ -159,7 +177,7 @@ func (m *Map[V]) join(at cursor[V]) cursor[V] {
 	}
 	m.observe(*at.value(), -1)
 	if at.index == 0 {
-		m.leaves.Delete(filed[V]{first: at.key()})
+		m.leaves.Delete(fileUnder[V](at.key(), nil))
 	}
 	at.leaf.remove(at.index)
 	if at.index == 0 && len(at.leaf.entries) > 0 {
@@ -175,5 +193,5 @@ func (m *Map[V]) splitIfFull(l *leaf[V]) {
 }
 
 func (m *Map[V]) file(l *leaf[V]) {
-	m.leaves.Set(filed[V]{bytes.Clone(l.key(0)), l})
+	m.leaves.Set(fileUnder(bytes.Clone(l.key(0)), l))
 }
