@@ -17,7 +17,7 @@ import (
 
 const (
 	// Applying waits for readers, so a hold of the tree's lock covers at most this many.
-	lookupsPerHold, spansPerHold = 32, 128
+	lookupsPerHold, spansPerHold = 64, 128
 	defaultPageSpans             = 1024
 	// A page ends early after this many bytes, or this many spans that a filter dropped. With a hold's
 	// worth of the longest keys on top, it is within the 4 MiB that gRPC clients take by default.
@@ -62,7 +62,12 @@ func (s *Server) lookup(c codec, request []byte) (r read, err error) {
 	}
 	r.answer = func(m *mapReader, out []byte) ([]byte, error) {
 		err := withQueries(c, request, func(queries []region.Query, paged bool) error {
-			for chunk := range slices.Chunk(queries, lookupsPerHold) {
+			// A large lookup holds the tree back to back, so nearly every entry has to wait out a hold.
+			perHold := lookupsPerHold
+			if len(queries) > wire.SmallLookupQueries {
+				perHold /= 2
+			}
+			for chunk := range slices.Chunk(queries, perHold) {
 				s.metrics.lookups.Add(uint64(len(chunk)))
 				m.hold(func(r *regionmap.Reader) {
 					r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })

@@ -19,7 +19,7 @@ const (
 
 func newBudget() *budget.Budget {
 	return budget.New(budget.Limits{
-		Connections: port.MaxConnections(), OpenBytes: 384 << 20, RequestBytes: 48 << 20, AnswerBytes: 128 << 20, Stall: 2 * time.Second,
+		Connections: port.MaxConnections(), OpenBytes: 384 << 20, RequestBytes: 32 << 20, AnswerBytes: 128 << 20, Stall: 2 * time.Second,
 	})
 }
 
