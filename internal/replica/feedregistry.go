@@ -31,8 +31,8 @@ func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarry
 	if err != nil {
 		return nil, err
 	}
-	// Load is soft state on the leader, and stays out of the log.
-	request.Writes, request.Subscriptions = nil, nil
+	// Where the load lies is soft state on the leader, and stays out of the log.
+	request.Writes, request.Subscriptions = &quarryv1.KeyLoad{Total: request.GetWrites().GetTotal()}, nil
 	response, err := writeMessage(ctx, s.Server, state.RenewFeedLease, request, new(quarryv1.RenewFeedLeaseResponse))
 	if err == nil {
 		s.planner.Note(request.GetAddress(), load)
@@ -57,7 +57,7 @@ func (s feedRegistryService) SetRetention(ctx context.Context, request *quarryv1
 }
 
 func (s feedRegistryService) ListFeedServers(_ *quarryv1.ListFeedServersRequest) *quarryv1.ListFeedServersResponse {
-	return s.state.FeedDirectory()
+	return s.feedDirectory()
 }
 
 func (s feedRegistryService) ListSubscriptions(request *quarryv1.ListSubscriptionsRequest) *quarryv1.ListSubscriptionsResponse {

@@ -6,10 +6,17 @@ import (
 
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/shard"
 	"quarry.example/quarry/server/internal/replica/state"
 )
+
+func (s *Server) feedDirectory() *quarryv1.ListFeedServersResponse {
+	directory := s.state.FeedDirectory()
+	directory.Regions = s.mapRegions.Load()
+	return directory
+}
 
 // placeFeedShards moves the feed servers' shards to follow their leases and load, while this replica leads.
 func (s *Server) placeFeedShards(ctx context.Context) {
@@ -19,6 +26,7 @@ func (s *Server) placeFeedShards(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		s.mapRegions.Store(uint64(s.state.Map.Stats().Regions))
 		if _, _, leads := s.node.Leader(); !leads {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/metadata"
 
@@ -56,6 +57,8 @@ type Server struct {
 	readProbe readProbe
 	gateways  gateways
 	planner   shardplan.Planner
+	// mapRegions is at most a second old. Every subscriber asks for it, and must not take the tree's lock.
+	mapRegions atomic.Uint64
 
 	budget *budget.Budget
 	// operations go by their gRPC method, and framed by their op.

@@ -11,7 +11,9 @@ import (
 const (
 	sweepEvery = time.Second
 	// lingerSweeps is how long keys are captured after the last need of them, in case it comes back.
-	lingerSweeps = 3
+	lingerSweeps = 2
+	// spare stands for any sweep before that.
+	spare = 1
 	// exactRanges is how many ranges are captured as they are asked for. Each costs a question to every
 	// store and a place in every relay's filter, so past that whole shards are taken.
 	exactRanges = 64
@@ -28,19 +30,24 @@ func (s *source) demand(keys region.Range, after region.Timestamp) {
 	defer s.mu.Unlock()
 	missing, stale := false, false
 	for _, sweep := range s.needed.Pieces(keys) {
-		missing, stale = missing || sweep == 0, stale || sweep+lingerSweeps/2 < s.sweeps
+		missing, stale = missing || sweep == 0, stale || sweep < s.sweeps
 	}
 	if !missing && !stale {
 		return
 	}
 	v := s.view.Load()
+	if missing && s.ranges.Load() >= exactRanges {
+		keys = v.widen(keys)
+	}
+	s.start(keys, v.startPoint(after))
+}
+
+// startPoint returns where to start keys that are wanted from after.
+func (v *view) startPoint(after region.Timestamp) region.Timestamp {
 	if after < v.ago(longestReplay) {
 		after = v.now
 	}
-	if s.ranges.Load() >= exactRanges {
-		keys = v.widen(keys)
-	}
-	s.start(keys, min(after, v.ago(resumeMargin)))
+	return min(after, v.ago(resumeMargin))
 }
 
 // widen returns the shards that keys overlap, or all keys while there are no shards.
@@ -59,54 +66,90 @@ func (v *view) widen(keys region.Range) (wide region.Range) {
 
 // start marks keys as needed, and captures those that are not yet from after. The caller holds s.mu.
 func (s *source) start(keys region.Range, after region.Timestamp) {
-	for piece, sweep := range s.needed.Pieces(keys) {
-		if sweep == 0 {
-			s.log.Start(piece, after)
-			s.capture.Start(piece, after)
-			s.ranges.Add(1)
-		}
-	}
+	s.startUncaptured(keys, after, s.sweeps)
 	s.needed.Set(keys, s.sweeps)
 }
 
-// sweep stops capturing the keys that have not been needed for a while.
+// startUncaptured returns how many ranges it has started, as needed at the given sweep.
+func (s *source) startUncaptured(keys region.Range, after region.Timestamp, needed uint64) int {
+	var missing []region.Range
+	for piece, sweep := range s.needed.Pieces(keys) {
+		if sweep == 0 {
+			missing = append(missing, piece)
+		}
+	}
+	for _, piece := range missing {
+		s.log.Start(piece, after)
+		s.capture.Start(piece, after)
+		s.needed.Set(piece, needed)
+	}
+	s.ranges.Add(int64(len(missing)))
+	return len(missing)
+}
+
+// sweep notes which keys are still needed, and settles which of the others to capture.
 func (s *source) sweep(subscribed []*span) {
-	needed := s.view.Load().cover(subscribed)
+	v := s.view.Load()
+	needed := v.cover(subscribed, s.shard.Load())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if shard := s.shard.Load(); shard != nil {
-		needed = append(needed, *shard)
-	}
 	s.sweeps++
 	for _, keys := range needed {
 		s.needed.Update(keys, func(sweep uint64) uint64 { return min(sweep, 1) * s.sweeps })
 	}
-	var unneeded []region.Range
-	ranges, captured := 0, false
-	for keys, sweep := range s.needed.Pieces(region.Range{}) {
-		keep := sweep != 0 && sweep+lingerSweeps >= s.sweeps
-		if sweep != 0 && !keep {
-			unneeded = append(unneeded, keys)
+	s.needed.Update(region.Range{}, func(sweep uint64) uint64 {
+		if sweep+lingerSweeps < s.sweeps {
+			return min(sweep, spare)
 		}
-		if keep && !captured {
-			ranges++
-		}
-		captured = keep
-	}
-	for _, keys := range unneeded {
-		s.capture.Stop(keys)
-		s.log.Stop(keys)
-		s.needed.Set(keys, 0)
-	}
-	s.ranges.Store(int64(ranges))
+		return sweep
+	})
+	s.warmUp(v)
+	s.stopSpare(region.Range{})
 }
 
-// cover returns a few ranges that hold all the spans, which are in order of first key.
-func (v *view) cover(spans []*span) []region.Range {
-	var exact, wide []region.Range
-	for _, sp := range spans {
-		exact = appendJoined(exact, sp.keys)
+// stopSpare stops capturing those of keys that are spare and not warm. The caller holds s.mu.
+func (s *source) stopSpare(keys region.Range) {
+	var cold []region.Range
+	for piece, sweep := range s.needed.Pieces(keys) {
+		for part, warm := range s.warm.Pieces(piece) {
+			if sweep == spare && !warm {
+				cold = append(cold, part)
+			}
+		}
 	}
+	for _, part := range cold {
+		s.capture.Stop(part)
+		s.log.Stop(part)
+		s.needed.Set(part, 0)
+	}
+	var ranges int64
+	captured := false
+	for _, sweep := range s.needed.Pieces(region.Range{}) {
+		if sweep != 0 && !captured {
+			ranges++
+		}
+		captured = sweep != 0
+	}
+	s.ranges.Store(ranges)
+}
+
+// cover returns a few ranges that hold the shard, if there is one, and all the spans, which are in
+// order of first key.
+func (v *view) cover(spans []*span, shard *region.Range) []region.Range {
+	var outside []region.Range
+	for _, sp := range spans {
+		if shard == nil || !covers(*shard, sp.keys) {
+			outside = appendJoined(outside, sp.keys)
+		}
+	}
+	if outside = v.coarsen(outside); shard != nil {
+		return append(outside, *shard)
+	}
+	return outside
+}
+
+// coarsen replaces ranges by their shards if there are too many.
+func (v *view) coarsen(exact []region.Range) (wide []region.Range) {
 	if len(exact) <= exactRanges {
 		return exact
 	}

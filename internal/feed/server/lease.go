@@ -40,7 +40,7 @@ func (s *Server) renew(ctx context.Context) error {
 	if !s.source.healthy() {
 		return errGivingWay
 	}
-	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.take(held)}
+	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
 	if held != nil {
 		s.lease.report(request, s.source.capture.Progress(*held, v.ago(laggingAfter), progressMarks), v)
@@ -66,17 +66,18 @@ func (s *source) adopt(given *quarryv1.FeedShard) {
 		return
 	}
 	v, keys, progress := s.view.Load(), wire.RangeFromProto(given.GetRange()), given.GetProgress()
-	after := region.Timestamp(progress.GetResumeAfter())
-	if after < v.ago(longestReplay) {
-		after = v.now
-	}
 	for _, lagging := range progress.GetLagging() {
 		if held := wire.RangeFromProto(lagging.GetRange()); covers(keys, held) {
 			s.start(held, region.Timestamp(lagging.GetCaptured()))
 		}
 	}
-	s.start(keys, min(after, v.ago(resumeMargin)))
+	s.start(keys, v.resumePoint(progress))
 	s.shard.Store(&keys)
+}
+
+// resumePoint returns where to start a shard's healthy keys.
+func (v *view) resumePoint(progress *quarryv1.CaptureProgress) region.Timestamp {
+	return v.startPoint(region.Timestamp(progress.GetResumeAfter()))
 }
 
 // report says in a renewal how far the shard has come.

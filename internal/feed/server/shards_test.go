@@ -174,12 +174,43 @@ func TestShardsFollowWritesAndSubscribersFollowShards(t *testing.T) {
 	})
 }
 
-// unversioned is a metadata service whose replicas do not all know of shards yet.
+func TestSpareKeysAreWarmUntilTheyCostTooMuch(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.serve(changelog.Limits{})
+	first := w.newest
+	w.serve(changelog.Limits{})
+	captures := []*fakeCapture{first, w.newest}
+	w.awaitShards(2)
+	capturing := func(key []byte) (count int) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, c := range captures {
+			if c.after.At(key) != 0 {
+				count++
+			}
+		}
+		return count
+	}
+	hot := key(0)
+	w.await("warming", func() bool { return capturing(hot) == 2 })
+	require.Eventually(t, func() bool {
+		w.mu.Lock()
+		w.committed = nil
+		w.mu.Unlock()
+		w.write(5000, 1, 1)
+		return capturing(hot) == 1 && max(capturing([]byte{0}), capturing([]byte{0xff})) == 2
+	}, patience, 20*time.Millisecond, "shedding only the hot shard")
+	w.await("taking back", func() bool { return capturing(hot) == 2 })
+}
+
+// unversioned is a metadata service whose replicas do not all know of shards yet, and whose map is too
+// large to keep warm.
 type unversioned struct{ *client.Client }
 
 func (u unversioned) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
 	directory, err := u.Client.FeedDirectory(ctx)
-	return &quarryv1.ListFeedServersResponse{Servers: directory.GetServers()}, err
+	return &quarryv1.ListFeedServersResponse{Servers: directory.GetServers(), Regions: 1 << 30}, err
 }
 
 func TestWithoutShardsAServerCapturesOnDemand(t *testing.T) {

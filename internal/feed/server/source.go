@@ -24,8 +24,8 @@ const (
 
 var errGivingWay = refusal.Unavailable.Because("this feed server is stuck or cut off from the stores, and gives way to the others")
 
-// source fills the log. It captures the shard that the server holds, and on demand whatever else its
-// subscribers need.
+// source fills the log. It captures the shard that the server holds, on demand whatever else its
+// subscribers need, and the other keys too while that is cheap.
 type source struct {
 	address string
 	log     *changelog.Log
@@ -34,7 +34,8 @@ type source struct {
 
 	view              atomic.Pointer[view]
 	changes, expiries atomic.Uint64
-	writes            writeSample
+	// writes is for the next renewal, and recent for shedding.
+	writes, recent writeSample
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
 	// worked is how long after began the last round ended, or the last change came.
@@ -42,9 +43,12 @@ type source struct {
 	worked atomic.Int64
 
 	mu sync.Mutex
-	// needed gives each captured key the number of the last sweep that it was needed at, and others 0.
-	needed *keymap.Map[uint64]
-	sweeps uint64
+	// needed gives each captured key the number of the last sweep that it was needed at, or else spare,
+	// and others 0. warm is the keys to go on capturing when they are spare, and coolAt the sweep from
+	// which more may be.
+	needed         *keymap.Map[uint64]
+	warm           *keymap.Map[bool]
+	sweeps, coolAt uint64
 	// ranges is at least how many ranges are captured, and shard is nil if the server holds none. They
 	// are changed under mu, and read without it, so that a stuck server can still say what it is doing.
 	ranges atomic.Int64
@@ -63,7 +67,8 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 }
 
 func newSource(address string, log *changelog.Log, stores Stores, mesh *relay.Mesh) *source {
-	s := &source{address: address, log: log, mesh: mesh, needed: keymap.New[uint64](0, nil), sweeps: 1, began: time.Now()}
+	s := &source{address: address, log: log, mesh: mesh, needed: keymap.New[uint64](0, nil), warm: keymap.New(false, nil), began: time.Now()}
+	s.sweeps, s.writes.size, s.recent.size = spare+lingerSweeps+1, loadSampleKeys, spareSampleKeys
 	s.view.Store(new(view))
 	s.capture = stores.NewCapture(s.append, s.skip)
 	return s
@@ -73,6 +78,7 @@ func (s *source) append(encoded []byte) {
 	count := s.log.AppendEncoded(encoded)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
+	s.recent.add(encoded, count)
 	s.worked.Store(int64(time.Since(s.began)))
 }
 

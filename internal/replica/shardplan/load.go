@@ -17,6 +17,10 @@ const (
 	regionCost = 0.01
 	// fillerCost is spread over the first byte of keys, so that with nothing to go by every server still gets a shard.
 	fillerCost = 1e-6
+	// A boundary moves by stepShare of the heaviest shard at once, or by leastStep if that is more.
+	stepShare, leastStep = 0.15, 25_000
+	// A shard with overloadShare times its share cannot wait for steps.
+	overloadShare = 1.8
 	// maxTotal keeps sums finite.
 	maxTotal = 1e12
 )
@@ -90,6 +94,42 @@ func (p profile) cut(n int) [][]byte {
 		part += next.weight
 	}
 	return starts
+}
+
+// stepFrom returns the plan to try next. Keys that move are captured twice for a while, and busy servers
+// have little room for that, so each boundary moves only some of the way to an even cut.
+func (p profile) stepFrom(present [][]byte) [][]byte {
+	even, heaviest := p.cut(len(present)), p.heaviest(present)
+	if heaviest > overloadShare*p.heaviest(even) {
+		return even
+	}
+	plan := [][]byte{nil}
+	for i := 1; i < len(present); i++ {
+		next := p.towards(present[i], even[i], max(heaviest*stepShare, leastStep))
+		if bytes.Compare(next, plan[i-1]) <= 0 {
+			return even
+		}
+		plan = append(plan, next)
+	}
+	// Where neighbours are all heavy, a step may only pass load along.
+	if !beats(plan, present, p) {
+		return even
+	}
+	return plan
+}
+
+// towards returns the key at which a boundary has passed step of load on its way, or has arrived.
+func (p profile) towards(from, to []byte, step float64) []byte {
+	byKey := func(at point, key []byte) int { return bytes.Compare(at.key, key) }
+	at, _ := slices.BinarySearchFunc(p, from, byKey)
+	end, _ := slices.BinarySearchFunc(p, to, byKey)
+	for ; at < end && step > 0; at++ {
+		step -= p[at].weight
+	}
+	for ; at > end && step > 0; at-- {
+		step -= p[at-1].weight
+	}
+	return p[at].key
 }
 
 // heaviest returns the most load on any of the parts that have these first keys.

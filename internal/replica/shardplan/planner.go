@@ -59,11 +59,15 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 	if vacant || complete && len(servers) > len(table.GetShards()) {
 		return p.adopt(table, load.cut(len(servers)), servers)
 	}
-	if !complete {
+	if !complete || slices.ContainsFunc(directory.GetServers(), func(s *quarryv1.FeedServer) bool { return isCatchingUp(s, servers) }) {
 		return nil
 	}
-	if len(p.candidate) != len(servers) || !beats(p.candidate, table, load) {
-		p.candidate, p.wins = load.cut(len(servers)), 0
+	var present [][]byte
+	for _, held := range table.GetShards() {
+		present = append(present, held.GetRange().GetStart())
+	}
+	if len(p.candidate) != len(servers) || !beats(p.candidate, present, load) {
+		p.candidate, p.wins = load.stepFrom(present), 0
 		return nil
 	}
 	p.wins++
@@ -71,6 +75,11 @@ func (p *Planner) Plan(directory *quarryv1.ListFeedServersResponse, regions []re
 		return nil
 	}
 	return p.adopt(table, p.candidate, servers)
+}
+
+// isCatchingUp says whether a holder is still taking up its last shard. Its load is then not what it will be.
+func isCatchingUp(server *quarryv1.FeedServer, holders []string) bool {
+	return !server.GetCaughtUp() && slices.Contains(holders, server.GetAddress())
 }
 
 // lineUp returns the servers that may hold a shard, and whether some keys lack a live holder. Holders
@@ -116,11 +125,7 @@ func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete
 }
 
 // beats says whether a plan is worth the cost of moving to it.
-func beats(plan [][]byte, table *quarryv1.FeedShards, load profile) bool {
-	var present [][]byte
-	for _, held := range table.GetShards() {
-		present = append(present, held.GetRange().GetStart())
-	}
+func beats(plan, present [][]byte, load profile) bool {
 	before, after := load.heaviest(present), load.heaviest(plan)
 	return before-after >= max(leastGainShare*before, leastGain)
 }

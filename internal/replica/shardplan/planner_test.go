@@ -32,7 +32,7 @@ type cluster struct {
 func newCluster(t *testing.T, servers int, draw func() uint64) *cluster {
 	c := &cluster{T: t, directory: &quarryv1.ListFeedServersResponse{Shards: new(quarryv1.FeedShards)}, rate: 1e6, draw: draw}
 	for i := range servers {
-		c.directory.Servers = append(c.directory.Servers, &quarryv1.FeedServer{Address: fmt.Sprint(i), Leased: true})
+		c.directory.Servers = append(c.directory.Servers, &quarryv1.FeedServer{Address: fmt.Sprint(i), Leased: true, CaughtUp: true})
 	}
 	return c
 }
@@ -85,6 +85,18 @@ func TestShardsFollowLoadAndThenStay(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAMildImbalanceIsMendedInStepsAndOnlyOnceHoldersHaveCaughtUp(t *testing.T) {
+	rng := rand.New(rand.NewPCG(9, 10))
+	c := newCluster(t, 4, rng.Uint64)
+	c.run(20)
+	c.draw = func() uint64 { return rng.Uint64() >> []int{0, 0, 0, 2}[rng.IntN(4)] }
+	c.directory.Servers[1].CaughtUp = false
+	require.Zero(t, c.run(10))
+	c.directory.Servers[1].CaughtUp = true
+	require.GreaterOrEqual(t, c.run(20), 2)
+	require.Less(t, slices.Max(c.shares), 0.31)
 }
 
 func TestAHotKeyLeavesNoServerIdle(t *testing.T) {

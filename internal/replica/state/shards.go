@@ -36,8 +36,9 @@ type shardTable struct {
 }
 
 type serverLease struct {
-	renewed     int64
-	subscribers uint32
+	renewed          int64
+	subscribers      uint32
+	changesPerSecond uint64
 	// caughtUp is the generation whose shard the server has caught up with, or 0.
 	caughtUp uint64
 }
@@ -73,6 +74,10 @@ func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseReq
 		return nil, err
 	}
 	lease := serverLease{renewed: t.uptime, subscribers: request.GetSubscribers()}
+	// Converting a float that is out of range would differ between machines.
+	if rate := request.GetWrites().GetTotal(); rate > 0 && rate < 1<<53 {
+		lease.changesPerSecond = uint64(rate)
+	}
 	if request.GetCaughtUp() {
 		lease.caughtUp = request.GetGeneration()
 	}
@@ -128,7 +133,7 @@ func saveShards(all *tables) []byte {
 	buf = wire.AppendUints(buf, uint64(len(t.leases)))
 	for _, address := range slices.Sorted(maps.Keys(t.leases)) {
 		lease := t.leases[address]
-		buf = wire.AppendUints(wire.AppendBytes(buf, []byte(address)), uint64(lease.renewed), uint64(lease.subscribers), lease.caughtUp)
+		buf = wire.AppendUints(wire.AppendBytes(buf, []byte(address)), uint64(lease.renewed), uint64(lease.subscribers), lease.changesPerSecond, lease.caughtUp)
 	}
 	// Only text that is not UTF-8 fails to encode, and these records were decoded from the log.
 	buf, _ = appendRecords(buf, t.shards)
@@ -140,7 +145,7 @@ func loadShards(all *tables, d *wire.Decoder) {
 	t.generation, t.maxWait, t.newest = d.Uint(), int64(d.Uint()), readTimeline(d)
 	readEach(d, func() {
 		address := string(d.Bytes())
-		t.leases[address] = serverLease{int64(d.Uint()), uint32(d.Uint()), d.Uint()}
+		t.leases[address] = serverLease{int64(d.Uint()), uint32(d.Uint()), d.Uint(), d.Uint()}
 	})
 	readRecords(d, func(s *quarryv1.FeedShard) { t.shards = append(t.shards, s) })
 }
@@ -159,6 +164,7 @@ func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 		lease, leased := t.leases[server.GetAddress()]
 		server = proto.CloneOf(server)
 		server.Leased, server.Subscribers, server.CaughtUp = leased, lease.subscribers, leased && lease.caughtUp == t.generation
+		server.ChangesPerSecond = lease.changesPerSecond
 		directory.Servers[i] = server
 	}
 	directory.Shards = &quarryv1.FeedShards{Generation: t.generation}

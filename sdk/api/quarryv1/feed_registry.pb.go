@@ -32,9 +32,11 @@ type FeedServer struct {
 	// In answers: how many subscriptions it had at its last renewal.
 	Subscribers uint32 `protobuf:"varint,4,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	// In answers: whether it has caught up with its present shard, so that moving to it costs no lag.
-	CaughtUp      bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// In answers: the rate of changes in its shard, at its last renewal.
+	ChangesPerSecond uint64 `protobuf:"varint,6,opt,name=changes_per_second,json=changesPerSecond,proto3" json:"changes_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FeedServer) Reset() {
@@ -100,6 +102,13 @@ func (x *FeedServer) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *FeedServer) GetChangesPerSecond() uint64 {
+	if x != nil {
+		return x.ChangesPerSecond
+	}
+	return 0
 }
 
 // The keys that one feed server captures whether or not anyone subscribes. Any server serves any
@@ -660,7 +669,9 @@ type ListFeedServersResponse struct {
 	Servers []*FeedServer          `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
 	// Absent until every replica runs a version that has shards. Progress here lists no lagging ranges:
 	// its captured covers them.
-	Shards        *FeedShards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Shards *FeedShards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	// How many regions the map has.
+	Regions       uint64 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +718,13 @@ func (x *ListFeedServersResponse) GetShards() *FeedShards {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ListFeedServersResponse) GetRegions() uint64 {
+	if x != nil {
+		return x.Regions
+	}
+	return 0
 }
 
 type Subscription struct {
@@ -1317,14 +1335,15 @@ var File_quarry_v1_feed_registry_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1dquarry/v1/feed_registry.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xa0\x01\n" +
+	"\x1dquarry/v1/feed_registry.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xce\x01\n" +
 	"\n" +
 	"FeedServer\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
 	"\fheard_millis\x18\x02 \x01(\x03R\vheardMillis\x12\x16\n" +
 	"\x06leased\x18\x03 \x01(\bR\x06leased\x12 \n" +
 	"\vsubscribers\x18\x04 \x01(\rR\vsubscribers\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\x86\x01\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12,\n" +
+	"\x12changes_per_second\x18\x06 \x01(\x04R\x10changesPerSecond\"\x86\x01\n" +
 	"\tFeedShard\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x126\n" +
@@ -1363,10 +1382,11 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x19RegisterFeedServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1c\n" +
 	"\x1aRegisterFeedServerResponse\"\x18\n" +
-	"\x16ListFeedServersRequest\"y\n" +
+	"\x16ListFeedServersRequest\"\x93\x01\n" +
 	"\x17ListFeedServersResponse\x12/\n" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
-	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\"\xee\x01\n" +
+	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
+	"\aregions\x18\x03 \x01(\x04R\aregions\"\xee\x01\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
