@@ -48,3 +48,18 @@ are now asked up to eight times more seldom on large maps. In the paused quarter
 
 A store host's time is mostly system calls and Go's scheduler. Late and duplicate reports each take a message, more in all than the ticks do.
 Joining them to the ticks would be cheaper, but would lighten the replicas' load too, so it was not done.
+
+## `crowd`, first runs
+
+At 06d02cc, 10 s each, alternately with `--abuse 0`, on a virtual machine of 32 cores whose host kept them waiting for 76 to 416 s a run.
+**No run is valid:** the simulator was 21 to 62 ms late, and one run with abusers was stopped after 62 s. That also supports blaming the machine for `tenfold` above, which ran on one of the same kind.
+
+| | Without abusers | With |
+|---|---|---|
+| Heartbeat p99, ms | 74, 62, 76 | 291, 241 |
+| Lookup p99, ms | 70, 57, 76 | 5,276, 4,456 |
+| Largest replica, MiB | 765, 795, 763 | 1,660, 1,639 |
+| Delivery p99, s | 10.6, 7.4, 5.6 | 5.2, 8.3 |
+| Elections | 0 | 0 |
+
+Every entry that was owed answers got some, but only 8 and 14 of 64 scanners did. The rows of `bench/crowd` were not measured one by one for this page.
