@@ -33,7 +33,9 @@ type feed struct {
 	keys                  region.Range
 	after                 region.Timestamp
 	contents, deduplicate bool
-	deliveries            []delivery
+	// unfinished is a subscriber that left before the end.
+	unfinished bool
+	deliveries []delivery
 }
 
 // feedRecord is all that the writers and subscribers saw.
@@ -44,7 +46,9 @@ type feedRecord struct {
 	writes []write
 	feeds  []feed
 	// end is later than every acknowledged write. Each feed must be resolved that far.
-	end region.Timestamp
+	end      region.Timestamp
+	named    []namedRecord
+	troubles []trouble
 }
 
 func (r feedRecord) check() findings {
@@ -52,6 +56,12 @@ func (r feedRecord) check() findings {
 	committed := r.committed(f)
 	for _, feed := range r.feeds {
 		feed.check(f, committed, r.end)
+	}
+	for _, n := range r.named {
+		n.check(f)
+	}
+	for _, t := range r.troubles {
+		t.check(f, r.feeds)
 	}
 	var highest region.Timestamp
 	var acknowledged []call
@@ -121,7 +131,7 @@ func (s feed) check(f findings, committed map[change]bool, end region.Timestamp)
 		}
 		resolved = max(resolved, d.resolved)
 	}
-	if resolved < end {
+	if resolved < end && !s.unfinished {
 		f.add("stalled", "%s is resolved to %d, short of %d", s.name, resolved, end)
 	}
 	for c := range committed {

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
 )
 
 // soundMapRecord is a short history, worked out by hand: a region splits, only its left half is
@@ -97,6 +99,89 @@ func TestDoctoredFeedHistoriesAreCaught(t *testing.T) {
 	} {
 		record := soundFeedRecord()
 		test.doctor(&record, record.feeds[0].deliveries)
+		require.Contains(t, record.check(), test.check, test.name)
+	}
+}
+
+func TestDoctoredCheckpointsAndTroublesAreCaught(t *testing.T) {
+	sound := func() feedRecord {
+		r := soundFeedRecord()
+		calls := []checkpointCall{
+			0: {kind: resumed, consumer: 1, stamp: 5},
+			1: {kind: consumed, consumer: 1, stamp: 20},
+			2: {kind: confirmed, consumer: 1, stamp: 20},
+			3: {kind: resumed, consumer: 2, stamp: 20},
+			4: {kind: consumed, consumer: 1, stamp: 40},
+			5: {kind: fenced, consumer: 1, stamp: 40},
+			6: {kind: listed, stamp: 20},
+		}
+		for i := range calls {
+			calls[i].sent, calls[i].back = time.Duration(10*i+1), time.Duration(10*i+5)
+		}
+		r.named = []namedRecord{{created: 5, calls: calls}}
+		r.feeds[1].keys.End = []byte("c")
+		r.troubles = []trouble{{keys: []region.Range{{Start: []byte("c")}}, mark: 30, reached: []region.Timestamp{20, 40}}}
+		return r
+	}
+	require.Empty(t, sound().check())
+	for _, test := range []struct {
+		name, check string
+		doctor      func(r *feedRecord, calls []checkpointCall)
+	}{
+		{"a resume past what was consumed", "checkpoint ahead", func(_ *feedRecord, c []checkpointCall) { c[3].stamp = 21 }},
+		{"a deposed consumer's progress", "checkpoint ahead", func(_ *feedRecord, c []checkpointCall) { c[6].stamp = 40 }},
+		{"a lost save", "checkpoint fell", func(_ *feedRecord, c []checkpointCall) { c[3].stamp = 5 }},
+		{"a deposed consumer's save", "fencing", func(_ *feedRecord, c []checkpointCall) { c[5].kind = confirmed }},
+		{"the present consumer refused", "fencing", func(_ *feedRecord, c []checkpointCall) { c[5].consumer = 2 }},
+		{"a range held by another's trouble", "independent", func(r *feedRecord, _ []checkpointCall) { r.troubles[0].reached[1] = 20 }},
+	} {
+		record := sound()
+		test.doctor(&record, record.named[0].calls)
+		require.Contains(t, record.check(), test.check, test.name)
+	}
+}
+
+// soundFieldRecord has two regions, of which a third evicts one, and then a late repeat of the first two.
+func soundFieldRecord() fieldRecord {
+	left, right, wide := tile{1, 1, 0, 2}, tile{2, 1, 2, 4}, tile{3, 2, 1, 2}
+	r := fieldRecord{
+		steps: []step{
+			{sent: 1, back: 2, tiles: []tile{left, right}, saved: []bool{true, true}},
+			{sent: 3, back: 6, tiles: []tile{wide}, saved: []bool{true}},
+			{sent: 7, back: 8, tiles: []tile{left, right}, saved: []bool{false, true}, late: true},
+		},
+		sightings: []sighting{
+			0: {kind: fieldByKey, asked: []uint32{0, 1}, tiles: []tile{{version: 1}, wide}},
+			1: {kind: fieldByID, asked: []uint32{1, 2}, tiles: []tile{{}, right}},
+			2: {kind: fieldSize, size: total{bytes: 3, inside: 3, regions: 2, gaps: true}},
+			3: {kind: fieldWatch, asked: []uint32{0, 1}, tiles: []tile{{}, wide}},
+			4: {kind: fieldRoutes, asked: []uint32{0, 3}, tiles: []tile{{}, right}},
+		},
+	}
+	for i := range r.sightings {
+		r.sightings[i].sent, r.sightings[i].back = 9, 10
+	}
+	r.sightings = append(r.sightings, sighting{kind: fieldByKey, sent: 4, back: 5, asked: []uint32{0, 1}, tiles: []tile{left, wide}})
+	return r
+}
+
+func TestDoctoredFieldHistoriesAreCaught(t *testing.T) {
+	require.Empty(t, soundFieldRecord().check())
+	evicted := soundFieldRecord().steps[0].tiles[0]
+	for _, test := range []struct {
+		name, check string
+		doctor      func(r *fieldRecord, s []sighting)
+	}{
+		{"an evicted region saved", "field verdict", func(r *fieldRecord, _ []sighting) { r.steps[2].saved[0] = true }},
+		{"a forgotten floor", fieldByKey, func(_ *fieldRecord, s []sighting) { s[0].tiles[0] = tile{} }},
+		{"a region before it was reported", fieldByKey, func(_ *fieldRecord, s []sighting) { s[5].sent, s[5].back = 1, 2 }},
+		{"an unswept region found", fieldByID, func(_ *fieldRecord, s []sighting) { s[1].tiles[0] = evicted }},
+		{"an unswept region counted", fieldSize, func(_ *fieldRecord, s []sighting) { s[2].size.regions++ }},
+		{"a watch that missed a removal", fieldWatch, func(_ *fieldRecord, s []sighting) { s[3].tiles[0] = evicted }},
+		{"a route that is kept for good", fieldRoutes, func(_ *fieldRecord, s []sighting) { s[4].tiles[0] = evicted }},
+	} {
+		record := soundFieldRecord()
+		test.doctor(&record, record.sightings)
 		require.Contains(t, record.check(), test.check, test.name)
 	}
 }

@@ -35,17 +35,23 @@ type feedClients struct {
 	first       region.Timestamp
 	readers     *crowd
 	subscribers []*subscriber
+	named       []*named
+	troubles    []trouble
+	// still keeps every region on its first store.
+	still bool
 }
 
 func TestFeeds(t *testing.T) {
 	t.Parallel()
-	f := startFeeds(t, 0)
-	f.check(f.faults())
+	f := startFeeds(t, 0, false)
+	f.check(append(f.faults(), f.shardFaults()...))
 }
 
 func (f *feedClients) check(faults []fault) {
 	t := f.t
 	f.subscribe()
+	f.startNamed(false)
+	f.startNamed(true)
 	writers := newCrowd(f.ctx, t)
 	for i := range 12 {
 		rng := random(500 + i)
@@ -67,16 +73,28 @@ func (f *feedClients) check(faults []fault) {
 	f.awaitResolved(f.subscribers, end)
 	f.readers.stop()
 
-	record := feedRecord{keys: f.keys, writes: f.writes.all(), end: end}
+	record := feedRecord{keys: f.keys, writes: f.writes.all(), end: end, troubles: f.troubles}
 	for _, s := range f.subscribers {
 		record.feeds = append(record.feeds, s.feed)
 	}
+	seen := map[checkpointKind]int{}
+	for _, n := range f.named {
+		calls := n.calls.all()
+		record.feeds, record.named = append(record.feeds, n.feeds.all()...), append(record.named, namedRecord{n.options.Name, f.first, calls})
+		for _, c := range calls {
+			seen[c.kind]++
+		}
+	}
 	record.check().report(t)
+	t.Logf("named subscriptions: %v; generations of shards: %d", seen, f.shards().GetGeneration())
+	if !f.still {
+		assert.Positive(t, min(seen[confirmed], seen[fenced], seen[listed]), "named subscriptions saw too little")
+	}
 	f.requireCoverage()
 }
 
-func startFeeds(t *testing.T, gateways int) *feedClients {
-	f := &feedClients{cluster: startCluster(t, 3, gateways), stores: map[string]simpb.SimStoreServiceClient{}, addresses: map[uint64]string{}}
+func startFeeds(t *testing.T, gateways int, still bool) *feedClients {
+	f := &feedClients{cluster: startCluster(t, 3, gateways), stores: map[string]simpb.SimStoreServiceClient{}, addresses: map[uint64]string{}, still: still}
 	f.acknowledged = func() int { return int(f.committed.Load()) }
 	f.locate = f.client.Locate
 	f.first, f.readers = f.timestamp(), newCrowd(f.ctx, t)
@@ -84,7 +102,7 @@ func startFeeds(t *testing.T, gateways int) *feedClients {
 	require.NoError(t, err)
 	for i := range storeHosts {
 		host := f.spawn(localcluster.RoleStoreHost, func(p *localcluster.Process) []string {
-			return []string{storeHostCommand, p.DataDir, p.Addr, f.settingsPath, fmt.Sprint(i), fmt.Sprint(*seed), fmt.Sprint(firstID)}
+			return []string{storeHostCommand, p.DataDir, p.Addr, f.settingsPath, fmt.Sprint(i), fmt.Sprint(*seed), fmt.Sprint(firstID), fmt.Sprint(still)}
 		})
 		f.hosts, f.stores[host.Addr] = append(f.hosts, host), simpb.NewSimStoreServiceClient(dial(t, host.Addr))
 	}
@@ -96,13 +114,14 @@ func startFeeds(t *testing.T, gateways int) *feedClients {
 		return len(f.addresses) == feedStores
 	})
 	// Logs this small send a subscriber that falls behind to the disk, and then to the stores.
-	for range 3 {
+	for i := range 3 + min(*rounds, 1) {
+		proxies := f.storeProxies(i)
 		server := f.spawn(localcluster.RoleFeed, func(p *localcluster.Process) []string {
-			return []string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--config", f.settingsPath, "--log-memory=1MiB", "--log-disk=2MiB"}
+			return append([]string{"feed", "--data", p.DataDir, "--listen", p.Addr, "--config", f.settingsPath, "--log-memory=1MiB", "--log-disk=2MiB"}, proxies...)
 		})
 		f.servers, f.feeds = append(f.servers, server), append(f.feeds, quarryv1.NewFeedServiceClient(dial(t, server.Addr)))
 	}
-	initial := keyspace.New(storesWorkload(*seed), firstID)
+	initial := keyspace.New(storesWorkload(*seed, still), firstID)
 	for slot := range feedRegions {
 		f.keys = append(f.keys, string(initial.AppendKeyIn(nil, f.rng, slot)))
 	}
@@ -151,20 +170,33 @@ func (f *feedClients) someKeys() region.Range {
 	return region.Range{Start: []byte(f.keys[from]), End: []byte(f.keys[from+1+f.rng.IntN(len(f.keys)/2-1)])}
 }
 
+// narrowKeys holds one or two of the written keys, so it usually lies within one shard.
+func (f *feedClients) narrowKeys() region.Range {
+	from := f.rng.IntN(len(f.keys) - 2)
+	return region.Range{Start: []byte(f.keys[from]), End: []byte(f.keys[from+1+f.rng.IntN(2)])}
+}
+
 // subscribe starts one subscriber of each kind.
 func (f *feedClients) subscribe() {
 	after := f.first
 	f.follow(feed{name: "whole", after: after}, 0)
 	f.follow(feed{name: "deduplicating", after: after, keys: f.someKeys(), deduplicate: true}, 0)
 	f.follow(feed{name: "slow", after: after, keys: f.someKeys()}, 2*pace())
-	for _, keys := range []region.Range{{}, f.someKeys()} {
+	for range 8 {
+		f.follow(feed{name: "narrow", after: after, keys: f.narrowKeys()}, 0)
+	}
+	for _, keys := range []region.Range{{}, f.someKeys(), f.narrowKeys(), f.narrowKeys()} {
 		s, rng := f.newSubscriber(feed{name: "wandering", after: after, keys: keys}), random(600+len(f.subscribers))
 		f.readers.Go(func() { s.followByGRPC(f.readers.ctx, rng, f.feeds) })
 	}
 }
 
 func (f *feedClients) follow(options feed, dawdle time.Duration) {
-	s := f.newSubscriber(options)
+	f.run(f.newSubscriber(options), dawdle)
+}
+
+// run has all Go subscribers share one client, and so its connections.
+func (f *feedClients) run(s *subscriber, dawdle time.Duration) {
 	f.readers.Go(func() {
 		if err := s.followByClient(f.readers.ctx, f.client, dawdle); f.readers.ctx.Err() == nil {
 			f.t.Errorf("%s ended: %v", s.name, err)
@@ -173,18 +205,17 @@ func (f *feedClients) follow(options feed, dawdle time.Duration) {
 }
 
 // stall gives every server a subscriber with all history to read, which reads nothing until wake.
+// As many more stall on the Go client that the others use.
 func (f *feedClients) stall(wake <-chan struct{}) {
 	for _, p := range f.servers {
 		s, server := f.newSubscriber(feed{name: "stalled", after: f.first}), quarryv1.NewFeedServiceClient(dial(f.t, p.Addr))
 		f.readers.repeat(pace(), func() {
-			s.stream(f.readers.ctx, server, func() {
-				select {
-				case <-wake:
-				case <-f.readers.ctx.Done():
-				}
-			})
+			s.stream(f.readers.ctx, server, func() { awaitClose(f.readers.ctx, wake) })
 		})
-		f.await(s.name+" connects", func() bool { return s.connections.Load() > 0 })
+		sharing := f.newSubscriber(feed{name: "stalled on a shared connection", after: f.first})
+		sharing.wake = wake
+		f.run(sharing, 0)
+		f.await(s.name+" connects", func() bool { return s.connections.Load() > 0 && sharing.connections.Load() > 0 })
 	}
 }
 
@@ -272,5 +303,7 @@ func (f *feedClients) requireCoverage() {
 	assert.Greater(f.t, changes, uint64(2000), "too few changes")
 	assert.Greater(f.t, resolved, uint64(50), "too few resolved timestamps")
 	assert.Greater(f.t, connections, uint64(5), "too few connections")
-	assert.Greater(f.t, min(reshaped, moved), uint64(10), "too few splits, merges or moves")
+	if !f.still {
+		assert.Greater(f.t, min(reshaped, moved), uint64(10), "too few splits, merges or moves")
+	}
 }

@@ -18,7 +18,7 @@ func TestGatewayFeeds(t *testing.T) {
 		t.Skip("only in the long check")
 	}
 	t.Parallel()
-	f := startFeeds(t, 2)
+	f := startFeeds(t, 2, false)
 	// The writers' own lookups stay away, so that the gateways' metrics count the stores' requests.
 	f.locate = func(ctx context.Context, key []byte) (region.Span, error) {
 		members := f.members()

@@ -50,6 +50,11 @@ func (m *mapClients) record(faults []fault) mapRecord {
 			t.Errorf("the watch ended: %v", err)
 		}
 	})
+	// The field's own clients name no gateway, so they would only dilute a run that is about those.
+	var field *fieldClients
+	if len(m.gateways) == 0 {
+		field = m.startField(writers, readers)
+	}
 
 	if long() {
 		m.isolateAfterCalm()
@@ -57,6 +62,10 @@ func (m *mapClients) record(faults []fault) mapRecord {
 	m.suffer(faults)
 	writers.stop()
 	m.readEverything()
+	if field != nil {
+		field.finish()
+		defer field.judge()
+	}
 
 	record := mapRecord{minorities: m.minorities, scanned: map[uint64]string{}}
 	for span, err := range m.client.Scan(m.ctx, allLanes, region.Filter{}) {

@@ -25,16 +25,19 @@ const (
 
 // storesWorkload has the stores split, merge and move their few regions all the time. They also run
 // transactions of their own, since a put cannot be kept open while its region moves.
-func storesWorkload(seed uint64) *workload.Workload {
+// Still stores do only that.
+func storesWorkload(seed uint64, still bool) *workload.Workload {
 	w := workload.Default()
 	w.Seed, w.Duration = seed, 0
 	w.Cluster = workload.Cluster{Stores: feedStores, StoreHosts: storeHosts, Regions: feedRegions, RegionBytes: workload.Fixed(1 << 20)}
 	w.Keys = workload.Keys{Groups: 4, GroupPrefixBytes: workload.Fixed(3), Suffix: workload.SuffixText, SuffixBytes: workload.Fixed(8)}
 	w.Heartbeats.Tick = 100
-	for _, kind := range []string{workload.Split, workload.Merge, workload.Move} {
-		load := workload.NewLoad(kind)
-		load.PerSecond = 10
-		w.Load = append(w.Load, load)
+	if !still {
+		for _, kind := range []string{workload.Split, workload.Merge, workload.Move} {
+			load := workload.NewLoad(kind)
+			load.PerSecond = 10
+			w.Load = append(w.Load, load)
+		}
 	}
 	open := workload.NewLoad(workload.Write)
 	open.PerSecond, open.ValueBytes, open.HoldMillis = 100, workload.Fixed(16), workload.LogNormal(20, 200)
@@ -43,7 +46,7 @@ func storesWorkload(seed uint64) *workload.Workload {
 }
 
 // runStoreHost is a child process: simulated stores with none of the simulator's observers. Now and
-// then it kills or freezes one of them, whose regions the others take over.
+// then it kills or freezes one of them, whose regions the others take over, unless they are still.
 func runStoreHost(args []string) error {
 	dir, address := args[0], args[1]
 	var file settings
@@ -57,7 +60,7 @@ func runStoreHost(args []string) error {
 			return err
 		}
 	}
-	index, seed, firstID := numbers[0], numbers[1], numbers[2]
+	index, seed, firstID, still := numbers[0], numbers[1], numbers[2], args[6] == "true"
 	cluster, err := client.New(client.Config{Endpoints: file.Endpoints, Timeout: patience})
 	if err != nil {
 		return err
@@ -66,7 +69,7 @@ func runStoreHost(args []string) error {
 	if err != nil {
 		return err
 	}
-	w := storesWorkload(seed)
+	w := storesWorkload(seed, still)
 	host, err := storehost.Open(context.Background(), storehost.Config{
 		Dir: dir, Port: server, Client: cluster, Workload: w, Keys: keyspace.New(w, firstID), Index: int(index), Feeds: true, Logger: slog.Default(),
 	})
@@ -83,6 +86,9 @@ func runStoreHost(args []string) error {
 		return err
 	}
 	host.Start(time.Now())
+	if still {
+		return host.Wait()
+	}
 	go func() {
 		rng, takeover := rand.New(rand.NewPCG(seed, index)), workload.Fixed(100)
 		for range time.Tick(time.Second) {

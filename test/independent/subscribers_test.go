@@ -16,6 +16,8 @@ import (
 type subscriber struct {
 	feed
 	resolved, connections atomic.Uint64
+	// wake, if set, is what a Go subscriber waits for after its first batch.
+	wake <-chan struct{}
 }
 
 func changeOf(key, value []byte, stamp region.Timestamp, deleted bool) change {
@@ -44,16 +46,36 @@ func (s *subscriber) followByClient(ctx context.Context, c *client.Client, dawdl
 	defer subscription.Close()
 	s.after = subscription.After()
 	for rest(ctx, dawdle) {
-		batch, err := subscription.Next()
-		if err != nil {
+		if err := s.next(subscription); err != nil {
 			return err
 		}
-		d := delivery{resolved: batch.Resolved}
-		for _, c := range batch.Changes {
-			d.changes = append(d.changes, changeOf(c.Key, c.Value, c.Timestamp, c.Deleted))
+		if s.wake != nil {
+			s.connections.Add(1)
+			awaitClose(ctx, s.wake)
+			s.wake = nil
 		}
-		s.got(d)
 	}
+	return nil
+}
+
+func awaitClose(ctx context.Context, c <-chan struct{}) {
+	select {
+	case <-c:
+	case <-ctx.Done():
+	}
+}
+
+// next records one batch.
+func (s *subscriber) next(subscription *client.Subscription) error {
+	batch, err := subscription.Next()
+	if err != nil {
+		return err
+	}
+	d := delivery{resolved: batch.Resolved}
+	for _, c := range batch.Changes {
+		d.changes = append(d.changes, changeOf(c.Key, c.Value, c.Timestamp, c.Deleted))
+	}
+	s.got(d)
 	return nil
 }
 

@@ -94,6 +94,11 @@ func (m *mapClients) reportByGRPC(to *replica, c *call) (answered bool) {
 func tryReports(ctx context.Context, to *replica, requests ...*quarryv1.ReportRequest) (responses []*quarryv1.ReportResponse) {
 	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
 	defer cancel()
+	return streamReports(ctx, to, requests...)
+}
+
+// streamReports is tryReports with the caller's own deadline.
+func streamReports(ctx context.Context, to *replica, requests ...*quarryv1.ReportRequest) (responses []*quarryv1.ReportResponse) {
 	stream, err := to.Report(ctx)
 	if err != nil {
 		return nil
