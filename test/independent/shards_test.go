@@ -60,7 +60,8 @@ func (f *feedClients) loseShard(stop func(*localcluster.Process), during func())
 	require.NoError(f.t, victim.Start())
 }
 
-// shardFaults leave some server a way to every store, so every subscriber must go on while they last.
+// shardFaults move shards and cut routes. Where a server keeps a way to every store, every subscriber
+// must go on while the fault lasts.
 func (f *feedClients) shardFaults() []fault {
 	goOn := func() { f.awaitResolved(f.subscribers, f.timestamp()) }
 	cut := func(pick func(chosen int) func(int, uint64) bool) func(*cluster, []*replica) {
@@ -75,6 +76,13 @@ func (f *feedClients) shardFaults() []fault {
 	return []fault{
 		{"kill a feed server until its shard moves", false, func(*cluster, []*replica) { f.loseShard((*localcluster.Process).Kill, goOn) }},
 		{"freeze a feed server until its shard moves", false, func(*cluster, []*replica) { f.loseShard((*localcluster.Process).Pause, goOn) }},
+		{"restart feed servers while shards move", false, func(*cluster, []*replica) {
+			for before := f.shards().GetGeneration(); f.shards().GetGeneration() < before+3; {
+				f.loseShard((*localcluster.Process).Kill, func() {
+					f.interrupt(f.capturing(), (*localcluster.Process).Kill, 1)
+				})
+			}
+		}},
 		{"cut a feed server off from the stores", true, cut(func(chosen int) func(int, uint64) bool {
 			return func(server int, _ uint64) bool { return server == chosen }
 		})},
@@ -170,6 +178,12 @@ func TestTroubleElsewhere(t *testing.T) {
 			f.outlast(troubled)
 			if long() {
 				f.loseShard(oneOf(f.rng, []func(*localcluster.Process){(*localcluster.Process).Kill, (*localcluster.Process).Pause}), func() { f.outlast(troubled) })
+				// Servers that have never heard from the lost stores must not wait for them either.
+				for _, server := range f.servers {
+					server.Kill()
+					require.NoError(t, server.Start())
+				}
+				f.outlast(troubled)
 			}
 		}})
 	}
