@@ -3,6 +3,7 @@ package independent
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -89,7 +90,7 @@ type step struct {
 	late bool
 	// separate sends the tiles as a long message of separate reports, which may be applied in slices.
 	separate bool
-	// reset is a reset of the whole field.
+	// reset is a reset of the whole field, which takes about a thousand regions at a time.
 	reset bool
 }
 
@@ -129,7 +130,7 @@ type sighting struct {
 // strike drops the tiles that f explains, and reports whether nothing is left to explain.
 func (s *sighting) strike(f *field, size total, next step, slicing bool) bool {
 	if s.kind == fieldSize {
-		return s.size == size || slicing
+		return s.size == size || slicing || next.reset && next.sent < s.back
 	}
 	var asked []uint32
 	var tiles []tile
@@ -179,7 +180,9 @@ func (r fieldRecord) check() findings {
 	}
 	for _, s := range open {
 		n := min(len(s.tiles), 3)
-		found.add(s.kind, "%s, from %v to %v: size %+v; %d wrong tiles, among them %+v for %v", s.who, s.sent, s.back, s.size, len(s.tiles), s.tiles[:n], s.asked[:n])
+		answered := sort.Search(len(r.steps), func(i int) bool { return r.steps[i].back > s.sent })
+		found.add(s.kind, "%s, at %v, after step %d of %d: size %+v; %d wrong tiles, among them %+v for %v",
+			s.who, s.sent, answered, len(r.steps), s.size, len(s.tiles), s.tiles[:n], s.asked[:n])
 	}
 	return found
 }
