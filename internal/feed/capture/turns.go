@@ -17,8 +17,10 @@ const (
 	inboxBytes = 1 << 20
 	// batchBytes is about what a batch costs in the inbox, its events apart.
 	batchBytes = 96
-	// turnTime is how long a turn goes on to further steps, and queuedStep is a step of ApplyQueued.
-	turnTime, queuedStep = time.Millisecond, 64
+	// A turn lasts as long as it was waited for, within these bounds, so that scans end on a busy server too.
+	shortestTurn, longestTurn = time.Millisecond, 25 * time.Millisecond
+	// queuedStep is a step of ApplyQueued.
+	queuedStep = 64
 )
 
 // inbox is what waits for the frontier.
@@ -123,9 +125,10 @@ func (c *Capture) takeTurns(ctx context.Context) error {
 			return ctx.Err()
 		case <-c.inbox.filled:
 		}
+		asked := time.Now()
 		c.lock()
-		for began := time.Now(); c.step(); {
-			if time.Since(began) >= turnTime {
+		for end := time.Now().Add(min(max(time.Since(asked), shortestTurn), longestTurn)); c.step(); {
+			if time.Now().After(end) {
 				signal(c.inbox.filled)
 				break
 			}

@@ -56,7 +56,7 @@ func (a *attaching) applyRange(asked int, parts []storewire.Part) {
 		case part.Outcome == storewire.Slow:
 			a.eachValid(part.Keys, func(keys region.Range) { a.want(keys, slow) })
 		case part.Outcome != storewire.Complete:
-			a.deferred.add(part.Keys, owned)
+			a.postpone(part.Keys)
 		default:
 			a.clip(&part)
 			a.replay(&part)
@@ -108,7 +108,7 @@ func (s *Stream) takes(p piece) bool {
 // mayTake reports whether the store should have a piece of keys that it owns. If not yet, it defers keys.
 func (s *Stream) mayTake(p piece, keys region.Range) bool {
 	if s.outranked(p) {
-		s.deferred.add(keys, owned)
+		s.postpone(keys)
 	}
 	return s.takes(p)
 }
@@ -215,7 +215,7 @@ func (a *attaching) take(keys region.Range, to *source) {
 				return p
 			}
 			if old.stream != nil && old != lastLoser {
-				old.stream.deferred.add(keys, owned)
+				old.stream.postpone(keys)
 				lastLoser = old
 			}
 			floor := max(p.floor, min(old.tick, held))
@@ -269,7 +269,7 @@ func (a *attaching) expire(keys region.Range, after region.Timestamp) {
 		}
 	}
 	if through <= after {
-		a.deferred.add(keys, owned)
+		a.postpone(keys)
 		return
 	}
 	f.out.Expired(keys, through)

@@ -38,6 +38,8 @@ type Stream struct {
 	// deferred are keys to want again once the store has ticked, which shows that it still owns what
 	// it has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost.
 	deferred rangeSet
+	// deferredAll stands for more of them than are worth naming. The store is then asked for all it owns.
+	deferredAll bool
 }
 
 // Follow returns the stream of a store, which lasts as long as the frontier. wake is called when it
@@ -101,7 +103,7 @@ func (s *Stream) restart(at storewire.Cursor) {
 		s.source.stream = nil
 	}
 	s.cursor, s.filter, s.transit = at, 0, nil
-	s.wanted, s.slow, s.deferred = rangeSet{}, rangeSet{}, rangeSet{}
+	s.wanted, s.slow, s.deferred, s.deferredAll = rangeSet{}, rangeSet{}, rangeSet{}, false
 	s.source = s.frontier.addSource(s.store, Ticking, 0)
 	s.source.stream = s
 	s.want(region.Range{}, survey)
@@ -152,7 +154,7 @@ func (s *Stream) awaits(key []byte) bool {
 			return true
 		}
 	}
-	return s.wanted.has(key) || s.slow.has(key) || s.deferred.has(key)
+	return s.deferredAll || s.wanted.has(key) || s.slow.has(key) || s.deferred.has(key)
 }
 
 func (f *Frontier) applyHold(event *storewire.Event, p piece) {
@@ -178,6 +180,10 @@ func (s *Stream) leave(keys region.Range) {
 	s.slow.remove(keys)
 	s.deferred.remove(keys)
 	s.void(keys)
+	// A deposed store that returns leaves thousands of ranges at once, and has none of them.
+	if s.source.pieces == 0 {
+		return
+	}
 	f.pieces.Update(keys, func(p piece) piece {
 		if p.source != s.source.slot {
 			return p
@@ -202,15 +208,25 @@ func (s *Stream) leave(keys region.Range) {
 // fewDeferred is how many ranges are worth naming, rather than asking the store for all it owns.
 const fewDeferred = 64
 
+// postpone defers keys.
+func (s *Stream) postpone(keys region.Range) {
+	if s.deferredAll {
+		return
+	}
+	s.deferred.add(keys, owned)
+	if s.deferred.ranges > fewDeferred {
+		s.deferred, s.deferredAll = rangeSet{}, true
+	}
+}
+
 func (s *Stream) wantDeferred() {
 	switch {
-	case s.deferred.isEmpty():
-	case s.deferred.ranges > fewDeferred:
+	case s.deferredAll:
 		s.want(region.Range{}, survey)
-	default:
+	case !s.deferred.isEmpty():
 		s.deferred.move(region.Range{}, func(part region.Range) { s.want(part, owned) })
 	}
-	s.deferred = rangeSet{}
+	s.deferred, s.deferredAll = rangeSet{}, false
 }
 
 // void keeps the scans under way from touching keys.
