@@ -14,6 +14,9 @@ import (
 // before stores that have some there are refused more. The others are refused at twice that.
 const heavyQueueBytes = 16 << 20
 
+// heavyEntryCost is the most that several steps may cost in one entry: about a millisecond of applying.
+const heavyEntryCost = 64 << 10
+
 var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the leader can save them")
 
 // sender is a connection or stream that carries reports.
@@ -130,21 +133,29 @@ func (h *heavyWrites) storeFor(from *sender, id uint64, now time.Time) *heavySto
 	return h.queue.Store(id, now)
 }
 
-// next returns the step that may go now that so many batches have gone, or nil. If one will be due
-// later, wake is called then.
-func (h *heavyWrites) next(now time.Time, gone int, wake func()) *heavyStep {
-	step, ok, retry := h.queue.Next(now, func(c *heavyCommand) bool { return c.after <= gone })
-	switch {
-	case ok:
-		h.bytes.Of(step.Item.messageBytes).Add(int64(-step.Bytes))
-		return new(step)
-	case retry.IsZero():
-	case h.timer == nil:
-		h.timer = time.AfterFunc(retry.Sub(now), wake)
-	default:
-		h.timer.Reset(retry.Sub(now))
+// next returns the steps for one entry, of those that may go now that so many batches have gone.
+// They share it because commits, not bytes, are scarce when every store has a backlog. If a step
+// will be due later, wake is called then.
+func (h *heavyWrites) next(now time.Time, gone int, wake func()) (steps []heavyStep) {
+	cost := 0
+	ready := func(step *heavyStep) bool {
+		return step.Item.after <= gone && (cost == 0 || cost+step.Cost <= heavyEntryCost)
 	}
-	return nil
+	for {
+		step, ok, retry := h.queue.Next(now, ready)
+		switch {
+		case ok:
+			h.bytes.Of(step.Item.messageBytes).Add(int64(-step.Bytes))
+			steps, cost = append(steps, step), cost+step.Cost
+			continue
+		case retry.IsZero():
+		case h.timer == nil:
+			h.timer = time.AfterFunc(retry.Sub(now), wake)
+		default:
+			h.timer.Reset(retry.Sub(now))
+		}
+		return steps
+	}
 }
 
 func (h *heavyWrites) drain() (askers []asker) {

@@ -94,15 +94,17 @@ func (p *proposals) gather(kind state.Kind, payload []byte, a asker) {
 	p.bytes.Add(int64(len(payload) + commandOverhead))
 }
 
-// Next hands a batch to the consensus node: in turn the oldest that waits, and a step from the fair queue.
+// Next hands a batch to the consensus node: in turn the oldest that waits, and steps from the fair queue.
 func (p *proposals) Next() (data []byte, waiter any) {
 	now := time.Now()
-	b, step := p.take(now)
-	if step != nil {
-		// The step may be 16 MiB, so it is copied without the lock.
+	b, steps := p.take(now)
+	if len(steps) > 0 {
 		b = spareBatches.Get().(*batch)
+	}
+	// A step may be 16 MiB, so they are copied without the lock.
+	for _, step := range steps {
 		b.entry = state.AppendCommand(b.entry, state.Reports, step.Item.payload)
-		b.askers, b.heavyCost = append(b.askers, step.Item.asker), step.Cost
+		b.askers, b.heavyCost = append(b.askers, step.Item.asker), b.heavyCost+step.Cost
 	}
 	if b == nil {
 		return nil, nil
@@ -111,13 +113,13 @@ func (p *proposals) Next() (data []byte, waiter any) {
 	return b.entry, b
 }
 
-func (p *proposals) take(now time.Time) (*batch, *heavyStep) {
+func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.heavy.wentLast || len(p.waiting) == 0 {
-		if step := p.heavy.next(now, p.begun-len(p.waiting), p.wake); step != nil {
+		if steps := p.heavy.next(now, p.begun-len(p.waiting), p.wake); len(steps) > 0 {
 			p.heavy.wentLast = true
-			return nil, step
+			return nil, steps
 		}
 	}
 	if len(p.waiting) == 0 {

@@ -144,3 +144,22 @@ func TestAHeavyStoreIsPacedOnlyBesideLightOnes(t *testing.T) {
 	require.InDelta(t, 9<<20, loggedInASecond(true, separate), 1<<20)
 	require.Less(t, loggedInASecond(true, batchOf(1, 64, region.MaxKeyBytes, true)), 3<<20)
 }
+
+func TestManyStoresBacklogsShareEntries(t *testing.T) {
+	const stores, messages = 100, 40
+	p := newTestProposals()
+	for range messages {
+		for store := range uint64(stores) {
+			require.NoError(t, p.submitReports(newTestSender(), batchOf(store+1, 30, 10, false), newFuture(), 0))
+		}
+	}
+	entries, commands := 0, 0
+	for commands < stores*messages {
+		batches, _ := takeAll(p)
+		for _, b := range batches {
+			entries, commands = entries+1, commands+len(b.askers)
+			p.release(b)
+		}
+	}
+	require.Less(t, entries, commands/10)
+}

@@ -27,6 +27,9 @@ const (
 	// window is how much of the queue may be in the log and not yet applied, about 3 ms of work.
 	// With no light store to delay, it is soleWindow.
 	window, soleWindow = 256 << 10, 1 << 20
+	// windowPerStore widens it for each store that waits. When hundreds do, as after an outage, they
+	// are the load itself, and could not catch up through a window meant for a flood.
+	windowPerStore = 512
 	// lightMemory is how long after a light message more are expected.
 	lightMemory = time.Second
 )
@@ -143,11 +146,11 @@ func (q *Queue[T]) shared(s *Store[T], now time.Time) bool {
 
 // Next takes the step whose turn it is, of those that are ready. Its cost must later be given to
 // Done. If there is none, retry is when a bucket will allow one, or zero if time alone will not help.
-func (q *Queue[T]) Next(now time.Time, ready func(*T) bool) (step Step[T], ok bool, retry time.Time) {
+func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T], ok bool, retry time.Time) {
 	for range q.turns {
 		s := q.turns[0]
 		shared := q.shared(s, now)
-		if q.inFlight >= soleWindow || shared && q.inFlight >= window || !ready(&s.steps[0].Item) {
+		if q.inFlight >= soleWindow || shared && q.inFlight >= window+windowPerStore*len(q.turns) || !ready(&s.steps[0]) {
 			return step, false, time.Time{}
 		}
 		q.turns[0], q.turns = nil, q.turns[1:]
