@@ -44,7 +44,7 @@ type backlog struct {
 	supersededCount int
 	// released holds the tags of superseded reports that are to be answered now.
 	released []uint64
-	// coalesced is how many reports were left by the last coalescing, and added how many came since.
+	// coalesced is how many reports were left by the last coalescing, and added how many came, or came back, since.
 	coalesced, added int
 }
 
@@ -99,6 +99,7 @@ func (b *backlog) putBack(reports []queued, maybeSaved bool) {
 		q.retried = q.retried || maybeSaved
 		b.again = append(b.again, q)
 	}
+	b.added += len(reports)
 }
 
 // coalesce sets aside each lone report that a newer one in the queue makes needless, and returns how
