@@ -87,7 +87,7 @@ func (c *Client) persist(ctx context.Context, who audience, try rpc) error {
 	for attempt := 0; ; attempt, turn = attempt+1, turn+1 {
 		replica, err := c.directory.pick(who, turn)
 		if err == nil {
-			if err = c.callAt(ctx, replica, try); err != nil && retryable(err) && ctx.Err() == nil {
+			if err = c.callAt(ctx, replica, try); err != nil && retryable(err) && !over(ctx) {
 				c.directory.suspect(replica, err)
 				cause = err
 			}
@@ -102,6 +102,12 @@ func (c *Client) persist(ctx context.Context, who audience, try rpc) error {
 		}
 		c.directory.pause(attempt)
 	}
+}
+
+// over reports whether ctx has ended or is past its deadline, which gRPC can notice first.
+func over(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() != nil || limited && time.Until(deadline) <= 0
 }
 
 // method is a unary method of a generated gRPC client S, such as quarryv1.MapServiceClient.Cut.

@@ -11,6 +11,14 @@ import (
 	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
+// lateTimer is a context that ends a while after its deadline, as any may on a busy machine.
+type lateTimer struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c lateTimer) Deadline() (time.Time, bool) { return c.deadline, true }
+
 func TestAStoreThatRestartsElsewhereFencesItsOldProcess(t *testing.T) {
 	t.Parallel()
 	cluster := replicatest.Start(t, 1)
@@ -20,9 +28,9 @@ func TestAStoreThatRestartsElsewhereFencesItsOldProcess(t *testing.T) {
 	require.NoError(t, err)
 
 	moved := client.Store{ID: 7, Address: "new:1"}
-	brief, cancel := context.WithTimeout(t.Context(), time.Second)
+	brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	require.ErrorContains(t, second.RegisterStore(brief, moved), "live at old:1")
+	require.ErrorContains(t, second.RegisterStore(lateTimer{brief, time.Now().Add(time.Second)}, moved), "live at old:1")
 	require.NoError(t, second.RegisterStore(t.Context(), moved))
 
 	_, err = original.Timestamp(t.Context())
