@@ -87,17 +87,22 @@ func TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown(t *testing.T)
 	pieces := tiles(2)
 	s.save(pieces...)
 	cache := s.cluster.Client(0).NewRouteCache(t.Context(), 10)
-	cached := func() bool {
-		first, _ := cache.Locate(t.Context(), nil)
-		again, _ := cache.Locate(t.Context(), nil)
-		return first != nil && first == again
+	// A watch begins with Clear, and may then report a change that a lookup has already seen. Only once it
+	// has dropped two routes in turn is the first, cached again, sure to stay.
+	awaitCached := func(key []byte) {
+		require.Eventually(t, func() bool {
+			first, _ := cache.Locate(t.Context(), key)
+			again, _ := cache.Locate(t.Context(), key)
+			return first != nil && first == again
+		}, time.Minute, time.Millisecond)
 	}
-	// A watch begins with Clear. Only once it has dropped a route is the next one sure to stay.
-	require.Eventually(t, cached, time.Minute, time.Millisecond)
-	pieces[0].Leader, pieces[0].Term = 2, 2
-	s.save(pieces[0])
-	awaitLeader(t, cache, nil, 2)
-	require.Eventually(t, cached, time.Minute, time.Millisecond)
+	for i := range pieces {
+		awaitCached(pieces[i].Range.Start)
+		pieces[i].Leader, pieces[i].Term = 2, 2
+		s.save(pieces[i])
+		awaitLeader(t, cache, pieces[i].Range.Start, 2)
+	}
+	awaitCached(nil)
 
 	s.cluster.Stop(0)
 	pieces[0].Leader, pieces[0].Term = 1, 3
