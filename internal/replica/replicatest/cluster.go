@@ -2,6 +2,7 @@
 package replicatest
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"testing"
@@ -25,11 +26,15 @@ type Cluster struct {
 	Servers []*replica.Server
 	dirs    []string
 	stops   []func()
+	// log is what the replicas have logged, and is shown if the test fails.
+	log    bytes.Buffer
+	logger *slog.Logger
 }
 
 // Start founds a cluster of the given number of replicas.
 func Start(tb testing.TB, replicas int) *Cluster {
 	c := &Cluster{tb: tb, Endpoints: make([]string, replicas), Servers: make([]*replica.Server, replicas), stops: make([]func(), replicas)}
+	c.logger = slog.New(slog.NewTextHandler(&c.log, nil))
 	for i := range replicas {
 		c.Endpoints[i], c.dirs = "127.0.0.1:0", append(c.dirs, tb.TempDir())
 		c.Restart(i)
@@ -37,6 +42,9 @@ func Start(tb testing.TB, replicas int) *Cluster {
 	tb.Cleanup(func() {
 		for i := range replicas {
 			c.Stop(i)
+		}
+		if tb.Failed() {
+			tb.Log(c.log.String())
 		}
 	})
 	_, err := c.Client().Init(tb.Context())
@@ -85,7 +93,7 @@ func (c *Cluster) Stop(index int) {
 
 // Restart starts a stopped replica, with its disk and address.
 func (c *Cluster) Restart(index int) {
-	server, err := replica.Open(replica.Config{Dir: c.dirs[index], Listen: c.Endpoints[index], Logger: slog.New(slog.DiscardHandler)})
+	server, err := replica.Open(replica.Config{Dir: c.dirs[index], Listen: c.Endpoints[index], Logger: c.logger.With("member", index+1)})
 	require.NoError(c.tb, err)
 	c.Endpoints[index], c.Servers[index] = server.Address(), server
 	ctx, cancel := context.WithCancel(context.Background())
