@@ -32,9 +32,9 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 }
 
 func TestStoresOnPlainGRPCOutliveTheirLeader(t *testing.T) {
-	for _, tick := range []string{"0", "10"} {
+	for tick, secure := range map[string]string{"0": "--secure=false", "10": "--secure"} {
 		workload := strings.Replace(small, `"tick_ms": 50`, `"protocol": "grpc", "tick_ms": `+tick, 1)
-		outcome, said := simRun(t.Context(), t, workload+`"duration_s": 3, "events": [{"at_s": 1, "do": "kill", "target": "leader", "for_s": 1}]}`)
+		outcome, said := simRun(t.Context(), t, workload+`"duration_s": 3, "events": [{"at_s": 1, "do": "kill", "target": "leader", "for_s": 1}]}`, secure)
 		requireRight(t, outcome, said)
 		require.Equal(t, outcome.Heartbeat.OfferedPerS, outcome.Heartbeat.AnsweredPerS, said)
 		require.NotZero(t, outcome.Elections)

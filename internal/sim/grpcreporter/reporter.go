@@ -10,11 +10,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/transport/dial"
-	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
@@ -124,10 +123,7 @@ func (r *Reporter) flush() {
 
 func (r *Reporter) enqueue(message []piece) {
 	r.messages = append(r.messages, message)
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
+	raise(r.wake)
 }
 
 // rewind has the next stream start with what the last one left unanswered.
@@ -148,36 +144,30 @@ func (r *Reporter) stream(ctx context.Context) error {
 	if !found {
 		return errors.New("no replica leads")
 	}
-	conn, err := dial.GRPC(leader.Address, r.config.Cluster.TLS, security.Replica)
+	stream, err := startCall(ctx, leader.Address, r.config.Cluster.TLS)
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
 	parts, ctx := errgroup.WithContext(ctx)
-	stream, err := quarryv1.NewMapServiceClient(conn).Report(ctx)
-	if err != nil {
-		return err
-	}
+	context.AfterFunc(ctx, func() { _ = stream.conn.Close() })
 	parts.Go(func() error { return r.send(ctx, stream) })
 	parts.Go(func() error { return r.receive(stream, leader.ID) })
 	parts.Go(func() error { return r.awaitSilence(ctx) })
 	return parts.Wait()
 }
 
-func (r *Reporter) send(ctx context.Context, stream quarryv1.MapService_ReportClient) error {
-	for {
+func (r *Reporter) send(ctx context.Context, stream *call) (err error) {
+	buffer := make([]byte, prefixBytes)
+	for err == nil {
 		if message := r.takeUnsent(); message != nil {
-			if err := stream.Send(encode(message)); err != nil {
-				return err
+			if buffer, err = (proto.MarshalOptions{}).MarshalAppend(buffer[:prefixBytes], encode(message)); err == nil {
+				err = stream.send(ctx, buffer)
 			}
-			continue
-		}
-		select {
-		case <-r.wake:
-		case <-ctx.Done():
-			return ctx.Err()
+		} else if err = stream.flush(); err == nil {
+			err = await(ctx, r.wake)
 		}
 	}
+	return err
 }
 
 func (r *Reporter) takeUnsent() []piece {
@@ -211,11 +201,14 @@ var verdicts = map[quarryv1.Verdict]region.Verdict{
 	quarryv1.Verdict_VERDICT_SAVED: region.Saved, quarryv1.Verdict_VERDICT_OUTDATED: region.Outdated, quarryv1.Verdict_VERDICT_INVALID: region.Invalid,
 }
 
-func (r *Reporter) receive(stream quarryv1.MapService_ReportClient, replica uint64) error {
+func (r *Reporter) receive(stream *call, replica uint64) error {
 	var answers []client.Answer
-	for {
-		response, err := stream.Recv()
+	for response := new(quarryv1.ReportResponse); ; {
+		message, err := stream.receive()
 		if err != nil {
+			return err
+		}
+		if err := proto.Unmarshal(message, response); err != nil {
 			return err
 		}
 		if answers, err = r.settle(answers[:0], response, replica); err != nil {
