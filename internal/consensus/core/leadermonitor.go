@@ -3,7 +3,8 @@ package core
 import "log/slog"
 
 // A leader whose write has taken slowDiskTicks transfers leadership to a follower that has been
-// ahead of it all that time. After hungDiskTicks it steps down whatever the others do.
+// ahead of it all that time, and whose own writes go on. After hungDiskTicks it steps down whatever
+// the others do.
 const (
 	slowDiskTicks = 50
 	hungDiskTicks = 500
@@ -21,6 +22,9 @@ type leaderMonitor struct {
 
 	// keptUpAt is when no follower was last known to be ahead of this leader's disk.
 	keptUpAt int
+	// bestMatch is how far the best follower's log went, and progressAt when that last grew or was complete.
+	bestMatch  uint64
+	progressAt int
 }
 
 // tick returns the reason to step down, if there is one.
@@ -34,9 +38,12 @@ func (l *leaderMonitor) tick() (reason string) {
 	case writing == 0:
 		l.keptUpAt = l.clock.now
 	case !l.transfer.requested():
-		// Being ahead for a moment proves nothing: all disks may have stalled, and the follower's resumed first.
 		id, match := l.transfer.bestSuccessor()
-		if match <= l.raft.log.durable {
+		if match != l.bestMatch || match == l.raft.log.last.Index {
+			l.bestMatch, l.progressAt = match, l.clock.now
+		}
+		// Being ahead is not enough: all disks may have stalled, and the follower's stalled last or resumed first.
+		if match <= l.raft.log.durable || l.clock.since(l.progressAt) >= slowDiskTicks/2 {
 			l.keptUpAt = l.clock.now
 		} else if min(writing, l.clock.since(l.keptUpAt)) >= slowDiskTicks {
 			l.logger.Warn("handing over because the disk is slow", "to", id)

@@ -205,6 +205,18 @@ func TestALeaderStaysWhenEveryDiskStalls(t *testing.T) {
 	})
 }
 
+func TestALeaderStaysWhenTheOtherDisksStallJustAfterItsOwn(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		leader.diskHangsUntil = w.now + 2*time.Second
+		w.commit()
+		for _, follower := range followers {
+			follower.diskHangsUntil = leader.diskHangsUntil
+		}
+		require.Zero(t, w.electionsDuring(4*time.Second))
+	})
+}
+
 func TestALeaderWithAHungDiskHandsOverWithoutAPause(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		leader, _ := w.leader()
