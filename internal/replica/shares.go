@@ -15,6 +15,9 @@ const (
 	protectFor = time.Second
 	// mostLargeTurns bounds the memory of answers that are being made, which can be 50 MB each.
 	mostLargeTurns = 8
+	// A share is saved up only long enough to cover a late timer. On a follower, routers must also be
+	// able to catch up after it has been kept off its cores.
+	shortBurst, followerBurst = 3 * time.Millisecond, 100 * time.Millisecond
 )
 
 func newBudget() *budget.Budget {
@@ -33,8 +36,9 @@ func readShares(cores int, reports, leads bool) (small, large budget.Share) {
 	}
 	all := float64(cores)
 	small.Cores, large.Cores, large.Turns = all*5/8, all/4, min(max(cores/4, 1), mostLargeTurns)
+	small.Burst, large.Burst = followerBurst, shortBurst
 	if leads {
-		small.Cores, large.Cores = all/6, all/6
+		small.Cores, large.Cores, small.Burst = all/6, all/6, shortBurst
 	}
 	return small, large
 }

@@ -33,6 +33,8 @@ type Share struct {
 	Turns int
 	// Cores is how many seconds of work may be charged in a second, or 0 for any number.
 	Cores float64
+	// Burst is for how long an unused share is saved up.
+	Burst time.Duration
 }
 
 // Stats counts what a Budget has done.
@@ -69,8 +71,8 @@ func New(limits Limits) *Budget {
 		accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
-	b.lanes[small] = lane{burst: smallBurst, answerLimit: 2 * limits.AnswerBytes}
-	b.lanes[large] = lane{burst: largeBurst, answerLimit: limits.AnswerBytes}
+	b.lanes[small] = lane{answerLimit: 2 * limits.AnswerBytes}
+	b.lanes[large] = lane{answerLimit: limits.AnswerBytes}
 	return b
 }
 

@@ -13,14 +13,9 @@ const small, large = 0, 1
 // answers can overshoot their limit.
 const clientTurns = 8
 
-// A lane saves up its share for this long. Timers are late by a millisecond, and small reads come
-// in bursts, one for each ReadIndex batch.
-const smallBurst, largeBurst = 3 * time.Millisecond, 2 * time.Millisecond
-
 // lane is a queue of clients, with a bound on its turns and a token bucket for their cost.
 type lane struct {
 	Share
-	burst time.Duration
 	// answerLimit is how many unwritten bytes, of all clients, stop the lane.
 	answerLimit int
 
@@ -54,7 +49,7 @@ func (q *queue) blocked() bool { return q.running == clientTurns || q.client.bac
 func (l *lane) charge(q *queue, cost, now time.Duration) {
 	q.used += cost
 	if l.Cores > 0 {
-		l.paidUntil = max(l.paidUntil, now-l.burst) + time.Duration(float64(cost)/l.Cores)
+		l.paidUntil = max(l.paidUntil, now-l.Burst) + time.Duration(float64(cost)/l.Cores)
 	}
 }
 
