@@ -55,6 +55,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [dashboard.md](dashboard.md) | What the dashboard may claim about a failing cluster |
 | [subscriptions.md](subscriptions.md) | Uptime in place of clocks, fencing tokens and store leases |
 | [map-watch.md](map-watch.md) | How the map watch lost changes, and how the simulator checks it |
+| [read-budget.md](read-budget.md) | One table of operations, and three designs for what readers may take |
 | [storehost.md](storehost.md) | The parts of a simulated store host |
 | [crowd.md](crowd.md) | Abusers in the simulator, and overload that outlasts its cause |
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |

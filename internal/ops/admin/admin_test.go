@@ -74,7 +74,7 @@ func TestLongBodiesAreAnsweredUpToTheLimitOnQueries(t *testing.T) {
 		body := `{"queries": [` + strings.Repeat(query+",", queries-1) + query + `]}`
 		// A MultiReader has no length, and so is sent in chunks.
 		for _, reader := range []io.Reader{strings.NewReader(body), io.MultiReader(strings.NewReader(body))} {
-			request, err := http.NewRequestWithContext(t.Context(), "POST", url+"/v1/lookup", reader)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/v1/lookup", reader)
 			require.NoError(t, err)
 			response, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)

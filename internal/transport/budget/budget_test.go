@@ -29,7 +29,7 @@ func run(t *testing.T, limits Limits, test func(*testing.T, *rig)) {
 		r := &rig{Budget: New(limits), ctx: ctx}
 		defer r.running.Wait()
 		defer cancel()
-		r.SetShares(Share{Turns: 8, Cores: 0.5, Burst: 3 * time.Millisecond}, Share{Turns: 2, Cores: 1})
+		r.SetShares(Share{Turns: 8, Cores: 0.5, Burst: 3 * time.Millisecond}, Share{Turns: 2, Cores: 1, Burst: 2 * time.Millisecond})
 		r.running.Go(func() { r.Run(ctx) })
 		test(t, r)
 	})
