@@ -147,8 +147,10 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 
 func (c *call) retry(err error, promptly bool) {
 	switch {
-	case !retryable(err) || c.expired(time.Now()):
+	case !retryable(err):
 		c.finish(nil, err)
+	case c.expired(time.Now()):
+		c.giveUp(err)
 	case promptly:
 		c.send()
 	default:
@@ -157,6 +159,16 @@ func (c *call) retry(err error, promptly bool) {
 }
 
 func (c *call) expired(now time.Time) bool { return c.ctx.Err() != nil || now.After(c.deadline) }
+
+// giveUp ends an expired call with the same kind of error that do returns if it notices first.
+func (c *call) giveUp(cause error) {
+	c.leaveBatch(true)
+	if errors.Is(c.ctx.Err(), context.Canceled) {
+		c.finish(nil, c.ctx.Err())
+	} else {
+		c.finish(nil, lateError{cause})
+	}
+}
 
 func (c *call) finish(body []byte, err error) {
 	c.leaveBatch(err != nil && retryable(err))
@@ -227,6 +239,6 @@ func (l *lane) failExpired() {
 	failure := l.failure
 	l.parking.Unlock()
 	for _, c := range expired {
-		c.finish(nil, failure)
+		c.giveUp(failure)
 	}
 }

@@ -173,6 +173,20 @@ func TestReporterKeepsTheNewestReportThroughAnOutage(t *testing.T) {
 	require.EqualValues(t, 1000, span.Bytes)
 }
 
+func TestACallThatEndsBetweenRetriesSaysWhy(t *testing.T) {
+	s := newStore(t, 1)
+	s.cluster.Stop(0)
+	late, stop := context.WithTimeout(t.Context(), 0)
+	defer stop()
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, ctx := range []context.Context{late, canceled} {
+		failure := make(chan error, 1)
+		s.LookupFunc(ctx, []region.Query{{By: region.ByKey}}, func(_ []region.Span, err error) { failure <- err })
+		require.ErrorIs(t, <-failure, ctx.Err())
+	}
+}
+
 func TestClientOfAnotherClusterIsRefused(t *testing.T) {
 	s := newStore(t, 1)
 	other := replicatest.Start(t, 1)
