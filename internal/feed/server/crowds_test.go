@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -134,9 +135,17 @@ func TestTwentyThousandSubscriptionsShareAConnection(t *testing.T) {
 	before := liveBytes()
 	unread := w.follow(client.SubscribeOptions{})
 	followers := make([]*follower, 20_000)
+	// One at a time, each would wait for a round of all those before it.
+	var subscribing errgroup.Group
+	subscribing.SetLimit(500)
 	for i := range followers {
-		followers[i] = w.follow(client.SubscribeOptions{Range: keys(i%5000, i%5000+1+i/5000)})
+		subscribing.Go(func() error {
+			followers[i] = w.follow(client.SubscribeOptions{Range: keys(i%5000, i%5000+1+i/5000)})
+			return nil
+		})
 	}
+	require.NoError(t, subscribing.Wait())
+	require.NotContains(t, followers, (*follower)(nil))
 	last := w.write(2000, 2000, 500)
 	for _, f := range followers {
 		require.NoError(t, f.readThrough(last))
