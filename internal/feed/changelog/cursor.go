@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sort"
 	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/region"
 )
@@ -56,6 +57,8 @@ type Progress struct {
 	// More says that further changes are in the log. Blocked says that none could be read yet, because
 	// the disk was taken or a Pin refused.
 	More, Blocked bool
+	// Since is when the first of those further changes could be read.
+	Since time.Time
 	// Base, unless it is 0, says that nothing was read because the log has only the changes later
 	// than this. The caller must get the others elsewhere, and then read again.
 	Base region.Timestamp
@@ -88,16 +91,18 @@ func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 	if read == len(ahead) {
 		return Progress{Through: before(openOldest)}
 	}
-	return Progress{Through: before(min(openOldest, ahead[read].floor)), More: true, Blocked: read == 0 && out.Size() == 0}
+	next := &ahead[read]
+	return Progress{Through: before(min(openOldest, next.floor)), More: true, Blocked: read == 0 && out.Size() == 0, Since: next.sealed}
 }
 
 func before(ts region.Timestamp) region.Timestamp { return max(ts, 1) - 1 }
 
 // upcoming is what a reader needs of an entry.
 type upcoming struct {
-	block *Block
-	spill *spill
-	floor region.Timestamp
+	block  *Block
+	spill  *spill
+	floor  region.Timestamp
+	sealed time.Time
 }
 
 func (u upcoming) load(d *disk) (*Block, error) {
@@ -122,7 +127,7 @@ func (c *Cursor) peek(room []upcoming, after region.Timestamp) ([]upcoming, regi
 	entries := l.entries[c.next.Load()-l.first:]
 	room = room[:min(len(room), len(entries))]
 	for i := range room {
-		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].floor}
+		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].floor, entries[i].sealed}
 	}
 	return room, region.Timestamp(l.openOldest.Load())
 }

@@ -13,6 +13,7 @@ package changelog
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/keymap"
@@ -68,6 +69,7 @@ type entry struct {
 	// ceiling is the newest timestamp in this block and all before it. floor is the oldest in this
 	// block and all after it. Neither falls from one entry to the next.
 	ceiling, floor region.Timestamp
+	sealed         time.Time
 }
 
 // New returns an empty log of the changes later than base, which spills into dir. With a base
@@ -132,7 +134,7 @@ func (l *Log) seal() {
 	block := l.open.Seal()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	added := entry{block: block, ceiling: block.newest, floor: block.oldest}
+	added := entry{block: block, ceiling: block.newest, floor: block.oldest, sealed: time.Now()}
 	if n := len(l.entries); n > 0 {
 		added.ceiling = max(added.ceiling, l.entries[n-1].ceiling)
 	}

@@ -126,6 +126,7 @@ func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
 
 // step sends the next message, if there is one, and waits until gRPC has written it.
 func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
+	turn := g.awaitTurn(ctx)
 	buffers := g.server.memory.grpc
 	buf := buffers.borrow()
 	defer func() { buffers.giveBack(buf, err == nil) }()
@@ -135,7 +136,8 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 		pinned = g.server.pins.pin(block, func() { port.Disconnect(ctx) })
 		return pinned != nil
 	}}
-	if more, err = g.produce(&batch); pinned != nil {
+	more, err = g.produce(&batch)
+	if turn.end(); pinned != nil {
 		defer pinned.release()
 		return true, g.send(ctx, slices.Collect(slices.Chunk(batch.Large, partBytes)), pinned.touch)
 	}
@@ -147,10 +149,26 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 	if resolved := g.resolve(now); resolved != 0 {
 		*buf = feedwire.AppendResolved(*buf, resolved)
 	}
-	if len(*buf) == 0 && now.Sub(g.sentAt) < streamKeepAlive-longestRound {
+	if len(*buf) == 0 && now.Before(g.keepAliveAt()) {
 		return more, nil
 	}
 	return more, g.send(ctx, [][]byte{*buf}, func() {})
+}
+
+func (g *grpcStream) keepAliveAt() time.Time { return g.sentAt.Add(streamKeepAlive - longestRound) }
+
+// awaitTurn waits for a turn if the stream is catching up, but not past the time for a keep-alive.
+func (g *grpcStream) awaitTurn(ctx context.Context) turn {
+	if !g.catchingUp() {
+		return turn{}
+	}
+	select {
+	case <-g.server.turns:
+		return turn{g.server.turns}
+	case <-time.After(time.Until(g.keepAliveAt())):
+	case <-ctx.Done():
+	}
+	return turn{}
 }
 
 // send sends one message, and calls progress as each part of it is written.

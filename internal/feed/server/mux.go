@@ -24,6 +24,8 @@ const (
 	queuedRequests = 64
 	// leastRoom is the least that a batch is given of the send buffer.
 	leastRoom = narrowBytes / 2
+	// stepsPerTurn bounds a turn in which streams find little to send.
+	stepsPerTurn = 16
 )
 
 var errStopping = refusal.Unavailable.Because("the feed server is stopping")
@@ -31,8 +33,8 @@ var errStopping = refusal.Unavailable.Because("the feed server is stopping")
 var errEvicted = refusal.Overloaded.Because("the subscriber stalled on a large value, and others need the memory")
 
 // mux serves all the subscriptions of one connection, on one goroutine. In each round, every one that
-// is up to date gets a message if there is anything to say. Between rounds, those with a backlog take
-// turns, so they delay the others by one message at most.
+// is up to date gets a message if there is anything to say. Between rounds, those with a backlog get
+// a message each in rotation, so they delay the others by one message at most.
 type mux struct {
 	sender
 	server   *Server
@@ -41,13 +43,17 @@ type mux struct {
 	pace     pacer
 	sweep    changelog.Sweep
 
-	byID         map[uint32]*stream
-	byStart      *btree.BTreeG[*stream]
-	due, backlog []*stream
+	byID    map[uint32]*stream
+	byStart *btree.BTreeG[*stream]
+	due     []*stream
+	// Streams with more to send wait in backlog, or in behind if they need one of the server's turns.
+	backlog, behind []*stream
+	turn            turn
 
 	// buf is borrowed while there is something to write. err is the first failure to.
 	buf     *[]byte
 	err     error
+	wrote   bool
 	aliveAt time.Time
 
 	wokenMu sync.Mutex
@@ -60,7 +66,7 @@ type stream struct {
 	*subscriber
 	id     uint32
 	credit int64
-	// inBacklog says that the stream waits for a turn, and so is left out of rounds.
+	// inBacklog says that the stream is in backlog or behind, and so is left out of rounds.
 	inBacklog, closed bool
 	// resolvable and idle are this round's.
 	resolvable region.Timestamp
@@ -92,10 +98,13 @@ func (m *mux) run(ctx context.Context) error {
 	due := time.NewTimer(0)
 	defer due.Stop()
 	for m.err == nil {
-		var turn <-chan struct{}
+		var next, turns <-chan struct{}
+		if len(m.behind) > 0 {
+			turns = m.server.turns
+		}
 		if len(m.backlog) > 0 {
-			turn = ready
-		} else if len(m.requests) == 0 {
+			next = ready
+		} else if len(m.requests) == 0 && len(turns) == 0 {
 			m.flush()
 		}
 		select {
@@ -111,15 +120,25 @@ func (m *mux) run(ctx context.Context) error {
 			m.handle(r)
 		case <-m.wakeup:
 			m.takeWoken()
-		case <-turn:
-			st := m.backlog[0]
-			m.backlog[0], m.backlog, st.inBacklog = nil, m.backlog[1:], false
-			m.step(st, time.Now())
+		case <-next:
+			m.step(dequeue(&m.backlog), time.Now())
+		case <-turns:
+			m.turn = turn{m.server.turns}
+			m.catchUp()
 		case <-ctx.Done():
 			return errStopping
 		}
 	}
 	return m.err
+}
+
+// catchUp serves the streams that are behind, up to one write or stepsPerTurn, and ends the turn.
+func (m *mux) catchUp() {
+	m.wrote = false
+	for steps := 0; steps < stepsPerTurn && len(m.behind) > 0 && !m.wrote; steps++ {
+		m.step(dequeue(&m.behind), time.Now())
+	}
+	m.turn.end()
 }
 
 // close dismisses every subscriber. Requests must no longer be read.
@@ -166,9 +185,20 @@ func (m *mux) remove(st *stream) {
 }
 
 func (m *mux) enqueue(st *stream) {
-	if !st.inBacklog {
-		st.inBacklog, m.backlog = true, append(m.backlog, st)
+	switch {
+	case st.inBacklog:
+	case st.catchingUp():
+		m.behind = append(m.behind, st)
+	default:
+		m.backlog = append(m.backlog, st)
 	}
+	st.inBacklog = true
+}
+
+func dequeue(queue *[]*stream) *stream {
+	st := (*queue)[0]
+	(*queue)[0], *queue, st.inBacklog = nil, (*queue)[1:], false
+	return st
 }
 
 func (m *mux) wakeStream(st *stream) {
@@ -194,6 +224,8 @@ func (m *mux) round() {
 		m.aliveAt = now
 		m.room()
 		*m.buf = wire.AppendFrame(*m.buf, 0, feedwire.OpKeepAlive, nil)
+		// Each round costs the mux its place in the queue for turns, so in a long queue it would get none.
+		m.catchUp()
 	}
 	due := m.dueStreams()
 	// A sweep searches the blocks as a read does, so one stream alone would only search them twice.

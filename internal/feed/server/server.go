@@ -86,6 +86,7 @@ type Server struct {
 	past   *past
 	pins   *pins
 	memory memory
+	turns  turns
 
 	sentBytes atomic.Uint64
 
@@ -126,7 +127,7 @@ func newServer(config Config) *Server {
 	s := &Server{
 		config: config, cluster: config.Cluster, grpcStreams: map[string]int{},
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
-		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}),
+		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(),
 	}
 	s.mesh = relay.New(relay.Config{Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Logger: config.Logger})
 	if config.Stores == nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
@@ -38,6 +39,8 @@ type session struct {
 	reach region.Timestamp
 	given int
 
+	// late says that what comes next has been in the log for over lateAfter.
+	late bool
 	// phase is for Lag.
 	phase atomic.Pointer[string]
 }
@@ -73,6 +76,9 @@ func (s *session) startContents(from []byte) {
 
 func (s *session) inContents() bool { return s.query != nil && s.query.contents }
 
+// catchingUp says whether the next step must wait for a turn.
+func (s *session) catchingUp() bool { return s.query != nil || s.late }
+
 // available returns how far the session's range is resolved.
 func (s *session) available() region.Timestamp { return s.server.spans.resolved(s.span) }
 
@@ -82,6 +88,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	available := s.available()
 	if s.query == nil {
 		progress := s.cursor.Read(out, s.floor)
+		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
 			s.floor = max(s.floor, min(available, progress.Through))
 			if s.phase.Store(&phaseLive); progress.More {
