@@ -31,6 +31,21 @@ type lease struct {
 	adopted   region.Timestamp
 }
 
+// measurement is how far a shard had come. Each adoption has a shard pointer of its own.
+type measurement struct {
+	shard *region.Range
+	view  *view
+	marks []capture.Mark
+}
+
+// measure is apart from renew, since it takes turns at the capture's lock, and a busy server must keep its lease.
+func (s *Server) measure(context.Context) error {
+	if v, held := s.source.view.Load(), s.source.shard.Load(); held != nil {
+		s.measured.Store(&measurement{held, v, s.source.capture.Progress(*held, v.ago(laggingAfter), progressMarks)})
+	}
+	return nil
+}
+
 // renew saves the shard's progress, reports the load, and takes up whichever shard it is given.
 func (s *Server) renew(ctx context.Context) error {
 	v, held := s.source.view.Load(), s.source.shard.Load()
@@ -42,8 +57,8 @@ func (s *Server) renew(ctx context.Context) error {
 	}
 	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
-	if held != nil {
-		s.lease.report(request, s.source.capture.Progress(*held, v.ago(laggingAfter), progressMarks), v)
+	if measured := s.measured.Load(); measured != nil && measured.shard == held {
+		s.lease.report(request, measured.marks, measured.view)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
 	defer cancel()

@@ -76,10 +76,11 @@ type Server struct {
 	port    *port.Server
 	started region.Timestamp
 
-	direct *capture.Direct
-	mesh   *relay.Mesh
-	source *source
-	lease  lease
+	direct   *capture.Direct
+	mesh     *relay.Mesh
+	source   *source
+	lease    lease
+	measured atomic.Pointer[measurement]
 
 	log    *changelog.Log
 	spans  *spans
@@ -164,6 +165,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeat(0, "spilling the log to disk", s.trim),
 		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
 		s.repeat(registerEvery, "registering", s.register),
+		s.repeat(renewEvery, "measuring progress", s.measure),
 		s.repeat(renewEvery, "renewing the lease", s.renew),
 		s.repeat(sweepEvery, "sweeping the captured ranges", s.sweep),
 	} {
