@@ -72,6 +72,18 @@ func (f *field) remove(id uint32) {
 	}
 }
 
+// idsUnder samples the regions that tiles cover.
+func (f *field) idsUnder(tiles []tile) (ids []uint32) {
+	const samples = 16
+	from, to := int(tiles[0].from), int(tiles[len(tiles)-1].to)
+	for i := range samples {
+		if id := f.cells[from+(to-from)*i/samples].id; id != 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 func (f *field) size() total {
 	size := total{regions: uint64(len(f.byID)), gaps: slices.ContainsFunc(f.cells[:], func(t tile) bool { return t.id == 0 })}
 	for _, t := range f.byID {

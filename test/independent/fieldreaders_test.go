@@ -54,7 +54,8 @@ func (f *fieldClients) readField(ctx context.Context, rng *rand.Rand, from *repl
 	case 1:
 		err = s.scan(ctx, from, rng.IntN(fieldCells))
 	default:
-		err = s.lookUp(ctx, rng, from, f.lastID.Load())
+		s.draw(rng, f.lastID.Load())
+		err = s.lookUp(ctx, from)
 	}
 	if err == nil {
 		s.back = now()
@@ -62,17 +63,41 @@ func (f *fieldClients) readField(ctx context.Context, rng *rand.Rand, from *repl
 	}
 }
 
-func (s *sighting) lookUp(ctx context.Context, rng *rand.Rand, from *replica, lastID uint32) error {
+// askAfter asks every replica for regions the moment that their eviction is answered, which is when
+// one may have applied it and not yet swept them.
+func (f *fieldClients) askAfter(evicted []uint32) {
+	for _, from := range f.members() {
+		f.readers.Go(func() {
+			ctx, cancel := context.WithTimeout(f.readers.ctx, wideTimeout)
+			defer cancel()
+			s := sighting{kind: fieldByID, who: fmt.Sprint("replica ", from.id), sent: now(), asked: evicted}
+			if len(evicted) > 0 && s.lookUp(ctx, from) == nil {
+				s.back = now()
+				f.sightings.add(s)
+			}
+		})
+	}
+}
+
+func (s *sighting) draw(rng *rand.Rand, lastID uint32) {
 	s.kind = oneOf(rng, []string{fieldByKey, fieldByID})
-	request := &quarryv1.LookupRequest{}
 	for range 1 << rng.IntN(10) {
 		at := rng.Uint32N(fieldCells)
-		query := &quarryv1.Query{By: &quarryv1.Query_Key{Key: fieldKey(int(at))}}
 		if s.kind == fieldByID {
 			at = oneOf(rng, []uint32{1 + at, lastID - at})
+		}
+		s.asked = append(s.asked, at)
+	}
+}
+
+func (s *sighting) lookUp(ctx context.Context, from *replica) error {
+	request := &quarryv1.LookupRequest{}
+	for _, at := range s.asked {
+		query := &quarryv1.Query{By: &quarryv1.Query_Key{Key: fieldKey(int(at))}}
+		if s.kind == fieldByID {
 			query.By = &quarryv1.Query_Id{Id: firstFieldID + uint64(at)}
 		}
-		s.asked, request.Queries = append(s.asked, at), append(request.Queries, query)
+		request.Queries = append(request.Queries, query)
 	}
 	response, err := from.Lookup(ctx, request)
 	for _, span := range response.GetSpans() {

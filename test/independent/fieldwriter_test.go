@@ -20,6 +20,7 @@ const wideTimeout = 3 * time.Second
 // fieldClients are the field's writer and its readers. Only the writer uses model and steps.
 type fieldClients struct {
 	*mapClients
+	readers   *crowd
 	rng       *rand.Rand
 	store     *store
 	model     *field
@@ -32,7 +33,7 @@ type fieldClients struct {
 }
 
 func (m *mapClients) startField(writers, readers *crowd) *fieldClients {
-	f := &fieldClients{mapClients: m, rng: random(900), store: &store{clients: m, pending: fieldCells}, model: newField()}
+	f := &fieldClients{mapClients: m, readers: readers, rng: random(900), store: &store{clients: m, pending: fieldCells}, model: newField()}
 	f.lastID.Store(fieldCells)
 	f.startWatchers(readers)
 	f.startFieldReaders(readers)
@@ -91,6 +92,7 @@ func (f *fieldClients) draw() step {
 }
 
 func (f *fieldClients) write(s step) {
+	evicted := f.model.idsUnder(s.tiles)
 	s.sent = now()
 	if !s.separate && f.rng.IntN(2) == 0 {
 		s.saved = f.announce(s.tiles)
@@ -98,6 +100,7 @@ func (f *fieldClients) write(s step) {
 		s.saved = f.send(s)
 	}
 	s.back = now()
+	f.askAfter(evicted)
 	f.model.apply(s)
 	f.steps = append(f.steps, s)
 }
