@@ -30,10 +30,14 @@ type tile struct {
 
 func inField(r *region.Region) bool { return r.ID > firstFieldID }
 
+// tileOf gives no cells to a region whose keys are not the field's.
 func tileOf(r *region.Region) tile {
 	t := tile{version: uint32(r.Epoch.Version)}
 	if inField(r) {
-		t.id, t.from, t.to = uint32(r.ID-firstFieldID), binary.BigEndian.Uint16(r.Range.Start[1:]), binary.BigEndian.Uint16(r.Range.End[1:])
+		t.id = uint32(r.ID - firstFieldID)
+	}
+	if t.id != 0 && len(r.Range.Start) == 3 && len(r.Range.End) == 3 {
+		t.from, t.to = binary.BigEndian.Uint16(r.Range.Start[1:]), binary.BigEndian.Uint16(r.Range.End[1:])
 	}
 	return t
 }

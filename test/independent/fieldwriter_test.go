@@ -30,6 +30,8 @@ type fieldClients struct {
 	sightings tape[sighting]
 	watchers  []*fieldWatcher
 	caches    []*client.RouteCache
+	// stale says that a watch or cache has used up the patience, so that no more is spent on them.
+	stale bool
 }
 
 func (m *mapClients) startField(writers, readers *crowd) *fieldClients {

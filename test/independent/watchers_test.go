@@ -18,6 +18,8 @@ type fieldWatcher struct {
 	mu       sync.Mutex
 	field    *field
 	position uint64
+	// malformed says that it was sent a region that no report named.
+	malformed bool
 }
 
 func (w *fieldWatcher) apply(update client.MapUpdate) {
@@ -32,20 +34,22 @@ func (w *fieldWatcher) apply(update client.MapUpdate) {
 		}
 	}
 	for _, r := range update.Regions {
-		if inField(&r) {
-			w.field.put(tileOf(&r))
+		if t := tileOf(&r); inField(&r) {
+			w.malformed = w.malformed || t.from == t.to
+			w.field.put(t)
 		}
 	}
 	w.position = update.Position
 }
 
-// look reports whether the watcher has reached a position. Until then s gets tiles that no field has.
+// look reports whether there is no more to wait for. A watcher that is short of the position, or was
+// sent a malformed region, gives s a tile that no field has.
 func (w *fieldWatcher) look(s *sighting, position uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.position < position {
+	if w.position < position || w.malformed {
 		s.asked, s.tiles = []uint32{0}, []tile{{version: 1}}
-		return false
+		return w.malformed
 	}
 	s.asked, s.tiles = nil, nil
 	for cell, t := range w.field.cells {
@@ -112,7 +116,10 @@ func (w *fieldWatcher) wander(ctx context.Context, rng *rand.Rand, from *replica
 // last step's position, and what each route cache has once it agrees or patience has run out.
 func (f *fieldClients) compareRoutes() {
 	record := func(s sighting, settled func(*sighting) bool) {
-		for s.sent = now(); !settled(&s) && now() < s.sent+patience; {
+		if f.stale {
+			return
+		}
+		for s.sent = now(); !f.stale && !settled(&s); f.stale = now() > s.sent+patience {
 			if !rest(f.ctx, pace()) {
 				return
 			}
