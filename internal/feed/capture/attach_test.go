@@ -21,6 +21,21 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
+func TestBatchesNeitherQueueForTheFrontierNorWaitBehindScans(t *testing.T) {
+	const batches = 1000
+	c := New(Config{})
+	from := &path{link: &link{stream: c.frontier.Follow(1, func() {})}}
+	c.lock()
+	for position := range uint64(batches) {
+		c.receive(from, &storewire.Batch{Run: 1, From: position, To: position + 1})
+		c.inbox.addChore(func() { t.Error("a scan went ahead of live events") })
+	}
+	c.unlock()
+	c.lock()
+	defer c.unlock()
+	require.EqualValues(t, batches, from.stream.Cursor().Position)
+}
+
 // oneReader delivers every store's batches in turn, as the link to a relay does.
 type oneReader struct {
 	Routes

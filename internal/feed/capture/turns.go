@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/feed/storewire"
-	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/spoil"
 )
 
 // Live events come first. A batch that finds the frontier in use is left in the inbox, which whoever
@@ -114,7 +114,10 @@ func (c *Capture) applyBacklog() {
 		next.path.apply(&next.batch)
 	}
 	clear(taken.batches)
-	taken.batches, taken.events = taken.batches[:0], wire.Recycle(taken.events)
+	taken.batches, taken.events = taken.batches[:0], spoil.Slice(taken.events)
+	if cap(taken.events) > 2*inboxBytes {
+		taken.events = nil
+	}
 }
 
 // takeTurns does the work of scans until ctx ends.

@@ -226,6 +226,58 @@ func TestDeposedStoresThatReturnDisturbNothing(t *testing.T) {
 	}
 }
 
+func TestDeposedStoresLeaveNoListsForMovesToSearch(t *testing.T) {
+	c := newCluster(t, 10, 10_000)
+	deposed, heir := c.stores[0], c.stores[1]
+	c.stores = c.stores[1:]
+	c.tick()
+	for _, keys := range c.owns[0] {
+		c.apply(heir, storewire.Event{Kind: storewire.Offer, Keys: keys})
+		for c.answer(heir, heir.NextScan(), c.owns[0]) {
+		}
+		require.LessOrEqual(t, deposed.deferred.ranges, fewDeferred)
+	}
+	require.True(t, deposed.deferred.isEmpty())
+	c.apply(deposed, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
+	require.NotNil(t, deposed.NextScan(), "if it ticks again, it is asked what it owns")
+}
+
+func TestAnAttachCostsOtherKeysNoLookup(t *testing.T) {
+	c := newCluster(t, 2, 100)
+	c.Stop(c.regions(50, 100))
+	c.Start(c.regions(50, 100), c.now)
+	s, delivered := c.stores[c.leaders[0]], 0
+	require.NotNil(t, s.NextScan())
+	c.out.Change, c.pieces = func([]byte) { delivered++ }, nil
+	c.apply(s, storewire.Event{Kind: storewire.Commit, Change: region.Change{Key: c.boundary(0), Timestamp: never}})
+	require.Equal(t, 1, delivered)
+}
+
+func TestALongAttachAsksForEachRangeOnce(t *testing.T) {
+	c := newCluster(t, 2, 10_000)
+	c.Stop(c.regions(9000, 10_000))
+	c.Start(c.regions(9000, 10_000), c.now)
+	s := c.stores[0]
+	for scan := s.NextScan(); scan != nil; scan = s.NextScan() {
+		require.Equal(t, storewire.Attach, scan.Ranges[0].Purpose)
+		scan.MaxParts = 100
+		c.answer(s, scan, c.owns[0])
+		c.now = region.TimestampAt(c.now.Time().Add(freshStart))
+		c.tick()
+	}
+}
+
+func TestProgressGathersFewMarksWhenManyStoresLag(t *testing.T) {
+	c := newCluster(t, 10, 100_000)
+	c.stores = c.stores[2:]
+	c.tick()
+	c.tick()
+	progress := Progress{Cutoff: c.now}
+	for c.Measure(&progress) {
+	}
+	require.Less(t, len(progress.marks), 200)
+}
+
 func TestARoundVisitsOnlyTheZonesThatChanged(t *testing.T) {
 	c := newCluster(t, 60, 100_000)
 	c.watchMany(20_000, 4)

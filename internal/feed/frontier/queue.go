@@ -7,7 +7,8 @@ import (
 )
 
 // turnParts is how many parts of a queued answer are applied before the next answer's turn.
-const turnParts = 3
+// A turn goes through all the scan's kept events, so it takes one more part for each keptBytesPerPart.
+const turnParts, keptBytesPerPart = 3, 2 << 10
 
 // queue has the long answers that are ready to be applied, the one with the lowest keys left first.
 // Each store's ranges are scattered, so one answer after another would miss the processor's cache at
@@ -39,20 +40,21 @@ func (f *Frontier) ApplyQueued(turns int) {
 	for ; turns > 0 && f.Queued(); turns-- {
 		next := &f.queue[0]
 		s, scan, answer := next.stream, next.scan, next.scan.answer
+		n := turnParts + scan.keptBytes/keptBytesPerPart
 		switch {
 		case scan.finished:
 			heap.Pop(&f.queue)
-		// Every turn would go through all the kept events.
-		case len(answer.Parts) <= turnParts || scan.keptBytes > ownKeptBytes/8:
+		case len(answer.Parts) <= n:
 			s.applyAnswer(scan)
 			heap.Pop(&f.queue)
 			return
 		default:
-			for _, part := range answer.Parts[:turnParts] {
+			for _, part := range answer.Parts[:n] {
 				turns -= len(part.Changes)/256 + len(part.Holds)
 			}
-			s.applyParts(scan, answer.Parts[:turnParts])
-			answer.Parts = answer.Parts[turnParts:]
+			turns -= n/turnParts - 1
+			s.applyParts(scan, answer.Parts[:n])
+			answer.Parts = answer.Parts[n:]
 			next.key = answer.Parts[0].Keys.Start
 			heap.Fix(&f.queue, 0)
 		}
