@@ -18,7 +18,8 @@ const (
 	// batchBytes is about what a batch costs in the inbox, its events apart.
 	batchBytes = 96
 	// A turn lasts as long as it was waited for, within these bounds, so that scans end on a busy server too.
-	shortestTurn, longestTurn = time.Millisecond, 25 * time.Millisecond
+	// There the lock is idle between two holders until the next is scheduled, so short turns waste most of it.
+	shortestTurn, longestTurn = 10 * time.Millisecond, 40 * time.Millisecond
 	// queuedStep is a step of ApplyQueued.
 	queuedStep = 64
 )

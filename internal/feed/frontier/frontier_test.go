@@ -273,9 +273,14 @@ func TestProgressGathersFewMarksWhenManyStoresLag(t *testing.T) {
 	c.tick()
 	c.tick()
 	progress := Progress{Cutoff: c.now}
-	for c.Measure(&progress) {
-	}
+	require.False(t, c.Measure(&progress), "one step should do")
 	require.Less(t, len(progress.marks), 200)
+	for _, mark := range progress.marks {
+		for _, at := range c.standings(mark.Keys) {
+			require.LessOrEqual(t, mark.Resolved, at.stood)
+		}
+		require.Greater(t, mark.Resolved, c.now-3000)
+	}
 }
 
 func TestARoundVisitsOnlyTheZonesThatChanged(t *testing.T) {

@@ -27,8 +27,6 @@ type Progress struct {
 	// Neighbours that are both at or past Cutoff share a mark.
 	Cutoff region.Timestamp
 	marks  []weighedMark
-	// coarse joins the next mark to the last, wherever they stand.
-	coarse bool
 }
 
 // weighedMark has about as much weight as it has regions.
@@ -54,9 +52,17 @@ func (f *Frontier) Measure(p *Progress) (more bool) {
 			p.Left.Start = keys.Start
 			return true
 		}
-		p.coarse = false
 		if steps += 1 + len(z.sources)/16; lowest >= max(p.Cutoff, 1) {
 			p.add(Mark{keys, lowest}, z.pieces)
+			continue
+		}
+		// The stopped source sorts first, and its tick of 0 says nothing of the captured keys.
+		if lagging > finelyLagging && z.sources[0] != stopped {
+			started := never
+			for _, began := range f.captured.Pieces(keys) {
+				started = min(started, began.after)
+			}
+			p.add(Mark{keys, max(lowest, started)}, z.pieces)
 			continue
 		}
 		for part, at := range f.standingsBefore(keys, held, p.Cutoff) {
@@ -66,7 +72,6 @@ func (f *Frontier) Measure(p *Progress) (more bool) {
 			}
 			if at.source != stopped {
 				p.add(Mark{part, at.stood}, 1)
-				p.coarse = lagging > finelyLagging
 			}
 		}
 	}
@@ -90,7 +95,7 @@ func (f *Frontier) standingsBefore(keys region.Range, held, cutoff region.Timest
 
 func (p *Progress) add(mark Mark, weight int) {
 	if n := len(p.marks); n > 0 && bytes.Equal(p.marks[n-1].Keys.End, mark.Keys.Start) {
-		if last := &p.marks[n-1]; p.coarse || last.Resolved == mark.Resolved || min(last.Resolved, mark.Resolved) >= p.Cutoff {
+		if last := &p.marks[n-1]; last.Resolved == mark.Resolved || min(last.Resolved, mark.Resolved) >= p.Cutoff {
 			last.Keys.End, last.Resolved, last.weight = mark.Keys.End, min(last.Resolved, mark.Resolved), last.weight+weight
 			return
 		}
