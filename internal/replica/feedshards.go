@@ -26,7 +26,7 @@ func (s *Server) placeFeedShards(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		s.mapRegions.Store(uint64(s.state.Map.Stats().Regions))
+		s.mapRegions.Store(s.state.Map.Stats().Regions)
 		if _, _, leads := s.node.Leader(); !leads {
 			continue
 		}
