@@ -165,6 +165,60 @@ After the first call, none took over 1.4 ms, and the client was back on a gatewa
 `internal/sim/sim_test.go` and `test/security_test.go` have kept their limits, timings, workloads and seeds. The simulation gained a fault
 and greets once a connection, which is stricter, so a seed of `TestSeeds` no longer gives the schedule that it did. The only new permissions are the new gateway role's.
 
+### With shards, fencing and wide reports
+
+Extended by someone who wrote none of the service, from the documents, with the Go client's code in view.
+
+- **The field.** A report of thousands of pieces is too wide for Porcupine. So one writer works a range of 4,096 cells, and each
+  read must match the model at some step between its sending and its answer.
+- **P12 is judged every 12 steps**, while that writer waits. Judged only at the end, a missed change is hidden by the next one to its keys.
+- **P9 needs regions that stay put.** In `TestFeeds` every range soon touches every store, so `TestTroubleElsewhere` has still ones.
+
+Each seed was run once, on 14 cores at a load of 60 to 170. The new subscribers and faults change what an older seed does in the feeds' tests.
+
+| Product | Seed | Map: faults; steps of the field | `TestFeeds`: faults; writes; deliveries | `TestTroubleElsewhere`: losses | Also | Result |
+|---|---|---|---|---|---|---|
+| 19b5d76 | 12001 | 46; 614 | 20; 8,575; 208,552 | 9 | | passed |
+| 3172408 | 12002 | 46; 568 | 21; 11,839; 299,116 | 3 | `TestGatewayFeeds` | passed |
+| 3172408 | 12003 | 46; 545 | 21; 15,446; 370,223 | 3 | `TestGatewayFeeds` | passed |
+| 3c26965 | 12004 | 46; 531 | 21; 6,393; 264,067 | 3 | Every other test | passed |
+| 3c26965 | 12005 | | 84; 51,998; 1,942,902 | 12 | | passed |
+| ac50973 | 12006 | 46; 592 | 21; 17,803; 401,595 | 3 | | passed |
+
+The short check also passed on two cores, and its map and feed tests under `-race`. Two short runs failed:
+
+- On d9c7fe0 a gateway held 8,168 lookups, where the released one held 16,384. The product was mended and `TestGatewayLimits` left alone.
+- One `field size` at the end of a run matched no step. The check had taken a reset for one step, where the manual says that it takes
+  about a thousand regions at a time. That cause is inferred from the time, since the record was not kept. Sizes are no longer judged during the reset.
+
+| Changed in a copy of the product | Independent check |
+|---|---|
+| `keep-a-removed-route` | Short run: `stale route` |
+| A save with an old fencing token is taken | Short run: `fencing`, `checkpoint ahead` |
+| `Close` confirms the batch in hand | Short run: `checkpoint ahead` |
+| A lookup by ID finds a region that is evicted and not yet swept | **Missed by two short runs**, probably since so few regions are soon swept. With `-rounds 1` a watch was sent a malformed region, on which the check panicked; it now reports that |
+| `keep-a-pooled-slice` | **Missed by the short run**, which has only six watches. Not tried with the long one |
+
+#### Tests that their authors changed
+
+Compared by reading, against 8bd4cbb.
+
+| Test | As strict? |
+|---|---|
+| `TestNoIDReturnsAtAnOlderVersion` | Stricter in what it promises, but it searches 1,500 histories for each setting instead of 3,000, and no longer holds each verdict against the model |
+| `TestDepartedIDDoesNotReturnToKeysThatAreOutOfDate` | Stricter: the refusal must outlast compaction. Version 1's forgetting, which must replay as released, lost its exact cases there |
+| `TestEpochsNeverFall` | **Weaker alone**: its clock no longer jumps, so no ID ages. The two above cover that |
+| `TestRestoredStateGoesOnAlike`; `pass` | Yes. The two reported IDs are now skipped, and time is ticked as uptime. Only some cases still run at version 1 |
+| The roles test's names; the size rows of `checkBadReports` | Yes. Owners have a test of their own. The rows pin both sides of the new limit; a sum that wraps is left to `regiontree` |
+| The set-ups of `TestARemovalAndALostDiskCannotEraseACommit`, `TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers` and the route cache's test | Yes: the same assertions. The cache's is stricter, since the first Clear can no longer pass it |
+| The dashboard's | Yes: that map has a gap, and `failures.js` requires exactly "healthy" of a whole one |
+| The flood's, `TestAnyInterleaving` and the feeds' scenarios | Yes, or stricter. `TestFloodOfReportsDrainsUnderOneLeader` is unchanged |
+| `TestLostPacketsSlowAConnectionButNotForLong` | **Weaker**: it drives the pacer alone. The old test ran a server, and required that another subscriber was not slowed |
+| `TestAQuietSubscriberHearsTwiceASecond` | **Weaker**: it no longer loses packets, so keep-alives are not tested on a paced connection |
+| `TestPromisesHoldWhileServersComeAndGo` | A little weaker: its wait for a server to resolve also ends if that captures nothing |
+| `TestDiscardedHistoryExpiresOnlyItsOwnRange` | Another promise. The subscriber's error is still in `TestACaptureThatLostChangesLeavesNoGap`, unchanged |
+| `TestOnlyTheOldestServerCaptures`, `TestARelayThatSkippedAheadKeepsResolving`, `TestReadsOfTheStoresTakeTurnsInBoundedMemory` | Deleted with their designs. Shards, relays and pages have tests of their own |
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
@@ -221,7 +275,7 @@ a replica hangs up. `--advertise` is checked. Finding 11 is left.
 
 ## Can it fail?
 
-Besides 27 doctored records, the eight planted bugs were run against it with `test/planted/run`.
+Besides 40 doctored records, the first eight planted bugs were run against it with `test/planted/run`.
 Each is also caught by the test that its patch names.
 
 | Planted | Independent check |
