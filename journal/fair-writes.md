@@ -81,6 +81,35 @@ a further packet each way. The server cannot turn that off, but it can be slow t
 
 **The targets of 10 and 20 ms are missed in these runs**, the second by far. The machine's other load differed between them, and the simulator's gRPC stores took seven cores of the same 18.
 
+### Whose delay it is
+
+The simulator's stores now write HTTP/2 themselves (`sim/grpcreporter/call.go`), and ping as grpc-go does. I had guessed
+that this would save a third of their CPU time. It saved 5 to 15%: stores on frames take nearly as much, for system calls and waking threads.
+
+What mattered more was keeping the simulator off the leader's cores. These are single 6-second runs with a tenth of the regions, each
+reporting every second, on 18 cores of a busy machine. "Apart" means that the leader had its cores to itself, and all else
+the rest. Half is 100,000 heartbeats a second from 300 stores, and a leader with 4 cores. Each cell has the
+heartbeat p50; p99 in ms, the leader's cores, and the simulator's lateness in ms. Past 2 a run is void.
+
+| Stores | Full, together | Full, apart | Half, apart |
+|---|---|---|---|
+| Every 10 ms, grpc-go | 4.5; 16.5, 3.8, 3.3 | 2.8; 21.0, 4.2, 8.2 | 1.7; 9.2, 2.5, 0.8 |
+| Every 10 ms, own HTTP/2 | 5.6; 21.1, 4.2, 3.0 | 2.3; 12.7, 4.6, 3.7 | 1.3; **4.0**, 2.4, 0.5 |
+| Every 10 ms, frames | 3.9; 24.6, 3.2, 3.0 | | 1.3; 2.8, 2.4, 0.5 |
+| Each alone, grpc-go | 21.6; 66, 4.7, 7.0 | | 6.5; 17.8, 3.4, 1.9 |
+| Each alone, own HTTP/2 | 19.2; 51, 4.9, 4.0 | 8.3; 30, 6.9, 10.4 | 8.8; 18.7, 3.5, 0.8 |
+| The same, reads up to 7 ms apart | 22.4; 66, 4.6, 4.3 (always paced) | 7.9; 26, 5.6, 13.3 | 6.0; **14.0**, 3.0, 1.3 |
+| The same, 9 ms and half the shared rate | | | 6.7; 17.3, 2.8, 1.3 |
+
+**Neither target is shown at the rated load**, where every run was void. Both hold at half the load on half the cores.
+
+- **Serving reports on the HTTP/2 framer was not built.** Frames bound what it could gain, and at 10 ms they took 1 to 24%
+  less of the leader. It would share header compression and flow control with grpc-go on the same connection.
+- **Coalescing reads was chosen** (`port/reads.go`). With each heartbeat alone the leader is nearly out of cores, and its reads take
+  more time than its writes. Pacing saved 14 to 19% of its CPU time, and cut lookups' p50 from 4.5 to 1.9 ms at half the load.
+- **Only a busy port paces**, so a client that waits for each answer is not slowed on a quiet one. The first version always did.
+  On a busy one, other calls on a frequent sender's connection wait up to 7 ms too. A store on a 10 ms tick never waits.
+
 Pre-encoding answers was left out: marshalling is 2% of the profile. The goroutine that sends answers stays, because
 `SendMsg` blocks on a client that does not read.
 
@@ -90,3 +119,16 @@ Pre-encoding answers was left out: marshalling is 2% of the profile. The gorouti
 code and 15 of the new all passed, with up to five copies on two cores. So **its cause is not proved**. The
 one failure with a log ([elections.md](elections.md)) was a handover for a write that took half a second, and in this
 test the log now has 1 MiB in flight where it had 4. Its hundred reporters are one store, so it now draws about four times the refusals.
+
+With its data on a disk it was then seen to lose its leader about once in four, with no log. It passed the 29 runs made to catch
+that, so the cause is still not proved, and a test that fails now shows its replicas' log. Reading the handover found one more way to it. When a shared
+disk stalls, a follower that has finished one more write than the leader is ahead for the whole stall. Its own writes must now go
+on too. `TestALeaderStaysWhenTheOtherDisksStallJustAfterItsOwn` fails without that.
+
+## Three other tests that failed under load
+
+| Test | Cause |
+|---|---|
+| `TestReporterKeepsTheNewestReportThroughAnOutage` | An expired lookup counted as `DeadlineExceeded` only if its caller noticed before the retry loop did. 6 failures in 300 runs on two crowded cores, and none after. My first guess, that a report put back after a failure could escape coalescing, was a real fault but not this one |
+| `TestAStoreThatRestartsElsewhereFencesItsOldProcess` | Probably that gRPC sees a deadline pass before the context ends, and a try in between replaced the cause. It did not fail by itself in 39 runs. The test now forces that order |
+| `TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown` | By reading, the test. A late update could drop the route, so a lookup gave the new leader before the watch had caught up. It now waits until the route is sure to stay |

@@ -56,7 +56,7 @@ func (s mapService) Report(stream quarryv1.MapService_ReportServer) error {
 	r := &reportStream{server: s.Server, stream: stream, room: semaphore.NewWeighted(streamBytes), wake: make(chan struct{}, 1)}
 	r.sender.Caller, r.sender.Intake, r.sender.HangUp = security.PeerOf(ctx), s.intake, func() { r.end(errStalled) }
 	defer context.AfterFunc(ctx, func() { r.end(refused(ctx.Err())) })()
-	port.DelayPingAcks(ctx)
+	port.ExpectSmallMessages(ctx)
 	go r.receiveAll(ctx)
 
 	var response quarryv1.ReportResponse

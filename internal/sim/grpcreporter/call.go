@@ -27,9 +27,9 @@ const (
 	prefixBytes = 5
 )
 
-// call is a Report stream on a connection of its own. It writes HTTP/2 itself, because 600 grpc-go
-// clients take twice the cores of the leader that they are to measure. Like them, it pings whenever
-// it gets data and has no ping outstanding. One goroutine may send, and another receive.
+// call is a Report stream on a connection of its own. It writes HTTP/2 itself, because hundreds of
+// grpc-go clients in a process make it late. Like them, it pings whenever it gets data and has no
+// ping outstanding. One goroutine may send, and another receive.
 type call struct {
 	conn   net.Conn
 	framer *http2.Framer

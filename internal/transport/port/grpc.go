@@ -41,6 +41,7 @@ type handoff struct {
 	*accept.Listener
 	conns chan net.Conn
 	done  <-chan struct{}
+	pacer *readPacer
 }
 
 // serve lends conn to the gRPC server, until that closes it or the port stops.
@@ -55,7 +56,7 @@ func (h *handoff) serve(ctx context.Context, conn net.Conn) {
 		client.Grow(grpcConnectionBytes)
 	}
 	select {
-	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed}:
+	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: h.pacer}:
 		<-ctx.Done()
 	case <-ctx.Done():
 	}
@@ -79,6 +80,9 @@ type lentConn struct {
 	client *budget.Client
 	closed func()
 	out    pingDelayer
+	pacer  *readPacer
+	// readAt is when the connection may next be read.
+	readAt time.Time
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.
@@ -94,12 +98,17 @@ func (r *lentConn) Close() error {
 }
 
 func (r *lentConn) Read(p []byte) (int, error) {
-	if len(r.head) == 0 {
-		return r.Conn.Read(p)
+	if len(r.head) > 0 {
+		n := copy(p, r.head)
+		r.head = r.head[n:]
+		return n, nil
 	}
-	n := copy(p, r.head)
-	r.head = r.head[n:]
-	return n, nil
+	time.Sleep(time.Until(r.readAt))
+	n, err := r.Conn.Read(p)
+	if n < smallReadBytes && r.out.delaying.Load() {
+		r.readAt = r.pacer.next(r.readAt, time.Now())
+	}
+	return n, err
 }
 
 // handshakeDone tells gRPC whom the port found to be calling.

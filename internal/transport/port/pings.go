@@ -18,10 +18,10 @@ const (
 	pingAckHeader, pingAckBytes   = "\x00\x00\x08\x06\x01\x00\x00\x00\x00", frameHeaderBytes + 8
 )
 
-// DelayPingAcks makes a gRPC call's connection slow to acknowledge pings. To estimate the bandwidth,
-// a client pings whenever it gets data and has no ping outstanding. On a stream of small answers that
-// doubles the packets and system calls at both ends.
-func DelayPingAcks(ctx context.Context) {
+// ExpectSmallMessages spares a gRPC call's connection system calls. Its reads are coalesced while the
+// port is busy, and it is slow to acknowledge pings. To estimate the bandwidth, a client pings whenever
+// it gets data and has no ping outstanding, which on a stream of small answers doubles the packets.
+func ExpectSmallMessages(ctx context.Context) {
 	caller, _ := peer.FromContext(ctx)
 	address, _ := caller.LocalAddr.(localAddr)
 	address.conn.out.delaying.Store(true)

@@ -71,7 +71,7 @@ func (s *Server) Serve(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer s.GRPC.Stop()
-	toGRPC := &handoff{Listener: s.Listener, conns: make(chan net.Conn), done: ctx.Done()}
+	toGRPC := &handoff{Listener: s.Listener, conns: make(chan net.Conn), done: ctx.Done(), pacer: newReadPacer()}
 	s.Handle(grpcPreface, toGRPC.serve)
 	running.Go(func() { _ = s.GRPC.Serve(toGRPC) })
 	s.Listener.Serve(ctx)
