@@ -48,6 +48,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [simulated-stores.md](simulated-stores.md) | Simulated stores with no process in charge |
 | [simulator-checks.md](simulator-checks.md) | Checking every answer without a second map |
 | [feed-checks.md](feed-checks.md) | Checking 15 million deliveries a second |
+| [feed-faults.md](feed-faults.md) | Making the simulator see a feed that stalls |
 | [simulator-lateness.md](simulator-lateness.md) | Keeping the simulator on time |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
 
@@ -63,4 +64,5 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [runs.md](runs.md) | The runs behind the published figures, failures included |
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
 | [fleet.md](fleet.md) | Runs on many machines, and what they changed |
+| [feed-scaling.md](feed-scaling.md) | Feeds on 1 to 8 machines |
 | [peers.md](peers.md) | Quarry beside etcd |
