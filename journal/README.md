@@ -39,6 +39,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
 | [feed-serving.md](feed-serving.md) | Credit in bytes, one memory limit, and history in pages |
+| [feed-pacing.md](feed-pacing.md) | Turns for subscribers that catch up; why the resolved lag stays above 150 ms |
 | [feed-network.md](feed-network.md) | Feeds on a full network |
 | [feed-shards.md](feed-shards.md) | Shards, leases and relays, against plain sharding by key; retention's wait |
 | [feed-shapes.md](feed-shapes.md) | Changes on arrival or sorted, and one tier of servers or two |

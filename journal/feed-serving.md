@@ -64,7 +64,7 @@ The workloads are in `bench/feeds`. Only the first run here was not void.
 
 In `grpc-rewind` the server used 1.2 cores of a machine that had none to spare. Holding all backlogs to 20,000
 messages a second was tried, on a shorter rewind. It gave 1.4 s, with the server at 0.46 cores, and was dropped.
-Whether the server or the machine is the cause is not known.
+The server was a cause, and is mended: see [feed-pacing.md](feed-pacing.md).
 
 One server with 120,000 narrow subscriptions and 20,000 writes a second, on 18 cores, took 578 MiB and 2.6 cores.
 Delivery p99 was 148 ms. **Their resolved timestamps took 7 s to start,** which failed the run; lag p99 was then 254 to 281 ms.
@@ -79,6 +79,9 @@ capture was sharded, it was 154 ms. With a connection each, a round is 75 ms, on
   send, so one was due at once, and its page was dropped again while that went out.
 - The client checked its placement at any batch. A move starts from the last resolved timestamp, so shards
   that changed hands could have restarted a long read each time. It now moves only at one.
+- **Contents that ended in a large value lost changes.** A value sent in parts carries no resolved timestamp, so the
+  contents' end went out after the next live changes. The Go client took those to the last key for repeats, and dropped
+  them. It was found by reading; no test had a large value last. The end is now sent before anything else.
 - With 400 subscribers resuming on 8 MiB values, eight healthy ones were 1.2 to 4.9 s late, and the server
   was suspected. They shared the simulator's processes with the 400. A `quarry watch` in its own process, in
   the second of those runs, was never more than 223 ms stale, against 150 to 200 before the values came. The client did waste memory:
