@@ -54,8 +54,13 @@ seconds and a surge reaches every server whole meanwhile. They take back by the 
 `experiments/feedshards/uneven.json` puts 180,000 of 200,000 writes a second in a twentieth of the keys. The eight servers ended up with 0.50 to 0.66
 cores each. Lag p99 in the worst second was 676 ms before warm keys and stepwise moves, and 268 after (one run each, both void at a lateness of 5 to 7 ms).
 
+Warm keys cost the run at a million writes a second on 8 machines its first 3 s ([feed-scaling.md](feed-scaling.md)), since each server took
+the whole surge until it had shed. Three or more servers now stay warm only on maps of 500,000 regions or more, where attaching is slow.
+That run has 240,000 and was not repeated. On larger maps the cost remains.
+
 **`firehose` still failed with warm keys** at 5574678: resolved timestamps stopped as the load began, and 1 GiB was read again as history. That run was void, on a machine
-with a load average of 140. Its wide subscribers make both servers capture all 200,000 writes a second. The cause was not found.
+with a load average of 140. Its wide subscribers make both servers capture all 200,000 writes a second. In a second run, at 4a2406a, the servers used 1.4 cores each, and moved
+regions were still in transit after 25 s. The cause was not found.
 
 ## A peer that is behind
 

@@ -18,6 +18,9 @@ const (
 	spareRate, spareBurst = 25_000, 12_500
 	// maxWarmRegions is the largest map whose frontier fits the reserve for capture.
 	maxWarmRegions = 2_500_000
+	// Until it has shed, each of n servers takes n times its share of a surge. Past fewServers that is
+	// worth risking only for a map that takes long to attach.
+	fewServers, quickRegions = 2, 500_000
 	// shedEvery is short, because until a server sheds, a surge of writes reaches it whole.
 	shedEvery = 50 * time.Millisecond
 	// coolingSweeps is how long after shedding no keys are taken back.
@@ -37,7 +40,7 @@ func (v *view) shards() []*quarryv1.FeedShard {
 // warmUp takes up the coolest shards, by their holders' word, while they cost under half the rate
 // allowed: all of them at the start, and later one a sweep. The caller holds s.mu.
 func (s *source) warmUp(v *view) {
-	if v.directory.GetRegions() > maxWarmRegions {
+	if regions := v.directory.GetRegions(); regions > maxWarmRegions || regions < quickRegions && len(v.shards()) > fewServers {
 		s.warm.Set(region.Range{}, false)
 		return
 	}
