@@ -13,8 +13,9 @@ import (
 // takes the lock next empties before anything else, so its sender never queues. All the work of scans
 // is done by one goroutine, a turn at a time, so there is no queue for others to wait in either.
 const (
-	// inboxBytes is the backlog at which a sender waits for the lock after all.
-	inboxBytes = 1 << 20
+	// inboxBytes is the backlog at which a sender waits for the lock after all. A turn ends at a
+	// quarter of it, so while live events are behind, scans get little.
+	inboxBytes = 4 << 20
 	// batchBytes is about what a batch costs in the inbox, its events apart.
 	batchBytes = 96
 	// A turn lasts as long as it was waited for, within these bounds, so that scans end on a busy server too.
@@ -69,8 +70,16 @@ func (in *inbox) addBatch(from *path, batch *storewire.Batch) int {
 	header.Events, live.events = nil, append(live.events, batch.Events...)
 	live.batches = append(live.batches, arrival{from, header, len(live.events)})
 	signal(in.filled)
-	return len(live.events) + len(live.batches)*batchBytes
+	return live.size()
 }
+
+func (in *inbox) backlogBytes() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.live.size()
+}
+
+func (b *backlog) size() int { return len(b.events) + len(b.batches)*batchBytes }
 
 func (in *inbox) addChore(chore func()) {
 	in.mu.Lock()
@@ -132,7 +141,7 @@ func (c *Capture) takeTurns(ctx context.Context) error {
 		asked := time.Now()
 		c.lock()
 		for end := time.Now().Add(min(max(time.Since(asked), shortestTurn), longestTurn)); c.step(); {
-			if time.Now().After(end) {
+			if time.Now().After(end) || c.inbox.backlogBytes() > inboxBytes/4 {
 				signal(c.inbox.filled)
 				break
 			}

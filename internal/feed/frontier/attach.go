@@ -113,10 +113,9 @@ func (s *Stream) mayTake(p piece, keys region.Range) bool {
 	return s.takes(p)
 }
 
-// pieceOf returns a key's piece, and whether the answer takes it.
-func (a *attaching) pieceOf(key []byte) (piece, bool) {
-	p := a.frontier.pieces.At(key)
-	return p, a.takes(p) && !a.scan.void.has(key)
+// takesKey reports whether the answer takes a key.
+func (a *attaching) takesKey(key []byte) bool {
+	return a.takes(a.frontier.pieces.At(key)) && !a.scan.void.has(key)
 }
 
 // clip shortens a part whose keys have too many holds.
@@ -181,7 +180,7 @@ func (a *attaching) replayKept(kept []byte, parts []storewire.Part) (holds []sto
 func (a *attaching) attach(parts []storewire.Part, later []storewire.Event, to *source) {
 	var holds []storewire.Event
 	note := func(event storewire.Event) {
-		if _, taken := a.pieceOf(event.Key); taken {
+		if a.takesKey(event.Key) {
 			holds = append(holds, event)
 		}
 	}
@@ -241,7 +240,7 @@ func (a *attaching) take(keys region.Range, to *source) {
 
 // raise takes in the earliest changes of one key, which are all that fitted in the answer.
 func (a *attaching) raise(part *storewire.Part) {
-	if _, taken := a.pieceOf(part.Keys.Start); taken {
+	if a.takesKey(part.Keys.Start) {
 		a.replay(part)
 		a.frontier.raiseFloor(part.Keys, part.Newest())
 	}
