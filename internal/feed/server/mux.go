@@ -112,9 +112,10 @@ func (m *mux) run(ctx context.Context) error {
 			if !m.server.source.healthy() {
 				return errGivingWay
 			}
+			// The round needs the period that follows it, to tell whether a keep-alive can wait.
+			m.pace.adjust(m.server.usualPeriod())
 			m.round()
 			m.flush()
-			m.pace.adjust(m.server.usualPeriod())
 			due.Reset(m.pace.wait(time.Now()))
 		case r := <-m.requests:
 			m.handle(r)

@@ -1,24 +1,101 @@
 package server
 
 import (
+	"bytes"
+	"errors"
+	"net"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
-func TestLostPacketsSlowAConnectionButNotForLong(t *testing.T) {
-	var lost uint32
-	p := pacer{path: func() pathState { return pathState{lost: lost} }}
-	for range 10 {
-		lost += 2
-		p.adjust(longestRound)
+// lossyConn is a framed connection that records when it is written to, and says what TCP has lost.
+// Each batch after the one that accepts the subscription counts as a resolved timestamp.
+type lossyConn struct {
+	net.Conn
+	listener
+	accepted bool
+	lost     atomic.Uint32
+}
+
+func (*lossyConn) RemoteAddr() net.Addr { return new(net.TCPAddr) }
+
+func (c *lossyConn) Write(written []byte) (int, error) {
+	frames, err := wire.NewFrameReader(bytes.NewReader(written)).Next()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.messages = append(c.messages, time.Now())
+	for _, frame := range frames {
+		if frame.Op == feedwire.OpBatch && c.accepted {
+			c.resolves = append(c.resolves, time.Now())
+		}
+		c.accepted = c.accepted || frame.Op == feedwire.OpBatch
 	}
-	require.Equal(t, 250*time.Millisecond, p.period())
-	for elapsed := time.Duration(0); elapsed < 11*time.Second; elapsed += p.period() {
-		p.adjust(longestRound)
+	return len(written), err
+}
+
+// connect serves a connection with one subscription.
+func (b *bench) connect(t *testing.T) *lossyConn {
+	c := new(lossyConn)
+	m := newMux(b.Server, c)
+	m.pace.moment, m.pace.path = 0, func() pathState { return pathState{lost: c.lost.Load()} }
+	body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: logBase})
+	require.NoError(t, err)
+	r, err := m.decode(b.ctx, wire.Frame{ID: 1, Op: feedwire.OpSubscribe, Body: body})
+	require.NoError(t, errors.Join(err, r.refused))
+	m.handle(r)
+	b.serving.Go(func() {
+		defer m.close()
+		_ = m.run(b.ctx)
+	})
+	return c
+}
+
+func TestLostPacketsSlowOnlyTheirOwnConnectionAndNotForLong(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.senderCount.Add(1000)
+		lossy, other := b.connect(t), b.connect(t)
+		for range 2000 {
+			lossy.lost.Add(1)
+			b.tickFor(time.Millisecond)
+		}
+		gaps, _ := lossy.take()
+		require.Equal(t, 250*time.Millisecond, slices.Max(gaps))
+		b.tickFor(11 * time.Second)
+		gaps, _ = lossy.take()
+		require.Equal(t, longestRound, gaps[len(gaps)-1])
+		gaps, _ = other.take()
+		require.Equal(t, longestRound, slices.Max(gaps))
+	})
+}
+
+// The losses begin in each round of a keep-alive's period in turn.
+func TestAQuietConnectionIsKeptAliveThoughItLosesPackets(t *testing.T) {
+	for round := range 7 {
+		t.Run("", func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				b.senderCount.Add(1000)
+				c := b.connect(t)
+				time.Sleep(time.Duration(round) * longestRound)
+				for second := range 30 {
+					time.Sleep(time.Second)
+					c.lost.Store(2 * uint32(max(second-10, 0)))
+				}
+				gaps, resolves := c.take()
+				require.Empty(t, resolves)
+				require.GreaterOrEqual(t, len(gaps), 59)
+				require.LessOrEqual(t, slices.Max(gaps), feedwire.KeepAlive)
+			})
+		})
 	}
-	require.Equal(t, longestRound, p.period())
 }
 
 func TestOnlyTheLossesOfAFullNetworkSlowAConnection(t *testing.T) {
