@@ -50,9 +50,7 @@ func TestPromisesHoldWhileServersComeAndGo(t *testing.T) {
 					w.mu.Lock()
 					resolved := w.resolved(region.Range{})
 					w.mu.Unlock()
-					servers[rng.IntN(len(servers))].await("resolving", func(s *quarryv1.FeedStatusResponse) bool {
-						return s.GetResolved() >= uint64(resolved) || s.GetCapturedRanges() == 0
-					})
+					servers[rng.IntN(len(servers))].captureThrough(resolved)
 				}
 				if step%700 == 0 {
 					i := rng.IntN(len(servers))

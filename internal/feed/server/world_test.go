@@ -330,6 +330,19 @@ func (f *feedServer) awaitResolved(ts region.Timestamp) {
 	f.await("resolving", func(s *quarryv1.FeedStatusResponse) bool { return s.GetResolved() >= uint64(ts) })
 }
 
+// captureThrough has the server capture every key, and waits until it has resolved them through ts.
+func (f *feedServer) captureThrough(ts region.Timestamp) {
+	ctx, cancel := context.WithCancel(f.world.ctx)
+	defer cancel()
+	stream, err := f.Subscribe(ctx, &quarryv1.SubscribeRequest{After: uint64(ts)})
+	require.NoError(f.world.t, err)
+	_, err = stream.Recv()
+	require.NoError(f.world.t, err)
+	f.await("resolving", func(s *quarryv1.FeedStatusResponse) bool {
+		return s.GetCapturedRanges() > 0 && s.GetResolved() >= uint64(ts)
+	})
+}
+
 // follower is a subscription that holds everything it is given against P7 and P8.
 type follower struct {
 	*client.Subscription

@@ -21,6 +21,8 @@ type replica struct {
 	t        testing.TB
 	position uint64
 	now      int64
+	// legacy keeps the map at cluster version 1.
+	legacy bool
 }
 
 func newReplica(t testing.TB) *replica {
@@ -54,7 +56,9 @@ func (r *replica) deliver(message regionmodel.Message) []region.Verdict {
 	r.position++
 	verdicts := make([]region.Verdict, len(message.Reports))
 	r.Apply(r.position, r.now, func(w *Writer) {
-		w.Upgrade()
+		if !r.legacy {
+			w.Upgrade()
+		}
 		if message.Pieces {
 			w.Pieces(message.Reports, verdicts)
 		} else {

@@ -190,31 +190,44 @@ func TestResetMatchesModelAndLetsTheTruthBackIn(t *testing.T) {
 }
 
 // This checks P2 directly, by key and by ID.
-func TestEpochsNeverFall(t *testing.T) {
+func TestEpochsNeverFall(t *testing.T) { forEachSeed(t, (*trial).checkEpochsNeverFall) }
+
+func TestEpochsNeverFallWhileVersion1ForgetsIDs(t *testing.T) {
 	forEachSeed(t, func(t *trial) {
-		byID, before, peak := map[uint64]region.Epoch{}, t.real.spans(everything), 0
-		for i := range 600 {
-			t.deliver(t.world.Next())
-			after := t.real.spans(everything)
-			for _, span := range after {
-				require.GreaterOrEqual(t, span.Epoch.Compare(byID[span.ID]), 0)
-				if !span.IsGap() {
-					byID[span.ID] = span.Epoch
-				}
-				for before[0].Range.End != nil && !before[0].Range.EndsAfter(span.Range.Start) {
-					before = before[1:]
-				}
-				for j := 0; j < len(before) && before[j].Range.Overlaps(span.Range); j++ {
-					require.GreaterOrEqual(t, span.Epoch.Version, before[j].Epoch.Version)
-				}
+		t.real.legacy = true
+		t.checkEpochsNeverFall()
+	})
+}
+
+func (t *trial) checkEpochsNeverFall() {
+	byID, before, peak := map[uint64]region.Epoch{}, t.real.spans(everything), 0
+	for i := range 600 {
+		t.deliver(t.world.Next())
+		after := t.real.spans(everything)
+		for _, span := range after {
+			require.GreaterOrEqual(t, span.Epoch.Compare(byID[span.ID]), 0)
+			if !span.IsGap() {
+				byID[span.ID] = span.Epoch
 			}
-			before, peak = after, max(peak, t.real.Stats().DepartedIDs)
-			if i%200 == 199 {
-				t.deliver(t.world.Settle())
+			for before[0].Range.End != nil && !before[0].Range.EndsAfter(span.Range.Start) {
+				before = before[1:]
+			}
+			for j := 0; j < len(before) && before[j].Range.Overlaps(span.Range); j++ {
+				require.GreaterOrEqual(t, span.Epoch.Version, before[j].Epoch.Version)
 			}
 		}
-		require.Positive(t, peak)
-	})
+		before, peak = after, max(peak, t.real.Stats().DepartedIDs)
+		if i%200 == 199 {
+			for range 3 {
+				t.real.now += 60_000
+				t.deliver(t.world.Settle())
+			}
+			if t.real.legacy {
+				require.Zero(t, t.real.Stats().DepartedIDs)
+			}
+		}
+	}
+	require.Positive(t, peak)
 }
 
 func TestRestoredReplicaStaysIdentical(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,13 +15,14 @@ import (
 	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
-var histories = flag.Uint64("histories", 1500, "how many histories are searched for IDs that return")
+var histories = flag.Uint64("histories", 3000, "how many histories are searched for IDs that return")
 
 // harsh compacts every tombstone as soon as the rules allow, into two runs.
 var harsh = limits{runs: 2, narrow: 2}
 
 // A minute passes with every report, and regions that are long gone go on reporting.
 func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
+	t.Parallel()
 	search := func(upgraded bool, limits limits) (fell, shutOut int) {
 		for seed := range *histories {
 			s := &scene{T: t, tree: New()}
@@ -80,9 +82,11 @@ func shapes(rng *rand.Rand) (all, live []region.Report) {
 }
 
 // replay sends reports of any of the shapes, and mostly of those that the map holds. It reports
-// whether an ID was saved at a lower version than before.
+// whether an ID was saved at a lower version than before. An upgraded tree must give the model's
+// verdicts, except that under tight limits it may refuse more, after which the two maps differ.
 func (s *scene) replay(seed uint64, all []region.Report) (fell bool) {
 	rng, highest := rand.New(rand.NewPCG(seed, 3)), map[uint64]uint64{}
+	model, alike := regionmodel.New(), s.tree.upgraded
 	for entry := range uint64(100) {
 		r := all[rng.IntN(len(all))]
 		held := slices.DeleteFunc(s.spans(), func(span region.Span) bool { return span.IsGap() })
@@ -91,7 +95,15 @@ func (s *scene) replay(seed uint64, all []region.Report) (fell bool) {
 		}
 		r.Counter = entry
 		s.now += legacyCycleMillis
-		if s.send(r) == "saved" {
+		answer := s.send(r)
+		if alike {
+			want := model.Apply(regionmodel.Message{Reports: []region.Report{r}}, s.now)[0]
+			alike = strings.HasPrefix(answer, want.String())
+			if !alike && (s.tree.limits == usualLimits || want != region.Saved || !strings.HasPrefix(answer, "outdated")) {
+				s.Fatalf("seed %d, entry %d: the tree says %q and the model %q", seed, entry, answer, want)
+			}
+		}
+		if answer == "saved" {
 			fell = fell || r.Epoch.Version < highest[r.ID]
 			highest[r.ID] = r.Epoch.Version
 		}
