@@ -219,6 +219,18 @@ Compared by reading, against 8bd4cbb.
 | `TestDiscardedHistoryExpiresOnlyItsOwnRange` | Another promise. The subscriber's error is still in `TestACaptureThatLostChangesLeavesNoGap`, unchanged |
 | `TestOnlyTheOldestServerCaptures`, `TestARelayThatSkippedAheadKeepsResolving`, `TestReadsOfTheStoresTakeTurnsInBoundedMemory` | Deleted with their designs. Shards, relays and pages have tests of their own |
 
+What had been lost was then restored:
+
+- **Lost packets.** `TestLostPacketsSlowOnlyTheirOwnConnectionAndNotForLong` replaces the test of the pacer alone. It serves two connections, and the other must not be slowed.
+- **Keep-alives.** `TestAQuietConnectionIsKeptAliveThoughItLosesPackets` loses packets as the old test did, starting in each of seven rounds. **It found a bug** in two of them:
+  300 ms of silence, where `feedwire.KeepAlive` promises 250. A round put off its keep-alive, and only then was the period doubled. The period is now set first.
+  Clients wait 1 s, so none would have left. `TestAQuietSubscriberHearsTwiceASecond` stays for gRPC, whose streams are not paced by losses.
+- **`TestPromisesHoldWhileServersComeAndGo`** subscribes to every key on the server that it waits for, which must then capture and resolve.
+- **`TestEpochsNeverFall`** has its clock jumps. Only version 1 forgets, so the assertion that no departed ID is left is in a twin, `TestEpochsNeverFallWhileVersion1ForgetsIDs`.
+- **`TestNoIDReturnsAtAnOlderVersion`** searches 3,000 histories a setting, and holds an upgraded tree's verdicts against the model. With the usual limits all must match.
+  With tight ones the first difference must be a refusal of what the model saves, and ends the comparison.
+- **Version 1's forgetting** has its search against the model and its two exact cases again, with the same assertions, in `regiontree/forgetting_test.go`.
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
