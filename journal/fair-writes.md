@@ -101,6 +101,9 @@ heartbeat p50; p99 in ms, the leader's cores, and the simulator's lateness in ms
 | The same, reads up to 7 ms apart | 22.4; 66, 4.6, 4.3 (always paced) | 7.9; 26, 5.6, 13.3 | 6.0; **14.0**, 3.0, 1.3 |
 | The same, 9 ms and half the shared rate | | | 6.7; 17.3, 2.8, 1.3 |
 
+Fewer threads for each store host did not cure its lateness. Full and apart, with two threads and with one, the p99 was 12.2 and 26.4 ms
+at 10 ms, and 27.9 and 34.8 for each alone (111 with two and no pacing). The stores were 4 to 15 ms late.
+
 **Neither target is shown at the rated load**, where every run was void. Both hold at half the load on half the cores.
 
 - **Serving reports on the HTTP/2 framer was not built.** Frames bound what it could gain, and at 10 ms they took 1 to 24%
