@@ -49,6 +49,11 @@ The key map's tree also compares 24 inline bytes before it follows a pointer. Th
 | With the inbox, before the lists became flags | 60 s, and never drained |
 | Turns of 1 to 25 ms, shortened to 40 and 38 s | 15.5 s; 32.0 s with the simulator 2.5 s late |
 | Turns of 10 to 40 ms, shortened to 30 s | 14.3 s, with the simulator 1 s late |
+| Now, shortened to 24 s | 14.4 s, with the simulator 0.7 s late |
+
+**The limit is missed.** The stall is gone: in the last two runs lag was back near 230 ms before the old
+owners returned, and their return raised it to 424 and 373 ms. But recovery takes 14 s, and changes
+were up to 9.4 s late meanwhile. How much of that is the overloaded simulator's is not known.
 
 A region that is taken over costs about 13 µs of one goroutine: 2.5 for its offer, 5.6 to ask for it and
 4.2 to apply the answer, mostly in cache misses. For 400,000 that is over 5 s, so the limit leaves little
