@@ -48,7 +48,7 @@ The key map's tree also compares 24 inline bytes before it follows a pointer. Th
 |---|---|
 | With the inbox, before the lists became flags | 60 s, and never drained |
 | Turns of 1 to 25 ms, shortened to 40 and 38 s | 15.5 s; 32.0 s with the simulator 2.5 s late |
-| Turns of 10 to 40 ms, shortened to 30 s | 14.3 s, with the simulator 1 s late |
+| Turns of 10 to 40 ms, shortened to 40 and 30 s | 13.7 s; 14.3 s with the simulator 1 s late |
 | Now, shortened to 24 s | 14.4 s, with the simulator 0.7 s late |
 
 **The limit is missed.** The stall is gone: in the last two runs lag was back near 230 ms before the old
