@@ -29,6 +29,7 @@ that drained in 10.3 s against 5.6. The last never waits on a socket, and does n
 
 **Turns bound how many are ready to run, not their CPU time,** since the write falls outside the turn. So catching up uses
 cores that are idle, and slows when they are not. It takes about three quarters longer than running freely.
+With 3,000 Go clients instead, turns took live delivery from 203 to 109 ms, and catching up from 2.8 to 2.2 s.
 Nobody waits for a turn past their keep-alive, or a long queue would look like a dead server.
 
 The whole files, afterwards:
@@ -49,13 +50,18 @@ tick at different moments, so the server's own timestamp always trails by nearly
 message could be timed to follow. The 75 ms between messages add to that however the relay, the seal and the rounds are aligned.
 
 It has a step only if all stores tick at once. `ticks.patch` tries that, with one message a tick. `rated-small.json` is `rated`
-with 100,000 regions and no scan. All runs were void, with the simulator 8 to 10 ms late.
+with 100,000 regions and no scan. All runs were void, with the simulator 8 to 10 ms late, and 29 in the last.
 
 | | Lag p99 of the median second | Delivery p99 of the median second |
 |---|---|---|
 | As shipped | 237 ms | 124 ms |
 | Stores tick together; messages 20 to 45 ms later | 232 ms | 140 ms |
+| The same, 45 to 70 ms later (as in the patch) | 241 ms | 145 ms |
+| Ticks every 50 ms, which doubles their packets | 194 ms | 133 ms |
 
 A subscriber whose message leaves before the last store's tick has come waits a whole tick more. So the window must open after
 the slowest tick, and lag is then at least 100 ms, plus that wait, plus the window. It would also need every store to keep
 the same wall clock, and would send in bursts what the pacer spreads out on purpose.
+
+`rated` itself, for 15 s, had a lag p99 of 319 ms, and 264 in the median second. That run was void too (22 ms late), and missed the
+heartbeat, lookup and size limits.
