@@ -21,6 +21,9 @@ const (
 	// A turn lasts as long as it was waited for, within these bounds, so that scans end on a busy server too.
 	// There the lock is idle between two holders until the next is scheduled, so short turns waste most of it.
 	shortestTurn, longestTurn = 10 * time.Millisecond, 40 * time.Millisecond
+	// hurriedTurn is what scans get even while live events are behind. With one step a turn, regions
+	// would move faster than they were attached.
+	hurriedTurn = 3 * time.Millisecond
 	// queuedStep is a step of ApplyQueued.
 	queuedStep = 64
 )
@@ -140,8 +143,9 @@ func (c *Capture) takeTurns(ctx context.Context) error {
 		}
 		asked := time.Now()
 		c.lock()
-		for end := time.Now().Add(min(max(time.Since(asked), shortestTurn), longestTurn)); c.step(); {
-			if time.Now().After(end) || c.inbox.backlogBytes() > inboxBytes/4 {
+		began := time.Now()
+		for length := min(max(began.Sub(asked), shortestTurn), longestTurn); c.step(); {
+			if taken := time.Since(began); taken > length || taken > hurriedTurn && c.inbox.backlogBytes() > inboxBytes/4 {
 				signal(c.inbox.filled)
 				break
 			}

@@ -198,7 +198,7 @@ func (a *attaching) attach(parts []storewire.Part, later []storewire.Event, to *
 		a.eachValid(parts[i].Keys, func(keys region.Range) { a.take(keys, to) })
 	}
 	for i := range holds {
-		a.frontier.applyHold(&holds[i], a.frontier.pieces.At(holds[i].Key))
+		a.frontier.applyHold(&holds[i])
 	}
 }
 

@@ -76,6 +76,7 @@ func New(out Output) *Frontier {
 	f.addSource(0, Unclaimed, 0) // stopped
 	f.addSource(0, Unclaimed, 0) // unclaimed
 	f.firstZone = f.newZone(nil)
+	f.zoneSlots = keymap.New(f.firstZone.slot, nil)
 	f.pieces = keymap.New(piece{source: stopped, zone: f.firstZone.slot}, f.count)
 	return f
 }

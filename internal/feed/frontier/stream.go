@@ -122,8 +122,8 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 			f.out.Change(event.Encoded)
 		}
 	case storewire.Hold, storewire.Unhold:
-		if p := f.pieces.At(event.Key); p.source == s.source.slot {
-			f.applyHold(event, p)
+		if s.has(event.Key) {
+			f.applyHold(event)
 		}
 	case storewire.Tick:
 		s.tick(event.Timestamp)
@@ -147,6 +147,14 @@ func (s *Stream) continues(change *region.Change) bool {
 	return p.source == s.source.slot && change.Timestamp > p.floor
 }
 
+// has reports whether a key that the store owns is attached to it.
+func (s *Stream) has(key []byte) bool {
+	if s.awaits(key) {
+		return s.frontier.pieces.At(key).source == s.source.slot
+	}
+	return s.frontier.captured.At(key).captured
+}
+
 // awaits reports whether a key may be the store's, and captured, without being attached to it.
 func (s *Stream) awaits(key []byte) bool {
 	for _, scan := range s.scans {
@@ -157,8 +165,9 @@ func (s *Stream) awaits(key []byte) bool {
 	return s.deferredAll || s.wanted.has(key) || s.slow.has(key) || s.deferred.has(key)
 }
 
-func (f *Frontier) applyHold(event *storewire.Event, p piece) {
-	if f.touch(f.zones.at(p.zone)); event.Kind == storewire.Hold {
+func (f *Frontier) applyHold(event *storewire.Event) {
+	f.touch(f.zoneAt(event.Key))
+	if event.Kind == storewire.Hold {
 		f.holds.Set(holdtree.Hold{Key: string(event.Key), Txn: event.Txn, After: event.Timestamp})
 	} else {
 		f.holds.Delete(event.Key, event.Txn)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
@@ -15,6 +16,8 @@ const zonePieces = 4096
 type zoning struct {
 	zones     slots[zone]
 	firstZone *zone
+	// zoneSlots says what the pieces do, in a map small enough to stay in the processor's cache.
+	zoneSlots *keymap.Map[uint32]
 	// touched are the zones whose view is out of date, or that are too large.
 	touched []*zone
 	// changed says that there has been a tick or a new view since the last Advance.
@@ -83,7 +86,7 @@ func (z *zoning) touch(changed *zone) {
 	}
 }
 
-func (f *Frontier) zoneAt(key []byte) *zone { return f.zones.at(f.pieces.At(key).zone) }
+func (f *Frontier) zoneAt(key []byte) *zone { return f.zones.at(f.zoneSlots.At(key)) }
 
 // count keeps the zones' counts current as pieces come and go.
 func (f *Frontier) count(p piece, delta int) {
@@ -139,6 +142,7 @@ func (f *Frontier) mergeIfSmall(right *zone, limit int) {
 }
 
 func (f *Frontier) rezone(keys region.Range, into *zone) {
+	f.zoneSlots.Set(keys, into.slot)
 	f.pieces.Update(keys, func(p piece) piece {
 		p.zone = into.slot
 		return p
