@@ -20,6 +20,9 @@ import (
 const (
 	// directoryAge is how old the list of feed servers may be.
 	directoryAge = time.Second
+	// checksPerListing is how many checks of served subscriptions share a list. Each checks once a second,
+	// and thousands of clients that all listed so often would take a core from the replicas.
+	checksPerListing = 20
 	// directoryPatience is how long a fresh list is waited for when there is an old one. Feeds must be
 	// able to move while the metadata service is away.
 	directoryPatience = 100 * time.Millisecond
@@ -38,6 +41,8 @@ type placement struct {
 	directory *quarryv1.ListFeedServersResponse
 	listed    time.Time
 	turn      int
+	// checks counts those since the last listing, from a random start that keeps clients apart.
+	checks int
 	// shunned is when each server last failed.
 	shunned map[string]time.Time
 }
@@ -127,10 +132,11 @@ func (p *placement) holders(keys region.Range) (holders []string) {
 // refresh starts to read the list if it is old. A subscription that is being served does not wait.
 func (p *placement) refresh(ctx context.Context, c *Client, wait bool) error {
 	p.mu.Lock()
-	known, age := p.directory != nil, time.Since(p.listed)
+	p.checks++
+	known, fresh := p.directory != nil, time.Since(p.listed) < directoryAge || !wait && p.checks < checksPerListing
 	p.mu.Unlock()
 	var impatient <-chan time.Time
-	if known && age < directoryAge {
+	if known && fresh {
 		return nil
 	} else if known {
 		impatient = time.After(directoryPatience)
@@ -143,7 +149,7 @@ func (p *placement) refresh(ctx context.Context, c *Client, wait bool) error {
 			p.turn, p.shunned = int(rand.Int32N(1<<30)), map[string]time.Time{}
 		}
 		// After a long outage of the metadata service, every registration has lapsed for a moment.
-		p.listed = time.Now()
+		p.listed, p.checks = time.Now(), rand.N(checksPerListing/2)
 		if len(directory.GetServers()) > 0 {
 			p.directory = directory
 		}
