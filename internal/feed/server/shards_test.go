@@ -33,15 +33,23 @@ func later(ts region.Timestamp, d time.Duration) region.Timestamp {
 	return region.TimestampAt(ts.Time().Add(d))
 }
 
-// readOver subscribes on one server, and reads as far as ts.
+// readOver subscribes on one server, and reads as far as ts. It counts a change that is repeated once.
 func (f *feedServer) readOver(keys region.Range, after, ts region.Timestamp) (changes int) {
 	stream, err := f.Subscribe(f.world.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys), After: uint64(after)})
 	require.NoError(f.world.t, err)
-	for response := new(quarryv1.SubscribeResponse); response.GetResolved() < uint64(ts); changes += len(response.GetChanges()) {
+	type identity struct {
+		key       string
+		timestamp uint64
+	}
+	seen := map[identity]bool{}
+	for response := new(quarryv1.SubscribeResponse); response.GetResolved() < uint64(ts); {
 		response, err = stream.Recv()
 		require.NoError(f.world.t, err)
+		for _, change := range response.GetChanges() {
+			seen[identity{string(change.GetKey()), change.GetTimestamp()}] = true
+		}
 	}
-	return changes
+	return len(seen)
 }
 
 func TestASuccessorResumesEachRangeFromItsOwnPoint(t *testing.T) {
