@@ -108,7 +108,7 @@ func (f *fixture) protoCalls() (calls []call) {
 		(*quarryv1.FeedStatusResponse).GetClusterId)...)
 	add(both(f, f.feed, route{"Lag", "FeedService/Lag", "/v1/lag", new(quarryv1.LagRequest)}, f.Client.ClusterID(),
 		func(a *quarryv1.LagResponse) uint64 { return a.GetStatus().GetClusterId() })...)
-	for _, page := range []struct{ path, want string }{{"/metrics", "quarry_regions "}, {"/overview", `"healthy":true`}} {
+	for _, page := range []struct{ path, want string }{{"/metrics", "quarry_regions "}, {"/overview", fmt.Sprintf(`"regions":"%d"`, f.regions)}} {
 		add(timed("http"+page.path, func() error {
 			return f.ask(f.leader, page.path, nil, func(body io.Reader) error {
 				text, err := io.ReadAll(body)

@@ -27,6 +27,8 @@ type past struct {
 
 	mu    sync.Mutex
 	pages map[pageKey]*page
+	// newest is the last window of history that joined no other.
+	newest changelog.Window
 }
 
 func newPast(stores Stores, memory *memory) *past {
@@ -68,6 +70,18 @@ type page struct {
 	next    changelog.Position
 	last    bool
 	err     error
+}
+
+// join returns the newest window in place of one that starts a little later and is otherwise the same.
+// Rounding alone would part a crowd that arrives across a multiple of grain.
+func (p *past) join(w changelog.Window) changelog.Window {
+	const near = 8 * grain
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n := p.newest; !n.Keys.Equal(w.Keys) || n.Through != w.Through || n.After > w.After || w.After-n.After > near {
+		p.newest = w
+	}
+	return p.newest
 }
 
 // request returns the page that answers q, and wakes the session when that is ready, unless it leaves.

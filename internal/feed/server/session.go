@@ -124,7 +124,7 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 
 func (s *session) startWindow(through region.Timestamp) {
 	window := changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
-	s.query, s.given = &query{Window: window, from: changelog.Position{Key: s.span.keys.Start}}, 0
+	s.query, s.given = &query{Window: s.server.past.join(window), from: changelog.Position{Key: s.span.keys.Start}}, 0
 }
 
 // reachEnd returns the first multiple of reach after the floor.
