@@ -72,14 +72,20 @@ type page struct {
 	err     error
 }
 
-// join returns the newest window in place of one that starts a little later and is otherwise the same.
-// Rounding alone would part a crowd that arrives across a multiple of grain.
+// join returns the window to read for w. For a long one that is the newest, if their ends are near:
+// rounding alone would part a crowd that arrives across a multiple of grain, or of a tick.
 func (p *past) join(w changelog.Window) changelog.Window {
 	const near = 8 * grain
+	if w.Through-w.After <= near {
+		return w
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n := p.newest; !n.Keys.Equal(w.Keys) || n.Through != w.Through || n.After > w.After || w.After-n.After > near {
-		p.newest = w
+	n := p.newest
+	startsNear, endsNear := n.After <= w.After && w.After-n.After <= near, n.Through <= w.Through && w.Through-n.Through <= grain
+	if !startsNear || !endsNear || !n.Keys.Equal(w.Keys) {
+		// Readers do not come in the order of their timestamps.
+		p.newest, p.newest.After = w, max(w.After, grain)-grain
 	}
 	return p.newest
 }
