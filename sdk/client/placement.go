@@ -97,8 +97,13 @@ func (p *placement) choose(keys region.Range, current, avoid string, now time.Ti
 		}
 	}
 	usable = prefer(prefer(usable, func(s *quarryv1.FeedServer) bool { return excess(s, crowdedShare) <= 0 }), suits)
+	usable = prefer(usable, (*quarryv1.FeedServer).GetCaughtUp)
 	p.turn++
-	return usable[p.turn%len(usable)].GetAddress()
+	chosen := usable[p.turn%len(usable)]
+	if current != "" && !chosen.GetCaughtUp() {
+		return current
+	}
+	return chosen.GetAddress()
 }
 
 // prefer returns the servers that pass a test, or all of them if none does.

@@ -80,3 +80,14 @@ func TestACrowdOnOneRangeSpillsOverAndThenStays(t *testing.T) {
 	require.Zero(t, moves)
 	require.InDelta(t, 3100, p.directory.GetServers()[1].GetSubscribers(), 400)
 }
+
+func TestNobodyIsShedToAServerThatHasNotCaughtUp(t *testing.T) {
+	p, now := fourShards(), time.Now()
+	for _, s := range p.directory.GetServers() {
+		s.CaughtUp = false
+	}
+	p.directory.GetServers()[0].Subscribers = 100_000
+	require.Equal(t, map[string]int{"A": 12}, p.deal(region.Range{}, "A", now))
+	p.directory.GetServers()[2].CaughtUp = true
+	require.Contains(t, p.deal(region.Range{}, "A", now), "C")
+}

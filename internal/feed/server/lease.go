@@ -58,7 +58,7 @@ func (s *Server) renew(ctx context.Context) error {
 	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
 	if measured := s.measured.Load(); measured != nil && measured.shard == held {
-		s.lease.report(request, measured.marks, measured.view)
+		s.lease.report(request, measured.marks, region.Timestamp(s.source.resolved.Load()), measured.view)
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
 	defer cancel()
@@ -95,9 +95,10 @@ func (v *view) resumePoint(progress *quarryv1.CaptureProgress) region.Timestamp 
 	return v.startPoint(region.Timestamp(progress.GetResumeAfter()))
 }
 
-// report says in a renewal how far the shard has come.
-func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, marks []capture.Mark, v *view) {
-	behind := slices.ContainsFunc(marks, func(mark capture.Mark) bool { return mark.Resolved <= l.adopted })
+// report says in a renewal how far the shard has come. resolved is of all the keys captured: wide
+// subscribers that move to a server need those outside its shard too.
+func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, marks []capture.Mark, resolved region.Timestamp, v *view) {
+	behind := resolved <= l.adopted || slices.ContainsFunc(marks, func(mark capture.Mark) bool { return mark.Resolved <= l.adopted })
 	request.CaughtUp = !behind || v.ago(longestCatchUp) > l.adopted
 	// Sooner, a range that has yet to be attached could not be told from one that is held.
 	if v.ago(laggingAfter) > l.adopted {
