@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -55,15 +56,28 @@ type placement struct {
 func (c *Client) placeFeed(ctx context.Context, keys region.Range, current, avoid string) (string, error) {
 	p := &c.placement
 	err := p.refresh(ctx, c, current == "")
+	address, stale := p.chooseNow(keys, current, avoid)
+	if current != "" && address != current && stale {
+		// The server may have restarted since it was listed as caught up.
+		err = p.refresh(ctx, c, true)
+		if address, stale = p.chooseNow(keys, current, avoid); stale {
+			return current, nil
+		}
+	}
+	if address == "" {
+		return "", cmp.Or[error](err, refusal.Unavailable.Because("no feed server is running"))
+	}
+	return address, nil
+}
+
+// chooseNow returns "" if no server is known. stale says that the list is older than directoryAge.
+func (p *placement) chooseNow(keys region.Range, current, avoid string) (address string, stale bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.directory == nil {
-		if err == nil {
-			err = refusal.Unavailable.Because("no feed server is running")
-		}
-		return "", err
+		return "", true
 	}
-	return p.choose(keys, current, avoid, time.Now()), nil
+	return p.choose(keys, current, avoid, time.Now()), time.Since(p.listed) >= directoryAge
 }
 
 func (p *placement) choose(keys region.Range, current, avoid string, now time.Time) string {
