@@ -64,6 +64,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [crowd.md](crowd.md) | Abusers in the simulator, and overload that outlasts its cause |
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs.md](runs.md) | The runs behind the published figures, failures included |
+| [overload-runs.md](overload-runs.md) | The runs after the feeds and the request path were rebuilt, and what they found |
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
 | [fleet.md](fleet.md) | Runs on many machines, and what they changed |
 | [feed-scaling.md](feed-scaling.md) | Feeds on 1 to 8 machines |
