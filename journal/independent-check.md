@@ -231,6 +231,34 @@ What had been lost was then restored:
   With tight ones the first difference must be a refusal of what the model saves, and ends the comparison.
 - **Version 1's forgetting** has its search against the model and its two exact cases again, with the same assertions, in `regiontree/forgetting_test.go`.
 
+### After cheaper holds and shared history
+
+Each was run once on 0386f53, with the check unchanged, by someone who wrote none of the service. The machine's 32 cores
+were at a load of up to about 100, so the runs say nothing of speed.
+
+| Run | Result |
+|---|---|
+| The whole check, `-rounds 1 -seed 13001`. `TestMap` had 46 faults and 508 steps of the field, and `TestGateways` 104 faults | passed |
+| `TestAnyInterleaving`, seeds 20,000 to 29,999 | passed |
+
+Two changes to the product were read, and no wrong answer was found in either.
+
+- **Holds are applied without finding their piece** (f8b8563). An attached key is always captured, so none of its holds is dropped.
+  A store sends holds only between a key's `Offer` and its `Leave`. In that time a captured key that is not attached to it is wanted, slow, deferred
+  or in a scan, also once another store has taken it, and then the piece is still looked up. Commits already relied on this.
+  **So safety rests on `awaits`**: a new path that forgets such a key would let a late unhold remove the next owner's hold.
+- **A crowd shares a window of history** (f30f0c0). The shared window starts no later than the reader's own, and what is at or before the reader's floor
+  is filtered out. It ends no later, so it is resolved, and the floor moves only to that end. It ends at most one grain earlier and only
+  windows of over eight are joined, so the floor cannot fall. If the extra history has expired, the reader asks again from its own floor.
+
+| Test that its author changed | As strict? |
+|---|---|
+| `readOver` (8d8a417) | Rightly changed: P7 allows repeats. Stricter about losses, which a repeat could hide |
+| `/overview` in `bench/calls` (c193537) | Another assertion, and rightly: the fixture's stores fall silent, which is not healthy. It now requires the exact count of regions. `failures.js` and `health_test.go` still require health |
+| `TestTwentyThousandSubscriptionsShareAConnection` (a023261) | Yes: the same assertions and limits. It no longer subscribes 20,000 in turn, which its author found slow under the race detector; that was avoided, not made faster |
+| `TestAStoreThatRestartsElsewhereFencesItsOldProcess` (770c81d) | Stricter: the deadline is still 1 s, and the cause must now survive a context that ends late |
+| `TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown` (10735c3) | Stricter: the same assertions, and the route is now sure to be cached, so only the watch can correct it |
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
