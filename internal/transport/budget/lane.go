@@ -13,6 +13,10 @@ const small, large = 0, 1
 // answers can overshoot their limit.
 const clientTurns = 8
 
+// longestDebt is the most that a lane rests after its turns. One that costs more was descheduled, and
+// paying for all of it would have the next read refused on an idle replica.
+const longestDebt = 400 * time.Millisecond
+
 // lane is a queue of clients, with a bound on its turns and a token bucket for their cost.
 type lane struct {
 	Share
@@ -49,7 +53,7 @@ func (q *queue) blocked() bool { return q.running == clientTurns || q.client.bac
 func (l *lane) charge(q *queue, cost, now time.Duration) {
 	q.used += cost
 	if l.Cores > 0 {
-		l.paidUntil = max(l.paidUntil, now-l.Burst) + time.Duration(float64(cost)/l.Cores)
+		l.paidUntil = min(max(l.paidUntil, now-l.Burst)+time.Duration(float64(cost)/l.Cores), now+longestDebt)
 	}
 }
 
