@@ -27,8 +27,12 @@ here); and that `rated` was void because each store host used a whole core (14 h
   is finding where each offered range stands, which a recent lower bound could replace. Heartbeats miss in the
   same seconds in which the store hosts are up to 160 ms late.
 - `crowd`: light lookups wait 3 s for four seconds from the eviction on, which alone costs them 2 ms. Not diagnosed.
-- `routers`, `fanout`, `tenfold` and the stores on plain gRPC have no run on a quiet machine since the redesigns.
-  [read-budget.md](read-budget.md) and [crowd.md](crowd.md) have loaded runs in which `routers` and `tenfold` were worse than before.
+- `routers` collapses: during the 300,000 single lookups a second, 11% of the run's lookups were late or unanswered, and the
+  backlog took ten seconds more to clear. The machine was full, and 8bd4cbb was not run beside it, but
+  [read-budget.md](read-budget.md) has loaded runs in which the code before the budget did far better. Not diagnosed.
+- `fanout`: the lag grew to 4.7 s over the first seven seconds, and was about 200 ms after them. Not diagnosed.
+- `tenfold` and the stores on plain gRPC have no run on a quiet machine since the redesigns. [crowd.md](crowd.md) has
+  loaded runs in which `tenfold` was worse than before.
 
 ## Every run on D, in order
 
@@ -61,4 +65,6 @@ f30f0c0 map: pass hb=1.83/5.7 lookup=1.79/5.02 size=1.66/4.42 sync=9 late=1.15 c
 0386f53 bench/crowd/evict.json --duration 10: pass hb=1.26/5.95 lookup=1.37/3.9 size=1.47/4.42 sync=6 late=0.37 cpu=2.35 MiB=896 evict=200000/s(1/1)
 0386f53 bench/crowd/scan.json --duration 10 --abuse 0: pass hb=1.16/2.01 lookup=1.24/2.14 size=1.36/2.32 sync=5 late=0.36 cpu=2.17 MiB=684
 0386f53 takeover --duration 45: VOID hb=2.06/41.47 lookup=2.11/57.6 size=1.89/28.29 feed=3801/9699 sync=29 late=10.56 cpu=2.81 MiB=917 pauses=10 !heartbeat_p99_ms=41.47 !lookup_p99_ms=57.6 !size_p99_ms=28.29 !resolved_lag_p99_ms=9699.33
+dd72bf7 routers: VOID hb=5.12/56.58 lookup=7.97/1000000000 size=4.29/2670.59 sync=53 late=44.8 cpu=3.64 MiB=867 !heartbeat_p99_ms=56.58 !lookup_p99_ms=1000000000 !size_p99_ms=2670.59 !unanswered_fraction=0.11
+dd72bf7 fanout --duration 15: VOID hb=2.1/10.5 lookup=2.3/23.04 size=1.98/12.35 feed=3588/3670 sync=23 late=9.02 cpu=2.59 MiB=857 !lookup_p99_ms=23.04 !delivery_p99_ms=3588.1 !resolved_lag_p99_ms=3670.02
 ```
