@@ -13,8 +13,9 @@ type Version uint8
 const (
 	Version1 Version = 1
 	Version2 Version = 2
+	Version3 Version = 3
 	// Newest is the last version that this binary knows.
-	Newest = Version2
+	Newest = Version3
 )
 
 func (v Version) check() error {
