@@ -2,8 +2,10 @@ package test
 
 import (
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,7 +17,7 @@ import (
 )
 
 // Each folder in testdata/formats has a replica's data and a backup, as one version wrote them.
-// They are never rewritten. After a change of format, add one: go test ./test -run Formats -add-format v2
+// They are never rewritten. After a change of format, add one: go test ./test -run Formats -add-format v3
 var addFormat = flag.String("add-format", "", "first write a sample of today's formats under this name")
 
 const formatsDir = "testdata/formats"
@@ -23,19 +25,36 @@ const formatsDir = "testdata/formats"
 // The backup holds the first two regions. The data folder's log has the third as well.
 var sampleRegions = []region.Region{regionOf(1, "", "b", 1, 100), regionOf(2, "b", "\xff\x00", 2, 200), regionOf(3, "\xff\x01", "", 1, 300)}
 
-const sampleIDs = 1000
+const (
+	sampleIDs = 1000
+	// Before each of the sample's regions, its keys belonged to one with an ID that is higher by
+	// departedOffset. That one left the map at departedVersion.
+	departedOffset, departedVersion = 50, 5
+)
+
+var sampleStore = client.Store{ID: 7, Address: "127.0.0.1:7", Labels: map[string]string{"zone": "a"}}
 
 func writeSample(t *testing.T, dir string) {
 	require.NoDirExists(t, dir)
 	require.NoError(t, os.MkdirAll(dir, 0o755))
 	c := startCluster(t, localcluster.Config{Replicas: 1})
+	require.NoError(t, c.newClient(c.Endpoints()...).RegisterStore(t.Context(), sampleStore))
+	_, err := c.StartFeed()
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		directory, err := c.Client.FeedDirectory(t.Context())
+		return err == nil && len(directory.GetShards().GetShards()) > 0
+	}, patience, 10*time.Millisecond)
 	for i, regions := range [][]region.Region{sampleRegions[:2], sampleRegions[2:]} {
-		announce(t, c.Client, regions...)
 		c.issue()
+		for _, r := range regions {
+			departed := r
+			departed.ID, departed.Epoch.Version, r.Epoch.Version = r.ID+departedOffset, departedVersion, departedVersion+1
+			announce(t, c.Client, departed, r)
+		}
 		require.NoError(t, c.Client.SetRetention(t.Context(), time.Hour))
-		require.NoError(t, c.Client.RegisterFeedServer(t.Context(), "127.0.0.1:1"))
-		for _, name := range []string{"kept", "dropped"} {
-			_, err := c.Client.SaveSubscription(t.Context(), client.NamedSubscription{Name: name})
+		for _, name := range []string{fmt.Sprint("kept-", i), "dropped"} {
+			_, err := c.Client.SaveSubscription(t.Context(), client.NamedSubscription{Name: name, Range: regions[0].Range})
 			require.NoError(t, err)
 		}
 		require.NoError(t, c.Client.DropSubscription(t.Context(), "dropped"))
@@ -49,10 +68,10 @@ func writeSample(t *testing.T, dir string) {
 
 // requireSample starts a replica on the data in dir. It is asked at its new address only, since
 // the one on record may be anyone's by now.
-func requireSample(t *testing.T, dir string, found bool, want []region.Region) {
+func requireSample(t *testing.T, dir string, found bool, want []region.Region) *client.Client {
 	started, err := localcluster.New(t.Context(), localcluster.Config{Dir: dir})
 	require.NoError(t, err)
-	defer started.Close()
+	t.Cleanup(started.Close)
 	replica, err := started.StartSpareReplica()
 	require.NoError(t, err)
 	c := (&cluster{Cluster: started, t: t}).newClient(replica.Addr)
@@ -72,6 +91,36 @@ func requireSample(t *testing.T, dir string, found bool, want []region.Region) {
 	_, window, err := c.Retention(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, time.Hour, window)
+	return c
+}
+
+// requireTables checks what the samples hold from cluster version 2 on.
+func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
+	directory, err := c.FeedDirectory(t.Context())
+	require.NoError(t, err)
+	require.Len(t, directory.GetShards().GetShards(), 1)
+
+	stores, err := c.Stores(t.Context())
+	require.NoError(t, err)
+	require.Len(t, stores, 3)
+	stores[2].Heard = time.Time{}
+	require.Equal(t, sampleStore, stores[2])
+
+	subscriptions, err := c.Subscriptions(t.Context())
+	require.NoError(t, err)
+	require.Len(t, subscriptions, len(regions)-1)
+	for i, s := range subscriptions {
+		require.Equal(t, fmt.Sprint("kept-", i), s.Name)
+		require.True(t, s.Range.Equal(regions[2*i].Range))
+		require.NotZero(t, s.Checkpoint)
+	}
+
+	// These keys were never reported, so only a tombstone can stand against a report of them.
+	for _, r := range regions {
+		late := regionOf(r.ID+departedOffset, "\xff\x00", "\xff\x01", 1, 1)
+		late.Epoch.Version = departedVersion
+		require.ErrorIs(t, holder{Client: c}.report(late), client.ErrOutdated)
+	}
 }
 
 func TestEarlierFormatsAreRead(t *testing.T) {
@@ -82,14 +131,21 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, samples)
 	for _, sample := range samples {
-		t.Run(filepath.Base(sample), func(t *testing.T) {
+		check := func(t *testing.T, dir string, found bool, want []region.Region) {
+			c := requireSample(t, dir, found, want)
+			if !strings.HasPrefix(filepath.Base(sample), "v1") {
+				requireTables(t, c, want)
+			}
+		}
+		t.Run(filepath.Base(sample)+"/data", func(t *testing.T) {
 			dir := t.TempDir()
 			require.NoError(t, os.CopyFS(firstReplica(dir), os.DirFS(filepath.Join(sample, "data"))))
-			requireSample(t, dir, false, sampleRegions)
-
-			dir = t.TempDir()
+			check(t, dir, false, sampleRegions)
+		})
+		t.Run(filepath.Base(sample)+"/backup", func(t *testing.T) {
+			dir := t.TempDir()
 			succeeds(t, "restore", filepath.Join(sample, "backup"), "--yes", "--data", firstReplica(dir))
-			requireSample(t, dir, true, sampleRegions[:2])
+			check(t, dir, true, sampleRegions[:2])
 		})
 	}
 }

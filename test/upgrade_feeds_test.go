@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
 )
 
 func TestUpgradeKeepsAReleasedStoreAndGRPCSubscriberWorking(t *testing.T) {
 	dir := t.TempDir()
 	// The store is recompiled against today's packages, and the subscriber keeps the released stubs.
 	output(t, command(t, "", "go", "build", "-o", filepath.Join(dir, "store"), "./testdata/programs/released-store"))
-	released := checkOutReleased(t)
+	released := checkOutRelease(t, state.Version1)
 	require.NoError(t, os.CopyFS(filepath.Join(released, "subscriber"), os.DirFS("testdata/programs/released-subscriber")))
 	output(t, command(t, released, "go", "build", "-trimpath", "-o", dir, "./subscriber"))
 

@@ -11,12 +11,13 @@ import (
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica/state"
 )
 
 func TestUpgradeThenResetAMapThatWasWrecked(t *testing.T) {
 	current, err := os.Executable()
 	require.NoError(t, err)
-	c := startCluster(t, localcluster.Config{Binary: buildReleased(t)})
+	c := startCluster(t, localcluster.Config{Binary: buildRelease(t, state.Version1)})
 	store := c.newClient(c.Endpoints()...)
 	owners := []region.Region{regionOf(1, "", "m", 1, 10), regionOf(2, "m", "", 1, 10)}
 	wrong := regionOf(9, "", "", 1, math.MaxUint64)

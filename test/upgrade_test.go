@@ -15,17 +15,17 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// releasedCommit is the last release. These tests need a clone that has it.
-const releasedCommit = "8bd4cbb"
+// The last commits of earlier cluster versions. These tests need a clone that has them.
+var releases = map[state.Version]string{state.Version1: "8bd4cbb", state.Version2: "5e95b76"}
 
-func checkOutReleased(t *testing.T) (dir string) {
+func checkOutRelease(t *testing.T, version state.Version) (dir string) {
 	dir = t.TempDir()
-	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", releasedCommit, dir))
+	output(t, exec.CommandContext(t.Context(), "sh", "-ec", `git -C .. archive "$1" | tar -x -C "$2"`, "sh", releases[version], dir))
 	return dir
 }
 
-func buildReleased(t *testing.T) (binary string) {
-	dir := checkOutReleased(t)
+func buildRelease(t *testing.T, version state.Version) (binary string) {
+	dir := checkOutRelease(t, version)
 	output(t, exec.CommandContext(t.Context(), "go", "build", "-C", dir, "-trimpath", "./cmd/quarry"))
 	return filepath.Join(dir, "quarry")
 }
@@ -48,7 +48,16 @@ func (c *cluster) clusterVersion() (version state.Version) {
 }
 
 func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
-	released := buildReleased(t)
+	for version, commit := range releases {
+		t.Run("from "+commit, func(t *testing.T) {
+			t.Parallel()
+			upgradeUnderLoad(t, version)
+		})
+	}
+}
+
+func upgradeUnderLoad(t *testing.T, from state.Version) {
+	released := buildRelease(t, from)
 	current, err := os.Executable()
 	require.NoError(t, err)
 	c := startCluster(t, localcluster.Config{Binary: released, TLS: true})
@@ -61,7 +70,7 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 			c.quarry("member", "transfer", fmt.Sprint(leader))
 			load.waitForProgress()
 		}
-		require.Equal(t, state.Version1, c.clusterVersion())
+		require.Equal(t, from, c.clusterVersion())
 	}
 
 	require.Contains(t, c.quarry("status"), "run a release that knows it: "+c.Replicas[2].Addr+"\n")
@@ -73,7 +82,7 @@ func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 	// And there is still a way back.
 	c.restartAs(c.Replicas[1], released, load)
 	c.restartAs(c.Replicas[1], current, load)
-	require.Equal(t, state.Version1, c.clusterVersion())
+	require.Equal(t, from, c.clusterVersion())
 
 	c.restartAs(c.Replicas[2], current, load)
 	require.Equal(t, state.Newest, c.clusterVersion())
