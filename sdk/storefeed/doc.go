@@ -21,7 +21,7 @@
 //     history until Release has returned. Writes that were open are finished on the new owner.
 //  5. After a restart or a takeover, Adopt each range with a Handover of the node's own making.
 //     It must list every write that may still commit with a timestamp taken before.
-//  6. Keep every change after the cluster's retention point.
+//  6. Keep every change after the cluster's retention point, and each key's value as of that point.
 //  7. Take timestamps through the client that registered the store. If that says ErrFenced, another
 //     process has the store's ID: Release every key, so that no open write can be stamped.
 //

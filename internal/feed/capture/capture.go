@@ -26,6 +26,7 @@ type Cluster interface {
 	Stores(ctx context.Context) ([]client.Store, error)
 	WatchMap(ctx context.Context, from client.MapWatch, apply func(client.MapUpdate) error) error
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
+	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
 }
 
 // Routes carry streams and scans between a feed server and the stores, by any path.
@@ -50,7 +51,7 @@ type Config struct {
 	// OnChanges is given changes as package feedwire encodes them. The first deliveries of a key's
 	// changes are in commit order, and a change may be repeated until its key is resolved past it.
 	OnChanges func(encoded []byte)
-	// OnExpired says that keys have skipped ahead to through, because their store has discarded
+	// OnExpired says that keys have skipped ahead to through, because stores may have discarded
 	// changes that were not captured. It is called before any watch passes the gap.
 	OnExpired func(keys region.Range, through region.Timestamp)
 }
@@ -64,7 +65,8 @@ type (
 
 // Capture takes in the changes to some key ranges. It is safe for concurrent use.
 type Capture struct {
-	config Config
+	config    Config
+	retention *retention
 
 	// mu is taken by lock and released by unlock.
 	mu       sync.Mutex
@@ -88,7 +90,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{config: config, inbox: inbox{filled: make(chan struct{}, 1)}}
+	c := &Capture{config: config, retention: newRetention(config.Cluster), inbox: inbox{filled: make(chan struct{}, 1)}}
 	c.frontier = frontier.New(frontier.Output{
 		Change: func(encoded []byte) { c.changes = append(c.changes, encoded...) },
 		Expired: func(keys region.Range, through region.Timestamp) {

@@ -183,6 +183,10 @@ func (c *testCluster) Contents(keys region.Range, at region.Timestamp, yield fun
 
 func (c *testCluster) ClusterID() uint64 { return testClusterID }
 
+func (*testCluster) Retention(context.Context) (region.Timestamp, time.Duration, error) {
+	return 0, time.Hour, nil
+}
+
 func (c *testCluster) Stores(context.Context) (stores []client.Store, _ error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()

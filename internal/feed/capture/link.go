@@ -128,7 +128,7 @@ func (p *path) startScan(ctx context.Context) {
 
 func (p *path) scan(ctx context.Context, scan *frontier.Scan) {
 	c := p.capture
-	answer, err := ask(ctx, c.config.Routes, p.store, &scan.Scan)
+	answer, err := ask(ctx, c.config.Routes, c.retention, p.store, &scan.Scan)
 	complain := func(cause any) {
 		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", p.store, "cause", cause) })
 	}
@@ -146,11 +146,14 @@ func (p *path) scan(ctx context.Context, scan *frontier.Scan) {
 }
 
 // ask makes one scan.
-func ask(ctx context.Context, routes Routes, store uint64, request *storewire.Scan) (*storewire.Answer, error) {
+func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan) (*storewire.Answer, error) {
 	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request))
 	if err != nil {
 		return nil, err
 	}
 	answer := new(storewire.Answer)
-	return answer, answer.Decode(body, request)
+	if err := answer.Decode(body, request); err != nil {
+		return nil, err
+	}
+	return answer, kept.check(ctx, request, answer)
 }

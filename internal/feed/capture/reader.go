@@ -31,25 +31,26 @@ var errMissed = errors.New("the range has no store that has resolved it yet")
 // Reader reads the past from the stores that the map names. It is safe for concurrent use. Each
 // store has a budget of its own, so a dead or slow one delays only the reads that need it.
 type Reader struct {
-	cluster Cluster
-	routes  Routes
-	turns   sync.Map // store ID to *semaphore.Weighted
-	memory  *semaphore.Weighted
+	cluster   Cluster
+	routes    Routes
+	retention *retention
+	turns     sync.Map // store ID to *semaphore.Weighted
+	memory    *semaphore.Weighted
 	// shortages counts the times that memory was wanted and not to be had.
 	shortages atomic.Uint64
 }
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
-	return &Reader{cluster: cluster, routes: routes, memory: semaphore.NewWeighted(readerBytes)}
+	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster), memory: semaphore.NewWeighted(readerBytes)}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
 // through: in key order, and each key's oldest first. A change is only lent to yield.
 //
 // It waits out moves, slow or failed stores and writes open before through, until ctx ends or yield
-// fails, and never starts over. If a store has discarded any of the changes, the error is
-// refusal.Expired.
+// fails, and never starts over. If the retention point passes after, or a store has discarded any of the
+// changes, the error is refusal.Expired.
 func (r *Reader) History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
 	return (&reading{Reader: r, left: storewire.Asked{Keys: keys, Purpose: storewire.History, After: after}, through: through, yield: yield}).run(ctx)
 }

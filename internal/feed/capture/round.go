@@ -133,7 +133,7 @@ func (r *round) call(ctx context.Context, v *visit) (err error) {
 			return errCutShort
 		}
 	}
-	answer, err := ask(ctx, r.routes, v.store, &v.request)
+	answer, err := ask(ctx, r.routes, r.retention, v.store, &v.request)
 	used := 0
 	for i := 0; err == nil && i < len(answer.Parts); i++ {
 		used += len(answer.Parts[i].Changes)

@@ -44,7 +44,6 @@ const (
 type Cluster interface {
 	capture.Cluster
 	Timestamp(ctx context.Context) (region.Timestamp, error)
-	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
 	RegisterFeedServer(ctx context.Context, address string) error
 	FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error)
 	RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error)

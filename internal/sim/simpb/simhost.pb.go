@@ -181,10 +181,8 @@ func (x *SimVersion) GetTimestamp() uint64 {
 }
 
 type CopyRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Versions []*SimVersion          `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	// The sender has dropped history up to here.
-	Trimmed       uint64 `protobuf:"varint,2,opt,name=trimmed,proto3" json:"trimmed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*SimVersion          `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,13 +222,6 @@ func (x *CopyRequest) GetVersions() []*SimVersion {
 		return x.Versions
 	}
 	return nil
-}
-
-func (x *CopyRequest) GetTrimmed() uint64 {
-	if x != nil {
-		return x.Trimmed
-	}
-	return 0
 }
 
 type CopyResponse struct {
@@ -1077,10 +1068,9 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\bR\adeleted\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"Z\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"@\n" +
 	"\vCopyRequest\x121\n" +
-	"\bversions\x18\x01 \x03(\v2\x15.quarry.v1.SimVersionR\bversions\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\x04R\atrimmed\"\x0e\n" +
+	"\bversions\x18\x01 \x03(\v2\x15.quarry.v1.SimVersionR\bversions\"\x0e\n" +
 	"\fCopyResponse\"\x88\x01\n" +
 	"\fSimOpenWrite\x12/\n" +
 	"\aversion\x18\x01 \x01(\v2\x15.quarry.v1.SimVersionR\aversion\x12\x1d\n" +

@@ -58,7 +58,6 @@ func (r *receiver) Copy(ctx context.Context, request *simpb.CopyRequest) (*simpb
 		return nil, errNoWrites
 	}
 	return &simpb.CopyResponse{}, r.batches.updateAndWait(ctx, func() error {
-		r.history.raiseTrimmed(request.GetTrimmed())
 		for i, version := range request.GetVersions() {
 			change := versionFromProto(version)
 			r.history.add(&change)

@@ -138,7 +138,6 @@ func (m *mover) precopy(mv *move) error {
 func (m *mover) copyHistory(mv *move, afterFullMessage func()) error {
 	request, size := &simpb.CopyRequest{}, 0
 	send := func() error {
-		request.Trimmed = m.history.trimmed.Load()
 		_, err := call(m.peers, mv.to.GetStore(), slowCallTimeout, simpb.SimHostServiceClient.Copy, request)
 		request, size = &simpb.CopyRequest{}, 0
 		return err

@@ -1,0 +1,119 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storefeed"
+)
+
+// discarding is a cluster with a short retention window and a feed server with a small log. Its first
+// store owns every key.
+type discarding struct {
+	*cluster
+	first, second *node
+	keys          [][]byte
+}
+
+func startDiscarding(t *testing.T) *discarding {
+	d := &discarding{cluster: startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})}
+	d.first, d.second = d.startNode(1), d.startNode(2)
+	d.first.lead(storefeed.Handover{}, 1)
+	_, err := d.Spawn(localcluster.Spec{Role: localcluster.RoleFeed, Args: func(p *localcluster.Process) []string {
+		return []string{"feed", "--listen", p.Addr, "--http", p.HTTPAddr, "--data", p.DataDir, "--endpoints", d.Endpoints()[0], "--log-memory=1MiB", "--log-disk=1MiB"}
+	}})
+	require.NoError(t, err)
+	for i := range 500 {
+		d.keys = append(d.keys, fmt.Appendf(nil, "key%03d", i))
+	}
+	d.write()
+	return d
+}
+
+// write gives each key two new versions, which are more than the log and a subscriber's credit hold.
+func (d *discarding) write() region.Timestamp {
+	d.first.put(make([]byte, 8<<10), d.keys...)
+	return d.first.put(make([]byte, 8<<10), d.keys...)
+}
+
+// subscribe returns once a feed server has taken the subscription. Only then is the window made short.
+func (d *discarding) subscribe(options client.SubscribeOptions) *client.Subscription {
+	ctx, cancel := context.WithTimeout(d.t.Context(), patience)
+	d.t.Cleanup(cancel)
+	options.Deduplicate = true
+	feed, err := d.Client.Subscribe(ctx, options)
+	require.NoError(d.t, err)
+	d.t.Cleanup(func() { _ = feed.Close() })
+	require.NoError(d.t, d.Client.SetRetentionLimits(ctx, time.Second, 0))
+	return feed
+}
+
+func TestHistoryThatAnEarlierOwnerDiscardedIsNoSilentGap(t *testing.T) {
+	t.Parallel()
+	all, half := region.Range{}, region.Range{Start: []byte("key250")}
+	for name, discard := range map[string]func(d *discarding, last region.Timestamp){
+		"a move": func(d *discarding, last region.Timestamp) {
+			d.first.discardThrough(last)
+			d.first.move(all, d.second, 2)
+		},
+		"a move there and back": func(d *discarding, last region.Timestamp) {
+			d.first.move(all, d.second, 2)
+			d.second.discardThrough(last)
+			d.second.move(all, d.first, 3)
+		},
+		"a split and a merge": func(d *discarding, last region.Timestamp) {
+			d.first.move(half, d.second, 2)
+			d.second.discardThrough(last)
+			d.second.move(half, d.first, 3)
+			d.first.lead(d.first.feed.Release(all), 4)
+		},
+	} {
+		for reader, options := range map[string]client.SubscribeOptions{"changes": {}, "contents": {Contents: true}} {
+			t.Run(name+" beside a slow reader of "+reader, func(t *testing.T) {
+				t.Parallel()
+				d := startDiscarding(t)
+				feed := d.subscribe(options)
+				last := d.write()
+				discard(d, last)
+				changes, err := readThrough(feed, last)
+				require.ErrorIs(t, err, client.ErrExpired, "resolved after %d changes", changes)
+			})
+		}
+	}
+}
+
+func TestHistoryDiscardedDuringAReadIsNoSilentGap(t *testing.T) {
+	t.Parallel()
+	d := startDiscarding(t)
+	one := region.Range{End: d.keys[1]}
+	_, err := readThrough(d.subscribe(client.SubscribeOptions{Range: one}), d.first.timestamp())
+	require.NoError(t, err)
+	d.first.reading.Lock()
+	feed := d.subscribe(client.SubscribeOptions{Range: one, Contents: true})
+	last := d.first.put(nil, d.keys[0])
+	d.first.discardThrough(last)
+	d.first.reading.Unlock()
+	changes, err := readThrough(feed, last)
+	require.ErrorIs(t, err, client.ErrExpired, "resolved after %d changes", changes)
+}
+
+func TestHistoryDiscardedBeforeItWasCapturedIsNoSilentGap(t *testing.T) {
+	t.Parallel()
+	d := startDiscarding(t)
+	feed := d.subscribe(client.SubscribeOptions{})
+	_, err := readThrough(feed, d.first.timestamp())
+	require.NoError(t, err)
+	d.first.stop()
+	last := d.write()
+	d.first.discardThrough(last)
+	d.first.move(region.Range{}, d.second, 2)
+	changes, err := readThrough(feed, last)
+	require.ErrorIs(t, err, client.ErrExpired, "resolved after %d changes", changes)
+}
