@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"reflect"
+	"strconv"
 	"text/tabwriter"
 
 	"quarry.example/quarry/tlsfolder"
@@ -36,7 +38,7 @@ func (f *globalFlags) env(stdout, stderr io.Writer) (*Env, error) {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	env := &Env{Stdout: stdout, Stderr: stderr, JSON: f.JSON, TLSDir: f.TLS, Logger: slog.New(slog.NewTextHandler(stderr, options))}
 	if f.JSON {
-		env.Logger = slog.New(slog.NewJSONHandler(stderr, options))
+		env.Logger = slog.New(slog.NewJSONHandler(stderr, &slog.HandlerOptions{Level: f.LogLevel, ReplaceAttr: quoteIDs}))
 	}
 	if f.TLS != "" {
 		var err error
@@ -45,6 +47,14 @@ func (f *globalFlags) env(stdout, stderr io.Writer) (*Env, error) {
 		}
 	}
 	return env, nil
+}
+
+// quoteIDs treats every unsigned 64-bit number in a log as a jsonID.
+func quoteIDs(_ []string, attr slog.Attr) slog.Attr {
+	if value := reflect.ValueOf(attr.Value.Any()); value.Kind() == reflect.Uint64 {
+		attr.Value = slog.AnyValue(jsonID(value.Uint()))
+	}
+	return attr
 }
 
 // Print writes a result: value as one line of JSON under --json, and otherwise whatever text
@@ -59,6 +69,12 @@ func (e *Env) Print(value any, text func(w io.Writer)) error {
 		return table.Flush()
 	})
 }
+
+// jsonID is an ID, an epoch, a term, a log position or a timestamp. In JSON it is a string, because most
+// readers round large numbers, and would take two for one.
+type jsonID uint64
+
+func (id jsonID) MarshalText() ([]byte, error) { return strconv.AppendUint(nil, uint64(id), 10), nil }
 
 // buffered gathers small writes to Stdout. A table makes two for each of its cells.
 func (e *Env) buffered(write func(out io.Writer) error) error {

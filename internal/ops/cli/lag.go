@@ -66,8 +66,8 @@ func (s *lagServer) describe() string {
 type lagHolder struct {
 	Behind      *lag   `json:"behind_ms"`
 	Cause       string `json:"cause"`
-	Store       uint64 `json:"store,omitempty"`
-	Region      uint64 `json:"region,omitempty"`
+	Store       uint64 `json:"store,omitempty,string"`
+	Region      uint64 `json:"region,omitempty,string"`
 	Transaction uint64 `json:"transaction,omitempty,string"`
 	Start       Key    `json:"start"`
 	End         Key    `json:"end"`

@@ -54,7 +54,7 @@ func TestListingsOfManyPages(t *testing.T) {
 
 	for _, format := range []string{"--json=true", "--json=false"} {
 		printed := quarry("scan", "--limit=0", format)
-		ids := regexp.MustCompile(`(?m)^(?:\{"id":)?([1-9]\d*)`).FindAllStringSubmatch(printed.String(), -1)
+		ids := regexp.MustCompile(`(?m)^(?:\{"id":")?([1-9]\d*)`).FindAllStringSubmatch(printed.String(), -1)
 		require.Len(t, ids, len(all))
 		for i, id := range ids {
 			require.Equal(t, fmt.Sprint(i+1), id[1])
@@ -66,7 +66,9 @@ func TestListingsOfManyPages(t *testing.T) {
 	for _, n := range []int{1, 20, 1500, 20_000} {
 		rows := json.NewDecoder(quarry("largest", "--json", fmt.Sprint("--limit=", n)))
 		for _, want := range all[:min(n, len(all))] {
-			var row struct{ ID uint64 }
+			var row struct {
+				ID uint64 `json:"id,string"`
+			}
 			require.NoError(t, rows.Decode(&row))
 			require.Equal(t, want.ID, row.ID, "among the largest %d", n)
 		}

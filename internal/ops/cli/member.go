@@ -25,7 +25,7 @@ type memberCmd struct {
 
 // done reports a change to one member.
 func done(env *Env, id uint64, what string) error {
-	return env.Print(map[string]uint64{"id": id}, func(w io.Writer) { fmt.Fprintf(w, "Member %d %s.\n", id, what) })
+	return env.Print(map[string]jsonID{"id": jsonID(id)}, func(w io.Writer) { fmt.Fprintf(w, "Member %d %s.\n", id, what) })
 }
 
 type memberAddCmd struct {

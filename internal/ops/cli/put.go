@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -61,7 +60,7 @@ func (f *clusterFlags) commit(ctx context.Context, env *Env, write func(context.
 		if err != nil {
 			return err
 		}
-		return env.Print(map[string]any{"timestamp": strconv.FormatUint(uint64(committed), 10), "time": committed.Time().UTC()}, func(w io.Writer) {
+		return env.Print(map[string]any{"timestamp": jsonID(committed), "time": committed.Time().UTC()}, func(w io.Writer) {
 			fmt.Fprintf(w, "Committed at timestamp %d (%s).\n", committed, committed.Time().UTC().Format(time.RFC3339Nano))
 		})
 	})

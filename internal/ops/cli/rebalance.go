@@ -64,11 +64,11 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 func planResult(plan *rebalance.Plan) map[string]any {
 	stores, moves := []map[string]any{}, []map[string]any{}
 	for _, s := range plan.Stores {
-		stores = append(stores, map[string]any{"id": s.ID, "bytes_before": s.Before, "bytes_after": s.After, "silent": s.Silent})
+		stores = append(stores, map[string]any{"id": jsonID(s.ID), "bytes_before": s.Before, "bytes_after": s.After, "silent": s.Silent})
 	}
 	for _, m := range plan.Moves {
 		moves = append(moves, map[string]any{
-			"region": m.Region, "start": Key(m.Range.Start), "end": Key(m.Range.End), "from": m.From, "to": m.To, "bytes": m.Bytes,
+			"region": jsonID(m.Region), "start": Key(m.Range.Start), "end": Key(m.Range.End), "from": jsonID(m.From), "to": jsonID(m.To), "bytes": m.Bytes,
 		})
 	}
 	return map[string]any{"bytes": plan.Size.Bytes, "regions": plan.Size.Regions, "stores": stores, "moves": moves, "complete": !plan.Cut}

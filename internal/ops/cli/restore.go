@@ -147,7 +147,7 @@ func (f *seedFlags) seed(env *Env, rescued *replica.Rescued, written time.Time) 
 	if err := rescued.Seed(f.Data, floors, now); err != nil {
 		return fmt.Errorf("writing %s: %w", f.Data, err)
 	}
-	result := map[string]any{"data": f.Data, "position": rescued.Position(), "id_floor": floors.ID, "time_floor": clock(floors.Timestamp)}
+	result := map[string]any{"data": f.Data, "position": jsonID(rescued.Position()), "id_floor": jsonID(floors.ID), "time_floor": clock(floors.Timestamp)}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote the state at log position %d to %s. New IDs will be above %d, and timestamps after %s.\n",
 			rescued.Position(), f.Data, floors.ID, clock(floors.Timestamp))

@@ -38,7 +38,7 @@ func printSize(ctx context.Context, env *Env, c *client.Client, keys region.Rang
 	}
 	result := map[string]any{
 		"bytes": size.Bytes, "keys": size.Keys, "regions": size.Regions,
-		"inside_bytes": size.InsideBytes, "has_gaps": size.HasGaps, "position": size.Position,
+		"inside_bytes": size.InsideBytes, "has_gaps": size.HasGaps, "position": jsonID(size.Position),
 	}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "%s and %s in %s, at log position %d.\n",
@@ -59,7 +59,7 @@ func printParts(ctx context.Context, env *Env, c *client.Client, keys region.Ran
 	}
 	return printRows(env, "SIZE\tKEYS\tREGIONS\tSTART\tEND", parts, func(p *region.Part) any {
 		return map[string]any{
-			"start": Key(p.Range.Start), "end": Key(p.Range.End), "bytes": p.Bytes, "keys": p.Keys, "regions": p.Regions, "position": position,
+			"start": Key(p.Range.Start), "end": Key(p.Range.End), "bytes": p.Bytes, "keys": p.Keys, "regions": p.Regions, "position": jsonID(position),
 		}
 	}, func(w io.Writer, p *region.Part) {
 		start, end := keytext.Bounds(p.Range)

@@ -14,15 +14,15 @@ import (
 
 // spanResult is a region or gap in JSON. A gap's version is its floor.
 type spanResult struct {
-	ID      uint64    `json:"id"`
+	ID      uint64    `json:"id,string"`
 	Gap     bool      `json:"gap,omitempty"`
 	Start   Key       `json:"start"`
 	End     Key       `json:"end"`
-	Version uint64    `json:"version"`
-	ConfVer uint64    `json:"conf_ver"`
-	Leader  uint64    `json:"leader"`
-	Term    uint64    `json:"term"`
-	Peers   []uint64  `json:"peers,omitempty"`
+	Version uint64    `json:"version,string"`
+	ConfVer uint64    `json:"conf_ver,string"`
+	Leader  uint64    `json:"leader,string"`
+	Term    uint64    `json:"term,string"`
+	Peers   []jsonID  `json:"peers,omitempty"`
 	Bytes   uint64    `json:"bytes"`
 	Keys    uint64    `json:"keys"`
 	Heard   time.Time `json:"heard,omitzero"`
@@ -31,7 +31,10 @@ type spanResult struct {
 func newSpanResult(s *region.Span) spanResult {
 	result := spanResult{
 		ID: s.ID, Gap: s.IsGap(), Start: s.Range.Start, End: s.Range.End, Version: s.Epoch.Version, ConfVer: s.Epoch.ConfVer,
-		Leader: s.Leader, Term: s.Term, Peers: s.Peers, Bytes: s.Bytes, Keys: s.Keys,
+		Leader: s.Leader, Term: s.Term, Bytes: s.Bytes, Keys: s.Keys,
+	}
+	for _, peer := range s.Peers {
+		result.Peers = append(result.Peers, jsonID(peer))
 	}
 	if !s.IsGap() {
 		result.Heard = time.UnixMilli(s.HeardMillis).UTC()

@@ -22,10 +22,9 @@ type statusCmd struct {
 }
 
 type statusResult struct {
-	// ClusterID is a string, because JSON readers round numbers this large.
 	ClusterID uint64          `json:"cluster_id,string"`
 	Healthy   bool            `json:"healthy"`
-	Leader    uint64          `json:"leader"`
+	Leader    uint64          `json:"leader,string"`
 	Regions   uint64          `json:"regions"`
 	Gaps      uint64          `json:"gaps"`
 	Stores    uint64          `json:"stores"`
@@ -46,11 +45,11 @@ type feedResult struct {
 }
 
 type replicaResult struct {
-	ID           uint64 `json:"id"`
+	ID           uint64 `json:"id,string"`
 	Address      string `json:"address"`
 	State        string `json:"state"`
-	Term         uint64 `json:"term"`
-	Applied      uint64 `json:"applied"`
+	Term         uint64 `json:"term,string"`
+	Applied      uint64 `json:"applied,string"`
 	IndexReady   bool   `json:"index_ready"`
 	IndexBacklog uint64 `json:"index_backlog"`
 	// NewestVersion is the last cluster version that its binary knows, or 0 if it did not answer.

@@ -52,7 +52,7 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 	return printRows(env, header, stores, func(s *client.Store) any {
 		t := totalOf[s.ID]
 		return map[string]any{
-			"id": s.ID, "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(),
+			"id": jsonID(s.ID), "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(),
 			"leader_regions": t.LeaderRegions, "leader_bytes": t.LeaderBytes, "leader_keys": t.LeaderKeys,
 			"peer_regions": t.PeerRegions, "peer_bytes": t.PeerBytes,
 		}
