@@ -18,7 +18,7 @@ func TestUpgradeKeepsAReleasedStoreAndGRPCSubscriberWorking(t *testing.T) {
 	dir := t.TempDir()
 	// The store is recompiled against today's packages, and the subscriber keeps the released stubs.
 	output(t, command(t, "", "go", "build", "-o", filepath.Join(dir, "store"), "./testdata/programs/released-store"))
-	released := checkOutRelease(t, state.Version1)
+	released := checkOutRelease(t, state.Version2)
 	require.NoError(t, os.CopyFS(filepath.Join(released, "subscriber"), os.DirFS("testdata/programs/released-subscriber")))
 	output(t, command(t, released, "go", "build", "-trimpath", "-o", dir, "./subscriber"))
 

@@ -170,6 +170,13 @@ func (f *fixture) clientWrites() []call {
 	}
 	named := client.NamedSubscription{Name: "timed"}
 	save := func() error { saved, err := c.SaveSubscription(ctx, named); return same(saved.Name, named.Name, err) }
+	var resumed client.NamedSubscription
+	resume := func() (err error) {
+		if err = save(); err == nil {
+			resumed, err = c.ResumeSubscription(ctx, named.Name)
+		}
+		return err
+	}
 	calls := []call{
 		timed("client/AllocateIDs/1", func() error { return rises(c.AllocateIDs(ctx, 1)) }),
 		timed("client/AllocateIDs/2^32", func() error { return rises(c.AllocateIDs(ctx, region.MaxIDs)) }),
@@ -179,7 +186,7 @@ func (f *fixture) clientWrites() []call {
 		timed("client/RegisterFeedServer", func() error { return c.RegisterFeedServer(ctx, f.feed.Addr) }),
 		timed("client/SetRetention", func() error { return c.SetRetention(ctx, 10*time.Minute) }),
 		timed("client/SaveSubscription", save),
-		{"client/RenewSubscription", save, func() error { _, err := c.RenewSubscription(ctx, named); return err }},
+		{"client/RenewSubscription", resume, func() error { _, err := c.RenewSubscription(ctx, resumed); return err }},
 		{"client/DropSubscription", save, func() error { return c.DropSubscription(ctx, named.Name) }},
 	}
 

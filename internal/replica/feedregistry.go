@@ -66,6 +66,5 @@ func (s feedRegistryService) ListSubscriptions(request *quarryv1.ListSubscriptio
 }
 
 func (s feedRegistryService) GetRetention(_ *quarryv1.GetRetentionRequest) *quarryv1.GetRetentionResponse {
-	point, window := s.state.Retention()
-	return &quarryv1.GetRetentionResponse{Point: uint64(point), WindowMillis: window, MaxWaitMillis: s.state.RetentionMaxWait()}
+	return s.state.DescribeRetention()
 }

@@ -36,7 +36,7 @@ type NamedSubscription struct {
 	Name string
 	// Range is fixed when the subscription is created.
 	Range region.Range
-	// Checkpoint says that every change at or before it has been consumed. It never falls. Zero
+	// Checkpoint says that every change at or before it has been consumed. Only a restore lowers it. Zero
 	// means now when creating, and no change when renewing.
 	Checkpoint region.Timestamp
 	// TTL is how long the cluster may serve without a save before the subscription expires: a second
@@ -44,25 +44,28 @@ type NamedSubscription struct {
 	TTL time.Duration
 	// Expires is set in answers.
 	Expires time.Time
-	// FencingToken changes when the subscription is created and each time it is resumed. A save with
-	// an earlier one is ErrFenced. One with none is ErrDenied if it would raise the checkpoint while a
-	// subscriber holds the subscription, or after it was dropped and made again.
+	// FencingToken changes when the subscription is created and each time it is resumed, and is told
+	// only to whoever did that. A save with an earlier one is ErrFenced. One with none can only create
+	// the subscription or change its TTL or Owner: anything more is ErrDenied.
 	FencingToken uint64
 	// Owner is the name of the only certificate, besides administrators', that may save it. Only they
 	// can set it. If it is empty, the first to resume the subscription becomes its owner.
 	Owner string
+	// HistoryExpired says that its subscriber has found changes after the checkpoint to be gone. It is
+	// then not renewed, and soon holds nothing back, unless it is resumed from a later timestamp.
+	HistoryExpired bool
 }
 
 func subscriptionFromProto(s *quarryv1.Subscription) NamedSubscription {
 	return NamedSubscription{
 		Name: s.GetName(), Range: wire.RangeFromProto(s.GetRange()), Checkpoint: region.Timestamp(s.GetCheckpoint()),
 		TTL: time.Duration(s.GetTtlMillis()) * time.Millisecond, Expires: time.UnixMilli(s.GetExpiresMillis()),
-		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(),
+		FencingToken: s.GetFencingToken(), Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(),
 	}
 }
 
 // SaveSubscription creates s or renews it, and returns it as it now stands. Creating one before
-// the retention point is ErrExpired.
+// the retention point is ErrExpired. With a FencingToken it creates nothing.
 func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
 	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{})
 }
@@ -90,7 +93,7 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 	}
 	request.Subscription = &quarryv1.Subscription{
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
-		FencingToken: s.FencingToken, Owner: s.Owner,
+		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired,
 	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
 	return subscriptionFromProto(response.GetSubscription()), err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
 )
 
 // FeedDirectory returns the feed servers, the state of their leases, and the shard that each holds.
@@ -23,6 +24,9 @@ type RetentionLimits struct {
 	Window time.Duration
 	// MaxWait is how long retention waits for them to do so.
 	MaxWait time.Duration
+	// RestoredAt is when the cluster was restored, until the retention point passes that, and otherwise
+	// 0. The lost cluster may have let stores discard changes between the two.
+	RestoredAt region.Timestamp
 }
 
 // RetentionLimits returns the limits in force.
@@ -30,6 +34,7 @@ func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
 	return RetentionLimits{
 		Window: time.Duration(response.GetWindowMillis()) * time.Millisecond, MaxWait: time.Duration(response.GetMaxWaitMillis()) * time.Millisecond,
+		RestoredAt: region.Timestamp(response.GetRestoredAt()),
 	}, err
 }
 

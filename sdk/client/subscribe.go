@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,7 @@ type SubscribeOptions struct {
 	// Range is the keys to follow. The zero Range is all of them.
 	Range region.Range
 	// After asks for the changes later than it. Zero means now: every write that begins after
-	// Subscribe returns.
+	// Subscribe returns. With Name, zero means the checkpoint, and anything later becomes the checkpoint.
 	After region.Timestamp
 	// Name resumes a named subscription, which gives the range and the timestamp, and saves its
 	// checkpoint as batches are consumed. SaveSubscription creates one. If it was dropped or has
@@ -30,7 +29,7 @@ type SubscribeOptions struct {
 	// ManualCheckpoint is for a consumer that finishes with batches later, or elsewhere. Next and
 	// Close then save nothing: Checkpoint does, or RenewSubscription with the FencingToken.
 	ManualCheckpoint bool
-	// Peek reads a named subscription from its checkpoint, without moving that or disturbing its subscriber.
+	// Peek reads a named subscription from its checkpoint, without moving that, renewing it or disturbing its subscriber.
 	Peek bool
 	// Contents first delivers the range as it stood at the starting timestamp: each live key's last
 	// change, once, in key order. The first resolved timestamp marks their end.
@@ -74,6 +73,7 @@ type Subscription struct {
 	changes      []region.Change
 	// resolved is where to resume.
 	resolved region.Timestamp
+	told     toldResolved
 	// inContents lasts until the first resolved timestamp. lastKey is nil until a key has come.
 	inContents bool
 	lastKey    []byte
@@ -109,6 +109,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 		err = s.connect("", time.Now().Add(c.config.Timeout))
 	}
 	if err != nil {
+		err = s.explain(err)
 		_ = s.Close()
 		return nil, err
 	}
@@ -128,13 +129,14 @@ func (s *Subscription) Next() (Batch, error) {
 	if !s.options.ManualCheckpoint {
 		s.markConsumed()
 	}
-	if s.justResolved && s.ctx.Err() == nil {
-		s.followPlacement()
-	}
 	for s.ctx.Err() == nil {
+		if s.justResolved {
+			s.justResolved = false
+			s.followPlacement()
+		}
 		var batch Batch
 		var err error
-		if s.changes, batch.Resolved, err = s.stream.read(spoil.Slice(s.changes)); err != nil {
+		if s.changes, batch.Resolved, err = s.stream.read(spoil.Slice(s.changes), s.told.due(s.options.ResolvedEvery)); err != nil {
 			s.recover(err)
 			continue
 		}
@@ -142,11 +144,12 @@ func (s *Subscription) Next() (Batch, error) {
 			s.resolved, s.inContents = batch.Resolved, false
 			maps.DeleteFunc(s.newest, func(_ string, ts region.Timestamp) bool { return ts <= s.resolved })
 		}
-		if s.justResolved = batch.Resolved != 0; s.justResolved || len(batch.Changes) > 0 {
+		s.justResolved = batch.Resolved != 0
+		if batch.Resolved = s.told.next(batch.Resolved, s.options.ResolvedEvery); batch.Resolved != 0 || len(batch.Changes) > 0 {
 			return batch, nil
 		}
 	}
-	return Batch{}, context.Cause(s.ctx)
+	return Batch{}, s.explain(context.Cause(s.ctx))
 }
 
 // recover moves to another feed server, or ends the subscription.
@@ -190,7 +193,7 @@ func (s *Subscription) request() *quarryv1.SubscribeRequest {
 	return &quarryv1.SubscribeRequest{
 		Range: wire.RangeToProto(s.options.Range), After: uint64(s.resolved), Label: s.options.Name,
 		Contents: s.inContents, ContentsFrom: s.lastKey, ClusterId: s.client.ClusterID(),
-		ResolvedEveryMillis: uint32(min(max(s.options.ResolvedEvery.Milliseconds(), 0), math.MaxUint32)),
+		ResolvedEveryMillis: uint32(min(max(s.options.ResolvedEvery, 0), resumePointEvery).Milliseconds()),
 	}
 }
 

@@ -50,7 +50,7 @@ func (s *Subscription) open(address string) error {
 		return refusal.Invalid.If(err)
 	}
 	stream := s.client.openStream(s.ctx, address, request)
-	if err := stream.fill(); err != nil {
+	if err := stream.fill(nil); err != nil {
 		stream.close()
 		return err
 	}

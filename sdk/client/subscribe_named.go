@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -18,11 +20,12 @@ const checkpointEvery = 5 * time.Second
 // checkpointer saves how far a named subscription has been consumed, which also renews it.
 type checkpointer struct {
 	client *Client
-	saved  NamedSubscription
-	// token is 0 for a subscriber that only peeks.
-	token    uint64
+	// saved is the subscription as it was resumed, with this subscriber's token.
+	saved    NamedSubscription
 	consumed atomic.Uint64
-	stopped  chan struct{}
+	// expired is set once the feed has found that changes after the checkpoint are gone.
+	expired atomic.Bool
+	stopped chan struct{}
 }
 
 // newToken returns a random number other than 0. The client picks its tokens, so that a request
@@ -30,23 +33,28 @@ type checkpointer struct {
 func newToken() uint64 { return rand.Uint64() | 1 }
 
 func (s *Subscription) resumeNamed() error {
-	if s.options.After != 0 || !s.options.Range.Equal(region.Range{}) {
-		return refusal.Invalid.Because("a named subscription has its own range and timestamp, so neither may be given")
+	if !s.options.Range.Equal(region.Range{}) {
+		return refusal.Invalid.Because("a named subscription has its own range, so none may be given")
 	}
-	saved, err := s.client.Subscription(s.ctx, s.options.Name)
+	find := s.client.ResumeSubscription
+	if s.options.Peek {
+		find = s.client.Subscription
+	}
+	saved, err := find(s.ctx, s.options.Name)
 	if err != nil {
 		return err
 	}
-	var token uint64
-	if !s.options.Peek {
-		token = newToken()
-		request := &quarryv1.SaveSubscriptionRequest{MustExist: true, ResumeToken: token}
-		if saved, err = s.client.saveSubscription(s.ctx, NamedSubscription{Name: saved.Name, Range: saved.Range}, request); err != nil {
+	s.options.Range, s.resolved = saved.Range, cmp.Or(s.options.After, saved.Checkpoint)
+	if s.options.Peek {
+		return nil
+	}
+	if s.resolved > saved.Checkpoint {
+		consumed := NamedSubscription{Name: saved.Name, Range: saved.Range, Checkpoint: s.resolved, FencingToken: saved.FencingToken}
+		if _, err := s.client.RenewSubscription(s.ctx, consumed); err != nil {
 			return err
 		}
 	}
-	s.options.Range, s.resolved = saved.Range, saved.Checkpoint
-	s.named = &checkpointer{client: s.client, saved: saved, token: token, stopped: make(chan struct{})}
+	s.named = &checkpointer{client: s.client, saved: saved, stopped: make(chan struct{})}
 	go func() {
 		defer close(s.named.stopped)
 		if err := s.named.run(s.ctx); err != nil {
@@ -56,23 +64,33 @@ func (s *Subscription) resumeNamed() error {
 	return nil
 }
 
-// run saves until ctx ends or the subscription is no longer this subscriber's. One that peeks keeps
-// the subscription from expiring if it may, and reads on if it may not.
+// ResumeSubscription takes a named subscription over, and returns it with a new FencingToken for
+// RenewSubscription. Subscribe does this by itself, given a Name.
+func (c *Client) ResumeSubscription(ctx context.Context, name string) (NamedSubscription, error) {
+	listed, err := c.Subscription(ctx, name)
+	if err != nil {
+		return NamedSubscription{}, err
+	}
+	request := &quarryv1.SaveSubscriptionRequest{MustExist: true, ResumeToken: newToken()}
+	saved, err := c.saveSubscription(ctx, NamedSubscription{Name: name, Range: listed.Range}, request)
+	// Cluster version 1 answers with no token.
+	saved.FencingToken = request.GetResumeToken()
+	return saved, err
+}
+
+// run saves until ctx ends or the subscription is no longer this subscriber's.
 func (c *checkpointer) run(ctx context.Context) error {
-	ticker := time.NewTicker(max(min(checkpointEvery, c.saved.TTL/4), time.Millisecond))
-	defer ticker.Stop()
-	for {
+	for ttl := c.saved.TTL; ; {
 		select {
-		case <-ticker.C:
+		case <-time.After(max(min(checkpointEvery, ttl/4), time.Millisecond)):
 		case <-ctx.Done():
 			return nil
 		}
-		switch err := c.save(ctx, false); {
-		case c.token == 0 && errors.Is(err, ErrDenied):
-			return nil
-		case subscriptionLost(err):
+		saved, err := c.save(ctx, false)
+		if subscriptionLost(err) {
 			return err
 		}
+		ttl = cmp.Or(saved.TTL, ttl)
 	}
 }
 
@@ -82,24 +100,47 @@ func subscriptionLost(err error) bool {
 	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrFenced) || errors.Is(err, ErrInvalid)
 }
 
-func (c *checkpointer) save(ctx context.Context, release bool) error {
-	_, err := c.client.saveSubscription(ctx, NamedSubscription{
-		Name: c.saved.Name, Range: c.saved.Range, Checkpoint: region.Timestamp(c.consumed.Load()), FencingToken: c.token,
+func (c *checkpointer) save(ctx context.Context, release bool) (NamedSubscription, error) {
+	return c.client.saveSubscription(ctx, NamedSubscription{
+		Name: c.saved.Name, Range: c.saved.Range, Checkpoint: region.Timestamp(c.consumed.Load()), FencingToken: c.saved.FencingToken,
+		HistoryExpired: c.expired.Load(),
 	}, &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release})
-	return err
 }
 
 // close waits for run to end, and makes the last save.
 func (c *checkpointer) close(ctx context.Context) error {
-	if <-c.stopped; c.token == 0 {
-		return nil
+	<-c.stopped
+	_, err := c.save(ctx, true)
+	return err
+}
+
+// explain turns a feed's expiry into an error that says what is gone and what to do, and has the last
+// save report it. It leaves other errors as they are.
+func (s *Subscription) explain(err error) error {
+	if !errors.Is(err, ErrExpired) {
+		return err
 	}
-	return c.save(ctx, true)
+	advice := "subscribe from now with the range's contents, to rebuild whatever was kept from this feed"
+	if s.options.Name != "" {
+		advice = "if the cluster was restored and this subscriber had got further, resume after the last resolved timestamp that it dealt with; " +
+			"otherwise drop the subscription, create it again and start with the range's contents"
+	}
+	if s.named != nil && s.resolved >= s.named.saved.Checkpoint {
+		s.named.expired.Store(true)
+	}
+	keys := fmt.Sprintf("the keys from %.64q", s.options.Range.Start)
+	if end := s.options.Range.End; len(end) > 0 {
+		keys += fmt.Sprintf(" up to %.64q", end)
+	} else {
+		keys += " on"
+	}
+	return refusal.Expired.Because("changes to %s after timestamp %d (%s) are no longer all kept (%s): %s",
+		keys, s.resolved, s.resolved.Time().UTC().Format(time.RFC3339), refusal.From(err).Cause, advice)
 }
 
 func (s *Subscription) markConsumed() {
-	if s.FencingToken() != 0 {
-		s.named.consumed.Store(uint64(s.resolved))
+	if s.named != nil {
+		s.named.consumed.Store(uint64(s.told.last))
 	}
 }
 
@@ -109,17 +150,17 @@ func (s *Subscription) FencingToken() uint64 {
 	if s.named == nil {
 		return 0
 	}
-	return s.named.token
+	return s.named.saved.FencingToken
 }
 
 // Checkpoint says that the last batch is consumed, and saves that now rather than in a few seconds.
 // It does nothing for a subscription without a name, or with Peek.
 func (s *Subscription) Checkpoint(ctx context.Context) error {
-	if s.FencingToken() == 0 {
+	if s.named == nil {
 		return nil
 	}
 	s.markConsumed()
-	err := s.named.save(ctx, false)
+	_, err := s.named.save(ctx, false)
 	if subscriptionLost(err) {
 		s.cancel(err)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/spoil"
@@ -91,8 +92,8 @@ func (s *feedStream) fail(err error) {
 	wake(s.arrived)
 }
 
-// fill waits until there is a batch to read.
-func (s *feedStream) fill() error {
+// fill waits until there is a batch to read, or until due.
+func (s *feedStream) fill(due <-chan time.Time) error {
 	for s.done == len(s.taken.batches) {
 		drained := len(s.taken.data)
 		s.taken, s.done = inbox{spoil.Slice(s.taken.data), s.taken.batches[:0]}, 0
@@ -111,18 +112,22 @@ func (s *feedStream) fill() error {
 			s.conn.grant(s.id, s.window)
 			s.window *= 2
 		}
-		<-s.arrived
+		select {
+		case <-s.arrived:
+		case <-due:
+			return nil
+		}
 	}
 	return nil
 }
 
-// read waits for a batch, and appends its changes. They are valid until the next call.
-func (s *feedStream) read(changes []region.Change) ([]region.Change, region.Timestamp, error) {
+// read waits for a batch, and appends its changes. They are valid until the next call. At due it returns none.
+func (s *feedStream) read(changes []region.Change, due <-chan time.Time) ([]region.Change, region.Timestamp, error) {
 	if s.owed >= s.window/4 {
 		s.conn.grant(s.id, s.owed)
 		s.owed = 0
 	}
-	if err := s.fill(); err != nil {
+	if err := s.fill(due); err != nil || s.done == len(s.taken.batches) {
 		return changes, 0, err
 	}
 	batch := s.taken.batches[s.done]

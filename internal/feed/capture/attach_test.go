@@ -147,7 +147,7 @@ func BenchmarkAttachBesideWrites(b *testing.B) {
 			running.Go(func() { _ = r.Run(b.Context()) })
 			running.Go(func() {
 				for pause(b.Context(), 750*time.Millisecond, nil) {
-					r.Progress(region.Range{}, region.TimestampAt(time.Now().Add(-2*time.Second)), 1000)
+					r.Progress(region.Range{}, 0, region.TimestampAt(time.Now().Add(-2*time.Second)), 1000)
 				}
 			})
 			var lag time.Duration

@@ -128,9 +128,9 @@ func (c *Capture) Stop(keys region.Range) {
 
 // Progress returns how far the captured part of keys has come, in key order: a successor may Start
 // each mark's keys from its timestamp. Neighbours that are at or past cutoff share a mark, and others
-// do as far as is needed to keep within limit.
-func (c *Capture) Progress(keys region.Range, cutoff region.Timestamp, limit int) []Mark {
-	progress := frontier.Progress{Left: keys, Cutoff: cutoff}
+// do as far as is needed to keep within limit. Keys that stand before floor count as up to date.
+func (c *Capture) Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []Mark {
+	progress := frontier.Progress{Left: keys, Floor: floor, Cutoff: cutoff}
 	for more := true; more; {
 		c.lock()
 		more = c.frontier.Measure(&progress)

@@ -26,7 +26,9 @@ type Progress struct {
 	Left region.Range
 	// Neighbours that are both at or past Cutoff share a mark.
 	Cutoff region.Timestamp
-	marks  []weighedMark
+	// Keys that stand before Floor count as up to date, so that they hide no others that lag.
+	Floor region.Timestamp
+	marks []weighedMark
 }
 
 // weighedMark has about as much weight as it has regions.
@@ -62,13 +64,18 @@ func (f *Frontier) Measure(p *Progress) (more bool) {
 			for _, began := range f.captured.Pieces(keys) {
 				started = min(started, began.after)
 			}
-			p.add(Mark{keys, max(lowest, started)}, z.pieces)
-			continue
+			if stood := max(lowest, started); stood >= p.Floor {
+				p.add(Mark{keys, stood}, z.pieces)
+				continue
+			}
 		}
 		for part, at := range f.standingsBefore(keys, held, p.Cutoff) {
 			if steps++; steps > 2*stepPieces {
 				p.Left.Start = part.Start
 				return true
+			}
+			if at.stood < p.Floor {
+				at.stood = never
 			}
 			if at.source != stopped {
 				p.add(Mark{part, at.stood}, 1)

@@ -49,7 +49,8 @@ func (c encodedCodec) Marshal(message any) (mem.BufferSlice, error) {
 type grpcStream struct {
 	*subscriber
 	stream grpc.ServerStream
-	sentAt time.Time
+	// sentAt is the time of the last message, and resumableAt of the last to carry a point to resume from.
+	sentAt, resumableAt time.Time
 }
 
 // Subscribe implements quarryv1.FeedServiceServer.
@@ -151,6 +152,10 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 	}
 	if len(*buf) == 0 && now.Before(g.keepAliveAt()) {
 		return more, nil
+	}
+	// While resolvedEvery holds a timestamp back, retention can pass the last one told.
+	if g.told != 0 && g.floor > g.told && now.Sub(g.resumableAt) >= streamKeepAlive/2 {
+		*buf, g.resumableAt = feedwire.AppendAfter(*buf, g.floor), now
 	}
 	return more, g.send(ctx, [][]byte{*buf}, func() {})
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -22,26 +23,49 @@ const (
 	progressMarks = 16 * shard.MaxLagging
 )
 
-// lease is a server's hold on its shard. Only the goroutine that renews it uses it.
+// lease is a server's hold on its shard.
 type lease struct {
+	// givenUp is the timestamp before which retention waits for no keys.
+	givenUp atomic.Uint64
+	// sightings belong to the goroutine that measures, and the rest to the one that renews.
+	sightings  []sighting
 	generation uint64
 	// inherited is the shard's progress when it was taken up, at adopted. A key's capture may start later
 	// than it says, and until a store speaks for the key, retention must go on waiting where it was.
 	inherited *quarryv1.CaptureProgress
-	adopted   region.Timestamp
+	adopted   sighting
+}
+
+// sighting is a timestamp, and when it was the newest known here. The difference between two timestamps
+// is no measure of time: they jump with a leader's clock, and crawl while they are ahead of it.
+type sighting struct {
+	timestamp region.Timestamp
+	at        time.Time
+}
+
+// cutoff notes the newest timestamp, and returns the one of laggingAfter ago, or else the first that it was given.
+func (l *lease) cutoff(now sighting) region.Timestamp {
+	l.sightings = append(l.sightings, now)
+	for len(l.sightings) > 1 && now.at.Sub(l.sightings[1].at) >= laggingAfter {
+		l.sightings = l.sightings[1:]
+	}
+	return max(l.sightings[0].timestamp, 1)
 }
 
 // measurement is how far a shard had come. Each adoption has a shard pointer of its own.
 type measurement struct {
-	shard *region.Range
-	view  *view
-	marks []capture.Mark
+	shard       *region.Range
+	now, cutoff region.Timestamp
+	marks       []capture.Mark
 }
 
 // measure is apart from renew, since it takes turns at the capture's lock, and a busy server must keep its lease.
 func (s *Server) measure(context.Context) error {
-	if v, held := s.source.view.Load(), s.source.shard.Load(); held != nil {
-		s.measured.Store(&measurement{held, v, s.source.capture.Progress(*held, v.ago(laggingAfter), progressMarks)})
+	v := s.source.view.Load()
+	cutoff := s.lease.cutoff(sighting{v.now, time.Now()})
+	if held := s.source.shard.Load(); held != nil {
+		marks := s.source.capture.Progress(*held, region.Timestamp(s.lease.givenUp.Load()), cutoff, progressMarks)
+		s.measured.Store(&measurement{held, v.now, cutoff, marks})
 	}
 	return nil
 }
@@ -58,15 +82,19 @@ func (s *Server) renew(ctx context.Context) error {
 	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
 	if measured := s.measured.Load(); measured != nil && measured.shard == held {
-		s.lease.report(request, measured.marks, region.Timestamp(s.source.resolved.Load()), measured.view)
+		s.lease.report(request, measured, region.Timestamp(s.source.resolved.Load()))
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
 	defer cancel()
 	response, err := s.cluster.RenewFeedLease(ctx, request)
-	if err != nil || response.GetGeneration() == s.lease.generation {
+	if err != nil {
 		return err
 	}
-	s.lease = lease{generation: response.GetGeneration(), inherited: response.GetShard().GetProgress(), adopted: s.source.view.Load().now}
+	if s.lease.givenUp.Store(response.GetGivenUp()); response.GetGeneration() == s.lease.generation {
+		return nil
+	}
+	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
+	s.lease.adopted = sighting{s.source.view.Load().now, time.Now()}
 	s.source.adopt(response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
@@ -97,33 +125,30 @@ func (v *view) resumePoint(progress *quarryv1.CaptureProgress) region.Timestamp 
 
 // report says in a renewal how far the shard has come. resolved is of all the keys captured: wide
 // subscribers that move to a server need those outside its shard too.
-func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, marks []capture.Mark, resolved region.Timestamp, v *view) {
-	behind := resolved <= l.adopted || slices.ContainsFunc(marks, func(mark capture.Mark) bool { return mark.Resolved <= l.adopted })
-	request.CaughtUp = !behind || v.ago(longestCatchUp) > l.adopted
+func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, measured *measurement, resolved region.Timestamp) {
+	adopted := l.adopted.timestamp
+	behind := resolved <= adopted || slices.ContainsFunc(measured.marks, func(mark capture.Mark) bool { return mark.Resolved <= adopted })
+	request.CaughtUp = !behind || time.Since(l.adopted.at) > longestCatchUp
 	// Sooner, a range that has yet to be attached could not be told from one that is held.
-	if v.ago(laggingAfter) > l.adopted {
-		request.Progress = l.progress(marks, v)
+	if measured.cutoff > adopted {
+		request.Progress = l.progress(measured)
 	}
 }
 
 // progress turns a capture's marks into what is saved.
-func (l *lease) progress(marks []capture.Mark, v *view) *quarryv1.CaptureProgress {
-	healthy, cutoff := v.now, v.ago(laggingAfter)
+func (l *lease) progress(measured *measurement) *quarryv1.CaptureProgress {
+	healthy := measured.now
 	progress := new(quarryv1.CaptureProgress)
-	for _, mark := range marks {
-		if mark.Resolved >= cutoff {
+	for _, mark := range measured.marks {
+		if mark.Resolved >= measured.cutoff {
 			healthy = min(healthy, mark.Resolved)
 			continue
 		}
-		if mark.Resolved <= l.adopted {
+		if mark.Resolved <= l.adopted.timestamp {
 			held := &quarryv1.FeedShard{Progress: l.inherited}
-			oldest, _ := shard.OldestAfter(shard.Inherit([]*quarryv1.FeedShard{held}, mark.Keys, mark.Resolved), 0)
-			mark.Resolved = oldest
+			mark.Resolved, _ = shard.OldestAfter(shard.Inherit([]*quarryv1.FeedShard{held}, mark.Keys, mark.Resolved), 0)
 		}
-		// A range that retention has passed would only take the place of one that it can still wait for.
-		if mark.Resolved >= v.retention {
-			progress.Lagging = append(progress.Lagging, &quarryv1.LaggingRange{Range: wire.RangeToProto(mark.Keys), Captured: uint64(mark.Resolved)})
-		}
+		progress.Lagging = append(progress.Lagging, &quarryv1.LaggingRange{Range: wire.RangeToProto(mark.Keys), Captured: uint64(mark.Resolved)})
 	}
 	progress.ResumeAfter, progress.Captured = uint64(healthy), uint64(healthy)
 	shard.Bound(progress)

@@ -20,7 +20,7 @@ type Capture interface {
 	Start(keys region.Range, after region.Timestamp) (started []region.Range)
 	Stop(keys region.Range)
 	Advance() region.Timestamp
-	Progress(keys region.Range, cutoff region.Timestamp, limit int) []capture.Mark
+	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []capture.Mark
 	Holders(keys region.Range, limit int) []capture.Holder
 	Follow(keys region.Range) Watch
 }

@@ -244,7 +244,7 @@ func (c *fakeCapture) Advance() (lowest region.Timestamp) {
 	return lowest
 }
 
-func (c *fakeCapture) Progress(keys region.Range, _ region.Timestamp, _ int) []capture.Mark {
+func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) []capture.Mark {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return []capture.Mark{{Keys: keys, Resolved: c.resolved(keys)}}

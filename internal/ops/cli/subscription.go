@@ -89,14 +89,18 @@ func (cmd *subscriptionListCmd) Run(ctx context.Context, env *Env) error {
 }
 
 func printSubscriptions(env *Env, all []client.NamedSubscription) error {
-	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER", all, func(s *client.NamedSubscription) any {
+	return printRows(env, "NAME\tRANGE\tCHECKPOINT\tBEHIND\tEXPIRES IN\tOWNER\tHISTORY", all, func(s *client.NamedSubscription) any {
 		return map[string]any{
-			"name": s.Name, "start": Key(s.Range.Start), "end": Key(s.Range.End), "checkpoint": fmt.Sprint(s.Checkpoint),
-			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner,
+			"name": s.Name, "start": Key(s.Range.Start), "end": Key(s.Range.End), "checkpoint": jsonID(s.Checkpoint),
+			"ttl_ms": s.TTL.Milliseconds(), "expires": s.Expires.UTC(), "owner": s.Owner, "history_expired": s.HistoryExpired,
 		}
 	}, func(w io.Writer, s *client.NamedSubscription) {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
-			behind(s.Checkpoint, region.TimestampAt(time.Now())), time.Until(s.Expires).Round(time.Second), text(cmp.Or(s.Owner, "-")))
+		history := "-"
+		if s.HistoryExpired {
+			history = "expired"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", text(s.Name), keytext.Range(s.Range), s.Checkpoint,
+			behind(s.Checkpoint, region.TimestampAt(time.Now())), time.Until(s.Expires).Round(time.Second), text(cmp.Or(s.Owner, "-")), history)
 	})
 }
 
@@ -190,11 +194,22 @@ func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		answer := map[string]any{"point": fmt.Sprint(point), "window_ms": window.Milliseconds(), "max_wait_ms": limits.MaxWait.Milliseconds()}
+		answer := map[string]any{"point": jsonID(point), "window_ms": window.Milliseconds(), "max_wait_ms": limits.MaxWait.Milliseconds()}
+		if limits.RestoredAt != 0 {
+			answer["restored_at"] = jsonID(limits.RestoredAt)
+		}
 		return env.Print(answer, func(w io.Writer) {
-			fmt.Fprintf(w, "Stores keep every change after %d (%s).\n", point, point.Time().UTC().Format(time.RFC3339))
-			fmt.Fprintf(w, "That point trails by %s, or by more while a named subscription needs it.\n", window)
+			fmt.Fprintf(w, "Stores keep every change after %s.\n", dated(max(point, limits.RestoredAt)))
+			if limits.RestoredAt != 0 {
+				fmt.Fprintf(w, "That is when the cluster was restored. The lost one may have let stores discard any earlier change.\n")
+				fmt.Fprintf(w, "They keep what they still have after the retention point, %s.\n", dated(point))
+			}
+			fmt.Fprintf(w, "The retention point trails by %s, or by more while a named subscription needs it.\n", window)
 			fmt.Fprintf(w, "It also waits up to %s for a range that has not been captured.\n", limits.MaxWait)
 		})
 	})
+}
+
+func dated(ts region.Timestamp) string {
+	return fmt.Sprintf("%d (%s)", ts, ts.Time().UTC().Format(time.RFC3339))
 }

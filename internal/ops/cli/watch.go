@@ -18,7 +18,7 @@ import (
 type watchCmd struct {
 	clusterFlags
 	rangeFlags
-	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now."`
+	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
 	Until         moment        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
 	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
 	Consume       bool          `help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
@@ -69,20 +69,24 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		// A line that has been written may never be read, so printing confirms nothing.
 		options.Name, options.ManualCheckpoint, options.Peek = *cmd.Name, true, !cmd.Consume
 	}
-	return cmd.withClient(env, func(c *client.Client) error {
+	err = cmd.withClient(env, func(c *client.Client) error {
 		feed, err := c.Subscribe(ctx, options)
 		if err != nil {
 			return err
 		}
 		fmt.Fprintf(env.Stderr, "Watching for changes after %d.\n", feed.After())
 		if options.Peek {
-			fmt.Fprintln(env.Stderr, "The checkpoint stays where it is. To move it, use --consume and \"quarry subscription confirm\".")
+			fmt.Fprintln(env.Stderr, "This only looks: it neither moves the checkpoint nor keeps the subscription from expiring. To do so, use --consume and \"quarry subscription confirm\".")
 		}
 		if err = cmd.print(env, feed); ctx.Err() != nil {
 			err = nil
 		}
 		return errors.Join(err, feed.Close())
 	})
+	if errors.Is(err, client.ErrExpired) {
+		return fmt.Errorf("%w (see --after and --contents)", err)
+	}
+	return err
 }
 
 func (cmd *watchCmd) print(env *Env, feed *client.Subscription) error {

@@ -37,9 +37,12 @@ type feedTable struct {
 	timeline       timeline
 	serversRenewed map[string]int64
 	leases         map[string]subscriptionLease
-	// tombstones are the names last dropped or expired, oldest first.
+	// tombstones are the names last dropped or expired under version 2, oldest first.
 	tombstones []string
 	shards     shardTable
+	// restoredAt is the first timestamp after the last restore or forced recovery, from version 3 on.
+	// Checkpoints and the retention point may have been anywhere up to it before they fell back.
+	restoredAt region.Timestamp
 }
 
 func newFeedTable() feedTable {
@@ -71,29 +74,31 @@ func (t *feedTable) sweepByClock(now int64) {
 }
 
 // tick is sweepByClock in uptime. A renewal can come just before a tick, so that one does not count.
-func (t *feedTable) tick(now int64, newest region.Timestamp) {
-	t.swept = now
+func (t *feedTable) tick(s step, newest region.Timestamp) {
+	t.swept = s.now
 	for address := range t.servers {
 		if t.uptime-t.serversRenewed[address] >= feedServerLife {
 			delete(t.servers, address)
 			delete(t.serversRenewed, address)
 		}
 	}
-	for _, s := range t.subscriptions.Values() {
-		if t.timeLeft(s) <= 0 {
-			t.remove(s.GetName())
+	for _, named := range t.subscriptions.Values() {
+		if t.timeLeft(named) <= 0 {
+			t.remove(s.version, named.GetName())
 		}
 	}
 	t.uptime += tickMillis
 	// The window starts once a change is captured, so whoever waited for a range has all of it to catch up in.
-	t.timeline.add(sample{t.uptime, t.shards.tick(t.uptime, newest)}, t.window)
+	t.timeline.add(s.version, sample{t.uptime, t.shards.tick(s.version, t.uptime, newest)}, t.window)
 	t.raiseRetention(t.timeline.trim(t.uptime - t.window))
 }
 
 // raiseRetention moves the retention point towards point, as far as subscriptions allow.
 func (t *feedTable) raiseRetention(point region.Timestamp) {
 	t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool {
-		point = min(point, region.Timestamp(s.GetCheckpoint()))
+		if t.holdsRetention(s) {
+			point = min(point, region.Timestamp(s.GetCheckpoint()))
+		}
 		return true
 	})
 	t.retention = max(t.retention, point)
@@ -136,7 +141,7 @@ func (t *feedTable) setRetention(s step, request *quarryv1.SetRetentionRequest) 
 }
 
 // saveFeeds writes uptime, the timeline and the tombstones, and then one item for each feed server
-// and subscription, in their lists' order.
+// and subscription, in their lists' order. Version 3 ends with restoredAt.
 func saveFeeds(all *tables) []byte {
 	t := &all.feeds
 	buf := t.timeline.appendTo(wire.AppendUints(nil, uint64(t.uptime)))
@@ -149,6 +154,9 @@ func saveFeeds(all *tables) []byte {
 	}
 	for _, name := range t.subscriptions.Keys() {
 		buf = wire.AppendUints(buf, uint64(t.leases[name].renewed), uint64(t.leases[name].flags))
+	}
+	if all.version >= Version3 {
+		buf = wire.AppendUints(buf, uint64(t.restoredAt))
 	}
 	return buf
 }
@@ -163,6 +171,9 @@ func loadFeeds(all *tables, d *wire.Decoder) {
 	}
 	for _, name := range t.subscriptions.Keys() {
 		t.leases[name] = subscriptionLease{int64(d.Uint()), leaseFlags(d.Uint())}
+	}
+	if all.version >= Version3 {
+		t.restoredAt = region.Timestamp(d.Uint())
 	}
 }
 
@@ -184,4 +195,16 @@ func (m *Machine) Retention() (point region.Timestamp, windowMillis int64) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.feeds.retention, m.feeds.window
+}
+
+// DescribeRetention returns the retention point and its limits, as of one log position.
+func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	t := &m.feeds
+	answer := &quarryv1.GetRetentionResponse{Point: uint64(t.retention), WindowMillis: t.window, MaxWaitMillis: t.shards.maxWait}
+	if t.restoredAt > t.retention {
+		answer.RestoredAt = uint64(t.restoredAt)
+	}
+	return answer
 }

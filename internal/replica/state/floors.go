@@ -105,7 +105,7 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.raise(floors, now.UnixMilli())
-	m.skippedTerm = 0
+	m.skippedTerm, m.feeds.restoredAt = 0, m.lastTimestamp
 }
 
 func (c *counters) raise(floors Floors, now int64) {
@@ -119,6 +119,9 @@ func (m *Machine) skipAhead(s step, payload []byte) error {
 	if term := d.Uint(); term > m.skippedTerm {
 		m.raise(m.safeFloors(Floors{}, s.now), s.now)
 		m.skippedTerm = term
+		if s.version >= Version3 {
+			m.feeds.restoredAt = m.lastTimestamp
+		}
 	}
 	return nil
 }

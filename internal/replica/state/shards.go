@@ -19,9 +19,8 @@ const (
 	// serverLeaseMillis is how much uptime a feed server's lease lasts.
 	serverLeaseMillis = 3 * tickMillis
 	defaultMaxWait    = 60 * 60_000
-	// captureMargin is a second, in timestamps. Other servers and their subscribers may have stopped a
-	// tick or two short of where a shard's holder did.
-	captureMargin = region.Timestamp(1000 << 18)
+	// captureMarginV2 is a second, in timestamps that follow the clock.
+	captureMarginV2 = region.Timestamp(1000 << 18)
 )
 
 // shardTable says which feed server captures which keys, and how far it has got. Leases only place
@@ -47,16 +46,22 @@ func newShardTable() shardTable {
 	return shardTable{leases: map[string]serverLease{}, maxWait: defaultMaxWait}
 }
 
-// tick ends lapsed leases, and returns how far every key has been captured. It leaves out the ranges
-// that have been waited for too long, since they would only make stores keep history for nobody.
-func (t *shardTable) tick(uptime int64, newest region.Timestamp) region.Timestamp {
+// tick ends lapsed leases, and returns how far every key has been captured, or waited for in vain.
+func (t *shardTable) tick(version Version, uptime int64, newest region.Timestamp) region.Timestamp {
 	maps.DeleteFunc(t.leases, func(_ string, l serverLease) bool { return uptime-l.renewed > serverLeaseMillis })
-	t.newest.add(sample{uptime, newest}, t.maxWait)
+	t.newest.add(version, sample{uptime, newest}, t.maxWait)
 	givenUp := t.newest.trim(uptime - t.maxWait)
 	captured, waiting := newest, false
 	for _, s := range t.shards {
-		if oldest, found := shard.OldestAfter(s.GetProgress(), givenUp); found {
-			captured, waiting = min(captured, oldest-min(oldest, captureMargin)), true
+		awaited, found := shard.OldestAfter(s.GetProgress(), givenUp)
+		waiting = waiting || found
+		if version >= Version3 {
+			// Progress is a summary, in which a range that has been given up can hide one that has not. So
+			// only the shard's holder may leave it out. Other servers may have stopped a tick short of that one.
+			oldest, _ := shard.OldestAfter(s.GetProgress(), 0)
+			captured = min(captured, max(t.newest.tickBefore(oldest), givenUp))
+		} else if found {
+			captured = min(captured, awaited-min(awaited, captureMarginV2))
 		}
 	}
 	if !waiting && len(t.leases) == 0 && len(t.shards) > 0 {
@@ -82,7 +87,7 @@ func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseReq
 		lease.caughtUp = request.GetGeneration()
 	}
 	table.leases[address] = lease
-	response := &quarryv1.RenewFeedLeaseResponse{Generation: table.generation}
+	response := &quarryv1.RenewFeedLeaseResponse{Generation: table.generation, GivenUp: uint64(table.newest.at(t.uptime - table.maxWait))}
 	at := slices.IndexFunc(table.shards, func(held *quarryv1.FeedShard) bool { return held.GetServer() == address })
 	if at < 0 {
 		return response, nil
@@ -174,11 +179,4 @@ func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 		directory.Shards.Shards = append(directory.Shards.Shards, &quarryv1.FeedShard{Range: s.GetRange(), Server: s.GetServer(), Progress: progress})
 	}
 	return directory
-}
-
-// RetentionMaxWait returns how long retention waits for capture at most, in milliseconds.
-func (m *Machine) RetentionMaxWait() int64 {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.feeds.shards.maxWait
 }

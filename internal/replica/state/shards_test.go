@@ -23,12 +23,18 @@ func (l *log) assign(starts ...string) error {
 	return l.message(AssignFeedShards, plan)
 }
 
-// renew says that server f:1 has captured everything until now, but for lagging.
+// renew says that server f:1 has captured everything until now, but for those of lagging that are not given up.
 func (l *log) renew(lagging ...*quarryv1.LaggingRange) (now uint64) {
 	now = l.allocate(AllocateTimestamps, 1)
-	require.NoError(l, l.message(RenewFeedLease, &quarryv1.RenewFeedLeaseRequest{
-		Address: "f:1", Generation: l.feeds.shards.generation, Progress: &quarryv1.CaptureProgress{ResumeAfter: now, Captured: now, Lagging: lagging},
-	}))
+	progress := &quarryv1.CaptureProgress{ResumeAfter: now, Captured: now}
+	givenUp := uint64(l.feeds.shards.newest.at(l.feeds.uptime - l.feeds.shards.maxWait))
+	for _, held := range lagging {
+		if held.GetCaptured() >= givenUp {
+			progress.Lagging = append(progress.Lagging, held)
+		}
+	}
+	shard.Bound(progress)
+	require.NoError(l, l.message(RenewFeedLease, &quarryv1.RenewFeedLeaseRequest{Address: "f:1", Generation: l.feeds.shards.generation, Progress: progress}))
 	return now
 }
 
@@ -75,6 +81,44 @@ func TestRetentionGivesUpOnOneRangeAtATime(t *testing.T) {
 	l.capture(35, first, second)
 	now := l.renew(first, second)
 	require.Greater(t, l.capture(15, first, second), now)
+}
+
+// The first store has more ranges than progress lists, so it hides the second until it is given up.
+func TestASecondOutageGetsItsWholeWait(t *testing.T) {
+	for name, serversLive := range map[string]bool{"feed servers report": true, "feed servers die": false} {
+		t.Run(name, func(t *testing.T) {
+			l := newShardedLog(t)
+			var lagging []*quarryv1.LaggingRange
+			for i, first := 0, l.renew(); i < 2*shard.MaxLagging; i++ {
+				lagging = append(lagging, lag(fmt.Sprint("a", i), fmt.Sprint("a", i, "z"), first))
+			}
+			l.capture(50, lagging...)
+			second := l.renew(lagging...)
+			lagging = append(lagging, lag("b", "c", second))
+			l.capture(10, lagging...)
+			pass := func(seconds int) uint64 { return l.serve(time.Duration(seconds) * time.Second) }
+			if serversLive {
+				pass = func(seconds int) uint64 { return l.capture(seconds, lagging...) }
+			}
+			require.Less(t, pass(99), second)
+			require.Greater(t, pass(3), second)
+		})
+	}
+}
+
+func TestRetentionKeepsItsTimesWhileTimestampsAreAheadOfTheClock(t *testing.T) {
+	l := newShardedLog(t)
+	l.now += 25 * 60 * 60_000
+	l.capture(20)
+	l.now -= 25 * 60 * 60_000
+	l.capture(20)
+	captured := l.renew()
+	require.Less(t, l.capture(10), captured)
+	require.Greater(t, l.capture(5), captured)
+
+	held := l.renew()
+	require.Less(t, l.capture(109, lag("a", "b", held)), held)
+	require.Greater(t, l.capture(4, lag("a", "b", held)), held)
 }
 
 func TestShardsOutliveTheirServersUntilTheCap(t *testing.T) {
@@ -139,7 +183,7 @@ func BenchmarkHeaviestShardCommands(b *testing.B) {
 		require.NoError(b, l.command(RenewFeedLease, renewal).Err)
 	}
 	for name, apply := range map[string]func(){
-		"renew": func() { l.command(RenewFeedLease, renewal) }, "tick": func() { l.feeds.shards.tick(0, 1) }, "assign": func() { _ = l.assign(starts...) },
+		"renew": func() { l.command(RenewFeedLease, renewal) }, "tick": func() { l.feeds.shards.tick(Newest, 0, 1) }, "assign": func() { _ = l.assign(starts...) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -163,7 +163,7 @@ func TestRacingCheckpointsKeepTheHigher(t *testing.T) {
 		base := l.allocate(AllocateTimestamps, 20)
 		require.NoError(t, l.subscribe("s", base+5, 0))
 		for _, step := range order {
-			require.NoError(t, l.subscribe("s", base+step, 0))
+			require.NoError(t, l.save(saving{token: l.token(), checkpoint: base + step}))
 		}
 		page, _ := l.Subscriptions("", 1, l.now)
 		require.Equal(t, base+10, page[0].GetCheckpoint())

@@ -5,11 +5,12 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
 )
 
 // subscriptionLease is what is kept of a subscription beyond its public record.
 type subscriptionLease struct {
-	// renewed is the uptime of the last save.
+	// renewed is the uptime of the last save that renewed it.
 	renewed int64
 	flags   leaseFlags
 }
@@ -18,7 +19,7 @@ type subscriptionLease struct {
 type leaseFlags uint8
 
 const (
-	// leaseHeld lasts from a resume with a token until its release.
+	// leaseHeld lasts from a resume with a token until its release. Only version 2 uses it, and leaseRemade.
 	leaseHeld leaseFlags = 1 << iota
 	// leaseRemade says that a subscriber of an earlier subscription with this name may still be saving.
 	leaseRemade
@@ -30,8 +31,9 @@ const (
 // and gives saved its owner and fencing token. The request's caller is empty for an administrator.
 func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) error {
 	name, caller, owner := saved.GetName(), request.GetCaller(), request.GetSubscription().GetOwner()
-	flags := t.leases[name].flags
-	if err := checkOwner(request, old, saved, flags); err != nil {
+	flags, renewed := t.leases[name].flags, t.uptime
+	err := checkOwner(request, old, saved, flags)
+	if err != nil {
 		return err
 	}
 	saved.Owner = cmp.Or(owner, old.GetOwner())
@@ -39,12 +41,8 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 	if old == nil || request.GetResumeToken() != 0 || request.GetSubscription().GetCheckpoint() != 0 {
 		saved.Owner = cmp.Or(saved.GetOwner(), caller)
 	}
-	if old != nil {
-		var err error
-		if saved.FencingToken, flags, err = fence(request, old, flags); err != nil {
-			return err
-		}
-	} else {
+	switch {
+	case old == nil:
 		// Both terms only rise, and the timestamp does so across a restore too.
 		saved.FencingToken = uint64(s.timestamp) + s.position
 		if caller != "" {
@@ -53,9 +51,18 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 		if t.takeTombstone(name) {
 			flags |= leaseRemade
 		}
+	case s.version == Version2:
+		saved.FencingToken, flags, err = fenceV2(request, old, flags)
+	default:
+		saved.FencingToken, err = fence(request, old, saved)
+		if !t.noteProgress(request, old, saved) {
+			renewed = t.leases[name].renewed
+		}
 	}
-	t.leases[name] = subscriptionLease{t.uptime, flags}
-	return nil
+	if err == nil {
+		t.leases[name] = subscriptionLease{renewed, flags}
+	}
+	return err
 }
 
 func checkOwner(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription, flags leaseFlags) error {
@@ -73,36 +80,50 @@ func checkOwner(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.
 	}
 }
 
-// fence refuses a save from a subscriber that has been replaced. It returns the token and flags
-// that the save leaves.
-func fence(request *quarryv1.SaveSubscriptionRequest, old *quarryv1.Subscription, flags leaseFlags) (uint64, leaseFlags, error) {
-	given, token := request.GetSubscription(), old.GetFencingToken()
+// fence lets only the holder of the present token move the checkpoint. It returns the token that the save leaves.
+func fence(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (uint64, error) {
+	token, given := old.GetFencingToken(), request.GetSubscription().GetFencingToken()
+	raised := saved.GetCheckpoint() > old.GetCheckpoint()
+	reconfigured := saved.GetTtlMillis() != old.GetTtlMillis() || request.GetSubscription().GetOwner() != ""
 	switch {
+	case request.GetResumeToken() != 0 && raised:
+		return 0, errResumeRaises
 	case request.GetResumeToken() != 0:
-		if given.GetCheckpoint() > old.GetCheckpoint() {
-			return 0, 0, refusal.Invalid.Because("a resume starts from the saved checkpoint, and cannot raise it")
-		}
-		return request.GetResumeToken(), flags | leaseHeld, nil
-	case given.GetFencingToken() != 0:
-		// Version 1 kept no tokens, so a subscriber that resumed under it brings its own.
-		if token != 0 && token != given.GetFencingToken() {
-			return 0, 0, refusal.Fenced.Because("the subscription %q has since been resumed by another subscriber, or dropped and made again", old.GetName())
-		}
-		if token == 0 {
-			flags |= leaseHeld
-		}
-		if request.GetRelease() {
-			flags &^= leaseHeld
-		}
-		return given.GetFencingToken(), flags, nil
-	case given.GetCheckpoint() == old.GetCheckpoint():
-		// A client without tokens resumes by showing that it starts from the saved checkpoint.
-		return token, flags &^ (leaseHeld | leaseRemade), nil
-	case given.GetCheckpoint() > old.GetCheckpoint() && flags&(leaseHeld|leaseRemade) != 0:
-		// Such a client stops at Denied, and would not at Fenced.
-		return 0, 0, refusal.Denied.Because("the subscription %q is held by another subscriber, or was dropped and made again: "+
-			"resume it, and save with its fencing token", old.GetName())
+		return request.GetResumeToken(), nil
+	case given == 0 && (raised || request.GetMustExist() && !reconfigured):
+		// A client that knows no tokens stops at Denied, and would not at Fenced.
+		return 0, refusal.Denied.Because("a save of the subscription %q needs a fencing token: resume it, and save with the token of that resume", old.GetName())
+	case given != 0 && token != 0 && given != token:
+		return 0, fenced(old.GetName())
 	default:
-		return token, flags, nil
+		// Version 1 kept no tokens, so a subscriber that resumed under it brings its own.
+		return cmp.Or(given, token), nil
 	}
+}
+
+var errResumeRaises = refusal.Invalid.Because("a resume starts from the saved checkpoint, and cannot raise it")
+
+func fenced(name string) error {
+	return refusal.Fenced.Because("the subscription %q has since been resumed by another subscriber, or dropped and made again", name)
+}
+
+// noteProgress sets whether saved's history has expired, and says whether the save renews it. A
+// subscriber that is restarted each time it fails must not keep its subscription alive by that.
+func (t *feedTable) noteProgress(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (renews bool) {
+	given, checkpoint := request.GetSubscription(), region.Timestamp(saved.GetCheckpoint())
+	raised, hasToken := saved.GetCheckpoint() > old.GetCheckpoint(), given.GetFencingToken() != 0
+	if old.GetHistoryExpired() && (!raised || checkpoint < t.retention) {
+		saved.HistoryExpired = true
+		return false
+	}
+	saved.HistoryExpired = hasToken && given.GetHistoryExpired() && request.GetRelease()
+	// Not every subscriber reports expiry. After a restore, starting and stopping are no signs of life.
+	running := hasToken && !request.GetRelease()
+	return checkpoint >= t.restoredAt || raised || running || saved.GetHistoryExpired() || saved.GetTtlMillis() != old.GetTtlMillis()
+}
+
+// holdsRetention is false from a window after the subscription's history expired. Until then its
+// subscriber can still go on from a later timestamp, which a restore made the cluster forget.
+func (t *feedTable) holdsRetention(s *quarryv1.Subscription) bool {
+	return !s.GetHistoryExpired() || t.uptime-t.leases[s.GetName()].renewed <= t.window
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +13,6 @@ import (
 
 const (
 	maxSubscriptions = 1 << 14
-	maxTombstones    = 1 << 12
 	defaultTTL       = 24 * 60 * 60_000
 )
 
@@ -37,7 +35,7 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
 	case old != nil:
 		checkpoint = max(checkpoint, old.GetCheckpoint())
-	case request.GetMustExist(), s.version >= Version2 && request.GetResumeToken() != 0:
+	case request.GetMustExist(), s.version >= Version2 && request.GetResumeToken() != 0, s.version >= Version3 && given.GetFencingToken() != 0:
 		return nil, noSubscription(name)
 	case t.subscriptions.Len() == maxSubscriptions:
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", maxSubscriptions)
@@ -54,7 +52,21 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 		}
 	}
 	t.subscriptions.Set(name, saved)
-	return &quarryv1.SaveSubscriptionResponse{Subscription: saved}, nil
+	if s.version == Version1 {
+		return &quarryv1.SaveSubscriptionResponse{Subscription: saved}, nil
+	}
+	answer := describeSubscription(saved, s.now+t.timeLeft(saved))
+	if old == nil || request.GetResumeToken() != 0 || given.GetFencingToken() != 0 {
+		answer.FencingToken = saved.GetFencingToken()
+	}
+	return &quarryv1.SaveSubscriptionResponse{Subscription: answer}, nil
+}
+
+// describeSubscription leaves out the token, with which any reader could pass for the subscriber.
+func describeSubscription(s *quarryv1.Subscription, expiresMillis int64) *quarryv1.Subscription {
+	s = proto.CloneOf(s)
+	s.FencingToken, s.ExpiresMillis = 0, expiresMillis
+	return s
 }
 
 func validateSubscription(s step, given *quarryv1.Subscription) error {
@@ -83,26 +95,18 @@ func (t *feedTable) drop(s step, request *quarryv1.DropSubscriptionRequest) (*qu
 	if _, found := t.subscriptions.Delete(name); !found {
 		return nil, noSubscription(name)
 	}
-	if s.version >= Version2 {
-		t.remove(name)
-	}
+	t.remove(s.version, name)
 	return &quarryv1.DropSubscriptionResponse{}, nil
 }
 
-// remove deletes a subscription and leaves a tombstone.
-func (t *feedTable) remove(name string) {
+func (t *feedTable) remove(version Version, name string) {
 	t.subscriptions.Delete(name)
 	delete(t.leases, name)
-	t.tombstones = append(t.tombstones[max(len(t.tombstones)+1-maxTombstones, 0):], name)
-}
-
-// takeTombstone forgets the name's tombstone, and says whether it had one.
-func (t *feedTable) takeTombstone(name string) bool {
-	at := slices.Index(t.tombstones, name)
-	if at >= 0 {
-		t.tombstones = slices.Delete(t.tombstones, at, at+1)
+	if version == Version2 {
+		t.addTombstone(name)
+	} else {
+		t.tombstones = nil
 	}
-	return at >= 0
 }
 
 // timeLeft is how much more uptime the subscription can go without a save.
@@ -127,8 +131,7 @@ func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page 
 		return page, more
 	}
 	for i := range page {
-		page[i] = proto.CloneOf(page[i])
-		page[i].ExpiresMillis = nowMillis + timeLeft[i]
+		page[i] = describeSubscription(page[i], nowMillis+timeLeft[i])
 	}
 	return page, more
 }

@@ -15,15 +15,24 @@ type saving struct {
 	caller, owner             string
 	checkpoint, token, resume uint64
 	ttl                       time.Duration
-	release                   bool
+	release, mustExist        bool
 }
 
 func (l *log) save(s saving) error {
 	l.reload()
 	return l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{
-		Caller: s.caller, ResumeToken: s.resume, Release: s.release,
+		Caller: s.caller, ResumeToken: s.resume, Release: s.release, MustExist: s.mustExist,
 		Subscription: &quarryv1.Subscription{Name: "s", Owner: s.owner, Checkpoint: s.checkpoint, FencingToken: s.token, TtlMillis: s.ttl.Milliseconds()},
 	})
+}
+
+func (l *log) token() uint64 {
+	s, _ := l.feeds.subscriptions.Get("s")
+	return s.GetFencingToken()
+}
+
+func (l *log) drop() {
+	require.NoError(l, l.message(DropSubscription, &quarryv1.DropSubscriptionRequest{Name: "s"}))
 }
 
 func TestEachResumeFencesEarlierSubscribers(t *testing.T) {
@@ -41,22 +50,53 @@ func TestEachResumeFencesEarlierSubscribers(t *testing.T) {
 	require.Equal(t, base+1, l.subscription("s").GetCheckpoint())
 
 	require.NoError(t, l.save(saving{token: 2, checkpoint: base + 2, release: true}))
-	require.NoError(t, l.save(saving{checkpoint: base + 3}))
 	require.NoError(t, l.save(saving{token: 2, checkpoint: base + 4}), "a confirmation may outlast its subscriber")
 }
 
-func TestARemadeSubscriptionIsNotMovedByItsOldSubscriber(t *testing.T) {
-	for name, end := range map[string]func(*log){
-		"dropped": func(l *log) {
-			require.NoError(l, l.message(DropSubscription, &quarryv1.DropSubscriptionRequest{Name: "s"}))
-		},
-		"expired": func(l *log) { l.serve(time.Minute) },
-	} {
+func TestNoSaveWithoutATokenMovesACheckpoint(t *testing.T) {
+	for name, before := range map[string][]saving{"created": nil, "held": {{resume: 1}}, "released": {{resume: 1}, {token: 1, release: true}}} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog(t)
 			base := l.allocate(AllocateTimestamps, 100)
+			for _, s := range append([]saving{{checkpoint: base}}, before...) {
+				require.NoError(t, l.save(s))
+			}
+			require.NoError(t, l.save(saving{checkpoint: base}), "a creation may be retried")
+			for _, s := range []saving{{checkpoint: base + 1}, {checkpoint: base + 1, ttl: time.Hour}, {checkpoint: base, mustExist: true}, {mustExist: true}} {
+				require.ErrorIs(t, l.save(s), refusal.Denied, "%+v", s)
+			}
+			require.NoError(t, l.save(saving{mustExist: true, ttl: time.Hour}))
+			require.Equal(t, base, l.subscription("s").GetCheckpoint())
+			require.Zero(t, l.subscription("s").GetFencingToken(), "whoever lists could pass for the subscriber")
+		})
+	}
+}
+
+func TestALateSaveNeitherRevivesNorMovesASubscription(t *testing.T) {
+	for name, end := range endings {
+		t.Run(name, func(t *testing.T) {
+			l := newLog(t)
+			base := l.allocate(AllocateTimestamps, 100)
+			require.NoError(t, l.save(saving{checkpoint: base, ttl: time.Second}))
+			require.NoError(t, l.save(saving{resume: 1}))
+			end(l)
+			require.ErrorIs(t, l.save(saving{checkpoint: base + 9, token: 1}), refusal.NotFound)
+			require.Nil(t, l.subscription("s"))
+			require.NoError(t, l.save(saving{checkpoint: base}))
+			require.ErrorIs(t, l.save(saving{checkpoint: base + 9, token: 1}), refusal.Fenced)
+		})
+	}
+}
+
+var endings = map[string]func(*log){"dropped": (*log).drop, "expired": func(l *log) { l.serve(time.Minute) }}
+
+func TestVersion2AdmitsSomeSavesWithoutAToken(t *testing.T) {
+	for name, end := range endings {
+		t.Run(name, func(t *testing.T) {
+			l := newLogAt(t, Version2)
+			base := l.allocate(AllocateTimestamps, 100)
 			require.NoError(t, l.save(saving{checkpoint: base + 5, ttl: time.Second}))
-			token := l.subscription("s").GetFencingToken()
+			token := l.token()
 			end(l)
 			require.NoError(t, l.save(saving{checkpoint: base}))
 			require.ErrorIs(t, l.save(saving{checkpoint: base + 9, token: token}), refusal.Fenced)
@@ -76,7 +116,7 @@ func TestOnlyItsOwnerSavesASubscription(t *testing.T) {
 	base := l.allocate(AllocateTimestamps, 100)
 	require.ErrorIs(t, l.save(saving{caller: "ann", owner: "bob"}), refusal.Denied)
 	require.NoError(t, l.save(saving{caller: "ann", checkpoint: base}))
-	for _, s := range []saving{{}, {ttl: time.Second}, {checkpoint: base + 1}, {resume: 1}, {owner: "bob"}, {token: l.subscription("s").GetFencingToken()}} {
+	for _, s := range []saving{{}, {ttl: time.Second}, {checkpoint: base + 1}, {resume: 1}, {owner: "bob"}, {token: l.token()}} {
 		s.caller = "bob"
 		require.ErrorIs(t, l.save(s), refusal.Denied, "%+v", s)
 	}
@@ -104,7 +144,7 @@ func TestASubscriberOutlastsTheUpgrade(t *testing.T) {
 	require.NoError(t, l.save(saving{checkpoint: base, ttl: time.Minute}))
 	require.NoError(t, l.save(saving{caller: "ann", resume: 7}))
 	require.NoError(t, l.save(saving{caller: "ann", token: 7, checkpoint: base + 1}))
-	require.Zero(t, l.subscription("s").GetFencingToken())
+	require.Zero(t, l.token())
 	require.Empty(t, l.subscription("s").GetOwner())
 
 	l.version = Version2

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
@@ -15,12 +17,16 @@ const TickPeriod = time.Second
 
 const tickMillis = int64(TickPeriod / time.Millisecond)
 
-// samplesPerWindow bounds the timeline. The retention point trails by up to one sample more than the window.
-const samplesPerWindow = 1024
+const (
+	// samplesPerWindow bounds a timeline. The retention point trails by up to one sample more than the window.
+	samplesPerWindow = 1024
+	// recentSamples is how many of the last ticks all have a sample, from version 3 on.
+	recentSamples = 16
+)
 
 func (m *Machine) tick(s step, _ []byte) error {
 	m.catchUpTimestamps(s.now)
-	m.feeds.tick(s.now, m.lastTimestamp)
+	m.feeds.tick(s, m.lastTimestamp)
 	m.stores.tick(m.feeds.uptime)
 	return nil
 }
@@ -34,21 +40,40 @@ type sample struct {
 	timestamp region.Timestamp
 }
 
-func (l *timeline) add(now sample, window int64) {
-	if n := len(*l); n == 0 || now.uptime-(*l)[n-1].uptime >= window/samplesPerWindow {
-		*l = append(*l, now)
+func (l *timeline) add(version Version, now sample, window int64) {
+	*l = append(*l, now)
+	aged := len(*l) - 1
+	if version >= Version3 {
+		aged -= recentSamples
+	}
+	if aged > 0 && (*l)[aged].uptime-(*l)[aged-1].uptime < window/samplesPerWindow {
+		*l = slices.Delete(*l, aged, aged+1)
 	}
 }
 
-// trim returns a timestamp that had been reached by the given uptime, or 0, and forgets what is older.
+// at returns a timestamp that had been reached by the given uptime, or 0.
+func (l *timeline) at(uptime int64) region.Timestamp {
+	return l.timestamp(sort.Search(len(*l), func(i int) bool { return (*l)[i].uptime > uptime }) - 1)
+}
+
+// tickBefore returns a timestamp that had been reached at least a tick before ts was, or 0.
+func (l *timeline) tickBefore(ts region.Timestamp) region.Timestamp {
+	return l.timestamp(sort.Search(len(*l), func(i int) bool { return (*l)[i].timestamp >= ts }) - 2)
+}
+
+func (l *timeline) timestamp(index int) region.Timestamp {
+	if index < 0 {
+		return 0
+	}
+	return (*l)[index].timestamp
+}
+
+// trim is at, and forgets what is older.
 func (l *timeline) trim(uptime int64) region.Timestamp {
 	for len(*l) > 1 && (*l)[1].uptime <= uptime {
 		*l = (*l)[1:]
 	}
-	if len(*l) == 0 || (*l)[0].uptime > uptime {
-		return 0
-	}
-	return (*l)[0].timestamp
+	return l.at(uptime)
 }
 
 func (l *timeline) appendTo(buf []byte) []byte {

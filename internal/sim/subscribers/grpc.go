@@ -27,6 +27,7 @@ type grpcFeed struct {
 	via     *connection
 	options client.SubscribeOptions
 	request *quarryv1.SubscribeRequest
+	token   uint64
 
 	servers    []string
 	turn       int
@@ -38,15 +39,16 @@ type grpcFeed struct {
 }
 
 func subscribeOverGRPC(ctx context.Context, via *connection, options client.SubscribeOptions) (feed, error) {
+	var token uint64
 	if options.Name != "" {
-		named, err := via.client.Subscription(ctx, options.Name)
+		named, err := via.client.ResumeSubscription(ctx, options.Name)
 		if err != nil {
 			return nil, err
 		}
-		options.Range, options.After = named.Range, named.Checkpoint
+		options.Range, options.After, token = named.Range, named.Checkpoint, named.FencingToken
 	}
 	return &grpcFeed{
-		ctx: ctx, via: via, options: options, turn: int(rand.Int32()), hangUp: func() {}, saved: time.Now(),
+		ctx: ctx, via: via, options: options, token: token, turn: int(rand.Int32()), hangUp: func() {}, saved: time.Now(),
 		request: &quarryv1.SubscribeRequest{Range: wire.RangeToProto(options.Range), After: uint64(options.After), Contents: options.Contents},
 	}, nil
 }
@@ -89,7 +91,7 @@ func (f *grpcFeed) checkpoint() error {
 	ctx, cancel := context.WithTimeout(f.ctx, retryPause)
 	defer cancel()
 	_, err := f.via.client.RenewSubscription(ctx, client.NamedSubscription{
-		Name: f.options.Name, Range: f.options.Range, Checkpoint: region.Timestamp(f.request.GetAfter()),
+		Name: f.options.Name, Range: f.options.Range, Checkpoint: region.Timestamp(f.request.GetAfter()), FencingToken: f.token,
 	})
 	return err
 }
@@ -142,6 +144,7 @@ func (f *grpcFeed) batchOf(response *quarryv1.SubscribeResponse) client.Batch {
 	if resolved := response.GetResolved(); resolved != 0 {
 		f.request.After, f.request.Contents, f.request.ContentsFrom = resolved, false, nil
 	}
+	f.request.After = max(f.request.GetAfter(), response.GetAfter())
 	return client.Batch{Changes: f.changes, Resolved: region.Timestamp(response.GetResolved())}
 }
 

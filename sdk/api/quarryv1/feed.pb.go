@@ -198,8 +198,8 @@ type SubscribeResponse struct {
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If not 0: with this message, every change at or before it has been sent, and none will follow.
 	Resolved uint64 `protobuf:"varint,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
-	// In the first message only: the request's after, or the timestamp that stood for now. Resume
-	// from it if no resolved timestamp has come.
+	// If not 0, where to resume. The first message has the request's after, or the timestamp that stood
+	// for now. Later ones have it in place of a resolved timestamp that resolved_every_millis holds back.
 	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

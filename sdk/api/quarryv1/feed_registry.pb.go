@@ -499,7 +499,9 @@ type RenewFeedLeaseResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Absent if it holds none.
-	Shard         *FeedShard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard *FeedShard `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Retention no longer waits for keys that are captured only to before this. Progress must leave them out.
+	GivenUp       uint64 `protobuf:"varint,3,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +548,13 @@ func (x *RenewFeedLeaseResponse) GetShard() *FeedShard {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *RenewFeedLeaseResponse) GetGivenUp() uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
 }
 
 type RegisterFeedServerRequest struct {
@@ -741,15 +750,19 @@ type Subscription struct {
 	TtlMillis int64 `protobuf:"varint,4,opt,name=ttl_millis,json=ttlMillis,proto3" json:"ttl_millis,omitempty"`
 	// In answers: when that will be, in Unix milliseconds.
 	ExpiresMillis int64 `protobuf:"varint,5,opt,name=expires_millis,json=expiresMillis,proto3" json:"expires_millis,omitempty"`
-	// Changes when the subscription is created and each time it is resumed. A save with an earlier
-	// one is refused with ABORTED. A save with none may not raise the checkpoint of a subscription
-	// that a subscriber holds, or that was made again under a used name and has yet to be resumed.
+	// Changes when the subscription is created and each time it is resumed, and is told only to whoever
+	// did that. A save with an earlier one is ABORTED. A save with one never creates a subscription.
+	// A save with none creates one, or changes its TTL or owner; it never moves a checkpoint.
 	FencingToken uint64 `protobuf:"fixed64,6,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// With TLS, the common name of the certificate that may save it, besides administrators. Only
 	// they can set it. If it is empty, the first to resume the subscription becomes its owner.
-	Owner         string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Changes after the checkpoint have been discarded. A subscriber sets this in its last save when its
+	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
+	// checkpoint holds nothing back. Saving a later checkpoint that retention has not passed clears it.
+	HistoryExpired bool `protobuf:"varint,8,opt,name=history_expired,json=historyExpired,proto3" json:"history_expired,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Subscription) Reset() {
@@ -831,6 +844,13 @@ func (x *Subscription) GetOwner() string {
 	return ""
 }
 
+func (x *Subscription) GetHistoryExpired() bool {
+	if x != nil {
+		return x.HistoryExpired
+	}
+	return false
+}
+
 type SaveSubscriptionRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Subscription *Subscription          `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
@@ -838,7 +858,7 @@ type SaveSubscriptionRequest struct {
 	MustExist bool `protobuf:"varint,2,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	// Take the subscription over, with this random number as its fencing token. Implies must_exist.
 	ResumeToken uint64 `protobuf:"fixed64,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
-	// This is the subscriber's last save, so it no longer holds the subscription.
+	// This is the subscriber's last save.
 	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	// The server overwrites this with the name in the caller's certificate.
 	Caller        string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -1180,12 +1200,15 @@ func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
 
 type GetRetentionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stores keep every change after this timestamp. It never falls.
+	// Stores keep every change after this timestamp. Only a restore lowers it.
 	Point uint64 `protobuf:"varint,1,opt,name=point,proto3" json:"point,omitempty"`
 	// The least history that is kept.
 	WindowMillis int64 `protobuf:"varint,2,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
 	// How much longer than that it is kept, at most, for a range that has not been captured.
 	MaxWaitMillis int64 `protobuf:"varint,3,opt,name=max_wait_millis,json=maxWaitMillis,proto3" json:"max_wait_millis,omitempty"`
+	// If not 0, the cluster was restored at this timestamp, and the point has yet to pass it. The lost
+	// cluster may have let stores discard changes between the two.
+	RestoredAt    uint64 `protobuf:"varint,4,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1260,13 @@ func (x *GetRetentionResponse) GetWindowMillis() int64 {
 func (x *GetRetentionResponse) GetMaxWaitMillis() int64 {
 	if x != nil {
 		return x.MaxWaitMillis
+	}
+	return 0
+}
+
+func (x *GetRetentionResponse) GetRestoredAt() uint64 {
+	if x != nil {
+		return x.RestoredAt
 	}
 	return 0
 }
@@ -1373,12 +1403,13 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06writes\x18\x04 \x01(\v2\x12.quarry.v1.KeyLoadR\x06writes\x128\n" +
 	"\rsubscriptions\x18\x05 \x01(\v2\x12.quarry.v1.KeyLoadR\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\x06 \x01(\rR\vsubscribers\x12\x1b\n" +
-	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\"d\n" +
+	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\"\x7f\n" +
 	"\x16RenewFeedLeaseResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12*\n" +
-	"\x05shard\x18\x02 \x01(\v2\x14.quarry.v1.FeedShardR\x05shard\"5\n" +
+	"\x05shard\x18\x02 \x01(\v2\x14.quarry.v1.FeedShardR\x05shard\x12\x19\n" +
+	"\bgiven_up\x18\x03 \x01(\x04R\agivenUp\"5\n" +
 	"\x19RegisterFeedServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1c\n" +
 	"\x1aRegisterFeedServerResponse\"\x18\n" +
@@ -1386,7 +1417,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17ListFeedServersResponse\x12/\n" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
-	"\aregions\x18\x03 \x01(\x04R\aregions\"\xee\x01\n" +
+	"\aregions\x18\x03 \x01(\x04R\aregions\"\x97\x02\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1397,7 +1428,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"ttl_millis\x18\x04 \x01(\x03R\tttlMillis\x12%\n" +
 	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
-	"\x05owner\x18\a \x01(\tR\x05owner\"\xca\x01\n" +
+	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
+	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xca\x01\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
@@ -1416,11 +1448,13 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"y\n" +
+	"\x13GetRetentionRequest\"\x9a\x01\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
 	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
-	"\x0fmax_wait_millis\x18\x03 \x01(\x03R\rmaxWaitMillis\"{\n" +
+	"\x0fmax_wait_millis\x18\x03 \x01(\x03R\rmaxWaitMillis\x12\x1f\n" +
+	"\vrestored_at\x18\x04 \x01(\x04R\n" +
+	"restoredAt\"{\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
 	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01B\x12\n" +

@@ -43,7 +43,7 @@ type FeedRegistryServiceClient interface {
 	RenewFeedLease(ctx context.Context, in *RenewFeedLeaseRequest, opts ...grpc.CallOption) (*RenewFeedLeaseResponse, error)
 	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(ctx context.Context, in *ListFeedServersRequest, opts ...grpc.CallOption) (*ListFeedServersResponse, error)
-	// Creates a named subscription, or raises its checkpoint and renews it. A checkpoint never falls.
+	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers a checkpoint.
 	// A subscriber first calls it with resume_token, and then gives that token in each save.
 	SaveSubscription(ctx context.Context, in *SaveSubscriptionRequest, opts ...grpc.CallOption) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.
@@ -158,7 +158,7 @@ type FeedRegistryServiceServer interface {
 	RenewFeedLease(context.Context, *RenewFeedLeaseRequest) (*RenewFeedLeaseResponse, error)
 	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error)
-	// Creates a named subscription, or raises its checkpoint and renews it. A checkpoint never falls.
+	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers a checkpoint.
 	// A subscriber first calls it with resume_token, and then gives that token in each save.
 	SaveSubscription(context.Context, *SaveSubscriptionRequest) (*SaveSubscriptionResponse, error)
 	// Lists one page of named subscriptions, in order of name.

@@ -27,6 +27,7 @@ const (
 	tagDeleted   = 4<<3 | byte(protowire.VarintType)
 
 	tagResolved = 2<<3 | byte(protowire.VarintType)
+	tagAfter    = 3<<3 | byte(protowire.VarintType)
 
 	// keyAt is where a change's key length stands: after the timestamp and two tags.
 	keyAt = 10
@@ -124,6 +125,11 @@ func ReadChanges(changes []region.Change, data []byte) ([]region.Change, error) 
 		data = data[n:]
 	}
 	return changes, nil
+}
+
+// AppendAfter is AppendResolved for a point to resume from.
+func AppendAfter(run []byte, after region.Timestamp) []byte {
+	return binary.AppendUvarint(append(run, tagAfter), uint64(after))
 }
 
 // AppendResolved turns a run of changes into a SubscribeResponse with a resolved timestamp. It adds at

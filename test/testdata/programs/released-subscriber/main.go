@@ -1,5 +1,5 @@
 // Command released-subscriber follows a named subscription over gRPC, as docs/feeds.md said to at
-// 8bd4cbb. It is built with that commit's generated stubs. Don't bring it up to date.
+// 5e95b76. It is built with that commit's generated stubs. Don't bring it up to date.
 //
 //	released-subscriber REPLICA NAME
 //
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -54,6 +55,10 @@ func main() {
 			s.named = named
 		}
 	}
+	resume := &quarryv1.SaveSubscriptionRequest{
+		Subscription: &quarryv1.Subscription{Name: s.named.GetName(), Range: s.named.GetRange()}, ResumeToken: rand.Uint64() | 1,
+	}
+	s.named = must(s.registry.SaveSubscription(ctx, resume)).GetSubscription()
 	for attempt := 0; ; attempt++ {
 		servers := must(s.registry.ListFeedServers(ctx, &quarryv1.ListFeedServersRequest{})).GetServers()
 		if len(servers) > 0 {
