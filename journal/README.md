@@ -37,6 +37,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [capture-protocol.md](capture-protocol.md) | The protocol between stores and feed servers: keys, not regions |
 | [capture-frontier.md](capture-frontier.md) | A frontier whose tick costs the same for any number of regions |
 | [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
+| [store-safety.md](store-safety.md) | Discarded history after a move, replaced stores, and timestamps after a restore |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
 | [feed-serving.md](feed-serving.md) | Credit in bytes, one memory limit, and history in pages |

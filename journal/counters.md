@@ -64,7 +64,7 @@ In a profile of `BenchmarkContended`, looking for unallocated IDs among the repo
 
 ## What cannot be known
 
-- A clock that ran over 10 s fast, unless the state shows it against the time at which its file was written.
+- A clock that ran over 10 s fast, unless the backup shows it or a store says so: see [store-safety.md](store-safety.md).
 - A higher floor typed at an earlier restore, unless this state descends from that one.
 - What a cluster at version 1 handed out after its backup, since it has no rates.
 - After a forced recovery the log reuses the positions that it lost, and a watch that had seen them is not told.

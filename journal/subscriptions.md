@@ -52,4 +52,5 @@ request for timestamps carries a session number, which renews a lease and is ref
 | Fence by address | A dead store's address may go to another store, which would then keep it live |
 
 A store built with the released client has no session. Its reports keep it from being moved, but
-once it has been silent for the lease and moved, nothing stops it from writing.
+once it has been silent for the lease and moved, nothing stops it from writing. Fencing at an unchanged
+address came later: see [store-safety.md](store-safety.md).

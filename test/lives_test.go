@@ -115,16 +115,3 @@ func TestAForcedRecoveryRepeatsNothingThatItLost(t *testing.T) {
 	require.True(t, c.firstUpdate(client.MapWatch{After: lost.Position, Recovery: lost.Recovery}).Clear)
 	require.False(t, c.firstUpdate(client.MapWatch{After: now.Position, Recovery: now.Recovery}).Clear)
 }
-
-// A file older than the leader's clock within it shows that this clock was fast.
-func TestRestoringAllowsForALeaderThatWasFast(t *testing.T) {
-	old := startCluster(t, localcluster.Config{Replicas: 1})
-	old.issue()
-	backup, dir := filepath.Join(t.TempDir(), "backup"), t.TempDir()
-	old.quarry("backup", backup)
-	written := time.Now().Add(-time.Hour)
-	require.NoError(t, os.Chtimes(backup, written, written))
-	succeeds(t, "restore", backup, "--yes", "--data", firstReplica(dir))
-	_, timestamp := startCluster(t, localcluster.Config{Dir: dir, Replicas: 1}).issue()
-	require.Greater(t, timestamp, region.TimestampAt(written.Add(2*time.Hour-patience)))
-}

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/consensus/blockfile"
 )
 
 const (
@@ -18,8 +19,15 @@ const (
 	backupPatience = 30 * time.Second
 )
 
+// backupTrailer follows the snapshot in a backup, as the header of a second block file.
+type backupTrailer struct {
+	// TakenMillis is the clock of the machine that asked for the backup, or 0.
+	TakenMillis int64
+}
+
 func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error {
-	if _, err := receiveOne[quarryv1.BackupRequest](ctx, c, x); err != nil {
+	request, err := receiveOne[quarryv1.BackupRequest](ctx, c, x)
+	if err != nil {
 		return err
 	}
 	stuck := time.NewTimer(backupPatience)
@@ -29,6 +37,9 @@ func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error
 	go func() {
 		out := bufio.NewWriterSize(backupWriter{ctx: ctx, caller: c, exchange: x, stuck: stuck}, backupChunkBytes)
 		_, err := s.node.Backup(ctx, out)
+		if err == nil {
+			err = blockfile.Write(out, backupTrailer{TakenMillis: request.GetClockMillis()}, nil)
+		}
 		if err == nil {
 			err = out.Flush()
 		}

@@ -32,7 +32,7 @@ func (s mapService) AllocateIDs(ctx context.Context, request *quarryv1.AllocateI
 }
 
 func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.AllocateTimestampsRequest) (*quarryv1.AllocateTimestampsResponse, error) {
-	first, err := s.allocate(ctx, state.AllocateTimestamps, request.GetCount())
+	first, err := s.allocate(ctx, state.AllocateTimestamps, request.GetCount(), request.GetSession())
 	return &quarryv1.AllocateTimestampsResponse{First: first}, err
 }
 

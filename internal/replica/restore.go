@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
+	"errors"
 	"io"
 	"log/slog"
 	"time"
 
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
@@ -15,6 +18,7 @@ import (
 type Rescued struct {
 	state    *state.Machine
 	position uint64
+	trailer  backupTrailer
 }
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
@@ -22,7 +26,19 @@ type Floors = state.Floors
 
 // ReadBackup loads a backup.
 func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
-	return rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(backup, machine) })
+	buffered := bufio.NewReader(backup)
+	rescued, err := rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(buffered, machine) })
+	if err != nil {
+		return nil, err
+	}
+	// Backups of earlier releases end with the snapshot.
+	if _, err := buffered.Peek(1); !errors.Is(err, io.EOF) {
+		if err := blockfile.Copy(io.Discard, buffered, &rescued.trailer); err != nil {
+			rescued.Close()
+			return nil, err
+		}
+	}
+	return rescued, nil
 }
 
 // ReadSurvivor loads everything in a stopped replica's data folder, committed or not.
@@ -46,8 +62,19 @@ func (r *Rescued) Position() uint64 { return r.position }
 // Issued returns the highest ID and timestamp that the state knows to have been handed out.
 func (r *Rescued) Issued() Floors { return r.state.Issued() }
 
-// LastClock returns a recent reading of the old leader's clock.
-func (r *Rescued) LastClock() time.Time { return r.state.LastClock() }
+// LeaderAhead returns how far the old leader's clock was ahead, where that shows and is more than the
+// floors allow for anyway. It shows against the time at which the backup was taken. If that was not
+// recorded, the file's date stands in, which hides as much as has passed until a copy was made.
+func (r *Rescued) LeaderAhead(fileDate, now time.Time) time.Duration {
+	written := now.UnixMilli()
+	if known := cmp.Or(r.trailer.TakenMillis, fileDate.UnixMilli()); known > state.EpochMillis {
+		written = min(written, known)
+	}
+	if ahead := r.state.LastClock().Sub(time.UnixMilli(written)); ahead > state.ClockMargin/2 {
+		return ahead
+	}
+	return 0
+}
 
 // SafeFloors returns floors of at least least, above all that the old cluster, or one restored from
 // it, can have handed out while its clock showed up to now.

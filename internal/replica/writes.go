@@ -94,8 +94,8 @@ func writeMessage[Response proto.Message](ctx context.Context, s *Server, kind s
 	return response, proto.Unmarshal(body, response)
 }
 
-func (s *Server) allocate(ctx context.Context, kind state.Kind, count uint64) (first uint64, err error) {
-	body, err := s.write(ctx, kind, wire.AppendUints(nil, count))
+func (s *Server) allocate(ctx context.Context, kind state.Kind, request ...uint64) (first uint64, err error) {
+	body, err := s.write(ctx, kind, wire.AppendUints(nil, request...))
 	d := wire.Decode(body)
 	return d.Uint(), err
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -25,6 +24,9 @@ func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) {
 // more than 2^18 a millisecond, the largest calls wait, and may get ErrOverloaded.
 func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Timestamp, err error) {
 	n, err := c.timestamps.await(ctx, count)
+	if err == nil {
+		err = c.confirmStores(ctx)
+	}
 	return region.Timestamp(n), err
 }
 
@@ -34,8 +36,8 @@ type allocator struct {
 	lane *lane
 	op   wire.Op
 	most uint64
-	// session, once the client has registered a store, goes with each request for timestamps.
-	session atomic.Uint64
+	// registrar's session, once the client has registered a store, goes with each request for timestamps.
+	registrar
 
 	mu       sync.Mutex
 	waiting  []*allocation
@@ -93,6 +95,9 @@ func (a *allocator) sendNext() {
 	a.lane.start(a.lane.life, a.op, request, func(body []byte, err error) {
 		d := wire.Decode(body)
 		next := d.Uint()
+		if d.More() {
+			a.confirmable.Store(true)
+		}
 		if err == nil {
 			err = refusal.Unavailable.If(d.Err())
 		}

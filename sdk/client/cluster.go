@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -92,7 +93,7 @@ func (c *Client) Backup(ctx context.Context, to io.Writer) error {
 	defer cancel()
 	var writeErr error
 	err = c.callAt(ctx, replica, func(ctx context.Context, conn *grpc.ClientConn) error {
-		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{})
+		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{ClockMillis: time.Now().UnixMilli()})
 		for err == nil && writeErr == nil {
 			var response *quarryv1.BackupResponse
 			if response, err = stream.Recv(); err == nil {

@@ -39,7 +39,7 @@ type MapUpdate struct {
 	Removed []uint64
 	// Regions replace the ones with their IDs, and any that they overlap.
 	Regions []region.Region
-	// Stores are new, or have a new address or labels.
+	// Stores are new, or have a new address, labels or process.
 	Stores []Store
 }
 

@@ -1,6 +1,9 @@
 package region
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Timestamp orders commits across a cluster. Its high bits are Unix milliseconds and its low 18
 // bits count within the millisecond. The service never repeats one or goes back, so the time it
@@ -11,7 +14,7 @@ const logicalBits = 18
 
 // TimestampAt returns the first timestamp of t's millisecond.
 func TimestampAt(t time.Time) Timestamp {
-	return Timestamp(max(t.UnixMilli(), 0)) << logicalBits
+	return Timestamp(min(max(t.UnixMilli(), 0), math.MaxUint64>>logicalBits)) << logicalBits
 }
 
 // Time returns the millisecond that ts belongs to.

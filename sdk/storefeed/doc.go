@@ -22,8 +22,9 @@
 //  5. After a restart or a takeover, Adopt each range with a Handover of the node's own making.
 //     It must list every write that may still commit with a timestamp taken before.
 //  6. Keep every change after the cluster's retention point, and each key's value as of that point.
-//  7. Take timestamps through the client that registered the store. If that says ErrFenced, another
-//     process has the store's ID: Release every key, so that no open write can be stamped.
+//  7. Register the store before the first Tick, and take timestamps through the client that did. If
+//     that says ErrFenced, another process has the store's ID: Release every key, so that no open
+//     write can be stamped.
 //
 // All methods of a Store are safe for concurrent use, never wait for the network, the disk or
 // Storage, and copy what they keep. They may be called under the node's own locks.

@@ -19,6 +19,8 @@ type engine interface {
 	Save(change region.Change) error
 	// Ranges lists what the node owns, with the writes that may still commit.
 	Ranges() []storefeed.Handover
+	// Highest returns at least the highest timestamp and region ID that the node has used.
+	Highest() (region.Timestamp, uint64)
 	// Lost confirms ownership, and lists the ranges that were taken over since the last call.
 	Lost(ctx context.Context) ([]region.Range, error)
 }
@@ -30,16 +32,24 @@ func serve(ctx context.Context, cluster *client.Client, id uint64, disk engine) 
 		return nil, err
 	}
 	store, server := storefeed.New(id, disk), storefeed.NewServer(cluster.ClusterID())
+	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:7600"})
+	if err != nil {
+		return nil, err
+	}
+	// Registering and then taking a timestamp fences any earlier process, whose writes are then all known.
+	timestamp, regionID := disk.Highest()
+	if err := cluster.RegisterStore(ctx, client.Store{ID: id, Address: address, HighestTimestamp: timestamp, HighestRegionID: regionID}); err != nil {
+		return nil, err
+	}
+	if _, err := cluster.Timestamp(ctx); err != nil {
+		return nil, err
+	}
 	for _, recovered := range disk.Ranges() {
 		if err := store.Adopt(recovered); err != nil {
 			return nil, err
 		}
 	}
 	server.Add(store)
-	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:7600"})
-	if err != nil {
-		return nil, err
-	}
 	go func() {
 		for ticks := time.Tick(storefeed.TickInterval); ctx.Err() == nil; <-ticks {
 			if err := tick(ctx, cluster, store, disk); err != nil {
@@ -47,7 +57,7 @@ func serve(ctx context.Context, cluster *client.Client, id uint64, disk engine) 
 			}
 		}
 	}()
-	return store, cluster.RegisterStore(ctx, client.Store{ID: id, Address: address})
+	return store, nil
 }
 
 // tick takes a timestamp, confirms ownership, and only then promises.

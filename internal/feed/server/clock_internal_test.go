@@ -44,6 +44,7 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		b := &bench{ctx: ctx, beforeYield: func(ctx context.Context, _ *region.Change) error { return ctx.Err() }}
 		limits := changelog.Limits{MemoryBytes: 1 << 20}
 		b.Server = newServer(Config{Cluster: new(client.Client), Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
+		b.source.view.Store(&view{now: logBase})
 		b.source.start(region.Range{}, logBase)
 		b.resolve(logBase)
 		defer b.past.running.Wait()

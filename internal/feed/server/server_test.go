@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/server"
 )
 
 // TestPromisesHoldWhileServersComeAndGo stops servers at random, under writes that
@@ -105,7 +106,8 @@ func TestAnOpenWriteHoldsOnlyThoseWhoCoverIt(t *testing.T) {
 func TestResumingAheadOfTheServerIsExclusive(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	w.serve(changelog.Limits{})
+	// The cluster's timestamps are ahead of the world's, and so of all that the server has captured.
+	w.serveWith(server.Config{Cluster: w.client, Stores: w})
 	f := w.follow(client.SubscribeOptions{After: w.start + 500})
 	f.expect(w.write(1000, 7, 10))
 	require.Len(t, f.firsts, 500)

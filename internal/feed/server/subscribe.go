@@ -50,11 +50,9 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	if !s.source.healthy() {
 		return nil, errGivingWay
 	}
-	var err error
-	if after == 0 {
-		if after, err = s.cluster.Timestamp(ctx); err != nil {
-			return nil, refusal.From(err)
-		}
+	after, err := s.startAfter(ctx, after)
+	if err != nil {
+		return nil, err
 	}
 	if point := s.source.view.Load().retention; after < point {
 		return nil, refusal.Expired.Because("timestamp %d (%s) is before the retention point, %d (%s)",
@@ -79,6 +77,24 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	s.subscribers.Store(sub, nil)
 	s.subscriberCount.Add(1)
 	return sub, nil
+}
+
+// startAfter turns 0 into now, and refuses a timestamp that is yet to be reached: the changes until
+// then would be left out in silence.
+func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region.Timestamp, error) {
+	if after != 0 && after <= s.source.view.Load().now {
+		return after, nil
+	}
+	now, err := s.cluster.Timestamp(ctx)
+	if err != nil {
+		return 0, refusal.From(err)
+	}
+	if after > now {
+		return 0, refusal.Invalid.Because("the start, %d (%s), is in the future: the cluster's newest timestamp is %d (%s). "+
+			"It may be Unix time, or come from a clock that is ahead, another cluster, or one that was restored with too low a time floor",
+			after, after.Time().UTC().Format(time.RFC3339Nano), now, now.Time().UTC().Format(time.RFC3339Nano))
+	}
+	return cmp.Or(after, now), nil
 }
 
 func (s *Server) dismiss(sub *subscriber) {

@@ -51,15 +51,6 @@ func (cmd *restoreCmd) Run(env *Env) error {
 	return cmd.seed(env, rescued, info.ModTime())
 }
 
-// leaderAhead returns how far the old leader's clock was ahead of that of the machine that wrote the
-// state, where that shows and is more than the floors allow for anyway.
-func leaderAhead(leaderClock, written time.Time) time.Duration {
-	if ahead := leaderClock.Sub(written); ahead > state.ClockMargin/2 && written.UnixMilli() > state.EpochMillis {
-		return ahead
-	}
-	return 0
-}
-
 type recoverCmd struct {
 	Survivor string `arg:"" help:"Data folder of the surviving replica that is furthest ahead, stopped. It is only read."`
 	seedFlags
@@ -133,16 +124,16 @@ func (f *seedFlags) check() error {
 	return nil
 }
 
-// seed is given the time at which the state was written to disk.
-func (f *seedFlags) seed(env *Env, rescued *replica.Rescued, written time.Time) error {
-	now := time.Now().Add(leaderAhead(rescued.LastClock(), written))
+// seed is given the date of the file that the state was read from.
+func (f *seedFlags) seed(env *Env, rescued *replica.Rescued, fileDate time.Time) error {
+	ahead := rescued.LeaderAhead(fileDate, time.Now())
+	if ahead > 0 {
+		env.Logger.Warn("the old leader's clock was ahead, so the floors are higher by as much", "ahead", ahead)
+	}
+	now := time.Now().Add(ahead)
 	floors, err := f.floors(rescued, now)
 	if err != nil {
 		return err
-	}
-	if known := rescued.LastClock(); f.TimeFloor.IsZero() && known.Sub(now) > state.ClockMargin {
-		env.Logger.Warn("the old leader's clock was ahead of this machine's: if it went on past the floor, do this again with --time-floor",
-			"leader_clock", known.UTC(), "time_floor", clock(floors.Timestamp))
 	}
 	if err := rescued.Seed(f.Data, floors, now); err != nil {
 		return fmt.Errorf("writing %s: %w", f.Data, err)
@@ -204,8 +195,8 @@ func (f *seedFlags) checkTimeFloor(issued, suggested replica.Floors) error {
 const floorsAdvice = `nothing is written until you confirm the floors.
 This state ends at log position %d. It knows of IDs up to %d and timestamps up to %s,
 but the old cluster may have handed out later ones. First make sure that it is stopped for good.
-The floors below allow for that. Give higher ones if an old replica's clock ran more than 10 s ahead
-of this machine's, or if this same state has been restored with higher ones before.
+The floors below allow for that. Give higher ones if an old replica's clock ran more than 10 s further
+ahead than this state shows, or if this same state has been restored with higher ones before.
 Give both, or add --yes to accept: --id-floor %d --time-floor %s`
 
 func clock(ts region.Timestamp) string { return ts.Time().UTC().Format(time.RFC3339Nano) }

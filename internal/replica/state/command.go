@@ -13,7 +13,7 @@ type Kind uint8
 const (
 	Reports            Kind = 1 // a wire report batch; wire verdicts
 	AllocateIDs        Kind = 2 // a varint count; the first, as a varint
-	AllocateTimestamps Kind = 3 // likewise
+	AllocateTimestamps Kind = 3 // likewise, and each may go on as storelease.go says
 	RegisterStore      Kind = 4 // the rest take and give the gRPC messages of the same name
 	RegisterFeedServer Kind = 5
 	SaveSubscription   Kind = 6
@@ -35,7 +35,7 @@ var commandTable = map[Kind]struct {
 	Reports:            {since: Version1},
 	AllocateIDs:        {Version1, (*Machine).allocateIDs},
 	AllocateTimestamps: {Version1, (*Machine).allocateTimestamps},
-	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.stores.register) }},
+	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.registerStore) }},
 	RegisterFeedServer: {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.registerServer) }},
 	SaveSubscription:   {Version1, (*Machine).saveSubscription},
 	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},

@@ -54,7 +54,8 @@ func (m *Machine) allocateIDs(s step, payload []byte) error {
 }
 
 func (m *Machine) allocateTimestamps(s step, payload []byte) error {
-	if err := m.stores.renewSession(s, payload); err != nil {
+	answerEnd, err := m.stores.renewSession(s, payload)
+	if err != nil {
 		return err
 	}
 	m.catchUpTimestamps(s.now)
@@ -74,7 +75,7 @@ func (m *Machine) allocateTimestamps(s step, payload []byte) error {
 			}
 		}
 	}
-	m.replies, m.lastTimestamp = wire.AppendUints(m.replies, last+1), region.Timestamp(last+count)
+	m.replies, m.lastTimestamp = wire.AppendUints(wire.AppendUints(m.replies, last+1), answerEnd...), region.Timestamp(last+count)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -163,6 +164,27 @@ func TestSkippingAheadPassesWhatWasLost(t *testing.T) {
 	kept.now += 1000
 	kept.command(SkipAhead, wire.AppendUints(nil, 7))
 	require.Equal(t, before, kept.Issued())
+}
+
+func TestAStoreRaisesTheCountersButNotOutOfReach(t *testing.T) {
+	l := newLog(t)
+	register := func(used Floors) error {
+		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{
+			Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestRegionId: used.ID, HighestTimestamp: uint64(used.Timestamp),
+		})
+	}
+	used := l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(59*time.Minute))
+	require.NoError(t, register(used))
+	requireAbove(t, l, used)
+
+	issued, far := l.Issued(), l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(61*time.Minute))
+	require.ErrorContains(t, register(Floors{ID: far.ID}), "--id-floor")
+	require.ErrorContains(t, register(Floors{Timestamp: far.Timestamp}), "--time-floor")
+	require.NoError(t, register(Floors{1, 1}))
+	require.Equal(t, issued, l.Issued())
+
+	l.Refound(Floors{math.MaxInt64, far.Timestamp}, time.UnixMilli(l.now))
+	require.NoError(t, register(l.Issued()), "what the cluster has reached is never too far")
 }
 
 func TestReportedIDsAreNotHandedOut(t *testing.T) {

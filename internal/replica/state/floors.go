@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"time"
 
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -17,6 +18,8 @@ const (
 	// Floors rise this many times as fast as the counters may, so that each cluster founded on them
 	// stays below the floors of the next, with room for clocks that differ.
 	floorSpeed = 2
+	// maxStoreLead is how far ahead of the clock a store can move the counters, which never come back.
+	maxStoreLead = time.Hour
 )
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
@@ -32,14 +35,11 @@ func (m *Machine) Issued() Floors {
 	return Floors{m.lastID, m.lastTimestamp}
 }
 
-// LastClock returns the latest reading of a leader's clock that the counters have seen.
+// LastClock returns the latest reading of a leader's clock that the state has seen.
 func (m *Machine) LastClock() time.Time {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.Version() < Version2 {
-		return time.UnixMilli(m.feeds.swept)
-	}
-	return time.UnixMilli(max(m.idBucket.clock, m.timestampBucket.clock))
+	return time.UnixMilli(max(m.feeds.swept, m.idBucket.clock, m.timestampBucket.clock))
 }
 
 // SafeFloors returns floors of at least least, and above all that can have been handed out until now
@@ -109,8 +109,27 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 }
 
 func (c *counters) raise(floors Floors, now int64) {
-	c.lastID, c.lastTimestamp = max(c.lastID, floors.ID), max(c.lastTimestamp, floors.Timestamp)
+	c.pass(floors)
 	c.idBucket, c.timestampBucket = drainedBucket(idRate, now), drainedBucket(timestampRate, now)
+}
+
+func (c *counters) pass(used Floors) {
+	c.lastID, c.lastTimestamp = max(c.lastID, used.ID), max(c.lastTimestamp, used.Timestamp)
+}
+
+// checkUsed refuses what a store says that it has used, if only an operator should move the counters so far.
+func (c *counters) checkUsed(used Floors, now int64) error {
+	const advice = "if the cluster was restored and the store is right, restore it again with a higher"
+	furthest := now + maxStoreLead.Milliseconds()
+	switch {
+	case used.Timestamp > max(c.lastTimestamp, timestampAt(furthest)):
+		return refusal.Invalid.Because("the store has used timestamp %d (%s), which was never handed out and is over an hour ahead of the leader's clock: %s --time-floor",
+			used.Timestamp, used.Timestamp.Time().UTC().Format(time.RFC3339), advice)
+	case used.ID > max(c.lastID, idRate.floorRise(furthest-EpochMillis)):
+		return refusal.Invalid.Because("the store has used region ID %d, which is far above any that was handed out: %s --id-floor", used.ID, advice)
+	default:
+		return nil
+	}
 }
 
 // skipAhead moves the counters past whatever a forced recovery may have lost, once for each.

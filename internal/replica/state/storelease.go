@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 )
@@ -12,14 +13,15 @@ const (
 	// storeLease is how long, in uptime, a report or a request for timestamps keeps others from
 	// registering a store at another address.
 	storeLease = 3 * tickMillis
-	// maxStoreSessions allows for restarts in place, and for tools that change a store's labels.
+	// maxStoreSessions allows for tools that change a store's labels.
 	maxStoreSessions = 4
 )
 
 // sessionTable follows the processes that have registered stores. Each goes by a random number.
 //
-// Feed servers follow a store's address, so they would miss the writes of a process left at an old
-// one. Hence a live store cannot be moved, and a process whose store has moved gets no timestamps.
+// Feed servers follow whichever process answers at a store's address, and would miss the writes of any
+// other. Hence a live store cannot be moved, and only one of a store's sessions gets timestamps: a
+// newer one fences the older when it registers or, if it may be a tool, when it first takes one.
 type sessionTable struct {
 	uptime int64
 	// leases has the uptime until which each session is live.
@@ -27,6 +29,8 @@ type sessionTable struct {
 	// fenced has the store that each deposed session lost, and fencedOrder those sessions, oldest first.
 	fenced      map[uint64]uint64
 	fencedOrder []uint64
+	// claims counts, for each session, the stores in whose lists it follows another.
+	claims map[uint64]int
 }
 
 func (t *sessionTable) tick(uptime int64) {
@@ -37,37 +41,60 @@ func (t *sessionTable) tick(uptime int64) {
 func (t *sessionTable) live(session uint64) bool { return t.leases[session] > t.uptime }
 
 // renewSession runs before timestamps are handed out. Their request may name a session after the count.
-func (t *sessionTable) renewSession(s step, payload []byte) error {
+// From version 3 on, the answer to such a request ends with the cluster version.
+func (t *storeTable) renewSession(s step, payload []byte) (answerEnd []uint64, err error) {
 	d := wire.Decode(payload)
 	_, session := d.Uint(), d.Uint()
 	if s.version < Version2 || session == 0 {
-		return nil
+		return nil, nil
 	}
 	if id, lost := t.fenced[session]; lost {
-		return refusal.Fenced.Because("another process has registered store %d at another address, so this one must stop writing", id)
+		return nil, errReplaced(id)
 	}
 	if len(t.leases) < maxStores || t.live(session) {
 		t.leases[session] = t.uptime + storeLease
 	}
-	return nil
+	if s.version < Version3 {
+		return nil, nil
+	}
+	for i := 0; t.claims[session] > 0; i++ {
+		t.fenceOldest(t.sorted[i], max(slices.Index(t.sorted[i].sessions, session), 0))
+	}
+	return []uint64{uint64(s.version)}, nil
 }
 
-// checkMove says why the session cannot register the store at a new address now, if it cannot.
-func (t *sessionTable) checkMove(s *store, session uint64) error {
+func errReplaced(store uint64) error {
+	return refusal.Fenced.Because("another process has registered store %d, so this one must stop writing", store)
+}
+
+// checkSilent says why the session cannot take the store from another process now, if it cannot.
+func (t *sessionTable) checkSilent(s *store, session uint64) error {
 	if slices.Contains(s.sessions, session) || s.leasedUntil <= t.uptime && !slices.ContainsFunc(s.sessions, t.live) {
 		return nil
 	}
-	return refusal.Unavailable.Because("store %d is live at %s, and can be registered at another address once it has been silent for %d s",
+	return refusal.Unavailable.Because("store %d is live at %s, and this process can register it once it has been silent for %d s",
 		s.record.GetId(), s.record.GetAddress(), storeLease/1000)
 }
 
-// bind notes that the session, which may be 0, has registered the store. A move fences the others.
-func (t *sessionTable) bind(s *store, session uint64, moved bool) {
-	if moved {
-		for _, other := range s.sessions {
-			t.fence(other, s.record.GetId())
-		}
-		s.sessions = nil
+// confirm binds a session that registered a store at version 1, unless another has done so since.
+func (t *storeTable) confirm(record *quarryv1.Store, session uint64) error {
+	s := t.byID[record.GetId()]
+	switch {
+	case s == nil || session == 0:
+		return refusal.Invalid.Because("only a registered store can be confirmed, and only with its session")
+	case slices.Contains(s.sessions, session):
+	case len(s.sessions) == 0 && s.record.GetAddress() == record.GetAddress():
+		t.setSessions(s, []uint64{session})
+	default:
+		return errReplaced(record.GetId())
+	}
+	return nil
+}
+
+// bind notes that the session, which may be 0, has registered the store, and fences those that it replaces.
+func (t *sessionTable) bind(version Version, s *store, session uint64, replaces bool) {
+	if replaces {
+		t.fenceOldest(s, len(s.sessions))
 	}
 	if session == 0 || slices.Contains(s.sessions, session) {
 		return
@@ -76,11 +103,37 @@ func (t *sessionTable) bind(s *store, session uint64, moved bool) {
 		delete(t.fenced, session)
 		t.fencedOrder = slices.DeleteFunc(t.fencedOrder, func(other uint64) bool { return other == session })
 	}
-	if len(s.sessions) == maxStoreSessions {
-		idle := max(slices.IndexFunc(s.sessions, func(other uint64) bool { return !t.live(other) }), 0)
-		s.sessions = slices.Delete(s.sessions, idle, idle+1)
+	sessions := slices.Clone(s.sessions)
+	if len(sessions) == maxStoreSessions {
+		dropped := max(slices.IndexFunc(sessions, func(other uint64) bool { return !t.live(other) }), 0)
+		if version >= Version3 {
+			// The first may be writing, even if it is idle. No other has taken a timestamp yet, nor now can.
+			dropped = 1
+			t.fence(sessions[dropped], s.record.GetId())
+		}
+		sessions = slices.Delete(sessions, dropped, dropped+1)
 	}
-	s.sessions = append(s.sessions, session)
+	t.setSessions(s, append(sessions, session))
+}
+
+func (t *sessionTable) fenceOldest(s *store, count int) {
+	for _, session := range s.sessions[:count] {
+		t.fence(session, s.record.GetId())
+	}
+	t.setSessions(s, s.sessions[count:])
+}
+
+func (t *sessionTable) setSessions(s *store, sessions []uint64) {
+	count := func(change int) {
+		for _, session := range s.sessions[min(1, len(s.sessions)):] {
+			if t.claims[session] += change; t.claims[session] == 0 {
+				delete(t.claims, session)
+			}
+		}
+	}
+	count(-1)
+	s.sessions = sessions
+	count(1)
 }
 
 func (t *sessionTable) fence(session, store uint64) {
@@ -121,6 +174,6 @@ func loadSessions(all *tables, d *wire.Decoder) {
 	readEach(d, func() { t.fence(d.Uint(), d.Uint()) })
 	for _, s := range t.sorted {
 		s.leasedUntil = int64(d.Uint())
-		readEach(d, func() { s.sessions = append(s.sessions, d.Uint()) })
+		readEach(d, func() { t.setSessions(s, append(s.sessions, d.Uint())) })
 	}
 }

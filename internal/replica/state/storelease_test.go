@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -15,6 +16,13 @@ import (
 func (l *log) registerAt(address string, session uint64) error {
 	l.reload()
 	return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: address}, Session: session})
+}
+
+// relabel gives the store at a:1 a label that it did not give itself.
+func (l *log) relabel(session uint64) error {
+	l.reload()
+	store := &quarryv1.Store{Id: 1, Address: "a:1", Labels: map[string]string{"zone": "west"}}
+	return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: store, Session: session})
 }
 
 func (l *log) timestampFor(session uint64) error {
@@ -34,7 +42,7 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 			require.NoError(t, l.registerAt("a:1", original))
 			for tool := range uint64(2 * maxStoreSessions) {
 				require.NoError(t, signOfLife(l))
-				require.NoError(t, l.registerAt("a:1", 100+tool))
+				require.NoError(t, l.relabel(100+tool))
 				l.now += time.Hour.Milliseconds()
 				l.serve(2 * time.Second)
 				require.ErrorIs(t, l.registerAt("b:1", second), refusal.Unavailable)
@@ -64,6 +72,59 @@ func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
 	require.NoError(t, l.registerAt("a:2", original))
 	require.NoError(t, l.timestampFor(original))
 	require.ErrorIs(t, l.timestampFor(second), refusal.Fenced)
+}
+
+func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
+	const original, second = 10, 20
+	for name, replace := range map[string]func(*log) error{
+		"with the same labels": func(l *log) error { return l.registerAt("a:1", second) },
+		"with other labels":    func(l *log) error { return errors.Join(l.relabel(second), l.timestampFor(second)) },
+		"after many tools": func(l *log) (err error) {
+			for tool := range uint64(2 * maxStoreSessions) {
+				err = errors.Join(err, l.relabel(100+tool))
+			}
+			return errors.Join(err, l.registerAt("a:1", second), l.timestampFor(second))
+		},
+		"before the upgrade": func(l *log) error {
+			l.version = Version2
+			err := errors.Join(l.registerAt("a:1", second), l.timestampFor(second), l.timestampFor(original))
+			l.version = Newest
+			return errors.Join(err, l.timestampFor(second))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLogAt(t, Version2)
+			require.NoError(t, l.registerAt("a:1", original))
+			l.version = Newest
+			require.NoError(t, replace(l))
+			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
+			require.NoError(t, l.timestampFor(second))
+			require.ErrorIs(t, l.registerAt("a:1", original), refusal.Unavailable, "its successor is live")
+			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
+			require.Empty(t, l.stores.claims)
+		})
+	}
+}
+
+func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
+	const original, second = 10, 20
+	for name, row := range map[string]struct {
+		address string
+		session uint64
+		want    error
+	}{
+		"by itself":                 {"a:1", original, nil},
+		"by a tool with no session": {"a:1", 0, nil},
+		"by another":                {"a:1", second, refusal.Fenced},
+		"elsewhere with no session": {"b:1", 0, refusal.Fenced},
+	} {
+		l := newLogAt(t, Version1)
+		require.NoError(t, l.registerAt("a:1", original))
+		l.version = Newest
+		require.NoError(t, l.registerAt(row.address, row.session))
+		confirmation := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: original, Confirm: true}
+		require.ErrorIs(t, l.message(RegisterStore, confirmation), row.want, "registered again "+name)
+	}
 }
 
 func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
 )
 
 // Limits on the store table.
@@ -24,7 +25,7 @@ const (
 type storeTable struct {
 	byID   map[uint64]*store
 	sorted []*store
-	// changed is the last position at which any store's address or labels changed.
+	// changed is the last position at which any store's address, labels or process changed.
 	changed uint64
 	sessionTable
 }
@@ -35,12 +36,12 @@ type store struct {
 	heard  atomic.Int64
 	// leasedUntil is the uptime until which its last report shows it to be live.
 	leasedUntil int64
-	// sessions have registered it at its present address.
+	// sessions have registered it at its present address, oldest first. Only setSessions changes them.
 	sessions []uint64
 }
 
 func newStoreTable() storeTable {
-	return storeTable{byID: map[uint64]*store{}, sessionTable: sessionTable{leases: map[uint64]int64{}, fenced: map[uint64]uint64{}}}
+	return storeTable{byID: map[uint64]*store{}, sessionTable: sessionTable{leases: map[uint64]int64{}, fenced: map[uint64]uint64{}, claims: map[uint64]int{}}}
 }
 
 // hear notes that a store has reported, and says whether it is registered.
@@ -55,30 +56,56 @@ func (t *storeTable) hear(at step, id uint64) bool {
 	return s != nil
 }
 
-func (t *storeTable) register(s step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	record := request.GetStore()
-	if err := validateStore(s.version, record); err != nil {
+func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
+	response := &quarryv1.RegisterStoreResponse{SessionKept: s.version >= Version2}
+	if s.version < Version3 {
+		return response, m.stores.register(s, request)
+	}
+	if request.GetConfirm() {
+		return response, m.stores.confirm(request.GetStore(), request.GetSession())
+	}
+	used := Floors{request.GetHighestRegionId(), region.Timestamp(request.GetHighestTimestamp())}
+	if err := m.checkUsed(used, s.now); err != nil {
 		return nil, err
+	}
+	if err := m.stores.register(s, request); err != nil {
+		return nil, err
+	}
+	m.pass(used)
+	return response, nil
+}
+
+func (t *storeTable) register(s step, request *quarryv1.RegisterStoreRequest) error {
+	record, session := request.GetStore(), request.GetSession()
+	if err := validateStore(s.version, record); err != nil {
+		return err
 	}
 	old := t.byID[record.GetId()]
 	if old == nil && len(t.sorted) == maxStores {
-		return nil, refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
+		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
 	}
 	moved := old != nil && old.record.GetAddress() != record.GetAddress()
-	if moved && s.version >= Version2 {
-		if err := t.checkMove(old, request.GetSession()); err != nil {
-			return nil, err
+	// A process that was replaced must not take the store back from a live successor.
+	_, replaced := t.fenced[session]
+	if moved && s.version >= Version2 || old != nil && replaced && s.version >= Version3 {
+		if err := t.checkSilent(old, session); err != nil {
+			return err
 		}
 	}
-	if old == nil || moved || !maps.Equal(old.record.GetLabels(), record.GetLabels()) {
+	changed := old == nil || moved || !maps.Equal(old.record.GetLabels(), record.GetLabels())
+	// Watches are told of a new process at the same address too, so that feed servers leave the old one.
+	newcomer := s.version >= Version3 && old != nil && session != 0 && !slices.Contains(old.sessions, session)
+	if changed || newcomer {
 		t.put(&quarryv1.Store{Id: record.GetId(), Address: record.GetAddress(), Labels: record.GetLabels(), Position: s.position})
 	}
 	registered := t.byID[record.GetId()]
 	registered.heard.Store(s.now)
+	// A tool gives other labels than the store's own, and may give them again.
+	restarted := newcomer && !changed && len(old.sessions) == 1
 	if s.version >= Version2 {
-		t.bind(registered, request.GetSession(), moved)
+		t.bind(s.version, registered, session, moved || restarted)
 	}
-	return &quarryv1.RegisterStoreResponse{}, nil
+	return nil
 }
 
 func (t *storeTable) put(record *quarryv1.Store) {

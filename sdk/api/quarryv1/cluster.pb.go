@@ -980,7 +980,10 @@ func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
 }
 
 type BackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's clock, in Unix milliseconds. It goes into the backup, where it shows a restore how
+	// far the leader's clock was ahead.
+	ClockMillis   int64 `protobuf:"varint,1,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1013,6 +1016,13 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BackupRequest) GetClockMillis() int64 {
+	if x != nil {
+		return x.ClockMillis
+	}
+	return 0
 }
 
 type BackupResponse struct {
@@ -1132,8 +1142,9 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
 	"\x16TransferLeaderResponse\"\x15\n" +
 	"\x13ForceRecoverRequest\"\x16\n" +
-	"\x14ForceRecoverResponse\"\x0f\n" +
-	"\rBackupRequest\"&\n" +
+	"\x14ForceRecoverResponse\"2\n" +
+	"\rBackupRequest\x12!\n" +
+	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
 	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\x8a\x04\n" +
 	"\x0eClusterService\x12=\n" +

@@ -83,10 +83,18 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	// A random number that the process keeps for its life. With it, the process that registered a
-	// store can change the address at once. Any other is refused with UNAVAILABLE until the store
-	// has been silent for 3 seconds.
-	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	// A random number that a store's process keeps for its life, and gives to AllocateTimestamps too.
+	// A tool that only changes labels leaves it out. The process that registered a store can change
+	// the address at once. Any other is refused with UNAVAILABLE until the store has been silent for
+	// 3 seconds.
+	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	// At least the highest timestamp that the store has committed or ticked at, and the highest region
+	// ID that it has used. The cluster hands out only higher ones, even after a restore.
+	HighestTimestamp uint64 `protobuf:"varint,3,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
+	HighestRegionId  uint64 `protobuf:"varint,4,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
+	// Repeats a registration whose session was not kept. It changes no address or label, and is
+	// ABORTED if another process has registered the store since.
+	Confirm       bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,8 +143,31 @@ func (x *RegisterStoreRequest) GetSession() uint64 {
 	return 0
 }
 
+func (x *RegisterStoreRequest) GetHighestTimestamp() uint64 {
+	if x != nil {
+		return x.HighestTimestamp
+	}
+	return 0
+}
+
+func (x *RegisterStoreRequest) GetHighestRegionId() uint64 {
+	if x != nil {
+		return x.HighestRegionId
+	}
+	return 0
+}
+
+func (x *RegisterStoreRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 type RegisterStoreResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False at cluster version 1, which fences nobody.
+	SessionKept   bool `protobuf:"varint,1,opt,name=session_kept,json=sessionKept,proto3" json:"session_kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +200,13 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RegisterStoreResponse) GetSessionKept() bool {
+	if x != nil {
+		return x.SessionKept
+	}
+	return false
 }
 
 // What a leader says about one region. Reports of one ID are ordered by (version, conf_ver, term,
@@ -545,7 +583,10 @@ func (x *AllocateIdsResponse) GetFirst() uint64 {
 type AllocateTimestampsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 2^18.
-	Count         uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// A store gives the session that it registered with. The call is then ABORTED once another process
+	// has replaced it, and it must stop writing.
+	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +624,13 @@ func (*AllocateTimestampsRequest) Descriptor() ([]byte, []int) {
 func (x *AllocateTimestampsRequest) GetCount() uint64 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *AllocateTimestampsRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
 	}
 	return 0
 }
@@ -1784,11 +1832,15 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"X\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xcb\x01\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x06R\asession\"\x17\n" +
-	"\x15RegisterStoreResponse\"\x89\x01\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
+	"\x11highest_timestamp\x18\x03 \x01(\x04R\x10highestTimestamp\x12*\n" +
+	"\x11highest_region_id\x18\x04 \x01(\x04R\x0fhighestRegionId\x12\x18\n" +
+	"\aconfirm\x18\x05 \x01(\bR\aconfirm\":\n" +
+	"\x15RegisterStoreResponse\x12!\n" +
+	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\"\x89\x01\n" +
 	"\fRegionReport\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1e\n" +
@@ -1810,9 +1862,10 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x12AllocateIdsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"+\n" +
 	"\x13AllocateIdsResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"1\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\"K\n" +
 	"\x19AllocateTimestampsRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x04R\x05count\"2\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\"2\n" +
 	"\x1aAllocateTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\"T\n" +
 	"\x05Query\x12\x12\n" +

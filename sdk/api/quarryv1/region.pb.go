@@ -472,7 +472,7 @@ type Store struct {
 	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In answers: when it last registered or reported, in Unix milliseconds.
 	HeardMillis int64 `protobuf:"varint,4,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
-	// In answers: the log position at which its address or labels last changed.
+	// In answers: the log position at which its address, labels or process last changed.
 	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

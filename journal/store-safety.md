@@ -1,0 +1,60 @@
+# Three ways in which a feed lost changes in silence
+
+Each took two ordinary things that no test combined, and each was reproduced on 5e95b76 with real
+processes. Only the chosen designs were built; the others were rejected by argument.
+
+## History that an earlier owner discarded
+
+A store returned `ErrExpired` for what it had discarded itself. After a move to a store that had not
+trimmed yet, a slow subscriber got 506 of 1,000 changes and then a resolved timestamp. So it went with
+contents, a move there and back, a merge, a trim during a read, and changes that were never captured.
+The simulator's hosts told each other how far they had trimmed, which nothing asked of real stores.
+
+| Option | Verdict |
+|---|---|
+| Carry the discarded point in `Handover` | Exact, but nodes encode that themselves and make their own after a restart, so unchanged ones stay wrong |
+| Compare with the retention point that a feed server reads each second | A store can read a later point, trim and hand over within that second |
+| Trust the store that last spoke for the keys | Wrong after a move there and back that the feed server did not see |
+| Trust it if every other store's stream was unbroken meanwhile | Sound, but any second dead store voids it, and it needs state for each range |
+| **Read the point after each answer, and use nothing from before it** | Chosen. It rests only on the promise that stores keep what follows the point |
+
+Answers that wait together share one reading, so a feed server has at most two in flight.
+
+The price: a subscriber that has fallen behind the point expires even if no store has discarded anything
+yet. That includes one whose store was down for longer than `--max-wait`, and that missed nothing. A feed
+server that cannot reach the replicas attaches no keys until it can.
+
+Left open: a restore takes the point back to the backup's, and how far the lost cluster had moved it
+cannot be known. Treating everything before the restore as gone would expire every subscriber, and
+doubting each region that has moved since the backup would expire every wide one.
+
+## A replaced store
+
+Fencing waited for a change of address, because a second client at the same address might be a tool
+that changes labels. The two make the same call.
+
+| Option | Verdict |
+|---|---|
+| Always fence | A tool that sets a label stops the store |
+| Wait out the lease, as for a new address | Each restart takes up to 3 s longer, and a floating address already leads feed servers to the new process, whose ticks pass the old one's writes |
+| Fence when the newer session first takes a timestamp | Safe for feeds, since nothing ticks or commits without one, and tools take none. But the old process still commits after the new one has registered |
+| **That, and at once if the registration repeats the store's own record** | Chosen. Such a call changes no label, so it is not a tool's |
+
+Version 1 kept no sessions, and its logs must replay as they did. A session in a request for timestamps
+names no store, so the replicas could only guess, by fencing unknown sessions that fall silent, and would
+stop healthy stores. The client therefore remembers which registrations were not kept, and confirms them
+before it uses the first timestamp from version 3. A store built on an older client must restart once.
+
+## Timestamps after a restore
+
+The floor allowed for a fast leader by comparing its clock with the backup file's date, which a copy
+resets. A wrong date also raised the floor without limit. The backup now ends with the clock of the
+machine that asked for it, after the snapshot, where earlier releases do not read.
+
+No file shows a clock that went wrong after the backup, or one that was as fast as the backup's machine.
+Only stores know then, so they may say what they have used. That moves counters that never come back, so
+one store can move them at most an hour ahead of the clock.
+
+A feed that started after a timestamp yet to be reached dropped every change until then. Waiting for
+it would drop the same changes, so it is refused. A server asks for a timestamp only if the start is past
+the one that it read within the last second.

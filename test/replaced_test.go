@@ -1,0 +1,69 @@
+package test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+// registered returns the client of a process that has registered a store, and taken a timestamp.
+func (c *cluster) registered(store client.Store) *client.Client {
+	process := c.newClient(c.Endpoints()...)
+	require.NoError(c.t, process.RegisterStore(c.t.Context(), store))
+	require.NoError(c.t, takeTimestamp(c.t, process))
+	return process
+}
+
+func takeTimestamp(t *testing.T, process *client.Client) error {
+	_, err := process.Timestamp(t.Context())
+	return err
+}
+
+func TestAStoreThatIsReplacedUnderTheSameNameIsFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	store := client.Store{ID: 7, Address: "store-7.invalid:7600"}
+	first, second := c.registered(store), c.newClient(c.Endpoints()...)
+	before := c.firstUpdate(client.MapWatch{ChangesOnly: true})
+	require.NoError(t, second.RegisterStore(t.Context(), store))
+	require.ErrorIs(t, takeTimestamp(t, first), client.ErrFenced)
+	require.Len(t, c.firstUpdate(client.MapWatch{After: before.Position}).Stores, 1, "feed servers are told")
+
+	store.Labels = map[string]string{"zone": "west"}
+	for range 2 {
+		tool := c.newClient(c.Endpoints()...)
+		require.NoError(t, tool.RegisterStore(t.Context(), store))
+		require.NoError(t, takeTimestamp(t, second), "changing labels fences nobody")
+	}
+
+	store.Labels["release"] = "2"
+	third := c.registered(store)
+	require.ErrorIs(t, takeTimestamp(t, second), client.ErrFenced)
+	require.NoError(t, takeTimestamp(t, third))
+}
+
+func TestAStoreOnGRPCIsFenced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	conn, err := dial.GRPC(c.Endpoints()[0], nil, security.Replica)
+	require.NoError(t, err)
+	defer conn.Close()
+	service := quarryv1.NewMapServiceClient(conn)
+	for session, successor := range map[uint64]string{1: "old.invalid:7600", 2: "new.invalid:7600"} {
+		_, err = service.RegisterStore(t.Context(), &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: session, Address: "old.invalid:7600"}, Session: session})
+		require.NoError(t, err)
+		request := &quarryv1.AllocateTimestampsRequest{Count: 1, Session: session}
+		_, err = service.AllocateTimestamps(t.Context(), request)
+		require.NoError(t, err)
+		c.registered(client.Store{ID: session, Address: successor})
+		_, err = service.AllocateTimestamps(t.Context(), request)
+		require.ErrorIs(t, refusal.From(err), client.ErrFenced)
+	}
+}
