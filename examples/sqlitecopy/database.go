@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"math/rand/v2"
+	"net/url"
+
+	_ "modernc.org/sqlite"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// Changes wait in pending until a resolved timestamp passes them. Its key drops repeats.
+const schema = `
+CREATE TABLE IF NOT EXISTS data (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS pending (timestamp INTEGER, key BLOB, value BLOB NOT NULL, deleted INTEGER NOT NULL, PRIMARY KEY (timestamp, key));
+CREATE TABLE IF NOT EXISTS progress (writer INTEGER NOT NULL, resolved INTEGER NOT NULL, range_start BLOB, range_end BLOB);
+INSERT INTO progress SELECT 0, 0, NULL, NULL WHERE NOT EXISTS (SELECT * FROM progress);
+DELETE FROM pending;`
+
+// Beside max, SQLite takes a group's other columns from the row that has the maximum.
+const applyPending = `
+DELETE FROM data WHERE key IN (SELECT key FROM pending WHERE timestamp <= ?1);
+INSERT INTO data SELECT key, value FROM (SELECT key, value, deleted, max(timestamp) FROM pending WHERE timestamp <= ?1 GROUP BY key) WHERE NOT deleted;
+DELETE FROM pending WHERE timestamp <= ?1;
+UPDATE progress SET resolved = ?1;`
+
+var errReplaced = errors.New("another process has taken this copy over")
+
+// database is a copy, and this process's claim to write it.
+//
+// The subscription's fencing token guards only its checkpoint: a process that was paused still holds
+// changes, and would write them before it heard that it was replaced. So each transaction checks the claim.
+type database struct {
+	sql    *sql.DB
+	writer int64
+	// resolved is where to resume, or 0 if the copy needs the range's contents.
+	resolved region.Timestamp
+}
+
+// openDatabase takes a copy over. It waits a minute for a process that is inside a transaction.
+func openDatabase(ctx context.Context, path string, keys region.Range, reseed bool) (*database, error) {
+	// A power cut may undo the last transactions, but then their resolved timestamp too.
+	const settings = "?_txlock=immediate&_pragma=busy_timeout(60000)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-65536)"
+	pool, err := sql.Open("sqlite", "file:"+url.PathEscape(path)+settings)
+	if err != nil {
+		return nil, err
+	}
+	db := &database{sql: pool, writer: rand.Int64()}
+	err = db.transact(ctx, func(tx *sql.Tx) error {
+		if _, err := tx.ExecContext(ctx, schema); err != nil {
+			return err
+		}
+		var copied region.Range
+		if err := tx.QueryRowContext(ctx, "SELECT resolved, range_start, range_end FROM progress").Scan(&db.resolved, &copied.Start, &copied.End); err != nil {
+			return err
+		}
+		if reseed {
+			db.resolved = 0
+		}
+		if db.resolved != 0 && !copied.Equal(keys) {
+			return errors.New("this is a copy of another range: use another file, or -reseed to replace it")
+		}
+		_, err := tx.ExecContext(ctx, "UPDATE progress SET writer = ?, resolved = ?, range_start = ?, range_end = ?", db.writer, db.resolved, keys.Start, keys.End)
+		return err
+	})
+	if err != nil {
+		db.close()
+		return nil, err
+	}
+	return db, nil
+}
+
+func (db *database) close() { _ = db.sql.Close() }
+
+func (db *database) transact(ctx context.Context, work func(*sql.Tx) error) error {
+	tx, err := db.sql.BeginTx(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if err := work(tx); err != nil {
+		_ = tx.Rollback()
+		return err
+	}
+	return tx.Commit()
+}
+
+// write saves a batch, and brings data up to its resolved timestamp, in one transaction.
+func (db *database) write(ctx context.Context, batch client.Batch) error {
+	return db.transact(ctx, func(tx *sql.Tx) error {
+		var writer, resolved int64
+		if err := tx.QueryRowContext(ctx, "SELECT writer, resolved FROM progress").Scan(&writer, &resolved); err != nil {
+			return err
+		}
+		if writer != db.writer {
+			return errReplaced
+		}
+		if err := stage(ctx, tx, batch.Changes); err != nil || batch.Resolved == 0 {
+			return err
+		}
+		statements := applyPending
+		if resolved == 0 {
+			// The first resolved timestamp ends the contents, which replace whatever was there.
+			statements = "DELETE FROM data;" + statements
+		}
+		_, err := tx.ExecContext(ctx, statements, batch.Resolved)
+		return err
+	})
+}
+
+func stage(ctx context.Context, tx *sql.Tx, changes []region.Change) error {
+	// An empty key or value would be bound as NULL.
+	insert, err := tx.PrepareContext(ctx, "INSERT INTO pending VALUES (?, coalesce(?, x''), coalesce(?, x''), ?) ON CONFLICT DO NOTHING")
+	if err != nil {
+		return err
+	}
+	defer insert.Close()
+	// Watching a context costs more than a row does.
+	ctx = context.WithoutCancel(ctx)
+	for _, c := range changes {
+		if _, err := insert.ExecContext(ctx, int64(c.Timestamp), c.Key, c.Value, c.Deleted); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"database/sql"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+func open(tb testing.TB, path string, reseed bool) *database {
+	db, err := openDatabase(tb.Context(), path, region.Range{}, reseed)
+	require.NoError(tb, err)
+	tb.Cleanup(db.close)
+	return db
+}
+
+func contents(t *testing.T, db *sql.DB) map[string]string {
+	rows, err := db.QueryContext(t.Context(), "SELECT key, value FROM data")
+	require.NoError(t, err)
+	defer rows.Close()
+	all := map[string]string{}
+	for rows.Next() {
+		var key, value string
+		require.NoError(t, rows.Scan(&key, &value))
+		all[key] = value
+	}
+	require.NoError(t, rows.Err())
+	return all
+}
+
+// Changes come out of order, repeated and ahead of the resolved timestamp, and writers replace each other.
+func TestTheCopyIsExactAtEachResolvedTimestamp(t *testing.T) {
+	rng, path := rand.New(rand.NewPCG(1, 2)), filepath.Join(t.TempDir(), "a copy?#%.db")
+	var history []region.Change
+	for i := range 1000 {
+		key, value := "abcdefgh"[:rng.IntN(9)], fmt.Sprint(i)[:rng.IntN(2)]
+		history = append(history, region.Change{Key: []byte(key), Value: []byte(value), Deleted: rng.IntN(4) == 0, Timestamp: region.Timestamp(i + 1)})
+	}
+	db, want := open(t, path, false), map[string]string{}
+	require.FileExists(t, path)
+	for resolved := 0; resolved+20 < len(history); resolved += 10 {
+		var batch client.Batch
+		for _, i := range rng.Perm(20) {
+			batch.Changes = append(batch.Changes, history[resolved+i])
+		}
+		require.NoError(t, db.write(t.Context(), batch))
+		require.Equal(t, want, contents(t, db.sql))
+		batch.Resolved = region.Timestamp(resolved + 10)
+		if rng.IntN(5) == 0 {
+			replaced := db
+			db = open(t, path, false)
+			require.EqualValues(t, resolved, db.resolved)
+			require.ErrorIs(t, replaced.write(t.Context(), batch), errReplaced)
+		}
+		require.NoError(t, db.write(t.Context(), batch))
+		for _, c := range history[resolved : resolved+10] {
+			if want[string(c.Key)] = string(c.Value); c.Deleted {
+				delete(want, string(c.Key))
+			}
+		}
+		require.Equal(t, want, contents(t, db.sql))
+	}
+
+	_, err := openDatabase(t.Context(), path, region.Range{Start: []byte("b")}, false)
+	require.ErrorContains(t, err, "another range")
+	db = open(t, path, true)
+	require.NoError(t, db.write(t.Context(), client.Batch{Changes: []region.Change{{Key: []byte("only"), Timestamp: 1}}, Resolved: 2000}))
+	require.Equal(t, map[string]string{"only": ""}, contents(t, db.sql))
+}
+
+// BenchmarkWrite gives the time for a thousand changes of 100 bytes, to any of a million keys.
+func BenchmarkWrite(b *testing.B) {
+	db, rng := open(b, filepath.Join(b.TempDir(), "copy.db"), false), rand.New(rand.NewPCG(1, 2))
+	batch := client.Batch{Changes: make([]region.Change, 1000)}
+	for b.Loop() {
+		for i := range batch.Changes {
+			batch.Resolved++
+			batch.Changes[i] = region.Change{Key: fmt.Append(nil, rng.IntN(1e6)), Value: make([]byte, 100), Timestamp: batch.Resolved}
+		}
+		require.NoError(b, db.write(b.Context(), batch))
+	}
+}

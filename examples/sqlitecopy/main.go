@@ -1,0 +1,98 @@
+// Command sqlitecopy keeps a named subscription's keys in a SQLite file:
+//
+//	quarry subscription create users --prefix user/
+//	go run -C examples/sqlitecopy . -name users -db /tmp/users.db
+//
+// The table "data" is always the range exactly as it stood at the timestamp progress.resolved. The
+// program can be killed and started again at any time. A second one takes over from the first, which
+// can then write nothing more. It exits with 0 only when it is asked to stop.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/tlsfolder"
+)
+
+var (
+	endpoints = flag.String("endpoints", "127.0.0.1:7400", "addresses of replicas, with commas between")
+	tlsDir    = flag.String("tls", "", "folder of this subscriber's credentials")
+	name      = flag.String("name", "", "the named subscription")
+	path      = flag.String("db", "", "the SQLite file, which is created if need be")
+	reseed    = flag.Bool("reseed", false, "replace the copy with the range's present contents")
+)
+
+func main() {
+	flag.Parse()
+	if *name == "" || *path == "" || flag.NArg() > 0 {
+		log.Fatal("give -name and -db, and no other arguments; -help lists the flags")
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	asked := ctx.Err() != nil
+	stop()
+	switch {
+	case asked:
+	case errors.Is(err, client.ErrExpired):
+		log.Fatalf("%v\nTo start again from the range's contents, run this once with -reseed.", err)
+	default:
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) (err error) {
+	config := client.Config{Endpoints: strings.Split(*endpoints, ",")}
+	if *tlsDir != "" {
+		if config.TLS, err = tlsfolder.Load(*tlsDir); err != nil {
+			return err
+		}
+	}
+	cluster, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	named, err := cluster.Subscription(ctx, *name)
+	if err != nil {
+		return err
+	}
+	db, err := openDatabase(ctx, *path, named.Range, *reseed)
+	if err != nil {
+		return fmt.Errorf("%s: %w", *path, err)
+	}
+	defer db.close()
+
+	// The file says where to go on from. The checkpoint only keeps that history, and a restore can lower it.
+	options := client.SubscribeOptions{Name: *name, After: db.resolved, Contents: db.resolved == 0, ResolvedEvery: 100 * time.Millisecond}
+	if options.Contents {
+		if options.After, err = cluster.Timestamp(ctx); err != nil {
+			return err
+		}
+	}
+	feed, err := cluster.Subscribe(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer feed.Close()
+	log.Printf("following %q after timestamp %d", *name, feed.After())
+	for {
+		// Next confirms the batch before, so it is called only once that is written.
+		batch, err := feed.Next()
+		if err != nil {
+			return err
+		}
+		if err := db.write(ctx, batch); err != nil {
+			return fmt.Errorf("%s: %w", *path, err)
+		}
+	}
+}
