@@ -58,6 +58,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | Measuring | |
 |---|---|
 | [dashboard.md](dashboard.md) | What the dashboard may claim about a failing cluster |
+| [retention.md](retention.md) | Retention through second outages, fast clocks and restores; the SQLite copy |
 | [subscriptions.md](subscriptions.md) | Uptime in place of clocks, fencing tokens and store leases |
 | [map-watch.md](map-watch.md) | How the map watch lost changes, and how the simulator checks it |
 | [read-budget.md](read-budget.md) | One table of operations, and three designs for what readers may take |

@@ -15,8 +15,8 @@ reproduced at 8bd4cbb. The choices below were made by argument, and only the cho
 | Retention is the newest timestamp less the window | Timestamps follow a fast clock for good, so one bad entry would expire the whole window |
 | **The leader proposes a tick for each second that it has led** | Chosen. No wall clock is involved, and a tick commits only if a renewal could have |
 
-The price is one log entry a second in an idle cluster. A period starts when the last tick has
-settled, so uptime runs slow by the commit latency, which errs towards keeping things.
+The price is one log entry a second in an idle cluster. A period at first started when the last tick had
+settled, so uptime ran slow by the commit latency: 86 s a day for each millisecond. Now only a tick that takes a whole period does that.
 
 Retention needs the timestamp of a window ago, so ticks sample the newest one. Samples are a
 1,024th of the window apart, which bounds the snapshot for a window of ten years.
@@ -30,6 +30,7 @@ message, so a client that sends back what it was given is fenced without knowing
 A save with no token cannot be traced to a subscriber. Refusing all of them would stop every
 released client, so they are refused only where another subscriber is known to exist or to have
 existed. The released Go client starts by saving exactly the listed checkpoint, and that serves as its resume.
+Cluster version 3 refuses them all: see [retention.md](retention.md).
 
 For a shell, `watch` could have run the consumer as a child, or read acknowledgements from a second
 pipe. Receipts need neither: they keep the plain pipeline, and work from a file or another machine.

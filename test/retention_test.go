@@ -27,9 +27,32 @@ func foundAhead(t *testing.T) (dir string) {
 	return dir
 }
 
+var foundings = map[string]func(*testing.T) (dir string){"timestamps follow the clock": (*testing.T).TempDir, "timestamps are ahead": foundAhead}
+
+func TestTheWaitForAStoreOutlastsAFeedServer(t *testing.T) {
+	t.Parallel()
+	for name, dir := range foundings {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, server, store := startFed(t, dir(t), 1)
+			const maxWait = 12 * time.Second
+			require.NoError(t, c.Client.SetRetentionLimits(t.Context(), time.Second, maxWait))
+			time.Sleep(maxWait)
+			c.waitForRetention(store.timestamp())
+			began := time.Now()
+			server.Kill()
+			store.stop()
+			last := store.timestamp()
+			require.NoError(t, server.Start())
+			c.waitForRetention(last)
+			require.Greater(t, time.Since(began), maxWait-2*time.Second)
+		})
+	}
+}
+
 func TestEachOutageIsWaitedForInFull(t *testing.T) {
 	t.Parallel()
-	for name, dir := range map[string]func(*testing.T) string{"timestamps follow the clock": (*testing.T).TempDir, "timestamps are ahead": foundAhead} {
+	for name, dir := range foundings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, localcluster.Config{Replicas: 1, Dir: dir(t)})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"bytes"
 	"time"
 
@@ -47,7 +48,14 @@ func (v *view) startPoint(after region.Timestamp) region.Timestamp {
 	if after < v.ago(longestReplay) {
 		after = v.now
 	}
-	return min(after, v.ago(resumeMargin))
+	// While timestamps are ahead of the clock, the margin spans any amount of time. Keys started that
+	// far back would pass for ones that retention has given up on.
+	var saved region.Timestamp
+	for _, shard := range v.directory.GetShards().GetShards() {
+		resume := region.Timestamp(shard.GetProgress().GetResumeAfter())
+		saved = min(cmp.Or(saved, resume), resume)
+	}
+	return min(after, max(v.ago(resumeMargin), saved))
 }
 
 // widen returns the shards that keys overlap, or all keys while there are no shards.
