@@ -22,6 +22,7 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 	requireRight(t, outcome, said)
 	require.Len(t, outcome.Abusers, 18)
 	for _, a := range outcome.Abusers {
+		require.Positive(t, a.Pressure, said)
 		if a.Kind == "oversized_lookup" {
 			require.Zero(t, a.DonePerS, said)
 			require.NotZero(t, a.RefusedPerS, said)

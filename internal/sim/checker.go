@@ -63,6 +63,8 @@ type checker struct {
 	samples           []ledger.Sample
 	budget            sampleBudget
 	gaps              []truth.Gap
+	// waiting counts the answers that the load workers could not check yet, in the last round.
+	waiting int
 	// marks are those past the horizon, and lastMark is the last one before it.
 	marks    []truth.Mark
 	lastMark truth.Mark
@@ -139,7 +141,11 @@ func (c *checker) round() error {
 		c.watches.Check(news, c.complete, c.slack(), c.sheet)
 	}
 	c.checkGaps()
-	c.history.Forget(c.horizon)
+	horizon := c.horizon
+	for _, gap := range c.gaps {
+		horizon = min(horizon, gap.Sent-c.slack())
+	}
+	c.history.Forget(horizon)
 	c.findSilences()
 	return err
 }
@@ -290,6 +296,7 @@ func (c *checker) syncLoads(ctx context.Context, news []truth.News, marks []trut
 }
 
 func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
+	c.waiting = 0
 	return ask(ctx, c, c.crew.checkingLoads(), "Sync", func(p *process) any {
 		if !p.shares.HasRouters() {
 			return &routers.Briefing{}
@@ -297,6 +304,7 @@ func (c *checker) briefLoads(ctx context.Context, b *routers.Briefing) error {
 		return b
 	}, func(f *routers.Findings) {
 		c.sheet.Merge(f.Sheet)
+		c.waiting += f.Waiting
 		c.samples, c.gaps = append(c.samples, f.Samples...), append(c.gaps, f.Gaps...)
 	})
 }
@@ -369,6 +377,9 @@ func (c *checker) finish() {
 	c.rounds(2)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if left := c.waiting + len(c.gaps); left > 0 {
+		c.sheet.Fault(measure.Unchecked, "%d answers were still waiting for the stores' reports at the end", left)
+	}
 	c.record(func(result *report.Run) {
 		result.Sheet, result.ClockError = c.sheet, c.clockError
 		c.silences = append(c.silences, measure.Period{From: c.lastMark.At, To: measure.Never})

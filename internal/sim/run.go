@@ -154,9 +154,10 @@ func (r *run) notef(format string, args ...any) {
 	r.record(func(result *report.Run) { result.Notes = append(result.Notes, fmt.Sprintf(format, args...)) })
 }
 
-// skip fails checks that could not be made.
+// skip fails checks that could not be made. If the simulator itself is the cause, the run is void too.
 func (r *run) skip(why error, limits ...string) {
 	r.record(func(result *report.Run) {
+		result.Incomplete = result.Incomplete || errors.Is(why, errIncomplete)
 		for _, limit := range limits {
 			result.Skipped[limit] = "not checked: " + why.Error()
 		}

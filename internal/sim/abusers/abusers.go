@@ -28,6 +28,8 @@ const (
 	// redialPause follows a broken connection. A refusal is retried at once.
 	redialPause = 100 * time.Millisecond
 	leaderPoll  = time.Second
+	// rollCall is how often the abusers at work are counted.
+	rollCall = 50 * time.Millisecond
 )
 
 // Config says which share of the abusers to run.
@@ -69,7 +71,10 @@ type abuser struct {
 	// store is nil for a reader.
 	store *sickStore
 
-	done, refused, failed, received atomic.Uint64
+	// working is false before its start, after its end, and while it has no connection though it should.
+	working atomic.Bool
+
+	done, refused, failed, received, rollCalls atomic.Uint64
 }
 
 // Prepare encodes the requests, and puts the sick stores' regions in the map.
@@ -120,19 +125,36 @@ func (g *Group) Start(ctx context.Context, zero time.Duration) {
 			_ = g.findLeader(ctx) // It fails only when ctx ends.
 		}
 	}()
+	go g.callRoll(ctx)
 	for _, a := range g.abusers {
 		g.running.Go(func() {
+			defer a.working.Store(false)
 			ctx, stop := context.WithCancel(ctx)
 			defer stop()
 			// A deadline would travel with each call, and tell the replica when to stop waiting.
 			time.AfterFunc(zero+a.When().Until(g.Workload.Duration)-g.Clock.Now(), stop)
 			for wait := zero + a.From.Duration() - g.Clock.Now(); sleep(ctx, wait); wait = redialPause {
+				a.working.Store(true)
 				if err := a.connectAndRun(ctx); ctx.Err() == nil {
+					// For the other kinds, being cut off is the answer.
+					a.working.Store(!a.IsOwedAnswers())
 					a.failed.Add(1)
 					g.fault(measure.FailedAbuse, "abusers[%d] (%s): %v", a.index, a.Kind, err)
 				}
 			}
 		})
+	}
+}
+
+// callRoll counts the time for which each abuser is at work. It waits for a core as they do, and
+// never makes up for being late, so a process that is starved counts less.
+func (g *Group) callRoll(ctx context.Context) {
+	for sleep(ctx, rollCall) {
+		for _, a := range g.abusers {
+			if a.working.Load() {
+				a.rollCalls.Add(1)
+			}
+		}
 	}
 }
 
@@ -214,6 +236,7 @@ func (g *Group) Finish() *measure.Sheet {
 		sheet.Counts[counters.Refused] += a.refused.Load()
 		sheet.Counts[counters.Failed] += a.failed.Load()
 		sheet.Counts[counters.Received] += a.received.Load()
+		sheet.Counts[counters.Pressed] += a.rollCalls.Load() * uint64(rollCall)
 		if a.done.Load() > 0 {
 			sheet.Counts[counters.Served]++
 		}

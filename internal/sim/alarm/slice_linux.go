@@ -20,13 +20,6 @@ func shortenSlices() {
 	}
 }
 
-// GiveWay has the process's threads, present and future, run only on cores that nothing else wants.
-func GiveWay() {
-	for _, thread := range threads() {
-		_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0) // The thread may have ended.
-	}
-}
-
 func threads() (ids []int) {
 	entries, _ := os.ReadDir("/proc/self/task")
 	for _, entry := range entries {

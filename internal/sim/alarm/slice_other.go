@@ -4,6 +4,3 @@ package alarm
 
 // shortenSlices does nothing: only Linux lets a thread choose the length of its turns on a core.
 func shortenSlices() {}
-
-// GiveWay does nothing: only Linux has a class of threads for idle cores.
-func GiveWay() {}

@@ -270,7 +270,7 @@ func (w *world) round() {
 		complete, marks = min(complete, harvest.Complete), append(marks, harvest.Marks...)
 	}
 	news := w.history.TakeNews()
-	w.view.Learn(truth.Bulletin{}.With(news...), marks, w.clock.Now(), 0)
+	w.view.Learn(truth.Bulletin{}.With(news...), marks, 0)
 	ready := slices.IndexFunc(append(w.samples, ledger.Sample{Answered: measure.Never}), func(s ledger.Sample) bool { return s.Answered >= complete })
 	briefing := ledger.Briefing{Samples: w.samples[:ready], Horizon: complete, Cutoffs: w.cutoffs, SteadyFor: 200 * time.Millisecond}
 	briefing.Ends = truth.Bulletin{}.With(slices.DeleteFunc(news, func(n truth.News) bool { return n.End == truth.Unsent })...)

@@ -8,6 +8,7 @@ package mapwatch
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,10 +73,14 @@ func Start(ctx context.Context, config Config, patience time.Duration) (*Group, 
 // Check takes in news, which is complete up to a time, and judges the updates that had arrived by
 // then. slack is how far two clocks may differ.
 func (g *Group) Check(news []truth.News, complete, slack time.Duration, sheet *measure.Sheet) {
-	due := g.lives.learn(news, complete)
+	due := g.lives.learn(news)
+	// A watch may yet be sent any life that the map had at its position.
+	checked := uint64(math.MaxUint64)
 	for _, w := range g.watches {
 		w.check(due, complete-slack, slack, sheet)
+		checked = min(checked, w.position)
 	}
+	g.lives.forget(complete, checked)
 }
 
 // Settled reports whether every watch has been checked up to a log position, and every cache has

@@ -9,7 +9,7 @@ import (
 	"quarry.example/quarry/server/internal/sim/truth"
 )
 
-// remembered is how long an ended life is kept. After that, it cannot be told from one that was made up.
+// remembered is how long an ended life is kept at least. After that, it cannot be told from one that was made up.
 const remembered = time.Minute
 
 // lives holds the milestones and end of every region form that has been in the news, by print.
@@ -39,7 +39,7 @@ func newLives(keys *keyspace.Map) *lives {
 }
 
 // learn returns the changes whose positions the news is the first to give.
-func (ls *lives) learn(news []truth.News, now time.Duration) (changes []change) {
+func (ls *lives) learn(news []truth.News) (changes []change) {
 	for i := range news {
 		n := &news[i]
 		l := ls.byPrint[n.Print]
@@ -62,11 +62,15 @@ func (ls *lives) learn(news []truth.News, now time.Duration) (changes []change) 
 			ls.ended = append(ls.ended, l)
 		}
 	}
-	for len(ls.ended) > 0 && ls.ended[0].end.Acked < now-remembered {
+	return changes
+}
+
+// forget drops the lives that were replaced long before a time, and by a log position.
+func (ls *lives) forget(now time.Duration, position uint64) {
+	for len(ls.ended) > 0 && ls.ended[0].end.Acked < now-remembered && ls.ended[0].end.Position <= position {
 		delete(ls.byPrint, ls.ended[0].print)
 		ls.ended = ls.ended[1:]
 	}
-	return changes
 }
 
 func (l *life) saved() bool    { return l.milestones.Position != truth.Unsent.Position }

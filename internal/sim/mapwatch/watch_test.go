@@ -76,6 +76,18 @@ func TestAWatchIsStaleIfItPassesAChangeWithoutIt(t *testing.T) {
 	}
 }
 
+func TestAWatchIsCheckedHoweverFarBehindItIs(t *testing.T) {
+	m, sheet := newMerged(), measure.NewSheet()
+	w := newWatch(m.Group, 0)
+	m.watches = []*watch{w}
+	m.Check(m.news, time.Hour, 0, sheet)
+	w.note(client.MapUpdate{Position: 5, Clear: true, Regions: m.initial[:]}, time.Hour, new(region.Region))
+	w.note(client.MapUpdate{Position: 10, Removed: []uint64{m.initial[1].ID}, Regions: []region.Region{m.union}}, time.Hour, new(region.Region))
+	m.Check(nil, 2*time.Hour, 0, sheet)
+	require.Empty(t, sheet.Examples)
+	require.Len(t, m.lives.byPrint, 1)
+}
+
 func TestARouteIsStaleIfItOutlivesItsRegion(t *testing.T) {
 	m := newMerged()
 	m.Check(m.news, 8*time.Second, 0, measure.NewSheet())

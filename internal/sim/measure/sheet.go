@@ -75,6 +75,8 @@ const (
 	HistoryBytes Counter = "history_bytes"
 	// Subscribers only has examples, of any of the feeds' faults.
 	Subscribers Counter = "subscribers"
+	// Unchecked counts the checks that the simulator could not make.
+	Unchecked Counter = "unchecked"
 	// FailedCalls counts the reads that ended in an error.
 	FailedCalls Counter = "failed_calls"
 	// FailedAbuse counts the abusers' broken connections, and StarvedAbusers the entries that got nothing done.
@@ -88,15 +90,16 @@ func Offered(entry int) Counter { return Counter(fmt.Sprintf("load[%d] offered",
 // Done names the count of a load entry's finished work.
 func Done(entry int) Counter { return Counter(fmt.Sprintf("load[%d] done", entry)) }
 
-// AbuserCounters names the counts of one entry of abusers. Served is its clients that got something done.
+// AbuserCounters names the counts of one entry of abusers. Served is its clients that got something done,
+// and Pressed the nanoseconds for which its clients really were at work, added up.
 type AbuserCounters struct {
-	Done, Refused, Failed, Received, Served Counter
+	Done, Refused, Failed, Received, Served, Pressed Counter
 }
 
 // OfAbuser returns the names of an entry's counts.
 func OfAbuser(entry int) AbuserCounters {
 	name := func(what string) Counter { return Counter(fmt.Sprintf("abusers[%d] %s", entry, what)) }
-	return AbuserCounters{name("done"), name("refused"), name("failed"), name("received"), name("served")}
+	return AbuserCounters{name("done"), name("refused"), name("failed"), name("received"), name("served"), name("pressed")}
 }
 
 // maxExamples is how many examples of each fault are kept.

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/server/internal/sim/measure"
@@ -30,6 +31,8 @@ type Run struct {
 	SizeExactAfter, Drain time.Duration
 	// Skipped says, by the name of a limit, why it could not be checked.
 	Skipped map[string]string
+	// Incomplete says that a check was skipped because a worker could not be asked.
+	Incomplete bool
 
 	ClockError, WallClockSpread time.Duration
 	Elections                   uint64
@@ -68,6 +71,13 @@ func (r *Run) Report() *Report {
 	if late := max(report.Lateness.StoresP99MS, report.Lateness.RoutersP99MS); late > Millis(maxLateness) {
 		report.VoidReasons = append(report.VoidReasons, fmt.Sprintf("the simulator's own p99 lateness was %.2f ms, past %v", late, maxLateness))
 	}
+	if counts[measure.Unchecked] > 0 {
+		report.VoidReasons = append(report.VoidReasons, "some answers could not be checked: "+strings.Join(r.Sheet.Examples[measure.Unchecked], "; "))
+	}
+	if r.Incomplete {
+		report.VoidReasons = append(report.VoidReasons, "a check could not be made while a store host was frozen, or a worker lost")
+	}
+	report.VoidReasons = append(report.VoidReasons, r.weakAbusers()...)
 	for _, name := range r.LostHosts {
 		report.VoidReasons = append(report.VoidReasons, "lost "+name)
 	}

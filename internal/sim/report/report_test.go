@@ -147,8 +147,14 @@ func TestAShortHaltDoesNotExcuseARunWithoutReports(t *testing.T) {
 
 func TestASloppyRunIsVoid(t *testing.T) {
 	for reason, spoil := range map[string]func(*report.Run){
-		"lateness":           func(r *report.Run) { record(r, measure.StoreLateness, 0, 3*time.Millisecond, 2000) },
-		"989 of the 1000":    func(r *report.Run) { r.Sheet.Counts[measure.Done(0)] = 989 },
+		"lateness":          func(r *report.Run) { record(r, measure.StoreLateness, 0, 3*time.Millisecond, 2000) },
+		"989 of the 1000":   func(r *report.Run) { r.Sheet.Counts[measure.Done(0)] = 989 },
+		"got region 7":      func(r *report.Run) { r.Sheet.Fault(measure.Unchecked, "a call got region 7") },
+		"could not be made": func(r *report.Run) { r.Incomplete = true },
+		"at work for 45%": func(r *report.Run) {
+			r.Workload.Abusers = []workload.Abuser{{Kind: workload.Scan, Clients: 2}}
+			r.Sheet.Counts[measure.OfAbuser(0).Done], r.Sheet.Counts[measure.OfAbuser(0).Pressed] = 1, uint64(90*second)
+		},
 		"lost store_host-17": func(r *report.Run) { r.LostHosts = []string{"store_host-17"} },
 	} {
 		r := goodRun(t)

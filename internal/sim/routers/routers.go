@@ -26,6 +26,8 @@ const (
 	// lastAnswersWait is how long calls may still take once the load has ended.
 	lastAnswersWait = 10 * time.Second
 	connectAtOnce   = 32
+	// longestCall is how long a call may stay open and still be sure of a check.
+	longestCall = time.Minute
 )
 
 // Config says which share of the reads to issue.
@@ -158,23 +160,32 @@ type Findings struct {
 	Sheet   *measure.Sheet
 	Samples []ledger.Sample
 	Gaps    []truth.Gap
+	// Waiting counts the calls that have ended, and cannot be checked until there is more news.
+	Waiting int
 }
 
 // Check times the calls that have ended, and checks those that ended before the news did.
 func (g *Group) Check(b *Briefing) Findings {
-	g.view.Learn(b.News, b.Marks, g.Clock.Now(), b.Slack)
+	g.view.Learn(b.News, b.Marks, b.Slack)
 	g.current.learn(b.News)
 	f := Findings{Sheet: measure.NewSheet()}
+	// The news may be far behind the clock. Every call still to be checked ends after it.
+	horizon := min(b.Complete, g.Clock.Now()) - longestCall
 	for _, e := range g.entries {
 		t := tally{Findings: &f, waits: f.Sheet.Series(measure.Metric(e.Kind)), lateness: f.Sheet.Series(measure.RouterLateness)}
 		for _, r := range e.routers {
 			r.collect(&t)
 			r.check(&t, b.Complete-b.Slack)
+			f.Waiting += len(r.unchecked.calls)
+			for i := range r.unchecked.calls {
+				horizon = min(horizon, r.unchecked.calls[i].sent)
+			}
 		}
 		f.Sheet.Counts[measure.Offered(e.index)] += t.offered
 		f.Sheet.Counts[measure.Done(e.index)] += t.done
 		f.Sheet.Counts[checkedCounters[e.Kind]] += t.checked
 	}
+	g.view.Forget(horizon)
 	return f
 }
 

@@ -19,9 +19,14 @@ import (
 
 const regions, spoilt = 20, 7
 
-// read runs one load entry against a replica that holds the initial map, with one region passed
-// through spoil, while the routers are told news.
 func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), news func(*region.Region) []truth.News) routers.Findings {
+	group, briefing := run(t, entry, spoil, news)
+	return group.Check(&briefing)
+}
+
+// run runs one load entry against a replica that holds the initial map, with one region passed
+// through spoil. It returns the routers, and the news to tell them.
+func run(t *testing.T, entry string, spoil func(*region.Report) (keep bool), news func(*region.Region) []truth.News) (*routers.Group, routers.Briefing) {
 	w, err := workload.Parse(fmt.Appendf(nil, `{"duration_s":0.3,"cluster":{"regions":%d,"stores":1},"load":[%s]}`, regions, entry))
 	require.NoError(t, err)
 	keys, cluster := keyspace.New(w, 1), replicatest.Start(t, 1)
@@ -48,7 +53,7 @@ func read(t *testing.T, entry string, spoil func(*region.Report) (keep bool), ne
 	defer group.Close()
 	require.NoError(t, group.Start(measure.NewSchedule(w, clock.Now())))
 	group.Wait()
-	return group.Check(&briefing)
+	return group, briefing
 }
 
 func TestEveryAnswerIsChecked(t *testing.T) {
@@ -74,6 +79,20 @@ func TestEveryAnswerIsChecked(t *testing.T) {
 			require.NotEmpty(t, read(t, entry, func(*region.Report) bool { return false }, nil).Gaps)
 		})
 	}
+}
+
+func TestAnswersAreCheckedHoweverFarTheNewsIsBehind(t *testing.T) {
+	group, briefing := run(t, `{"kind":"lookup","per_s":2000}`, nil, func(r *region.Region) []truth.News {
+		return []truth.News{{Print: truth.Print(r), Slot: spoilt, End: truth.Milestones{Acked: time.Hour}}}
+	})
+	// One host holds the checks up, while the region's replacement is known from another.
+	briefing.Complete = 0
+	require.Zero(t, group.Check(&briefing).Sheet.Counts[measure.CheckedLookups])
+	group.Clock.Advance(3 * time.Hour)
+	group.Check(&routers.Briefing{})
+	sheet := group.Check(&routers.Briefing{Complete: 3 * time.Hour}).Sheet
+	require.NotZero(t, sheet.Counts[measure.CheckedLookups])
+	require.Empty(t, sheet.Examples)
 }
 
 func TestSizeAnswersAreSampled(t *testing.T) {

@@ -12,10 +12,6 @@ import (
 	"quarry.example/quarry/server/internal/sim/measure"
 )
 
-// remembered is how long a View keeps ended lives and marks. An answer older than that is still a
-// fault, but can no longer be told from one that was made up.
-const remembered = 30 * time.Second
-
 // Sighting is a region in an answer, reduced to what is needed to check it later.
 type Sighting struct {
 	Print, ID uint64
@@ -44,6 +40,8 @@ type View struct {
 	ended     []ending
 	marks     []Mark
 	slack     time.Duration
+	// forgotten is the time before which ended lives and marks may have been dropped.
+	forgotten time.Duration
 }
 
 // span is when a life's first report was sent, and when the first that replaces it was acknowledged.
@@ -62,7 +60,7 @@ func NewView(keys *keyspace.Map) *View {
 }
 
 // Learn takes in news and marks. Slack is how far two clocks may differ.
-func (v *View) Learn(news Bulletin, marks []Mark, now, slack time.Duration) {
+func (v *View) Learn(news Bulletin, marks []Mark, slack time.Duration) {
 	v.slack = slack
 	for n := range news.All() {
 		known, ok := v.lives[n.Print]
@@ -70,20 +68,27 @@ func (v *View) Learn(news Bulletin, marks []Mark, now, slack time.Duration) {
 			known = span{measure.Never, measure.Never}
 		}
 		if known.replaced == measure.Never && n.End.Acked != measure.Never {
-			v.ended = append(v.ended, ending{n.Print, now})
+			v.ended = append(v.ended, ending{n.Print, n.End.Acked})
 		}
 		v.lives[n.Print] = span{min(known.sent, n.Sent), min(known.replaced, n.End.Acked)}
 		if n.Slot != NoSlot {
 			v.disturbed.Add(n.Slot)
 		}
 	}
-	for len(v.ended) > 0 && v.ended[0].at < now-remembered {
+	v.addMarks(marks)
+}
+
+// Forget drops what only a call that was sent before the horizon could need. To such a call the view
+// can no longer tell a right answer from a wrong one, so that counts as unchecked.
+func (v *View) Forget(horizon time.Duration) {
+	v.forgotten = max(v.forgotten, horizon)
+	horizon -= v.slack
+	for len(v.ended) > 0 && v.ended[0].at < horizon {
 		alarm.Yield(len(v.ended))
 		delete(v.lives, v.ended[0].print)
 		v.ended = v.ended[1:]
 	}
-	v.addMarks(marks)
-	for len(v.marks) > 1 && v.marks[1].At < now-remembered {
+	for len(v.marks) > 1 && v.marks[1].At < horizon {
 		v.marks = v.marks[1:]
 	}
 }
@@ -122,6 +127,8 @@ func (v *View) CheckRegion(s Sighting, sent, answered time.Duration, sheet *meas
 	}
 	known, ok := v.lives[s.Print]
 	switch {
+	case !ok && sent < v.forgotten:
+		sheet.Fault(measure.Unchecked, "a call sent at %v got region %d after the history up to %v was dropped", sent, s.ID, v.forgotten)
 	case !ok && isInitial:
 		sheet.Fault(measure.StaleEpochLookups, "a call sent at %v got region %d as it was at the start, long replaced", sent, s.ID)
 	case !ok || known.sent > answered+v.slack:
@@ -144,7 +151,9 @@ func (v *View) initialPrint(slot int) uint64 {
 // acknowledged before the query was sent.
 func (v *View) CheckPosition(position uint64, sent time.Duration, sheet *measure.Sheet) {
 	before := v.lastMarkBefore(sent - v.slack)
-	if before >= 0 && position < v.marks[before].Position {
+	if before < 0 && sent < v.forgotten {
+		sheet.Fault(measure.Unchecked, "a size query sent at %v was answered after the history up to %v was dropped", sent, v.forgotten)
+	} else if before >= 0 && position < v.marks[before].Position {
 		sheet.Fault(measure.WrongAnswers, "a size query sent at %v was answered for position %d, but %d was acknowledged by %v",
 			sent, position, v.marks[before].Position, v.marks[before].At)
 	}

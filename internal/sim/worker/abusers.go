@@ -2,12 +2,10 @@ package worker
 
 import (
 	"quarry.example/quarry/server/internal/sim/abusers"
-	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/measure"
 )
 
-// PrepareAbusers puts the sick stores' regions in the map. A worker with nothing but abusers then
-// gives way to every other process, as if it had a machine of its own.
+// PrepareAbusers puts the sick stores' regions in the map.
 func (l *Load) PrepareAbusers(None, *None) (err error) {
 	if l.assigned.Abusers.Of == 0 {
 		return nil
@@ -15,9 +13,6 @@ func (l *Load) PrepareAbusers(None, *None) (err error) {
 	l.abusers, err = abusers.Prepare(l.ctx, abusers.Config{
 		Workload: l.workload, Keys: l.keys, Clock: l.clock, Client: l.client, Cluster: l.clientConfig(), Share: l.assigned.Abusers,
 	})
-	if l.assigned.OnlyAbusers() {
-		alarm.GiveWay()
-	}
 	return err
 }
 
