@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -24,6 +25,7 @@ const keys = 16
 // oracle is what clients have been told, and what every replica must agree on.
 type oracle struct {
 	entries   map[uint64]uint64 // index to hash of data
+	answers   map[uint64]uint64 // index to hash of the commands' results
 	states    map[uint64]uint64 // index to hash of the state, where one was taken
 	leaders   map[uint64]uint64 // term to replica
 	addresses map[uint64]uint64 // replica to hash of its address
@@ -42,7 +44,7 @@ type oracle struct {
 func newOracle() oracle {
 	return oracle{
 		entries: map[uint64]uint64{}, states: map[uint64]uint64{}, leaders: map[uint64]uint64{}, addresses: map[uint64]uint64{},
-		issued: map[state.Kind]uint64{},
+		answers: map[uint64]uint64{}, issued: map[state.Kind]uint64{},
 	}
 }
 
@@ -99,8 +101,16 @@ func (a *application) Apply(index uint64, data []byte, waiter any) error {
 		clear(r.entry)
 	}
 	w.agree("entry at", w.oracle.entries, index, xxhash.Sum64(data))
-	results, err := a.machine.Apply(index, data, waiter != nil)
+	results, err := a.machine.Apply(index, data, true)
 	w.must(err)
+	answers := xxhash.New()
+	for _, result := range results {
+		fmt.Fprintln(answers, xxhash.Sum64(result.Body), result.Err)
+	}
+	w.agree("answers at", w.oracle.answers, index, answers.Sum64())
+	for range a.process.sweepSteps {
+		a.machine.Map.Step()
+	}
 	if waiter != nil {
 		w.acknowledge(a.settle(waiter), index, results)
 	}
@@ -153,7 +163,7 @@ func (w *world) write(r *replica) {
 	for i, kind := range allocations {
 		entry, req.issued[i] = state.AppendCommand(entry, kind, wire.AppendUints(nil, 1)), w.oracle.issued[kind]
 	}
-	state.Stamp(entry, state.Newest, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
+	state.Stamp(entry, w.version, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
 	p.app.open++
 	req.entry = entry
 	p.do(func() { p.core.Propose(entry, req) })

@@ -41,6 +41,8 @@ type replica struct {
 	// readDelay is what each job on ReadQueue takes, and blockingReads counts the disk's reads within Core.Do.
 	readDelay     time.Duration
 	blockingReads int
+	// sweepSteps is how many steps its sweeper and its size index take after each entry.
+	sweepSteps int
 	// lastFailure is what last made a process stop by itself.
 	lastFailure error
 }

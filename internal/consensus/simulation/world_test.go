@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
+	"quarry.example/quarry/server/internal/replica/state"
 )
 
 const (
@@ -30,6 +31,8 @@ type world struct {
 	replicas []*replica
 	network  network
 	oracle   oracle
+	// version is the cluster version of the entries that clients write.
+	version state.Version
 }
 
 type event struct {
@@ -54,7 +57,7 @@ func (q *eventQueue) Pop() any {
 
 // newWorld founds a cluster. It has yet to elect a leader.
 func newWorld(t testing.TB, seed uint64, size int) *world {
-	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: network{cut: map[[2]*replica]bool{}}, oracle: newOracle()}
+	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 1)), network: network{cut: map[[2]*replica]bool{}}, oracle: newOracle(), version: state.Newest}
 	t.Cleanup(func() {
 		for _, r := range w.replicas {
 			r.kill()
@@ -80,6 +83,7 @@ func newServingWorld(t testing.TB, seed uint64, size int) *world {
 
 func (w *world) addReplica() *replica {
 	r := &replica{world: w, address: fmt.Sprint("replica-", len(w.replicas)+1), disk: memdisk.New()}
+	r.sweepSteps = []int{0, 100, 1}[len(w.replicas)%3]
 	w.replicas = append(w.replicas, r)
 	r.start()
 	return r

@@ -13,6 +13,7 @@ import (
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
+	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
 // replica is a Map with a log position and a clock.
@@ -57,7 +58,7 @@ func (r *replica) deliver(message regionmodel.Message) []region.Verdict {
 	verdicts := make([]region.Verdict, len(message.Reports))
 	r.Apply(r.position, r.now, func(w *Writer) {
 		if !r.legacy {
-			w.Upgrade()
+			w.Upgrade(regiontree.NewestRules)
 		}
 		if message.Pieces {
 			w.Pieces(message.Reports, verdicts)

@@ -75,8 +75,8 @@ type Writer struct {
 	resets []regiontree.Reset
 }
 
-// Upgrade turns on the rules and the snapshot format of cluster version 2, for good.
-func (w *Writer) Upgrade() { w.tree.Upgrade() }
+// Upgrade turns on the rules and the snapshot format of a cluster version, for good.
+func (w *Writer) Upgrade(to regiontree.Rules) { w.tree.Upgrade(to) }
 
 // Reset makes the map forget the first regions and gaps of the valid range keys, or all of them.
 func (w *Writer) Reset(keys region.Range) regiontree.Reset {
@@ -133,6 +133,13 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 		m.logger.Warn("an administrator reset a range", "evicted", done.Regions, "range", keytext.Range(done.Range), "position", position)
 	}
 	m.writer.resets = nil
+}
+
+// MarkUnused says, between entries, that the IDs from first to last were never reported.
+func (m *Map) MarkUnused(first, last uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tree.MarkUnused(first, last)
 }
 
 // Pass moves the map past an entry that it has no part in, without taking the tree's lock.

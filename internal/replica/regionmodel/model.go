@@ -21,11 +21,13 @@ type Model struct {
 	spans []region.Span
 	// newest is the last report saved for each ID, in the map or not.
 	newest map[uint64]region.Report
+	// reset has the start keys of the spans that were reset, and have not been reported twice since.
+	reset map[string]bool
 }
 
 // New returns a model that is one gap.
 func New() *Model {
-	return &Model{spans: []region.Span{{}}, newest: map[uint64]region.Report{}}
+	return &Model{spans: []region.Span{{}}, newest: map[uint64]region.Report{}, reset: map[string]bool{}}
 }
 
 // Spans returns the regions and gaps that touch r, in key order. Their slices must not be changed.
@@ -74,7 +76,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short && (!live || r.Epoch != held.Epoch):
 		return region.SendInFull
-	case !live && r.Epoch.Version <= newest.Epoch.Version:
+	case !live && r.Epoch.Version <= newest.Epoch.Version && !m.wasReset(r.Range):
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
@@ -102,12 +104,17 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
-	spans := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis})
+	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis}, !inPlace && m.wasReset(r.Range))
 	if overflows(spans) || m.overgrown(&r, &held) {
 		return region.Invalid
 	}
-	m.spans, m.newest[r.ID] = spans, r
+	m.spans, m.reset, m.newest[r.ID] = spans, reset, r
 	return region.Saved
+}
+
+func (m *Model) wasReset(r region.Range) bool {
+	spans := m.Spans(r)
+	return m.reset[string(spans[0].Range.Start)] && m.reset[string(spans[len(spans)-1].Range.Start)]
 }
 
 // overgrown reports whether a large region grows on a store whose large regions hold too much.
@@ -122,8 +129,8 @@ func (m *Model) overgrown(r *region.Report, held *region.Span) bool {
 	return max(size, keys) > limit && max(r.Bytes, r.Keys) >= large && (r.Bytes > held.Bytes || r.Keys > held.Keys)
 }
 
-// Reset makes one gap of the spans that touch r and of the gaps beside them, and forgets the IDs
-// that are not in the map.
+// Reset makes one gap of the spans that touch r and of the gaps beside them. A reset of every key
+// also forgets the IDs that are not in the map.
 func (m *Model) Reset(r region.Range) {
 	from := slices.IndexFunc(m.spans, func(s region.Span) bool { return s.Range.Overlaps(r) })
 	to := from + len(m.Spans(r))
@@ -133,15 +140,20 @@ func (m *Model) Reset(r region.Range) {
 	for to < len(m.spans) && m.spans[to].IsGap() {
 		to++
 	}
+	for _, s := range m.spans[from:to] {
+		delete(m.newest, s.ID)
+	}
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
-	maps.DeleteFunc(m.newest, func(id uint64, _ region.Report) bool {
-		_, live := m.ByID(id)
-		return !live
-	})
+	m.reset[string(m.spans[from].Range.Start)] = true
+	if r.Equal(region.Range{}) {
+		clear(m.newest)
+	}
 }
 
-// with returns the spans that result from putting a region in.
-func (m *Model) with(added region.Span) (joined []region.Span) {
+// with returns the spans that result from putting a region in, and which of them count as reset.
+func (m *Model) with(added region.Span, addedIsReset bool) (joined []region.Span, reset map[string]bool) {
+	reset = maps.Clone(m.reset)
+	reset[string(added.Range.Start)] = addedIsReset
 	added.Range = rangeOf(added.Range.Start, added.Range.End)
 	spans := []region.Span{added}
 	for _, s := range m.spans {
@@ -152,6 +164,7 @@ func (m *Model) with(added region.Span) (joined []region.Span) {
 			}
 			if added.Range.End != nil && s.Range.EndsAfter(added.Range.End) {
 				spans = append(spans, gap(added.Range.End, s.Range.End, s.Epoch.Version))
+				reset[string(added.Range.End)] = m.reset[string(s.Range.Start)]
 			}
 		case s.ID == added.ID:
 			spans = append(spans, gap(s.Range.Start, s.Range.End, s.Epoch.Version))
@@ -161,13 +174,14 @@ func (m *Model) with(added region.Span) (joined []region.Span) {
 	}
 	slices.SortFunc(spans, func(a, b region.Span) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
 	for _, s := range spans {
-		if last := len(joined) - 1; last >= 0 && s.IsGap() && joined[last].IsGap() && s.Epoch == joined[last].Epoch {
+		if last := len(joined) - 1; last >= 0 && s.IsGap() && joined[last].IsGap() && s.Epoch == joined[last].Epoch &&
+			reset[string(s.Range.Start)] == reset[string(joined[last].Range.Start)] {
 			joined[last].Range.End = s.Range.End
 		} else {
 			joined = append(joined, s)
 		}
 	}
-	return joined
+	return joined, reset
 }
 
 // rangeOf spells both ends of the keyspace as nil, as the real map does.

@@ -1,6 +1,7 @@
 package regiontree
 
 import (
+	"math"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -103,6 +104,8 @@ func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
 		t.reshape(r, own)
 	case ruling.cause != nil:
 		t.invalid[nameOf(r)] = ruling.cause
+	case ruling.verdict == region.Outdated && ruling.obstacle == 0:
+		t.holdFloor(r.ID)
 	}
 	return ruling.verdict
 }
@@ -159,25 +162,33 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	if r.Unmeasured {
 		bytes, keys = t.records.At(own).bytes, t.records.At(own).keys
 	}
+	reset := t.overlapWasReset()
 	if own != 0 {
 		t.vacate(own)
+	} else if reset {
+		t.lowerTombstone(r)
 	}
 	t.evict(r)
 	if t.listOf(own) != nil {
 		own = 0
 	}
+	if bytes > math.MaxUint64-t.total.Bytes || keys > math.MaxUint64-t.total.Keys {
+		// There is room only without what has just been detached, and the total must never wrap.
+		t.sweepDownTo(0)
+	}
 	t.trust(r.Epoch.Version)
 	covered := t.overlap.slots
 	var left, right uint32
 	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
-		right = t.addGap(r.Range.End, last.version, last.heard.cycle(), last.leaf)
+		right = t.addGap(r.Range.End, last.version, last.heard.forGap(), last.leaf)
 	}
 	slot := covered[0]
 	if !t.overlap.sameStart {
-		left, slot = slot, t.addGap(r.Range.Start, 0, t.tombstones.cycle, t.records.At(slot).leaf)
+		left, slot = slot, t.addGap(r.Range.Start, 0, heardAt(0, t.tombstones.cycle), t.records.At(slot).leaf)
 	}
 	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
 	t.occupy(r, slot, bytes, keys)
+	t.records.At(slot).heard.markReset(reset)
 	for _, inner := range covered[1:] {
 		t.dropGap(inner)
 	}
@@ -195,6 +206,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	held := t.edit(slot)
 	held.id = r.ID
+	t.floors.add(held.version, -1)
 	t.total = t.total.Plus(gapToRegion)
 	t.order.Reweigh(held.leaf, gapToRegion)
 	t.order.Raise(held.leaf, r.Epoch.Version)
@@ -209,10 +221,11 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 func (t *Tree) vacate(slot uint32) {
 	held := t.edit(slot)
 	t.unfile(slot, held)
+	t.floors.add(held.version, +1)
 	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	*held = record{version: held.version, heard: heardAt(0, held.heard.cycle()), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
+	*held = record{version: held.version, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
 	t.markDirty(slot, held, dirtRouted)
 }
 
@@ -231,9 +244,9 @@ func (t *Tree) unfile(slot uint32, held *record) {
 }
 
 // addGap starts a gap at a key where no span starts, probably in the leaf near.
-func (t *Tree) addGap(start []byte, floor uint64, cycle bool, near keytree.Leaf) uint32 {
+func (t *Tree) addGap(start []byte, floor uint64, heard heard, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
-	*gap = record{version: floor, heard: heardAt(0, cycle), dirt: gap.dirt}
+	*gap = record{version: floor, heard: heard, dirt: gap.dirt}
 	t.count(gap)
 	t.order.InsertNear(start, slot, near)
 	t.markDirty(slot, gap, dirtMoved)
@@ -246,6 +259,9 @@ func (t *Tree) addGap(start []byte, floor uint64, cycle bool, near keytree.Leaf)
 // count adds a new span to the sums.
 func (t *Tree) count(span *record) {
 	t.total = t.total.Plus(span.newWeight())
+	if span.id == 0 {
+		t.floors.add(span.version, +1)
+	}
 	if t.isFresh(span) {
 		t.tombstones.reported++
 	}
@@ -258,6 +274,7 @@ func (t *Tree) dropGap(slot uint32) {
 		t.snapshotter.dropping(slot, gap)
 	}
 	t.total.Gaps--
+	t.floors.add(gap.version, -1)
 	if t.isFresh(gap) {
 		t.tombstones.reported--
 	}
@@ -282,7 +299,7 @@ func (t *Tree) joinGaps(slot uint32) {
 	before, after := t.order.Neighbours(gap.leaf, slot)
 	for _, pair := range [...][2]uint32{{slot, after}, {before, slot}} {
 		first, second := t.records.At(pair[0]), t.records.At(pair[1])
-		if first.kind() != Gap || second.kind() != Gap || first.version != second.version {
+		if first.kind() != Gap || second.kind() != Gap || first.version != second.version || first.heard.wasReset() != second.heard.wasReset() {
 			continue
 		}
 		if t.isFresh(first) && !t.isFresh(second) {

@@ -27,7 +27,8 @@ type decoder struct {
 	fields fields
 
 	// The header.
-	upgraded, cycle            bool
+	rules                      Rules
+	cycle                      bool
 	began                      int64
 	older, recent, runs, spans uint64
 	trusted, beforeCycle, ripe uint64
@@ -61,8 +62,8 @@ func (d *decoder) header() error {
 	if err := d.numbers(&format); err != nil {
 		return err
 	}
-	if format != legacyFormat && format != snapshotFormat {
-		return fmt.Errorf("it has format %d, and this version of Quarry reads formats %d to %d", format, legacyFormat, snapshotFormat)
+	if format < uint64(Rules1) || format > uint64(NewestRules) {
+		return fmt.Errorf("it has format %d, and this version of Quarry reads formats %d to %d", format, Rules1, NewestRules)
 	}
 	if err := d.numbers(&cycle, &began, &d.older, &d.recent, &d.spans); err != nil {
 		return err
@@ -70,8 +71,8 @@ func (d *decoder) header() error {
 	if d.spans == 0 || d.spans >= math.MaxUint32 {
 		return fmt.Errorf("it claims %d spans", d.spans)
 	}
-	d.upgraded, d.cycle, d.began = format != legacyFormat, cycle != 0, int64(began)
-	if !d.upgraded {
+	d.rules, d.cycle, d.began = Rules(format), cycle != 0, int64(began)
+	if d.rules == Rules1 {
 		return nil
 	}
 	var stores uint64
@@ -88,7 +89,7 @@ func (d *decoder) header() error {
 func (d *decoder) tombstone() (gone tombstone, err error) {
 	var partial uint64
 	err = d.numbers(&gone.id, &gone.version)
-	if err == nil && d.upgraded {
+	if err == nil && d.rules >= Rules2 {
 		err = d.numbers(&partial)
 	}
 	gone.partial = partial != 0
@@ -99,6 +100,7 @@ func (d *decoder) run() (r run, err error) {
 	if err := d.numbers(&r.first, &r.last, &r.version); err != nil {
 		return r, err
 	}
+	r.first += d.lastID * bit(d.rules >= Rules3)
 	r.last += r.first
 	if r.first <= d.lastID || r.last < r.first {
 		return r, fmt.Errorf("the run of IDs from %d is out of order", r.first)
@@ -166,15 +168,17 @@ func (d *decoder) startKey(first bool) error {
 func (d *decoder) state(r *record) error {
 	f := &d.fields
 	shape := f.number()
-	cycle, count := shape&1 != 0, shape/2
+	cycle, count, reset := shape&1 != 0, shape%resetShape/2, shape >= resetShape
 	r.heard, r.version, d.peers = heardAt(0, cycle), f.number(), d.peers[:0]
 	if count == 0 {
+		r.heard.markReset(reset)
 		return nil
 	}
 	r.id, r.confVer, r.term, r.counter = f.number(), f.number(), f.number(), f.number()
 	r.bytes, r.keys = f.number(), f.number()
 	heard, leader := f.number(), f.number()
 	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), cycle), uint8(leader)
+	r.heard.markReset(reset)
 	switch {
 	case r.id == 0 || count > region.MaxPeers || leader >= count:
 		return fmt.Errorf("region %d is led by peer %d of %d", r.id, leader, count)

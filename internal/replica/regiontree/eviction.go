@@ -30,7 +30,7 @@ func (t *Tree) evict(r *region.Report) {
 		}
 		if evicted := t.records.At(slot); evicted.kind() == Region {
 			partial := i == 0 && !o.sameStart || i == len(o.slots)-1 && !o.sameEnd
-			t.tombstones.recent.push(tombstone{id: evicted.id, version: evicted.version, partial: partial && t.upgraded})
+			t.tombstones.recent.push(tombstone{id: evicted.id, version: evicted.version, partial: partial && t.rules >= Rules2})
 			t.vacate(slot)
 		}
 	}

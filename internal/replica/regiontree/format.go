@@ -13,19 +13,19 @@ import (
 //	           format 2: runs, the trusted version, tombstones before this cycle and before the last,
 //	           the debt of sweeping, and a counted list of lingering loads: store, bytes, keys
 //	tombstone  ID, version, and from format 2: 1 if it is partial
-//	run        first ID, last ID less the first, version
+//	run        first ID (from format 3, less the last ID of the run before), last ID less the
+//	           first, version
 //	span       length of the rest, bytes shared with the last start key, length of the key's
 //	           remainder, the remainder, state
-//	state      cycle + 2×peers (a gap has none), version, and for a region: ID, conf_ver, term,
-//	           counter, bytes, keys, when it was heard (zigzag, from the base time), the
-//	           leader's place, each peer
+//	state      cycle + 2×peers (a gap has none) + 64 if it was reset, version, and for a region:
+//	           ID, conf_ver, term, counter, bytes, keys, when it was heard (zigzag, from the
+//	           base time), the leader's place, each peer
 //
-// A tree has format 1 until its Upgrade. A span may be repeated at once. The repeat is passed over,
+// The format is the tree's Rules. A span may be repeated at once. The repeat is passed over,
 // and the header does not count it.
 const (
-	legacyFormat   = 1
-	snapshotFormat = 2
-	maxSpanBytes   = region.MaxKeyBytes + (12+region.MaxPeers)*binary.MaxVarintLen64
+	resetShape   = 64
+	maxSpanBytes = region.MaxKeyBytes + (12+region.MaxPeers)*binary.MaxVarintLen64
 )
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
@@ -37,9 +37,9 @@ func appendNumbers(dst []byte, numbers ...uint64) []byte {
 
 func (c *Snapshotter) appendHeader(dst []byte) []byte {
 	m := &c.tombstones
-	dst = appendNumbers(dst, legacyFormat+bit(c.upgraded), bit(m.cycle), uint64(m.began), uint64(m.older.count), uint64(m.recent.count), c.spans)
-	if c.upgraded {
-		dst = appendNumbers(dst, uint64(m.runs.byLast.Len()), c.trusted, uint64(m.beforeCycle), uint64(m.ripe), c.debt, uint64(len(c.lingering)))
+	dst = appendNumbers(dst, uint64(c.rules), bit(m.cycle), uint64(m.began), uint64(m.older.count), uint64(m.recent.count), c.spans)
+	if c.rules >= Rules2 {
+		dst = appendNumbers(dst, uint64(m.runs.count), c.trusted, uint64(m.beforeCycle), uint64(m.ripe), c.debt, uint64(len(c.lingering)))
 		for _, store := range c.lingering.stores() {
 			dst = appendNumbers(dst, store, c.lingering[store].bytes, c.lingering[store].keys)
 		}
@@ -47,27 +47,33 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 	return dst
 }
 
-// appendTombstone appends record i of the tombstones: the older tombstones, the recent ones, the runs.
-func (c *Snapshotter) appendTombstone(dst []byte, i int) []byte {
+// appendTombstones appends the next of the older tombstones, or of the recent ones, or else the next block of runs.
+func (c *Snapshotter) appendTombstones(dst []byte) []byte {
+	i := c.departures
 	for _, queue := range [...]*tombstoneQueue{&c.tombstones.older, &c.tombstones.recent} {
 		if i >= queue.count {
 			i -= queue.count
 			continue
 		}
 		gone := queue.at(i)
+		c.departures++
 		dst = appendNumbers(dst, gone.id, gone.version)
-		if c.upgraded {
+		if c.rules >= Rules2 {
 			dst = appendNumbers(dst, bit(gone.partial))
 		}
 		return dst
 	}
-	_, r, _ := c.tombstones.runs.byLast.GetAt(i)
-	return appendNumbers(dst, r.first, r.last-r.first, r.version)
+	_, block := c.tombstones.runs.blockFrom(c.lastID + 1)
+	for r := range unpack(block) {
+		dst, c.lastID = r.appendTo(dst, c.lastID*bit(c.rules >= Rules3)), r.last
+		c.departures++
+	}
+	return dst
 }
 
 func appendState(dst []byte, r *record, lists *slab.Arena, began int64) []byte {
 	peers := r.peers.Len()
-	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(peers), r.version)
+	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(peers)+resetShape*bit(r.heard.wasReset()), r.version)
 	if r.kind() == Gap {
 		return dst
 	}

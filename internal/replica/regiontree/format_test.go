@@ -33,9 +33,9 @@ func TestFirstFormatIsStillRead(t *testing.T) {
 		_, err := Restore(2, bytes.NewReader(encoded[:length]))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
-	encoded[0] = 3
+	encoded[0] = 4
 	_, err = Restore(2, bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "it has format 3")
+	require.ErrorContains(t, err, "it has format 4")
 }
 
 func play(t *Tree, message regionmodel.Message) {
@@ -139,7 +139,7 @@ func TestStalledCaptureKeepsEachSpanOnce(t *testing.T) {
 func FuzzRestore(f *testing.F) {
 	for seed := range uint64(3) {
 		world, tree := regionmodel.NewWorld(seed, 6), New()
-		tree.upgraded, tree.limits = seed > 0, harsh
+		tree.rules, tree.limits = Rules(seed+1), harsh
 		for range 40 {
 			play(tree, world.Next())
 		}

@@ -75,7 +75,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
 			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
-	case order == 0 && (!t.upgraded || t.repeats(r, held)):
+	case order == 0 && (t.rules == Rules1 || t.repeats(r, held)):
 		return ruling{verdict: region.Saved}
 	case order == 0 && r.Leader != t.leaderOf(held):
 		return invalid(fmt.Errorf("region %d is led by store %d in term %d: a change of leader must raise the term", r.ID, t.leaderOf(held), r.Term))
@@ -86,7 +86,7 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 			r.ID, held.bytes, held.keys, r.Counter))
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, false):
 		return invalid(errOverflow)
-	case t.upgraded && (!sameEpoch || isLarge(r.Bytes, r.Keys)):
+	case t.rules >= Rules2 && (!sameEpoch || isLarge(r.Bytes, r.Keys)):
 		return savedUnless(t.checkGrowth(r, held), inPlace)
 	default:
 		return ruling{verdict: region.Saved, effect: inPlace}
@@ -107,11 +107,11 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	}
 	o, held := &t.overlap, t.records.At(own)
 	switch {
-	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID):
+	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset():
 		return outdatedBy(0)
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)
-	case t.upgraded:
+	case t.rules >= Rules2:
 		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, held)), reshapes)
 	default:
 		return ruling{verdict: region.Saved, effect: reshapes}
@@ -121,13 +121,14 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 var errOverflow = errors.New("the size would overflow the map's 64-bit total of bytes or keys")
 
 // overflows reports whether r's size is too much on top of the rest of the map. Every other sum
-// is a part of the total, so none can wrap while the total does not.
+// is a part of the total, so none can wrap while the total does not. The total includes what has yet
+// to be swept, which differs between replicas: only overflowsExactly may refuse a report.
 func overflows(r *region.Report, restBytes, restKeys uint64) bool {
 	return !r.Unmeasured && (r.Bytes > math.MaxUint64-restBytes || r.Keys > math.MaxUint64-restKeys)
 }
 
 // overflowsExactly is overflows without the regions that have been detached or that r replaces. It
-// visits them all, but after Upgrade it takes hundreds of lying stores to bring the total this far.
+// visits them all, but from Rules2 on it takes hundreds of lying stores to bring the total this far.
 func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) bool {
 	t.sweepDownTo(0)
 	c, rest := &t.cursor, t.total.Minus(t.records.At(own).weight())

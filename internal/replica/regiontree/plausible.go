@@ -7,7 +7,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// These rules refuse what no honest history could produce. They start with Upgrade.
+// These rules refuse what no honest history could produce. They start with Rules2.
 
 const (
 	// versionStep is how far one report can raise the trusted version, so that a store cannot creep
@@ -36,7 +36,7 @@ func (t *Tree) trust(version uint64) {
 	if version <= t.trusted {
 		return
 	}
-	if t.upgraded && t.overlap.highest != 0 && version-t.trusted > versionStep {
+	if t.rules >= Rules2 && t.overlap.highest != 0 && version-t.trusted > versionStep {
 		version = t.trusted + versionStep
 	}
 	t.trusted = version

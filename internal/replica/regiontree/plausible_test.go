@@ -59,7 +59,7 @@ func TestFirstLoadsAndLongAbsencesAreSaved(t *testing.T) {
 	for _, s := range []*scene{newScene(t), newLegacyScene(t)} {
 		s.expect("saved, saved", at(1, "-m", 1), at(2, "m-", 1<<50))
 		s.restart()
-		s.tree.Upgrade()
+		s.tree.Upgrade(NewestRules)
 		// The map is a backup's, and the stores have gone on without it.
 		s.expect("saved", at(3, "m-", 1<<50+500_000_000))
 		s.expect("saved", at(3, "-", 1<<50+500_000_001))
@@ -96,7 +96,7 @@ func TestResetLetsTheOwnersIntoAWreckedMap(t *testing.T) {
 	// The first wrong report leaves region 2 an absurd tombstone, and the second cuts through 1 and 3.
 	s.expect("saved", at(2, "e-k", math.MaxUint64-1))
 	s.expect("saved", at(66, "c-m", math.MaxUint64))
-	s.tree.Upgrade()
+	s.tree.Upgrade(NewestRules)
 	s.restart()
 	require.NotContains(t, s.send(owners[:3]...), "saved")
 
@@ -106,6 +106,40 @@ func TestResetLetsTheOwnersIntoAWreckedMap(t *testing.T) {
 	s.expectMap("gap -p v0, #4 p- v2")
 	s.expect("saved, saved, saved, saved", owners...)
 	require.Contains(t, s.send(at(66, "c-m", 1<<40)), "too far ahead")
+}
+
+func TestResetWaivesTombstonesOnlyInItsOwnRange(t *testing.T) {
+	s := newScene(t)
+	// Region 1 once had the keys before c, at a version that the map has not caught up with.
+	s.send(at(9, "-c", 1), at(1, "c-m", 6), at(3, "m-p", 5), at(4, "p-", 5))
+	s.expect("saved", at(2, "c-m", 7))
+	s.expect("saved", at(66, "m-", 900))
+	s.tree.Reset(at(0, "n-o", 0).Range)
+	s.restart()
+	s.expect("outdated by gap -c v6", at(1, "-c", 4))
+
+	// A late report does not shut the owner out again.
+	s.expect("saved", at(8, "m-", 3))
+	s.restart()
+	s.expect("saved, saved", at(3, "m-p", 5), at(4, "p-", 5))
+	s.expect("saved", at(3, "m-p", 5, sized(1, 1)))
+	s.expect("outdated by gap m-p v6", at(1, "m-p", 6))
+}
+
+func TestAWaivedTombstoneDoesNotComeBack(t *testing.T) {
+	for _, kept := range []int{0, 3, 100} {
+		s := newScene(t)
+		s.tree.limits.tombstones = kept
+		s.send(at(3, "-m", 900), at(1, "x-", 1))
+		s.expect("saved", at(66, "-m", 901))
+		s.churn(100, 2, 1)
+		s.tree.Reset(at(0, "a-b", 0).Range)
+		s.expect("saved", at(3, "-m", 5))
+		s.expect("saved", at(3, "-m", 5, sized(1, 1)))
+		s.expect("saved", at(4, "-c", 6))
+		s.churn(200, 2, 1)
+		s.expect("saved", at(3, "c-m", 6))
+	}
 }
 
 func TestResetGoesInSteps(t *testing.T) {

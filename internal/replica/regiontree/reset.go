@@ -20,8 +20,11 @@ type Reset struct {
 
 // Reset makes the map forget what it knew of some keys, so that any report of them is saved. The
 // spans that touch keys become one gap with floor 0, and so do the gaps beside them, which may be
-// what is left of regions that a wrong report cut through. Tombstones do not say which keys they
-// had, so all of them go.
+// what is left of regions that a wrong report cut through.
+//
+// Tombstones do not say which keys they had. So the gap is marked, and no tombstone stands against
+// a report of marked keys. The first to fill them may be a late one, so they keep the mark until a
+// region is reported there a second time. A reset of every key drops the tombstones, as any does under Rules2.
 func (t *Tree) Reset(keys region.Range) (done Reset) {
 	c := &t.cursor
 	c.SeekLE(t.order, keys.Start)
@@ -61,8 +64,19 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	gap := t.edit(slots[0])
 	floor := gap.version
 	gap.version = 0
+	gap.heard.markReset(t.rules >= Rules3)
+	t.floors.add(floor, -1)
+	t.floors.add(0, +1)
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
-	t.tombstones.forget()
+	if t.rules < Rules3 || len(keys.Start)+len(keys.End) == 0 {
+		t.tombstones.forget()
+	}
 	return done
+}
+
+// overlapWasReset reports whether t.overlap starts and ends in keys that a Reset has marked.
+func (t *Tree) overlapWasReset() bool {
+	slots := t.overlap.slots
+	return t.records.At(slots[0]).heard.wasReset() && t.records.At(slots[len(slots)-1]).heard.wasReset()
 }

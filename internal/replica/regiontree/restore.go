@@ -27,7 +27,7 @@ func (t *Tree) restore(d *decoder) error {
 	if err := d.header(); err != nil {
 		return err
 	}
-	t.upgraded, t.trusted = d.upgraded, d.trusted
+	t.rules, t.trusted = d.rules, d.trusted
 	t.sweeper.debt, t.sweeper.lingering = d.debt, d.lingering
 	if err := t.tombstones.restore(d); err != nil {
 		return err
@@ -44,7 +44,7 @@ func (t *Tree) restore(d *decoder) error {
 			r.peers = t.peers.PutList(d.peers)
 			t.count(r)
 			t.charge(r)
-			if !t.upgraded {
+			if t.rules == Rules1 {
 				t.trust(r.version)
 			}
 			order.Add(d.key, slot)
@@ -57,7 +57,7 @@ func (t *Tree) restore(d *decoder) error {
 	return nil
 }
 
-func (m *tombstones) restore(d *decoder) error {
+func (m *tombstones) restore(d *decoder) (err error) {
 	m.cycle, m.began, m.beforeCycle, m.ripe = d.cycle, d.began, int(d.beforeCycle), int(d.ripe)
 	if err := m.older.restore(d, d.older); err != nil {
 		return err
@@ -65,12 +65,15 @@ func (m *tombstones) restore(d *decoder) error {
 	if err := m.recent.restore(d, d.recent); err != nil {
 		return err
 	}
-	for range d.runs {
-		r, err := d.run()
-		if err != nil {
-			return err
+	var block [blockRuns]run
+	for left := d.runs; left > 0; left -= min(left, blockRuns) {
+		list := block[:min(left, blockRuns)]
+		for i := range list {
+			if list[i], err = d.run(); err != nil {
+				return err
+			}
 		}
-		m.runs.byLast.Load(r.last, r)
+		m.runs.put(list)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ type scene struct {
 
 func newScene(t *testing.T) *scene {
 	s := newLegacyScene(t)
-	s.tree.Upgrade()
+	s.tree.Upgrade(NewestRules)
 	return s
 }
 
@@ -250,6 +250,6 @@ func TestDepartedIDDoesNotReturnToKeysThatAreOutOfDate(t *testing.T) {
 		s.restart()
 		s.expect("outdated by gap -c v6", at(1, "-c", 4))
 	}
-	require.Zero(t, s.tree.tombstones.exactVersion(1), "the tombstone was never compacted")
+	require.NotZero(t, s.tree.tombstones.runs.version(1), "the tombstone was never compacted")
 	s.expect("saved", at(8, "-c", 6))
 }

@@ -32,14 +32,15 @@ type Snapshotter struct {
 	dropped *keytree.Tree
 
 	tombstones     tombstones
-	upgraded       bool
+	rules          Rules
 	trusted, spans uint64
 	debt           uint64
 	// lingering and census are complete once the spans detached before the start have been swept.
 	lingering loads
 	census    census
-	// departures counts those written, and written the spans.
+	// departures counts those written, and written the spans. lastID is where the last run written ends.
 	departures int
+	lastID     uint64
 	written    uint64
 	started    bool
 	// edits counts the changes to spans since the last step.
@@ -81,13 +82,13 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 		}
 		t.lastMark = 0
 	}
-	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, upgraded: t.upgraded, trusted: t.trusted, spans: t.spans()}
+	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, rules: t.rules, trusted: t.trusted, spans: t.spans()}
 	c.debt = t.sweeper.debt
 	for store, lingering := range t.sweeper.lingering {
 		c.lingering.add(store, lingering)
 	}
 	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
-	c.tombstones.runs.byLast = *t.tombstones.runs.byLast.Copy()
+	c.tombstones.runs.blocks = *t.tombstones.runs.blocks.Copy()
 	c.peers = slab.NewArena(&c.pool)
 	c.states.Table = slab.NewTable[record](&c.pool)
 	c.dropped = keytree.New(&c.pool, &c.states)
@@ -114,8 +115,8 @@ func (c *Snapshotter) Step(dst []byte) (_ []byte, more bool) {
 		return c.appendHeader(dst), true
 	}
 	if end := min(c.departures+maxStepSpans, c.tombstones.records()); c.departures < end {
-		for ; c.departures < end; c.departures++ {
-			dst = c.appendTombstone(dst, c.departures)
+		for c.departures < end {
+			dst = c.appendTombstones(dst)
 		}
 		return dst, true
 	}

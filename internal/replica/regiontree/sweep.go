@@ -13,7 +13,7 @@ import (
 // Replicas sweep at their own pace, so no rule may depend on how far they have got. The rules see
 // only the debt: the number of spans detached, less a fixed number for each later entry and reshape.
 // While there is any, no cycle ends, no tombstone is compacted, and detached regions still count
-// against their leaders. No replica has more spans left to sweep than the debt. Before Upgrade
+// against their leaders. No replica has more spans left to sweep than the debt. Under Rules1
 // there is none, so an entry ends with everything swept.
 
 const (
@@ -72,7 +72,7 @@ func (t *Tree) detach(keys region.Range, first, last uint32) {
 	s.lists = append(s.lists, detachedList{keys: keys.Clone(), head: head, tombstones: *queue, next: next, snapshotter: t.snapshotter})
 	t.total = t.total.Minus(weight)
 	s.spans += weight.Regions + weight.Gaps
-	if t.upgraded {
+	if t.rules >= Rules2 {
 		s.debt += weight.Regions + weight.Gaps
 	}
 }
@@ -102,7 +102,7 @@ func (t *Tree) slotOf(id uint64) uint32 {
 		return slot
 	}
 	t.ids.unfile(id, slot)
-	list.tombstones.remember(id, t.records.At(slot).version)
+	list.tombstones.remember(id, t.records.At(slot).version, 0)
 	return 0
 }
 
@@ -155,10 +155,12 @@ func (t *Tree) sweepSpan(list *detachedList, slot uint32) {
 	}
 	if span.kind() == Region {
 		list.tombstones.set(list.next, tombstone{id: span.id, version: span.version})
-		list.tombstones.remember(span.id, span.version)
+		list.tombstones.remember(span.id, span.version, 1)
 		list.next++
 		t.linger(&t.sweeper.lingering, span)
 		t.unfile(slot, span)
+	} else {
+		t.floors.add(span.version, -1)
 	}
 	t.total, t.tombstones.reported = t.total.Minus(gone.total), t.tombstones.reported-gone.reported
 	t.sweeper.spans--

@@ -20,11 +20,11 @@ func cover(grid regionmodel.Grid, id uint64, from, to int, version uint64) regio
 	return r
 }
 
-func gridScene(t *testing.T, grid regionmodel.Grid, upgraded bool) *scene {
+func gridScene(t *testing.T, grid regionmodel.Grid, rules Rules) *scene {
 	s := newLegacyScene(t)
 	s.tree.Free()
 	s.tree = gridTree(grid)
-	s.tree.upgraded = upgraded
+	s.tree.rules = rules
 	return s
 }
 
@@ -39,14 +39,14 @@ func TestWideReportVisitsFewSpansWhateverTheMapsSize(t *testing.T) {
 	// A survey reads the narrow limit and then two leaves at most, and Explain does so again.
 	const survey = 16 + 2*32
 	for _, regions := range []int{2_000, 100_000} {
-		for _, upgraded := range []bool{false, true} {
+		for _, rules := range []Rules{Rules1, NewestRules} {
 			grid := regionmodel.Grid{Regions: regions}
-			s := gridScene(t, grid, upgraded)
+			s := gridScene(t, grid, rules)
 			s.expect("saved", cover(grid, uint64(regions), regions-1, regions, 9))
 			require.LessOrEqual(t, s.work(func() {
 				require.Regexp(t, fmt.Sprint("^outdated by #", regions), s.send(cover(grid, 1<<30, 0, regions, 5)))
 			}), uint64(2*survey))
-			if !upgraded {
+			if rules == Rules1 {
 				continue
 			}
 			require.LessOrEqual(t, s.work(func() { s.expect("saved", cover(grid, 1<<30, 1, regions-1, 5)) }), uint64(survey+paidPerEntry+2*32))
@@ -69,7 +69,7 @@ func TestEvictedRegionsCountAgainstTheirLeaderWhileThereIsDebt(t *testing.T) {
 		return r
 	}
 	for _, restart := range []bool{false, true} {
-		s := gridScene(t, grid, true)
+		s := gridScene(t, grid, NewestRules)
 		for i := range maxLargeLoad/region.MaxRegionSize + 1 {
 			r := large(grid.Regions-100+i, 2)
 			r.Epoch.ConfVer++
@@ -95,6 +95,8 @@ type wideTraffic struct {
 	grid    regionmodel.Grid
 	rng     *rand.Rand
 	version uint64
+	// huge makes some sizes a large part of the 64-bit total, each on a store of its own.
+	huge bool
 }
 
 func (w *wideTraffic) next() (message regionmodel.Message) {
@@ -119,6 +121,12 @@ func (w *wideTraffic) next() (message regionmodel.Message) {
 			message.Reports = append(message.Reports, r, w.grid.Heartbeat(w.rng.IntN(n), w.version))
 		}
 	}
+	for i := 0; w.huge && i < 3; i++ {
+		if r := &message.Reports[w.rng.IntN(len(message.Reports))]; !r.Short {
+			r.Leader, r.Bytes, r.Keys = w.rng.Uint64(), 1<<(61+w.rng.IntN(3)), 1<<w.rng.IntN(64)
+			r.Peers = []uint64{r.Leader}
+		}
+	}
 	return message
 }
 
@@ -137,11 +145,12 @@ func (s *scene) verdicts(message regionmodel.Message) []region.Verdict {
 // The lazy replica sweeps only what it must. The eager one sweeps everything at once, and is often
 // restored, which gives its order another shape.
 func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			traffic := wideTraffic{grid: regionmodel.Grid{Regions: 4000}, rng: rand.New(rand.NewPCG(seed, 1))}
-			lazy, eager := gridScene(t, traffic.grid, true), gridScene(t, traffic.grid, true)
+			traffic := wideTraffic{grid: regionmodel.Grid{Regions: 4000}, rng: rand.New(rand.NewPCG(seed, 1)), huge: seed >= 4}
+			rules := Rules2 + Rules(seed%2)
+			lazy, eager := gridScene(t, traffic.grid, rules), gridScene(t, traffic.grid, rules)
 			lazy.tree.limits.tombstones, eager.tree.limits.tombstones = 500, 500
 			var snapshotter *Snapshotter
 			var want []byte
@@ -154,7 +163,7 @@ func TestReplicasAgreeHoweverFarTheyHaveSwept(t *testing.T) {
 				}
 				message := traffic.next()
 				require.Equal(t, eager.verdicts(message), lazy.verdicts(message), "message %d", i)
-				if i%97 == 96 {
+				if i%97 == 96 || rules >= Rules3 && i%13 == 0 {
 					keys := cover(traffic.grid, 1, i, i+3, 1).Range
 					require.Equal(t, eager.tree.Reset(keys), lazy.tree.Reset(keys))
 				}
@@ -181,7 +190,7 @@ func TestWideReportsMatchTheModel(t *testing.T) {
 			t.Parallel()
 			traffic := wideTraffic{grid: regionmodel.Grid{Regions: 400}, rng: rand.New(rand.NewPCG(seed, 2))}
 			s, model, behind := newLegacyScene(t), regionmodel.New(), 0
-			s.tree.upgraded = true
+			s.tree.rules = NewestRules
 			for i := range 150 {
 				message := traffic.next()
 				// With so much debt nothing has to be swept.
@@ -207,7 +216,7 @@ func TestWideReportsMatchTheModel(t *testing.T) {
 // The digest is what commit 8bd4cbb gives, which walks over every span.
 func TestWideReportsAreAsReleasedUntilTheUpgrade(t *testing.T) {
 	traffic := wideTraffic{grid: regionmodel.Grid{Regions: 4000}, rng: rand.New(rand.NewPCG(1, 3))}
-	s, digest := gridScene(t, traffic.grid, false), sha256.New()
+	s, digest := gridScene(t, traffic.grid, Rules1), sha256.New()
 	for range 200 {
 		message := traffic.next()
 		for i := range message.Reports {

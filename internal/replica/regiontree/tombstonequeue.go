@@ -12,11 +12,15 @@ type tombstone struct {
 
 // tombstoneQueue is a queue of tombstones, oldest first, that can be searched by ID.
 type tombstoneQueue struct {
-	// versions has each ID's last tombstone in the queue.
-	versions map[uint64]uint64
+	byID map[uint64]queued
 	// log holds the queue from first on. Nothing in it is overwritten, so a copy of the queue can share it.
 	log          []*tombstoneBlock
 	first, count int
+}
+
+// queued is the version in an ID's last tombstone in a queue, and how many it has there.
+type queued struct {
+	version, count uint64
 }
 
 // tombstoneBlock takes its memory when it is first written to, so that reserving costs little.
@@ -26,13 +30,13 @@ type tombstoneBlock struct {
 
 func (d *tombstoneQueue) push(gone tombstone) {
 	d.set(d.reserve(1), gone)
-	d.versions[gone.id] = gone.version
+	d.byID[gone.id] = queued{gone.version, d.byID[gone.id].count + 1}
 }
 
 // reserve lengthens the queue by n places, to be set before they are read, and returns the first.
 func (d *tombstoneQueue) reserve(n int) (first int) {
-	if d.versions == nil {
-		d.versions = map[uint64]uint64{}
+	if d.byID == nil {
+		d.byID = map[uint64]queued{}
 	}
 	d.count += n
 	for len(d.log)*blockDepartures < d.first+d.count {
@@ -48,8 +52,12 @@ func (d *tombstoneQueue) set(i int, gone tombstone) {
 	*d.at(i) = gone
 }
 
-// remember notes a tombstone that has a place reserved. An ID's last has its highest version.
-func (d *tombstoneQueue) remember(id, version uint64) { d.versions[id] = max(d.versions[id], version) }
+// remember notes a tombstone that has a place reserved, and counts it if that has been set. None
+// that follows it in the queue may have a lower version.
+func (d *tombstoneQueue) remember(id, version, set uint64) {
+	known := d.byID[id]
+	d.byID[id] = queued{max(known.version, version), known.count + set}
+}
 
 func (d *tombstoneQueue) highestID() (highest uint64) {
 	for i := range d.count {
@@ -66,11 +74,12 @@ func (d *tombstoneQueue) pop() (gone tombstone, last bool) {
 	if d.first == blockDepartures {
 		d.log, d.first = d.log[1:], 0
 	}
-	last = d.versions[gone.id] == gone.version
-	if last {
-		delete(d.versions, gone.id)
+	if known := d.byID[gone.id]; known.count > 1 {
+		d.byID[gone.id] = queued{known.version, known.count - 1}
+		return gone, false
 	}
-	return gone, last
+	delete(d.byID, gone.id)
+	return gone, true
 }
 
 func (d *tombstoneQueue) at(i int) *tombstone {

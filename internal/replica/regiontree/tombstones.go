@@ -1,6 +1,10 @@
 package regiontree
 
-import "cmp"
+import (
+	"cmp"
+
+	"quarry.example/quarry/region"
+)
 
 const (
 	// compactionsPerEntry and compactionsPerReshape are how many tombstones may be compacted at once.
@@ -9,7 +13,7 @@ const (
 	compactionsPerReshape = 2
 	// lookupsPerCompaction is how many IDs, looked up to join runs, count as one more.
 	lookupsPerCompaction = 8
-	// legacyCycleMillis is the shortest cycle before Upgrade.
+	// legacyCycleMillis is the shortest cycle under Rules1.
 	legacyCycleMillis = 60_000
 )
 
@@ -19,14 +23,17 @@ const (
 // version but never understates it, so no old report gets in whenever compaction happens. Its timing
 // only matters to a region that was evicted and is still alive, which a run could keep out. So a
 // tombstone stays exact for a whole cycle, in which every key is reported. Where a silent region or
-// a gap holds the cycle open, it stays until as many have followed it as the map has spans.
+// a gap holds the cycle open, it stays until as many have followed it as the map has spans. That of a
+// region that left a gap behind stays for as long as there is a gap with that floor.
 //
-// Before Upgrade there are no runs: the queues hold this cycle's tombstones and the last cycle's,
+// A run covers only IDs that have been in the map, except that Rules2 joins runs when they are too many.
+//
+// Under Rules1 there are no runs: the queues hold this cycle's tombstones and the last cycle's,
 // and older ones are forgotten.
 type tombstones struct {
 	// cycle is the current cycle's parity.
 	cycle bool
-	// began is the time from which a snapshot counts: the last entry's, or before Upgrade the
+	// began is the time from which a snapshot counts: the last entry's, or under Rules1 the
 	// cycle's start.
 	began int64
 	// reported counts the spans whose keys have been reported in this cycle.
@@ -38,9 +45,18 @@ type tombstones struct {
 	runs              runs
 }
 
+// floors counts the gaps that have each floor, those yet to be swept included.
+type floors map[uint64]int
+
+func (f floors) add(floor uint64, gaps int) {
+	if f[floor] += gaps; f[floor] == 0 {
+		delete(f, floor)
+	}
+}
+
 // exactVersion returns the version in an ID's tombstone, or 0 if it has none or only a run.
 func (m *tombstones) exactVersion(id uint64) uint64 {
-	return max(m.recent.versions[id], m.older.versions[id])
+	return cmp.Or(m.recent.byID[id].version, m.older.byID[id].version)
 }
 
 // lastVersion returns at least the version at which an ID left the map, or 0 if it is new.
@@ -48,19 +64,19 @@ func (m *tombstones) lastVersion(id uint64) uint64 {
 	return cmp.Or(m.exactVersion(id), m.runs.version(id))
 }
 
-func (m *tombstones) records() int { return m.older.count + m.recent.count + m.runs.byLast.Len() }
+func (m *tombstones) records() int { return m.older.count + m.recent.count + m.runs.count }
 
 // forget drops every tombstone.
 func (m *tombstones) forget() { *m = tombstones{cycle: m.cycle, began: m.began, reported: m.reported} }
 
 func (t *Tree) endCycleIfDue() {
 	m := &t.tombstones
-	if t.upgraded || m.began == 0 || t.now < m.began {
+	if t.rules >= Rules2 || m.began == 0 || t.now < m.began {
 		m.began = t.now
 	}
 	switch {
 	case m.reported < t.spans() || t.sweeper.debt > 0:
-	case t.upgraded && m.recent.count > t.limits.tombstones:
+	case t.rules >= Rules2 && m.recent.count > t.limits.tombstones:
 		m.cycle, m.reported = !m.cycle, 0
 		m.ripe, m.beforeCycle = m.beforeCycle, m.recent.count
 	case t.now-m.began >= legacyCycleMillis:
@@ -73,12 +89,12 @@ func (t *Tree) endCycleIfDue() {
 func (t *Tree) compact(steps int) {
 	m, keep := &t.tombstones, t.limits.tombstones
 	t.compactionCredit = min(t.compactionCredit, 0) + steps*lookupsPerCompaction
-	for ; t.compactionCredit > 0 && t.upgraded && t.sweeper.debt == 0; t.compactionCredit -= lookupsPerCompaction {
+	for ; t.compactionCredit > 0 && t.rules >= Rules2 && t.sweeper.debt == 0; t.compactionCredit -= lookupsPerCompaction {
 		if m.recent.count > keep && (m.ripe > 0 || m.recent.count > keep+int(t.spans())) {
 			m.ripe, m.beforeCycle = max(m.ripe-1, 0), max(m.beforeCycle-1, 0)
 			switch gone, last := m.recent.pop(); {
 			case !last || t.ids.find(gone.id) != 0:
-			case gone.partial || m.older.versions[gone.id] != 0:
+			case gone.partial || m.older.byID[gone.id].count != 0:
 				// An earlier tombstone that is left in older would hide the run.
 				m.older.push(gone)
 			default:
@@ -88,7 +104,11 @@ func (t *Tree) compact(steps int) {
 			return
 		}
 		if m.older.count > keep {
-			if gone, last := m.older.pop(); last && !t.knows(gone.id) {
+			switch gone, last := m.older.pop(); {
+			case !last || t.knows(gone.id):
+			case t.rules >= Rules3 && gone.partial && t.floors[gone.version] > 0:
+				m.older.push(gone)
+			default:
 				t.addToRuns(gone)
 			}
 		}
@@ -102,8 +122,26 @@ func (t *Tree) addToRuns(gone tombstone) {
 		t.compactionCredit--
 		return t.knows(id)
 	})
-	if runs.byLast.Len() > t.limits.runs {
+	if t.rules == Rules2 && runs.count > t.limits.runs {
 		runs.joinLowest()
+	}
+}
+
+// holdFloor gives an ID that a run has kept out a tombstone of its own. Its store is told to pass
+// that version, and the run's may rise meanwhile.
+func (t *Tree) holdFloor(id uint64) {
+	if m := &t.tombstones; t.rules >= Rules3 && m.exactVersion(id) == 0 {
+		m.recent.push(tombstone{id: id, version: m.runs.version(id), partial: true})
+		t.compact(compactionsPerReshape)
+	}
+}
+
+// lowerTombstone replaces a tombstone that r passes only because its keys were reset.
+func (t *Tree) lowerTombstone(r *region.Report) {
+	if recent := &t.tombstones.recent; recent.byID[r.ID].version > r.Epoch.Version {
+		// Sweeping it later would raise the version again.
+		t.sweepDownTo(0)
+		recent.push(tombstone{id: r.ID, version: r.Epoch.Version})
 	}
 }
 

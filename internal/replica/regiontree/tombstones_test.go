@@ -2,6 +2,7 @@ package regiontree
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,10 +24,10 @@ var harsh = limits{runs: 2, narrow: 2}
 // A minute passes with every report, and regions that are long gone go on reporting.
 func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
 	t.Parallel()
-	search := func(upgraded bool, limits limits) (fell, shutOut int) {
+	search := func(rules Rules, limits limits) (fell, shutOut int) {
 		for seed := range *histories {
 			s := &scene{T: t, tree: New()}
-			s.tree.upgraded, s.tree.limits = upgraded, limits
+			s.tree.rules, s.tree.limits = rules, limits
 			all, live := shapes(rand.New(rand.NewPCG(seed, 2)))
 			if s.replay(seed, all) {
 				fell++
@@ -42,18 +43,20 @@ func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
 			}
 			s.tree.Free()
 		}
-		t.Logf("upgraded %v, %+v: an ID's version fell in %d of %d histories, and a live region was kept out in %d",
-			upgraded, limits, fell, *histories, shutOut)
+		t.Logf("rules %v, %+v: an ID's version fell in %d of %d histories, and a live region was kept out in %d",
+			rules, limits, fell, *histories, shutOut)
 		return fell, shutOut
 	}
-	fell, _ := search(false, usualLimits)
+	fell, _ := search(Rules1, usualLimits)
 	require.Positive(t, fell, "the histories are too mild to show what forgetting does")
-	fell, shutOut := search(true, usualLimits)
+	fell, shutOut := search(NewestRules, usualLimits)
 	require.Zero(t, fell+shutOut)
 	for _, limits := range []limits{harsh, {runs: 100, narrow: 16}} {
-		fell, _ = search(true, limits)
+		fell, _ = search(Rules2, limits)
 		require.Zero(t, fell)
 	}
+	fell, _ = search(Rules3, harsh)
+	require.Zero(t, fell)
 }
 
 // shapes splits and merges regions at three keys, so that boundaries come back and IDs wander. It
@@ -86,7 +89,7 @@ func shapes(rng *rand.Rand) (all, live []region.Report) {
 // verdicts, except that under tight limits it may refuse more, after which the two maps differ.
 func (s *scene) replay(seed uint64, all []region.Report) (fell bool) {
 	rng, highest := rand.New(rand.NewPCG(seed, 3)), map[uint64]uint64{}
-	model, alike := regionmodel.New(), s.tree.upgraded
+	model, alike := regionmodel.New(), s.tree.rules > Rules1
 	for entry := range uint64(100) {
 		r := all[rng.IntN(len(all))]
 		held := slices.DeleteFunc(s.spans(), func(span region.Span) bool { return span.IsGap() })
@@ -149,21 +152,82 @@ func TestEarlierTombstoneDoesNotHideALaterOne(t *testing.T) {
 	s.expect("outdated by gap a-b v8", at(3, "a-b", 5))
 }
 
-func TestRunsCoverNoUnusedIDUntilThereAreTooMany(t *testing.T) {
+func TestAnUnusedIDGetsInHoweverManyOthersHaveLeft(t *testing.T) {
 	s := newScene(t)
 	s.tree.limits = limits{tombstones: 10, runs: 100, narrow: 16}
 	s.send(at(2, "-x", 1), at(1, "x-", 50))
-	s.churn(100, 100, 2)
-	s.expect("saved", at(101, "-a", 2))
-	s.churn(300, 1000, 2)
-	require.LessOrEqual(t, s.tree.Departed(), 10+10+4+100)
-	s.expect("saved", at(2201, "a-b", 2))
+	s.churn(100, 1000, 2)
+	// These are made up, and far above those that are still to be handed out.
+	s.churn(1<<40, 1000, 1<<30)
+	s.restart()
+	for i, id := range []uint64{101, 103, 1099, 2101, 1 << 39, 1<<40 + 1} {
+		s.expect("saved", at(id, fmt.Sprintf("a%d-a%d", i, i+1), 2))
+	}
+	require.Regexp(t, "^outdated by gap b-c", s.send(at(102, "b-c", 2)))
+}
 
-	// An ID that was handed out long ago gets in once its version passes the floor that it is told.
-	refusal := s.send(at(103, "b-c", 2))
-	floor := s.tree.tombstones.lastVersion(103)
-	require.Equal(t, fmt.Sprint("outdated by gap b-c v", floor), refusal)
-	s.expect("saved", at(103, "b-c", floor+1))
+func TestTheSilentHalfOfASplitReturnsHoweverManyOthersHaveLeft(t *testing.T) {
+	s := newScene(t)
+	s.tree.limits.tombstones = 10
+	s.send(at(101, "-m", 2), at(1, "x-", 50))
+	s.expect("saved", at(99, "-c", 3))
+	// Each split gives both pieces new IDs, so that the parent leaves a gap and never returns.
+	splitAndMerge := func(first uint64) {
+		for id := first; id < first+3000; id += 3 {
+			version := s.spans()[len(s.spans())-1].Epoch.Version
+			s.expect("saved, saved", at(id, "x-y", version+1), at(id+1, "y-", version+1))
+			s.expect("saved", at(id+2, "x-", version+2))
+		}
+	}
+	splitAndMerge(102)
+	s.restart()
+	splitAndMerge(3102)
+	require.Less(t, s.tree.Departed(), 50)
+	s.expect("saved", at(101, "c-m", 3))
+}
+
+// Region 101 has moved to the keys before c, unreported, and another has taken those that it had.
+func TestTheFloorThatARunGivesDoesNotRiseWhileTheStoreAnswers(t *testing.T) {
+	s := newScene(t)
+	s.tree.limits.tombstones = 100
+	s.send(at(9, "-c", 1), at(101, "c-m", 2), at(1, "x-", 50))
+	s.expect("saved", at(100, "c-m", 6))
+	s.churn(102, 1000, 1)
+	floor := s.tree.tombstones.lastVersion(101)
+	s.expect(fmt.Sprint("outdated by gap -c v", floor), at(101, "-c", 6))
+	s.churn(1102, 40, 1)
+	s.restart()
+	s.expect("saved", at(101, "-c", floor+1))
+}
+
+// The digest is what commit 5e95b76 gives, whose runs were not packed.
+func TestRunsAreAsReleasedUnderRules2(t *testing.T) {
+	digest := sha256.New()
+	for seed := range uint64(4) {
+		world, s := regionmodel.NewWorld(seed, 300), newLegacyScene(t)
+		s.tree.Upgrade(Rules2)
+		s.tree.limits = limits{tombstones: int(seed), runs: 60 << seed, narrow: 16}
+		for i := range 8000 {
+			message := world.Next()
+			switch {
+			case i%100 == 0:
+				message = world.Settle()
+			case i%3001 == 3000 && seed == 0:
+				s.tree.Reset(world.Range())
+			}
+			message.Reports = slices.Clone(message.Reports)
+			for j := range message.Reports {
+				r := &message.Reports[j]
+				r.ID += r.ID / 3
+			}
+			fmt.Fprint(digest, s.verdicts(message))
+			if i%200 == 0 {
+				digest.Write(finish(s.tree.NewSnapshotter()))
+				s.restart()
+			}
+		}
+	}
+	require.Equal(t, "d490cb0743a6c1860d2d07cb", fmt.Sprintf("%x", digest.Sum(nil)[:12]))
 }
 
 func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
@@ -194,7 +258,7 @@ func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
 				}
 			}
 		}
-		require.Positive(t, s.tree.tombstones.runs.byLast.Len())
+		require.Positive(t, s.tree.tombstones.runs.count)
 	}
 }
 
@@ -212,7 +276,7 @@ func TestLiveRegionsReturnToAMapThatIsFarBehind(t *testing.T) {
 				s.expect("saved", r)
 			}
 		}
-		require.Positive(t, s.tree.tombstones.runs.byLast.Len())
+		require.Positive(t, s.tree.tombstones.runs.count)
 	}
 }
 
@@ -222,7 +286,7 @@ func TestTombstonesThatPiledUpAreCompactedAfterTheUpgrade(t *testing.T) {
 	s.send(at(1, "x-", 1))
 	s.churn(2, 5000, 1)
 	require.Equal(t, 10_000, s.tree.Departed())
-	s.tree.Upgrade()
+	s.tree.Upgrade(NewestRules)
 	for counter := range uint64(10_000 / compactionsPerEntry) {
 		s.expect("saved", at(1, "x-", 10_001, sized(counter+1, 1)))
 	}
@@ -230,20 +294,20 @@ func TestTombstonesThatPiledUpAreCompactedAfterTheUpgrade(t *testing.T) {
 	require.Regexp(t, "^outdated", s.send(at(2, "a-b", 2)))
 }
 
-// BenchmarkChurn splits and merges at random in a map with a lasting gap, for as many pairs as
-// -benchtime says. One ID in a hundred is never used.
+// BenchmarkChurn splits and merges at random, for as many pairs as -benchtime says, in a map with a
+// lasting gap. Some IDs are never used.
 func BenchmarkChurn(b *testing.B) {
-	for _, upgraded := range []bool{false, true} {
-		b.Run(fmt.Sprint("upgraded=", upgraded), func(b *testing.B) {
+	for _, unusedPercent := range []int{0, 1, 100} {
+		b.Run(fmt.Sprint("unused=", unusedPercent), func(b *testing.B) {
 			grid, rng := regionmodel.Grid{Regions: 200_000}, rand.New(rand.NewPCG(1, 2))
 			tree, regions := New(), make([]region.Report, grid.Regions-1)
 			defer tree.Free()
-			tree.upgraded = upgraded
+			tree.Upgrade(NewestRules)
 			for i := range regions {
 				regions[i] = grid.Report(i)
 			}
 			play(tree, regionmodel.Message{Reports: regions})
-			for id := uint64(grid.Regions); b.Loop(); id += 1 + bit(rng.IntN(100) == 0) {
+			for id := uint64(grid.Regions); b.Loop(); id += 1 + bit(rng.IntN(100) < unusedPercent) {
 				parent := &regions[rng.IntN(len(regions))]
 				pieces := []region.Report{*parent, *parent}
 				pieces[0].ID, pieces[0].Range.End = id, append(slices.Clone(parent.Range.Start), 0)
@@ -254,7 +318,7 @@ func BenchmarkChurn(b *testing.B) {
 				play(tree, regionmodel.Message{Reports: append(pieces, *parent)})
 			}
 			b.ReportMetric(float64(tree.Departed()), "records")
-			b.ReportMetric(float64(tree.tombstones.runs.byLast.Len()), "runs")
+			b.ReportMetric(float64(tree.tombstones.runs.count), "runs")
 			b.ReportMetric(float64(len(finish(tree.NewSnapshotter())))/1e6, "snapshot-MB")
 		})
 	}
@@ -264,7 +328,7 @@ func BenchmarkChurn(b *testing.B) {
 func TestCompactionInALargeSplitLooksUpFewIDs(t *testing.T) {
 	const stride, pieces = maxBridge, 200
 	grid := regionmodel.Grid{Regions: 1000 * stride}
-	s := gridScene(t, grid, true)
+	s := gridScene(t, grid, NewestRules)
 	for i := stride; i < grid.Regions; i += stride {
 		s.expect("saved", cover(grid, uint64(i), i-1, i+1, 2))
 	}

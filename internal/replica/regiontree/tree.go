@@ -25,10 +25,11 @@ type Tree struct {
 	ids        idTable
 	total      keytree.Weight
 	tombstones tombstones
+	floors     floors
 	sweeper    sweeper
 	limits     limits
 
-	upgraded bool
+	rules Rules
 	// trusted is the highest version that the map's history accounts for.
 	trusted uint64
 	// largeLoads has, by store, the sum of the large regions that it leads.
@@ -63,7 +64,7 @@ type Tree struct {
 
 // limits are part of the rules, so only tests may choose others.
 type limits struct {
-	// tombstones is how many each queue of tombstones keeps in any case, and runs the most that it has.
+	// tombstones is how many each queue of tombstones keeps in any case, and runs the most that Rules2 has.
 	tombstones, runs int
 	// narrow is the most spans that a report replaces one by one. It is at least 2.
 	narrow int
@@ -74,12 +75,12 @@ var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16}
 // New returns a map that is one gap.
 func New() *Tree {
 	t := newEmpty()
-	t.addGap(nil, 0, !t.tombstones.cycle, 0)
+	t.addGap(nil, 0, heardAt(0, !t.tombstones.cycle), 0)
 	return t
 }
 
 func newEmpty() *Tree {
-	t := &Tree{limits: usualLimits, invalid: map[reportName]error{}}
+	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, invalid: map[reportName]error{}}
 	t.records.Table = slab.NewTable[record](&t.pool)
 	t.peers = slab.NewArena(&t.pool)
 	t.order = keytree.New(&t.pool, &t.records)
@@ -91,9 +92,19 @@ func newEmpty() *Tree {
 // Free releases the tree's memory. Neither the tree nor anything borrowed from it may be used again.
 func (t *Tree) Free() { t.pool.Free() }
 
-// Upgrade turns on the rules and the snapshot format of cluster version 2, for good. Until then a
-// tree follows those of version 1. It counts as a change.
-func (t *Tree) Upgrade() { t.upgraded = true }
+// Rules is a cluster version whose rules and snapshot format a tree follows.
+type Rules uint8
+
+// The cluster versions that changed the rules.
+const (
+	Rules1 Rules = 1 + iota
+	Rules2
+	Rules3
+	NewestRules = Rules3
+)
+
+// Upgrade turns on the rules of a cluster version, for good. A new tree follows Rules1. It counts as a change.
+func (t *Tree) Upgrade(to Rules) { t.rules = max(t.rules, min(to, NewestRules)) }
 
 // Begin starts the log entry at position, which the leader stamped with nowMillis. An entry
 // without a stamp passes 0, and must hold no reports.

@@ -147,9 +147,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 }
 
 func (m *Machine) runOnMap(s step) {
-	if s.version >= Version2 {
-		s.writer.Upgrade()
-	}
+	s.writer.Upgrade(regiontree.Rules(s.version))
 	for i := range m.commands {
 		if c := &m.commands[i]; c.kind == Reports || c.kind == ResetRange {
 			m.results[i] = m.run(s, c)

@@ -1,6 +1,9 @@
 package state
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Version is a cluster version: the commands and rules that every replica applies the log with.
 //
@@ -36,6 +39,24 @@ func (m *Machine) enterVersion(version Version) {
 	if m.version < Version2 {
 		m.noteIDsInMap()
 	}
+	if m.version == Version2 {
+		m.freeFutureIDs()
+	}
 	m.version = version
 	m.publishedVersion.Store(uint32(version))
+}
+
+// freeFutureIDs tells the map which IDs the counter has yet to hand out. Version 2 may have counted
+// them among those that have left the map.
+func (m *Machine) freeFutureIDs() {
+	used := m.lastID
+	for _, r := range m.reported {
+		if r.first-1 > used {
+			m.Map.MarkUnused(used+1, r.first-1)
+		}
+		used = max(used, r.last)
+	}
+	if used < math.MaxUint64 {
+		m.Map.MarkUnused(used+1, math.MaxUint64)
+	}
 }

@@ -32,7 +32,7 @@ type RepairServiceClient interface {
 	// It lets the true owners back in after a wrong report; stop that report's store first.
 	//
 	// Every region that touches the range leaves the map whole. Their keys, and the gaps beside them,
-	// become one gap with floor 0, and the map forgets which IDs have left it. Until the owners have
+	// become one gap with floor 0, where even an ID that has left the map gets in. Until the owners have
 	// reported, a late report can therefore bring back an older epoch.
 	ResetRange(ctx context.Context, in *ResetRangeRequest, opts ...grpc.CallOption) (*ResetRangeResponse, error)
 }
@@ -65,7 +65,7 @@ type RepairServiceServer interface {
 	// It lets the true owners back in after a wrong report; stop that report's store first.
 	//
 	// Every region that touches the range leaves the map whole. Their keys, and the gaps beside them,
-	// become one gap with floor 0, and the map forgets which IDs have left it. Until the owners have
+	// become one gap with floor 0, where even an ID that has left the map gets in. Until the owners have
 	// reported, a late report can therefore bring back an older epoch.
 	ResetRange(context.Context, *ResetRangeRequest) (*ResetRangeResponse, error)
 	mustEmbedUnimplementedRepairServiceServer()
