@@ -43,6 +43,10 @@ the root; that climb is made only while something is detached. Then each rule th
 Version 1 has no debt, so its entries sweep all that they detach. Its verdicts and snapshots under wide reports have the digest that 8bd4cbb gives.
 `TestReplicasAgreeHoweverFarTheyHaveSwept` holds a replica that never sweeps unasked against one that sweeps at once and is often restored.
 
+**The row on overflow was wrong at first.** A wide report that fitted only without the regions it replaced was added while they were still in the total. That wrapped, so the
+next report looked as if it fitted, on the replica that had not swept. Such a report now sweeps before it is added. The tests had extreme sizes or lagging sweeps, but never both;
+`TestReplicasAgreeOnANearlyFullMap` has both, and failed on each of its four seeds before.
+
 **My first version made the size index wait for the sweep,** which needed no change to it. Heartbeats were fine, at a p99 of 6.9 ms in `bench/crowd/evict.json`,
 but sizes had 1,720 ms. The index now detaches the same range from its own tree. Only the stores' totals wait, since no subtree has those.
 

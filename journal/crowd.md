@@ -8,7 +8,9 @@ They must load the leader without loading the simulator, and leave its checks ex
 
 - **Raw bytes.** Requests are encoded once. Answers are counted, and a scan's page is only skipped through for its next key.
   A flood's counters are patched into an encoded message, so that each report is new to the map.
-- **A process of their own, at idle priority.** The checker's rounds leave it out, since it may be slow to answer.
+- **A process of their own.** The checker's rounds leave it out, since it may be slow to answer. It first ran at idle priority, so a busy
+  machine could pass with next to no abuse. A least rate of answers would not show that, because the leader rightly slows abusers down. So the process counts
+  its clients at work after each sleep of 50 ms, and an entry with under 90% of the possible count voids the run.
 - **Sick stores have their own keys.** The workload's map ends at `n`, and theirs lie past it. The other way was to put a
   million evicted regions through the ledgers, which would have loaded the simulator just when it has to measure. The price: the
   whole keyspace never resolves beside them, which I learnt when the run waited two minutes for its feed servers.

@@ -77,3 +77,10 @@ nothing, left syncs at 5 to 6 ms. It is as strict, since the replica is given on
 folder, a rollback (here and in `test/independent`) still gets only the earlier copy, the refill and
 the replicas' own deletions are still measured, and the moved folder goes with the run's. The cause is
 inferred from timing, so the failed run stays on record and only a new one with five replicas can pass.
+
+## Forgetting by the news, not by the clock
+
+A load worker dropped replaced regions 30 s after it heard of them. In a mass takeover the news fell further behind than that, and one run counted 15,018 stale lookups and
+11,400 wrong answers that were all right. A longer time only moves the edge. A view now forgets up to the oldest call that waits for its check, or a minute before the news is
+complete, for calls still open. It knows how far it has forgotten, so an answer from before that is called unchecked, which voids the run. Watches had the same fault, and now keep
+a life until each has passed its end.

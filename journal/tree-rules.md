@@ -70,6 +70,33 @@ Compaction takes two steps for each reshape and 64 for each entry, so a mass evi
 without a long hold. My first version ended a round whenever it could, which made the state depend on how reports were
 grouped into entries. Now a round ends only when there is something to compact.
 
+### Version 3: runs that shut honest stores out
+
+Two of the choices above were wrong. Joining runs past 2²⁰ let one store's made-up IDs cover IDs that were yet to be handed out, and
+ordinary unused IDs got there too, in 45 minutes to 3 days. And raising the version was no cure, since a run's version rises with every tombstone that it takes in.
+
+| Option | Trouble |
+|---|---|
+| An exact version for every ID, with no runs or cycles | 13 billion a year. Even at a byte each it is too much |
+| Drop a tombstone once the map has seen all of its ID's lives | The map cannot tell: a merge's version says nothing of the lower half's history |
+| A window of exact tombstones by count alone, with no cycles | 2 million exact ones on every map, and a sick store flushes them in a minute |
+| A window for each store | A wide report reserves its tombstones' places before it knows their leaders |
+| **Never join across unused IDs, and pack the runs** | Memory grows with the stretches left unused |
+
+Telling used IDs from held ones needs that memory, whatever the design. Runs and cycles stay in any case, since logs of version 2 must replay. So this
+removed a rule and no code. A run went from a 32-byte item of a B-tree to 7.5 to 7.9 bytes of heap, in blocks of up to 48, and adding one takes 1.3 to 1.4 µs (3.5 for random IDs).
+A bitmap would be smaller only where more than about one ID in sixty is unused, and was not built.
+
+- **The silent half of a split** stays exact while a gap has its floor. Gaps are counted by floor, which needs nothing in a snapshot and no keys in a tombstone.
+- **A refusal by a run** writes an exact tombstone, so that the floor told is the floor to pass.
+- **Entering version 3** cuts out of the runs every ID that the counter can still hand out. Earlier ones may have been used, so they keep their floor.
+
+What remains is a region that wandered wholly away from its keys, unreported. Only its exact version can tell its report from a late one, so it has to raise its version.
+
+A reset now marks its gap, and tombstones are waived on marked keys. The mark passes to whatever fills them and goes with the second report there, which answers the
+objection under "Wrong reports". It is a bit beside the time last heard, so a heartbeat clears it for nothing. Dating tombstones and keeping a list of
+reset ranges would be exact, but a run has no date.
+
 ## An unchanged counter
 
 A report equal in order to the one held, but with another size or leader, was answered *saved* and dropped.
@@ -96,7 +123,7 @@ say after an outage. So the limits only keep numbers away from the ends of their
 - **Wide merges are not refused,** only logged.
 
 A reset also clears the gaps beside its range: a wrong report that cuts through a region leaves a gap whose floor is that region's own version,
-which would keep it out. It drops every tombstone, because they hold no keys and the owners' are among them. I considered waiving tombstones only
+which would keep it out. Version 2 drops every tombstone, because they hold no keys and the owners' are among them. I considered waiving tombstones only
 for reports that land in the reset gap, but a late report that fills the gap first would shut the owner out again. One entry takes 1,024 spans:
 2 million regions took 1,954 entries, with a median of 0.5 ms and a p99 of 2 ms on a busy machine.
 
