@@ -58,3 +58,8 @@ one store can move them at most an hour ahead of the clock.
 A feed that started after a timestamp yet to be reached dropped every change until then. Waiting for
 it would drop the same changes, so it is refused. A server asks for a timestamp only if the start is past
 the one that it read within the last second.
+
+Refusing every such start was a wrong guess: it failed each simulator run, whose subscribers connect a second
+before the time that they start from, and would fail `--after 0s` on any machine a little ahead of the leader. So a
+start may be 2 s ahead of the server's clock. The allowance is not counted from the newest timestamp, which
+barely moves after a restore, so that 2 s of timestamps could hide much more time.

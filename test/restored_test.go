@@ -85,9 +85,11 @@ func TestAFeedCannotStartInTheFuture(t *testing.T) {
 	server, err := c.StartFeed()
 	require.NoError(t, err)
 	_, now := c.issue()
-	feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{After: now})
-	require.NoError(t, err)
-	require.NoError(t, feed.Close())
+	for _, after := range []region.Timestamp{now, region.TimestampAt(time.Now().Add(time.Second))} {
+		feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{After: after})
+		require.NoError(t, err, "a clock may be a little ahead")
+		require.NoError(t, feed.Close())
+	}
 	conn, err := dial.GRPC(server.Addr, nil, security.Feed)
 	require.NoError(t, err)
 	defer conn.Close()

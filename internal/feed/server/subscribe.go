@@ -89,7 +89,9 @@ func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region
 	if err != nil {
 		return 0, refusal.From(err)
 	}
-	if after > now {
+	// A start may be read from a clock, and no two clocks agree.
+	const clockSkew = 2 * time.Second
+	if after > max(now, region.TimestampAt(time.Now().Add(clockSkew))) {
 		return 0, refusal.Invalid.Because("the start, %d (%s), is in the future: the cluster's newest timestamp is %d (%s). "+
 			"It may be Unix time, or come from a clock that is ahead, another cluster, or one that was restored with too low a time floor",
 			after, after.Time().UTC().Format(time.RFC3339Nano), now, now.Time().UTC().Format(time.RFC3339Nano))
