@@ -128,14 +128,23 @@ func (s *Subscription) explain(err error) error {
 	if s.named != nil && s.resolved >= s.named.saved.Checkpoint {
 		s.named.expired.Store(true)
 	}
-	keys := fmt.Sprintf("the keys from %.64q", s.options.Range.Start)
-	if end := s.options.Range.End; len(end) > 0 {
-		keys += fmt.Sprintf(" up to %.64q", end)
-	} else {
-		keys += " on"
+	// A store need not say more than that its history has expired.
+	if cause := refusal.From(err).Cause; cause != "" && cause != ErrExpired.Error() {
+		advice = cause + "; " + advice
 	}
-	return refusal.Expired.Because("changes to %s after timestamp %d (%s) are no longer all kept (%s): %s",
-		keys, s.resolved, s.resolved.Time().UTC().Format(time.RFC3339), refusal.From(err).Cause, advice)
+	return refusal.Expired.Because("changes to %s after timestamp %d (%s) are no longer all kept: %s",
+		describeKeys(s.options.Range), s.resolved, s.resolved.Time().UTC().Format(time.RFC3339), advice)
+}
+
+func describeKeys(keys region.Range) string {
+	start, end := "the first", "the last"
+	if len(keys.Start) > 0 {
+		start = fmt.Sprintf("%.64q", keys.Start)
+	}
+	if len(keys.End) > 0 {
+		end = fmt.Sprintf("%.64q", keys.End)
+	}
+	return "the keys from " + start + " up to " + end
 }
 
 func (s *Subscription) markConsumed() {

@@ -74,9 +74,6 @@ func (f *Frontier) Measure(p *Progress) (more bool) {
 				p.Left.Start = part.Start
 				return true
 			}
-			if at.stood < p.Floor {
-				at.stood = never
-			}
 			if at.source != stopped {
 				p.add(Mark{part, at.stood}, 1)
 			}
@@ -101,6 +98,9 @@ func (f *Frontier) standingsBefore(keys region.Range, held, cutoff region.Timest
 }
 
 func (p *Progress) add(mark Mark, weight int) {
+	if mark.Resolved < p.Floor {
+		mark.Resolved = never
+	}
 	if n := len(p.marks); n > 0 && bytes.Equal(p.marks[n-1].Keys.End, mark.Keys.Start) {
 		if last := &p.marks[n-1]; last.Resolved == mark.Resolved || min(last.Resolved, mark.Resolved) >= p.Cutoff {
 			last.Keys.End, last.Resolved, last.weight = mark.Keys.End, min(last.Resolved, mark.Resolved), last.weight+weight

@@ -1,8 +1,8 @@
 package server
 
 import (
-	"cmp"
 	"bytes"
+	"cmp"
 	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
