@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -70,7 +69,6 @@ type Subscription struct {
 	justResolved bool
 	placeAt      time.Time
 	reconnects   atomic.Uint64
-	changes      []region.Change
 	// resolved is where to resume.
 	resolved region.Timestamp
 	told     toldResolved
@@ -134,13 +132,12 @@ func (s *Subscription) Next() (Batch, error) {
 			s.justResolved = false
 			s.followPlacement()
 		}
-		var batch Batch
-		var err error
-		if s.changes, batch.Resolved, err = s.stream.read(spoil.Slice(s.changes), s.told.due(s.options.ResolvedEvery)); err != nil {
+		batch, err := s.stream.read(s.told.due(s.options.ResolvedEvery))
+		if err != nil {
 			s.recover(err)
 			continue
 		}
-		if batch.Changes = s.dropRepeats(s.changes); batch.Resolved != 0 {
+		if batch.Changes = s.dropRepeats(batch.Changes); batch.Resolved != 0 {
 			s.resolved, s.inContents = batch.Resolved, false
 			maps.DeleteFunc(s.newest, func(_ string, ts region.Timestamp) bool { return ts <= s.resolved })
 		}
@@ -160,7 +157,7 @@ func (s *Subscription) recover(err error) {
 		if s.options.OnLost != nil {
 			s.options.OnLost(err)
 		}
-		err = s.connect(s.stream.conn.address, time.Time{})
+		err = s.connect(s.stream.Address(), time.Time{})
 	}
 	if err != nil {
 		s.cancel(err)

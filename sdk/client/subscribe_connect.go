@@ -50,7 +50,7 @@ func (s *Subscription) open(address string) error {
 		return refusal.Invalid.If(err)
 	}
 	stream := s.client.openStream(s.ctx, address, request)
-	if err := stream.fill(nil); err != nil {
+	if _, err := stream.await(nil); err != nil {
 		stream.close()
 		return err
 	}
@@ -66,8 +66,8 @@ func (s *Subscription) followPlacement() {
 	}
 	s.placeAt = time.Now().Add(placementEvery/2 + rand.N(placementEvery))
 	old := s.stream
-	address, err := s.client.placeFeed(s.ctx, s.options.Range, old.conn.address, "")
-	if err == nil && address != old.conn.address && s.client.feedServerAnswers(address) && s.open(address) == nil {
+	address, err := s.client.placeFeed(s.ctx, s.options.Range, old.Address(), "")
+	if err == nil && address != old.Address() && s.client.feedPool().Answers(address) && s.open(address) == nil {
 		old.close()
 	}
 }

@@ -2,148 +2,225 @@ package client
 
 import (
 	"context"
+	"math/bits"
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/spoil"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
-// maxWindow is the most credit that a subscription holds, and so the most that waits for it here.
-const maxWindow = 4 << 20
+// A subscription's window is the most credit that it holds, and so the most that waits for it here.
+// Each has feedwire.InitialCredit, and those that read fast share feedBudget on top of that.
+const (
+	feedBudget, maxWindow = 32 << 20, 4 << 20
+	// Credit is given back half a window at a time. A window doubles if that takes less than
+	// quickGrant, and halves if it takes longer than slowGrant.
+	quickGrant, slowGrant = 250 * time.Millisecond, time.Second
+)
 
-// feedStream is one subscription on one connection. Only receive and fail may be called from other
-// goroutines than the subscriber's.
+// feedConns is a client's connections to feed servers, and its budget for what they bring.
+type feedConns struct {
+	mu   sync.Mutex
+	pool *feedconn.Pool
+	// lent is how much of feedBudget the streams have.
+	lent int
+}
+
+func (c *Client) feedPool() *feedconn.Pool {
+	c.feedConns.mu.Lock()
+	defer c.feedConns.mu.Unlock()
+	if c.feedConns.pool == nil {
+		c.feedConns.pool = feedconn.NewPool(c.life, c.config.TLS)
+	}
+	return c.feedConns.pool
+}
+
+// feedStream is one subscription on one connection. Only Receive, Fail and close may be called from
+// other goroutines than the subscriber's.
 type feedStream struct {
-	conn    *feedConn
-	id      uint32
+	feedconn.Stream
+	budget  *feedConns
 	unhook  func() bool
 	arrived chan struct{}
 
-	mu     sync.Mutex
-	queued inbox
-	err    error
+	mu          sync.Mutex
+	first, last *received
+	// everResolved says that the contents, if any, have ended.
+	everResolved bool
+	err          error
 
-	// taken is what the subscriber is reading, of which the first batches are done.
-	taken inbox
-	done  int
-	// partial is the beginning of a change that comes in parts.
-	partial []byte
-	// window is the credit that the server has when everything is read, and owed is what has been read
-	// since the last grant.
-	window, owed int
+	// reading is what the subscriber was last given.
+	reading *received
+	parts   feedwire.Parts
+	// owed is what has been read since the grant at granted, and waited says that the subscriber has
+	// run out of batches since.
+	owed    int
+	granted time.Time
+	waited  bool
+	// window and closed are changed under the budget's lock.
+	window int
+	closed bool
 }
 
-// inbox is received batches, with their changes end to end.
-type inbox struct {
-	data    []byte
-	batches []received
-}
-
+// received is a batch, or several that have been joined.
 type received struct {
-	start, end int
-	resolved   region.Timestamp
-	part       bool
+	data     []byte
+	resolved region.Timestamp
+	part     bool
+	// sealed says that nothing may be joined to it: it is a part, or ends the contents.
+	sealed  bool
+	changes []region.Change
+	next    *received
 }
 
-// newFeedStream returns a stream that ends with ctx, even if nobody reads it again.
-func newFeedStream(ctx context.Context, conn *feedConn, id uint32) *feedStream {
-	s := &feedStream{conn: conn, id: id, arrived: make(chan struct{}, 1), window: feedwire.InitialCredit}
+// The process's subscriptions share their buffers, so one that is up to date holds none. They are
+// pooled by the bit length of their capacity.
+var receivedPools [bits.UintSize]sync.Pool
+
+const leastReceivedBytes = 1 << 10
+
+func newReceived(size int) *received {
+	class := bits.Len(uint(max(size, leastReceivedBytes) - 1))
+	if r, ok := receivedPools[class].Get().(*received); ok {
+		return r
+	}
+	return &received{data: make([]byte, 0, 1<<class)}
+}
+
+func (r *received) recycle() {
+	*r = received{data: spoil.Slice(r.data), changes: spoil.Slice(r.changes)}
+	receivedPools[bits.Len(uint(cap(r.data)-1))].Put(r)
+}
+
+// openStream returns a stream that ends with ctx, even if nobody reads it again.
+func (c *Client) openStream(ctx context.Context, address string, request []byte) *feedStream {
+	s := &feedStream{budget: &c.feedConns, arrived: make(chan struct{}, 1), window: feedwire.InitialCredit, granted: time.Now()}
+	s.Stream = c.feedPool().Open(address, request, s)
 	s.unhook = context.AfterFunc(ctx, func() {
-		conn.remove(id)
-		s.fail(context.Cause(ctx))
+		s.release()
+		s.Fail(context.Cause(ctx))
 	})
 	return s
 }
 
 func (s *feedStream) close() {
 	s.unhook()
-	s.conn.remove(s.id)
+	s.release()
 }
 
-func (s *feedStream) receive(frame wire.Frame) {
-	changes, resolved, err := feedwire.ReadBatch(frame)
-	if err != nil {
-		s.fail(err)
-		return
+func (s *feedStream) release() {
+	s.Close()
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	if !s.closed {
+		s.budget.lent, s.closed = s.budget.lent-(s.window-feedwire.InitialCredit), true
 	}
+}
+
+// Receive implements feedconn.Receiver. Small batches are joined, so that what waits takes little more
+// room than its credit, and a resolved timestamp alone takes none.
+func (s *feedStream) Receive(changes []byte, resolved region.Timestamp, part bool) {
 	s.mu.Lock()
-	q := &s.queued
-	// A resolved timestamp alone takes no credit, so it takes no room either, after the first.
-	if last := len(q.batches) - 1; len(changes) == 0 && last >= 0 && q.batches[last].start == q.batches[last].end {
-		q.batches[last].resolved = max(q.batches[last].resolved, resolved)
-	} else {
-		q.batches = append(q.batches, received{len(q.data), len(q.data) + len(changes), resolved, frame.Op == feedwire.OpPart})
-		q.data = append(q.data, changes...)
+	r := s.last
+	if r == nil || part || r.sealed || len(changes) > cap(r.data)-len(r.data) {
+		if r = newReceived(len(changes)); s.last == nil {
+			s.first = r
+		} else {
+			s.last.next = r
+		}
+		s.last, r.part = r, part
 	}
+	r.data, r.resolved = append(r.data, changes...), max(r.resolved, resolved)
+	r.sealed = part || resolved != 0 && !s.everResolved
+	s.everResolved = s.everResolved || resolved != 0
 	s.mu.Unlock()
-	wake(s.arrived)
+	s.wake()
 }
 
-// fail ends the stream, after what it has received.
-func (s *feedStream) fail(err error) {
+// Fail implements feedconn.Receiver. The stream ends after what it has received.
+func (s *feedStream) Fail(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {
 		s.err = err
 	}
-	wake(s.arrived)
+	s.wake()
 }
 
-// fill waits until there is a batch to read, or until due.
-func (s *feedStream) fill(due <-chan time.Time) error {
-	for s.done == len(s.taken.batches) {
-		drained := len(s.taken.data)
-		s.taken, s.done = inbox{spoil.Slice(s.taken.data), s.taken.batches[:0]}, 0
+func (s *feedStream) wake() {
+	select {
+	case s.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// await returns once there is a batch to read, or at due.
+func (s *feedStream) await(due <-chan time.Time) (some bool, err error) {
+	for {
 		s.mu.Lock()
-		s.taken, s.queued = s.queued, s.taken
-		err := s.err
+		some, err = s.first != nil, s.err
 		s.mu.Unlock()
-		if len(s.taken.batches) > 0 {
-			break
+		if some {
+			return true, nil
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
-		// A subscriber that has read much of its window at once, and has to wait, is held back by it.
-		if drained >= s.window/4 && s.window < maxWindow {
-			s.conn.grant(s.id, s.window)
-			s.window *= 2
-		}
+		s.waited = true
 		select {
 		case <-s.arrived:
 		case <-due:
-			return nil
+			return false, nil
 		}
 	}
-	return nil
 }
 
-// read waits for a batch, and appends its changes. They are valid until the next call. At due it returns none.
-func (s *feedStream) read(changes []region.Change, due <-chan time.Time) ([]region.Change, region.Timestamp, error) {
-	if s.owed >= s.window/4 {
-		s.conn.grant(s.id, s.owed)
-		s.owed = 0
+// read waits for a batch, which is valid until the next call. At due it returns an empty one.
+func (s *feedStream) read(due <-chan time.Time) (Batch, error) {
+	if s.reading != nil {
+		s.owed += len(s.reading.data)
+		s.reading.recycle()
+		s.reading = nil
 	}
-	if err := s.fill(due); err != nil || s.done == len(s.taken.batches) {
-		return changes, 0, err
+	if s.owed >= s.window/2 {
+		s.grant()
 	}
-	batch := s.taken.batches[s.done]
-	data := s.taken.data[batch.start:batch.end]
-	s.done++
-	s.owed += len(data)
-	if batch.part {
-		if s.partial == nil {
-			s.partial = make([]byte, 0, feedwire.ChangeBytes(data))
-		}
-		s.partial = append(s.partial, data...)
-		return changes, 0, nil
+	if some, err := s.await(due); !some {
+		return Batch{}, err
 	}
-	if s.partial != nil {
-		data, s.partial = append(s.partial, data...), nil
+	s.mu.Lock()
+	r := s.first
+	if s.first = r.next; s.first == nil {
+		s.last = nil
 	}
-	changes, err := feedwire.ReadChanges(changes, data)
-	return changes, batch.resolved, err
+	s.mu.Unlock()
+	s.reading = r
+	changes, err := feedwire.ReadChanges(r.changes, s.parts.Join(r.data, r.part))
+	if r.changes = changes; len(changes) > 0 && len(changes[0].Value) > cap(r.data) {
+		r.changes = nil // or the pool would keep a large value alive
+	}
+	return Batch{Changes: changes, Resolved: r.resolved}, err
+}
+
+// grant gives back the credit that has been read, and fits the window to the subscriber's pace.
+func (s *feedStream) grant() {
+	taken, change := time.Since(s.granted), 0
+	s.budget.mu.Lock()
+	switch {
+	case s.closed:
+	// None takes more than half of what is left, so a latecomer finds some.
+	case taken < quickGrant && s.waited && s.window < maxWindow && 2*s.window <= feedBudget-s.budget.lent:
+		change = s.window
+	case taken > slowGrant && s.window > feedwire.InitialCredit:
+		change = -s.window / 2
+	}
+	s.window, s.budget.lent = s.window+change, s.budget.lent+change
+	s.budget.mu.Unlock()
+	if s.owed+change > 0 {
+		s.Grant(s.owed + change)
+	}
+	s.owed, s.granted, s.waited = 0, time.Now(), false
 }

@@ -81,9 +81,26 @@ func ReadChange(data []byte, c *region.Change) int {
 	return size
 }
 
-// ChangeBytes returns the length of the change that data is the beginning of, or of the longest
+// Parts puts together a change that comes in several frames. The zero value is ready.
+type Parts struct{ begun []byte }
+
+// Join takes a frame's changes, and returns those that are now whole. part says that it is an OpPart.
+func (p *Parts) Join(data []byte, part bool) (whole []byte) {
+	if p.begun == nil && !part {
+		return data
+	}
+	if p.begun == nil {
+		p.begun = make([]byte, 0, changeBytes(data))
+	}
+	if p.begun = append(p.begun, data...); !part {
+		whole, p.begun = p.begun, nil
+	}
+	return whole
+}
+
+// changeBytes returns the length of the change that data is the beginning of, or of the longest
 // message if it says more than that. It returns 0 if data is too short to say.
-func ChangeBytes(data []byte) int {
+func changeBytes(data []byte) int {
 	if len(data) == 0 {
 		return 0
 	}
