@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -31,6 +32,10 @@ type Cluster interface {
 
 // Routes carry streams and scans between a feed server and the stores, by any path.
 type Routes interface {
+	// Stores lists the stores afresh. It ends the calls to any that has a new address.
+	Stores(ctx context.Context) ([]client.Store, error)
+	// Reconnect ends the calls to a store that may have a new process, even at the same address.
+	Reconnect(store uint64)
 	// Follow passes on a store's batches, from a cursor if it can, until the path fails, deliver does,
 	// or ctx ends. A batch is only lent. One may overlap those before it; a gap is safe, but costly.
 	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
@@ -78,6 +83,7 @@ type Capture struct {
 
 	// advancing makes one Advance at a time, and is taken before mu.
 	advancing sync.Mutex
+	newest    atomic.Uint64
 
 	// announced is the last version given to Routes.Want. Its lock is taken before mu.
 	announcing sync.Mutex
@@ -90,7 +96,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{config: config, retention: newRetention(config.Cluster), inbox: inbox{filled: make(chan struct{}, 1)}}
+	c := &Capture{config: config, retention: newRetention(config.Cluster, attachGap), inbox: inbox{filled: make(chan struct{}, 1)}}
 	c.frontier = frontier.New(frontier.Output{
 		Change: func(encoded []byte) { c.changes = append(c.changes, encoded...) },
 		Expired: func(keys region.Range, through region.Timestamp) {
@@ -162,11 +168,15 @@ func (c *Capture) Advance() region.Timestamp {
 	c.admitWatches()
 	c.lock()
 	lowest, version := c.frontier.Advance(), c.frontier.Version()
+	c.newest.Store(uint64(c.frontier.Newest()))
 	c.unlock()
 	c.frontier.Publish()
 	c.announce(version)
 	return lowest
 }
+
+// Newest returns the latest tick of any store, as of the last Advance. It takes no lock.
+func (c *Capture) Newest() region.Timestamp { return region.Timestamp(c.newest.Load()) }
 
 // Holders returns up to limit of the things that hold keys back, the furthest behind first. keys
 // must be a valid range.

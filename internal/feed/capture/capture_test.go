@@ -96,7 +96,7 @@ func TestStoreSaysWhyItRefuses(t *testing.T) {
 	c := newTestCluster(t, 1, 1)
 	for hello, reason := range map[[2]uint64]error{{testClusterID + 1, 1}: refusal.WrongCluster, {testClusterID, 2}: refusal.NotFound} {
 		direct := newTestRoutes(t, otherCluster{c, hello[0]})
-		direct.stores[hello[1]] = &address{host: c.address}
+		direct.stores[hello[1]] = &address{host: c.address, listed: t.Context()}
 		require.ErrorIs(t, direct.Follow(t.Context(), hello[1], storewire.Cursor{}, nil), reason)
 	}
 }

@@ -8,10 +8,12 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -24,6 +26,8 @@ const (
 	// silenceLimit is how long a store may take to accept a connection, or send nothing on one. A
 	// live store is never silent for longer than storewire.KeepAlive, however slow its disk.
 	silenceLimit = 3 * time.Second
+	// shortSilence is that limit for a caller who has another way to the store.
+	shortSilence = 2 * storewire.KeepAlive
 	// maxIdleConns is how many connections to one store are kept between scans.
 	maxIdleConns = 4
 	// listTimeout bounds the wait for a store's new address.
@@ -35,15 +39,21 @@ type Direct struct {
 	cluster Cluster
 	connect func(ctx context.Context, host string, store uint64) (net.Conn, error)
 	listing singleflight.Group
+	// listings numbers the readings of the list, so that none is taken in after a later one.
+	listings atomic.Uint64
 
-	mu     sync.Mutex
-	stores map[uint64]*address
-	closed bool
+	mu          sync.Mutex
+	stores      map[uint64]*address
+	lastListing uint64
+	closed      bool
 }
 
 // address is where a store was last listed, and the idle connections to it.
 type address struct {
 	host string
+	// listed ends, and all calls with it, when the store has a new process. The last one may live on.
+	listed context.Context
+	unlist context.CancelFunc
 	// doubtful says that a connection has failed since.
 	doubtful bool
 	idle     []*storeConn
@@ -52,11 +62,13 @@ type address struct {
 // storeConn is a connection whose reads fail when the store is silent.
 type storeConn struct {
 	net.Conn
-	reader *wire.FrameReader
+	listed  context.Context
+	reader  *wire.FrameReader
+	silence time.Duration
 }
 
 func (c *storeConn) Read(buf []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(silenceLimit))
+	_ = c.SetReadDeadline(time.Now().Add(c.silence))
 	return c.Conn.Read(buf)
 }
 
@@ -73,7 +85,7 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
-	conn, err := d.dial(ctx, store)
+	conn, err := d.dial(ctx, store, silenceLimit)
 	if err != nil {
 		return err
 	}
@@ -93,15 +105,25 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 }
 
 // Scan implements Routes. Each scan has a connection to itself, so it delays no other, nor any event.
-func (d *Direct) Scan(ctx context.Context, store uint64, request []byte) (answer []byte, err error) {
+func (d *Direct) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
+	return d.scan(ctx, store, request, silenceLimit)
+}
+
+// TryScan is Scan, but gives a silent store up much sooner.
+func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
+	return d.scan(ctx, store, request, shortSilence)
+}
+
+func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence time.Duration) (answer []byte, err error) {
 	for {
 		conn := d.takeIdle(store)
 		fresh := conn == nil
 		if fresh {
-			if conn, err = d.dial(ctx, store); err != nil {
+			if conn, err = d.dial(ctx, store, silence); err != nil {
 				return nil, err
 			}
 		}
+		conn.silence = silence
 		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func(frame wire.Frame) (bool, error) {
 			answer = bytes.Clone(frame.Body)
 			return frame.Op == storewire.OpAnswer, nil
@@ -123,13 +145,15 @@ func (d *Direct) Scan(ctx context.Context, store uint64, request []byte) (answer
 
 // exchange sends a request, and passes on frames until take is done. After an error, c is unusable.
 func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire.Frame) (done bool, err error)) (err error) {
-	detach := context.AfterFunc(ctx, func() { _ = c.Close() })
+	hangUp := func() { _ = c.Close() }
+	defer context.AfterFunc(c.listed, hangUp)()
+	detach := context.AfterFunc(ctx, hangUp)
 	defer func() {
 		if !detach() {
 			err = ctx.Err()
 		}
 	}()
-	_ = c.SetWriteDeadline(time.Now().Add(silenceLimit))
+	_ = c.SetWriteDeadline(time.Now().Add(c.silence))
 	// A store that refuses closes the connection, so a failed write leaves the read to find the cause.
 	_, _ = c.Write(request)
 	for {
@@ -149,63 +173,92 @@ func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire
 }
 
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.
-func (d *Direct) dial(ctx context.Context, store uint64) (*storeConn, error) {
-	host, err := d.find(ctx, store)
+func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) (*storeConn, error) {
+	at, err := d.find(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	conn, err := d.connect(ctx, host, store)
+	conn, err := d.connect(ctx, at.host, store)
 	if err != nil {
 		d.doubt(store)
 		return nil, err
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Conn: conn}
+	c := &storeConn{Conn: conn, listed: at.listed, silence: silence}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }
 
 // find returns a store's address. It asks the metadata service if the last one has failed, and
 // makes do with that one if there is no answer.
-func (d *Direct) find(ctx context.Context, store uint64) (string, error) {
-	if host, doubtful := d.lookUp(store); !doubtful {
-		return host, nil
+func (d *Direct) find(ctx context.Context, store uint64) (address, error) {
+	if at := d.lookUp(store); !at.doubtful {
+		return at, nil
 	}
-	_, err, _ := d.listing.Do("", func() (any, error) { return nil, d.list(context.WithoutCancel(ctx)) })
-	if host, _ := d.lookUp(store); host != "" {
-		return host, nil
+	_, err, _ := d.listing.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
+		defer cancel()
+		return d.Stores(ctx)
+	})
+	at := d.lookUp(store)
+	switch {
+	case at.host != "":
+		return at, nil
+	case err != nil:
+		return at, refusal.Unavailable.If(err)
+	default:
+		return at, refusal.Unavailable.Because("store %d is not registered", store)
 	}
-	if err != nil {
-		return "", refusal.Unavailable.If(err)
-	}
-	return "", refusal.Unavailable.Because("store %d is not registered", store)
 }
 
-func (d *Direct) lookUp(store uint64) (host string, doubtful bool) {
+func (d *Direct) lookUp(store uint64) address {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if a := d.stores[store]; a != nil {
-		return a.host, a.doubtful
+		return *a
 	}
-	return "", true
+	return address{doubtful: true}
 }
 
-func (d *Direct) list(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
+// Stores implements Routes.
+func (d *Direct) Stores(ctx context.Context) ([]client.Store, error) {
+	number := d.listings.Add(1)
 	stores, err := d.cluster.Stores(ctx)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, store := range stores {
-		if d.stores[store.ID] == nil {
-			d.stores[store.ID] = new(address)
-		}
-		d.stores[store.ID].host, d.stores[store.ID].doubtful = store.Address, false
+	if err != nil || number < d.lastListing {
+		return stores, err
 	}
-	return err
+	d.lastListing = number
+	for _, store := range stores {
+		if a := d.stores[store.ID]; a == nil || a.host != store.Address {
+			d.replace(store.ID, store.Address)
+		}
+		d.stores[store.ID].doubtful = false
+	}
+	return stores, nil
+}
+
+// Reconnect implements Routes.
+func (d *Direct) Reconnect(store uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if a := d.stores[store]; a != nil {
+		d.replace(store, a.host)
+	}
+}
+
+// replace ends a store's connections, and gives it a doubtful address. The caller holds mu.
+func (d *Direct) replace(store uint64, host string) {
+	if old := d.stores[store]; old != nil {
+		old.unlist()
+		old.closeIdle()
+	}
+	listed, unlist := context.WithCancel(context.Background())
+	d.stores[store] = &address{host: host, listed: listed, unlist: unlist, doubtful: true}
 }
 
 // doubt drops what may have gone stale when a connection failed.
@@ -236,7 +289,7 @@ func (d *Direct) keepIdle(store uint64, conn *storeConn, lastBytes int) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if a := d.stores[store]; !d.closed && len(a.idle) < maxIdleConns {
+	if a := d.stores[store]; !d.closed && a.listed == conn.listed && len(a.idle) < maxIdleConns {
 		a.idle = append(a.idle, conn)
 	} else {
 		_ = conn.Close()

@@ -43,9 +43,9 @@ func (c *Capture) Run(ctx context.Context) error {
 
 func (f *follower) listStores(ctx context.Context) error {
 	for {
-		stores, err := f.capture.config.Cluster.Stores(ctx)
+		stores, err := f.capture.config.Routes.Stores(ctx)
 		if err == nil {
-			f.learn(ctx, client.MapUpdate{Stores: stores})
+			f.link(ctx, stores)
 		} else if signal(f.relist); ctx.Err() == nil && !refusal.Retryable(err) {
 			return err
 		}
@@ -57,18 +57,18 @@ func (f *follower) listStores(ctx context.Context) error {
 
 func (f *follower) watchMap(ctx context.Context) error {
 	return f.capture.config.Cluster.WatchMap(ctx, client.MapWatch{ChangesOnly: true}, func(update client.MapUpdate) error {
-		f.learn(ctx, update)
+		f.learn(update)
 		return nil
 	})
 }
 
-func (f *follower) learn(ctx context.Context, update client.MapUpdate) {
+func (f *follower) learn(update client.MapUpdate) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, store := range update.Stores {
-		f.link(ctx, store)
+		f.capture.config.Routes.Reconnect(store.ID)
 	}
-	if update.Clear {
+	if update.Clear || len(update.Stores) > 0 {
 		signal(f.relist)
 	}
 	for i := range update.Regions {
@@ -81,15 +81,19 @@ func (f *follower) learn(ctx context.Context, update client.MapUpdate) {
 	}
 }
 
-// link starts a link to the store, or cuts short the backoff of one whose store has a new address.
-func (f *follower) link(ctx context.Context, store client.Store) {
-	l := f.links[store.ID]
-	if l == nil {
-		l = &link{capture: f.capture, store: store.ID, alive: make(chan struct{}, 1)}
-		f.links[store.ID] = l
-		f.group.Go(func() error { l.run(ctx); return nil })
-	} else if l.address != store.Address {
-		signal(l.alive)
+// link starts a link to each new store, and cuts short the backoff of any whose store has a new address.
+func (f *follower) link(ctx context.Context, stores []client.Store) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, store := range stores {
+		l := f.links[store.ID]
+		if l == nil {
+			l = &link{capture: f.capture, store: store.ID, alive: make(chan struct{}, 1)}
+			f.links[store.ID] = l
+			f.group.Go(func() error { l.run(ctx); return nil })
+		} else if l.address != store.Address {
+			signal(l.alive)
+		}
+		l.address = store.Address
 	}
-	l.address = store.Address
 }

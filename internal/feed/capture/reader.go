@@ -19,8 +19,8 @@ const (
 	// readerBytes is the memory that all the reads of a Reader share. One that finds none left goes on
 	// with a region and leastBytes at a time, so a read that is stuck can slow others but not stop them.
 	readerBytes, leastBytes = 64 << 20, 4 << 10
-	// storeTurns is how many scans a Reader makes of one store at once.
-	storeTurns = 8
+	// storeTurns is how many scans a Reader makes of one store at once: as many as a store serves.
+	storeTurns = 32
 	// A read goes in rounds. They grow, in regions while those have few changes, and otherwise in bytes.
 	roundGrowth, maxRoundRegions   = 16, 16384
 	firstRoundBytes, maxRoundBytes = 32 << 10, storewire.MaxChangeBytes
@@ -42,7 +42,7 @@ type Reader struct {
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
-	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster), memory: semaphore.NewWeighted(readerBytes)}
+	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster, 0), memory: semaphore.NewWeighted(readerBytes)}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than

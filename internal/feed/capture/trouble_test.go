@@ -150,6 +150,35 @@ func TestTroubledStoresDelayNoReadOfAnother(t *testing.T) {
 	})
 }
 
+func TestSlowReadsOfAStoreLeaveTurnsForItsOtherRanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 31
+		c := newCluster(t, 1, slow+1, true)
+		for i := range slow + 1 {
+			c.put(i, "value")
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		c.onYield = func(change region.Change) {
+			if !bytes.Equal(change.Key, keyOf(slow)) {
+				<-ctx.Done()
+			}
+		}
+		now, r := c.tick(), newTestReader(t, c)
+		var waiting sync.WaitGroup
+		defer waiting.Wait()
+		defer cancel()
+		for i := range slow {
+			waiting.Go(func() { _ = r.History(ctx, c.regions(i, i+1), 0, now, func(*region.Change) error { return nil }) })
+		}
+		time.Sleep(time.Second)
+		limited, stop := context.WithTimeout(ctx, time.Minute)
+		defer stop()
+		var got []region.Change
+		require.NoError(t, r.History(limited, c.regions(slow, slow+1), 0, now, collect(&got)))
+		require.Len(t, got, 1)
+	})
+}
+
 func TestALargeTransactionMovesInBoundedPieces(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const keys = 20_000

@@ -3,6 +3,7 @@ package changelog
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"sort"
 
@@ -18,8 +19,28 @@ const Never = region.Timestamp(math.MaxUint64)
 type Block struct {
 	data   []byte
 	starts []uint32 // where each change begins, then where the last ends
+	// heads has the beginning of each key, so that a search seldom leaves the processor's cache.
+	heads []head
 
 	oldest, newest region.Timestamp
+}
+
+// head is a key's first bytes, padded with zeros. Keys whose heads differ are in the same order.
+type head [2]uint64
+
+const headBytes = 16
+
+func headOf(key []byte) head {
+	var padded [headBytes]byte
+	copy(padded[:], key)
+	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (h head) compare(other head) int {
+	if h[0] != other[0] {
+		return cmp.Compare(h[0], other[0])
+	}
+	return cmp.Compare(h[1], other[1])
 }
 
 // NewBlock takes over a well-formed run of encoded changes that is already in key order.
@@ -28,14 +49,14 @@ func NewBlock(run []byte) *Block {
 	var c region.Change
 	for n := feedwire.ReadChange(run, &c); n > 0; n = feedwire.ReadChange(run, &c) {
 		run = run[n:]
-		b.starts = append(b.starts, uint32(len(b.data)-len(run)))
+		b.starts, b.heads = append(b.starts, uint32(len(b.data)-len(run))), append(b.heads, headOf(c.Key))
 		b.oldest, b.newest = min(b.oldest, c.Timestamp), max(b.newest, c.Timestamp)
 	}
 	return b
 }
 
 // Size returns the bytes of memory that the block holds.
-func (b *Block) Size() int { return cap(b.data) + 4*cap(b.starts) }
+func (b *Block) Size() int { return cap(b.data) + 4*cap(b.starts) + headBytes*cap(b.heads) }
 
 // Batch receives the changes of one message to a subscriber.
 type Batch struct {
@@ -126,7 +147,11 @@ func (b *Block) change(i int) (c region.Change) {
 
 // seek returns the index of the first change, from index from on, whose key is not before key.
 func (b *Block) seek(from int, key []byte) int {
-	reached := func(i int) bool { return bytes.Compare(b.change(from+i).Key, key) >= 0 }
+	sought := headOf(key)
+	reached := func(i int) bool {
+		order := b.heads[from+i].compare(sought)
+		return order > 0 || order == 0 && bytes.Compare(b.change(from+i).Key, key) >= 0
+	}
 	// Most blocks hold nothing of a narrow range, which ends where it starts.
 	if len(key) == 0 || from == b.len() || reached(0) {
 		return from

@@ -18,6 +18,7 @@ type Builder struct {
 
 // encoded locates one change in a Builder.
 type encoded struct {
+	head                         head
 	timestamp                    region.Timestamp
 	start, end, keyStart, keyEnd uint32
 }
@@ -39,8 +40,8 @@ func (b *Builder) AddEncoded(data []byte, c *region.Change) {
 func (b *Builder) index(start int, c *region.Change) {
 	keyEnd := len(b.data) - feedwire.BytesAfterKey(c)
 	b.changes = append(b.changes, encoded{
-		timestamp: c.Timestamp,
-		start:     uint32(start), end: uint32(len(b.data)),
+		head: headOf(c.Key), timestamp: c.Timestamp,
+		start: uint32(start), end: uint32(len(b.data)),
 		keyStart: uint32(keyEnd - len(c.Key)), keyEnd: uint32(keyEnd),
 	})
 }
@@ -59,6 +60,9 @@ func (e encoded) size() int { return int(e.end - e.start) }
 
 func (b *Builder) block(changes []encoded) *Block {
 	slices.SortFunc(changes, func(x, y encoded) int {
+		if x.head != y.head {
+			return x.head.compare(y.head)
+		}
 		if order := bytes.Compare(b.data[x.keyStart:x.keyEnd], b.data[y.keyStart:y.keyEnd]); order != 0 {
 			return order
 		}
@@ -68,10 +72,10 @@ func (b *Builder) block(changes []encoded) *Block {
 	for _, c := range changes {
 		size += c.size()
 	}
-	block := &Block{data: make([]byte, 0, size), starts: make([]uint32, 1, len(changes)+1), oldest: Never}
+	block := &Block{data: make([]byte, 0, size), starts: make([]uint32, 1, len(changes)+1), heads: make([]head, 0, len(changes)), oldest: Never}
 	for _, c := range changes {
 		block.data = append(block.data, b.data[c.start:c.end]...)
-		block.starts = append(block.starts, uint32(len(block.data)))
+		block.starts, block.heads = append(block.starts, uint32(len(block.data))), append(block.heads, c.head)
 		block.oldest, block.newest = min(block.oldest, c.timestamp), max(block.newest, c.timestamp)
 	}
 	return block

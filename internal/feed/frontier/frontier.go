@@ -116,6 +116,9 @@ func (f *Frontier) Stop(keys region.Range) (rest region.Range, more bool) {
 	return after(keys, now)
 }
 
+// Newest returns the latest tick of any store.
+func (f *Frontier) Newest() region.Timestamp { return f.newest }
+
 // Version changes whenever what Captured returns may have.
 func (f *Frontier) Version() uint64 { return f.version }
 

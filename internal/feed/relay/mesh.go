@@ -28,7 +28,11 @@ import (
 type Stores interface {
 	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
 	Scan(ctx context.Context, store uint64, request []byte) ([]byte, error)
+	TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error)
 }
+
+// detourTime is how long scans go through relays, once one has got through only that way.
+const detourTime = time.Minute
 
 // Config sets up a Mesh.
 type Config struct {
@@ -55,6 +59,8 @@ type Mesh struct {
 	peers atomic.Int64
 	// heard is the clock at the last word from any store or other server. It is 0 until a store is followed.
 	heard atomic.Int64
+	// detourUntil is the clock at which scans go straight to the stores again.
+	detourUntil atomic.Int64
 
 	mu sync.Mutex
 	// want is the last opWant frame.
@@ -198,7 +204,8 @@ func (m *Mesh) pathLocked(store uint64) *path {
 	return m.paths[store]
 }
 
-// Scan takes the path of the store's events, which is known to work, and starts again if that fails them.
+// Scan goes straight to the store, which costs a third as much as a relay. Failing that it takes the path
+// of the store's events, and starts again if that fails them.
 func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
 	for {
 		m.mu.Lock()
@@ -223,9 +230,18 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	if p.via == nil || p.via.scans == nil {
 		return m.config.Stores.Scan(ctx, store, request)
 	}
+	detoured := m.clock() < time.Duration(m.detourUntil.Load())
+	if !detoured {
+		if answer, err := m.config.Stores.TryScan(ctx, store, request); err == nil {
+			return answer, nil
+		}
+	}
 	response, err := p.via.scans.RelayScan(ctx, &quarryv1.RelayScanRequest{Store: store, Request: request})
 	if err != nil {
 		return nil, refusal.From(err)
+	}
+	if !detoured {
+		m.detourUntil.Store(int64(m.clock() + detourTime))
 	}
 	return response.GetAnswer(), nil
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// writeGap is the least time between two small writes, so that many stores share a packet.
-	writeGap        = 4 * time.Millisecond
+	writeGap        = 10 * time.Millisecond
 	smallWriteBytes = 64 << 10
 	// pingEvery is the longest that a connection goes without a write.
 	pingEvery = 100 * time.Millisecond

@@ -146,6 +146,12 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte) ([]byte, err
 	return request, nil
 }
 
+func (d direct) TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	defer cancel()
+	return d.Scan(ctx, store, request)
+}
+
 func (w *world) after(at *storewire.Cursor) storewire.Batch {
 	w.mu.Lock()
 	defer w.mu.Unlock()

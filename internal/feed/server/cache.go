@@ -6,15 +6,20 @@ import (
 	"time"
 )
 
-// stallTime is how long memory must go unused before it is taken for somebody else.
-const stallTime = 150 * time.Millisecond
+// How long memory must go unused before it is taken for somebody else: stallTime where that costs its
+// holder little or is needed at once, and otherwise longStallTime.
+const stallTime, longStallTime = 150 * time.Millisecond, 10 * time.Second
 
 // cache is a share of memory whose holders may stall. When it is full, it evicts the least recently
 // used of those that have.
 type cache struct {
-	mu    sync.Mutex
-	free  int64
-	byUse list.List // of *holding, least recently used first
+	size      int64
+	stallTime time.Duration
+
+	mu        sync.Mutex
+	free      int64
+	refusedAt time.Time
+	byUse     list.List // of *holding, least recently used first
 }
 
 // holding is some of a cache's memory.
@@ -25,29 +30,41 @@ type holding struct {
 	evict   func()
 }
 
-func newCache(size int64) *cache { return &cache{free: size} }
+func newCache(size int64, stallTime time.Duration) *cache {
+	return &cache{size: size, stallTime: stallTime, free: size}
+}
 
 // reserve takes memory that is not evicted before keep is called. It returns nil if there is no room.
+// An empty cache has room for anything.
 func (c *cache) reserve(size int64) (reserved *holding) {
 	var evicted []*holding
 	c.mu.Lock()
 	for c.free < size && c.byUse.Len() > 0 {
 		oldest := c.byUse.Front().Value.(*holding)
-		if time.Since(oldest.used) < stallTime {
+		if time.Since(oldest.used) < c.stallTime {
 			break
 		}
 		c.drop(oldest)
 		evicted = append(evicted, oldest)
 	}
-	if c.free >= size {
+	if c.free >= min(size, c.size) {
 		c.free -= size
 		reserved = &holding{size: size}
+	} else {
+		c.refusedAt = time.Now()
 	}
 	c.mu.Unlock()
 	for _, h := range evicted {
 		h.evict()
 	}
 	return reserved
+}
+
+// contended says that somebody has been refused since the last round.
+func (c *cache) contended() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.refusedAt) <= longestRound
 }
 
 // keep gives a reservation its final size. From now on evict may be called, on any goroutine that

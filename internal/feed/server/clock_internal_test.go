@@ -66,6 +66,8 @@ func (b *bench) NewCapture(func([]byte), func(region.Range, region.Timestamp)) C
 	return &b.capture
 }
 
+func (*stillCapture) Newest() region.Timestamp { return logBase }
+
 func (*stillCapture) Start(region.Range, region.Timestamp) []region.Range { return nil }
 
 func (c *stillCapture) Follow(region.Range) Watch {
@@ -321,7 +323,7 @@ func TestACrowdThatRewindsReadsTheStoresOnce(t *testing.T) {
 func TestSlowReadersGetOnThoughTheirPagesAreEvicted(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		// Their pages together are twice the memory for pages.
-		b.memory.pages = newCache(4 * firstPageBytes)
+		b.memory.pages = newCache(4*firstPageBytes, stallTime)
 		b.store(8, 32, 10<<10)
 		var slow []*listener
 		for i := range byte(8) {

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -95,7 +96,7 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 	w := newWorld(t)
 	// The log takes so much of the limit that only two of the values can be held for subscribers.
 	w.memoryBytes = server.DefaultMemoryBytes
-	s := w.serve(changelog.Limits{MemoryBytes: 760 << 20})
+	s := w.serve(changelog.Limits{MemoryBytes: 680 << 20})
 	overGRPC := s.stallOverGRPC(1, func(int) region.Range { return keys(0, 1) })
 	framed := []*follower{w.follow(client.SubscribeOptions{Range: keys(1, 2)})}
 	w.write(2, 2, region.MaxValueBytes)
@@ -104,11 +105,12 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 		framed = append(framed, w.follow(client.SubscribeOptions{Range: keys(i, i+1)}))
 		w.begin(key(i), region.MaxValueBytes)()
 	}
-	s.await("evicting", func(s *quarryv1.FeedStatusResponse) bool { return s.GetSentBytes() > 4*region.MaxValueBytes })
-	for _, f := range framed {
+	s.await("evicting", func(s *quarryv1.FeedStatusResponse) bool { return s.GetSubscribers() == 3 })
+	// The last are served though the first have yet to read, and none loses its place.
+	for _, f := range slices.Backward(framed) {
 		f.expect(w.last())
+		require.Zero(t, f.Reconnects())
 	}
-	require.EqualValues(t, 1, framed[0].Reconnects())
 	var err error
 	for err == nil {
 		_, err = overGRPC[0].Recv()
@@ -173,4 +175,29 @@ func TestABudgetFitsItsLimit(t *testing.T) {
 	require.EqualValues(t, 4608<<20, budget.Total)
 	_, err = server.NewBudget(1<<30, 1<<30)
 	require.ErrorContains(t, err, "needs 1.9 GiB")
+}
+
+func TestSubscriptionsThatReadFastAndThenStallShareOneBudget(t *testing.T) {
+	w := newWorld(t)
+	s := w.serve(changelog.Limits{})
+	const subscriptions, valueBytes = 100, 2 << 10
+	last := w.write(8<<20/valueBytes, 100, valueBytes)
+	s.awaitResolved(last)
+	before := liveBytes()
+	var followers []*follower
+	for range subscriptions {
+		f := w.follow(client.SubscribeOptions{})
+		for batch := (client.Batch{}); batch.Resolved < last; {
+			var err error
+			batch, err = f.Next()
+			require.NoError(t, err)
+		}
+		followers = append(followers, f)
+	}
+	w.write(8<<20/valueBytes, 100, valueBytes)
+	s.awaitStalled(subscriptions)
+	liveBytes() // empties the pools
+	require.Less(t, liveBytes()-before, int64(128<<20))
+	require.NoError(t, followers[0].readThrough(w.last()))
+	require.Len(t, followers[0].firsts, 8<<20/valueBytes)
 }

@@ -51,6 +51,8 @@ type grpcStream struct {
 	stream grpc.ServerStream
 	// sentAt is the time of the last message, and resumableAt of the last to carry a point to resume from.
 	sentAt, resumableAt time.Time
+	// begun says that the session has taken a step, and so knows whether it is catching up.
+	begun bool
 }
 
 // Subscribe implements quarryv1.FeedServiceServer.
@@ -114,6 +116,9 @@ func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
 				return err
 			}
 		}
+		if g.stranded(time.Now()) {
+			return errStranded
+		}
 		pace.adjust(g.server.usualPeriod())
 		due.Reset(pace.wait(time.Now()))
 		select {
@@ -131,17 +136,19 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 	buffers := g.server.memory.grpc
 	buf := buffers.borrow()
 	defer func() { buffers.giveBack(buf, err == nil) }()
-	var pinned *pin
+	// gRPC gives up a queued message only with its connection. So those who catch up wait for each
+	// other, and only live ones, who must not wait, cut off whoever has stalled for a moment.
+	pins, pinned := g.server.pins, (*pin)(nil)
 	batch := changelog.Batch{Changes: (*buf)[: 0 : cap(*buf)-feedwire.ResolvedBytes], Pin: func(block *changelog.Block, _ []byte) bool {
-		// gRPC gives up a queued message only with its connection.
-		pinned = g.server.pins.pin(block, func() { port.Disconnect(ctx) })
+		if g.catchingUp() || !g.begun {
+			pins = g.server.patientPins
+		}
+		pinned = pins.pin(block, func() { port.Disconnect(ctx) })
 		return pinned != nil
 	}}
 	more, err = g.produce(&batch)
-	if turn.end(); pinned != nil {
-		defer pinned.release()
-		return true, g.send(ctx, slices.Collect(slices.Chunk(batch.Large, partBytes)), pinned.touch)
-	}
+	turn.end()
+	g.begun = true
 	if err != nil {
 		return false, err
 	}
@@ -149,6 +156,12 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 	*buf = (*buf)[:len(batch.Changes)]
 	if resolved := g.resolve(now); resolved != 0 {
 		*buf = feedwire.AppendResolved(*buf, resolved)
+	}
+	if pinned != nil {
+		defer pinned.release()
+		err = g.send(ctx, append(slices.Collect(slices.Chunk(batch.Large, partBytes)), *buf), pinned.touch)
+		g.movedAt = time.Now()
+		return !pins.memory.contended(), err
 	}
 	if len(*buf) == 0 && now.Before(g.keepAliveAt()) {
 		return more, nil
@@ -164,13 +177,14 @@ func (g *grpcStream) keepAliveAt() time.Time { return g.sentAt.Add(streamKeepAli
 
 // awaitTurn waits for a turn if the stream is catching up, but not past the time for a keep-alive.
 func (g *grpcStream) awaitTurn(ctx context.Context) turn {
-	if !g.catchingUp() {
+	patience := time.Until(g.keepAliveAt())
+	if !g.catchingUp() || patience <= 0 {
 		return turn{}
 	}
 	select {
 	case <-g.server.turns:
 		return turn{g.server.turns}
-	case <-time.After(time.Until(g.keepAliveAt())):
+	case <-time.After(patience):
 	case <-ctx.Done():
 	}
 	return turn{}

@@ -16,7 +16,7 @@ const (
 	DefaultMemoryBytes = 1536 << 20
 	// captureReserve is for the frontier, the relays' queues, and answers to scans.
 	captureReserve = 256 << 20
-	// leastServing is the least that must be left for subscribers. A seventh of it holds the longest value.
+	// leastServing is the least that must be left for subscribers.
 	leastServing = 112 << 20
 )
 
@@ -56,15 +56,16 @@ func (b Budget) serving() int64 { return b.Total - b.Log*3/2 - captureReserve }
 // memory is the shares of a Budget that serving uses. Each is taken only by one kind of buffer, so
 // that subscribers which fill one delay nobody who needs another.
 type memory struct {
-	subscribers  *semaphore.Weighted
-	pages, large *cache
-	framed, grpc *sendBuffers
+	subscribers                *semaphore.Weighted
+	pages, large, patientLarge *cache
+	framed, grpc               *sendBuffers
 }
 
 func newMemory(b Budget) memory {
 	seventh := b.serving() / 7
 	return memory{
-		subscribers: semaphore.NewWeighted(3 * seventh), pages: newCache(seventh), large: newCache(seventh),
+		subscribers: semaphore.NewWeighted(3 * seventh), pages: newCache(seventh, stallTime),
+		large: newCache(seventh/2, stallTime), patientLarge: newCache(seventh/2, longStallTime),
 		framed: newSendBuffers(seventh/8, 128<<10), grpc: newSendBuffers(seventh/4, 32<<10),
 	}
 }

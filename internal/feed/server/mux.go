@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -29,8 +28,6 @@ const (
 )
 
 var errStopping = refusal.Unavailable.Because("the feed server is stopping")
-
-var errEvicted = refusal.Overloaded.Because("the subscriber stalled on a large value, and others need the memory")
 
 // mux serves all the subscriptions of one connection, on one goroutine. In each round, every one that
 // is up to date gets a message if there is anything to say. Between rounds, those with a backlog get
@@ -71,9 +68,8 @@ type stream struct {
 	// resolvable and idle are this round's.
 	resolvable region.Timestamp
 	idle       bool
-	// While there is a pin, large is what is left to send of a large change. Eviction empties it.
-	pin   *pin
-	large *atomic.Pointer[[]byte]
+	// large is a change that is being sent in parts, or nil.
+	large *largeChange
 }
 
 func newMux(s *Server, conn net.Conn) *mux {
@@ -95,7 +91,7 @@ var ready = func() <-chan struct{} {
 }()
 
 func (m *mux) run(ctx context.Context) error {
-	due := time.NewTimer(0)
+	due := time.NewTimer(time.Microsecond)
 	defer due.Stop()
 	for m.err == nil {
 		var next, turns <-chan struct{}
@@ -179,8 +175,8 @@ func (m *mux) handle(r request) {
 func (m *mux) remove(st *stream) {
 	delete(m.byID, st.id)
 	m.byStart.Delete(st)
-	if st.closed = true; st.pin != nil {
-		st.unpin()
+	if st.closed = true; st.large != nil {
+		st.large.letGo()
 	}
 	m.server.dismiss(st.subscriber)
 }
@@ -229,15 +225,15 @@ func (m *mux) round() {
 		m.catchUp()
 	}
 	due := m.dueStreams()
+	defer m.dismissStranded(due, now)
 	// A sweep searches the blocks as a read does, so one stream alone would only search them twice.
 	if len(due) == 1 {
 		m.step(due[0], now)
-		due[0] = nil
 		return
 	}
 	m.sweep.Begin(m.server.log)
 	for _, st := range due {
-		st.idle = st.pin == nil && st.skip(&m.sweep, st.resolvable)
+		st.idle = st.large == nil && st.skip(&m.sweep, st.resolvable)
 	}
 	m.sweep.End()
 	for _, st := range due {
@@ -245,6 +241,16 @@ func (m *mux) round() {
 			m.finishBatch(st, m.room(), now)
 		} else {
 			m.step(st, now)
+		}
+	}
+}
+
+// dismissStranded ends a round.
+func (m *mux) dismissStranded(due []*stream, now time.Time) {
+	for _, st := range due {
+		if !st.closed && st.stranded(now) {
+			m.remove(st)
+			m.refuse(st.id, errStranded)
 		}
 	}
 	clear(due)

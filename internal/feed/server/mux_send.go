@@ -1,7 +1,6 @@
 package server
 
 import (
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
@@ -19,10 +18,10 @@ func (m *mux) step(st *stream, now time.Time) {
 	room = room[:0:min(int64(cap(room)), max(st.credit, feedwire.Overdraft))]
 	var err error
 	more := true
-	if st.pin == nil {
-		more, err = m.sendBatch(st, room, now)
+	if rest := st.large.unsent(); len(rest) > 0 {
+		m.sendPart(st, rest, room, now)
 	} else {
-		err = m.sendPart(st, room)
+		more, err = m.sendBatch(st, room, now)
 	}
 	switch {
 	case err != nil:
@@ -36,26 +35,21 @@ func (m *mux) step(st *stream, now time.Time) {
 }
 
 func (m *mux) sendBatch(st *stream, room []byte, now time.Time) (more bool, err error) {
-	batch := changelog.Batch{Changes: room, Pin: st.pinLarge}
-	if more, err = st.produce(&batch); err != nil || batch.Large != nil {
-		return true, err
+	before := st.large
+	if before != nil {
+		room = room[:0:0] // so that the next change is offered, whatever its length
 	}
-	m.finishBatch(st, batch.Changes, now)
-	return more, nil
-}
-
-func (st *stream) pinLarge(block *changelog.Block, change []byte) bool {
-	left := new(atomic.Pointer[[]byte])
-	left.Store(new(change))
-	if st.pin = st.server.pins.pin(block, func() { left.Store(nil) }); st.pin != nil {
-		st.large = left
+	batch := changelog.Batch{Changes: room, Pin: st.offerLarge}
+	more, err = st.produce(&batch)
+	switch {
+	case err != nil:
+		return false, err
+	case st.large != nil && st.large.lost:
+		return false, errLargeLost
+	case st.large == nil || st.large.finished():
+		m.finishBatch(st, batch.Changes, now)
 	}
-	return st.pin != nil
-}
-
-func (st *stream) unpin() {
-	st.pin.release()
-	st.pin, st.large = nil, nil
+	return more || st.large != before || len(st.large.unsent()) > 0, nil
 }
 
 func (m *mux) finishBatch(st *stream, changes []byte, now time.Time) {
@@ -65,20 +59,15 @@ func (m *mux) finishBatch(st *stream, changes []byte, now time.Time) {
 	}
 }
 
-func (m *mux) sendPart(st *stream, room []byte) error {
-	left := st.large.Load()
-	if left == nil {
-		return errEvicted
-	}
-	part, op := room[:copy(room[:cap(room)], *left)], feedwire.OpPart
-	st.pin.touch()
-	if *left = (*left)[len(part):]; len(*left) == 0 {
-		st.unpin()
+func (m *mux) sendPart(st *stream, rest, room []byte, now time.Time) {
+	part, op := room[:copy(room[:cap(room)], rest)], feedwire.OpPart
+	st.large.pin.touch()
+	if st.large.sent += len(part); st.large.finished() {
+		st.large.letGo()
 		op = feedwire.OpBatch
 	}
-	st.credit -= int64(len(part))
+	st.credit, st.movedAt = st.credit-int64(len(part)), now
 	m.send(st.id, op, part, 0)
-	return nil
 }
 
 // room returns the place in the send buffer for the next frame's changes, of at least leastRoom.

@@ -9,6 +9,10 @@ const (
 	subscriptionShare = 10 * time.Microsecond
 	shortestRound     = 10 * time.Millisecond
 	longestRound      = 75 * time.Millisecond
+	// Waking a thread costs as much as a write, so rounds begin together: at multiples of roundStep,
+	// and at no more than a few moments of each period.
+	roundStep = 5 * time.Millisecond
+	moments   = 5
 
 	// TCP cannot slow a connection that has one packet under way at a time. A network that is full of
 	// such packets sheds its load by chance, and the unlucky wait out timeouts that double into seconds.
@@ -22,12 +26,14 @@ const (
 	closeRounds = 8
 	// A connection that is sent more packets than this at once fills them, and would save none by waiting.
 	fewPackets = 2
+	// Asking TCP is a system call, so a connection without recent losses asks once in calmRounds.
+	calmRounds = 8
 )
 
 // usualPeriod returns the time between a sender's rounds, on a network with room.
 func (s *Server) usualPeriod() time.Duration {
 	period := time.Duration(s.senderCount.Load())*senderShare + time.Duration(s.subscriberCount.Load())*subscriptionShare
-	return min(max(period, shortestRound), longestRound)
+	return min(max(period.Round(roundStep), shortestRound), longestRound)
 }
 
 // pathState is what TCP knows of the way to a client.
@@ -47,8 +53,8 @@ type pacer struct {
 	path func() pathState
 
 	before pathState
-	// wary counts down the rounds after a loss.
-	wary int
+	// wary counts down the rounds after a loss, and rounds counts those since before.
+	wary, rounds int
 	// usual is the period of all senders, and slowed is this one's while it is longer.
 	usual, slowed time.Duration
 }
@@ -58,12 +64,12 @@ func (p *pacer) period() time.Duration { return max(p.usual, p.slowed) }
 // adjust sets the period that follows a round.
 func (p *pacer) adjust(usual time.Duration) {
 	p.usual = usual
-	if p.path == nil {
+	if p.rounds++; p.path == nil || p.rounds < calmRounds && p.wary == 0 && p.slowed <= usual {
 		return
 	}
 	path := p.path()
-	sent, lost := path.sent-p.before.sent, int32(path.lost-p.before.lost)
-	if p.before = path; lost <= 0 || sent > fewPackets {
+	sent, lost := (path.sent-p.before.sent)/uint32(p.rounds), int32(path.lost-p.before.lost)
+	if p.before, p.rounds = path, 0; lost <= 0 || sent > fewPackets {
 		p.slowed, p.wary = p.slowed-p.slowed/easeShare, max(p.wary-1, 0)
 		return
 	}
@@ -78,5 +84,6 @@ func (p *pacer) wait(now time.Time) time.Duration {
 	if p.slowed > p.usual {
 		return p.slowed
 	}
-	return p.usual - (time.Duration(now.UnixNano())+time.Duration(p.moment*float64(p.usual)))%p.usual
+	moment := (p.usual * time.Duration(p.moment*moments) / moments).Truncate(roundStep)
+	return p.usual - (time.Duration(now.UnixNano())+moment)%p.usual
 }

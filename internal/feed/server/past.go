@@ -32,7 +32,7 @@ type past struct {
 }
 
 func newPast(stores Stores, memory *memory) *past {
-	return &past{stores: stores, memory: memory, windowBytes: int(memory.pages.free / 2), roomQueue: semaphore.NewWeighted(1), pages: map[pageKey]*page{}}
+	return &past{stores: stores, memory: memory, windowBytes: int(memory.pages.size / 2), roomQueue: semaphore.NewWeighted(1), pages: map[pageKey]*page{}}
 }
 
 // query asks for the changes in a window that follow a position. For contents, it asks for each live
@@ -91,23 +91,16 @@ func (p *past) join(w changelog.Window) changelog.Window {
 }
 
 // request returns the page that answers q, and wakes the session when that is ready, unless it leaves.
-// It returns nil if there is no room for another scan.
 func (p *past) request(q query, s *session) *page {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	found := p.pages[q.key()]
 	if found == nil {
-		if !p.memory.subscribers.TryAcquire(scanBytes) {
-			return nil
-		}
 		ctx, stop := context.WithCancel(context.Background())
 		found = p.add(q, stop)
 		started := &scan{past: p, query: q, page: found, stop: stop, limit: firstPageBytes}
 		p.reads.Add(1)
-		p.running.Go(func() {
-			defer p.memory.subscribers.Release(scanBytes)
-			started.run(ctx)
-		})
+		p.running.Go(func() { started.run(ctx) })
 	}
 	if found.waiters != nil {
 		if len(found.waiters) == 0 {

@@ -84,9 +84,10 @@ type Server struct {
 	log    *changelog.Log
 	spans  *spans
 	past   *past
-	pins   *pins
 	memory memory
 	turns  turns
+	// patientPins is for gRPC streams that are catching up, and pins for all others.
+	pins, patientPins *pins
 
 	sentBytes atomic.Uint64
 
@@ -131,11 +132,11 @@ func newServer(config Config) *Server {
 	}
 	s.mesh = relay.New(relay.Config{Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Logger: config.Logger})
 	if config.Stores == nil {
-		config.Stores = newRealStores(capture.Config{Cluster: s.cluster, Routes: s.mesh, Logger: config.Logger})
+		config.Stores = newRealStores(capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger})
 	}
 	s.source = newSource(config.Advertise, s.log, config.Stores, s.mesh)
 	s.spans = newSpans(s.source)
-	s.past, s.pins = newPast(config.Stores, &s.memory), newPins(s.memory.large)
+	s.past, s.pins, s.patientPins = newPast(config.Stores, &s.memory), newPins(s.memory.large), newPins(s.memory.patientLarge)
 	return s
 }
 
@@ -166,6 +167,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.repeat(registerEvery, "registering", s.register),
 		s.repeat(renewEvery, "measuring progress", s.measure),
 		s.repeat(renewEvery, "renewing the lease", s.renew),
+		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
 		s.repeat(sweepEvery, "sweeping the captured ranges", s.sweep),
 	} {
 		running.Go(func() error {
@@ -225,7 +227,10 @@ func (s *Server) refresh(ctx context.Context) error {
 	s.source.view.Store(&v)
 	var peers []string
 	for _, server := range v.directory.GetServers() {
-		peers = append(peers, server.GetAddress())
+		// One without a lease may be cut off from the replicas, and go on relaying a store's last process.
+		if server.GetLeased() || v.directory.GetShards() == nil {
+			peers = append(peers, server.GetAddress())
+		}
 	}
 	s.mesh.SetServers(peers)
 	return nil

@@ -35,6 +35,9 @@ type session struct {
 	// query is what is left of the contents or of a window of history, or nil. page begins it.
 	query *query
 	page  *page
+	// mayScan says that the session has set scanBytes aside, so that its reads never wait for memory
+	// that subscribers hold.
+	mayScan bool
 	// reach is the longest window, a power of two, and given is what this one has given at that length.
 	reach region.Timestamp
 	given int
@@ -63,9 +66,23 @@ func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func
 
 func (s *session) close() {
 	s.cursor.Close()
+	s.releaseScan()
 	s.server.spans.release(s.span)
 	if s.page != nil {
 		s.server.past.leave(s.page, s)
+	}
+}
+
+// reserveScan reports whether the session may read the stores.
+func (s *session) reserveScan() bool {
+	s.mayScan = s.mayScan || s.server.memory.subscribers.TryAcquire(scanBytes)
+	return s.mayScan
+}
+
+func (s *session) releaseScan() {
+	if s.mayScan {
+		s.mayScan = false
+		s.server.memory.subscribers.Release(scanBytes)
 	}
 }
 
@@ -90,11 +107,15 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 		progress := s.cursor.Read(out, s.floor)
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
+			s.releaseScan()
 			s.floor = max(s.floor, min(available, progress.Through))
 			if s.phase.Store(&phaseLive); progress.More {
 				s.phase.Store(&phaseBehind)
 			}
 			return progress.More && !progress.Blocked, nil
+		}
+		if !s.reserveScan() {
+			return false, errFull
 		}
 		// The stores' history is whole only as far as the range is resolved.
 		if s.phase.Store(&phaseHistory); available <= s.floor {
@@ -136,7 +157,7 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 		s.page = past.request(*q, s)
 	}
 	p := s.page
-	if p == nil || !p.ready.Load() {
+	if !p.ready.Load() {
 		return false, nil
 	}
 	block := p.block.Load()

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// stuckAfter is how long a server may go without a round or a change, or without a word from any
 	// store or peer, before it gives way to the others. One that is only busy would pass its overload on.
 	stuckAfter = 750 * time.Millisecond
+	// cutOffAfter is how many checks in a row must find a server out of touch.
+	cutOffAfter = 3
 )
 
 var errGivingWay = refusal.Unavailable.Because("this feed server is stuck or cut off from the stores, and gives way to the others")
@@ -41,6 +44,10 @@ type source struct {
 	// worked is how long after began the last round ended, or the last change came.
 	began  time.Time
 	worked atomic.Int64
+	// noReplicas and noPeers count the checks in a row that found those out of reach.
+	noReplicas, noPeers atomic.Int64
+	checkedView         *view
+	checkedTick         region.Timestamp
 
 	mu sync.Mutex
 	// needed gives each captured key the number of the last sweep that it was needed at, or else spare,
@@ -101,15 +108,34 @@ func (s *source) advance(ctx context.Context) {
 // neither stores nor peers. It then stops renewing its lease, and subscribers should be sent away.
 func (s *source) healthy() bool {
 	stuck := time.Since(s.began)-time.Duration(s.worked.Load()) > stuckAfter
-	if !stuck && !s.mesh.Isolated(stuckAfter) {
-		return true
+	return !stuck && !s.mesh.Isolated(stuckAfter) || !s.hasPeers()
+}
+
+func (s *source) hasPeers() bool {
+	return slices.ContainsFunc(s.view.Load().directory.GetServers(), func(server *quarryv1.FeedServer) bool {
+		return server.GetLeased() && server.GetAddress() != s.address
+	})
+}
+
+// checkReach counts a missed refresh only if stores have ticked, which shows that the replicas serve others.
+func (s *source) checkReach(context.Context) error {
+	v, tick := s.view.Load(), s.capture.Newest()
+	if v != s.checkedView {
+		s.noReplicas.Store(0)
+	} else if tick > s.checkedTick {
+		s.noReplicas.Add(1)
 	}
-	for _, server := range s.view.Load().directory.GetServers() {
-		if server.GetLeased() && server.GetAddress() != s.address {
-			return false
-		}
+	s.checkedView, s.checkedTick = v, tick
+	if s.noPeers.Add(1); s.mesh.Status().Peers > 0 || !s.hasPeers() {
+		s.noPeers.Store(0)
 	}
-	return true
+	return nil
+}
+
+// cutOff says that this server has lost the replicas, or all the other servers. What holds up a
+// subscriber here then may not do so elsewhere.
+func (s *source) cutOff() bool {
+	return max(s.noReplicas.Load(), s.noPeers.Load()) >= cutOffAfter && s.hasPeers()
 }
 
 // describe fills in the source's part of a status.

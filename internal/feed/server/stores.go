@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/feed/relay"
 )
 
 // Stores is where changes come from. Package capture describes each method.
@@ -20,6 +22,7 @@ type Capture interface {
 	Start(keys region.Range, after region.Timestamp) (started []region.Range)
 	Stop(keys region.Range)
 	Advance() region.Timestamp
+	Newest() region.Timestamp
 	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []capture.Mark
 	Holders(keys region.Range, limit int) []capture.Holder
 	Follow(keys region.Range) Watch
@@ -30,6 +33,16 @@ type Watch struct {
 	Resolved func() region.Timestamp
 	Close    func()
 }
+
+// routes reach the stores through the relays, at the addresses that this server's own relay goes by.
+type routes struct {
+	*relay.Mesh
+	direct *capture.Direct
+}
+
+func (r routes) Stores(ctx context.Context) ([]client.Store, error) { return r.direct.Stores(ctx) }
+
+func (r routes) Reconnect(store uint64) { r.direct.Reconnect(store) }
 
 // realStores is the Stores of a running cluster.
 type realStores struct {

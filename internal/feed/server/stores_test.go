@@ -35,8 +35,8 @@ type store struct {
 	id   uint64
 	keys region.Range
 	feed *storefeed.Store
-	// disconnect ends the store's connections and its ticks.
-	disconnect func()
+	// disconnect ends the store's connections and its ticks, and hang only its ticks.
+	disconnect, hang func()
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -76,8 +76,10 @@ func (s *store) restart() {
 	require.NoError(s.t, err)
 	require.NoError(s.t, s.client.RegisterStore(ctx, client.Store{ID: s.id, Address: address}))
 	var ticking sync.WaitGroup
+	awake, hang := context.WithCancel(ctx)
+	s.hang = hang
 	ticking.Go(func() {
-		for ctx.Err() == nil {
+		for awake.Err() == nil {
 			if now, err := s.client.Timestamp(ctx); err == nil {
 				feed.Tick(now)
 			}

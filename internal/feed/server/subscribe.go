@@ -15,7 +15,13 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-const maxLabelBytes = 256
+const (
+	maxLabelBytes = 256
+	// strandedAfter is how long a server that is cut off keeps a subscriber that gets no further.
+	strandedAfter = time.Second
+)
+
+var errStranded = refusal.Unavailable.Because("this feed server is cut off from the replicas or the other feed servers, and another may serve this subscriber better")
 
 var errFull = refusal.Overloaded.Because("this feed server has no memory for another subscriber")
 
@@ -31,6 +37,8 @@ type subscriber struct {
 	// told is the last resolved timestamp sent, or what the subscriber knew already.
 	told   region.Timestamp
 	toldAt time.Time
+	// movedAt is when the floor last rose, or any of the past was sent.
+	movedAt time.Time
 	// sentThrough is the floor as of the last message, told or not.
 	sentThrough atomic.Uint64
 }
@@ -65,7 +73,7 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		return nil, errFull
 	}
 	sub := &subscriber{
-		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge,
+		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge, movedAt: time.Now(),
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
 	if request.GetContents() {
@@ -76,13 +84,17 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	sub.sentThrough.Store(uint64(after))
 	s.subscribers.Store(sub, nil)
 	s.subscriberCount.Add(1)
+	if (request.GetContents() || s.log.Base(keys) > after) && !sub.reserveScan() {
+		s.dismiss(sub)
+		return nil, errFull
+	}
 	return sub, nil
 }
 
 // startAfter turns 0 into now, and refuses a timestamp that is yet to be reached: the changes until
 // then would be left out in silence.
 func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region.Timestamp, error) {
-	if after != 0 && after <= s.source.view.Load().now {
+	if after != 0 && after <= max(s.source.view.Load().now, s.source.capture.Newest()) {
 		return after, nil
 	}
 	now, err := s.cluster.Timestamp(ctx)
@@ -111,7 +123,10 @@ func (s *subscriber) resolve(now time.Time) region.Timestamp {
 	if s.inContents() || s.floor <= s.told {
 		return 0
 	}
-	if s.sentThrough.Store(uint64(s.floor)); s.resolvedEvery > 0 && now.Sub(s.toldAt) < s.resolvedEvery {
+	if s.sentThrough.Swap(uint64(s.floor)) != uint64(s.floor) {
+		s.movedAt = now
+	}
+	if s.resolvedEvery > 0 && now.Sub(s.toldAt) < s.resolvedEvery {
 		return 0
 	}
 	s.told, s.toldAt = s.floor, now
@@ -125,9 +140,16 @@ func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
 		return true, nil
 	}
 	if more, err = s.next(out); out.Size() > 0 {
-		s.server.sentBytes.Add(uint64(out.Size()))
+		if s.server.sentBytes.Add(uint64(out.Size())); s.query != nil {
+			s.movedAt = time.Now()
+		}
 	}
 	return more, err
+}
+
+// stranded says that the subscriber should go elsewhere.
+func (s *subscriber) stranded(now time.Time) bool {
+	return s.server.source.cutOff() && now.Sub(s.movedAt) > strandedAfter
 }
 
 // slowest returns the subscribers that overlap keys and are furthest behind what their ranges allow.

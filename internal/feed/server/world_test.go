@@ -34,10 +34,11 @@ const patience = time.Minute
 
 // world is a real metadata replica, and the simplest stores that keep a capture's promises.
 type world struct {
-	t      testing.TB
-	ctx    context.Context
-	client *client.Client
-	start  region.Timestamp
+	t         testing.TB
+	ctx       context.Context
+	client    *client.Client
+	endpoints []string
+	start     region.Timestamp
 
 	// memoryBytes is the limit of the servers started, or 0 for the default.
 	memoryBytes int64
@@ -56,7 +57,8 @@ type world struct {
 func newWorld(t testing.TB) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
-	w := &world{t: t, ctx: ctx, client: replicatest.Start(t, 1).Client(), open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
+	replicas := replicatest.Start(t, 1)
+	w := &world{t: t, ctx: ctx, client: replicas.Client(), endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
 	var err error
 	w.start, err = w.client.Timestamps(ctx, 1<<16)
 	require.NoError(t, err)
@@ -243,6 +245,8 @@ func (c *fakeCapture) Advance() (lowest region.Timestamp) {
 	}
 	return lowest
 }
+
+func (c *fakeCapture) Newest() region.Timestamp { return c.last() }
 
 func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) []capture.Mark {
 	c.mu.Lock()
