@@ -1,10 +1,6 @@
 package regionmap
 
-import (
-	"context"
-
-	"quarry.example/quarry/server/internal/replica/regiontree"
-)
+import "context"
 
 func (m *Map) wakeSweeper() {
 	select {
@@ -26,9 +22,9 @@ func (m *Map) runSweeper(ctx context.Context) {
 }
 
 // sweep takes one short hold to clear away what wide reports have detached, and reports whether
-// there was anything. It looks as a reader first, which lets waiting entries go ahead.
+// there was anything. It looks as a reader first, which lets waiting entries and waiting readers go ahead.
 func (m *Map) sweep() (swept bool) {
-	if m.hold(func(t *regiontree.Tree) { swept = t.Sweeping() }); !swept {
+	if m.Read(func(*Reader) { swept = m.tree.Sweeping() }); !swept {
 		return false
 	}
 	m.mu.Lock()
