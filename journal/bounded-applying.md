@@ -56,7 +56,8 @@ but sizes had 1,720 ms. The index now detaches the same range from its own tree.
 | `evict.json`, the index waiting | 6.9 | 151 | 1,720 |
 | `evict.json`, as it ships | 9.3 | **34** | **32** |
 
-So readers still miss 20 ms during an eviction, for a reason not yet found. In `BenchmarkEviction` † the worst lookup took 2 to 6 ms and the worst size 18 to 24.
+Readers missed 20 ms there because the sweeper retook the lock back to back. It now queues with them between two holds. With 40,000 lookups a second beside the eviction of a million
+regions, all on four cores of a busy machine, lookups' worst p99 went from 1,606 and 3,310 ms to 40 and 46 (alternating runs, all void for lateness). In `BenchmarkEviction` † the worst lookup took 2 to 6 ms and the worst size 18 to 24.
 
 ## What one command costs now
 
@@ -76,6 +77,9 @@ So readers still miss 20 ms during an eviction, for a reason not yet found. In `
 
 These depend on the message, not on the map. The write path cuts a long message into slices, but never a split, so **the largest split
 still holds everything for 20 to 32 ms.** Its profile is flat.
+
+A split of 16 MiB is another matter. Applying it takes about 7 ms of processor time, of which 2.5 are for validating it. So most of the 91 ms that it has cost other stores' heartbeats
+must lie in copying, sending and syncing one entry of that size ahead of theirs. That is not fixed.
 
 Compacting one tombstone can look up 128 IDs to join runs, and each piece of a split pays for two compactions. Those lookups now count against
 the same allowance, eight as one compaction.

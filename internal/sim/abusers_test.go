@@ -32,6 +32,12 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 	}
 }
 
+func TestAbusersThatAreAwayForMuchOfTheirTimeVoidTheRun(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, small+`"duration_s": 3, "abusers": [{"kind": "size", "protocol": "framed", "pause_s": 0.05}],
+		"events": [{"at_s": 1, "do": "kill", "target": "replicas", "for_s": 1.5}]}`)
+	require.Contains(t, strings.Join(outcome.VoidReasons, "\n"), "abusers[0] (size) were at work for", said)
+}
+
 func TestStoresOnPlainGRPCOutliveTheirLeader(t *testing.T) {
 	for tick, secure := range map[string]string{"0": "--secure=false", "10": "--secure"} {
 		workload := strings.Replace(small, `"tick_ms": 50`, `"protocol": "grpc", "tick_ms": `+tick, 1)

@@ -220,7 +220,7 @@ func TestRunsAreAsReleasedUnderRules2(t *testing.T) {
 				r := &message.Reports[j]
 				r.ID += r.ID / 3
 			}
-			fmt.Fprint(digest, s.verdicts(message))
+			fmt.Fprintf(digest, "%v", s.verdicts(message))
 			if i%200 == 0 {
 				digest.Write(finish(s.tree.NewSnapshotter()))
 				s.restart()
