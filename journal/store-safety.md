@@ -49,7 +49,9 @@ before it uses the first timestamp from version 3. A store built on an older cli
 
 The floor allowed for a fast leader by comparing its clock with the backup file's date, which a copy
 resets. A wrong date also raised the floor without limit. The backup now ends with the clock of the
-machine that asked for it, after the snapshot, where earlier releases do not read.
+machine that asked for it, after the snapshot, where earlier releases do not read. Dropping the date
+altogether was a mistake: a file server's date still shows the lead when that machine is as fast as the
+leader. So it counts too, if it is within a day of the recorded clock.
 
 No file shows a clock that went wrong after the backup, or one that was as fast as the backup's machine.
 Only stores know then, so they may say what they have used. That moves counters that never come back, so

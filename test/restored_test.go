@@ -49,8 +49,9 @@ func TestRestoringAllowsForALeaderThatWasFast(t *testing.T) {
 	now, hourAgo := time.Now(), time.Now().Add(-time.Hour)
 	old.issue()
 	for name, backup := range map[string]string{
-		"in a copy with a new date":           old.backupAt(hourAgo.UnixMilli(), now),
-		"by its date, if it has no other way": old.backupAt(0, hourAgo),
+		"in a copy with a new date":              old.backupAt(hourAgo.UnixMilli(), now),
+		"by its date, if it records no clock":    old.backupAt(0, hourAgo),
+		"by its date, if the caller was as fast": old.backupAt(now.UnixMilli(), hourAgo),
 	} {
 		_, timestamp := restored(t, backup).issue()
 		require.Greater(t, timestamp, region.TimestampAt(now.Add(time.Hour)), name)
@@ -58,9 +59,9 @@ func TestRestoringAllowsForALeaderThatWasFast(t *testing.T) {
 
 	backup := filepath.Join(t.TempDir(), "backup")
 	old.quarry("backup", backup)
-	require.NoError(t, os.Chtimes(backup, hourAgo, hourAgo))
+	require.NoError(t, os.Chtimes(backup, now, now.AddDate(-1, 0, 0)))
 	_, timestamp := restored(t, backup).issue()
-	require.Less(t, timestamp, region.TimestampAt(now.Add(time.Hour)), "a wrong date shows nothing")
+	require.Less(t, timestamp, region.TimestampAt(now.Add(time.Hour)), "a made-up date shows nothing")
 }
 
 func TestARestoredClusterPassesWhatAStoreHasUsed(t *testing.T) {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -63,12 +62,15 @@ func (r *Rescued) Position() uint64 { return r.position }
 func (r *Rescued) Issued() Floors { return r.state.Issued() }
 
 // LeaderAhead returns how far the old leader's clock was ahead, where that shows and is more than the
-// floors allow for anyway. It shows against the time at which the backup was taken. If that was not
-// recorded, the file's date stands in, which hides as much as has passed until a copy was made.
+// floors allow for anyway. It shows against the slowest other clock that saw the state: this machine's,
+// that of the one that took the backup, or the one that dated the file. A copy resets that date and an
+// archive may make one up, so it cannot stand alone, nor contradict the backup by more than a day.
 func (r *Rescued) LeaderAhead(fileDate, now time.Time) time.Duration {
-	written := now.UnixMilli()
-	if known := cmp.Or(r.trailer.TakenMillis, fileDate.UnixMilli()); known > state.EpochMillis {
-		written = min(written, known)
+	written, taken := now.UnixMilli(), r.trailer.TakenMillis
+	for _, clock := range []int64{taken, fileDate.UnixMilli()} {
+		if clock > max(state.EpochMillis, taken-24*time.Hour.Milliseconds()) {
+			written = min(written, clock)
+		}
 	}
 	if ahead := r.state.LastClock().Sub(time.UnixMilli(written)); ahead > state.ClockMargin/2 {
 		return ahead
