@@ -18,11 +18,10 @@ import (
 
 // node is a storage node that knows only what it has discarded itself.
 type node struct {
-	t       *testing.T
-	id      uint64
-	client  *client.Client
-	feed    *storefeed.Store
-	address string
+	t      *testing.T
+	id     uint64
+	client *client.Client
+	feed   *storefeed.Store
 	// stop closes the node's port, and ends its ticks.
 	stop func()
 	// reading, while locked, holds up reads that have already found themselves to be in time.
@@ -35,16 +34,20 @@ type node struct {
 
 // startNode registers a store that owns nothing yet.
 func (c *cluster) startNode(id uint64) *node {
+	return c.startNodeBehind(id, func(address string) string { return address })
+}
+
+// startNodeBehind registers the address that front gives for the node's own.
+func (c *cluster) startNodeBehind(id uint64, front func(address string) string) *node {
 	n := &node{t: c.t, id: id, client: c.newClient(c.Endpoints()...)}
 	n.feed = storefeed.New(id, n)
 	n.timestamp()
 	server := storefeed.NewServer(n.client.ClusterID())
 	server.Add(n.feed)
 	ctx, cancel := context.WithCancel(c.t.Context())
-	var err error
-	n.address, err = server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:0"})
+	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: "127.0.0.1:0"})
 	require.NoError(c.t, err)
-	require.NoError(c.t, n.client.RegisterStore(ctx, client.Store{ID: id, Address: n.address}))
+	require.NoError(c.t, n.client.RegisterStore(ctx, client.Store{ID: id, Address: front(address)}))
 	var ticking sync.WaitGroup
 	ticking.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(storefeed.TickInterval) {

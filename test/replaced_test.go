@@ -1,6 +1,10 @@
 package test
 
 import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +15,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storefeed"
 )
 
 // registered returns the client of a process that has registered a store, and taken a timestamp.
@@ -47,6 +52,57 @@ func TestAStoreThatIsReplacedUnderTheSameNameIsFenced(t *testing.T) {
 	third := c.registered(store)
 	require.ErrorIs(t, takeTimestamp(t, second), client.ErrFenced)
 	require.NoError(t, takeTimestamp(t, third))
+}
+
+// floatingAddress returns a function that points one address at another, and returns the first.
+// Connections that are open stay where they are.
+func floatingAddress(t *testing.T) (pointAt func(string) string) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	var target atomic.Value
+	pipe := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from)
+		_ = to.Close()
+	}
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := new(net.Dialer).DialContext(t.Context(), "tcp", target.Load().(string)); err == nil {
+				go pipe(in, out)
+				go pipe(out, in)
+			}
+		}
+	}()
+	return func(address string) string {
+		target.Store(address)
+		return listener.Addr().String()
+	}
+}
+
+func TestAFeedFollowsAFloatingAddressToTheNewProcess(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	floating := floatingAddress(t)
+	old := c.startNodeBehind(1, floating)
+	old.lead(storefeed.Handover{}, 1)
+	_, err := c.StartFeed()
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	feed, err := c.Client.Subscribe(ctx, client.SubscribeOptions{Deduplicate: true})
+	require.NoError(t, err)
+	defer feed.Close()
+	expectWriteTo := func(n *node) {
+		changes, err := readThrough(feed, n.put(nil, []byte("key")))
+		require.NoError(t, err)
+		require.Equal(t, 1, changes)
+	}
+	expectWriteTo(old)
+
+	successor := c.startNodeBehind(1, floating)
+	require.ErrorIs(t, takeTimestamp(t, old.client), client.ErrFenced)
+	successor.lead(storefeed.Handover{}, 2)
+	expectWriteTo(successor)
 }
 
 func TestAStoreOnGRPCIsFenced(t *testing.T) {
