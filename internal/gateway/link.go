@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +30,10 @@ var errOverShare = refusal.Overloaded.Because("this store sends reports faster t
 
 // link is the one connection to a replica that all clients share.
 type link struct {
-	conn *framed.Conn
+	conn  *framed.Conn
+	pacer *framedserver.Pacer
+	// answered belongs to conn's reader, and holds those who have been given answers that arrived together.
+	answered []framedserver.Replier
 
 	// The counts are of what the replica has not answered: on conn, in long batches, and by store.
 	mu           sync.Mutex
@@ -97,14 +102,35 @@ func (l *link) count(r *request, sign int) {
 	}
 }
 
-func (r *request) Answered(_ *framed.Conn, body []byte, err error) {
-	r.link.mu.Lock()
-	r.link.count(r, -1)
-	r.link.mu.Unlock()
-	r.finish(body, err)
+func dialLink(ctx context.Context, address string, config Config, pacer *framedserver.Pacer) *link {
+	l := &link{pacer: pacer, stores: map[uint64]int{}}
+	l.conn = framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: config.TLS, Gap: writeGap, AfterAnswers: l.flush})
+	return l
 }
 
-// finish answers the client, and pauses one whose reports were refused for overload.
+func (r *request) Answered(from *framed.Conn, body []byte, err error) {
+	l := r.link
+	l.mu.Lock()
+	l.count(r, -1)
+	l.mu.Unlock()
+	// An error may be the connection's, which comes on any goroutine.
+	if r.finish(body, err); err != nil || from != l.conn {
+		r.to.Flush()
+	} else {
+		l.answered = append(l.answered, r.to)
+	}
+}
+
+func (l *link) flush(arrived time.Time) {
+	l.pacer.Flush(slices.Compact(l.answered), arrived)
+	clear(l.answered)
+	l.answered = l.answered[:0]
+}
+
+// pace is the slower of the gateway's own and the replica's, of which a heartbeat spends some here.
+func (l *link) pace() time.Duration { return max(l.pacer.Pace(), l.conn.Pace()) - writeGap }
+
+// finish gives the client its answer, and pauses one whose reports were refused for overload.
 func (r *request) finish(body []byte, err error) {
 	if err != nil && r.op == wire.OpReport && errors.Is(err, refusal.Overloaded) {
 		r.session.sender.Refused(r.store, r.length)

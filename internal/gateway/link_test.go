@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -20,13 +19,14 @@ type answers chan error
 
 func (a answers) Reply(_ uint32, _ []byte, err error) { a <- err }
 
+func (answers) Flush() {}
+
 // silentLink returns a link to a replica that never answers.
 func silentLink(t *testing.T) (*link, net.Listener) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = silent.Close() })
-	conn := framed.Dial(t.Context(), framed.Target{Address: silent.Addr().String()}, framed.Options{Gap: writeGap})
-	return &link{conn: conn, stores: map[uint64]int{}}, silent
+	return dialLink(t.Context(), silent.Addr().String(), Config{}, new(framedserver.Pacer)), silent
 }
 
 // forward sends a request of about this length, on a new client connection of the store's.

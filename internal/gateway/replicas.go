@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
 // forgetAfter is how long the others must go on without naming a replica before it is left alone.
@@ -23,6 +23,7 @@ type replicaID struct{ cluster, member uint64 }
 type replicas struct {
 	config  Config
 	running sync.WaitGroup
+	pacer   framedserver.Pacer
 
 	mu    sync.Mutex
 	links map[replicaID]*link
@@ -59,7 +60,7 @@ func (r *replicas) keep(ctx context.Context, address string) {
 	var trouble string
 	for tick := time.Tick(wire.GatewayPeriod); ctx.Err() == nil && !r.forget(address); <-tick {
 		if l == nil {
-			l = &link{stores: map[uint64]int{}, conn: framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: r.config.TLS, Gap: writeGap})}
+			l = dialLink(ctx, address, r.config, &r.pacer)
 		}
 		status, err := l.announce(r.config.Advertise)
 		if err == nil {

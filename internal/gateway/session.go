@@ -13,8 +13,8 @@ import (
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
-// clientRequests is how many of a connection's requests may await their answer, or the client's
-// reading it. Past that the connection is not read.
+// clientRequests is how many of a connection's requests may await their answer.
+// Past that the connection is not read.
 const clientRequests = 256
 
 // session serves one client's connection, which is meant for one replica.
@@ -41,7 +41,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 	defer cancel()
 	s.clients.Add(1)
 	defer s.clients.Add(-1)
-	c := &session{server: s, guard: framedserver.NewGuard(ctx), outbox: framedserver.NewOutbox(ctx, conn, clientRequests)}
+	c := &session{server: s, guard: framedserver.NewGuard(ctx), outbox: framedserver.NewOutbox(conn, func(int) {})}
 	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.intake, func() { _ = conn.Close() }
 	reader := wire.NewFrameReader(conn)
 	for more := true; more; {
@@ -52,7 +52,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn) {
 // serveSome handles the frames that have arrived, and reports whether to go on.
 func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) bool {
 	_, length, err := reader.Peek()
-	if err != nil {
+	if err != nil || c.outbox.Drained(ctx) != nil {
 		return false
 	}
 	if isLong(length) {
@@ -86,7 +86,7 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 		c.replica, c.link = replicaID{cluster: d.Uint(), member: d.Uint()}, nil
 		return true
 	}
-	if c.outbox.Reserve(ctx) != nil {
+	if c.outbox.Reserve(ctx, clientRequests) != nil {
 		return false
 	}
 	var to framedserver.Replier = c.outbox
@@ -99,17 +99,19 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 	}
 	if err != nil {
 		c.outbox.Reply(frame.ID, nil, err)
+		c.outbox.Flush()
 		return true
 	}
-	if c.link == nil || c.link.conn.Failed() {
+	if c.link == nil || c.link.conn.Err() != nil {
 		c.link = c.server.replicas.find(c.replica)
 		if c.link == nil {
 			return false
 		}
 	}
 	if frame.Op == wire.OpStatus {
-		c.outbox.Reply(frame.ID, nil, nil)
-		return true
+		frame.Body = nil // A watch would be the whole link's.
+	} else if frame.Op == wire.OpReport {
+		c.outbox.SetPace(c.link.pace())
 	}
 	c.forward(ctx, frame, to)
 	return true
@@ -126,15 +128,18 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	if err := c.link.admit(r); err != nil {
 		c.server.overloads.Add(1)
 		r.finish(nil, err)
+		to.Flush()
 		return
 	}
-	c.server.requests.Add(1)
+	if r.op != wire.OpStatus {
+		c.server.requests.Add(1)
+	}
 	if !isLong(r.length) {
 		c.link.conn.Send(frame.Op, frame.Body, r)
 		return
 	}
 	c.received()
-	ctx, hangUp := context.WithCancel(ctx)
+	ctx, hangUp := context.WithTimeout(ctx, framed.DeadAfter)
 	defer hangUp()
 	target := framed.Target{Address: c.link.conn.Target.Address, ClusterID: c.replica.cluster}
 	framed.Dial(ctx, target, framed.Options{TLS: c.server.replicas.config.TLS}).Send(frame.Op, frame.Body, r)
@@ -142,7 +147,7 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 }
 
 // check refuses what the caller may not do, since the replica sees only the gateway's certificate.
-// It also keeps out whatever the replica would answer in order, holding up every other client.
+// It also keeps out whatever would hold up every other client on the link.
 func (c *session) check(frame wire.Frame) (err error) {
 	if err := c.guard.Admit(frame.Op); err != nil {
 		return err

@@ -8,7 +8,9 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/consensus/blockfile"
+	"quarry.example/quarry/server/internal/replica/reading"
 )
 
 const (
@@ -43,7 +45,7 @@ func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error
 		if err == nil {
 			err = out.Flush()
 		}
-		done <- refused(err)
+		done <- consensus.Refusal(err)
 	}()
 	select {
 	case err := <-done:
@@ -64,12 +66,12 @@ func (w backupWriter) Write(p []byte) (int, error) {
 	defer w.stuck.Stop()
 	for chunk := range slices.Chunk(p, backupChunkBytes) {
 		w.stuck.Reset(backupPatience)
-		encode := func(_ *mapReader, out []byte) ([]byte, error) {
-			return appendMessage(out, &quarryv1.BackupResponse{Chunk: chunk})
+		encode := func(out []byte) ([]byte, error) {
+			return reading.Append(out, &quarryv1.BackupResponse{Chunk: chunk})
 		}
-		err := w.caller.work(w.ctx, read{answer: encode}, time.Time{}, w.exchange.keep)
+		err := w.caller.Work(w.ctx, encode, w.exchange.Keep)
 		if err == nil {
-			err = w.exchange.send(pageBytes)
+			err = w.exchange.Send(4 * backupChunkBytes)
 		}
 		if err != nil {
 			return 0, err

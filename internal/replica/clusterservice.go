@@ -11,26 +11,14 @@ import (
 // clusterService holds the operations on the consensus node.
 type clusterService struct{ *Server }
 
-// role returns the part of the replica's status that clients probe for: cheap, and needing no
-// lock that applying takes. Its Serving says only that the replica has caught up since it started:
-// clients go by Behind and Stuck as well.
-func (s *Server) role() *quarryv1.StatusResponse {
-	node := s.node.Status()
-	status := &quarryv1.StatusResponse{
-		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
-		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
-		Commit: node.Commit, Applied: node.Applied, Elections: node.Elections,
-		Behind: s.readProbe.behind(), Stuck: s.readProbe.stuck(), Gateways: s.gateways.list(),
-	}
-	for _, m := range node.Members {
-		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Match: m.Match})
-	}
-	return status
-}
-
 func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
 	health := s.node.CheckHealth(ctx)
-	status, stats := s.role(), s.state.Map.Stats()
+	node := s.node.Status()
+	status, stats := s.role(node), s.state.Map.Stats()
+	status.Commit, status.Applied, status.Elections = node.Commit, node.Applied, node.Elections
+	for i, m := range node.Members {
+		status.Members[i].Match = m.Match
+	}
 	status.Serving, status.Phase, status.Reason, status.Unreachable = health.Serving, health.State, health.Reason, health.Unreachable
 	if !status.Serving && status.Leader == status.Id {
 		status.Leader = 0 // It may have been deposed without hearing of it.
@@ -40,9 +28,9 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.DepartedIds, status.MapMemoryBytes = uint64(stats.DepartedIDs), uint64(stats.MemoryBytes)
 	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)
 	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
-	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.metrics.overloads.Load(), s.metrics.lookups.Load(), s.metrics.sizes.Load()
+	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.writes.Overloads.Load(), s.reads.Lookups.Load(), s.reads.Sizes.Load()
 	if request.GetSyncs() {
-		status.ReportLatency, status.ReportLatencySumMicros = s.metrics.latency.buckets(), s.metrics.latency.sumMicros.Load()
+		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()
 		for _, second := range s.node.SyncTimes() {
 			status.SlowestSyncs = append(status.SlowestSyncs, &quarryv1.SlowestSync{UnixSeconds: second.Unix, Micros: second.Slowest.Microseconds()})
 		}
@@ -52,22 +40,22 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 
 func (s clusterService) Init(ctx context.Context, request *quarryv1.InitRequest) (*quarryv1.InitResponse, error) {
 	err := s.node.Init(ctx, request.GetAddresses())
-	return &quarryv1.InitResponse{ClusterId: s.node.ClusterID()}, refused(err)
+	return &quarryv1.InitResponse{ClusterId: s.node.ClusterID()}, consensus.Refusal(err)
 }
 
 func (s clusterService) AddMember(ctx context.Context, request *quarryv1.AddMemberRequest) (*quarryv1.AddMemberResponse, error) {
 	id, err := s.node.AddMember(ctx, request.GetAddress(), request.GetLearner())
-	return &quarryv1.AddMemberResponse{Id: id}, refused(err)
+	return &quarryv1.AddMemberResponse{Id: id}, consensus.Refusal(err)
 }
 
 func (s clusterService) RemoveMember(ctx context.Context, request *quarryv1.RemoveMemberRequest) (*quarryv1.RemoveMemberResponse, error) {
-	return &quarryv1.RemoveMemberResponse{}, refused(s.node.RemoveMember(ctx, request.GetId()))
+	return &quarryv1.RemoveMemberResponse{}, consensus.Refusal(s.node.RemoveMember(ctx, request.GetId()))
 }
 
 func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.TransferLeaderRequest) (*quarryv1.TransferLeaderResponse, error) {
-	return &quarryv1.TransferLeaderResponse{}, refused(s.node.TransferLeadership(ctx, request.GetId()))
+	return &quarryv1.TransferLeaderResponse{}, consensus.Refusal(s.node.TransferLeadership(ctx, request.GetId()))
 }
 
 func (s clusterService) ForceRecover(ctx context.Context, _ *quarryv1.ForceRecoverRequest) (*quarryv1.ForceRecoverResponse, error) {
-	return &quarryv1.ForceRecoverResponse{}, refused(s.node.ForceRecover(ctx))
+	return &quarryv1.ForceRecoverResponse{}, consensus.Refusal(s.node.ForceRecover(ctx))
 }

@@ -7,9 +7,13 @@ import (
 	"io"
 	"time"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/buffers"
 )
 
 // About what an open call takes: its goroutine and, on a stream of requests, what is read ahead.
@@ -21,10 +25,17 @@ type exchange interface {
 	// is valid until free is called.
 	next() (length int, err error)
 	receive(length int) (request []byte, free func(), err error)
-	// keep copies an answer, and counts it as owed to the client. send then sends it, and waits until
-	// no more than so many bytes of this call's are unwritten.
-	keep(answer []byte)
-	send(unwritten int) error
+	reading.Stream
+}
+
+// caller is a client on one of the replica's transports.
+type caller struct {
+	reading.Caller
+	server *Server
+}
+
+func (s *Server) newCaller(over *reading.Transport, client *budget.Client) caller {
+	return caller{Caller: reading.Caller{Service: s.reads, Transport: over, Client: client}, server: s}
 }
 
 // serve runs one call of an operation.
@@ -33,25 +44,25 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 		return c.refuse(ctx, err)
 	}
 	if op.writes {
-		c.client.Writes()
+		c.Client.Writes()
 	} else {
-		c.client.Grow(callBytes)
-		defer c.client.Grow(-callBytes)
+		c.Client.Grow(callBytes)
+		defer c.Client.Grow(-callBytes)
 	}
 	x = limited{exchange: x, op: op}
 	if op.stream != nil {
 		return op.stream(ctx, c, x)
 	}
-	request, free, err := c.receive(ctx, x, time.Now().Add(readPatience))
+	request, free, err := c.receive(ctx, x, time.Now().Add(reading.Patience))
 	if err != nil {
 		return c.refuse(ctx, err)
 	}
 	if op.read != nil {
 		// Its patience starts again, or a long request would be received only to be refused.
-		err = c.finish(ctx, c.begin(op.read, request), time.Now().Add(readPatience), x.keep)
+		err = c.Finish(ctx, c.Begin(op.read, request), time.Now().Add(reading.Patience), x.Keep)
 	} else {
 		if !op.writes {
-			c.pace(ctx)
+			c.Pace(ctx)
 		}
 		err = keepResponse(ctx, op, request, x)
 	}
@@ -59,20 +70,18 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	if err != nil {
 		return err
 	}
-	return x.send(anyBytes)
+	// A call's debts end with it. Only the shortest answers are left to share a write with the call's end.
+	return x.Send(buffers.LeastBytes)
 }
-
-// anyBytes has send return without waiting.
-const anyBytes = 1 << 30
 
 func keepResponse(ctx context.Context, op *operation, request []byte, x exchange) error {
 	response, err := op.call(ctx, request)
 	if err != nil {
 		return err
 	}
-	answer, err := appendMessage(nil, response)
+	answer, err := reading.Append(nil, response)
 	if err == nil {
-		x.keep(answer)
+		x.Keep(answer)
 	}
 	return err
 }
@@ -83,9 +92,9 @@ func (c *caller) refuse(ctx context.Context, cause error) error {
 		cause = refusal.Invalid.Because("the call has no request")
 	}
 	if !errors.Is(cause, refusal.Overloaded) {
-		c.pace(ctx)
+		c.Pace(ctx)
 	}
-	return refused(cause)
+	return consensus.Refusal(cause)
 }
 
 // limited refuses a request that is too long for its operation.
@@ -108,12 +117,12 @@ func (c *caller) receive(ctx context.Context, x exchange, deadline time.Time) (r
 	if err != nil {
 		return nil, nil, err
 	}
-	if length <= budget.SmallRequestBytes || c.admitted {
+	if length <= budget.SmallRequestBytes || c.Transport == reading.OverHTTP { // The HTTP port has admitted it.
 		return x.receive(length)
 	}
-	c.client.Grow(streamWindowBytes)
-	release, err := c.client.Admit(ctx, length, deadline)
-	c.client.Grow(-streamWindowBytes)
+	c.Client.Grow(streamWindowBytes)
+	release, err := c.Client.Admit(ctx, length, deadline)
+	c.Client.Grow(-streamWindowBytes)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -126,11 +135,19 @@ func (c *caller) receive(ctx context.Context, x exchange, deadline time.Time) (r
 }
 
 // receiveOne is for a stream that has one request.
-func receiveOne[T any, Request message[T]](ctx context.Context, c *caller, x exchange) (Request, error) {
-	body, free, err := c.receive(ctx, x, time.Now().Add(readPatience))
+func receiveOne[T any, Request reading.Message[T]](ctx context.Context, c *caller, x exchange) (Request, error) {
+	body, free, err := c.receive(ctx, x, time.Now().Add(reading.Patience))
 	if err != nil {
 		return nil, c.refuse(ctx, err)
 	}
 	defer free()
-	return decode[T, Request](body)
+	return reading.Decode[T, Request](body)
+}
+
+func watch(ctx context.Context, c *caller, x exchange) error {
+	request, err := receiveOne[quarryv1.WatchRequest](ctx, c, x)
+	if err != nil {
+		return err
+	}
+	return c.Watch(ctx, request, x)
 }

@@ -7,8 +7,10 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/writing"
 )
 
 const subscriptionsPerPage = 256
@@ -20,7 +22,7 @@ func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *qu
 	if err := hostport.CheckAdvertised(request.GetAddress()); err != nil {
 		return nil, err
 	}
-	return writeMessage(ctx, s.Server, state.RegisterFeedServer, request, new(quarryv1.RegisterFeedServerResponse))
+	return writing.WriteMessage(ctx, s.writes, state.RegisterFeedServer, request, new(quarryv1.RegisterFeedServerResponse))
 }
 
 func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
@@ -33,7 +35,7 @@ func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarry
 	}
 	// Where the load lies is soft state on the leader, and stays out of the log.
 	request.Writes, request.Subscriptions = &quarryv1.KeyLoad{Total: request.GetWrites().GetTotal()}, nil
-	response, err := writeMessage(ctx, s.Server, state.RenewFeedLease, request, new(quarryv1.RenewFeedLeaseResponse))
+	response, err := writing.WriteMessage(ctx, s.writes, state.RenewFeedLease, request, new(quarryv1.RenewFeedLeaseResponse))
 	if err == nil {
 		s.planner.Note(request.GetAddress(), load)
 	}
@@ -45,15 +47,15 @@ func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quar
 	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
 		return nil, err
 	}
-	return writeMessage(ctx, s.Server, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
+	return writing.WriteMessage(ctx, s.writes, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
 }
 
 func (s feedRegistryService) DropSubscription(ctx context.Context, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
-	return writeMessage(ctx, s.Server, state.DropSubscription, request, new(quarryv1.DropSubscriptionResponse))
+	return writing.WriteMessage(ctx, s.writes, state.DropSubscription, request, new(quarryv1.DropSubscriptionResponse))
 }
 
 func (s feedRegistryService) SetRetention(ctx context.Context, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
-	return writeMessage(ctx, s.Server, state.SetRetention, request, new(quarryv1.SetRetentionResponse))
+	return writing.WriteMessage(ctx, s.writes, state.SetRetention, request, new(quarryv1.SetRetentionResponse))
 }
 
 func (s feedRegistryService) ListFeedServers(_ *quarryv1.ListFeedServersRequest) *quarryv1.ListFeedServersResponse {
@@ -61,7 +63,7 @@ func (s feedRegistryService) ListFeedServers(_ *quarryv1.ListFeedServersRequest)
 }
 
 func (s feedRegistryService) ListSubscriptions(request *quarryv1.ListSubscriptionsRequest) *quarryv1.ListSubscriptionsResponse {
-	page, more := trimPage(s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli()))
+	page, more := reading.TrimPage(s.state.Subscriptions(request.GetAfter(), pageLimit(request.GetLimit(), subscriptionsPerPage), time.Now().UnixMilli()))
 	return &quarryv1.ListSubscriptionsResponse{Subscriptions: page, More: more}
 }
 

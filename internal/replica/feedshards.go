@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/shard"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/writing"
 )
 
 func (s *Server) feedDirectory() *quarryv1.ListFeedServersResponse {
@@ -41,7 +42,7 @@ func (s *Server) placeFeedShards(ctx context.Context) {
 		}
 		if plan := s.planner.Plan(directory, regions); plan != nil {
 			// A plan that is lost or out of date is made again.
-			_, _ = writeMessage(ctx, s, state.AssignFeedShards, plan, new(emptypb.Empty))
+			_, _ = writing.WriteMessage(ctx, s.writes, state.AssignFeedShards, plan, new(emptypb.Empty))
 		}
 	}
 }

@@ -3,16 +3,18 @@ package replica
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/buffers"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -25,7 +27,7 @@ var grpcOptions = []grpc.ServerOption{
 }
 
 // registerGRPC serves each method of the services by its operation.
-func (s *Server) registerGRPC() error {
+func (s *Server) registerGRPC() {
 	for _, service := range services {
 		methods := slices.Clone(service.Streams)
 		for _, unary := range service.Methods {
@@ -34,22 +36,22 @@ func (s *Server) registerGRPC() error {
 		for i, method := range methods {
 			op := s.operations["/"+service.ServiceName+"/"+method.StreamName]
 			if op == nil {
-				return fmt.Errorf("the method %s has no operation", method.StreamName)
+				panic("the method " + method.StreamName + " has no operation")
 			}
-			over := &overGRPC
+			over := reading.OverGRPC
 			if method.ServerStreams {
-				over = &overStream
+				over = reading.OverStream
 			}
 			methods[i].Handler = func(_ any, stream grpc.ServerStream) error {
 				ctx := stream.Context()
-				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: make(chan struct{}, 1)}
-				x.caller = caller{transport: over, server: s, client: port.ClientOf(ctx)}
+				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: wake.NewSignal()}
+				x.caller = s.newCaller(over, port.ClientOf(ctx))
+				defer x.writeOff()
 				return x.serve(ctx, op, x)
 			}
 		}
 		s.port.GRPC.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, Streams: methods, Metadata: service.Metadata}, nil)
 	}
-	return nil
 }
 
 // grpcExchange is a gRPC call. It is also the pool of its answers' buffers, which is how gRPC says
@@ -59,8 +61,12 @@ type grpcExchange struct {
 	stream     grpc.ServerStream
 	oneRequest bool
 	kept       *[]byte
-	unwritten  atomic.Int64
-	written    chan struct{}
+	written    wake.Signal
+
+	mu sync.Mutex
+	// unwritten is what the client is owed on this call, until that has ended.
+	unwritten int
+	ended     bool
 }
 
 func (x *grpcExchange) next() (int, error) { return port.NextLength(x.stream) }
@@ -74,40 +80,60 @@ func (x *grpcExchange) receive(length int) (request []byte, free func(), err err
 	if length <= budget.SmallRequestBytes {
 		return pieces.Materialize(), func() {}, nil
 	}
-	buf := getBuffer(length)
+	buf := buffers.Get(length)
 	pieces.CopyTo(*buf)
-	return *buf, func() { putBuffer(buf) }, nil
+	return *buf, func() { buffers.Put(buf) }, nil
 }
 
-func (x *grpcExchange) keep(answer []byte) {
+func (x *grpcExchange) Keep(answer []byte) {
 	x.kept = x.Get(len(answer))
 	copy(*x.kept, answer)
 }
 
-func (x *grpcExchange) send(unwritten int) error {
-	err := x.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(x.kept, x)})
-	for ctx := x.stream.Context(); err == nil && x.unwritten.Load() > int64(unwritten); {
+func (x *grpcExchange) Send(unwritten int) (err error) {
+	if x.kept != nil {
+		err = x.stream.SendMsg(mem.BufferSlice{mem.NewBuffer(x.kept, x)})
+		x.kept = nil
+	}
+	for ctx := x.stream.Context(); err == nil && x.owe(0) > unwritten; {
 		select {
 		case <-x.written:
 		case <-ctx.Done():
-			err = refused(ctx.Err())
+			err = consensus.Refusal(ctx.Err())
 		}
 	}
 	return err
 }
 
 func (x *grpcExchange) Get(length int) *[]byte {
-	buf := getBuffer(length)
-	x.unwritten.Add(int64(cap(*buf)))
-	x.client.Owe(cap(*buf))
+	buf := buffers.Get(length)
+	x.owe(cap(*buf))
 	return buf
 }
 
 func (x *grpcExchange) Put(buf *[]byte) {
-	x.unwritten.Add(int64(-cap(*buf)))
-	x.client.Owe(-cap(*buf))
-	putBuffer(buf)
-	raise(x.written)
+	x.owe(-cap(*buf))
+	buffers.Put(buf)
+	x.written.Raise()
+}
+
+// owe adds to what is unwritten, and returns that.
+func (x *grpcExchange) owe(bytes int) int {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if !x.ended && bytes != 0 {
+		x.unwritten += bytes
+		x.Client.Owe(bytes)
+	}
+	return x.unwritten
+}
+
+// writeOff ends the call's debts, since gRPC drops a cancelled call's answers without freeing them.
+func (x *grpcExchange) writeOff() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.Client.Owe(-x.unwritten)
+	x.unwritten, x.ended = 0, true
 }
 
 // reportStream hands the gRPC stream to the write path, which has its own bounds.
@@ -116,23 +142,5 @@ func (s mapService) reportStream(_ context.Context, _ *caller, x exchange) error
 	if !ok {
 		return fmt.Errorf("%s needs gRPC", quarryv1.MapService_Report_FullMethodName)
 	}
-	return s.Report(&grpc.GenericServerStream[quarryv1.ReportRequest, quarryv1.ReportResponse]{ServerStream: carrier.stream})
+	return s.writes.Report(carrier.stream)
 }
-
-// buffers holds spare buffers by the power of two of their capacity. gRPC's own pools would clear
-// each one, and it gives back none of 1 KiB or less.
-var buffers [bits.UintSize]sync.Pool
-
-const leastBufferBytes = 2 << 10
-
-func getBuffer(length int) *[]byte {
-	power := bits.Len(uint(max(length, leastBufferBytes) - 1))
-	buf, ok := buffers[power].Get().(*[]byte)
-	if !ok {
-		buf = new(make([]byte, 1<<power))
-	}
-	*buf = (*buf)[:length]
-	return buf
-}
-
-func putBuffer(buf *[]byte) { buffers[bits.Len(uint(cap(*buf)-1))].Put(buf) }

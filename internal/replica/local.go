@@ -11,6 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
 
@@ -23,7 +26,7 @@ const jsonGrowth = 12
 func (s *Server) Local() grpc.ClientConnInterface { return localConn{s} }
 
 // Budget returns the budget that every connection to this replica must join.
-func (s *Server) Budget() *budget.Budget { return s.budget }
+func (s *Server) Budget() *budget.Budget { return s.reads.Budget }
 
 type localConn struct{ server *Server }
 
@@ -45,8 +48,8 @@ func (l localConn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	}
 	headers, _ := metadata.FromOutgoingContext(ctx)
 	return &localExchange{
-		caller: caller{transport: &overHTTP, server: l.server, client: budget.ClientOf(ctx)}, op: op,
-		ctx: metadata.NewIncomingContext(ctx, headers), asks: make(chan struct{}, 1), answers: make(chan []byte),
+		caller: l.server.newCaller(reading.OverHTTP, budget.ClientOf(ctx)), op: op,
+		ctx: metadata.NewIncomingContext(ctx, headers), asks: wake.NewSignal(), answers: make(chan []byte),
 	}, nil
 }
 
@@ -58,7 +61,7 @@ type localExchange struct {
 	request, kept []byte
 	// asks says that the caller wants another answer, and so has written the one before. err is set before
 	// answers is closed.
-	asks     chan struct{}
+	asks     wake.Signal
 	answers  chan []byte
 	err      error
 	answered bool
@@ -68,13 +71,13 @@ func (x *localExchange) next() (int, error) { return len(x.request), nil }
 
 func (x *localExchange) receive(int) ([]byte, func(), error) { return x.request, func() {}, nil }
 
-func (x *localExchange) keep(answer []byte) {
+func (x *localExchange) Keep(answer []byte) {
 	x.kept = slices.Clone(answer)
-	x.client.Owe(jsonGrowth * len(answer))
+	x.Client.Owe(jsonGrowth * len(answer))
 }
 
-func (x *localExchange) send(int) error {
-	defer x.client.Owe(-jsonGrowth * len(x.kept))
+func (x *localExchange) Send(int) error {
+	defer x.Client.Owe(-jsonGrowth * len(x.kept))
 	select {
 	case x.answers <- x.kept:
 	case <-x.ctx.Done():
@@ -83,7 +86,7 @@ func (x *localExchange) send(int) error {
 	case <-x.asks:
 		return nil
 	case <-x.ctx.Done():
-		return refused(x.ctx.Err())
+		return consensus.Refusal(x.ctx.Err())
 	}
 }
 
@@ -100,7 +103,7 @@ func (x *localExchange) SendMsg(request any) (err error) {
 
 func (x *localExchange) RecvMsg(response any) error {
 	if x.answered {
-		raise(x.asks)
+		x.asks.Raise()
 	}
 	var answer []byte
 	answer, x.answered = <-x.answers

@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
@@ -24,9 +25,7 @@ type operation struct {
 	// writes marks the connection as a store's, which keeps its place when there are too many.
 	writes bool
 
-	// read checks a request and says what answering it takes. It runs before the read has a turn, so
-	// it leaves a long request undecoded.
-	read func(codec, []byte) (read, error)
+	read reading.Open
 	// call answers outside the read budget.
 	call func(context.Context, []byte) (proto.Message, error)
 	// stream serves a call of many requests or responses.
@@ -46,23 +45,23 @@ func (s *Server) listOperations() []operation {
 		{method: pb.MapService_AllocateIds_FullMethodName, frame: wire.OpIDs, maxBytes: command, writes: true, call: call(maps.AllocateIDs)},
 		{method: pb.MapService_AllocateTimestamps_FullMethodName, frame: wire.OpTimestamps, maxBytes: command, writes: true, call: call(maps.AllocateTimestamps)},
 
-		{method: pb.MapService_Lookup_FullMethodName, frame: wire.OpLookup, maxBytes: longest, read: s.lookup},
-		{method: pb.MapService_LookupStream_FullMethodName, maxBytes: longest, stream: readStream(s.lookup)},
-		{method: pb.MapService_Scan_FullMethodName, frame: wire.OpScan, maxBytes: readBytes, read: s.scan},
-		{method: pb.MapService_Size_FullMethodName, frame: wire.OpSize, maxBytes: readBytes, read: s.size},
-		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.cut},
-		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.storeTotals},
-		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: list(maps.ListStores)},
-		{method: pb.MapService_Watch_FullMethodName, maxBytes: readBytes, stream: s.watch},
+		{method: pb.MapService_Lookup_FullMethodName, frame: wire.OpLookup, maxBytes: longest, read: s.reads.Lookup},
+		{method: pb.MapService_LookupStream_FullMethodName, maxBytes: longest, stream: readStream(s.reads.Lookup)},
+		{method: pb.MapService_Scan_FullMethodName, frame: wire.OpScan, maxBytes: readBytes, read: s.reads.Scan},
+		{method: pb.MapService_Size_FullMethodName, frame: wire.OpSize, maxBytes: readBytes, read: s.reads.Size},
+		{method: pb.MapService_Cut_FullMethodName, maxBytes: readBytes, read: s.reads.Cut},
+		{method: pb.MapService_StoreTotals_FullMethodName, maxBytes: readBytes, read: s.reads.StoreTotals},
+		{method: pb.MapService_ListStores_FullMethodName, maxBytes: readBytes, read: reading.List(maps.ListStores)},
+		{method: pb.MapService_Watch_FullMethodName, maxBytes: readBytes, stream: watch},
 
 		{method: pb.FeedRegistryService_RegisterFeedServer_FullMethodName, maxBytes: command, writes: true, call: call(feeds.RegisterFeedServer)},
 		{method: pb.FeedRegistryService_RenewFeedLease_FullMethodName, maxBytes: longest, writes: true, call: call(feeds.RenewFeedLease)},
 		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: call(feeds.SaveSubscription)},
 		{method: pb.FeedRegistryService_DropSubscription_FullMethodName, maxBytes: command, call: call(feeds.DropSubscription)},
 		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
-		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, maxBytes: readBytes, read: list(feeds.ListFeedServers)},
-		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: list(feeds.ListSubscriptions)},
-		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: list(feeds.GetRetention)},
+		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListFeedServers)},
+		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListSubscriptions)},
+		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.GetRetention)},
 
 		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
 
@@ -88,38 +87,15 @@ func (o *operation) checkLength(length int) error {
 	return nil
 }
 
-// message is a pointer to a protobuf message.
-type message[T any] interface {
-	*T
-	proto.Message
-}
-
-func decode[T any, Request message[T]](body []byte) (Request, error) {
-	request := Request(new(T))
-	return request, refusal.Invalid.If(proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, request))
-}
-
 // call makes an operation's call of a function from request to response.
-func call[T any, Request message[T], Response proto.Message](
+func call[T any, Request reading.Message[T], Response proto.Message](
 	answer func(context.Context, Request) (Response, error),
 ) func(context.Context, []byte) (proto.Message, error) {
 	return func(ctx context.Context, body []byte) (proto.Message, error) {
-		request, err := decode[T, Request](body)
+		request, err := reading.Decode[T, Request](body)
 		if err != nil {
 			return nil, err
 		}
 		return answer(ctx, request)
 	}
-}
-
-// list makes an operation's read of a function that lists from the state's tables.
-func list[T any, Request message[T], Response proto.Message](answer func(Request) Response) func(codec, []byte) (read, error) {
-	return func(_ codec, body []byte) (read, error) {
-		request, err := decode[T, Request](body)
-		return read{answer: func(_ *mapReader, out []byte) ([]byte, error) { return appendMessage(out, answer(request)) }}, err
-	}
-}
-
-func appendMessage(out []byte, m proto.Message) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(out, m)
 }

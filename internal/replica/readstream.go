@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/reading"
 )
 
 // A client's reads are taken this far ahead of their answers, or by one request if that is larger.
@@ -24,14 +24,14 @@ func aheadWeight(length int) int64 {
 
 // readStream serves a read on a stream. It keeps receiving while earlier requests wait, so that they
 // share ReadIndex batches.
-func readStream(open func(codec, []byte) (read, error)) func(context.Context, *caller, exchange) error {
+func readStream(open reading.Open) func(context.Context, *caller, exchange) error {
 	type received struct {
-		pendingRead
+		reading.Read
 		free func()
 	}
 	return func(ctx context.Context, c *caller, x exchange) error {
-		c.client.Grow(readStreamBytes)
-		defer c.client.Grow(-readStreamBytes)
+		c.Client.Grow(readStreamBytes)
+		defer c.Client.Grow(-readStreamBytes)
 		waiting, room := make(chan received, aheadRequests), semaphore.NewWeighted(aheadBytes)
 		// Only this function's return ends a receive, so what is left over is freed behind it.
 		defer func() {
@@ -49,7 +49,7 @@ func readStream(open func(codec, []byte) (read, error)) func(context.Context, *c
 				if ended = err; err != nil {
 					return
 				}
-				r := received{c.begin(open, request), free}
+				r := received{c.Begin(open, request), free}
 				if ended = room.Acquire(ctx, aheadWeight(len(request))); ended != nil {
 					free()
 					return
@@ -57,18 +57,20 @@ func readStream(open func(codec, []byte) (read, error)) func(context.Context, *c
 				waiting <- r
 			}
 		}()
-		var batch *consensus.ReadBatch
+		var previous reading.Read
+		defer func() { _ = x.Send(0) }() // The call's debts end with it, so it lasts as long as they do.
 		for r := range waiting {
-			r.pipelined, batch = r.batch == batch && batch != nil, r.batch
-			err := c.finish(ctx, r.pendingRead, time.Time{}, x.keep)
+			r.Follows(&previous)
+			previous = r.Read
+			err := c.Finish(ctx, r.Read, time.Time{}, x.Keep)
 			r.free()
 			if err == nil {
-				err = x.send(streamUnwrittenBytes)
+				err = x.Send(streamUnwrittenBytes)
 			}
 			if err != nil {
 				return err
 			}
-			room.Release(aheadWeight(r.requestBytes))
+			room.Release(aheadWeight(r.Bytes()))
 		}
 		if errors.Is(ended, io.EOF) {
 			return nil

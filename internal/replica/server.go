@@ -1,6 +1,6 @@
 // Package replica is one metadata replica: it joins the replicated state to the consensus node, and
 // serves both to clients, over gRPC and the framed protocol. operations.go lists what it serves, for
-// every transport, and package budget keeps reads from delaying writes.
+// every transport. Packages reading and writing do the work.
 //
 // Open binds the port and reads the disk. The caller must then call Run, once.
 package replica
@@ -17,16 +17,17 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/shardplan"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/framedserver"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -48,19 +49,17 @@ type Config struct {
 
 // Server is one replica.
 type Server struct {
-	port      *port.Server
-	node      *consensus.Node
-	state     *state.Machine
-	proposals *proposals
-	intake    *framedserver.Intake
-	metrics   metrics
-	readProbe readProbe
-	gateways  gateways
-	planner   shardplan.Planner
+	port     *port.Server
+	node     *consensus.Node
+	state    *state.Machine
+	reads    *reading.Service
+	writes   *writing.Service
+	topology topology
+	gateways gateways
+	planner  shardplan.Planner
 	// mapRegions is at most a second old. Every subscriber asks for it, and must not take the tree's lock.
 	mapRegions atomic.Uint64
 
-	budget *budget.Budget
 	// operations go by their gRPC method, and framed by their op.
 	operations map[string]*operation
 	framed     [1 << 8]*operation
@@ -68,33 +67,31 @@ type Server struct {
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
-	s := &Server{state: state.New(config.Logger), budget: newBudget(), operations: map[string]*operation{}}
-	s.intake = framedserver.NewIntake()
-	s.proposals = &proposals{state: s.state, metrics: &s.metrics}
+	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}}
+	s.writes = writing.New(s.state)
+	var err error
+	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {
+		s.state.Map.Close()
+		return nil, err
+	}
+	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.writes)
+	if err != nil {
+		s.state.Map.Close()
+		return nil, errors.Join(err, s.port.Close())
+	}
+	s.writes.Bind(s.node)
+	s.reads = reading.New(s.node, s.state)
+	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
 	for _, op := range s.listOperations() {
 		s.operations[op.method] = &op
 		if op.frame != 0 {
 			s.framed[op.frame] = &op
 		}
 	}
-	var err error
-	s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...)
-	if err != nil {
-		s.state.Map.Close()
-		return nil, err
-	}
-	if err = s.registerGRPC(); err == nil {
-		s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.proposals)
-	}
-	if err != nil {
-		s.state.Map.Close()
-		return nil, errors.Join(err, s.port.Close())
-	}
+	s.registerGRPC()
 	s.setHealth(false)
-	s.proposals.wake = s.node.Wake
-	s.proposals.version = func() state.Version { return max(state.Version(s.node.AgreedVersion()), s.state.Version()) }
 
-	s.port.Join = s.budget.Join
+	s.port.Join = s.reads.Budget.Join
 	s.port.Handle(wire.Protocol, s.serveFrames)
 	s.port.Handle(peerProtocol, func(ctx context.Context, conn net.Conn) {
 		if err := security.PeerOf(ctx).May(security.OpRaft); err != nil {
@@ -127,9 +124,8 @@ func (s *Server) Run(ctx context.Context) error {
 	defer stopServing()
 	running.Go(func() { s.port.Serve(serving) })
 	running.Go(func() { s.state.Map.Run(serving) })
-	running.Go(func() { s.budget.Run(serving) })
-	running.Go(func() { s.adjustShares(serving) })
-	running.Go(func() { s.probeReads(serving) })
+	running.Go(func() { s.reads.Run(serving) })
+	running.Go(func() { s.topology.run(serving) })
 	running.Go(func() { s.publishHealth(serving) })
 	running.Go(func() { s.gateways.expire(serving) })
 	running.Go(func() { s.countUptime(serving) })
@@ -158,18 +154,4 @@ func (s *Server) checkCluster(wanted uint64) error {
 		return refusal.WrongCluster.Because("this replica belongs to cluster %d, not %d", own, wanted)
 	}
 	return nil
-}
-
-// refused gives an error of the consensus node or the map its reason.
-func refused(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, consensus.ErrNotReady), errors.Is(err, regionmap.ErrNotReady):
-		return refusal.NotReady.If(err)
-	case errors.Is(err, consensus.ErrRefused), errors.Is(err, consensus.ErrAlreadyInitialised):
-		return refusal.Invalid.If(err)
-	default:
-		return refusal.From(err)
-	}
 }

@@ -1,47 +1,42 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"net"
 	"time"
 
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/reading"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/writing"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
-// gatewayAheadBytes is aheadBytes for a gateway's connection. That carries reports too, so it is
-// always read, and past this its reads are refused.
-const gatewayAheadBytes = 8 << 20
+// A gateway counts a request as answered a moment before its reservation here ends.
+const gatewayRequests = 2 * framedserver.GatewayRequests
 
-var errGatewayReads = refusal.Overloaded.Because("this replica has too many reads waiting from the gateway")
-
-// session serves one framed connection. Its goroutine reads the socket and answers only what needs
-// no wait. Writes are answered by way of the outbox, and reads by framedReads.
+// session serves one framed connection. Its goroutine reads the socket, and others write the answers.
 type session struct {
 	caller
-	conn      net.Conn
 	guard     *framedserver.Guard
 	clusterID uint64
 	outbox    *framedserver.Outbox
-	sender    sender
-	reads     *framedReads
-	// writes and gateway say what the connection has been used for.
-	writes, gateway bool
-	// unwoken says that reads has not been told of the latest.
-	unwoken bool
-	out     []byte
+	sender    writing.Sender
+	pipeline  *reading.Pipeline
+	// writes says that the connection has carried one.
+	writes bool
 }
 
 func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &session{caller: caller{transport: &overFrames, server: s, client: budget.ClientOf(ctx)}, conn: conn, guard: framedserver.NewGuard(ctx)}
-	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.intake, func() { _ = conn.Close() }
+	c := &session{caller: s.newCaller(reading.OverFrames, budget.ClientOf(ctx)), guard: framedserver.NewGuard(ctx)}
+	c.outbox = framedserver.NewOutbox(conn, c.Client.Owe)
+	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.writes.Intake, func() { _ = conn.Close() }
 	defer s.gateways.leave(c)
+	defer s.topology.leave(c.outbox)
 	for reader := wire.NewFrameReader(conn); ; {
 		if c.serveSome(ctx, reader) != nil {
 			return
@@ -52,17 +47,17 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 // serveSome handles the frames that have arrived. A long request is received only once it has room.
 func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) error {
 	op, length, err := reader.Peek()
-	if err != nil {
+	if err = cmp.Or(err, c.outbox.Drained(ctx)); err != nil {
 		return err
 	}
 	if row := c.server.framed[op]; length > budget.SmallRequestBytes && (row == nil || !row.writes || c.guard.Admit(op) != nil) {
-		release, err := c.client.Admit(ctx, length, time.Time{})
+		release, err := c.Client.Admit(ctx, length, time.Time{})
 		if err != nil {
 			return err
 		}
 		defer release()
 		defer reader.Shrink()
-	} else if length > framedserver.ShortBytes && !c.gateway {
+	} else if length > framedserver.ShortBytes && !c.sender.Gateway {
 		release, err := c.sender.Admit(ctx, length)
 		if err != nil {
 			return err
@@ -73,16 +68,18 @@ func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) error
 	frames, err := reader.Next()
 	for _, frame := range frames {
 		if err := c.handle(ctx, frame); err != nil {
-			c.paceReader(ctx)
-			c.out = wire.AppendRefusal(c.out, frame.ID, err)
+			// Pacing a connection that carries writes would delay those.
+			if !c.writes {
+				c.Pace(ctx)
+			}
+			c.outbox.Put(frame.ID, nil, err)
+			c.outbox.Flush()
 		}
 	}
-	c.wakeReads()
-	if len(c.out) > 0 && err == nil {
-		_, err = c.conn.Write(c.out)
-		c.out = wire.Recycle(c.out)
+	if c.pipeline != nil {
+		c.pipeline.Submit()
 	}
-	return cmp.Or(err, ctx.Err())
+	return err
 }
 
 func (c *session) handle(ctx context.Context, frame wire.Frame) error {
@@ -95,86 +92,73 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) error {
 		return err
 	}
 	if frame.Op == wire.OpGateway {
-		c.answers(ctx, gatewayRequests)
 		if err := c.server.gateways.announce(c, string(frame.Body)); err != nil {
 			return err
 		}
-		c.gateway, c.sender.gateway = true, true
+		c.sender.Gateway = true
 		c.noteWrite()
-		return c.probe(frame.ID)
+		frame.Op, frame.Body = wire.OpStatus, nil
 	}
 	op := c.server.framed[frame.Op]
 	switch err := op.checkLength(len(frame.Body)); {
 	case err != nil:
 		return err
 	case op.read != nil:
-		return c.read(ctx, op, frame)
+		return c.read(ctx, op.read, frame)
 	case op.writes:
-		c.noteWrite()
-		c.write(ctx, frame)
-		return nil
+		return c.write(ctx, frame)
 	default:
-		return c.probe(frame.ID)
+		c.server.topology.ask(c.outbox, frame.ID, frame.Body)
+		c.outbox.Flush()
+		return nil
 	}
+}
+
+func (c *session) read(ctx context.Context, open reading.Open, frame wire.Frame) error {
+	if c.pipeline == nil {
+		c.pipeline = c.NewPipeline(ctx, c.outbox, c.sender.Gateway)
+	}
+	if len(frame.Body) <= budget.SmallRequestBytes {
+		return c.pipeline.Add(open, frame)
+	}
+	// A long request is not copied, so the connection waits for its answer.
+	c.pipeline.Submit()
+	return c.Finish(ctx, c.Begin(open, frame.Body), time.Time{}, func(answer []byte) {
+		c.outbox.Put(frame.ID, answer, nil)
+		c.outbox.Flush()
+	})
 }
 
 func (c *session) noteWrite() {
 	if !c.writes {
 		c.writes = true
-		c.client.Writes()
+		c.Client.Writes()
 	}
 }
 
-// paceReader is pace, unless that could delay a write.
-func (c *session) paceReader(ctx context.Context) {
-	if !c.writes {
-		c.wakeReads()
-		c.pace(ctx)
+func (c *session) write(ctx context.Context, frame wire.Frame) error {
+	c.noteWrite()
+	room, writes := writing.ClientRequests, c.server.writes
+	if c.sender.Gateway {
+		room = gatewayRequests
 	}
-}
-
-// probe answers outside the budget, since a client takes a slow answer for a failed replica.
-func (c *session) probe(id uint32) error {
-	status, err := appendMessage(nil, c.server.role())
-	if err == nil {
-		c.out = wire.AppendFrame(c.out, id, wire.OpDone, status)
+	err := c.outbox.Reserve(ctx, room)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-func (c *session) read(ctx context.Context, op *operation, frame wire.Frame) error {
-	if c.reads == nil {
-		c.reads = startFramedReads(ctx, &c.caller, c.conn)
+	switch frame.Op {
+	case wire.OpIDs:
+		err = writes.Propose(state.AllocateIDs, frame.Body, c.outbox, frame.ID)
+	case wire.OpTimestamps:
+		err = writes.Propose(state.AllocateTimestamps, frame.Body, c.outbox, frame.ID)
+	default:
+		c.sender.Pause(ctx)
+		c.outbox.SetPace(writes.Pace())
+		err = writes.ProposeReports(&c.sender, frame.Body, c.outbox, frame.ID)
 	}
-	if c.gateway && !c.reads.hasRoom(gatewayAheadBytes) {
-		return errGatewayReads
+	if err != nil {
+		c.outbox.Reply(frame.ID, nil, err)
+		c.outbox.Flush()
 	}
-	for !c.gateway && !c.reads.hasRoom(aheadBytes) && ctx.Err() == nil {
-		c.waitFor(c.reads.taken)
-	}
-	r := framedRead{id: frame.ID, deadline: time.Now().Add(readPatience)}
-	if len(frame.Body) > budget.SmallRequestBytes {
-		r.answered = make(chan struct{})
-		defer c.waitFor(r.answered)
-	} else {
-		frame.Body = bytes.Clone(frame.Body)
-	}
-	r.pendingRead, c.unwoken = c.begin(op.read, frame.Body), true
-	c.reads.add(r)
 	return nil
-}
-
-func (c *session) wakeReads() {
-	if c.unwoken {
-		c.unwoken = false
-		raise(c.reads.wake)
-	}
-}
-
-func (c *session) waitFor(signal <-chan struct{}) {
-	c.wakeReads()
-	select {
-	case <-signal:
-	case <-c.reads.stopped:
-	}
 }

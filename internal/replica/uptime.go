@@ -22,9 +22,9 @@ func (s *Server) countUptime(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if led && state.Tick.KnownAt(s.proposals.version()) {
+		if led {
 			// A tick that is lost only delays expiry.
-			_, _ = s.write(ctx, state.Tick, nil)
+			_, _ = s.writes.Write(ctx, state.Tick, nil)
 		}
 	}
 }

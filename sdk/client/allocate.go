@@ -66,7 +66,7 @@ func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {
 	a.mu.Lock()
 	if len(a.waiting) >= maxCalls {
 		a.mu.Unlock()
-		return 0, refusal.Overloaded.Because("%d calls are already waiting for answers", maxCalls)
+		return 0, errTooManyCalls
 	}
 	a.waiting = append(a.waiting, mine)
 	idle := !a.inFlight
@@ -79,7 +79,7 @@ func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {
 	case err := <-mine.done:
 		return mine.first, err
 	case <-ctx.Done():
-		return 0, a.lane.directory.gaveUp(ctx, leaderOnly)
+		return 0, a.lane.gaveUp(ctx)
 	}
 }
 

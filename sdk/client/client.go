@@ -1,7 +1,7 @@
 // Package client is the Go client of Quarry's metadata service, for stores, routers, rebalancers
 // and subscribers.
 //
-// A Client finds the leader for writes, spreads reads over the other replicas, uses the cluster's
+// A Client finds the leader for writes, sends reads to a follower, uses the cluster's
 // gateways if it has any, and retries what may succeed later, until the call's context or
 // Config.Timeout ends. It is safe for concurrent use. Callbacks run on the client's own goroutines
 // and hold up later answers, so they must not wait for another call to this client.
@@ -16,6 +16,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
 // The kinds of error, to be tested with errors.Is. The error's text gives the cause.
@@ -45,7 +46,11 @@ var (
 	ErrClosed = errors.New("the client is closed")
 )
 
-const defaultTimeout = 10 * time.Second
+const (
+	defaultTimeout = 10 * time.Second
+	// largeWindow is how much of large lookups, or of scans, may be unanswered.
+	largeWindow = 1 << 20
+)
 
 // Config says how to reach a cluster.
 type Config struct {
@@ -62,18 +67,19 @@ type Config struct {
 	Timeout time.Duration
 }
 
-// Client is a handle on one cluster. Each kind of call opens its own connections when first used.
+// Client is a handle on one cluster. It connects when it is first used, and keeps one connection
+// while it is idle.
 type Client struct {
-	config    Config
-	life      context.Context
-	stop      context.CancelCauseFunc
-	directory *directory
-	grpc      grpcPool
+	config Config
+	life   context.Context
+	stop   context.CancelCauseFunc
+	pool   *pool
+	grpc   grpcConns
 
-	lookups, largeLookups, scans, sizes, writes *lane
-	ids, timestamps                             *allocator
-	feedConns                                   feedConns
-	placement                                   placement
+	lookups, sizes, largeLookups, scans *lane
+	ids, timestamps                     *allocator
+	feedConns                           feedConns
+	placement                           placement
 }
 
 // New returns a client, without waiting for the cluster.
@@ -87,12 +93,16 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config}
 	c.life, c.stop = context.WithCancelCause(context.Background())
-	c.directory = newDirectory(c.life, config)
-	c.largeLookups, c.scans, c.sizes = c.newLane(anyReplica), c.newLane(anyReplica), c.newLane(anyReplica)
-	c.lookups, c.writes = c.newLane(anyReplica), c.newLane(leaderOnly)
-	c.lookups.throughGateways()
-	c.writes.throughGateways()
-	c.ids, c.timestamps = newIDAllocator(c.writes), newTimestampAllocator(c.writes)
+	c.pool = newPool(c.life, config)
+	newLane := func(kind laneKind) *lane {
+		kind.timeout = config.Timeout
+		return c.pool.newLane(c.life, kind)
+	}
+	c.lookups = newLane(laneKind{gateways: true, window: wire.ReadWindow, sheds: true})
+	c.sizes = newLane(laneKind{window: wire.ReadWindow, sheds: true})
+	large, writes := laneKind{apart: true, window: largeWindow}, laneKind{audience: leaderOnly, gateways: true}
+	c.largeLookups, c.scans = newLane(large), newLane(large)
+	c.ids, c.timestamps = newIDAllocator(newLane(writes)), newTimestampAllocator(newLane(writes))
 	return c, nil
 }
 
@@ -103,4 +113,9 @@ func (c *Client) Close() {
 }
 
 // ClusterID returns the cluster that the client talks to, or 0 before it has reached one.
-func (c *Client) ClusterID() uint64 { return c.directory.view.Load().clusterID }
+func (c *Client) ClusterID() uint64 {
+	if v := c.pool.view.Load(); v != nil {
+		return v.ClusterID
+	}
+	return c.config.ClusterID
+}

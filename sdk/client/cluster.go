@@ -52,7 +52,7 @@ func onLeader[Request, Response any](
 ) (response Response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	err = c.persist(ctx, leaderOnly, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+	err = c.persist(ctx, leaderOnly, nil, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
 		response, err = call(quarryv1.NewClusterServiceClient(conn), ctx, request)
 		return err
 	})
@@ -85,14 +85,14 @@ func (c *Client) Backup(ctx context.Context, to io.Writer) error {
 	if _, _, err := c.Retention(ctx); err != nil {
 		return err
 	}
-	replica, err := c.directory.pick(anyReplica, 0)
-	if err != nil {
-		return err
+	replica := c.pool.look().Reader
+	if replica.Err != nil {
+		return replica.Err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var writeErr error
-	err = c.callAt(ctx, replica, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err := c.callAt(ctx, replica.Direct, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{ClockMillis: time.Now().UnixMilli()})
 		for err == nil && writeErr == nil {
 			var response *quarryv1.BackupResponse

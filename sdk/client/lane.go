@@ -1,244 +1,286 @@
 package client
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 const (
 	// maxCalls is the most calls of one kind that may wait for an answer.
 	maxCalls = 1 << 16
-	// promptTries is how often a call goes straight to another replica before it backs off.
-	promptTries = 2
-	// retryGrowth is how many times more parked calls are retried after a batch that all got through.
-	retryGrowth = 32
+	// longestQueue is how long a short read may wait behind others that are being answered.
+	longestQueue = time.Second
 )
 
-// lane carries one kind of call, and retries it. Kinds have separate lanes because a replica
-// answers a connection's reads in order, and a lookup should not wait behind a scan.
-type lane struct {
-	*route
+var (
+	errTooManyCalls = refusal.Overloaded.Because("%d calls are already waiting for answers", maxCalls)
+	errHandedBack   = errors.New("to be sent again")
+	errLongQueue    = refusal.Overloaded.Because("this client asks faster than its share of the replica can answer")
+)
+
+// laneKind says how one kind of call travels.
+type laneKind struct {
+	audience audience
+	gateways bool
+	// apart gives it connections of its own, where its long messages hold up no other kind.
+	apart bool
+	// window is how much may be unanswered, by weight. The rest waits here, where it can still be
+	// dropped at no cost to the replica. With sheds, that is for no more than longestQueue.
+	window int
+	sheds  bool
+	// timeout is 0 for calls that are retried until life ends.
 	timeout time.Duration
-	calls   atomic.Int32
+	// handsBack ends a call with errHandedBack where it would otherwise wait for a retry. See whenReady.
+	handsBack bool
+}
 
-	parking sync.Mutex
-	// parked calls wait together for the next round of probes.
-	parked    []*call
-	unparking bool
-	// failure is why the last call was parked.
+// lane carries one kind of framed call, in order, and retries it.
+type lane struct {
+	laneKind
+	life context.Context
+	pool *pool
+	// troubled says that the last thing to happen was a failure. pace is the last that a server has asked for.
+	troubled atomic.Bool
+	pace     atomic.Int64
+
+	mu sync.Mutex
+	// again holds the calls that are to be sent again, which go before the queue.
+	again, queue, sent []*call
+	numbered           uint64
+	// weight adds up the calls in sent.
+	weight int
+	retry  topology.Retry
+	// failure is what has gone wrong since the last answer, if anything.
 	failure error
+	// quietSince is when the answers that are owed were last heard of, and flowingSince when the last trouble ended.
+	quietSince, flowingSince time.Time
+	own                      map[*link]*framed.Conn
+	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
+	timer   *time.Timer
+	checkAt time.Time
+	awaited context.Context
+	// outcomes and unflushed are what unlock has to see to.
+	outcomes  []outcome
+	unflushed *framed.Conn
 }
 
-type call struct {
-	ctx      context.Context
-	lane     *lane
-	op       wire.Op
-	body     []byte
-	done     func(body []byte, err error)
-	deadline time.Time
-	tries    int
-	// batch is set while the call is being retried, until the outcome is known.
-	batch *retryBatch
+func (p *pool) newLane(life context.Context, kind laneKind) *lane {
+	return &lane{laneKind: kind, life: life, pool: p}
 }
 
-// retryBatch is some parked calls that are sent again together.
-type retryBatch struct {
-	open   sync.WaitGroup
-	failed atomic.Bool
+func (l *lane) unlock() {
+	outcomes, conn := l.outcomes, l.unflushed
+	l.outcomes, l.unflushed = nil, nil
+	l.mu.Unlock()
+	if conn != nil {
+		conn.Flush()
+	}
+	for _, o := range outcomes {
+		o.done(nil, o.err)
+	}
 }
 
-// leaveBatch tells the call's batch, if it has one, of its outcome.
-func (c *call) leaveBatch(failed bool) {
-	if b := c.batch; b != nil {
-		c.batch = nil
-		if failed {
-			b.failed.Store(true)
+func (l *lane) fail(c *call, err error) {
+	if c.done != nil {
+		l.outcomes, c.done = append(l.outcomes, outcome{c.done, err}), nil
+	}
+}
+
+func (l *lane) add(c *call) {
+	now := time.Now()
+	if c.lane, c.began = l, now; l.timeout > 0 {
+		c.deadline = now.Add(l.timeout)
+		if sooner, limited := c.ctx.Deadline(); limited && sooner.Before(c.deadline) {
+			c.deadline = sooner
 		}
-		b.open.Done()
 	}
-}
-
-func (c *Client) newLane(who audience) *lane {
-	return &lane{route: newRoute(c.life, c.directory, who), timeout: c.config.Timeout}
-}
-
-func retryable(err error) bool { return !errors.Is(err, ErrClosed) && refusal.Retryable(err) }
-
-// start sends a request, and calls done once with its answer, which is only lent.
-func (l *lane) start(ctx context.Context, op wire.Op, body []byte, done func([]byte, error)) {
-	c := &call{ctx: ctx, lane: l, op: op, body: body, done: done, deadline: time.Now().Add(l.timeout)}
-	switch err := checkRequestBytes(len(body)); {
-	case l.calls.Add(1) > maxCalls:
-		c.finish(nil, refusal.Overloaded.Because("%d calls are already waiting for answers", maxCalls))
+	l.mu.Lock()
+	defer l.unlock()
+	switch err := checkRequestBytes(len(c.body)); {
 	case err != nil:
-		c.finish(nil, err)
+		l.fail(c, err)
+	case len(l.again)+len(l.queue)+len(l.sent) >= maxCalls:
+		l.fail(c, errTooManyCalls)
 	default:
-		c.send()
+		l.numbered++
+		c.number, l.queue = l.numbered, append(l.queue, c)
+		l.checkBy(now.Add(topology.StallAfter), now)
+		l.checkBy(c.deadline, now)
+		l.send(now)
 	}
 }
 
-func checkRequestBytes(length int) error {
-	if length > region.MaxMessageBytes {
-		return refusal.Invalid.Because("a request of %d bytes is past the limit of %d", length, region.MaxMessageBytes)
-	}
-	return nil
+// whenReady calls ready once a lane that hands calls back would send one.
+func (l *lane) whenReady(ready func()) {
+	l.add(&call{ctx: l.life, done: func([]byte, error) { ready() }})
 }
 
-// do is start for a caller that waits. The answer is the caller's to keep.
-func (l *lane) do(ctx context.Context, op wire.Op, body []byte) ([]byte, error) {
-	type outcome struct {
-		body []byte
-		err  error
+// route returns the view, and in it the link that calls take.
+func (l *lane) route(now time.Time) (*view, *link, error) {
+	v := l.pool.use(now)
+	choice := v.choice(l.audience)
+	way := wayOf(choice.Direct)
+	if l.gateways {
+		way.Gateway = choice.Gateway
 	}
-	answer := make(chan outcome, 1)
-	l.start(ctx, op, body, func(body []byte, err error) { answer <- outcome{bytes.Clone(body), err} })
-	select {
-	case o := <-answer:
-		return o.body, o.err
-	case <-ctx.Done():
-		return nil, l.directory.gaveUp(ctx, l.audience)
+	switch to := v.links[way]; {
+	case l.life.Err() != nil:
+		return v, nil, ErrClosed
+	case to == nil:
+		return v, nil, cmp.Or(choice.Err, errNoAnswer)
+	default:
+		return v, to, nil
 	}
 }
 
-// gaveUp returns the error of a call whose context ended: that, and what was wrong meanwhile.
-func (d *directory) gaveUp(ctx context.Context, who audience) error {
-	if errors.Is(ctx.Err(), context.Canceled) {
-		return ctx.Err()
+// send sends the calls that wait, as far as there is room.
+func (l *lane) send(now time.Time) {
+	for len(l.again)+len(l.queue) > 0 {
+		from := &l.queue
+		if len(l.again) > 0 {
+			from = &l.again
+		}
+		c := (*from)[0]
+		if len(l.sent) > 0 && (l.weight+c.weight() > l.window || !l.retry.HasRoom(len(l.sent))) {
+			return
+		}
+		v, to, err := l.route(now)
+		paused := err == nil && l.retry.Pause(wayOf(to.Target), now) > 0
+		if err != nil && retryable(err) {
+			l.noteFailure(err)
+		}
+		switch {
+		case c.ctx.Err() != nil && !errors.Is(err, ErrClosed):
+			l.fail(c, tooLate(c.ctx, l.failure))
+		case err != nil && !retryable(err):
+			l.fail(c, err)
+		case (err != nil || paused) && l.handsBack && c.body != nil:
+			l.fail(c, errHandedBack)
+		case paused:
+			l.checkBy(now.Add(l.retry.Pause(wayOf(to.Target), now)), now)
+			fallthrough
+		case err != nil:
+			l.await(v)
+			return
+		case l.handsBack && c.body == nil:
+			l.fail(c, nil)
+		case !l.transmit(c, l.connOn(to), now):
+			continue
+		}
+		if (*from)[0] = nil; len(*from) == 1 {
+			*from = (*from)[:0]
+		} else {
+			*from = (*from)[1:]
+		}
 	}
-	_, trouble := d.pick(who, 0)
-	if trouble == nil {
-		trouble = refusal.Unavailable.Because("no answer came in time")
-	}
-	return lateError{trouble}
 }
 
-// lateError is a refusal that also counts as context.DeadlineExceeded.
-type lateError struct{ error }
-
-func (e lateError) Unwrap() []error { return []error{e.error, context.DeadlineExceeded} }
-
-func (c *call) send() {
-	if to, err := c.lane.conn(); err != nil {
-		c.retry(err, false)
-	} else {
-		to.Send(c.op, c.body, c)
+func (l *lane) connOn(to *link) *framed.Conn {
+	if !l.apart {
+		return to.Conn
 	}
+	if conn := l.own[to]; conn == nil || conn.Err() != nil {
+		if l.own == nil {
+			l.own = map[*link]*framed.Conn{}
+		}
+		maps.DeleteFunc(l.own, func(_ *link, old *framed.Conn) bool { return old.Err() != nil })
+		l.own[to] = framed.Dial(to.life, to.Target, framed.Options{TLS: l.pool.config.TLS})
+	}
+	return l.own[to]
+}
+
+func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
+	if err := conn.Queue(c.op, c.body, c); err != nil {
+		l.failedOn(conn, err, now)
+		return false
+	}
+	if len(l.sent) == 0 {
+		l.quietSince = now
+	}
+	if l.unflushed != nil && l.unflushed != conn {
+		go l.unflushed.Flush()
+	}
+	c.on, c.index, l.unflushed = conn, len(l.sent), conn
+	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
+	return true
+}
+
+// withdraw takes a call out of sent.
+func (l *lane) withdraw(c *call) {
+	last := len(l.sent) - 1
+	l.sent[c.index], l.sent[last].index = l.sent[last], c.index
+	l.sent[last], l.sent = nil, l.sent[:last]
+	c.on, l.weight = nil, l.weight-c.weight()
+}
+
+// putBack has a call sent again, if anybody still waits for it.
+func (l *lane) putBack(c *call, maybeDone bool) {
+	l.withdraw(c)
+	if c.maybeDone = c.maybeDone || maybeDone; l.handsBack {
+		l.fail(c, errHandedBack)
+	} else if c.done != nil {
+		i, _ := slices.BinarySearchFunc(l.again, c, inOrder)
+		l.again = slices.Insert(l.again, i, c)
+	}
+}
+
+func (l *lane) noteFailure(err error) {
+	l.failure, l.flowingSince = err, time.Time{}
+	l.troubled.Store(true)
+}
+
+func (l *lane) failedOn(conn *framed.Conn, err error, now time.Time) {
+	way := wayOf(conn.Target)
+	if l.retry.Pause(way, now) <= 0 && !errors.Is(err, ErrOverloaded) {
+		l.pool.doubt(way)
+	}
+	l.retry.Failed(way, err, rand.Float64(), now)
+	l.noteFailure(err)
 }
 
 func (c *call) Answered(from *framed.Conn, body []byte, err error) {
-	c.lane.heard(from, err)
-	if err == nil {
-		c.finish(body, nil)
-		return
-	}
-	c.tries++
-	c.retry(err, c.tries <= promptTries && !errors.Is(err, ErrOverloaded))
-}
-
-func (c *call) retry(err error, promptly bool) {
+	l, now := c.lane, time.Now()
+	var done func([]byte, error)
+	l.mu.Lock()
 	switch {
-	case !retryable(err):
-		c.finish(nil, err)
-	case c.expired(time.Now()):
-		c.giveUp(err)
-	case promptly:
-		c.send()
+	case c.on != from:
+	case err != nil && retryable(err):
+		l.putBack(c, !errors.Is(err, ErrOverloaded))
+		l.failedOn(from, err, now)
 	default:
-		c.lane.park(c, err)
-	}
-}
-
-func (c *call) expired(now time.Time) bool { return c.ctx.Err() != nil || now.After(c.deadline) }
-
-// giveUp ends an expired call with the same kind of error that do returns if it notices first.
-func (c *call) giveUp(cause error) {
-	c.leaveBatch(true)
-	if errors.Is(c.ctx.Err(), context.Canceled) {
-		c.finish(nil, c.ctx.Err())
-	} else {
-		c.finish(nil, lateError{cause})
-	}
-}
-
-func (c *call) finish(body []byte, err error) {
-	c.leaveBatch(err != nil && retryable(err))
-	c.lane.calls.Add(-1)
-	c.done(body, err)
-}
-
-func (l *lane) park(c *call, failure error) {
-	l.parking.Lock()
-	defer l.parking.Unlock()
-	l.parked, l.failure = append(l.parked, c), failure
-	c.leaveBatch(true)
-	if !l.unparking {
-		l.unparking = true
-		go l.unpark(c.tries - promptTries)
-	}
-}
-
-// unpark retries the parked calls with a slow start: one tests the way, and more follow as they get
-// through. Retrying all each time would multiply the load on replicas that are already behind.
-func (l *lane) unpark(attempt int) {
-	for ; ; attempt++ {
-		l.directory.pause(attempt)
-		for count, through := 1, true; through; count = min(count*retryGrowth, maxCalls) {
-			calls := l.takeParked(count)
-			if len(calls) == 0 {
-				return
-			}
-			through = resend(calls)
+		l.withdraw(c)
+		l.retry.Succeeded()
+		if l.flowingSince.IsZero() {
+			l.failure, l.flowingSince = nil, now
+			l.troubled.Store(false)
 		}
-		l.failExpired()
+		l.pace.Store(int64(from.Pace()))
+		l.quietSince, done, c.done, c.replica = now, c.done, nil, from.Target.ID
+	}
+	l.send(now)
+	l.unlock()
+	if done != nil {
+		done(body, err)
 	}
 }
 
-// takeParked takes the calls that have waited longest. If there are none, unparking is over.
-func (l *lane) takeParked(most int) []*call {
-	l.parking.Lock()
-	defer l.parking.Unlock()
-	count := min(most, len(l.parked))
-	calls := slices.Clone(l.parked[:count])
-	l.parked, l.unparking = slices.Delete(l.parked, 0, count), count > 0
-	return calls
-}
-
-// resend reports whether all the calls got through.
-func resend(calls []*call) bool {
-	batch := new(retryBatch)
-	batch.open.Add(len(calls))
-	for _, c := range calls {
-		c.batch = batch
-		c.send()
-	}
-	batch.open.Wait()
-	return !batch.failed.Load()
-}
-
-func (l *lane) failExpired() {
-	var expired []*call
-	now := time.Now()
-	l.parking.Lock()
-	l.parked = slices.DeleteFunc(l.parked, func(c *call) bool {
-		late := c.expired(now)
-		if late {
-			expired = append(expired, c)
-		}
-		return late
-	})
-	failure := l.failure
-	l.parking.Unlock()
-	for _, c := range expired {
-		c.giveUp(failure)
+// close ends the lane's own connections, once its life has ended.
+func (l *lane) close() {
+	l.mu.Lock()
+	own := slices.Collect(maps.Values(l.own))
+	l.mu.Unlock()
+	for _, conn := range own {
+		conn.Fail(ErrClosed)
 	}
 }

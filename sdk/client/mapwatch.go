@@ -11,10 +11,9 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// watchSilence is how long a watch may go without a response before its replica counts as lost.
-// Each try that runs out of time doubles it, up to Config.Timeout: on a link so slow that one
-// response takes longer, the watch would otherwise ask for the same one for ever.
-const watchSilence = time.Second
+// watchPatience is how long a watch may go without a response before its replica is doubted. A
+// healthy one responds five times a second.
+const watchPatience = 500 * time.Millisecond
 
 // MapWatch says where a watch of the map starts.
 type MapWatch struct {
@@ -49,31 +48,20 @@ type MapUpdate struct {
 func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpdate) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	limit := watchSilence
-	err := c.persist(ctx, anyReplica, func(ctx context.Context, conn *grpc.ClientConn) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		silence := time.AfterFunc(limit, cancel)
-		defer silence.Stop()
+	p := &pulse{patience: watchPatience}
+	err := c.persist(ctx, anyReplica, p, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly})
 		for err == nil {
 			var response *quarryv1.WatchResponse
-			asked := time.Now()
 			if response, err = stream.Recv(); err != nil {
 				break
 			}
-			silence.Stop()
-			if from.After > 0 && time.Since(asked) < watchSilence/2 {
-				limit = watchSilence
-			}
+			p.answered()
 			if err = apply(updateFromProto(response)); err != nil {
 				stop(err)
 			}
 			from.After, from.Recovery = response.GetPosition(), response.GetRecovery()
-			silence.Reset(limit)
-		}
-		if ctx.Err() != nil {
-			limit = max(min(2*limit, c.config.Timeout), watchSilence)
+			p.waiting()
 		}
 		return err
 	})

@@ -3,7 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -14,14 +14,12 @@ import (
 )
 
 const (
-	defaultMaxDelay   = 6 * time.Millisecond
+	// firstPace is how long a heartbeat waits for others until the leader has said.
+	firstPace         = 6 * time.Millisecond
 	defaultMaxPending = 1 << 18
-	// maxFrames is the most messages that a Reporter has unanswered. Later reports wait, and so
-	// share larger messages.
-	maxFrames = 8
-	// A leader that refuses has a quarter of a second's work waiting, or more. Thousands of stores
-	// that came back sooner would only keep it busy refusing.
-	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
+	// maxFrames is the most messages that a Reporter has unanswered, and past maxShortFrames it sends only
+	// full ones. Later reports wait, and so share larger messages.
+	maxFrames, maxShortFrames = 8, 4
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.
 	farBehind = time.Second
@@ -31,22 +29,23 @@ const (
 type ReporterConfig struct {
 	// OnAnswers is called with each batch of answers, one call at a time. The slice is only lent.
 	OnAnswers func([]Answer)
-	// MaxDelay is how long a heartbeat waits for others to share its message, unless Flush is
-	// called first. The default is 6 ms.
+	// MaxDelay is the longest that a heartbeat waits for others to share its message. It waits less
+	// if Flush is called, or the leader has room for more messages. By default the leader alone
+	// decides, from 3 to 12 ms.
 	MaxDelay time.Duration
 	// MaxPending is the most reports that may be unanswered. The default is 262,144.
 	MaxPending int
 }
 
 // Reporter sends one store's reports, on a connection of its own, and retries each until it is
-// answered. None of its methods wait for the network. While answers keep taking over 10 ms it sends
-// fewer and larger messages, even if asked to send at once.
+// answered. None of its methods wait for the network. While four messages are unanswered, later
+// reports wait to share one, even if asked to go at once.
 //
 // It keeps the keys and peers of each report without copying them, so they must not change until
 // the report is answered.
 type Reporter struct {
 	config ReporterConfig
-	route  *route
+	lane   *lane
 	stop   context.CancelCauseFunc
 
 	mu      sync.Mutex
@@ -56,16 +55,13 @@ type Reporter struct {
 	frames  []*frame
 	// due says that the backlog should go as soon as there is room.
 	due bool
-	// recovering holds the backlog back until a leader is found; failures rises with each
-	// failed message and halves with each answer, and sets the pause before a retry.
+	// recovering holds the backlog back until the lane is ready again.
 	recovering bool
-	failures   int
 	timer      *time.Timer
 	timing     bool
-	pacer      reportPacer
 	// next has lent its buffer to the backlog, and will carry the next message.
 	next *frame
-	// behindSince is when a message first left reports in the backlog, or zero if the last left none.
+	// behindSince is when reports that were due were first left in the backlog, or zero if none are.
 	behindSince time.Time
 	// releasing says that a goroutine is answering backlog.released.
 	releasing bool
@@ -75,9 +71,10 @@ type Reporter struct {
 
 // NewReporter returns a Reporter, which must be closed. With a negative setting it refuses every report.
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
-	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, defaultMaxDelay), cmp.Or(config.MaxPending, defaultMaxPending)
+	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, math.MaxInt64), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
-	r := &Reporter{config: config, route: newRoute(life, c.directory, leaderOnly).throughGateways(), stop: stop}
+	r := &Reporter{config: config, stop: stop}
+	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, apart: true, window: math.MaxInt, handsBack: true})
 	r.timer = time.AfterFunc(time.Hour, r.expire)
 	r.timer.Stop()
 	return r
@@ -85,7 +82,10 @@ func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 
 // Close drops the connection. Reports that are still unanswered get no answer, and may or may not
 // be saved.
-func (r *Reporter) Close() { r.stop(ErrClosed) }
+func (r *Reporter) Close() {
+	r.stop(ErrClosed)
+	r.lane.close()
+}
 
 // Heartbeat queues a report of a region that has been announced at this epoch. Its keys and peers
 // are sent only if the map turns out not to hold that epoch. The error is ErrInvalid,
@@ -107,7 +107,7 @@ func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
 	full := !r.due && len(r.backlog.queue) >= frameReports
 	if !r.timing && !r.due {
 		r.timing = true
-		r.timer.Reset(r.config.MaxDelay)
+		r.timer.Reset(min(r.config.MaxDelay, cmp.Or(time.Duration(r.lane.pace.Load()), firstPace)))
 	}
 	r.mu.Unlock()
 	if full {
@@ -162,14 +162,14 @@ var errBacklogFull = refusal.Overloaded.Because("the reporter has its limit of r
 
 func (r *Reporter) admit(count int) error {
 	switch {
-	case r.route.life.Err() != nil:
+	case r.lane.life.Err() != nil:
 		return ErrClosed
 	case r.config.MaxDelay < 0:
 		return refusal.Invalid.Because("the reporter's MaxDelay is negative: %v", r.config.MaxDelay)
 	case count > r.config.MaxPending:
 		return refusal.Invalid.Because("the reporter's MaxPending is %d, so it can never take %d at once", r.config.MaxPending, count)
 	}
-	if r.failures > 0 || !r.behindSince.IsZero() && r.pacer.lastSent.Sub(r.behindSince) > farBehind {
+	if r.lane.troubled.Load() || !r.behindSince.IsZero() && time.Since(r.behindSince) > farBehind {
 		r.coalesce(r.pending+count > r.config.MaxPending)
 	}
 	if r.pending+count > r.config.MaxPending || len(r.backlog.released) > r.config.MaxPending {
@@ -206,7 +206,7 @@ func (r *Reporter) answerReleased() {
 		for _, tag := range some {
 			answers = append(answers, Answer{Tag: tag, Verdict: region.Superseded, Retried: true})
 		}
-		if r.config.OnAnswers != nil && r.route.life.Err() == nil {
+		if r.config.OnAnswers != nil && r.lane.life.Err() == nil {
 			r.config.OnAnswers(answers)
 		}
 	}
@@ -215,11 +215,8 @@ func (r *Reporter) answerReleased() {
 // pump sends the backlog, if it is due, as far as there is room.
 func (r *Reporter) pump() {
 	for f := r.nextFrame(); f != nil; f = r.nextFrame() {
-		if to, err := r.route.conn(); err != nil {
-			r.failed(f, err, false)
-		} else {
-			to.Send(wire.OpReport, f.encode(), f)
-		}
+		f.call = &call{ctx: r.lane.life, op: wire.OpReport, body: f.encode(), done: f.answered}
+		r.lane.add(f.call)
 	}
 }
 
@@ -227,14 +224,18 @@ func (r *Reporter) nextFrame() *frame {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.due = r.due && !r.backlog.empty()
-	// After a failure one message tests the way, so that a leaderless cluster is not flooded.
-	if !r.due || r.recovering || len(r.frames) >= maxFrames || r.failures > 0 && len(r.frames) > 0 {
+	if !r.due || r.recovering {
 		return nil
 	}
-	now := time.Now()
-	if wait := r.pacer.wait(now); wait > 0 && !r.backlog.fillsMessage() {
-		r.timing = true
-		r.timer.Reset(wait)
+	defer func() {
+		if r.backlog.empty() {
+			r.behindSince = time.Time{}
+		} else if r.behindSince.IsZero() {
+			r.behindSince = time.Now()
+		}
+	}()
+	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
+	if open := len(r.frames); open >= maxFrames || open >= maxShortFrames && !r.backlog.fillsMessage() || open > 0 && r.lane.troubled.Load() {
 		return nil
 	}
 	reports := r.backlog.peek()
@@ -247,12 +248,6 @@ func (r *Reporter) nextFrame() *frame {
 		f = spareFrames.Get().(*frame)
 	}
 	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
-	f.sent, r.pacer.lastSent = now, now
-	if r.backlog.empty() {
-		r.behindSince = time.Time{}
-	} else if r.behindSince.IsZero() {
-		r.behindSince = now
-	}
 	r.frames = append(r.frames, f)
 	return f
 }
@@ -261,45 +256,23 @@ func (r *Reporter) removeFrame(f *frame) {
 	r.frames = slices.DeleteFunc(r.frames, func(other *frame) bool { return other == f })
 }
 
-// failed puts a message's reports back, or refuses them if retrying cannot help.
-func (r *Reporter) failed(f *frame, err error, sent bool) {
-	if r.route.life.Err() != nil {
-		return
-	}
-	if !retryable(err) {
-		// This may be the goroutine that called Flush, holding a lock that OnAnswers takes.
-		go func() {
-			r.deliver(f, func(_ int, a *Answer) { a.Verdict, a.Err = region.Invalid, err })
-			r.pump()
-		}()
-		return
-	}
+// takeBack returns a message's reports to the backlog, where newer ones can stand for them.
+func (r *Reporter) takeBack(f *frame) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.backlog.putBack(f.reports, sent && !errors.Is(err, ErrOverloaded))
+	r.backlog.putBack(f.reports, f.call.maybeDone)
 	r.removeFrame(f)
-	r.failures++
-	r.due = true
-	if !r.recovering {
-		r.recovering = true
-		go r.recover(r.failures-1, errors.Is(err, ErrOverloaded))
+	first := !r.recovering
+	r.due, r.recovering = true, true
+	r.mu.Unlock()
+	if first {
+		r.lane.whenReady(r.resume)
 	}
 }
 
-// recover waits until sending is worth another try.
-func (r *Reporter) recover(attempt int, overloaded bool) {
-	if overloaded {
-		backOff(attempt, firstOverloadPause, longestOverloadPause)
-	}
-	for ; !overloaded && r.route.life.Err() == nil; attempt++ {
-		r.route.directory.pause(attempt)
-		if _, err := r.route.conn(); err == nil || !retryable(err) {
-			break
-		}
-	}
+func (r *Reporter) resume() {
 	r.mu.Lock()
 	r.coalesce(false)
-	r.recovering = r.route.life.Err() != nil
+	r.recovering = r.lane.life.Err() != nil
 	r.mu.Unlock()
 	r.pump()
 }
@@ -325,8 +298,6 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 		r.due = r.due || revived > 0
 	}
 	r.removeFrame(f)
-	r.failures /= 2
-	r.pacer.answered(f.sent, time.Now())
 	r.mu.Unlock()
 	if len(answers) > 0 && r.config.OnAnswers != nil {
 		r.config.OnAnswers(answers)

@@ -1,11 +1,12 @@
 package client
 
 import (
+	"errors"
 	"sync"
-	"time"
 
-	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 // frame is one message of reports.
@@ -14,7 +15,7 @@ type frame struct {
 	reports  []queued
 	body     []byte
 	answers  []Answer
-	sent     time.Time
+	call     *call
 }
 
 // spareFrames is shared by all Reporters, so that an idle one holds no buffers and a busy one gets
@@ -68,20 +69,31 @@ func (f *frame) recycle() {
 	}
 }
 
-func (f *frame) Answered(from *framed.Conn, body []byte, err error) {
+func (f *frame) answered(body []byte, err error) {
 	r := f.reporter
 	var position uint64
 	var exceptions []wire.Exception
 	if err == nil {
 		position, exceptions, err = wire.DecodeVerdicts(body, len(f.reports))
+		err = refusal.Invalid.If(err)
 	}
-	r.route.heard(from, err)
+	if r.lane.life.Err() != nil {
+		return
+	}
+	if errors.Is(err, errHandedBack) {
+		r.takeBack(f)
+		return
+	}
 	if err != nil {
-		r.failed(f, err, true)
+		// This may be the goroutine that called Flush, holding a lock that OnAnswers takes.
+		go func() {
+			r.deliver(f, func(_ int, a *Answer) { a.Verdict, a.Err = region.Invalid, err })
+			r.pump()
+		}()
 		return
 	}
 	r.deliver(f, func(index int, a *Answer) {
-		a.Position, a.Replica = position, from.Target.ID
+		a.Position, a.Replica = position, f.call.replica
 		if len(exceptions) > 0 && exceptions[0].Index == index {
 			a.except(&exceptions[0])
 			exceptions = exceptions[1:]

@@ -1,18 +1,17 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -20,18 +19,21 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-// firstTryLimit is how long the first try of a repeatable gRPC call may take, in case its replica
-// is frozen. Each try that runs out of time doubles it.
-const firstTryLimit = time.Second
+// A gRPC connection costs a replica several times as much as a framed one, so it is closed when idle. One
+// that owes answers is pinged, as seldom as gRPC allows, in case its far end has vanished.
+var grpcOptions = []grpc.DialOption{
+	grpc.WithIdleTimeout(3 * time.Second),
+	grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: framed.DeadAfter}),
+}
 
-// grpcPool holds one gRPC connection for each replica that has been called.
-type grpcPool struct {
+// grpcConns holds one gRPC connection for each replica that has been called.
+type grpcConns struct {
 	mu     sync.Mutex
 	conns  map[string]*grpc.ClientConn
 	closed bool
 }
 
-func (p *grpcPool) close() {
+func (p *grpcConns) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.closed = true
@@ -50,7 +52,7 @@ func (c *Client) grpcConn(address string) (*grpc.ClientConn, error) {
 	if conn := p.conns[address]; conn != nil {
 		return conn, nil
 	}
-	conn, err := dial.GRPC(address, c.config.TLS, security.Replica)
+	conn, err := dial.GRPC(address, c.config.TLS, security.Replica, grpcOptions...)
 	if err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
@@ -79,37 +81,6 @@ func (c *Client) callAt(ctx context.Context, replica framed.Target, try rpc) err
 	return nil
 }
 
-// persist tries until there is a final answer or ctx ends.
-func (c *Client) persist(ctx context.Context, who audience, try rpc) error {
-	turn := rand.Uint32()
-	// cause is from the last try that ctx did not cut short, which says more than "deadline exceeded".
-	var cause error
-	for attempt := 0; ; attempt, turn = attempt+1, turn+1 {
-		replica, err := c.directory.pick(who, turn)
-		if err == nil {
-			if err = c.callAt(ctx, replica, try); err != nil && retryable(err) && !over(ctx) {
-				c.directory.suspect(replica, err)
-				cause = err
-			}
-		}
-		switch {
-		case err == nil || !retryable(err):
-			return err
-		case errors.Is(ctx.Err(), context.Canceled):
-			return ctx.Err()
-		case ctx.Err() != nil:
-			return lateError{cmp.Or(cause, err)}
-		}
-		c.directory.pause(attempt)
-	}
-}
-
-// over reports whether ctx has ended or is past its deadline, which gRPC can notice first.
-func over(ctx context.Context) bool {
-	deadline, limited := ctx.Deadline()
-	return ctx.Err() != nil || limited && time.Until(deadline) <= 0
-}
-
 // method is a unary method of a generated gRPC client S, such as quarryv1.MapServiceClient.Cut.
 type method[S, Request, Response any] func(S, context.Context, Request, ...grpc.CallOption) (Response, error)
 
@@ -124,13 +95,8 @@ func unary[S any, Request proto.Message, Response any](
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	limit := firstTryLimit
-	err = c.persist(ctx, who, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, limit)
-		defer cancel()
-		if response, err = call(service(conn), ctx, request); ctx.Err() != nil {
-			limit *= 2
-		}
+	err = c.persist(ctx, who, &pulse{patience: topology.StallAfter}, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		response, err = call(service(conn), ctx, request)
 		return err
 	})
 	return response, err

@@ -43,7 +43,7 @@ func (g *gateway) ask(ctx context.Context, to *replica, op wire.Op, body []byte)
 	defer cancel()
 	g.mu.Lock()
 	conn := g.conns[to]
-	if conn == nil || conn.Failed() {
+	if conn == nil || conn.Err() != nil {
 		conn = framed.Dial(g.cluster.Context(), framed.Target{Address: to.address, ID: to.id, ClusterID: g.cluster.id, Gateway: g.address}, framed.Options{})
 		g.conns[to] = conn
 	}

@@ -133,7 +133,7 @@ func socketOf(conn net.Conn) (syscall.RawConn, error) {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp, ok := conn.(syscall.Conn); ok {
 		return tcp.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported

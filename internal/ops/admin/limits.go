@@ -67,14 +67,13 @@ func sizedBodies(next http.Handler) http.Handler {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		turn, err := client.Take(r.Context(), false, time.Now().Add(bodyPatience))
+		err = client.Do(r.Context(), &budget.Job{Large: true, Outside: time.Duration(len(body)) * decodeByteCost}, time.Now().Add(bodyPatience))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusTooManyRequests)
 			return
 		}
 		// Keys are in base64, so each brace is an object, and only a lookup has many.
 		queries := bytes.Count(body, []byte("{")) - 1
-		turn.Done(0, time.Duration(len(body))*decodeByteCost)
 		if queries > region.MaxBatch {
 			http.Error(w, fmt.Sprintf("invalid: %d queries are past the limit of %d", queries, region.MaxBatch), http.StatusBadRequest)
 			return

@@ -7,7 +7,11 @@
 // A Queue has no lock and no clock. The caller supplies both.
 package fairqueue
 
-import "time"
+import (
+	"time"
+
+	"quarry.example/quarry/server/internal/transport/bucket"
+)
 
 // Costs are in bytes of log, plus as many as would take the time that the step takes to apply.
 const (
@@ -45,8 +49,8 @@ type Step[T any] struct {
 type Store[T any] struct {
 	steps []Step[T]
 	bytes int
-	// Each bucket is kept as the time at which it will be full again.
-	paid, longPaid time.Time
+	// all is charged for every step, and long for the long ones.
+	all, long bucket.Bucket
 }
 
 // Bytes returns how much of the store's waits in the queue.
@@ -54,27 +58,20 @@ func (s *Store[T]) Bytes() int { return s.bytes }
 
 // Busy reports whether the store's earlier messages still bear on its next.
 func (s *Store[T]) Busy(now time.Time) bool {
-	return len(s.steps) > 0 || s.paid.After(now) || s.longPaid.After(now)
+	return len(s.steps) > 0 || s.all.Debt(now) > 0 || s.long.Debt(now) > 0
 }
 
-func charge(paid time.Time, cost, rate int, now time.Time) time.Time {
-	return later(paid, now).Add(time.Duration(cost) * time.Second / time.Duration(rate))
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+func timeAt(rate, cost int) time.Duration {
+	return time.Duration(cost) * time.Second / time.Duration(rate)
 }
 
 // due returns when the buckets allow the store's next step.
-func (s *Store[T]) due() time.Time {
-	due := s.paid.Add(-heavyBurst)
+func (s *Store[T]) due(now time.Time) time.Time {
+	wait := s.all.Debt(now) - heavyBurst
 	if s.steps[0].Cost > longStep {
-		return later(due, s.longPaid.Add(-longStepBurst))
+		wait = max(wait, s.long.Debt(now)-longStepBurst)
 	}
-	return due
+	return now.Add(wait)
 }
 
 // Queue holds heavy stores' steps. The zero Queue is empty.
@@ -115,11 +112,10 @@ func (q *Queue[T]) Store(id uint64, now time.Time) *Store[T] {
 
 // Bypass reports whether a message is light, and if so charges for it.
 func (q *Queue[T]) Bypass(s *Store[T], cost int, now time.Time) bool {
-	paid := charge(s.paid, cost, storeRate, now)
-	if len(s.steps) > 0 || paid.Sub(now) > lightBurst {
+	if len(s.steps) > 0 || s.all.Debt(now)+timeAt(storeRate, cost) > lightBurst {
 		return false
 	}
-	s.paid = paid
+	s.all.Charge(now, timeAt(storeRate, cost), lightBurst)
 	if q.light[0].store != s {
 		q.light[1] = q.light[0]
 	}
@@ -154,7 +150,7 @@ func (q *Queue[T]) Next(now time.Time, ready func(*Step[T]) bool) (step Step[T],
 			return step, false, time.Time{}
 		}
 		q.turns[0], q.turns = nil, q.turns[1:]
-		if due := s.due(); shared && due.After(now) {
+		if due := s.due(now); shared && due.After(now) {
 			q.turns = append(q.turns, s)
 			if retry.IsZero() || due.Before(retry) {
 				retry = due
@@ -176,14 +172,11 @@ func (s *Store[T]) take(now time.Time, shared bool) Step[T] {
 	s.steps[0], s.steps, s.bytes = Step[T]{}, s.steps[1:], s.bytes-step.Bytes
 	if !shared {
 		// Capacity that nobody else wanted is free.
-		s.paid, s.longPaid = now, now
+		s.all, s.long = bucket.Bucket{}, bucket.Bucket{}
 	}
-	s.paid = charge(s.paid, min(step.Cost, longStep), storeRate, now)
+	s.all.Charge(now, timeAt(storeRate, min(step.Cost, longStep)), longStepDebt)
 	if step.Cost > longStep {
-		s.longPaid = charge(s.longPaid, step.Cost, longStepRate, now)
-		if s.longPaid.Sub(now) > longStepDebt {
-			s.longPaid = now.Add(longStepDebt)
-		}
+		s.long.Charge(now, timeAt(longStepRate, step.Cost), longStepDebt)
 	}
 	return step
 }

@@ -24,7 +24,7 @@ func TestReadersGetPastATirelessWriterAndSeeWholeChanges(t *testing.T) {
 			lock.Unlock()
 		}
 	})
-	for range maxReaders {
+	for range 16 {
 		reading.Go(func() {
 			for changes, last := 0, 0; changes < 20; {
 				lock.RLock()

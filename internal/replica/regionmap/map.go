@@ -34,7 +34,6 @@ type Map struct {
 	changed signal
 	writer  Writer
 	readers sync.Pool
-	turns   chan struct{}
 	// detached wakes the sweeper.
 	detached chan struct{}
 }
@@ -42,7 +41,7 @@ type Map struct {
 // New returns an empty map at position 0. logger receives the audit's findings, mass evictions
 // and resets.
 func New(logger *slog.Logger) *Map {
-	m := &Map{logger: logger, turns: make(chan struct{}, maxReaders), detached: make(chan struct{}, 1), tree: regiontree.New()}
+	m := &Map{logger: logger, detached: make(chan struct{}, 1), tree: regiontree.New()}
 	m.index = sizeindex.New(m.hold, logger)
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m

@@ -13,17 +13,12 @@ type Reader struct {
 	span region.Span
 }
 
-// maxReaders is how many calls of Read may hold or await the tree's lock. Applying an entry waits
-// for every reader that was queued behind the one before, so hundreds would starve it.
-const maxReaders = 6
-
 // Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
-// must be divided into holds of a few hundred spans.
+// must be divided into holds of a few hundred spans. Applying an entry waits for every reader that was
+// queued behind the one before, so only a few goroutines may call it at once.
 func (m *Map) Read(read func(*Reader)) {
 	r := m.readers.Get().(*Reader)
 	defer m.readers.Put(r)
-	m.turns <- struct{}{}
-	defer func() { <-m.turns }()
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	r.view.Of(m.tree)

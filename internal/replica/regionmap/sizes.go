@@ -10,6 +10,11 @@ import (
 // ErrNotReady refuses a size query while the index is being built.
 var ErrNotReady = sizeindex.ErrNotReady
 
+// AwaitIndex returns once queries at minPosition need no wait, and with storeTotals once StoreTotals needs none.
+func (m *Map) AwaitIndex(ctx context.Context, minPosition uint64, storeTotals bool) error {
+	return m.index.Await(ctx, minPosition, storeTotals)
+}
+
 // Size totals the regions that touch the valid range r. Like Cut and StoreTotals it touches only
 // the index, and waits until that has published minPosition or ctx ends. A ctx that has already
 // ended thus gets an answer only if no wait is needed.

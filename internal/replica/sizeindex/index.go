@@ -137,6 +137,12 @@ func (x *Index) publish(s *sums) {
 	}
 }
 
+// Await returns once minPosition is published, and with storeTotals once the stores' totals are right too.
+func (x *Index) Await(ctx context.Context, minPosition uint64, storeTotals bool) error {
+	_, err := x.read(ctx, progress{position: minPosition, storeTotals: storeTotals}, func(*sums) {})
+	return err
+}
+
 // read calls query on a state that reaches least, and returns that state's position. It
 // consults ctx only if it has to wait.
 func (x *Index) read(ctx context.Context, least progress, query func(*sums)) (uint64, error) {

@@ -1,10 +1,11 @@
 // Package budget bounds what a server's readers take of its cores, memory, bandwidth and file
 // descriptors, and divides that fairly among them. Writes never wait for it.
 //
-// Each connection is a Client. It takes a Turn for each piece of read work, decoding and encoding
-// included, calls Admit before it receives a large request, and calls Owe for each answer until
-// that has been written. A client that holds memory and makes no progress is disconnected once
-// others need the memory. The owner runs Run, and calls SetShares as its write load changes.
+// Each connection is a Client. Each piece of read work, decoding and encoding included, is a Job, and
+// a few workers do the jobs in rounds, in turn by client. A client calls Admit before it receives a
+// large request, and Owe for each answer until that has been written. One that holds memory and makes
+// no progress is disconnected once others need the memory. The owner runs Run, and calls SetShares as
+// its write load changes.
 package budget
 
 import (
@@ -27,16 +28,6 @@ type Limits struct {
 	Stall time.Duration
 }
 
-// Share is what one lane may use.
-type Share struct {
-	// Turns is how many may be under way at once.
-	Turns int
-	// Cores is how many seconds of work may be charged in a second, or 0 for any number.
-	Cores float64
-	// Burst is for how long an unused share is saved up.
-	Burst time.Duration
-}
-
 // Stats counts what a Budget has done.
 type Stats struct {
 	// Refusals counts reads that waited too long, and Evictions connections that were closed.
@@ -48,7 +39,7 @@ type Stats struct {
 // Budget is one server's.
 type Budget struct {
 	limits   Limits
-	began    time.Time
+	work     func([]*Job)
 	requests *semaphore.Weighted
 	accepts  *rate.Limiter
 
@@ -61,35 +52,34 @@ type Budget struct {
 	// admitting counts those who wait for room for a request.
 	admitting int
 	// crowdedUntil is a second after a connection was last closed to make room.
-	crowdedUntil time.Duration
+	crowdedUntil time.Time
 }
 
-// New returns a budget that grants no turn until SetShares is called.
-func New(limits Limits) *Budget {
+// New returns a budget that does no job until SetShares is called. work does the jobs of one round,
+// on several goroutines at once, and must not wait for the network.
+func New(limits Limits, work func([]*Job)) *Budget {
 	b := &Budget{
-		limits: limits, began: time.Now(), requests: semaphore.NewWeighted(int64(limits.RequestBytes)),
+		limits: limits, work: work, requests: semaphore.NewWeighted(int64(limits.RequestBytes)),
 		accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
-	b.lanes[small] = lane{answerLimit: 2 * limits.AnswerBytes}
-	b.lanes[large] = lane{answerLimit: limits.AnswerBytes}
+	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes
 	return b
 }
 
-func (b *Budget) now() time.Duration { return time.Since(b.began) }
-
-// SetShares sets what small reads may use, and what large ones may.
-func (b *Budget) SetShares(smallShare, largeShare Share) {
+// SetShares sets how many cores small jobs may use, and how many large ones may.
+func (b *Budget) SetShares(smallCores, largeCores float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.lanes[small].Share, b.lanes[large].Share = smallShare, largeShare
-	b.dispatchAll(b.now())
+	b.lanes[small].cores, b.lanes[large].cores = smallCores, largeCores
+	b.startWorkers()
 }
 
 // Stats returns the figures as they are now.
 func (b *Budget) Stats() Stats {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.stats.Waiting = b.lanes[small].jobs + b.lanes[large].jobs
 	return b.stats
 }
 

@@ -26,10 +26,11 @@ type rig struct {
 func run(t *testing.T, limits Limits, test func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
-		r := &rig{Budget: New(limits), ctx: ctx}
+		r := &rig{Budget: New(limits, sleepThrough), ctx: ctx}
+		defer time.Sleep(time.Second) // for the workers to end their rests
 		defer r.running.Wait()
 		defer cancel()
-		r.SetShares(Share{Turns: 8, Cores: 0.5, Burst: 3 * time.Millisecond}, Share{Turns: 2, Cores: 1, Burst: 2 * time.Millisecond})
+		r.SetShares(0.5, 1)
 		r.running.Go(func() { r.Run(ctx) })
 		test(t, r)
 	})
@@ -43,13 +44,15 @@ func (r *rig) join() context.Context {
 // work does one read, and returns how long it waited.
 func work(ctx context.Context, cost time.Duration) (time.Duration, error) {
 	asked := time.Now()
-	turn, err := ClientOf(ctx).Take(ctx, cost < 100*time.Microsecond, time.Time{})
-	waited := time.Since(asked)
-	if err == nil {
+	err := ClientOf(ctx).Do(ctx, &Job{Large: cost >= 100*time.Microsecond, Keys: int(cost.Microseconds()), Task: cost}, time.Time{})
+	return time.Since(asked) - cost, err
+}
+
+func sleepThrough(round []*Job) {
+	for _, job := range round {
+		cost, _ := job.Task.(time.Duration)
 		time.Sleep(cost)
-		turn.Done(0, 0)
 	}
-	return waited, err
 }
 
 // flood has a new client read without pause on so many streams, and returns the work that it gets.
@@ -100,7 +103,7 @@ func TestAClientThatDoesNotReadStopsOnlyItself(t *testing.T) {
 		ctx := r.join()
 		deaf := ClientOf(ctx)
 		deaf.Owe(clientAnswerBytes + 1)
-		_, err := deaf.Take(ctx, true, time.Now().Add(5*time.Second))
+		err := deaf.Do(ctx, new(Job), time.Now().Add(5*time.Second))
 		require.ErrorIs(t, err, refusal.Overloaded)
 		require.NoError(t, ctx.Err(), "nobody needs its memory")
 
@@ -175,4 +178,50 @@ func TestConnectionsAreCappedAndWritersKeepTheirs(t *testing.T) {
 		require.Equal(t, []int{75, 25}, []int{open(stores), open(readers)})
 		require.NoError(t, replica.Err())
 	})
+}
+
+func TestARoundThatWasDescheduledDoesNotStopItsLaneForLong(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		r.SetShares(0.5, 0.1)
+		ctx := r.join()
+		_, err := work(ctx, 5*time.Second)
+		require.NoError(t, err)
+		waited, err := work(ctx, time.Millisecond)
+		require.NoError(t, err)
+		require.Less(t, waited, time.Second/2)
+	})
+}
+
+func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
+	const clients, jobsEach = 100, 1000
+	var rounds, turns int
+	b := New(limits, func(round []*Job) {
+		rounds++
+		for i, job := range round {
+			if i == 0 || job.Client != round[i-1].Client {
+				turns++
+			}
+		}
+	})
+	b.SetShares(1, 1)
+	var accounts []*Client
+	for range clients {
+		ctx, _ := b.Join(t.Context())
+		accounts = append(accounts, ClientOf(ctx))
+	}
+	offer := func(each int) {
+		var done sync.WaitGroup
+		var jobs []*Job
+		for i := range clients * each {
+			jobs = append(jobs, &Job{Client: accounts[i%clients], Keys: 1, Done: done.Done})
+		}
+		rounds, turns = 0, 0
+		done.Add(len(jobs))
+		b.Add(jobs)
+		done.Wait()
+	}
+	offer(1)
+	require.Equal(t, 2, rounds)
+	offer(jobsEach)
+	require.Less(t, turns, clients*jobsEach/50, "a client that has fallen behind gets many answers in a write")
 }

@@ -31,7 +31,7 @@ type Client struct {
 	in                                   *map[*Client]struct{}
 	openBytes, requestBytes, answerBytes int
 	// moved is when the client last made progress with the memory that it holds.
-	moved time.Duration
+	moved time.Time
 }
 
 type clientKey struct{}
@@ -48,11 +48,12 @@ func ClientOf(ctx context.Context) *Client {
 func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	ctx, disconnect := context.WithCancel(ctx)
 	c := &Client{budget: b, disconnect: disconnect, requests: semaphore.NewWeighted(clientRequestBytes), in: &b.readers}
-	c.queues = [2]queue{{client: c, index: -1}, {client: c, index: -1}}
+	now := time.Now()
+	for i := range c.queues {
+		c.queues[i] = queue{client: c, lane: &b.lanes[i], credit: firstCredit, creditAt: now, index: -1}
+	}
 
 	b.mu.Lock()
-	now := b.now()
-	c.queues[small].credit = credit{balance: firstCredit, at: now}
 	if len(b.readers)+len(b.writers) >= b.limits.Connections {
 		// Writers may take three quarters of the places, so that a leak among them shuts nobody out.
 		if len(b.readers) > b.limits.Connections/4 {
@@ -63,7 +64,7 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	}
 	b.readers[c] = struct{}{}
 	c.grow(connectionBytes, now)
-	crowded := now < b.crowdedUntil
+	crowded := now.Before(b.crowdedUntil)
 	b.mu.Unlock()
 
 	if crowded {
@@ -96,10 +97,10 @@ func (c *Client) Exempt() {
 func (c *Client) Grow(bytes int) {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
-	c.grow(bytes, c.budget.now())
+	c.grow(bytes, time.Now())
 }
 
-func (c *Client) grow(bytes int, now time.Duration) {
+func (c *Client) grow(bytes int, now time.Time) {
 	b := c.budget
 	if c.in == &b.writers && c.openBytes > writerOpenBytes {
 		c.moveTo(&b.readers)
@@ -131,8 +132,7 @@ func (c *Client) moveTo(set *map[*Client]struct{}) {
 // leave also writes off the client's answers, since gRPC drops a closed connection's without a word.
 func (c *Client) leave() {
 	if c.in != nil {
-		now := c.budget.now()
-		c.owe(-c.answerBytes, now)
+		c.owe(-c.answerBytes)
 		c.moveTo(nil)
 	}
 }
@@ -143,8 +143,8 @@ func (b *Budget) evict(c *Client) {
 	c.leave()
 }
 
-func (b *Budget) makeRoom(c *Client, now time.Duration) {
-	b.crowdedUntil = now + time.Second
+func (b *Budget) makeRoom(c *Client, now time.Time) {
+	b.crowdedUntil = now.Add(time.Second)
 	b.evict(c)
 }
 
@@ -165,7 +165,7 @@ func mostBurdensome(clients map[*Client]struct{}, worst *Client) *Client {
 
 // burden is the client's memory, counted many times over if it is also asking for more than it gets.
 func (c *Client) burden() int {
-	if len(c.queues[large].waiters) > 0 || c.answerBytes > 0 || c.queues[small].credit.balance < 0 {
+	if len(c.queues[large].jobs) > 0 || c.answerBytes > 0 || c.queues[small].credit < 0 {
 		return 16 * c.openBytes
 	}
 	return c.openBytes

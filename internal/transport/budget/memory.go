@@ -11,12 +11,12 @@ const (
 	SmallRequestBytes = 16 << 10
 	// clientRequestBytes is how much of large requests one client may have, or one if it is longer.
 	clientRequestBytes = 4 << 20
-	// clientAnswerBytes is how much may await writing to a client before it gets no more turns.
+	// clientAnswerBytes is how much may await writing to a client before its jobs wait.
 	clientAnswerBytes = 4 << 20
 )
 
 // Admit waits for room for a request of this length, which lasts until release is called. The
-// deadline is as for Take.
+// deadline is as for Do.
 func (c *Client) Admit(ctx context.Context, length int, deadline time.Time) (release func(), err error) {
 	if length <= SmallRequestBytes {
 		return func() {}, nil
@@ -41,7 +41,7 @@ func (c *Client) Admit(ctx context.Context, length int, deadline time.Time) (rel
 		}
 		return nil, err
 	}
-	c.requestBytes, c.moved = c.requestBytes+length, b.now()
+	c.requestBytes, c.moved = c.requestBytes+length, time.Now()
 	return func() {
 		b.requests.Release(shared)
 		c.requests.Release(own)
@@ -66,26 +66,26 @@ func (b *Budget) awaitRequestRoom(ctx context.Context, length int64) error {
 }
 
 // Owe adds to the memory that answers take while they wait to be written to the client, or takes
-// from it. It never waits: a client that is owed too much gets no more turns.
+// from it. It never waits: a client that is owed too much gets no more answers.
 func (c *Client) Owe(bytes int) {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
-	c.owe(bytes, c.budget.now())
+	c.owe(bytes)
 }
 
-func (c *Client) owe(bytes int, now time.Duration) {
+func (c *Client) owe(bytes int) {
 	if c.in == nil {
 		return
 	}
 	b := c.budget
-	c.answerBytes, b.stats.AnswerBytes, c.moved = c.answerBytes+bytes, b.stats.AnswerBytes+bytes, now
+	c.answerBytes, b.stats.AnswerBytes, c.moved = c.answerBytes+bytes, b.stats.AnswerBytes+bytes, time.Now()
 	if bytes < 0 {
-		for which := range c.queues {
-			if c.queues[which].index < 0 {
-				b.enqueue(c, which)
+		for i := range c.queues {
+			if q := &c.queues[i]; q.index < 0 {
+				q.place()
 			}
 		}
-		b.dispatchAll(now)
+		b.startWorkers()
 	}
 }
 
@@ -105,12 +105,12 @@ func (b *Budget) evictStalled() {
 	if !b.answersAreTight() && b.admitting == 0 {
 		return
 	}
-	now, tight := b.now(), b.answersAreTight()
+	now, tight := time.Now(), b.answersAreTight()
 	for _, clients := range []map[*Client]struct{}{b.readers, b.writers} {
 		for c := range clients {
 			holds := c.answerBytes > 0 && tight || c.requestBytes > 0 && b.admitting > 0
 			served := (c.queues[small].index >= 0 || c.queues[large].index >= 0) && !c.backedUp()
-			if holds && !served && now-c.moved > b.limits.Stall {
+			if holds && !served && now.Sub(c.moved) > b.limits.Stall {
 				b.evict(c)
 			}
 		}

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/transport/bucket"
 )
 
 const (
@@ -36,15 +38,15 @@ type Intake struct {
 	medium, large *semaphore.Weighted
 
 	mu sync.Mutex
-	// paused says until when each store has paid for its refusals. swept is how many were left when
-	// those in the past were last removed.
-	paused map[uint64]time.Time
+	// paused holds what each store owes for its refusals. swept is how many were left when those that
+	// owe nothing were last removed.
+	paused map[uint64]bucket.Bucket
 	swept  int
 }
 
 // NewIntake returns one server's Intake.
 func NewIntake() *Intake {
-	return &Intake{medium: semaphore.NewWeighted(intakeBytes), large: semaphore.NewWeighted(intakeBytes), paused: map[uint64]time.Time{}}
+	return &Intake{medium: semaphore.NewWeighted(intakeBytes), large: semaphore.NewWeighted(intakeBytes), paused: map[uint64]bucket.Bucket{}}
 }
 
 func readingTime(length int) time.Duration { return time.Duration(length) * time.Second / refusedRate }
@@ -54,11 +56,13 @@ func (in *Intake) charge(store uint64, length int) (until time.Time) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if len(in.paused) > 2*in.swept {
-		maps.DeleteFunc(in.paused, func(_ uint64, until time.Time) bool { return until.Before(now) })
+		maps.DeleteFunc(in.paused, func(_ uint64, b bucket.Bucket) bool { return b.Debt(now) == 0 })
 		in.swept = len(in.paused)
 	}
-	in.paused[store] = now.Add(min(max(in.paused[store].Sub(now), 0)+refusalPause+readingTime(length), longestPause))
-	return in.paused[store]
+	owed := in.paused[store]
+	until = now.Add(owed.Charge(now, refusalPause+readingTime(length), longestPause))
+	in.paused[store] = owed
+	return until
 }
 
 // Sender is a connection or stream that carries reports.
@@ -78,12 +82,8 @@ func (s *Sender) Refused(store uint64, length int) {
 
 // Pause waits until the next batch may be read, or ctx ends.
 func (s *Sender) Pause(ctx context.Context) {
-	if s.pausedUntil.Load() == nil {
-		return
-	}
-	select {
-	case <-time.After(time.Until(*s.pausedUntil.Swap(nil))):
-	case <-ctx.Done():
+	if s.pausedUntil.Load() != nil {
+		wake.Sleep(ctx, time.Until(*s.pausedUntil.Swap(nil)))
 	}
 }
 

@@ -4,86 +4,91 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/transport/buffers"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // GatewayRequests is the most writes, or lookups, that a gateway has unanswered at one replica. The replica
 // makes room for them all, so that it never stops reading a connection that many clients share.
 const GatewayRequests = 16 << 10
 
-// Outbox writes answers to one connection, so that a slow client never holds up the goroutine that
-// made them. Each Reply needs an earlier reservation, which lasts until the answer is written.
+// Outbox gathers the answers to one connection. Whoever gives an answer also writes it, and a slow
+// client never holds that up. The goroutine that reads the connection must call Drained before each read.
 type Outbox struct {
-	slots chan struct{}
-	wake  chan struct{}
+	*port.Socket
+	conn net.Conn
+	// reserved and pace belong to the reading goroutine.
+	reserved chan struct{}
+	pace     time.Duration
 
-	mu    sync.Mutex
-	buf   []byte
-	count int
+	mu  sync.Mutex
+	buf *[]byte
 }
 
-// NewOutbox returns an Outbox with room for so many reservations. It writes until ctx ends.
-func NewOutbox(ctx context.Context, conn net.Conn, room int) *Outbox {
-	o := &Outbox{slots: make(chan struct{}, room), wake: make(chan struct{}, 1)}
-	go o.run(ctx, conn)
+// NewOutbox returns the Outbox of a connection that a port accepted. owe is as for port.Socket.NeverWait.
+func NewOutbox(conn net.Conn, owe func(bytes int)) *Outbox {
+	o := &Outbox{Socket: port.SocketOf(conn), conn: conn}
+	o.NeverWait(owe)
 	return o
 }
 
-// Reserve waits for room for one answer.
-func (o *Outbox) Reserve(ctx context.Context) error {
+// Reserve waits until fewer than room requests await their Reply. The first call's room holds for good.
+func (o *Outbox) Reserve(ctx context.Context, room int) error {
+	if o.reserved == nil {
+		o.reserved = make(chan struct{}, room)
+	}
+	if len(o.reserved) < cap(o.reserved) {
+		o.reserved <- struct{}{}
+		return nil
+	}
 	select {
-	case o.slots <- struct{}{}:
+	case o.reserved <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
 }
 
-// TryReserve is Reserve without the wait.
-func (o *Outbox) TryReserve() bool {
-	select {
-	case o.slots <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-// Reply queues the answer to request id, or its refusal. It never blocks, and copies body.
+// Reply is Put for a request that has a reservation.
 func (o *Outbox) Reply(id uint32, body []byte, err error) {
-	o.mu.Lock()
+	o.Put(id, body, err)
+	<-o.reserved
+}
+
+// Put adds the answer to request id, or its refusal, to the next write. It copies body.
+func (o *Outbox) Put(id uint32, body []byte, err error) {
 	if err != nil {
-		o.buf = wire.AppendRefusal(o.buf, id, err)
+		o.put(id, wire.OpRefused, wire.RefusalBody(err))
 	} else {
-		o.buf = wire.AppendFrame(o.buf, id, wire.OpDone, body)
-	}
-	o.count++
-	o.mu.Unlock()
-	select {
-	case o.wake <- struct{}{}:
-	default:
+		o.put(id, wire.OpDone, body)
 	}
 }
 
-func (o *Outbox) run(ctx context.Context, conn net.Conn) {
-	var out []byte
-	for {
-		select {
-		case <-o.wake:
-		case <-ctx.Done():
-			return
-		}
-		o.mu.Lock()
-		count := o.count
-		out, o.buf, o.count = o.buf, wire.Recycle(out), 0
-		o.mu.Unlock()
-		if count > 0 {
-			// A failed write needs no handling: the server's read fails too.
-			_, _ = conn.Write(out)
-		}
-		for range count {
-			<-o.slots
-		}
+// SetPace tells the client of a new pace for its heartbeats, in the next write.
+func (o *Outbox) SetPace(pace time.Duration) {
+	if pace != o.pace {
+		o.pace = pace
+		o.put(0, wire.OpPace, wire.AppendUints(nil, uint64(pace.Microseconds())))
+	}
+}
+
+func (o *Outbox) put(id uint32, op wire.Op, body []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.buf = buffers.Grow(o.buf, wire.HeaderBytes+len(body))
+	*o.buf = wire.AppendFrame(*o.buf, id, op, body)
+}
+
+// Flush writes what has been put, if anything.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.buf != nil {
+		_, _ = o.conn.Write(*o.buf) // A failed write needs no handling: the server's read fails too.
+		buffers.Put(o.buf)
+		o.buf = nil
 	}
 }

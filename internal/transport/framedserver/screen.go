@@ -15,6 +15,8 @@ import (
 // Others wait meanwhile, so it must not block, and the body is only lent.
 type Replier interface {
 	Reply(ticket uint32, body []byte, err error)
+	// Flush must follow, soon. Answers that are given before it share a write.
+	Flush()
 }
 
 var reportBatches = sync.Pool{New: func() any { return new(wire.ReportBatch) }}
@@ -52,7 +54,7 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 		return all, nil
 	}
 
-	s := &screened{to: to}
+	s := &screened{Replier: to}
 	var rest wire.ReportEncoder
 	denied := 0
 	for start, end := 0, 1; start < len(batch.Reports); start, end = end, end+1 {
@@ -113,7 +115,7 @@ func speaksForAll(caller security.Identity, reports []region.Report) error {
 
 // screened is a batch that some reports were taken out of.
 type screened struct {
-	to Replier
+	Replier
 	// kept holds the index in the whole batch of each report that went on.
 	kept    []int
 	refused []wire.Exception
@@ -123,7 +125,7 @@ func (s *screened) Reply(ticket uint32, body []byte, err error) {
 	if err == nil {
 		body, err = s.merge(body)
 	}
-	s.to.Reply(ticket, body, err)
+	s.Replier.Reply(ticket, body, err)
 }
 
 func (s *screened) merge(body []byte) ([]byte, error) {

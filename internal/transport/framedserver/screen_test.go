@@ -28,6 +28,8 @@ func batchOf(groups ...[]uint64) []byte {
 	return encoder.Buf
 }
 
+func (*recorded) Flush() {}
+
 func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
 	caller, to := security.Identity{Role: security.Store, Stores: security.Stores{First: 1, Last: 2}}, new(recorded)
 	screened, err := ScreenReports(caller, batchOf([]uint64{9}, []uint64{1}, []uint64{1, 9}, []uint64{2, 1}), to)

@@ -38,7 +38,7 @@ func (r *Reports) Slices() []Reports {
 	defer recycle(batch)
 	_ = batch.Decode(r.Payload) // It has been screened.
 
-	m := &merger{to: r.To}
+	m := &merger{Replier: r.To}
 	var parts []Reports
 	var encoder wire.ReportEncoder
 	first, full := 0, 0
@@ -58,7 +58,7 @@ func (r *Reports) Slices() []Reports {
 
 // merger gathers the answers to a batch's slices.
 type merger struct {
-	to Replier
+	Replier
 
 	mu       sync.Mutex
 	awaited  int
@@ -95,7 +95,7 @@ func (s *slice) Reply(ticket uint32, body []byte, err error) {
 	for _, answer := range s.answers {
 		merged = append(merged, answer.exceptions...)
 	}
-	s.to.Reply(ticket, merged, s.err)
+	s.Replier.Reply(ticket, merged, s.err)
 }
 
 func (s *slice) add(body []byte) error {

@@ -50,9 +50,7 @@ func (h *handoff) serve(ctx context.Context, conn net.Conn) {
 	defer closed()
 	client := budget.ClientOf(ctx)
 	if client != nil {
-		if turn, err := client.Take(ctx, true, time.Now().Add(setUpPatience)); err == nil {
-			turn.Done(0, setUpCost)
-		}
+		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
 		client.Grow(grpcConnectionBytes)
 	}
 	select {
@@ -81,15 +79,14 @@ type lentConn struct {
 	closed func()
 	out    pingDelayer
 	pacer  *readPacer
-	// readAt is when the connection may next be read.
-	readAt time.Time
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.
-func ClientOf(ctx context.Context) *budget.Client {
+func ClientOf(ctx context.Context) *budget.Client { return connOf(ctx).client }
+
+func connOf(ctx context.Context) *lentConn {
 	caller, _ := peer.FromContext(ctx)
-	address, _ := caller.LocalAddr.(localAddr)
-	return address.conn.client
+	return caller.LocalAddr.(localAddr).conn
 }
 
 func (r *lentConn) Close() error {
@@ -103,12 +100,7 @@ func (r *lentConn) Read(p []byte) (int, error) {
 		r.head = r.head[n:]
 		return n, nil
 	}
-	time.Sleep(time.Until(r.readAt))
-	n, err := r.Conn.Read(p)
-	if n < smallReadBytes && r.out.delaying.Load() {
-		r.readAt = r.pacer.next(r.readAt, time.Now())
-	}
-	return n, err
+	return r.Conn.Read(p)
 }
 
 // handshakeDone tells gRPC whom the port found to be calling.

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/peer"
 )
 
 const (
@@ -22,9 +20,9 @@ const (
 // port is busy, and it is slow to acknowledge pings. To estimate the bandwidth, a client pings whenever
 // it gets data and has no ping outstanding, which on a stream of small answers doubles the packets.
 func ExpectSmallMessages(ctx context.Context) {
-	caller, _ := peer.FromContext(ctx)
-	address, _ := caller.LocalAddr.(localAddr)
-	address.conn.out.delaying.Store(true)
+	conn := connOf(ctx)
+	conn.out.delaying.Store(true)
+	SocketOf(conn.Conn).pacer.Store(conn.pacer)
 }
 
 func (r *lentConn) Write(p []byte) (int, error) { return r.out.write(r.Conn, p) }

@@ -50,6 +50,7 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 	if err != nil {
 		return nil, err
 	}
+	listener.Wrap = func(conn *net.TCPConn) net.Conn { return &Socket{TCPConn: conn} }
 	defaults := []grpc.ServerOption{
 		grpc.Creds(handshakeDone{}),
 		grpc.ChainUnaryInterceptor(guardUnary),

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"quarry.example/quarry/server/internal/transport/bucket"
 )
 
 const (
@@ -11,8 +13,8 @@ const (
 	smallReadBytes = 1 << 10
 	// smallReadsPerCore is how many of them a second take about half of a core.
 	smallReadsPerCore = 10_000
-	// A connection can always be read once in readPeriod, and saves up to readBurst of those reads.
-	readPeriod, readBurst = 7 * time.Millisecond, 8
+	// A connection can always be read once in readPeriod, and saves up readBurst of that.
+	readPeriod, readBurst = 7 * time.Millisecond, 8 * readPeriod
 	// sharedBurst is how much of the shared rate is saved up.
 	sharedBurst = time.Millisecond
 )
@@ -23,35 +25,26 @@ const (
 type readPacer struct {
 	spacing time.Duration
 
-	mu sync.Mutex
-	// last is when the last turn was or will be.
-	last time.Time
+	mu     sync.Mutex
+	shared bucket.Bucket
 }
 
 func newReadPacer() *readPacer {
 	return &readPacer{spacing: time.Second / time.Duration(smallReadsPerCore*runtime.GOMAXPROCS(0))}
 }
 
-// next returns when to read a connection again, given what it returned for that connection before.
-// The time may have passed.
-func (p *readPacer) next(previous, now time.Time) time.Time {
-	own := later(previous, now.Add(-readBurst*readPeriod)).Add(readPeriod)
-	if !own.After(now) {
-		return own
+// pause counts a small read against its connection's bucket, and returns how long the next must wait.
+func (p *readPacer) pause(own *bucket.Bucket, now time.Time) time.Duration {
+	alone := own.Debt(now) + readPeriod - readBurst
+	wait := max(alone, 0)
+	if wait > 0 {
+		p.mu.Lock()
+		if turn := p.shared.Debt(now) + p.spacing - sharedBurst; turn < alone {
+			p.shared.Charge(now, p.spacing, readBurst)
+			wait = max(turn, 0)
+		}
+		p.mu.Unlock()
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	turn := later(p.last, now.Add(-sharedBurst)).Add(p.spacing)
-	if turn.After(own) {
-		return own
-	}
-	p.last = turn
-	return turn
-}
-
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
+	own.Charge(now, readPeriod, readBurst+wait)
+	return wait
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/transport/bucket"
 )
 
 func TestOnlyFrequentReadsOfABusyPortWait(t *testing.T) {
@@ -13,19 +15,18 @@ func TestOnlyFrequentReadsOfABusyPortWait(t *testing.T) {
 	longestWaits := func(busy int) (frequent, ticking time.Duration) {
 		pacer, start := &readPacer{spacing: spacing}, time.Now()
 		readAt := make([]time.Time, busy)
-		var tickingAt time.Time
+		own, ticker := make([]bucket.Bucket, busy), new(bucket.Bucket)
 		for elapsed := time.Duration(0); elapsed < time.Second; elapsed += step {
 			now := start.Add(elapsed)
 			for i := range readAt {
 				if !readAt[i].After(now) {
-					readAt[i] = pacer.next(readAt[i], now)
+					readAt[i] = now.Add(pacer.pause(&own[i], now))
 					frequent = max(frequent, readAt[i].Sub(now))
 				}
 			}
 			// A store on a tick of 10 ms, which now and then announces a split too.
 			if elapsed%(10*time.Millisecond) == 0 || elapsed%(50*time.Millisecond) == step {
-				tickingAt = pacer.next(tickingAt, now)
-				ticking = max(ticking, tickingAt.Sub(now))
+				ticking = max(ticking, pacer.pause(ticker, now))
 			}
 		}
 		return frequent, ticking

@@ -265,8 +265,10 @@ type StatusResponse struct {
 	Members []*Member `protobuf:"bytes,8,rep,name=members,proto3" json:"members,omitempty"`
 	// Addresses of the gateways that can carry requests to this replica now.
 	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	Commit   uint64   `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
-	Applied  uint64   `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Only in the Go client's framed form of this call: a digest of the answer, to wait for a change of.
+	Topology uint64 `protobuf:"fixed64,51,opt,name=topology,proto3" json:"topology,omitempty"`
+	Commit   uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
+	Applied  uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Changes of leader seen since this process started.
 	Elections     uint64 `protobuf:"varint,11,opt,name=elections,proto3" json:"elections,omitempty"`
 	Regions       uint64 `protobuf:"varint,12,opt,name=regions,proto3" json:"regions,omitempty"`
@@ -411,6 +413,13 @@ func (x *StatusResponse) GetGateways() []string {
 		return x.Gateways
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetTopology() uint64 {
+	if x != nil {
+		return x.Topology
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetCommit() uint64 {
@@ -1087,7 +1096,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xd4\b\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xf0\b\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1101,7 +1110,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x06behind\x18\x1c \x01(\bR\x06behind\x12\x14\n" +
 	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
-	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x16\n" +
+	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x1a\n" +
+	"\btopology\x183 \x01(\x06R\btopology\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x12\x1c\n" +

@@ -32,6 +32,8 @@ type Listener struct {
 	// Join, if set before Serve, is called with each connection in turn as it is accepted. The
 	// connection is closed when the context that it returns ends, and leave is called afterwards.
 	Join func(context.Context) (_ context.Context, leave func())
+	// Wrap, if set before Serve, stands between each connection and its TLS.
+	Wrap func(*net.TCPConn) net.Conn
 
 	socket   net.Listener
 	tls      *tls.Config
@@ -76,6 +78,9 @@ func (l *Listener) Serve(ctx context.Context) {
 			ctx, leave := ctx, func() {}
 			if l.Join != nil {
 				ctx, leave = l.Join(ctx)
+			}
+			if l.Wrap != nil {
+				conn = l.Wrap(conn.(*net.TCPConn))
 			}
 			running.Go(func() {
 				defer leave()

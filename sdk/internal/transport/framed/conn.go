@@ -1,5 +1,4 @@
-// Package framed is the client's end of a connection that carries package wire's frames: a Conn
-// pipelines requests, and notices when their answers are overdue.
+// Package framed is the client's end of a connection that carries package wire's frames.
 package framed
 
 import (
@@ -10,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
@@ -19,10 +19,8 @@ import (
 )
 
 const (
-	// stallAfter is how long a replica may owe an answer before the client looks for another.
-	stallAfter = 80 * time.Millisecond
-	// deadAfter is how long it may owe one before the connection is given up.
-	deadAfter = 10 * time.Second
+	// DeadAfter is how long a connection may owe an answer, and give none, before it should be given up.
+	DeadAfter = 10 * time.Second
 	// inlineBytes is how much may be unanswered for a caller to write the socket itself. That
 	// saves waking a goroutine, and so little fits in any socket's buffer without blocking.
 	inlineBytes = 16 << 10
@@ -48,10 +46,10 @@ func (t Target) String() string {
 type Options struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// OnStall is called repeatedly, on a timer's goroutine, while an answer is overdue.
-	OnStall func(c *Conn, quiet time.Duration)
 	// Gap is the least time between two writes. Requests that come meanwhile share the second.
 	Gap time.Duration
+	// AfterAnswers, if set, is called after the answers that arrived together, on their goroutine.
+	AfterAnswers func(arrived time.Time)
 }
 
 // Exchange is a request that waits for its answer. The answer's body is only lent.
@@ -65,27 +63,29 @@ type Conn struct {
 	Target  Target
 	options Options
 	cancel  context.CancelFunc
+	pace    atomic.Int64
 
-	mu      sync.Mutex
-	socket  net.Conn
-	err     error
-	out     []byte
-	spare   []byte
-	writing bool
-	nextID  uint32
-	pending map[uint32]Exchange
-	// owed counts the requests that the replica has not answered, abandoned ones included.
-	owed       int
-	owedBytes  int
-	quietSince time.Time
-	watchdog   *time.Timer
-	watching   bool
+	mu     sync.Mutex
+	socket net.Conn
+	err    error
+	out    []byte
+	spare  []byte
+	// writing says that out will be written without another Flush.
+	writing   bool
+	nextID    uint32
+	pending   map[uint32]request
+	owedBytes int
+}
+
+type request struct {
+	exchange Exchange
+	bytes    int
 }
 
 // Dial returns at once. Requests queue until the connection is made.
 func Dial(life context.Context, to Target, options Options) *Conn {
 	ctx, cancel := context.WithCancel(life)
-	c := &Conn{Target: to, options: options, cancel: cancel, pending: map[uint32]Exchange{}, writing: true}
+	c := &Conn{Target: to, options: options, cancel: cancel, pending: map[uint32]request{}, writing: true}
 	c.out = wire.AppendFrame(nil, 0, wire.OpHello, wire.AppendUints(nil, to.ClusterID, to.ID))
 	go func() {
 		err := c.run(ctx)
@@ -110,7 +110,7 @@ func (c *Conn) run(ctx context.Context) error {
 	c.mu.Lock()
 	c.socket = socket
 	c.mu.Unlock()
-	go c.flush()
+	go c.writeAll()
 
 	reader := wire.NewFrameReader(socket)
 	var waiting []Exchange
@@ -119,66 +119,111 @@ func (c *Conn) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		waiting = c.claim(waiting[:0], frames)
-		for i, frame := range frames {
-			if waiting[i] != nil {
-				waiting[i].Answered(c, frame.Body, frame.Err())
-			}
-		}
-		clear(waiting)
+		waiting = c.deliver(frames, waiting[:0])
 	}
 }
 
-// claim appends the Exchange that each frame answers, or nil for an abandoned one.
-func (c *Conn) claim(waiting []Exchange, frames []wire.Frame) []Exchange {
+// deliver hands out answers that arrived together. The requests that they lead to share a write.
+func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
+	if c.options.AfterAnswers != nil {
+		defer c.options.AfterAnswers(time.Now())
+	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	for _, frame := range frames {
-		waiting = append(waiting, c.pending[frame.ID])
+		if frame.Op == wire.OpPace {
+			d := wire.Decode(frame.Body)
+			c.pace.Store(int64(d.Uint()))
+			waiting = append(waiting, nil)
+			continue
+		}
+		r := c.pending[frame.ID]
 		delete(c.pending, frame.ID)
+		waiting, c.owedBytes = append(waiting, r.exchange), c.owedBytes-r.bytes
 	}
-	c.owed -= len(frames)
-	if c.owed > 0 {
-		c.quietSince = time.Now()
-	} else {
-		c.owed, c.owedBytes = 0, 0
+	held := len(frames) > 1 && !c.writing && c.options.Gap == 0
+	c.writing = c.writing || held
+	c.mu.Unlock()
+	for i, frame := range frames {
+		if waiting[i] != nil {
+			waiting[i].Answered(c, frame.Body, frame.Err())
+		}
 	}
+	if held {
+		c.mu.Lock()
+		c.startWrite()
+	}
+	clear(waiting)
 	return waiting
 }
 
-// Send copies body. If the connection has failed, e hears of it before Send returns.
-func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
+// Pace returns how long the server last asked heartbeats to wait for others, or 0 if it has not.
+func (c *Conn) Pace() time.Duration { return time.Duration(c.pace.Load()) * time.Microsecond }
+
+// Queue copies a request, for Flush to write. If the connection has failed it returns why, and e hears nothing.
+func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) error {
 	c.mu.Lock()
-	if err := c.err; err != nil {
-		c.mu.Unlock()
-		e.Answered(c, nil, err)
-		return
+	defer c.mu.Unlock()
+	if c.err == nil {
+		c.nextID++
+		c.pending[c.nextID] = request{exchange: e, bytes: wire.HeaderBytes + len(body)}
+		c.out, c.owedBytes = wire.AppendFrame(c.out, c.nextID, op, body), c.owedBytes+wire.HeaderBytes+len(body)
 	}
-	c.nextID++
-	c.pending[c.nextID] = e
-	c.out = wire.AppendFrame(c.out, c.nextID, op, body)
-	c.owedBytes += len(body)
-	c.owed++
-	if c.owed == 1 {
-		c.quietSince = time.Now()
-		c.watch(stallAfter)
-	}
-	busy, inline := c.writing, c.owedBytes <= inlineBytes && c.options.Gap == 0
-	c.writing = true
-	switch {
-	case busy:
+	return c.err
+}
+
+// Flush has what is queued written, and does not wait for the network.
+func (c *Conn) Flush() {
+	if c.mu.Lock(); c.writing {
 		c.mu.Unlock()
-	case inline && !c.writeOnce():
-		c.writing = false
-		c.mu.Unlock()
-	default:
-		c.mu.Unlock()
-		go c.flush()
+	} else {
+		c.startWrite()
 	}
 }
 
-// Call is Send for a caller that waits. The answer is the caller's to keep.
+// startWrite releases c.mu.
+func (c *Conn) startWrite() {
+	defer c.mu.Unlock()
+	c.writing = len(c.out) > 0
+	if c.writing && c.owedBytes <= inlineBytes && c.options.Gap == 0 {
+		c.writeOnce()
+	}
+	if c.writing {
+		go c.writeAll()
+	}
+}
+
+func (c *Conn) writeAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for more := true; more; more = c.writing {
+		c.writeOnce()
+	}
+}
+
+// writeOnce writes what is queued and waits out the gap, releasing c.mu meanwhile. It leaves
+// c.writing set if more has come. A failed write needs no handling: the reader fails too.
+func (c *Conn) writeOnce() {
+	out := c.out
+	c.out, c.spare = c.spare, nil
+	c.mu.Unlock()
+	_, _ = c.socket.Write(out)
+	time.Sleep(c.options.Gap)
+	c.mu.Lock()
+	c.spare, c.writing = wire.Recycle(out), len(c.out) > 0
+}
+
+// Send is Queue and Flush. If the connection has failed, e hears of it before Send returns.
+func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
+	if err := c.Queue(op, body, e); err != nil {
+		e.Answered(c, nil, err)
+	} else {
+		c.Flush()
+	}
+}
+
+// Call is Send for a caller that waits, up to DeadAfter. The answer is the caller's to keep.
 func (c *Conn) Call(op wire.Op, body []byte) ([]byte, error) {
+	defer time.AfterFunc(DeadAfter, c.GiveUp).Stop()
 	w := &waiter{done: make(chan error, 1)}
 	c.Send(op, body, w)
 	err := <-w.done
@@ -195,66 +240,9 @@ func (w *waiter) Answered(_ *Conn, body []byte, err error) {
 	w.done <- err
 }
 
-func (c *Conn) flush() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for c.writing {
-		c.writing = c.writeOnce()
-	}
-}
-
-// writeOnce writes what is queued and waits out the gap, releasing c.mu meanwhile, and reports
-// whether more has come. A failed write needs no handling: the reader fails too.
-func (c *Conn) writeOnce() (more bool) {
-	out := c.out
-	c.out, c.spare = c.spare, nil
-	c.mu.Unlock()
-	_, _ = c.socket.Write(out)
-	time.Sleep(c.options.Gap)
-	c.mu.Lock()
-	c.spare = wire.Recycle(out)
-	return len(c.out) > 0
-}
-
-// watch arms the watchdog, unless it is armed. Answers never touch the timer, which keeps it off
-// the path of each request.
-func (c *Conn) watch(after time.Duration) {
-	switch {
-	case c.watching:
-	case c.watchdog == nil:
-		c.watchdog = time.AfterFunc(after, c.check)
-	default:
-		c.watchdog.Reset(after)
-	}
-	c.watching = true
-}
-
-func (c *Conn) check() {
-	c.mu.Lock()
-	quiet, owed, awaited := time.Since(c.quietSince), c.owed > 0 && c.err == nil, len(c.pending) > 0
-	c.mu.Unlock()
-	if owed && quiet >= deadAfter {
-		c.Fail(refusal.Unavailable.Because("%s has not answered for %v", c.Target, deadAfter))
-	} else if awaited && quiet >= stallAfter && c.options.OnStall != nil {
-		c.options.OnStall(c, quiet)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.watching = false
-	if c.owed > 0 && c.err == nil {
-		c.watch(max(stallAfter-quiet, quiet/16))
-	}
-}
-
-// Abandon fails the waiting exchanges, so that they can go elsewhere, and keeps the connection.
-func (c *Conn) Abandon(err error) {
-	c.mu.Lock()
-	pending := c.pending
-	c.pending = map[uint32]Exchange{}
-	c.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(pending)) {
-		pending[id].Answered(c, nil, err)
-	}
+// GiveUp is Fail for a connection that has been silent for DeadAfter.
+func (c *Conn) GiveUp() {
+	c.Fail(refusal.Unavailable.Because("%s has not answered for %v", c.Target, DeadAfter))
 }
 
 // Fail closes the connection, and gives err to every exchange that waits or comes later.
@@ -263,15 +251,18 @@ func (c *Conn) Fail(err error) {
 	if c.err == nil {
 		c.err = err
 	}
-	err = c.err
+	err, pending := c.err, c.pending
+	c.pending = nil
 	c.mu.Unlock()
 	c.cancel()
-	c.Abandon(err)
+	for _, id := range slices.Sorted(maps.Keys(pending)) {
+		pending[id].exchange.Answered(c, nil, err)
+	}
 }
 
-// Failed reports whether the connection is of no more use.
-func (c *Conn) Failed() bool {
+// Err returns why the connection is of no more use, or nil.
+func (c *Conn) Err() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.err != nil
+	return c.err
 }

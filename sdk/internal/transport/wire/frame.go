@@ -20,7 +20,7 @@ import (
 const Protocol = "QMC1"
 
 // GatewayProtocol opens one through a gateway. The frames are the same, but any other server hangs up,
-// and is not taken for the replica that was meant. A gateway answers OpStatus itself, with nothing.
+// and is not taken for the replica that was meant.
 const GatewayProtocol = "QMG1"
 
 // ClusterHeader is the gRPC metadata in which a client names its cluster, in decimal.
@@ -34,7 +34,7 @@ const (
 	OpRefused    Op = iota // none; a reason byte and the cause
 	OpDone                 // none; as its request says below
 	OpHello                // the cluster's ID and the replica's, or 0 for either; never answered
-	OpStatus               // empty; a protobuf StatusResponse
+	OpStatus               // empty, or a topology to wait for a change of; a protobuf StatusResponse
 	OpReport               // reports; verdicts
 	OpIDs                  // a count; the first ID
 	OpTimestamps           // a count, and perhaps a store's session; the first timestamp
@@ -42,6 +42,7 @@ const (
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
 	OpGateway              // where clients reach the gateway that sends it; a protobuf StatusResponse
+	OpPace                 // none; unasked, how many microseconds a heartbeat should wait for others
 )
 
 // GatewayPeriod is how often a gateway sends OpGateway to each replica.
@@ -81,8 +82,13 @@ func AppendFrame(buf []byte, id uint32, op Op, body []byte) []byte {
 
 // AppendRefusal appends the frame that answers request id with err.
 func AppendRefusal(buf []byte, id uint32, err error) []byte {
+	return AppendFrame(buf, id, OpRefused, RefusalBody(err))
+}
+
+// RefusalBody returns the body of the OpRefused that carries err.
+func RefusalBody(err error) []byte {
 	refused := refusal.From(err)
-	return EndFrame(append(append(BeginFrame(buf, id, OpRefused), byte(refused.Reason)), refused.Cause...), len(buf))
+	return append([]byte{byte(refused.Reason)}, refused.Cause...)
 }
 
 // Err returns the refusal that f carries, or nil if it is an answer.

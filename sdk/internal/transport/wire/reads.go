@@ -11,6 +11,12 @@ import (
 // SmallLookupQueries and smallLookupBytes are the most that a small lookup holds.
 const SmallLookupQueries, smallLookupBytes = 128, 16 << 10
 
+// ReadWindow is how much of one kind of read the Go client leaves unanswered on a connection, by ReadWeight.
+const ReadWindow = 64 << 10
+
+// ReadWeight is about how much memory a read of this length takes while it waits in a replica.
+func ReadWeight(length int) int { return length + 192 }
+
 var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
 
 // CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session.

@@ -1,0 +1,63 @@
+package reading
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/budget"
+)
+
+var spareQueries = sync.Pool{New: func() any { return new([]region.Query) }}
+
+// withQueries lends use a lookup's queries, if they are valid.
+func withQueries(c Codec, request []byte, use func(queries []region.Query, paged bool) error) error {
+	spare, _ := spareQueries.Get().(*[]region.Query)
+	defer spareQueries.Put(spare)
+	queries, paged, err := c.decodeLookup(*spare, request)
+	if err = cmp.Or(err, wire.ValidateQueries(queries)); err == nil {
+		err = use(queries, paged)
+	}
+	clear(queries)
+	*spare = queries[:0]
+	return err
+}
+
+var errLongAnswer = refusal.Invalid.Because("the answer is past the limit of %d bytes: ask for less at once", region.MaxMessageBytes)
+
+// Lookup is the Open of a lookup.
+func (s *Service) Lookup(c Codec, request []byte) (r Read, err error) {
+	shared := false
+	if len(request) <= budget.SmallRequestBytes {
+		err = withQueries(c, request, func(queries []region.Query, paged bool) error {
+			r.job.Keys, r.job.Large = len(queries), !wire.SmallLookup(len(queries), len(request))
+			// A page may have to end after any hold.
+			shared = !r.job.Large && (!paged || len(queries) <= lookupsPerHold)
+			return nil
+		})
+	}
+	if !shared {
+		r.answer = func(out []byte) ([]byte, error) { return s.lookUpAlone(c, request, out) }
+	}
+	return r, err
+}
+
+func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
+	err := withQueries(c, request, func(queries []region.Query, paged bool) error {
+		// These holds come back to back, so nearly every entry has to wait one out.
+		for chunk := range slices.Chunk(queries, lookupsPerHold/2) {
+			s.lookUp(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })
+			if paged && len(out) >= pageBytes {
+				break
+			}
+			if len(out) > region.MaxMessageBytes {
+				return errLongAnswer
+			}
+		}
+		return nil
+	})
+	return out, err
+}

@@ -1,0 +1,45 @@
+package reading
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/transport/budget"
+)
+
+// Message is a pointer to a protobuf message.
+type Message[T any] interface {
+	*T
+	proto.Message
+}
+
+// Decode returns the request in body, or a refusal.
+func Decode[T any, Request Message[T]](body []byte) (Request, error) {
+	request := Request(new(T))
+	return request, refusal.Invalid.If(proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, request))
+}
+
+// Append encodes a response.
+func Append(out []byte, m proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(out, m)
+}
+
+// List makes an Open of a function that lists from the state's tables.
+func List[T any, Request Message[T], Response proto.Message](answer func(Request) Response) Open {
+	return func(_ Codec, body []byte) (Read, error) {
+		request, err := Decode[T, Request](body)
+		return Read{job: budget.Job{Large: true}, answer: func(out []byte) ([]byte, error) { return Append(out, answer(request)) }}, err
+	}
+}
+
+// TrimPage ends a page of a list once it has pageBytes.
+func TrimPage[T proto.Message](page []T, more bool) ([]T, bool) {
+	size := 0
+	for i, record := range page {
+		if size >= pageBytes {
+			return page[:i], true
+		}
+		size += proto.Size(record)
+	}
+	return page, more
+}

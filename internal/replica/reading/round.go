@@ -1,0 +1,97 @@
+package reading
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/transport/budget"
+)
+
+// scratchBytes is the largest buffer that is kept for later answers.
+const scratchBytes = 4 << 20
+
+// scratch is what a round works in.
+type scratch struct {
+	out []byte
+	// queries are those of the round's shared lookups. Each has the codec of its read, and its span is
+	// in out from ends[i] to ends[i+1].
+	queries []region.Query
+	codecs  []Codec
+	ends    []int
+	lookups []*Read
+}
+
+// Small rounds are many, and would otherwise each come to hold a large one's buffer.
+var smallScratch, largeScratch = sync.Pool{New: newScratch}, sync.Pool{New: newScratch}
+
+func newScratch() any { return new(scratch) }
+
+// answerRound answers the reads that are still wanted.
+func (s *Service) answerRound(round []*budget.Job) {
+	pool := &smallScratch
+	if len(round) == 1 && round[0].Large {
+		pool = &largeScratch
+	}
+	w, _ := pool.Get().(*scratch)
+	defer pool.Put(w)
+	for _, job := range round {
+		switch r, _ := job.Task.(*Read); {
+		case r == nil || r.wanted.Err() != nil:
+		case r.answer == nil:
+			w.lookups = append(w.lookups, r)
+		default:
+			out, err := r.answer(w.out)
+			r.answered(out, err)
+			w.reuse(out)
+		}
+	}
+	s.answerLookups(w)
+}
+
+// answerLookups looks up the keys of many reads together. Their cache misses then overlap, and
+// applying has few holds of the tree to wait for.
+func (s *Service) answerLookups(w *scratch) {
+	for _, r := range w.lookups {
+		w.queries, _, _ = r.transport.codec.decodeLookup(w.queries, r.request) // It has been checked.
+		for len(w.codecs) < len(w.queries) {
+			w.codecs = append(w.codecs, r.transport.codec)
+		}
+	}
+	out, ends := w.out, append(w.ends[:0], 0)
+	for chunk := range slices.Chunk(w.queries, lookupsPerHold) {
+		s.lookUp(chunk, func(span *region.Span) {
+			out = w.codecs[len(ends)-1].appendSpan(out, span)
+			ends = append(ends, len(out))
+		})
+	}
+	first := 0
+	for _, r := range w.lookups {
+		r.answered(out[ends[first]:ends[first+r.job.Keys]], nil)
+		first += r.job.Keys
+	}
+	w.reuse(out)
+	clear(w.queries)
+	clear(w.lookups)
+	w.queries, w.codecs, w.ends, w.lookups = w.queries[:0], w.codecs[:0], ends, w.lookups[:0]
+}
+
+// lookUp takes one hold of the tree.
+func (s *Service) lookUp(queries []region.Query, visit func(*region.Span)) {
+	s.Lookups.Add(uint64(len(queries)))
+	s.state.Map.Read(func(r *regionmap.Reader) { r.Lookup(queries, visit) })
+}
+
+func (w *scratch) reuse(out []byte) {
+	if cap(out) <= scratchBytes {
+		w.out = spoil.Slice(out)
+	}
+}
+
+func (r *Read) answered(answer []byte, err error) {
+	r.job.Outside += time.Duration(len(r.request)+len(answer)) * r.transport.perByte
+	r.deliver(answer, refused(err))
+}

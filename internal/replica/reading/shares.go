@@ -1,0 +1,49 @@
+package reading
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/transport/budget"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+const (
+	sharesPeriod = 20 * time.Millisecond
+	// Reads are held back for this long after a report was applied.
+	protectFor = time.Second
+)
+
+func budgetLimits() budget.Limits {
+	return budget.Limits{
+		Connections: port.MaxConnections(), OpenBytes: 384 << 20, RequestBytes: 32 << 20, AnswerBytes: 128 << 20, Stall: 2 * time.Second,
+	}
+}
+
+// shares says how many cores small reads may use, and large ones. A follower has about half of a
+// leader's work for each report, and is where the Go client sends its reads.
+func shares(cores float64, reports, leads bool) (small, large float64) {
+	switch {
+	case !reports:
+		return cores, cores
+	case leads:
+		return cores / 4, cores / 8
+	default:
+		return cores * 5 / 8, cores / 4
+	}
+}
+
+// adjustShares keeps the budget in step with the reports that there are to protect, until ctx ends.
+func (s *Service) adjustShares(ctx context.Context) {
+	var reports uint64
+	var reported time.Time
+	for more := true; more; more = wake.Sleep(ctx, sharesPeriod) {
+		if count := s.state.ReportCount(); count != reports {
+			reports, reported = count, time.Now()
+		}
+		_, _, leads := s.node.Leader()
+		s.Budget.SetShares(shares(float64(runtime.GOMAXPROCS(0)), time.Since(reported) < protectFor, leads))
+	}
+}

@@ -1,0 +1,184 @@
+package reading
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+)
+
+const (
+	// watchPace is the least time between two rounds of one watcher, so that changes share messages.
+	watchPace = 10 * time.Millisecond
+	// watchPulse is how often a watch proves that its replica is in touch with a majority.
+	watchPulse = 200 * time.Millisecond
+	// changesPerRound is how many changed IDs a watcher takes from the map at a time.
+	changesPerRound = 1024
+	// While the whole map is sent, responses grow with what the watcher has taken. One that stops
+	// reading holds the last.
+	firstMapPageBytes, mapPageBytes, mapPageGrowth = 7 << 10, 60 << 10, 128
+)
+
+// StoresPerPage is the most stores in one response.
+const StoresPerPage = 1024
+
+// The fields of a WatchResponse that are encoded by hand.
+const watchRemoved, watchRegions = 3, 4
+
+// watcher is one client's place in the map's log of changed IDs. It holds no queue: what it sends
+// is always the regions' current state, a response at a time.
+type watcher struct {
+	*Service
+	changesOnly bool
+	// after is the position up to which every change has been sent, or 0 before the map has been.
+	after, recovery uint64
+	// round is nil between rounds. behind says that the last one left changes for the next.
+	round  *watchRound
+	behind bool
+}
+
+// watchRound is what remains to be sent before the watcher is at upTo: changed regions or the map,
+// and then stores.
+type watchRound struct {
+	upTo       uint64
+	changed    []uint64
+	wholeMap   bool
+	mapFrom    []byte
+	mapBytes   int
+	storeAfter uint64
+}
+
+// Stream carries the responses of one call.
+type Stream interface {
+	// Keep copies a response, and counts it as owed to the client. Send then sends it, if there is one,
+	// and waits until no more than so many bytes of this call's are unwritten.
+	Keep(response []byte)
+	Send(unwritten int) error
+}
+
+// Watch serves a watch of the map, until it fails or ctx ends.
+func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x Stream) error {
+	s := c.Service
+	w := &watcher{Service: s, changesOnly: request.GetChangesOnly(), after: request.GetAfter(), recovery: request.GetRecovery()}
+	for {
+		position, err := s.node.Barrier(ctx)
+		if err != nil {
+			return refused(err)
+		}
+		if w.after > position && w.recovery == s.state.SkippedTerm() && w.after > s.state.Map.Stats().Position {
+			return refusal.Invalid.Because("the log has not reached position %d", w.after)
+		}
+		if err := w.follow(ctx, c, x); err != nil {
+			return err
+		}
+	}
+}
+
+// follow sends at least one round, and then changes as they come, for one pulse.
+func (w *watcher) follow(ctx context.Context, c *Caller, x Stream) error {
+	pulse, cancel := context.WithTimeout(ctx, watchPulse)
+	defer cancel()
+	respond, keep := w.respond, x.Keep
+	for sent := false; !sent || pulse.Err() == nil || w.round != nil; sent = true {
+		changed := w.state.Map.Changed()
+		if err := c.Work(ctx, respond, keep); err != nil {
+			return err
+		}
+		if err := x.Send(0); err != nil {
+			return err
+		}
+		if w.round == nil && !w.behind {
+			time.Sleep(watchPace)
+			select {
+			case <-changed:
+			case <-pulse.Done():
+			}
+		}
+	}
+	return nil
+}
+
+// respond appends the next response.
+func (w *watcher) respond(out []byte) ([]byte, error) {
+	response := new(quarryv1.WatchResponse)
+	if w.round == nil {
+		response.Clear = w.beginRound()
+	}
+	round, more := w.round, true
+	out = w.appendChanged(out)
+	if round.wholeMap {
+		out = w.appendMap(out)
+	}
+	if len(round.changed) == 0 && !round.wholeMap {
+		response.Stores, more = TrimPage(w.state.Stores(round.storeAfter, w.after, StoresPerPage))
+		if more {
+			round.storeAfter = response.Stores[len(response.Stores)-1].GetId()
+		}
+	}
+	if !more {
+		w.after, w.round = round.upTo, nil
+	}
+	response.Position, response.Recovery = w.after, w.recovery
+	return Append(out, response)
+}
+
+// beginRound finds what has changed, and reports whether the watcher must start afresh.
+func (w *watcher) beginRound() (afresh bool) {
+	// Positions from before a forced recovery may have been used again.
+	if recovery := w.state.SkippedTerm(); recovery != w.recovery {
+		w.after, w.recovery = 0, recovery
+	}
+	round, kept := new(watchRound), false
+	var position, known uint64
+	w.state.Map.Read(func(r *regionmap.Reader) {
+		position, known = r.Position(), r.ChangesUpTo()
+		if w.after > 0 {
+			round.changed, round.upTo, kept = r.Changes(w.after, changesPerRound)
+		}
+	})
+	if !kept {
+		w.after, round.upTo, round.wholeMap = 0, position, !w.changesOnly
+	}
+	slices.Sort(round.changed)
+	round.changed = slices.Compact(round.changed)
+	w.round, w.behind = round, round.upTo < known
+	return !kept
+}
+
+func (w *watcher) appendChanged(out []byte) []byte {
+	var span region.Span
+	for round := w.round; len(round.changed) > 0 && len(out) < pageBytes; {
+		w.state.Map.Read(func(r *regionmap.Reader) {
+			for held := 0; held < lookupsPerHold && len(round.changed) > 0 && len(out) < pageBytes; held++ {
+				if id := round.changed[0]; r.ByID(id, &span) {
+					out = appendRegion(out, watchRegions, &span)
+				} else {
+					out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), id)
+				}
+				round.changed = round.changed[1:]
+			}
+		})
+	}
+	return out
+}
+
+func (w *watcher) appendMap(out []byte) []byte {
+	round, skips := w.round, pageSkips
+	limit := min(firstMapPageBytes+round.mapBytes/mapPageGrowth, mapPageBytes)
+	round.mapFrom = w.walk(region.Range{Start: round.mapFrom}, func(span *region.Span) bool {
+		if span.IsGap() {
+			skips--
+		} else {
+			out = appendRegion(out, watchRegions, span)
+		}
+		return skips > 0 && len(out) < limit
+	})
+	round.wholeMap, round.mapBytes = len(round.mapFrom) > 0, round.mapBytes+len(out)
+	return out
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+// topology tells framed clients who leads, and where to send what. A client that names the topology
+// it has is answered when that changes, so nobody polls.
+type topology struct {
+	// describe returns the topology as it is now.
+	describe func() *quarryv1.StatusResponse
+
+	mu       sync.Mutex
+	digest   uint64
+	status   []byte
+	watchers map[*framedserver.Outbox]uint32
+}
+
+// role returns the part of the replica's status that clients route by: cheap, and needing no lock that
+// applying takes. Its Serving says only that the replica has caught up since it started: clients go by
+// Behind and Stuck as well.
+func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
+	status := &quarryv1.StatusResponse{
+		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
+		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
+		Behind: s.reads.Behind(), Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
+	}
+	for _, m := range node.Members {
+		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner})
+	}
+	return status
+}
+
+// run looks for changes until ctx ends.
+func (t *topology) run(ctx context.Context) {
+	for wake.Sleep(ctx, core.TickInterval) {
+		t.mu.Lock()
+		t.refresh()
+		t.mu.Unlock()
+	}
+}
+
+func (t *topology) refresh() {
+	status := t.describe()
+	encoded, _ := proto.Marshal(status) // It fails only for text that is not UTF-8, which then tells clients nothing.
+	if status.Topology = xxhash.Sum64(encoded); status.Topology == t.digest {
+		return
+	}
+	t.status, _ = proto.Marshal(status)
+	t.digest = status.Topology
+	var told []framedserver.Replier
+	for outbox, id := range t.watchers {
+		outbox.Put(id, t.status, nil)
+		told = append(told, outbox)
+	}
+	t.watchers = map[*framedserver.Outbox]uint32{}
+	go new(framedserver.Pacer).Flush(told, time.Now())
+}
+
+// ask takes an OpStatus. It is outside the budget, since a client takes a slow answer for a failed
+// replica. A connection has one watch, and the next ends it.
+func (t *topology) ask(outbox *framedserver.Outbox, id uint32, body []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.refresh()
+	if d := wire.Decode(body); d.More() && d.Uint() == t.digest {
+		earlier, watching := t.watchers[outbox]
+		if t.watchers[outbox], id = id, earlier; !watching {
+			return
+		}
+	}
+	outbox.Put(id, t.status, nil)
+}
+
+func (t *topology) leave(outbox *framedserver.Outbox) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.watchers, outbox)
+}

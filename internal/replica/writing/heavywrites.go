@@ -1,0 +1,167 @@
+package writing
+
+import (
+	"time"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/fairqueue"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+// heavyQueueBytes is how much may wait in the fair queue, and as much again in large messages,
+// before stores that have some there are refused more. The others are refused at twice that.
+const heavyQueueBytes = 16 << 20
+
+// heavyEntryCost is the most that several steps may cost in one entry: about a millisecond of applying.
+const heavyEntryCost = 64 << 10
+
+var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the leader can save them")
+
+// Sender is a connection or stream that carries reports.
+type Sender struct {
+	framedserver.Sender
+	// Gateway says that it carries many stores' messages, and so is never paused.
+	Gateway bool
+	// store is who its last message was charged to.
+	store uint64
+}
+
+// heavyWrites holds the reports of stores that send much. proposals.mu guards it.
+type heavyWrites struct {
+	queue fairqueue.Queue[heavyCommand]
+	bytes framedserver.Backlog
+	// wentLast says that the last entry came from here.
+	wentLast bool
+	timer    *time.Timer
+}
+
+type (
+	heavyStep  = fairqueue.Step[heavyCommand]
+	heavyStore = fairqueue.Store[heavyCommand]
+)
+
+type heavyCommand struct {
+	payload []byte
+	asker   asker
+	// messageBytes is the length of the message that it is part of.
+	messageBytes int
+	// after is how many batches had begun when it came. They may hold its store's earlier reports.
+	after int
+}
+
+// submitReports is submit for a batch of reports. A refusal costs next to nothing.
+func (p *proposals) submitReports(from *Sender, payload []byte, to replier, ticket uint32) error {
+	id, a := framedserver.StoreOf(from.Caller, payload), asker{ticket: ticket, arrived: time.Now()}
+	// A short batch is soon screened, and then needs the lock only once.
+	if len(payload) > wire.WholeBatchBytes {
+		p.mu.Lock()
+		err := p.admitHeavy(from, p.heavy.storeFor(from, id, a.arrived), len(payload))
+		p.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	reports, err := framedserver.ScreenReports(from.Caller, payload, to)
+	if err != nil {
+		return err
+	}
+
+	p.mu.Lock()
+	store := p.heavy.storeFor(from, id, a.arrived)
+	light := p.bytes.Load() <= reportQueueBytes && p.heavy.queue.Bypass(store, reports.Cost(), a.arrived)
+	if light {
+		a.replier = reports.To
+		p.gather(state.Reports, reports.Payload, a)
+	} else {
+		err = p.admitHeavy(from, store, len(payload))
+	}
+	p.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if !light {
+		p.queueHeavy(from.store, reports.Slices(), len(payload), a)
+	}
+	p.wake()
+	return nil
+}
+
+func (p *proposals) queueHeavy(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	store := p.heavy.queue.Store(id, a.arrived)
+	for _, part := range parts {
+		a.replier = part.To
+		command := heavyCommand{payload: part.Payload, asker: a, messageBytes: messageBytes, after: p.begun}
+		step := heavyStep{Item: command, Bytes: len(part.Payload) + heavyOverhead, Cost: part.Cost()}
+		p.heavy.queue.Add(store, step)
+		p.heavy.bytes.Of(messageBytes).Add(int64(step.Bytes))
+	}
+}
+
+// heavyOverhead is what a step in the fair queue takes beyond its payload.
+const heavyOverhead = 128
+
+// admitHeavy refuses a message for which the fair queue has no room, and pauses its sender.
+func (p *proposals) admitHeavy(from *Sender, store *heavyStore, length int) (err error) {
+	switch waiting := p.heavy.bytes.Of(length).Load(); {
+	case store.Bytes() > framedserver.StoreBytes:
+		err = errOverShare
+	case waiting > 2*heavyQueueBytes || waiting > heavyQueueBytes && store.Bytes() > 0:
+		err = errOverloaded
+	default:
+		return nil
+	}
+	p.Overloads.Add(1)
+	if !from.Gateway {
+		from.Refused(from.store, length)
+	}
+	return err
+}
+
+// storeFor returns the account to charge for a message that names store id. A connection stays with
+// one while that is busy, which keeps its messages in order, and gives it one share whomever it names.
+func (h *heavyWrites) storeFor(from *Sender, id uint64, now time.Time) *heavyStore {
+	if from.store != id && from.store != 0 && !from.Gateway {
+		if last := h.queue.Store(from.store, now); last.Busy(now) {
+			return last
+		}
+	}
+	from.store = id
+	return h.queue.Store(id, now)
+}
+
+// next returns the steps for one entry, of those that may go now that so many batches have gone.
+// They share it because commits, not bytes, are scarce when every store has a backlog. If a step
+// will be due later, wake is called then.
+func (h *heavyWrites) next(now time.Time, gone int, wake func()) (steps []heavyStep) {
+	cost := 0
+	ready := func(step *heavyStep) bool {
+		return step.Item.after <= gone && (cost == 0 || cost+step.Cost <= heavyEntryCost)
+	}
+	for {
+		step, ok, retry := h.queue.Next(now, ready)
+		switch {
+		case ok:
+			h.bytes.Of(step.Item.messageBytes).Add(int64(-step.Bytes))
+			steps, cost = append(steps, step), cost+step.Cost
+			continue
+		case retry.IsZero():
+		case h.timer == nil:
+			h.timer = time.AfterFunc(retry.Sub(now), wake)
+		default:
+			h.timer.Reset(retry.Sub(now))
+		}
+		return steps
+	}
+}
+
+func (h *heavyWrites) drain() (askers []asker) {
+	for _, step := range h.queue.Drain() {
+		h.bytes.Of(step.Item.messageBytes).Add(int64(-step.Bytes))
+		askers = append(askers, step.Item.asker)
+	}
+	return askers
+}

@@ -1,0 +1,212 @@
+package writing
+
+import (
+	"bufio"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+const (
+	// entryBytes ends a log entry, which bounds one hold of the tree's lock: about 4,000 heartbeats.
+	entryBytes = 64 << 10
+	// reportQueueBytes is how much may bypass the fair queue and not yet be applied. Commands other
+	// than reports are small and few, and get twice that, so that they survive a flood of reports.
+	reportQueueBytes = 16 << 20
+	// commandOverhead is what a queued command takes beyond its payload.
+	commandOverhead = 64
+)
+
+// replier receives the result of a command.
+type replier = framedserver.Replier
+
+// proposals gathers commands into log entries, applies committed entries to the state, and routes
+// each result to whoever asked. It is the consensus node's application.
+type proposals struct {
+	// Overloads counts the writes that were refused for lack of room.
+	Overloads atomic.Uint64
+
+	state   *state.Machine
+	latency histogram
+	pacer   framedserver.Pacer
+	wake    func()
+	// version returns what to stamp entries with. It never falls.
+	version func() state.Version
+	// bytes is the memory of the commands that bypassed the fair queue and are not yet answered.
+	bytes atomic.Int64
+
+	mu      sync.Mutex
+	waiting []*batch
+	// begun counts the batches ever put in waiting.
+	begun int
+	heavy heavyWrites
+}
+
+// batch is one log entry and the askers of its commands, in order.
+type batch struct {
+	entry  []byte
+	askers []asker
+	// bytes is its part of proposals.bytes, and heavyCost its part of the fair queue's window.
+	bytes, heavyCost int
+	// results has the indexes of askers once the entry is applied, and bodies holds their bytes.
+	results []state.Result
+	bodies  []byte
+	// answered is room for the askers' repliers.
+	answered []replier
+}
+
+// spareBatches spares the collector most of a leader's garbage. The log has its own copy of an entry.
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+type asker struct {
+	replier replier
+	ticket  uint32
+	arrived time.Time
+}
+
+var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
+
+// submit queues a command other than reports, copying its payload. Unless it is refused, the
+// replier gets exactly one reply.
+func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) error {
+	if p.bytes.Load() > 2*reportQueueBytes {
+		p.Overloads.Add(1)
+		return errOverloaded
+	}
+	a := asker{replier: to, ticket: ticket, arrived: time.Now()}
+	p.mu.Lock()
+	p.gather(kind, payload, a)
+	p.mu.Unlock()
+	p.wake()
+	return nil
+}
+
+// gather adds a command to the last waiting batch. The caller holds mu.
+func (p *proposals) gather(kind state.Kind, payload []byte, a asker) {
+	if len(p.waiting) == 0 || len(p.waiting[len(p.waiting)-1].entry) >= entryBytes {
+		p.waiting = append(p.waiting, spareBatches.Get().(*batch))
+		p.begun++
+	}
+	b := p.waiting[len(p.waiting)-1]
+	b.entry, b.askers = state.AppendCommand(b.entry, kind, payload), append(b.askers, a)
+	b.bytes += len(payload) + commandOverhead
+	p.bytes.Add(int64(len(payload) + commandOverhead))
+}
+
+// Next hands a batch to the consensus node: in turn the oldest that waits, and steps from the fair queue.
+func (p *proposals) Next() (data []byte, waiter any) {
+	now := time.Now()
+	b, steps := p.take(now)
+	if len(steps) > 0 {
+		b = spareBatches.Get().(*batch)
+	}
+	// A step may be 16 MiB, so they are copied without the lock.
+	for _, step := range steps {
+		b.entry = state.AppendCommand(b.entry, state.Reports, step.Item.payload)
+		b.askers, b.heavyCost = append(b.askers, step.Item.asker), b.heavyCost+step.Cost
+	}
+	if b == nil {
+		return nil, nil
+	}
+	state.Stamp(b.entry, p.version(), now.UnixMilli())
+	return b.entry, b
+}
+
+func (p *proposals) take(now time.Time) (*batch, []heavyStep) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.heavy.wentLast || len(p.waiting) == 0 {
+		if steps := p.heavy.next(now, p.begun-len(p.waiting), p.wake); len(steps) > 0 {
+			p.heavy.wentLast = true
+			return nil, steps
+		}
+	}
+	if len(p.waiting) == 0 {
+		return nil, nil
+	}
+	b := p.waiting[0]
+	p.waiting[0], p.waiting, p.heavy.wentLast = nil, p.waiting[1:], false
+	return b, nil
+}
+
+// release gives back the room that a batch took.
+func (p *proposals) release(b *batch) {
+	p.bytes.Add(int64(-b.bytes))
+	if b.heavyCost == 0 {
+		return
+	}
+	p.mu.Lock()
+	more := p.heavy.queue.Done(b.heavyCost)
+	p.mu.Unlock()
+	if more {
+		p.wake()
+	}
+}
+
+// Apply runs a committed entry, and only then answers its askers.
+func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
+	b, mine := waiter.(*batch)
+	results, err := p.state.Apply(index, data, mine)
+	if !mine {
+		return err
+	}
+	if err != nil {
+		p.Lost(b, consensus.ErrStopped)
+		return err
+	}
+	b.results = append(b.results, results...)
+	for i := range b.results {
+		start := len(b.bodies)
+		b.bodies = append(b.bodies, results[i].Body...)
+		b.results[i].Body = b.bodies[start:]
+	}
+	// Writing to hundreds of connections takes several times as long as applying.
+	go p.answer(b, time.Now())
+	return nil
+}
+
+func (p *proposals) answer(b *batch, applied time.Time) {
+	p.release(b)
+	now := time.Now()
+	for i, a := range b.askers {
+		a.replier.Reply(a.ticket, b.results[i].Body, b.results[i].Err)
+		p.latency.observe(now.Sub(a.arrived), b.results[i].Reports)
+		b.answered = append(b.answered, a.replier)
+	}
+	p.pacer.Flush(slices.Compact(b.answered), applied)
+	clear(b.answered)
+	clear(b.askers)
+	clear(b.results)
+	*b = batch{entry: wire.Recycle(b.entry), askers: b.askers[:0], results: b.results[:0], bodies: wire.Recycle(b.bodies), answered: b.answered[:0]}
+	spareBatches.Put(b)
+}
+
+// Lost tells a batch's askers that its fate is unknown. This replica no longer leads, so those in
+// the fair queue are told too, rather than at the pace of their turns.
+func (p *proposals) Lost(waiter any, err error) {
+	b, _ := waiter.(*batch)
+	p.mu.Lock()
+	askers := slices.Concat(b.askers, p.heavy.drain())
+	p.mu.Unlock()
+	p.release(b)
+	for _, a := range askers {
+		a.replier.Reply(a.ticket, nil, consensus.Refusal(err))
+		a.replier.Flush()
+	}
+}
+
+// Version returns the cluster version in force.
+func (p *proposals) Version() int { return int(p.state.Version()) }
+
+// Snapshot captures the state.
+func (p *proposals) Snapshot() consensus.Snapshot { return p.state.Snapshot() }
+
+// Restore replaces the state.
+func (p *proposals) Restore(index uint64, r *bufio.Reader) error { return p.state.Restore(index, r) }

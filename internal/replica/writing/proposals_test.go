@@ -1,0 +1,165 @@
+package writing
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+func newTestProposals() *proposals {
+	return &proposals{wake: func() {}, version: func() state.Version { return state.Newest }}
+}
+
+func newTestSender() *Sender {
+	from := new(Sender)
+	from.Caller, from.Intake = security.Unchecked(), framedserver.NewIntake()
+	return from
+}
+
+// batchOf returns full reports of one store, separate or as one split.
+func batchOf(store uint64, count, keyBytes int, joined bool) []byte {
+	var encoder wire.ReportEncoder
+	key := make([]byte, keyBytes)
+	for i := range count {
+		report := region.Report{Region: region.Region{ID: uint64(i + 1), Leader: store, Range: region.Range{Start: key}}}
+		encoder.Add(&report, joined && i > 0)
+	}
+	return encoder.Buf
+}
+
+// takeAll returns the batches that may enter the log now.
+func takeAll(p *proposals) (batches []*batch, bytes int) {
+	for data, waiter := p.Next(); data != nil; data, waiter = p.Next() {
+		b, _ := waiter.(*batch)
+		batches, bytes = append(batches, b), bytes+len(data)
+	}
+	return batches, bytes
+}
+
+func TestAFloodIsRefusedToItsStoreAlone(t *testing.T) {
+	p := newTestProposals()
+	var futures []*future
+	submit := func(store uint64, count int) error {
+		f := newFuture()
+		err := p.submitReports(newTestSender(), batchOf(store, count, 100, false), f, 0)
+		if err == nil {
+			futures = append(futures, f)
+		}
+		return err
+	}
+	for submit(1, region.MaxBatch) == nil {
+		require.Less(t, len(futures), 3)
+	}
+	require.ErrorIs(t, submit(1, 1), refusal.Overloaded)
+	require.NoError(t, submit(2, 1))
+	require.NoError(t, submit(3, region.MaxBatch))
+	require.NoError(t, p.submit(state.AllocateTimestamps, []byte{1}, newFuture(), 0))
+
+	batches, bytes := takeAll(p)
+	require.Less(t, bytes, 300<<10, "only a little of the flood may be in the log")
+	require.Len(t, batches[1].askers, 2, "the light commands wait for one step at most")
+	for _, b := range batches {
+		p.Lost(b, refusal.Unavailable.Because("deposed"))
+	}
+	for _, f := range futures {
+		_, err := f.wait(t.Context())
+		require.ErrorIs(t, err, refusal.Unavailable)
+	}
+	require.NoError(t, submit(1, region.MaxBatch))
+}
+
+func TestOneConnectionHasOneShareWhomeverItNames(t *testing.T) {
+	p, from := newTestProposals(), newTestSender()
+	store := uint64(1)
+	for ; p.submitReports(from, batchOf(store, 100, 100, false), newFuture(), 0) == nil; store++ {
+		require.Less(t, store, uint64(500))
+	}
+	require.NoError(t, p.submitReports(newTestSender(), batchOf(store, 100, 100, false), newFuture(), 0))
+}
+
+func TestALongSplitIsOneEntryAndKeepsItsPlace(t *testing.T) {
+	p, from := newTestProposals(), newTestSender()
+	payloads := [][]byte{batchOf(1, 1, 10, false), batchOf(1, 1023, region.MaxKeyBytes, true)}
+	for _, payload := range payloads {
+		require.NoError(t, p.submitReports(from, payload, newFuture(), 0))
+	}
+	batches, _ := takeAll(p)
+	require.Len(t, batches, len(payloads))
+	for i, b := range batches {
+		require.InDelta(t, len(payloads[i]), len(b.entry), 16)
+		require.LessOrEqual(t, len(b.entry), consensus.MaxEntryBytes)
+	}
+}
+
+func TestASlicedMessageGetsOneAnswerWithEveryVerdict(t *testing.T) {
+	p, f := newTestProposals(), newFuture()
+	p.state = state.New(slog.New(slog.DiscardHandler))
+	defer p.state.Map.Close()
+	require.NoError(t, p.submitReports(newTestSender(), batchOf(1, 3000, 20, false), f, 0))
+	batches, _ := takeAll(p)
+	require.Greater(t, len(batches), 4)
+	for i, b := range batches {
+		require.NoError(t, p.Apply(uint64(i+1), b.entry, b))
+	}
+	body, err := f.wait(t.Context())
+	require.NoError(t, err)
+	position, exceptions, err := wire.DecodeVerdicts(body, 3000)
+	require.NoError(t, err)
+	require.EqualValues(t, len(batches), position)
+	require.Len(t, exceptions, 3000, "the store is not registered")
+}
+
+func TestAHeavyStoreIsPacedOnlyBesideLightOnes(t *testing.T) {
+	loggedInASecond := func(beside bool, flood []byte) (total int) {
+		synctest.Test(t, func(t *testing.T) {
+			p := newTestProposals()
+			for range 1000 {
+				if beside {
+					require.NoError(t, p.submitReports(newTestSender(), batchOf(2, 1, 10, false), newFuture(), 0))
+				}
+				_ = p.submitReports(newTestSender(), flood, newFuture(), 0)
+				batches, bytes := takeAll(p)
+				for _, b := range batches {
+					p.release(b)
+				}
+				total += bytes
+				time.Sleep(time.Millisecond)
+			}
+		})
+		return total
+	}
+	separate := batchOf(1, 4, region.MaxKeyBytes, false)
+	require.Greater(t, loggedInASecond(false, separate), 60<<20)
+	require.InDelta(t, 9<<20, loggedInASecond(true, separate), 1<<20)
+	require.Less(t, loggedInASecond(true, batchOf(1, 64, region.MaxKeyBytes, true)), 3<<20)
+}
+
+func TestManyStoresBacklogsShareEntries(t *testing.T) {
+	const stores, messages = 100, 40
+	p := newTestProposals()
+	for range messages {
+		for store := range uint64(stores) {
+			require.NoError(t, p.submitReports(newTestSender(), batchOf(store+1, 30, 10, false), newFuture(), 0))
+		}
+	}
+	entries, commands := 0, 0
+	for commands < stores*messages {
+		batches, _ := takeAll(p)
+		for _, b := range batches {
+			entries, commands = entries+1, commands+len(b.askers)
+			p.release(b)
+		}
+	}
+	require.Less(t, entries, commands/10)
+}

@@ -1,0 +1,208 @@
+package writing
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/transport/port"
+)
+
+// streamBytes is how much of a stream's reports may be unanswered before it is no longer read. A
+// refusal ends a stream, so one that is its store's only stream waits instead.
+const streamBytes = 1 << 20
+
+// reportStream is a gRPC report stream. One goroutine reads requests, and another sends the answers
+// in order. A request's ticket is its number.
+type reportStream struct {
+	service *Service
+	stream  grpc.ServerStream
+	sender  Sender
+	// room has a weight for each unanswered request, which is never less than a slot's share.
+	room *semaphore.Weighted
+	// wake says that the next answer has come, or that the stream has ended.
+	wake wake.Signal
+
+	mu    sync.Mutex
+	slots [ClientRequests]reportSlot
+	sent  uint32
+	ended error
+}
+
+type reportSlot struct {
+	pieces, weight int
+	answered       bool
+	body           []byte
+	err            error
+}
+
+var errStalled = refusal.Unavailable.Because("a long message was begun and not finished in time")
+
+// Report serves a gRPC stream of reports. It keeps reading while earlier requests commit, and answers them in order.
+func (s *Service) Report(stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	r := &reportStream{service: s, stream: stream, room: semaphore.NewWeighted(streamBytes), wake: wake.NewSignal()}
+	r.sender.Caller, r.sender.Intake, r.sender.HangUp = security.PeerOf(ctx), s.Intake, func() { r.end(errStalled) }
+	defer context.AfterFunc(ctx, func() { r.end(consensus.Refusal(ctx.Err())) })()
+	port.ExpectSmallMessages(ctx)
+	go r.receiveAll(ctx)
+
+	var response quarryv1.ReportResponse
+	for {
+		slot := r.nextAnswer()
+		switch {
+		case errors.Is(slot.err, io.EOF):
+			return nil
+		case slot.err != nil:
+			return consensus.Refusal(slot.err)
+		}
+		if err := fillResponse(&response, slot.body, slot.pieces); err != nil {
+			return err
+		}
+		if err := stream.SendMsg(&response); err != nil {
+			return err
+		}
+		r.room.Release(int64(slot.weight))
+	}
+}
+
+// nextAnswer waits for the next answer in order. Its body is good until its weight is released.
+func (r *reportStream) nextAnswer() reportSlot {
+	const keptBodyBytes = 64
+	for ; ; <-r.wake {
+		r.mu.Lock()
+		slot := &r.slots[r.sent%ClientRequests]
+		next, ended := *slot, r.ended
+		if next.answered {
+			r.sent, slot.answered = r.sent+1, false
+			if cap(slot.body) > keptBodyBytes {
+				slot.body = nil
+			}
+		}
+		r.mu.Unlock()
+		if ended != nil {
+			return reportSlot{err: ended}
+		}
+		if next.answered {
+			return next
+		}
+	}
+}
+
+func (r *reportStream) Reply(ticket uint32, body []byte, err error) {
+	r.mu.Lock()
+	slot := &r.slots[ticket%ClientRequests]
+	slot.answered, slot.body, slot.err = true, append(slot.body[:0], body...), err
+	next := ticket == r.sent
+	r.mu.Unlock()
+	if next {
+		r.wake.Raise()
+	}
+}
+
+func (r *reportStream) end(cause error) {
+	r.mu.Lock()
+	r.ended = cause
+	r.mu.Unlock()
+	r.wake.Raise()
+}
+
+func (*reportStream) Flush() {}
+
+// receiveAll gives the error that ends it, which is io.EOF if all is well, as the last answer.
+func (r *reportStream) receiveAll(ctx context.Context) {
+	const slotWeight = streamBytes / ClientRequests
+	for ticket := uint32(0); r.room.Acquire(ctx, slotWeight) == nil; ticket++ {
+		length, err := port.NextLength(r.stream)
+		weight := min(max(length, slotWeight), streamBytes)
+		switch {
+		case err != nil:
+		case length > region.MaxMessageBytes:
+			err = wire.CheckBatchBytes(length)
+		case weight > slotWeight:
+			err = r.room.Acquire(ctx, int64(weight-slotWeight))
+		}
+		if err == nil {
+			err = r.receive(ctx, ticket, length, weight)
+		}
+		if err != nil {
+			// The client's next stream would have no pause to serve, so this one serves it.
+			r.sender.Pause(ctx)
+			r.Reply(ticket, nil, err)
+			return
+		}
+	}
+}
+
+var reportPayloads = sync.Pool{New: func() any { return new([]byte) }}
+
+func (r *reportStream) receive(ctx context.Context, ticket uint32, length, weight int) error {
+	release, err := r.sender.Admit(ctx, length)
+	if err != nil {
+		return err
+	}
+	defer release()
+	parts, err := port.Receive(r.stream, length, false)
+	if err != nil {
+		return err
+	}
+	message := parts.MaterializeToBuffer(mem.DefaultBufferPool())
+	parts.Free()
+	defer message.Free()
+
+	buffer, _ := reportPayloads.Get().(*[]byte)
+	payload, pieces, err := wire.TranscodeReports(slices.Grow(*buffer, length), message.ReadOnlyData())
+	defer func() {
+		*buffer = wire.Recycle(payload)
+		reportPayloads.Put(buffer)
+	}()
+	if err != nil {
+		return refusal.Invalid.If(err)
+	}
+	r.mu.Lock()
+	slot := &r.slots[ticket%ClientRequests]
+	slot.pieces, slot.weight = pieces, weight
+	r.mu.Unlock()
+	return r.service.ProposeReports(&r.sender, payload, r, ticket)
+}
+
+var verdicts = [...]quarryv1.Verdict{
+	region.Saved:      quarryv1.Verdict_VERDICT_SAVED,
+	region.Outdated:   quarryv1.Verdict_VERDICT_OUTDATED,
+	region.SendInFull: quarryv1.Verdict_VERDICT_SEND_IN_FULL,
+	region.Invalid:    quarryv1.Verdict_VERDICT_INVALID,
+}
+
+// allSaved is shared by every response that has no exceptions.
+var allSaved = slices.Repeat([]*quarryv1.ReportAnswer{{Verdict: quarryv1.Verdict_VERDICT_SAVED}}, region.MaxBatch)
+
+func fillResponse(response *quarryv1.ReportResponse, body []byte, pieces int) error {
+	position, exceptions, err := wire.DecodeVerdicts(body, pieces)
+	response.Position, response.Answers = position, allSaved[:pieces]
+	if len(exceptions) > 0 {
+		response.Answers = slices.Clone(response.GetAnswers())
+	}
+	for i := range exceptions {
+		e := &exceptions[i]
+		answer := &quarryv1.ReportAnswer{Verdict: verdicts[e.Verdict], Cause: strings.ToValidUTF8(e.Cause, "")}
+		if e.Verdict == region.Outdated {
+			answer.Held = wire.SpanToProto(&e.Held)
+		}
+		response.Answers[e.Index] = answer
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+// Package writing takes a leader's writes into the log, for every transport, and answers each once
+// it has been applied.
+//
+// Give the Service to the consensus node as its application, and call Bind before the node runs.
+package writing
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/transport/framedserver"
+)
+
+// ClientRequests is how many of a connection's writes may await their answer. Past that it is not read.
+const ClientRequests = 64
+
+// Service is one replica's.
+type Service struct {
+	proposals
+	Intake *framedserver.Intake
+	node   *consensus.Node
+}
+
+// New returns the Service that applies the log to machine.
+func New(machine *state.Machine) *Service {
+	return &Service{proposals: proposals{state: machine}, Intake: framedserver.NewIntake()}
+}
+
+// Bind names the node whose application s is.
+func (s *Service) Bind(node *consensus.Node) {
+	s.node, s.wake = node, node.Wake
+	s.version = func() state.Version { return max(state.Version(node.AgreedVersion()), s.state.Version()) }
+}
+
+// Pace returns how long stores should hold a heartbeat for others to share its message.
+func (s *Service) Pace() time.Duration { return s.pacer.Pace() }
+
+// Propose sends a command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
+func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket uint32) error {
+	if len(payload) > framedserver.LargeBytes {
+		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
+	}
+	err := s.mayPropose(kind)
+	if err == nil && (kind == state.AllocateIDs || kind == state.AllocateTimestamps) {
+		err = s.SkipAheadIfForced()
+	}
+	if err == nil {
+		err = s.submit(kind, payload, to, ticket)
+	}
+	return err
+}
+
+// mayPropose says why this replica cannot take a command of this kind now, if it cannot.
+func (s *Service) mayPropose(kind state.Kind) error {
+	switch id, address, self := s.node.Leader(); {
+	case self && !kind.KnownAt(s.version()):
+		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
+	case self:
+		return nil
+	case id == 0:
+		return refusal.Unavailable.Because("this replica knows of no leader")
+	default:
+		return refusal.Unavailable.Because("this replica does not lead; member %d at %s does", id, address)
+	}
+}
+
+// ProposeReports is Propose for a batch of reports, of which only the caller's own reach the log.
+// Those are judged when they are applied.
+func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.Replier, ticket uint32) error {
+	if err := s.mayPropose(state.Reports); err != nil {
+		return err
+	}
+	return s.submitReports(from, payload, to, ticket)
+}
+
+// SkipAheadIfForced queues a SkipAhead command if this replica leads after a forced recovery, which
+// may have lost allocations, and none has been applied since. Repeats do nothing. It is called before
+// each allocation, and must be called periodically too, since only the replicas that took part know of the recovery.
+func (s *Service) SkipAheadIfForced() error {
+	term := s.node.ForcedTerm()
+	if term == 0 || term <= s.state.SkippedTerm() || !state.SkipAhead.KnownAt(s.version()) {
+		return nil
+	}
+	return s.Propose(state.SkipAhead, wire.AppendUints(nil, term), newFuture(), 0)
+}
+
+// future is a Replier for a caller that waits.
+type future struct {
+	body []byte
+	done chan error
+}
+
+func newFuture() *future { return &future{done: make(chan error, 1)} }
+
+func (f *future) Reply(_ uint32, body []byte, err error) {
+	f.body = bytes.Clone(body)
+	f.done <- err
+}
+
+func (*future) Flush() {}
+
+func (f *future) wait(ctx context.Context) ([]byte, error) {
+	select {
+	case err := <-f.done:
+		return f.body, consensus.Refusal(err)
+	case <-ctx.Done():
+		return nil, consensus.Refusal(ctx.Err())
+	}
+}
+
+// Write runs one command and waits for its result.
+func (s *Service) Write(ctx context.Context, kind state.Kind, payload []byte) ([]byte, error) {
+	f := newFuture()
+	if err := s.Propose(kind, payload, f, 0); err != nil {
+		return nil, err
+	}
+	return f.wait(ctx)
+}
+
+// WriteMessage is Write for the commands that are gRPC messages.
+func WriteMessage[Response proto.Message](ctx context.Context, s *Service, kind state.Kind, request proto.Message, response Response) (Response, error) {
+	payload, err := proto.Marshal(request)
+	if err != nil {
+		return response, refusal.Invalid.If(err)
+	}
+	body, err := s.Write(ctx, kind, payload)
+	if err != nil {
+		return response, err
+	}
+	return response, proto.Unmarshal(body, response)
+}
+
+// Allocate runs a command that hands out numbers, and returns the first.
+func (s *Service) Allocate(ctx context.Context, kind state.Kind, request ...uint64) (first uint64, err error) {
+	body, err := s.Write(ctx, kind, wire.AppendUints(nil, request...))
+	d := wire.Decode(body)
+	return d.Uint(), err
+}

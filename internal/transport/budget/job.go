@@ -1,0 +1,105 @@
+package budget
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+var errBusy = refusal.Overloaded.Because("this replica has more reads than it has room for beside its writes")
+
+// Job is one piece of read work.
+type Job struct {
+	Client *Client
+	// Large says that it may take over about 100 microseconds. It then has a round to itself.
+	Large bool
+	// Keys is how many keys a small job looks up.
+	Keys int
+	// Outside is what the job costs outside its round, as in gRPC's goroutines. The work may add to it.
+	Outside time.Duration
+	// Task is for the Budget's work function. A job without one only waits its turn, and pays.
+	Task any
+	// Done is called after the round, and counts as part of it. It must not wait for the network.
+	Done func()
+}
+
+// weight is about how many microseconds the job takes.
+func (j *Job) weight() int {
+	if j.Large {
+		return mostWorkers * roundWeight
+	}
+	return jobWeight + j.Keys + int(j.Outside.Microseconds())
+}
+
+func (j *Job) queue() *queue {
+	if j.Large {
+		return &j.Client.queues[large]
+	}
+	return &j.Client.queues[small]
+}
+
+// Add queues jobs, which wait for as long as it takes. The caller must bound their number.
+func (b *Budget) Add(jobs []*Job) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	for _, job := range jobs {
+		job.queue().push(job, now)
+	}
+	b.startWorkers()
+}
+
+// Do sets a job's Client and Done, and waits for its round. If that has not begun by the deadline,
+// unless that is zero, the job is refused as overloaded.
+func (c *Client) Do(ctx context.Context, job *Job, deadline time.Time) error {
+	b, done := c.budget, make(chan struct{})
+	job.Client, job.Done = c, func() { close(done) }
+	q, now := job.queue(), time.Now()
+	b.mu.Lock()
+	q.push(job, now)
+	// With nobody to wait for, the caller is the worker, which saves two wake-ups.
+	if l := q.lane; l.jobs == 1 && b.hasWork(l) && l.workers < l.slots() && l.rest(now) <= 0 {
+		l.workers++
+		b.runRound(l, new(round))
+		l.workers--
+	}
+	b.startWorkers()
+	b.mu.Unlock()
+
+	var late <-chan time.Time
+	if !deadline.IsZero() {
+		late = time.After(time.Until(deadline))
+	}
+	cause := errBusy
+	select {
+	case <-done:
+		return nil
+	case <-late:
+	case <-ctx.Done():
+		cause = ctx.Err()
+	}
+	if b.withdraw(job, ctx.Err() == nil) {
+		return cause
+	}
+	<-done
+	return nil
+}
+
+// withdraw takes a job out of its queue, unless its round has begun.
+func (b *Budget) withdraw(job *Job, refused bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	q := job.queue()
+	i := slices.Index(q.jobs, job)
+	if i < 0 {
+		return false
+	}
+	q.count(job, -1, time.Now())
+	q.jobs = slices.Delete(q.jobs, i, i+1)
+	if refused {
+		b.stats.Refusals++
+	}
+	return true
+}

@@ -1,0 +1,100 @@
+package budget
+
+import (
+	"container/heap"
+	"time"
+)
+
+const (
+	// mostCredit bounds a balance either way, so a client gains or loses its precedence within about that long.
+	mostCredit = time.Second
+	// firstCredit is low, so that a flood of new connections goes after the clients known to be light.
+	firstCredit = 100 * time.Millisecond
+)
+
+// queue is one client's place in one lane. Clients are served by start-time fair queueing, except
+// that in the small lane those with credit go first.
+type queue struct {
+	client *Client
+	lane   *lane
+	jobs   []*Job
+	// used is the virtual time at which the client's last job ended.
+	used time.Duration
+	// credit, as of creditAt, falls while the client has jobs waiting and rises while it has none. Work
+	// done would not tell a light client from a greedy one: among ten thousand, each greedy one gets
+	// less than a light one asks for.
+	credit   time.Duration
+	creditAt time.Time
+	// rank orders the lane, lowest first. index is the place in its heap, or -1.
+	rank  time.Duration
+	index int
+}
+
+func (q *queue) goesFirst() bool { return q.credit > 0 && q == &q.client.queues[small] }
+
+// count must come just before a job is added to q.jobs, or taken out.
+func (q *queue) count(job *Job, sign int, now time.Time) {
+	passed := now.Sub(q.creditAt)
+	if len(q.jobs) > 0 {
+		passed = -passed
+	}
+	q.credit, q.creditAt = min(max(q.credit+passed, -mostCredit), mostCredit), now
+	q.lane.jobs += sign
+	q.lane.weight += sign * job.weight()
+}
+
+func (q *queue) push(job *Job, now time.Time) {
+	q.count(job, 1, now)
+	q.jobs = append(q.jobs, job)
+	if q.index < 0 {
+		q.place()
+	}
+}
+
+func (q *queue) pop(now time.Time) *Job {
+	job := q.jobs[0]
+	q.count(job, -1, now)
+	q.jobs[0] = nil
+	if len(q.jobs) == 1 {
+		q.jobs = q.jobs[:0]
+	} else {
+		q.jobs = q.jobs[1:]
+	}
+	return job
+}
+
+// place puts q in its place in the lane, if it has jobs.
+func (q *queue) place() {
+	q.rank = max(q.used, q.lane.virtualTime)
+	if q.goesFirst() {
+		q.rank = -q.credit
+	}
+	if q.index >= 0 {
+		heap.Fix(&q.lane.ready, q.index)
+	} else if len(q.jobs) > 0 {
+		heap.Push(&q.lane.ready, q)
+	}
+}
+
+// queues is a heap.
+type queues []*queue
+
+func (h queues) Len() int           { return len(h) }
+func (h queues) Less(i, j int) bool { return h[i].rank < h[j].rank }
+
+func (h queues) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *queues) Push(x any) {
+	q, _ := x.(*queue)
+	q.index, *h = len(*h), append(*h, q)
+}
+
+func (h *queues) Pop() any {
+	last := len(*h) - 1
+	q := (*h)[last]
+	q.index, (*h)[last], *h = -1, nil, (*h)[:last]
+	return q
+}

@@ -1,0 +1,63 @@
+package framedserver
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The pace is how long a store holds a heartbeat for others to share its message. It moves by a
+	// step in each period, so one stall changes it little.
+	quickestPace, slowestPace = 3 * time.Millisecond, 12 * time.Millisecond
+	paceStep, pacePeriod      = time.Millisecond, 100 * time.Millisecond
+	// The pace slows while writing answers takes over busyShare of the cores, and quickens under idleShare.
+	busyShare, idleShare = 0.15, 0.12
+	// flushesPerGoroutine take about a third of a millisecond.
+	flushesPerGoroutine = 32
+)
+
+// Pacer writes the answers to many connections, and from the time that this takes sets the pace of
+// their messages. The time includes any wait for a core, and none for a disk or the network, so the
+// pace slows only where fewer messages would help. The zero Pacer is ready for use.
+type Pacer struct {
+	// slower is how far the pace is from the quickest.
+	slower atomic.Int64
+
+	mu    sync.Mutex
+	began time.Time
+	busy  time.Duration
+}
+
+// Pace returns what stores should be told.
+func (p *Pacer) Pace() time.Duration { return quickestPace + time.Duration(p.slower.Load()) }
+
+// Flush flushes each of to, whose answers have been ready since then. It does not keep the slice.
+func (p *Pacer) Flush(to []Replier, ready time.Time) {
+	for ; len(to) > flushesPerGoroutine; to = to[flushesPerGoroutine:] {
+		go p.Flush(slices.Clone(to[:flushesPerGoroutine]), ready)
+	}
+	for _, replier := range to {
+		replier.Flush()
+	}
+	p.note(ready, time.Now(), runtime.GOMAXPROCS)
+}
+
+func (p *Pacer) note(from, now time.Time, cores func(int) int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.busy += now.Sub(from)
+	elapsed := now.Sub(p.began)
+	if elapsed < pacePeriod {
+		return
+	}
+	switch share := p.busy.Seconds() / elapsed.Seconds() / float64(cores(0)); {
+	case share > busyShare && p.Pace() < slowestPace:
+		p.slower.Add(int64(paceStep))
+	case share < idleShare && p.Pace() > quickestPace:
+		p.slower.Add(-int64(paceStep))
+	}
+	p.began, p.busy = now, 0
+}

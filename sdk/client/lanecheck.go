@@ -1,0 +1,102 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/topology"
+	"quarry.example/quarry/internal/transport/framed"
+)
+
+// checkBy has the lane checked no later than at, unless that is zero. Answers never touch the timer,
+// which keeps it off the path of each call.
+func (l *lane) checkBy(at, now time.Time) {
+	switch {
+	case at.IsZero() || !l.checkAt.IsZero() && !at.Before(l.checkAt):
+		return
+	case l.timer == nil:
+		l.timer = time.AfterFunc(at.Sub(now), l.check)
+	default:
+		l.timer.Reset(at.Sub(now))
+	}
+	l.checkAt = at
+}
+
+// await has the lane checked when v is replaced.
+func (l *lane) await(v *view) {
+	if l.awaited != v.current {
+		l.awaited = v.current
+		context.AfterFunc(v.current, l.check)
+	}
+}
+
+// check ends the calls that have waited too long, and finds a way for the others.
+func (l *lane) check() {
+	l.mu.Lock()
+	defer l.unlock()
+	now := time.Now()
+	l.checkAt = time.Time{}
+	if len(l.sent) > 0 {
+		l.checkStall(now)
+	} else if _, _, err := l.route(now); err != nil && len(l.again)+len(l.queue) > 0 {
+		l.pool.doubt(topology.Way{})
+	}
+	l.expire(now)
+	l.send(now)
+	if len(l.again)+len(l.queue)+len(l.sent) > 0 {
+		l.checkBy(now.Add(topology.StallAfter), now)
+	}
+}
+
+// checkStall moves the calls from a way that has gone quiet, if the pool then prefers another. A
+// frozen process keeps its connections open, and so does one that is only slow: the pool tells them apart.
+func (l *lane) checkStall(now time.Time) {
+	quiet := now.Sub(l.quietSince)
+	if quiet < topology.StallAfter {
+		l.checkBy(l.quietSince.Add(topology.StallAfter), now)
+		return
+	}
+	conn := l.sent[0].on
+	if quiet > longestQueue/2 {
+		l.flowingSince = time.Time{} // The queue is an outage's, and not overload.
+	}
+	l.pool.doubt(wayOf(conn.Target))
+	v, to, err := l.route(now)
+	switch {
+	case err == nil && wayOf(to.Target) != wayOf(conn.Target) && quiet >= l.retry.Patience(topology.StallAfter):
+		for _, c := range slices.SortedFunc(slices.Values(l.sent), inOrder) {
+			l.putBack(c, true)
+		}
+		l.retry.Moved()
+	case quiet >= framed.DeadAfter:
+		go conn.GiveUp()
+	default:
+		l.await(v)
+	}
+}
+
+// expire ends the calls that are cancelled or late. One that has been sent keeps its room until it is answered.
+func (l *lane) expire(now time.Time) {
+	// Calls that are due close together are ended together, since each check looks at them all.
+	const grain = 5 * time.Millisecond
+	over := func(c *call) bool {
+		switch {
+		case c.done == nil:
+		case c.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline):
+			l.fail(c, tooLate(c.ctx, l.failure))
+		case l.sheds && c.on == nil && !l.flowingSince.IsZero() && min(now.Sub(c.began), now.Sub(l.flowingSince)) > longestQueue:
+			l.fail(c, errLongQueue)
+		case !c.deadline.IsZero():
+			l.checkBy(now.Add(max(c.deadline.Sub(now), grain)), now)
+		}
+		return c.done == nil
+	}
+	if l.life.Err() != nil {
+		return
+	}
+	l.again, l.queue = slices.DeleteFunc(l.again, over), slices.DeleteFunc(l.queue, over)
+	for _, c := range l.sent {
+		over(c)
+	}
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/internal/topology"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/wake"
+)
+
+// pulse is how a gRPC call that may be moved to another replica says that it is not stalled.
+type pulse struct {
+	// patience is how long it may wait for a response before its replica is doubted.
+	patience time.Duration
+	// since is when it began to wait, or nil while it does not. beats counts the responses of a stream.
+	since atomic.Pointer[time.Time]
+	beats atomic.Uint64
+}
+
+func (p *pulse) waiting() { p.since.Store(new(time.Now())) }
+
+func (p *pulse) answered() {
+	p.since.Store(nil)
+	p.beats.Add(1)
+}
+
+// persist tries a gRPC call until there is a final answer or ctx ends. With a nil pulse, a try is never cut short.
+func (c *Client) persist(ctx context.Context, who audience, p *pulse, try rpc) error {
+	var retry topology.Retry
+	// cause is from the last try that ctx did not cut short, which says more than "deadline exceeded".
+	var cause error
+	for {
+		v := c.pool.look()
+		choice := v.choice(who)
+		way, err := wayOf(choice.Direct), choice.Err
+		if err == nil && retry.Pause(way, time.Now()) > 0 {
+			err = cause
+		} else if err == nil {
+			err = c.tryOnce(ctx, who, choice.Direct, p, &retry, try)
+		}
+		switch {
+		case c.life.Err() != nil && err != nil:
+			return ErrClosed
+		case err == nil || !retryable(err):
+			return err
+		case over(ctx):
+			return tooLate(ctx, cmp.Or(cause, err))
+		case !errors.Is(err, ErrOverloaded):
+			c.pool.doubt(way)
+		}
+		cause = err
+		retry.Failed(way, err, rand.Float64(), time.Now())
+		select {
+		case <-time.After(retry.Pause(way, time.Now())):
+		case <-v.current.Done():
+		case <-ctx.Done():
+			return tooLate(ctx, cause)
+		}
+	}
+}
+
+// tryOnce cuts a try short if it stalls and the pool then prefers another replica.
+func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Target, p *pulse, retry *topology.Retry, try rpc) error {
+	if p == nil {
+		return c.callAt(ctx, replica, try)
+	}
+	trying, cancel := context.WithCancel(ctx)
+	defer cancel()
+	p.waiting()
+	beats, patience := p.beats.Load(), retry.Patience(p.patience)
+	go func() {
+		for next := patience; wake.Sleep(trying, next); {
+			next = patience
+			if since := p.since.Load(); since != nil {
+				next -= time.Since(*since)
+			}
+			if next > 0 {
+				continue
+			}
+			if better := c.pool.doubt(wayOf(replica)).choice(who); better.Err == nil && better.Direct.Address != replica.Address {
+				cancel()
+			}
+			next = topology.StallAfter / 2
+		}
+	}()
+	err := c.callAt(trying, replica, try)
+	if p.beats.Load() > beats {
+		retry.Succeeded()
+	}
+	if err != nil && trying.Err() != nil {
+		retry.Moved()
+		return errNoAnswer
+	}
+	return err
+}
+
+// over reports whether ctx has ended or is past its deadline, which gRPC can notice first.
+func over(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() != nil || limited && time.Until(deadline) <= 0
+}

@@ -1,0 +1,183 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/topology"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// audience says which replicas can take a call.
+type audience bool
+
+const (
+	anyReplica audience = false
+	leaderOnly audience = true
+)
+
+// pool carries out the orders of a topology.State: it keeps the connections, and publishes where calls go.
+type pool struct {
+	life   context.Context
+	config Config
+	// view is nil until the first call.
+	view atomic.Pointer[view]
+
+	mu      sync.Mutex
+	state   *topology.State
+	links   map[topology.Way]*link
+	timer   *time.Timer
+	renewAt time.Time
+}
+
+// link is a way's shared connection. Any others on that way last no longer.
+type link struct {
+	*framed.Conn
+	life  context.Context
+	close context.CancelCauseFunc
+}
+
+// view is where calls go at one moment. It is never changed once published.
+type view struct {
+	topology.View
+	links map[topology.Way]*link
+	// renewAt is when the pool must next hear that framed calls are being made.
+	renewAt time.Time
+	// current ends when the view is replaced.
+	current context.Context
+	replace context.CancelFunc
+}
+
+func newPool(life context.Context, config Config) *pool {
+	p := &pool{life: life, config: config, state: topology.New(topology.Config{
+		Endpoints: config.Endpoints, OnlyEndpoints: config.OnlyEndpoints, ClusterID: config.ClusterID, Seed: rand.Uint64(),
+	})}
+	p.timer = time.AfterFunc(time.Hour, func() { p.step(func(time.Time) {}) })
+	p.timer.Stop()
+	context.AfterFunc(life, func() { p.timer.Stop() })
+	return p
+}
+
+func (v *view) choice(who audience) *topology.Choice {
+	if who == leaderOnly {
+		return &v.Leader
+	}
+	return &v.Reader
+}
+
+func wayOf(target framed.Target) topology.Way {
+	return topology.Way{Address: target.Address, Gateway: target.Gateway}
+}
+
+// look returns the view for a gRPC call.
+func (p *pool) look() *view {
+	if v := p.view.Load(); v != nil {
+		return v
+	}
+	return p.step(func(time.Time) {})
+}
+
+// use returns the view for a framed call, which has links to its choices.
+func (p *pool) use(now time.Time) *view {
+	if v := p.view.Load(); v != nil && now.Before(v.renewAt) {
+		return v
+	}
+	return p.step(func(now time.Time) { p.renewAt = p.state.Use(now) })
+}
+
+// doubt takes a way on which a call is overdue or has failed, or the zero Way for a call that has none.
+func (p *pool) doubt(way topology.Way) *view {
+	return p.step(func(now time.Time) {
+		if l := p.links[way]; l != nil && l.Err() != nil {
+			p.state.Answered(topology.Ask{Way: way}, nil, l.Err(), now)
+		}
+		p.state.Doubt(way, now)
+	})
+}
+
+// step gives the state an event, and carries out what follows. It calls back no exchange itself.
+func (p *pool) step(event func(now time.Time)) *view {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	event(now)
+	var orders topology.Orders
+	if p.life.Err() == nil {
+		orders = p.state.Step(now)
+	} else {
+		orders.ClusterID, orders.Leader.Err, orders.Reader.Err = p.state.ClusterID(), ErrClosed, ErrClosed
+	}
+	p.connect(&orders)
+	for _, ask := range orders.Asks {
+		var body []byte
+		if ask.Watch {
+			body = wire.AppendUints(nil, ask.Topology)
+		}
+		go p.links[ask.Way].Send(wire.OpStatus, body, &statusCall{pool: p, ask: ask})
+	}
+	if !orders.Next.IsZero() {
+		p.timer.Reset(orders.Next.Sub(now))
+	}
+	v := &view{View: orders.View, links: p.links, renewAt: p.renewAt}
+	v.current, v.replace = context.WithCancel(p.life)
+	old := p.view.Load()
+	// Whoever waits is woken only by news, or doubting would wake the doubter.
+	if old != nil && len(orders.Dial) == 0 && sameChoice(&old.Leader, &v.Leader) && sameChoice(&old.Reader, &v.Reader) {
+		v.replace()
+		v.current, v.replace = old.current, old.replace
+	} else if old != nil {
+		defer old.replace()
+	}
+	p.view.Store(v)
+	return v
+}
+
+func sameChoice(a, b *topology.Choice) bool {
+	return a.Direct == b.Direct && a.Gateway == b.Gateway && refusal.Retryable(a.Err) == refusal.Retryable(b.Err)
+}
+
+// connect makes a new p.links, since views share the old one.
+func (p *pool) connect(orders *topology.Orders) {
+	links := make(map[topology.Way]*link, len(orders.Open))
+	for _, target := range orders.Dial {
+		l := new(link)
+		l.life, l.close = context.WithCancelCause(p.life)
+		l.Conn = framed.Dial(l.life, target, framed.Options{TLS: p.config.TLS})
+		links[wayOf(target)] = l
+	}
+	for way, l := range p.links {
+		if links[way] == nil && slices.Contains(orders.Open, way) {
+			links[way] = l
+		} else {
+			l.close(refusal.Unavailable.Because("%s was given up", l.Target))
+		}
+	}
+	p.links = links
+}
+
+// statusCall is a topology.Ask on its way.
+type statusCall struct {
+	pool *pool
+	ask  topology.Ask
+}
+
+func (s *statusCall) Answered(from *framed.Conn, body []byte, err error) {
+	status := new(quarryv1.StatusResponse)
+	if err == nil {
+		err = refusal.Unavailable.If(proto.Unmarshal(body, status))
+	}
+	s.pool.step(func(now time.Time) {
+		if l := s.pool.links[s.ask.Way]; l != nil && l.Conn == from {
+			s.pool.state.Answered(s.ask, status, err, now)
+		}
+	})
+}

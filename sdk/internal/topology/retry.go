@@ -1,0 +1,77 @@
+package topology
+
+import (
+	"errors"
+	"time"
+
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+const (
+	// StallAfter is how long a way may owe an answer, and give none, before it is doubted.
+	StallAfter = 80 * time.Millisecond
+	// Retries back off from the first pause to the longest.
+	firstPause, longestPause = 2 * time.Millisecond, 64 * time.Millisecond
+	// A server that refuses for overload has a quarter of a second's work waiting, or more. Thousands of
+	// clients that came back sooner would only keep it busy refusing.
+	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
+	mostDoublings                            = 10
+)
+
+// backoff is half to all of a time that doubles with each failure. jitter is from 0 to 1.
+func backoff(first, longest time.Duration, failures int, jitter float64) time.Duration {
+	return time.Duration(float64(min(first<<min(failures, mostDoublings), longest)) * (1 + jitter) / 2)
+}
+
+// Retry is the budget for sending one kind of call after failures. A failure leaves room for one
+// call, which tests the way, and each success makes room for one more. So calls are sent again no
+// faster than others are answered, however many wait. The zero Retry has had no failure.
+type Retry struct {
+	// room is how many calls may be unanswered, or 0 for any number.
+	room     int
+	failures int
+	// moves counts the times since the last success that calls were taken from a way that had stalled.
+	moves int
+	// way is the one that failed last, which gets no call before resume.
+	way    Way
+	resume time.Time
+}
+
+// Failed takes a retryable error. Calls that fail during one pause count as one. jitter is from 0 to 1.
+func (r *Retry) Failed(way Way, err error, jitter float64, now time.Time) {
+	r.room = 1
+	if r.Pause(way, now) > 0 {
+		return
+	}
+	first, longest := firstPause, longestPause
+	if errors.Is(err, refusal.Overloaded) {
+		first, longest = firstOverloadPause, longestOverloadPause
+	}
+	r.way, r.resume = way, now.Add(backoff(first, longest, r.failures, jitter))
+	r.failures = min(r.failures+1, mostDoublings)
+}
+
+// Moved says that calls were taken from a way that may still be working on them.
+func (r *Retry) Moved() { r.room, r.moves = 1, min(r.moves+1, mostDoublings/2) }
+
+// Succeeded takes a final answer, which may be a refusal.
+func (r *Retry) Succeeded() {
+	if r.failures, r.moves = r.failures/2, 0; r.room > 0 {
+		r.room++
+	}
+}
+
+// HasRoom reports whether a call may join so many that are unanswered.
+func (r *Retry) HasRoom(unanswered int) bool { return r.room == 0 || unanswered < r.room }
+
+// Pause returns how long a call on this way must wait, if that is above 0.
+func (r *Retry) Pause(way Way, now time.Time) time.Duration {
+	if way != r.way {
+		return 0
+	}
+	return r.resume.Sub(now)
+}
+
+// Patience is how long a way must have been quiet for its calls to be moved to a better one. It
+// doubles with each move, so that a long call ends somewhere.
+func (r *Retry) Patience(usual time.Duration) time.Duration { return usual << r.moves }

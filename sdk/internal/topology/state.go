@@ -1,0 +1,188 @@
+// Package topology decides where a client sends its calls, and when it tries them again. It is a pure
+// state machine: the caller supplies the time, the connections and the randomness.
+//
+// Tell the State of each event, then call Step, carry out its orders, and call it again at the time
+// that it names. The State asks each replica for its status once, and then waits for the replica to
+// push the next. It asks again only to tell a frozen replica from a slow one, when a call is overdue.
+package topology
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+const (
+	// A client watches every replica for activeFor after a framed call, and for doubtFor after a call
+	// has had trouble. Otherwise it keeps one connection.
+	activeFor, doubtFor = time.Minute, 2 * time.Second
+	// A way is silent once a ping has taken pingSlack more than two of its usual round trips.
+	pingSlack, longestTrip = 40 * time.Millisecond, 200 * time.Millisecond
+	// A way that has failed is tried again with a backoff, which is shorter while calls have trouble.
+	longestRedial, longestRedialInDoubt = time.Second, 250 * time.Millisecond
+)
+
+// Way is a replica's address, and a gateway's if it goes through one.
+type Way struct{ Address, Gateway string }
+
+// Config is the part of a client's configuration that the State goes by.
+type Config struct {
+	Endpoints     []string
+	OnlyEndpoints bool
+	ClusterID     uint64
+	// Seed spreads clients over followers and gateways.
+	Seed uint64
+}
+
+// State is what one client knows of its cluster.
+type State struct {
+	config Config
+	random *rand.Rand
+	paths  []*path
+	// guessed says that the cluster is the first one reached. mixed is then set for good if the endpoints
+	// turn out to name different clusters.
+	guessed                 bool
+	mixed                   error
+	activeUntil, doubtUntil time.Time
+}
+
+// path is a Way, and what is known of it.
+type path struct {
+	framed.Target
+	// seed says that it is one of the endpoints, and listed that a replica has named it as a member.
+	seed, listed bool
+	// status is the last answer, and failure what has gone wrong since.
+	status  *quarryv1.StatusResponse
+	failure error
+
+	// open says that it has a connection, and watching that the replica will push its next status there.
+	open, watching bool
+	// pinged is when the ping that is unanswered was sent, or zero. trip is how long the last one took.
+	pinged time.Time
+	trip   time.Duration
+	// doubted asks for a ping, and trial for a connection to a gateway.
+	doubted, trial bool
+	// heard is when it last answered or failed, and repeats how often in a row that was no news.
+	heard   time.Time
+	repeats int
+	jitter  float64
+}
+
+func (p *path) way() Way { return Way{p.Address, p.Gateway} }
+
+func (p *path) silentAt() time.Time { return p.pinged.Add(pingSlack + 2*p.trip) }
+
+func (p *path) silent(now time.Time) bool { return !p.pinged.IsZero() && !now.Before(p.silentAt()) }
+
+// New returns a State that knows only the endpoints.
+func New(config Config) *State {
+	s := &State{config: config, random: rand.New(rand.NewPCG(config.Seed, 0))}
+	for _, address := range config.Endpoints {
+		s.add(Way{Address: address}).seed = true
+	}
+	return s
+}
+
+// ClusterID returns the cluster that the client talks to, or 0 before it has reached one.
+func (s *State) ClusterID() uint64 { return s.config.ClusterID }
+
+func (s *State) find(way Way) *path {
+	if i := slices.IndexFunc(s.paths, func(p *path) bool { return p.way() == way }); i >= 0 {
+		return s.paths[i]
+	}
+	return nil
+}
+
+func (s *State) add(way Way) *path {
+	p := s.find(way)
+	if p == nil {
+		p = &path{Target: framed.Target{Address: way.Address, Gateway: way.Gateway}}
+		s.paths = append(s.paths, p)
+	}
+	return p
+}
+
+// Use says that the client makes framed calls. It need not be said again before the time returned.
+func (s *State) Use(now time.Time) (again time.Time) {
+	s.activeUntil = now.Add(activeFor)
+	return now.Add(activeFor / 2)
+}
+
+// Doubt says that a call on this way is overdue or was refused, or with the zero Way that a call has none.
+func (s *State) Doubt(way Way, now time.Time) {
+	for _, p := range s.paths {
+		if now.After(s.doubtUntil) {
+			p.repeats = 0
+		}
+		if p.way() == way || p.way() == (Way{Address: way.Address}) {
+			p.doubted = true
+		}
+	}
+	s.doubtUntil = now.Add(doubtFor)
+}
+
+// Answered takes the outcome of an Ask. An error, which may also be that of the way's connection, closes the way.
+func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, now time.Time) {
+	p := s.find(ask.Way)
+	if p == nil || !p.open {
+		return
+	}
+	if err == nil && p.Gateway == "" {
+		err = s.admit(p, status)
+	}
+	if err != nil {
+		s.fail(p, err, now)
+		return
+	}
+	if ask.Watch {
+		p.watching = false
+	} else {
+		p.pinged, p.trip = time.Time{}, min(now.Sub(p.pinged), longestTrip)
+	}
+	s.note(p, p.status == nil || p.status.GetTopology() != status.GetTopology(), now)
+	p.status, p.failure = status, nil
+}
+
+func (s *State) note(p *path, news bool, now time.Time) {
+	if p.heard, p.jitter, p.repeats = now, s.random.Float64(), p.repeats+1; news {
+		p.repeats = 0
+	}
+}
+
+func (s *State) fail(p *path, err error, now time.Time) {
+	p.failure = err
+	p.close()
+	s.note(p, false, now)
+}
+
+func (p *path) close() { p.open, p.watching, p.pinged = false, false, time.Time{} }
+
+// admit learns from a replica's status, unless it is another cluster's.
+func (s *State) admit(p *path, status *quarryv1.StatusResponse) error {
+	if id := status.GetClusterId(); s.config.ClusterID == 0 {
+		s.config.ClusterID, s.guessed = id, true
+	} else if id != 0 && id != s.config.ClusterID {
+		err := refusal.WrongCluster.Because("%s belongs to cluster %d, not %d", p.Address, id, s.config.ClusterID)
+		if p.seed && p.status == nil && s.guessed {
+			s.mixed = err
+		}
+		return err
+	}
+	p.ID = status.GetId()
+	if !status.GetServing() || s.config.OnlyEndpoints {
+		return nil
+	}
+	if _, term := s.leader(); status.GetLeader() == p.ID && status.GetTerm() >= term {
+		for _, other := range s.paths {
+			other.listed = false
+		}
+	}
+	for _, member := range status.GetMembers() {
+		s.add(Way{Address: member.GetAddress()}).listed = true
+	}
+	return nil
+}

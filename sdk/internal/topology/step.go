@@ -1,0 +1,107 @@
+package topology
+
+import (
+	"slices"
+	"time"
+
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+// Ask is a request for a replica's status, on the way's connection.
+type Ask struct {
+	Way
+	// Watch asks for the answer once the status is no longer the one with this Topology. Otherwise it is a ping.
+	Watch    bool
+	Topology uint64
+}
+
+// Orders are what the caller must do.
+type Orders struct {
+	View
+	// Open lists the ways that are to have a connection. Any other's must be closed, and its answers dropped.
+	// So must that of a way in Dial, which gets a new one.
+	Open []Way
+	Dial []framed.Target
+	Asks []Ask
+	// Next is when to call Step again, if nothing happens before. It may be zero.
+	Next time.Time
+}
+
+func (o *Orders) wakeAt(at, now time.Time) {
+	if at.After(now) && (o.Next.IsZero() || at.Before(o.Next)) {
+		o.Next = at
+	}
+}
+
+// Step returns what follows from all that the State has been told.
+func (s *State) Step(now time.Time) Orders {
+	s.forget(now)
+	active := now.Before(s.activeUntil)
+	o := Orders{View: s.choose(active, now)}
+	watchAll := active || now.Before(s.doubtUntil) || !o.settled
+	o.wakeAt(s.activeUntil, now)
+	o.wakeAt(s.doubtUntil, now)
+	for _, p := range s.paths {
+		// Every endpoint is heard once, in case they are of different clusters.
+		wanted := watchAll || p.Address == o.Reader.Direct.Address || p.seed && p.heard.IsZero()
+		if p.Gateway != "" {
+			wanted = active && (p.open || p.trial)
+		}
+		if wanted {
+			s.tend(p, &o, now)
+		} else {
+			p.close()
+		}
+		if p.open {
+			o.Open = append(o.Open, p.way())
+		}
+		p.doubted, p.trial = false, false
+	}
+	return o
+}
+
+// forget gives up connections that are dead, and drops the members and gateways that are gone.
+func (s *State) forget(now time.Time) {
+	for _, p := range s.paths {
+		if !p.pinged.IsZero() && now.Sub(p.pinged) >= framed.DeadAfter {
+			s.fail(p, silence(p), now)
+		}
+	}
+	s.paths = slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool {
+		if p.Gateway == "" {
+			return !p.seed && !p.listed
+		}
+		replica := s.find(Way{Address: p.Address})
+		return replica == nil || replica.ID != p.ID || !slices.Contains(replica.status.GetGateways(), p.Gateway)
+	})
+}
+
+func silence(p *path) error { return refusal.Unavailable.Because("%s has not answered", p.Target) }
+
+// tend keeps a way connected, and a replica watched.
+func (s *State) tend(p *path, o *Orders, now time.Time) {
+	longest := longestRedial
+	if now.Before(s.doubtUntil) {
+		longest = longestRedialInDoubt
+	}
+	due := p.heard.Add(backoff(firstPause, longest, p.repeats, p.jitter))
+	switch {
+	case !p.pinged.IsZero():
+	case p.open && p.doubted && now.Sub(p.heard) >= StallAfter:
+		p.pinged, o.Asks = now, append(o.Asks, Ask{Way: p.way()})
+	case p.open && (p.watching || p.Gateway != ""):
+	case now.Before(due) && p.repeats > 0:
+		o.wakeAt(due, now)
+	case p.open:
+		p.watching, o.Asks = true, append(o.Asks, Ask{Way: p.way(), Watch: true, Topology: p.status.GetTopology()})
+	default:
+		p.open, p.pinged, p.ClusterID = true, now, s.config.ClusterID
+		o.Dial, o.Asks = append(o.Dial, p.Target), append(o.Asks, Ask{Way: p.way()})
+	}
+	if !p.pinged.IsZero() {
+		o.wakeAt(p.silentAt(), now)
+		o.wakeAt(p.pinged.Add(lostAfter), now)
+		o.wakeAt(p.pinged.Add(framed.DeadAfter), now)
+	}
+}

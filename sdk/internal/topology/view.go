@@ -1,0 +1,187 @@
+package topology
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
+)
+
+const (
+	// lostAfter is how long a follower may be silent before the leader takes its reads. Until then
+	// it may only be short of cores, and the leader must not inherit that.
+	lostAfter = time.Second
+	// trustedGateways is how many of a replica's gateways are used before they have answered. If those fail,
+	// what keeps the client from them may keep it from all, and calls go direct while the rest are tried.
+	trustedGateways = 2
+)
+
+// View says where calls go.
+type View struct {
+	ClusterID      uint64
+	Leader, Reader Choice
+	// settled says that no better reader could turn up.
+	settled bool
+}
+
+// Choice is a replica, or why there is none.
+type Choice struct {
+	Direct framed.Target
+	// Gateway is for the calls that gateways carry. It may be empty.
+	Gateway string
+	Err     error
+}
+
+// fitness ranks a replica for reads, the best first.
+type fitness int
+
+const (
+	prompt fitness = iota
+	behind
+	// awaited has just been asked for the first time, and is likely a prompt follower.
+	awaited
+	quiet
+	// The leader's cores are for heartbeats, so it comes after any follower that is only slow.
+	leading
+	outdated
+	stuck
+	stuckLeading
+	lost
+	unusable
+)
+
+// leader returns the leader that is named with the highest term.
+func (s *State) leader() (id, term uint64) {
+	for _, p := range s.paths {
+		if p.Gateway == "" && p.trouble() == nil && p.status.GetTerm() >= term {
+			id, term = p.status.GetLeader(), p.status.GetTerm()
+		}
+	}
+	return id, term
+}
+
+// trouble says why a replica can take no calls, if it cannot.
+func (p *path) trouble() error {
+	switch {
+	case p.failure != nil:
+		return p.failure
+	case p.status == nil:
+		return silence(p)
+	case !p.status.GetServing():
+		return refusal.NotReady.Because("%s is %s: %s", p.Address, p.status.GetPhase(), p.status.GetReason())
+	case p.status.GetLeader() == 0:
+		return refusal.Unavailable.Because("%s knows of no leader", p.Address)
+	}
+	return nil
+}
+
+func (p *path) fitness(leader, term uint64, now time.Time) fitness {
+	switch silent := p.silent(now); {
+	case p.status == nil && p.failure == nil && !silent:
+		return awaited
+	case p.trouble() != nil:
+		return unusable
+	case silent && (now.Sub(p.pinged) >= lostAfter || p.status.GetTerm() < term || p.ID == leader):
+		return lost
+	case p.status.GetStuck() && p.ID == leader:
+		return stuckLeading
+	case p.status.GetStuck():
+		return stuck
+	case p.ID == leader:
+		return leading
+	case p.status.GetTerm() < term:
+		return outdated
+	case silent:
+		return quiet
+	case p.status.GetBehind():
+		return behind
+	}
+	return prompt
+}
+
+// rank spreads clients evenly over names. When a name comes or goes, only its own share of them moves.
+func (s *State) rank(name string) uint64 {
+	digest := fnv.New64a()
+	_, _ = digest.Write([]byte(name))
+	return rand.NewPCG(s.config.Seed, digest.Sum64()).Uint64()
+}
+
+// unlisted puts a member's own address before an endpoint that led to it, which may be a balancer's.
+func (p *path) unlisted() int {
+	if p.listed {
+		return 0
+	}
+	return 1
+}
+
+func (s *State) choose(gateways bool, now time.Time) View {
+	id, term := s.leader()
+	replicas := slices.DeleteFunc(slices.Clone(s.paths), func(p *path) bool { return p.Gateway != "" })
+	slices.SortStableFunc(replicas, func(a, b *path) int {
+		return cmp.Or(cmp.Compare(a.fitness(id, term, now), b.fitness(id, term, now)),
+			cmp.Compare(s.rank(strconv.FormatUint(a.ID, 10)), s.rank(strconv.FormatUint(b.ID, 10))), a.unlisted()-b.unlisted())
+	})
+	choice := func(i int) Choice {
+		if i < 0 || s.mixed != nil || replicas[i].trouble() != nil {
+			return Choice{Err: cmp.Or(s.mixed, summarize(replicas))}
+		}
+		c := Choice{Direct: replicas[i].Target}
+		if c.Direct.ClusterID = s.config.ClusterID; gateways && !s.config.OnlyEndpoints {
+			c.Gateway = s.chooseGateway(replicas[i], now)
+		}
+		return c
+	}
+	leader := slices.IndexFunc(replicas, func(p *path) bool {
+		return p.ID == id && p.trouble() == nil && (p.status.GetLeader() == id || p.status.GetTerm() < term)
+	})
+	return View{ClusterID: s.config.ClusterID, Leader: choice(leader), Reader: choice(0), settled: replicas[0].fitness(id, term, now) == prompt}
+}
+
+// chooseGateway returns the client's first choice among the replica's gateways that work, if any does,
+// and has the ones before it tried.
+func (s *State) chooseGateway(replica *path, now time.Time) string {
+	ranked := slices.SortedFunc(slices.Values(replica.status.GetGateways()), func(a, b string) int { return cmp.Compare(s.rank(a), s.rank(b)) })
+	for i, gateway := range ranked {
+		p := s.add(Way{replica.Address, gateway})
+		p.ID, p.trial = replica.ID, true
+		switch {
+		case p.failure != nil:
+		// A ping goes all the way, so its silence is the gateway's only if the replica has answered its own.
+		case p.silent(now) && (replica.pinged.IsZero() || p.pinged.Add(StallAfter).Before(replica.pinged)):
+		case p.status != nil || i < trustedGateways:
+			return gateway
+		default:
+			return ""
+		}
+	}
+	return ""
+}
+
+// summarize gives one error for all replicas. It is final only if each of theirs is.
+func summarize(replicas []*path) error {
+	var troubles []error
+	for _, p := range replicas {
+		if err := p.trouble(); err != nil {
+			troubles = append(troubles, err)
+		}
+	}
+	reason, causes, someServe := refusal.Unavailable, []string{}, len(troubles) < len(replicas)
+	if someServe {
+		causes = append(causes, "no replica within reach leads")
+	}
+	final := !someServe && !slices.ContainsFunc(troubles, refusal.Retryable)
+	for _, trouble := range troubles {
+		refused := refusal.From(trouble)
+		causes = append(causes, refused.Cause)
+		if final || !someServe && refused.Reason == refusal.NotReady {
+			reason = refused.Reason
+		}
+	}
+	return reason.Because("%s", strings.Join(causes, "; "))
+}

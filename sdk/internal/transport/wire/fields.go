@@ -1,0 +1,59 @@
+package wire
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// Fields walks a protobuf message without building it.
+type Fields struct {
+	// The current field is Tag, with its value in Number or Bytes.
+	Tag    uint64
+	Number uint64
+	Bytes  []byte
+
+	rest   []byte
+	failed bool
+}
+
+// A tag is a field's number, and then three bits for one of these types.
+const VarintField, BytesField = uint64(protowire.VarintType), uint64(protowire.BytesType)
+
+// FieldsOf returns the fields of message. Call Next for the first.
+func FieldsOf(message []byte) Fields { return Fields{rest: message} }
+
+// Next moves to the next field, and reports whether there is one.
+func (f *Fields) Next() bool {
+	if len(f.rest) == 0 || f.failed {
+		return false
+	}
+	number, kind, n := protowire.ConsumeTag(f.rest)
+	if n > 0 {
+		f.rest, f.Tag = f.rest[n:], protowire.EncodeTag(number, kind)
+		switch kind {
+		case protowire.VarintType:
+			f.Number, n = protowire.ConsumeVarint(f.rest)
+		case protowire.BytesType:
+			f.Bytes, n = protowire.ConsumeBytes(f.rest)
+		default:
+			n = protowire.ConsumeFieldValue(number, kind, f.rest)
+		}
+	}
+	if n < 0 {
+		f.failed = true
+		return false
+	}
+	f.rest = f.rest[n:]
+	return true
+}
+
+// Enter returns the fields of the current one, which must be given to Leave.
+func (f *Fields) Enter() Fields { return FieldsOf(f.Bytes) }
+
+// Leave notes whether inner was malformed.
+func (f *Fields) Leave(inner *Fields) { f.failed = f.failed || inner.failed }
+
+// Err returns ErrMalformed if the walk ended early.
+func (f *Fields) Err() error {
+	if f.failed {
+		return ErrMalformed
+	}
+	return nil
+}
