@@ -91,6 +91,8 @@ type Core struct {
 	acks      *acknowledger
 	recovery  *recovery
 	responder *recoveryResponder
+
+	readResponder *readResponder
 }
 
 // Open reads the folder and starts the replica. It is called outside Do.
@@ -137,8 +139,9 @@ func newCore(config Config) *Core {
 	}
 	c.reads = &reads{
 		incarnation: c.incarnation, clock: c.clock, raft: c.raft,
-		members: c.members, timeout: c.timeout, observeRTT: c.detector.observeRTT, readable: c.readable,
+		members: c.members, timeout: c.timeout, observeRTT: c.detector.observeRTT, readable: c.readable, send: c.routeRead,
 	}
+	c.readResponder = &readResponder{clock: c.clock, raft: c.raft, members: c.members, send: c.routeRead}
 	c.snapshots = &snapshots{
 		host: host, folder: config.Folder, machine: config.Machine, logger: logger, random: random, minLogBytes: config.SnapshotBytes,
 		identity: c.identity, raft: c.raft, members: c.members, guard: c.guard, onRestored: c.handleApplied, pinned: map[string]int{},
@@ -196,6 +199,7 @@ func (c *Core) Do(event func()) (stopped error) {
 		c.proposals.advance()
 		c.transfer.advance()
 		c.reads.advance()
+		c.readResponder.advance()
 		if !c.raft.raw.HasReady() {
 			c.writer.startWrite()
 			break

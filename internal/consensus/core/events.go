@@ -25,7 +25,7 @@ func (c *Core) Receive(m Message) {
 	case m.RecoveryResponse != nil:
 		c.members.learn(m.RecoveryResponse.Membership)
 		c.recovery.receive(m.From, *m.RecoveryResponse)
-	case m.Raft.GetFrom() == m.From && m.Raft.GetType() != pb.MsgSnap:
+	case m.Raft.GetFrom() == m.From && m.Raft.GetTo() == m.To && m.Raft.GetType() != pb.MsgSnap:
 		c.receiveRaft(m.Raft)
 	}
 }
@@ -53,10 +53,9 @@ func (c *Core) receiveRaft(m *pb.Message) {
 		deliver = c.raft.allowProbe(m.GetFrom())
 	case pb.MsgTimeoutNow:
 		c.transfer.keepTimeoutNow(m)
-	case pb.MsgReadIndex:
-		if !c.raft.knowsCommitIndex() {
-			return
-		}
+	case pb.MsgReadIndex, pb.MsgReadIndexResp:
+		deliver = false
+		c.routeRead(m)
 	default:
 	}
 	if deliver {
@@ -103,7 +102,20 @@ func (c *Core) send(m Message) {
 	c.config.Host.Send(m)
 }
 
+// routeRead carries a ReadIndex request or its answer one step on.
+func (c *Core) routeRead(m *pb.Message) {
+	switch {
+	case m.GetTo() != c.raft.id:
+		c.send(Message{To: m.GetTo(), Raft: m})
+	case m.GetType() == pb.MsgReadIndex:
+		c.readResponder.receive(m)
+	default:
+		c.reads.confirm(m)
+	}
+}
+
 func (c *Core) handleRoleChange(wasLeader, hadLeader bool) {
+	c.readResponder.reset()
 	if c.guard.fenced {
 		c.detector.observeOwnVote()
 	}
@@ -132,11 +144,17 @@ func (c *Core) handleReady(messages []*pb.Message, reads []raft.ReadState, voted
 			c.catchUp.sendAppend(m)
 		case pb.MsgSnap:
 			c.sender.send(m)
+		case pb.MsgHeartbeat:
+			if !c.readResponder.skips(m) {
+				c.send(Message{To: m.GetTo(), Raft: m})
+			}
 		default:
 			c.send(Message{To: m.GetTo(), Raft: m})
 		}
 	}
-	c.reads.confirm(reads)
+	for _, state := range reads {
+		c.readResponder.finishRound(state)
+	}
 }
 
 // save queues what the library wants saved. Votes and acknowledgements wait for

@@ -79,6 +79,11 @@ func (n *raftNode) step(m *pb.Message) {
 	}
 }
 
+// message is one from this replica, in its present term.
+func (n *raftNode) message(kind pb.MessageType, to uint64, entries []*pb.Entry) *pb.Message {
+	return &pb.Message{Type: &kind, From: &n.id, To: &to, Term: new(n.state.Term), Entries: entries}
+}
+
 // raiseTerm makes the replica a leaderless follower in term, if its own is lower.
 func (n *raftNode) raiseTerm(term uint64) {
 	n.drainReady()
@@ -95,7 +100,6 @@ func (n *raftNode) forgetLeader() {
 }
 
 // knowsCommitIndex reports whether this replica leads and has committed an entry in its term.
-// The library holds back ReadIndex until then, except on a leader that is the only voter.
 func (n *raftNode) knowsCommitIndex() bool {
 	return n.isLeader() && n.log.terms.At(n.state.Commit) == n.state.Term
 }
@@ -109,7 +113,7 @@ func (n *raftNode) matches() map[uint64]uint64 {
 
 // allowProbe rate-limits the probing of a follower whose place in the log is not
 // known. The library sends it a whole batch for each heartbeat that it answers,
-// and reads cause thousands of heartbeats a second.
+// and reads can cause thousands of heartbeats a second.
 func (n *raftNode) allowProbe(id uint64) bool {
 	probing := false
 	n.raw.WithProgress(func(member uint64, _ raft.ProgressType, p tracker.Progress) {

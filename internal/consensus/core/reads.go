@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	readContextBytes = 24
 )
 
-// reads makes reads linearizable with Raft's ReadIndex.
+// reads makes reads linearizable: each waits for an index from the leader's readResponder.
 type reads struct {
 	incarnation uint64
 	clock       *clock
@@ -25,6 +25,7 @@ type reads struct {
 	members     *members
 	timeout     *electionTimeout
 	observeRTT  func(sentAt int)
+	send        func(*pb.Message)
 	// readable says why reads would fail now.
 	readable func() error
 
@@ -55,17 +56,15 @@ func (r *reads) add(done func(index uint64, err error)) {
 	r.waiting = append(r.waiting, read{id: r.lastID, deadline: r.clock.now + r.timeout.quorumTicks() + readTicks, done: done})
 }
 
-// advance completes the reads whose index is applied, and requests one for those that have none.
+// advance requests an index for the reads that have none, and completes those whose index is applied.
 func (r *reads) advance() {
+	unconfirmed := len(r.waiting) > 0 && r.waiting[len(r.waiting)-1].index == 0
+	if unconfirmed && (r.sent != r.wantedRequest() || r.clock.since(r.sentAt) >= readRetryTicks) {
+		r.requestIndex()
+	}
 	for len(r.waiting) > 0 && r.waiting[0].index != 0 && r.waiting[0].index <= r.raft.applied.Index {
 		r.waiting[0].done(r.waiting[0].index, nil)
 		r.waiting = r.waiting[1:]
-	}
-	if len(r.waiting) == 0 || r.waiting[len(r.waiting)-1].index != 0 {
-		return
-	}
-	if r.sent != r.wantedRequest() || r.clock.since(r.sentAt) >= readRetryTicks {
-		r.requestIndex()
 	}
 }
 
@@ -73,7 +72,8 @@ func (r *reads) wantedRequest() readRequest {
 	return readRequest{r.lastID, r.raft.state.Term, r.raft.leader}
 }
 
-// requestIndex sends one ReadIndex request for every read so far.
+// requestIndex sends one ReadIndex request for every read so far. It bypasses the library,
+// which would leave out the term.
 func (r *reads) requestIndex() {
 	if !r.raft.hasLeader() || r.raft.isLeader() && !r.raft.knowsCommitIndex() {
 		return
@@ -82,22 +82,25 @@ func (r *reads) requestIndex() {
 	// The incarnation keeps an answer from before a restart from passing for a fresh one.
 	context := binary.LittleEndian.AppendUint64(make([]byte, 0, readContextBytes), r.incarnation)
 	context = binary.LittleEndian.AppendUint64(context, r.lastID)
-	r.raft.raw.ReadIndex(binary.LittleEndian.AppendUint64(context, uint64(r.clock.now)))
+	context = binary.LittleEndian.AppendUint64(context, uint64(r.clock.now))
+	r.send(r.raft.message(pb.MsgReadIndex, r.raft.leader, []*pb.Entry{{Data: context}}))
 }
 
-// confirm gives each index to every read that began before it was requested.
-func (r *reads) confirm(states []raft.ReadState) {
-	for _, state := range states {
-		if len(state.RequestCtx) != readContextBytes || binary.LittleEndian.Uint64(state.RequestCtx) != r.incarnation {
-			continue
-		}
-		r.confirmed = max(r.confirmed, state.Index)
-		id := binary.LittleEndian.Uint64(state.RequestCtx[8:])
-		r.observeRTT(int(binary.LittleEndian.Uint64(state.RequestCtx[16:])))
-		for i := range r.waiting {
-			if w := &r.waiting[i]; w.id <= id && w.index == 0 {
-				w.index = state.Index
-			}
+// confirm gives a leader's index to every read that began before it was requested.
+func (r *reads) confirm(answer *pb.Message) {
+	if answer.GetTerm() != r.raft.state.Term || len(answer.GetEntries()) != 1 {
+		return
+	}
+	context := answer.GetEntries()[0].GetData()
+	if len(context) != readContextBytes || binary.LittleEndian.Uint64(context) != r.incarnation {
+		return
+	}
+	r.confirmed = max(r.confirmed, answer.GetIndex())
+	id := binary.LittleEndian.Uint64(context[8:])
+	r.observeRTT(int(binary.LittleEndian.Uint64(context[16:])))
+	for i := range r.waiting {
+		if w := &r.waiting[i]; w.id <= id && w.index == 0 {
+			w.index = answer.GetIndex()
 		}
 	}
 }

@@ -156,7 +156,13 @@ func TestANetworkThatKeepsStoppingStopsCausingElections(t *testing.T) {
 	for _, stop := range []time.Duration{600 * ms, 1500 * ms} {
 		scenario(t, 3, func(t *testing.T, w *world) {
 			w.run(settle)
-			w.network.queues = func(_, _ *replica) time.Duration { return max(stop-w.now%(stop+1500*ms), 0) }
+			// As on a TCP connection, what is held up keeps its order.
+			clearAt := map[[2]*replica]time.Duration{}
+			w.network.queues = func(from, to *replica) time.Duration {
+				link := [2]*replica{from, to}
+				clearAt[link] = max(clearAt[link]+maxLatency, w.now+max(stop-w.now%(stop+1500*ms), 0))
+				return clearAt[link] - w.now
+			}
 			w.run(15 * time.Second)
 			require.Zero(t, w.electionsDuring(30*time.Second))
 		})

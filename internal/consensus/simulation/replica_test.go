@@ -258,9 +258,8 @@ func (p *process) Send(m core.Message) {
 	if hold := p.network.hold; hold != nil && hold(m, deliver) {
 		return
 	}
-	// The library readdresses a forwarded read in place, so those are sent once.
 	deliver()
-	if p.chance(p.network.repeats) && m.Raft.GetType() != pb.MsgReadIndex {
+	if p.chance(p.network.repeats) {
 		deliver()
 	}
 }
