@@ -9,6 +9,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -64,14 +65,27 @@ type Mesh struct {
 
 	mu sync.Mutex
 	// want is the last opWant frame.
-	want  []byte
-	paths map[uint64]*path
+	want   []byte
+	lapsed []string
+	paths  map[uint64]*path
 }
 
 // members is the links that are up. It is replaced, never changed.
 type members struct {
 	links   []*link
+	lapsed  []string
 	changed chan struct{}
+}
+
+// ranked returns the links in the order in which a store tries them.
+func (m *members) ranked(store uint64) []*link {
+	rank := func(l *link) uint64 {
+		if slices.Contains(m.lapsed, l.address) {
+			return l.score(store) >> 32
+		}
+		return l.score(store)
+	}
+	return slices.SortedFunc(slices.Values(m.links), func(a, b *link) int { return cmp.Compare(rank(b), rank(a)) })
 }
 
 // path is the way that a store's scans take: the relay that carries its events, or else none.
@@ -98,8 +112,15 @@ func (m *Mesh) hear(now time.Duration) {
 
 func (m *Mesh) clock() time.Duration { return time.Since(m.began) }
 
-// SetServers says which feed servers there are. Calls must not overlap.
-func (m *Mesh) SetServers(addresses []string) {
+// SetServers says which feed servers there are. Those whose leases have lapsed are the last to be relays:
+// they may be cut off from the replicas, and go on following a store's last process. Calls must not overlap.
+func (m *Mesh) SetServers(addresses []string, lapsed ...string) {
+	m.mu.Lock()
+	if !slices.Equal(lapsed, m.lapsed) {
+		m.lapsed = lapsed
+		m.setLinks(m.members.Load().links)
+	}
+	m.mu.Unlock()
 	select {
 	case <-m.servers:
 	default:
@@ -166,7 +187,7 @@ func (m *Mesh) setQuiet(l *link, quiet bool) {
 
 // setLinks has every route look at the links again.
 func (m *Mesh) setLinks(links []*link) {
-	close(m.members.Swap(&members{links: links, changed: make(chan struct{})}).changed)
+	close(m.members.Swap(&members{links: links, lapsed: m.lapsed, changed: make(chan struct{})}).changed)
 }
 
 // Want tells every relay which keys this server captures.

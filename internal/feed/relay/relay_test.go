@@ -272,6 +272,21 @@ func TestAFailedRelayCostsNoEventAndGetsItsStoresBack(t *testing.T) {
 	}
 }
 
+func TestAServerWhoseLeaseHasLapsedRelaysNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.follow()
+	w.expect(w.servers...)
+	addresses := []string{w.servers[0].config.Address, w.servers[1].config.Address}
+	for lapsed := range addresses {
+		for _, s := range w.servers {
+			s.SetServers(addresses, addresses[lapsed])
+		}
+		w.await(func() bool { return w.servers[lapsed].Status().RelayedStores == 0 })
+		w.expect(w.servers...)
+	}
+}
+
 func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3)

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -61,7 +60,7 @@ func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, 
 	defer r.close()
 	for {
 		members := m.members.Load()
-		retry, err := r.steer(members.links)
+		retry, err := r.steer(members.ranked(store))
 		if err != nil {
 			return err
 		}
@@ -76,11 +75,10 @@ func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, 
 }
 
 // steer starts and ends attempts. It returns when to look again, if nothing happens before.
-func (r *route) steer(links []*link) (retry <-chan time.Time, err error) {
+func (r *route) steer(order []*link) (retry <-chan time.Time, err error) {
 	if refused := r.refused.Load(); refused != nil {
 		return nil, *refused
 	}
-	order := slices.SortedFunc(slices.Values(links), func(a, b *link) int { return cmp.Compare(b.score(r.store), a.score(r.store)) })
 	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].works() })
 	if best < 0 {
 		r.keepOnly(order)

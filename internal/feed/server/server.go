@@ -225,14 +225,13 @@ func (s *Server) refresh(ctx context.Context) error {
 		return err
 	}
 	s.source.view.Store(&v)
-	var peers []string
+	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {
-		// One without a lease may be cut off from the replicas, and go on relaying a store's last process.
-		if server.GetLeased() || v.directory.GetShards() == nil {
-			peers = append(peers, server.GetAddress())
+		if peers = append(peers, server.GetAddress()); !server.GetLeased() {
+			lapsed = append(lapsed, server.GetAddress())
 		}
 	}
-	s.mesh.SetServers(peers)
+	s.mesh.SetServers(peers, lapsed...)
 	return nil
 }
 
