@@ -22,7 +22,11 @@ import (
 // gRPC raises that to 16 MiB, for each of a connection's thousand streams.
 const streamWindowBytes = 64 << 10
 
+// readBufferBytes is what an idle connection holds. Longer frames are read past the buffer.
+const readBufferBytes = 4 << 10
+
 var grpcOptions = []grpc.ServerOption{
+	grpc.ReadBufferSize(readBufferBytes),
 	grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(16 << 20), grpc.ForceServerCodecV2(port.RawCodec()),
 }
 

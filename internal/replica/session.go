@@ -37,10 +37,10 @@ func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
 	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.writes.Intake, func() { _ = conn.Close() }
 	defer s.gateways.leave(c)
 	defer s.topology.leave(c.outbox)
-	for reader := wire.NewFrameReader(conn); ; {
-		if c.serveSome(ctx, reader) != nil {
-			return
-		}
+	reader := wire.NewFrameReader(conn)
+	reader.BacklogBytes = budget.SmallRequestBytes
+	for err := error(nil); err == nil; {
+		err = c.serveSome(ctx, reader)
 	}
 }
 

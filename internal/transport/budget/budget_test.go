@@ -221,7 +221,7 @@ func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 		done.Wait()
 	}
 	offer(1)
-	require.Equal(t, 2, rounds)
+	require.Less(t, rounds, clients/10)
 	offer(jobsEach)
 	require.Less(t, turns, clients*jobsEach/50, "a client that has fallen behind gets many answers in a write")
 }

@@ -15,8 +15,9 @@ const small, large = 0, 1
 const (
 	// mostWorkers bounds the memory of answers that are being made, which can be 50 MB each.
 	mostWorkers = 8
-	// A round ends once its jobs weigh roundWeight. A job weighs jobWeight, and one more for each key.
-	roundWeight, jobWeight = 256, 2
+	// A round ends once its jobs weigh roundWeight. A job weighs jobWeight and one more for each key,
+	// and the write to each client writeWeight.
+	roundWeight, jobWeight, writeWeight = 256, 2, 10
 	// A lane rests once it is burst ahead of its share. A round that would put it further ahead than
 	// longestDebt was descheduled.
 	burst, longestDebt = time.Millisecond, 400 * time.Millisecond
@@ -49,7 +50,7 @@ func (b *Budget) hasWork(l *lane) bool {
 // startWorkers gives each lane one for each round that waits, as far as it has slots.
 func (b *Budget) startWorkers() {
 	for i := range b.lanes {
-		for l := &b.lanes[i]; l.workers < l.slots() && l.weight > l.workers*roundWeight && b.hasWork(l); l.workers++ {
+		for l := &b.lanes[i]; l.workers < l.slots() && l.weight+len(l.ready)*writeWeight > l.workers*roundWeight && b.hasWork(l); l.workers++ {
 			go b.runWorker(l)
 		}
 	}
@@ -128,7 +129,7 @@ func (r *round) take(l *lane, now time.Time) (weight int) {
 		}
 		q.used, q.client.moved = l.virtualTime, now
 		// All that a client gets in a round shares a write, so falling behind makes its jobs cheaper.
-		c := charge{queue: q}
+		c := charge{queue: q, weight: writeWeight}
 		for ; c.weight < roundWeight && len(q.jobs) > 0; c.jobs++ {
 			job := q.pop(now)
 			r.jobs, c.weight = append(r.jobs, job), c.weight+job.weight()
