@@ -46,7 +46,7 @@ func (n *Node) NextReadBatch() *ReadBatch {
 	r := n.nextReads.Load()
 	first := !r.wanted.Load() && !r.wanted.Swap(true)
 	if first {
-		n.read.send()
+		n.read.Raise()
 	}
 	return r
 }

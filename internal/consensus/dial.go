@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
@@ -36,8 +37,8 @@ const (
 type link struct {
 	id      uint64
 	address string
-	wake    signal
-	redial  signal
+	wake    wake.Signal
+	redial  wake.Signal
 	failure error // why it is down; guarded by the Node's lock
 
 	mu        sync.Mutex
@@ -54,7 +55,7 @@ func (l *link) enqueue(m core.Message) {
 			l.bytes += len(e.GetData())
 		}
 		l.queue = append(l.queue, m)
-		l.wake.send()
+		l.wake.Raise()
 	}
 }
 

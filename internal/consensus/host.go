@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
@@ -39,7 +40,7 @@ func (h *host) SendSnapshot(m *pb.Message, file string) func() {
 
 func (h *host) AddPeer(m core.Member) {
 	if n := (*Node)(h); n.links[m.ID] == nil {
-		l := &link{id: m.ID, address: m.Address, wake: newSignal(), redial: newSignal()}
+		l := &link{id: m.ID, address: m.Address, wake: wake.NewSignal(), redial: wake.NewSignal()}
 		n.links[m.ID] = l
 		n.tasks.Go(func() { n.runLink(l) })
 	}
@@ -58,7 +59,7 @@ func (h *host) Pace(bytes int) error {
 
 // workQueue holds the jobs for one goroutine. The core bounds what it queues.
 type workQueue struct {
-	wake     signal
+	wake     wake.Signal
 	mu       sync.Mutex
 	jobs     []job
 	finished bool
@@ -73,7 +74,7 @@ func (q *workQueue) add(j job) {
 	q.mu.Lock()
 	q.jobs = append(q.jobs, j)
 	q.mu.Unlock()
-	q.wake.send()
+	q.wake.Raise()
 }
 
 // finish lets the queue's goroutine end once the queue is empty.
@@ -81,7 +82,7 @@ func (q *workQueue) finish() {
 	q.mu.Lock()
 	q.finished = true
 	q.mu.Unlock()
-	q.wake.send()
+	q.wake.Raise()
 }
 
 func (n *Node) runQueue(kind core.Queue, q *workQueue) {

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
@@ -46,21 +47,9 @@ type Node struct {
 	view      atomic.Pointer[core.View]
 	gate      atomic.Int32 // the core.Gate
 	waiting   atomic.Bool  // the application may have something to propose
-	propose   signal
+	propose   wake.Signal
 	nextReads atomic.Pointer[ReadBatch]
-	read      signal
-}
-
-// signal wakes one goroutine. Signals that come while it is busy count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+	read      wake.Signal
 }
 
 // Open locks and reads the data folder. The application is first called in Run.
@@ -86,13 +75,13 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n := &Node{
 		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{},
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
-		links: map[uint64]*link{}, propose: newSignal(), read: newSignal(),
+		links: map[uint64]*link{}, propose: wake.NewSignal(), read: wake.NewSignal(),
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
 	n.nextReads.Store(newReadBatch())
 	n.versions.newest = map[uint64]int{}
 	for i := range n.queues {
-		n.queues[i] = &workQueue{wake: newSignal()}
+		n.queues[i] = &workQueue{wake: wake.NewSignal()}
 	}
 	// Links start dialling as soon as the core names its peers.
 	n.mu.Lock()
@@ -128,7 +117,7 @@ func (n *Node) do(event func()) error {
 	gate := n.core.Gate()
 	was := core.Gate(n.gate.Swap(int32(gate)))
 	if was == core.Hold && gate != core.Hold && n.waiting.Load() {
-		n.propose.send()
+		n.propose.Raise()
 	}
 	return nil
 }
@@ -220,7 +209,7 @@ func (n *Node) runTicks() {
 func (n *Node) Wake() {
 	first := !n.waiting.Load() && !n.waiting.Swap(true)
 	if first && core.Gate(n.gate.Load()) != core.Hold {
-		n.propose.send()
+		n.propose.Raise()
 	}
 }
 

@@ -65,7 +65,7 @@ func (n *Node) handshake(h hello) error {
 			return err
 		}
 		if l := n.links[h.From]; l != nil {
-			l.redial.send() // it is evidently up
+			l.redial.Raise() // it is evidently up
 		}
 		return nil
 	}

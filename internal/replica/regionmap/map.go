@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/replica/regiontree"
@@ -35,13 +36,13 @@ type Map struct {
 	writer  Writer
 	readers sync.Pool
 	// detached wakes the sweeper.
-	detached chan struct{}
+	detached wake.Signal
 }
 
 // New returns an empty map at position 0. logger receives the audit's findings, mass evictions
 // and resets.
 func New(logger *slog.Logger) *Map {
-	m := &Map{logger: logger, detached: make(chan struct{}, 1), tree: regiontree.New()}
+	m := &Map{logger: logger, detached: wake.NewSignal(), tree: regiontree.New()}
 	m.index = sizeindex.New(m.hold, logger)
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m
@@ -114,7 +115,7 @@ func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
 	news := m.logChanges(m.tree.End())
 	backlog, evictions := m.tree.Backlog(), m.tree.MassEvictions()
 	if m.tree.Sweeping() {
-		m.wakeSweeper()
+		m.detached.Raise()
 	}
 	m.mu.Unlock()
 

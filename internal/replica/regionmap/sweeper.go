@@ -2,13 +2,6 @@ package regionmap
 
 import "context"
 
-func (m *Map) wakeSweeper() {
-	select {
-	case m.detached <- struct{}{}:
-	default:
-	}
-}
-
 func (m *Map) runSweeper(ctx context.Context) {
 	for ctx.Err() == nil {
 		if m.sweep() {

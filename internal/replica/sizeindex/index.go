@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
@@ -40,7 +41,7 @@ type Index struct {
 	published atomic.Pointer[publication]
 	// wanted says that a query is waiting for the next publication.
 	wanted atomic.Bool
-	wake   chan struct{}
+	wake   wake.Signal
 
 	// working admits one of Step, Audit and Rebuild at a time.
 	working sync.Mutex
@@ -90,7 +91,7 @@ type Stats struct {
 
 // New returns an index that is not yet built.
 func New(source Source, logger *slog.Logger) *Index {
-	x := &Index{source: source, logger: logger, wake: make(chan struct{}, 1), worker: worker{usualHold: reloadSlots}}
+	x := &Index{source: source, logger: logger, wake: wake.NewSignal(), worker: worker{usualHold: reloadSlots}}
 	x.published.Store(&publication{replaced: make(chan struct{})})
 	return x
 }
@@ -110,21 +111,14 @@ func (x *Index) Stats() Stats {
 func (x *Index) Applied(backlog int) {
 	x.backlog.Store(int64(backlog))
 	if backlog >= holdSlots || x.wanted.Load() {
-		x.nudge()
+		x.wake.Raise()
 	}
 }
 
 // Passed tells the index that the log's position has advanced, and nothing else has changed.
 func (x *Index) Passed() {
 	if x.wanted.Load() {
-		x.nudge()
-	}
-}
-
-func (x *Index) nudge() {
-	select {
-	case x.wake <- struct{}{}:
-	default:
+		x.wake.Raise()
 	}
 }
 
@@ -158,7 +152,7 @@ func (x *Index) read(ctx context.Context, least progress, query func(*sums)) (ui
 			continue
 		}
 		x.wanted.Store(true)
-		x.nudge()
+		x.wake.Raise()
 		select {
 		case <-p.replaced:
 		case <-ctx.Done():

@@ -85,7 +85,7 @@ func (x *Index) discard() {
 		w.draft, w.builder = nil, nil
 	}
 	x.bytes.Store(0)
-	x.nudge()
+	x.wake.Raise()
 }
 
 // build copies the next spans in key order. Whatever changes meanwhile is dirty, so catching up
