@@ -41,10 +41,21 @@ func BenchmarkCommit(b *testing.B) {
 	}
 }
 
-func benchmarkCommit(b *testing.B, config Config, background func(context.Context, *replica) error) {
-	// A real replica has a floor under its collector's pace too.
+// BenchmarkLongestEntry reports how long the longest entry takes to commit. Those behind it wait as long.
+func BenchmarkLongestEntry(b *testing.B) {
 	defer runtime.KeepAlive(make([]byte, 192<<20))
-	var c cluster
+	leader := benchmarkCluster(b, Config{}).leader()
+	var waits []time.Duration
+	for b.Loop() {
+		time.Sleep(300 * time.Millisecond) // for the next segments to be prepared
+		began := time.Now()
+		require.NoError(b, leader.write(MaxEntryBytes))
+		waits = append(waits, time.Since(began))
+	}
+	reportWaits(b, waits)
+}
+
+func benchmarkCluster(b *testing.B, config Config) (c cluster) {
 	for range 3 {
 		r := newReplica(b)
 		config.Dir, config.Dial, config.Logger = r.config.Dir, r.config.Dial, r.config.Logger
@@ -52,6 +63,20 @@ func benchmarkCommit(b *testing.B, config Config, background func(context.Contex
 		c = append(c, r.start())
 	}
 	c.init()
+	return c
+}
+
+func reportWaits(b *testing.B, waits []time.Duration) {
+	slices.Sort(waits)
+	for name, q := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
+		b.ReportMetric(waits[int(q*float64(len(waits)-1))].Seconds()*1000, name)
+	}
+}
+
+func benchmarkCommit(b *testing.B, config Config, background func(context.Context, *replica) error) {
+	// A real replica has a floor under its collector's pace too.
+	defer runtime.KeepAlive(make([]byte, 192<<20))
+	c := benchmarkCluster(b, config)
 	leader := c.leader()
 	// The first two snapshots have no retired file to take over.
 	for i := 0; background != nil && i < 2*len(c); i++ {
@@ -86,10 +111,7 @@ func benchmarkCommit(b *testing.B, config Config, background func(context.Contex
 	writes.Wait()
 	b.StopTimer()
 	require.NoError(b, errors.Join(failures...))
-	slices.Sort(waits)
-	for name, q := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
-		b.ReportMetric(waits[int(q*float64(b.N-1))].Seconds()*1000, name)
-	}
+	reportWaits(b, waits)
 	b.ReportMetric(float64(cpuTime(b)-cpu)/float64(time.Since(began)), "cores")
 }
 

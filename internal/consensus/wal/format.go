@@ -113,9 +113,10 @@ func (r record) entry() *pb.Entry {
 
 func (r record) size() int { return RecordOverhead + (len(r.data)+recordAlign-1)&^(recordAlign-1) }
 
-func (r record) appendTo(b []byte, salt uint64, offset int64) []byte {
+// appendHead appends what precedes the record's data, and appendPadding what follows it.
+func (r record) appendHead(b []byte, salt uint64, offset int64) []byte {
 	start := len(b)
-	b = append(b, make([]byte, r.size())...)
+	b = append(b, make([]byte, RecordOverhead)...)
 	head := b[start:]
 	le.PutUint32(head[4:], uint32(len(r.data)))
 	le.PutUint32(head[8:], crc32.Checksum(r.data, castagnoli))
@@ -128,8 +129,11 @@ func (r record) appendTo(b []byte, salt uint64, offset int64) []byte {
 	le.PutUint64(head[24:], r.Index)
 	le.PutUint64(head[32:], r.commit)
 	le.PutUint32(head, headChecksum(head, salt, offset))
-	copy(head[RecordOverhead:], r.data)
 	return b
+}
+
+func (r record) appendPadding(b []byte) []byte {
+	return append(b, make([]byte, r.size()-RecordOverhead-len(r.data))...)
 }
 
 func headChecksum(head []byte, salt uint64, offset int64) uint32 {

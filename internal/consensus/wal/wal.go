@@ -21,8 +21,12 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// maxKeptBuffer is the largest write buffer that is kept for the next write.
-const maxKeptBuffer = 4 << 20
+const (
+	// maxKeptBuffer is the largest write buffer that is kept for the next write.
+	maxKeptBuffer = 4 << 20
+	// maxCopiedBytes is the longest entry that is copied into that buffer. Longer ones are written from where they are.
+	maxCopiedBytes = 1 << 20
+)
 
 // Position names an entry.
 type Position struct{ Term, Index uint64 }
@@ -65,7 +69,7 @@ type Log struct {
 // location is an entry's record: the low half of a segment's sequence, and a span.
 type location struct{ sequence, offset, size uint32 }
 
-// Write saves the updates with one write and one sync.
+// Write saves the updates with one sync, and as a rule one write.
 func (l *Log) Write(updates []Update) error {
 	if l.wantsNewSegment() {
 		if err := l.beginSegment(); err != nil {
@@ -75,7 +79,7 @@ func (l *Log) Write(updates []Update) error {
 	return l.write(updates)
 }
 
-func (l *Log) write(updates []Update) error {
+func (l *Log) write(updates []Update) (err error) {
 	l.mu.Lock()
 	current := l.current()
 	start := current.end
@@ -85,11 +89,25 @@ func (l *Log) write(updates []Update) error {
 	if start == 0 {
 		b = current.header.appendTo(b)
 	}
-	opening := len(b)
+	opening := start + int64(len(b))
+	put := func(part []byte) {
+		if err == nil {
+			_, err = current.file.WriteAt(part, start)
+		}
+		start += int64(len(part))
+	}
 	add := func(r record) {
 		offset := start + int64(len(b))
-		r.opensWrite = len(b) == opening
-		b = r.appendTo(b, current.header.Salt, offset)
+		r.opensWrite = offset == opening
+		b = r.appendHead(b, current.header.Salt, offset)
+		if len(r.data) <= maxCopiedBytes {
+			b = append(b, r.data...)
+		} else {
+			put(b)
+			put(r.data)
+			b = spoil.Slice(b)
+		}
+		b = r.appendPadding(b)
 		l.note(r, current, offset)
 	}
 	for _, u := range updates {
@@ -106,11 +124,11 @@ func (l *Log) write(updates []Update) error {
 	if cap(b) <= maxKeptBuffer {
 		l.buffer = b
 	}
-	if _, err := current.file.WriteAt(b, start); err != nil {
+	if put(b); err != nil {
 		return err
 	}
 	l.mu.Lock()
-	current.end += int64(len(b))
+	current.end = start
 	l.mu.Unlock()
 	return current.file.Sync()
 }

@@ -27,7 +27,9 @@ type subject struct {
 	snapshot Position
 	entries  []*pb.Entry // after the snapshot
 	term     uint64
-	damage   error
+	// longShare is the chance that an entry is too long to be copied.
+	longShare float64
+	damage    error
 }
 
 func newSubject(t testing.TB, seed uint64) *subject {
@@ -67,6 +69,9 @@ func (s *subject) write(drop, add int) (possible [][]*pb.Entry, err error) {
 	s.entries = s.entries[:kept:kept]
 	for range add {
 		data := bytes.Repeat([]byte{byte(s.random.Uint32())}, s.random.IntN(400))
+		if s.longShare > 0 && s.random.Float64() < s.longShare {
+			data = append(data, bytes.Repeat([]byte{1}, maxCopiedBytes)...)
+		}
 		s.entries = append(s.entries, &pb.Entry{Term: new(s.term), Index: new(s.snapshot.Index + 1 + uint64(len(s.entries))), Data: data})
 		possible = append(possible, s.entries)
 	}
@@ -93,8 +98,11 @@ func same(a, b []*pb.Entry) bool {
 }
 
 func TestPowerLossKeepsWhatWasSyncedAndIsNeverCalledDamage(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(204) {
 		s := newSubject(t, seed)
+		if seed >= 200 {
+			s.longShare = 0.3
+		}
 		for range 10 {
 			s.disk.FailAfter(s.random.IntN(40), memdisk.ErrPowerLoss)
 			possible, err := [][]*pb.Entry{s.entries}, error(nil)
