@@ -72,6 +72,7 @@ type Core struct {
 	stopped     error
 
 	clock     *clock
+	outbox    *outbox
 	identity  *identityStore
 	raft      *raftNode
 	members   *members
@@ -114,6 +115,7 @@ func newCore(config Config) *Core {
 	host, logger := config.Host, config.Logger
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	c := &Core{config: config, random: random, incarnation: random.Uint64(), clock: &clock{}, guard: &voteGuard{}}
+	c.outbox = &outbox{host: host}
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
 	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, send: c.send}
@@ -238,6 +240,7 @@ func (c *Core) Tick() {
 	if !c.raft.started() {
 		return
 	}
+	c.outbox.tick()
 	c.recovery.tick()
 	c.timeout.decay()
 	if c.raft.isLeader() {

@@ -99,7 +99,7 @@ func (c *Core) send(m Message) {
 		c.Receive(m)
 		return
 	}
-	c.config.Host.Send(m)
+	c.outbox.send(m)
 }
 
 // routeRead carries a ReadIndex request or its answer one step on.

@@ -120,3 +120,32 @@ func TestARequestWithoutATermWaitsForARound(t *testing.T) {
 		require.NoError(t, result.err)
 	})
 }
+
+func TestNoticeOfACommitRidesOnOtherMessages(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, followers := w.leader()
+		w.run(50 * ms)
+		write := func() {
+			acks := w.oracle.acks
+			w.write(leader)
+			w.await("an acknowledgement", func() bool { return w.oracle.acks > acks })
+		}
+		count, began := w.countMessages(), w.now
+		for range 100 {
+			write()
+		}
+		ticks := int((w.now-began)/core.TickInterval) + 1
+		require.LessOrEqual(t, count(pb.MsgApp, followers[0]), 100+2*ticks)
+
+		for range 20 {
+			write()
+			result := w.read(followers[0])
+			require.Less(t, w.await("a read", func() bool { return result.done }), 2*ms, "simulated time")
+			require.NoError(t, result.err)
+		}
+
+		write()
+		w.run(core.TickInterval + 2*ms)
+		require.Equal(t, leader.status().Commit, followers[1].status().Applied)
+	})
+}
