@@ -59,6 +59,8 @@ type Slice struct {
 	Judged, Excused Histogram
 	// Unanswered is how many of the judged waits were longer than Patience.
 	Unanswered uint64
+	// Answered is how much work was answered in the step, whenever it fell due.
+	Answered uint64
 }
 
 // Merge adds all of other's waits.
@@ -66,6 +68,7 @@ func (s *Slice) Merge(other *Slice) {
 	s.Judged.Merge(&other.Judged)
 	s.Excused.Merge(&other.Excused)
 	s.Unanswered += other.Unanswered
+	s.Answered += other.Answered
 }
 
 // All returns the judged and the excused waits together.
@@ -82,6 +85,9 @@ type Series map[int]*Slice
 // Record counts work that fell due at due and was answered at ended.
 func (s Series) Record(schedule *Schedule, due, ended time.Duration, weight uint64) {
 	s.add(schedule, due, ended, ended-due, weight)
+	if schedule != nil && schedule.Load.From <= due && ended < schedule.Load.To {
+		s.slice(schedule.StepOf(ended)).Answered += weight
+	}
 }
 
 // RecordFailure counts work that was refused or given up at ended. Its wait is endless.
@@ -116,6 +122,13 @@ func (s Series) slice(step int) *Slice {
 		s[step] = slice
 	}
 	return slice
+}
+
+// Merge adds all of other's steps.
+func (s Series) Merge(other Series) {
+	for step, slice := range other {
+		s.slice(step).Merge(slice)
+	}
 }
 
 // Sum returns the steps from first up to, but not including, end, added up.

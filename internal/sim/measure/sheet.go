@@ -27,6 +27,9 @@ func (m Metric) OfCohort(index int) Metric {
 	return Metric(fmt.Sprintf("subscribers[%d].%s", index, m))
 }
 
+// OfLoad names the waits of one load entry's reads.
+func OfLoad(entry int) Metric { return Metric(fmt.Sprintf("load[%d]", entry)) }
+
 // Counter names a count. Those of faults are also the names of their limits.
 type Counter string
 
@@ -139,9 +142,7 @@ func (s *Sheet) Merge(other *Sheet) {
 		return
 	}
 	for metric, series := range other.Waits {
-		for step, slice := range series {
-			s.Series(metric).slice(step).Merge(slice)
-		}
+		s.Series(metric).Merge(series)
 	}
 	for counter, count := range other.Counts {
 		s.Counts[counter] += count

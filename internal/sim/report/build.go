@@ -95,7 +95,7 @@ func (r *Run) addLoad(report *Report) {
 		l := &r.Workload.Load[i]
 		offered, done := r.Sheet.Counts[measure.Offered(i)], r.Sheet.Counts[measure.Done(i)]
 		active := r.active(&l.Where)
-		report.Load = append(report.Load, Load{l.Kind, rate(offered, active), rate(done, active)})
+		report.Load = append(report.Load, Load{l.Kind, rate(offered, active), rate(done, active), r.loadSeries(i)})
 		if l.Kind == workload.Write {
 			writes += done
 		}
@@ -107,6 +107,17 @@ func (r *Run) addLoad(report *Report) {
 	report.Feed.WritesPerS = rate(writes, r.Workload.Duration.Duration())
 }
 
+func (r *Run) loadSeries(entry int) (series []LoadStep) {
+	if !r.Workload.Load[entry].IsRead() {
+		return nil
+	}
+	for step := range r.steps() {
+		slice := r.step(measure.OfLoad(entry), step)
+		series = append(series, LoadStep{FromS: seconds(r.stepStart(step)), Answered: slice.Answered, P99MS: Millis(slice.All().Quantile(0.99))})
+	}
+	return series
+}
+
 func (r *Run) active(where *workload.Where) time.Duration {
 	return max(where.Until(r.Workload.Duration)-where.From.Duration(), 0)
 }
@@ -115,6 +126,10 @@ func (r *Run) steps() int { return r.Schedule.StepOf(r.Schedule.Load.To) + 1 }
 
 func (r *Run) whole(metric measure.Metric) *measure.Slice {
 	return r.Sheet.Series(metric).Sum(0, r.steps())
+}
+
+func (r *Run) step(metric measure.Metric, step int) *measure.Slice {
+	return r.Sheet.Series(metric).Sum(step, step+1)
 }
 
 func (r *Run) window(metric measure.Metric, first int) *measure.Slice {
@@ -162,13 +177,12 @@ func (r *Run) windows() (windows []Window) {
 
 func (r *Run) series() (series []Step) {
 	for step := range r.steps() {
-		waits := func(metric measure.Metric) *measure.Histogram { return r.Sheet.Series(metric).Sum(step, step+1).All() }
-		p99 := func(metric measure.Metric) float64 { return Millis(waits(metric).Quantile(0.99)) }
-		reports := waits(measure.Heartbeat)
+		p99 := func(metric measure.Metric) float64 { return Millis(r.step(metric, step).All().Quantile(0.99)) }
+		reports := r.step(measure.Heartbeat, step).All()
 		series = append(series, Step{
 			FromS: seconds(r.stepStart(step)), Reports: reports.Count(), HeartbeatP99MS: p99(measure.Heartbeat),
-			HeartbeatMaxMS: Millis(reports.Quantile(1)), LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size),
-			DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
+			HeartbeatMaxMS: Millis(reports.Quantile(1)), KeysAnswered: r.step(measure.Lookup, step).Answered,
+			LookupP99MS: p99(measure.Lookup), SizeP99MS: p99(measure.Size), DeliveryP99MS: p99(measure.Delivery), ResolvedLagP99MS: p99(measure.ResolvedLag),
 			LatenessP99MS: max(p99(measure.StoreLateness), p99(measure.RouterLateness)), SlowestSyncMS: r.slowestSync(step, step+1),
 		})
 	}

@@ -75,6 +75,15 @@ type Load struct {
 	Kind        string  `json:"kind"`
 	OfferedPerS float64 `json:"offered_per_s"`
 	DonePerS    float64 `json:"done_per_s"`
+	// Series is given for reads.
+	Series []LoadStep `json:"series,omitempty"`
+}
+
+// LoadStep is a Step of one load entry. Answered counts a lookup's keys.
+type LoadStep struct {
+	FromS    float64 `json:"from_s"`
+	Answered uint64  `json:"answered"`
+	P99MS    float64 `json:"p99_ms"`
 }
 
 // Event is an event of the workload that took place.
@@ -113,12 +122,14 @@ type Window struct {
 	SlowestSyncMS    float64 `json:"slowest_sync_ms"`
 }
 
-// Step is the figures of about a second, grace periods included.
+// Step is the figures of about a second, grace periods included. They are of the work that fell due in
+// it, except for KeysAnswered.
 type Step struct {
 	FromS            float64 `json:"from_s"`
 	Reports          uint64  `json:"reports"`
 	HeartbeatP99MS   float64 `json:"heartbeat_p99_ms"`
 	HeartbeatMaxMS   float64 `json:"heartbeat_max_ms"`
+	KeysAnswered     uint64  `json:"keys_answered"`
 	LookupP99MS      float64 `json:"lookup_p99_ms"`
 	SizeP99MS        float64 `json:"size_p99_ms"`
 	DeliveryP99MS    float64 `json:"delivery_p99_ms"`

@@ -179,3 +179,19 @@ func TestEachEventGetsItsOwnAckPause(t *testing.T) {
 	require.Equal(t, []report.Event{{AtS: 10, AckPauseMS: 1001}, {AtS: 20, AckPauseMS: 3001}, {AtS: 30, AckPauseMS: 7}}, outcome.Events)
 	require.InDelta(t, 3001, outcome.AckPauseMS, 0)
 }
+
+func TestSeriesCountKeysWhenTheyAreAnswered(t *testing.T) {
+	r := goodRun(t)
+	for _, metric := range []measure.Metric{measure.Lookup, measure.OfLoad(1)} {
+		record(r, metric, 3*second, 2*second, 50)
+		record(r, metric, 99*second, 2*second, 50)
+		r.Sheet.Series(metric).RecordFailure(r.Schedule, 7*second, 7*second, 50)
+	}
+	outcome := r.Report()
+	for step, keys := range map[int]uint64{3: 1000, 5: 1050, 7: 1000, 99: 1000} {
+		require.Equal(t, keys, outcome.Series[step].KeysAnswered, "second %d", step)
+	}
+	require.Empty(t, outcome.Load[0].Series)
+	series := outcome.Load[1].Series
+	require.Equal(t, []report.LoadStep{{FromS: 3, P99MS: 2000}, {FromS: 4}, {FromS: 5, Answered: 50}, {FromS: 6}, {FromS: 7, P99MS: report.Endless}}, series[3:8])
+}

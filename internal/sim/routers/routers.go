@@ -172,7 +172,7 @@ func (g *Group) Check(b *Briefing) Findings {
 	// The news may be far behind the clock. Every call still to be checked ends after it.
 	horizon := min(b.Complete, g.Clock.Now()) - longestCall
 	for _, e := range g.entries {
-		t := tally{Findings: &f, waits: f.Sheet.Series(measure.Metric(e.Kind)), lateness: f.Sheet.Series(measure.RouterLateness)}
+		t := tally{Findings: &f, waits: f.Sheet.Series(measure.OfLoad(e.index)), lateness: f.Sheet.Series(measure.RouterLateness)}
 		for _, r := range e.routers {
 			r.collect(&t)
 			r.check(&t, b.Complete-b.Slack)
@@ -181,6 +181,7 @@ func (g *Group) Check(b *Briefing) Findings {
 				horizon = min(horizon, r.unchecked.calls[i].sent)
 			}
 		}
+		f.Sheet.Series(measure.Metric(e.Kind)).Merge(t.waits)
 		f.Sheet.Counts[measure.Offered(e.index)] += t.offered
 		f.Sheet.Counts[measure.Done(e.index)] += t.done
 		f.Sheet.Counts[checkedCounters[e.Kind]] += t.checked
