@@ -47,9 +47,6 @@ func (l *Ledger) eachExpected(visit func(district int, e Expected)) {
 	l.chainReports()
 	for i := range l.Lives {
 		life, s := &l.Lives[i], &l.Sizes[i]
-		if life.Reports == 0 {
-			life.latest = -1
-		}
 		if p, _ := l.presenceAt(int32(i), latest); p.Possible {
 			visit(districtOf(l.keys, s.First), Expected{life.ID, life.Print, p})
 		}

@@ -40,9 +40,9 @@ type Ledger struct {
 	slack, steadyFor time.Duration
 
 	// The rest is working space.
-	scratch     region.Region
-	unsettled   []int32
-	isUnsettled []bool
+	scratch region.Region
+	// latest holds the index of each life's last listed report, while sums are being made.
+	latest []int32
 }
 
 // State is the lives that the host has reported, and its recent reports.
@@ -63,8 +63,6 @@ type life struct {
 	// Reports counts those of the life that the ledger still lists.
 	Reports               int32
 	Used, Initial, Ending bool
-	// latest is the last listed report, while sums are being made.
-	latest int32
 }
 
 // size is a life's newest report among those that were saved before the horizon.

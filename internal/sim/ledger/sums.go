@@ -89,34 +89,32 @@ func (p *presence) admit(bytes, keys uint64) {
 	p.LowKeys, p.HighKeys = min(p.LowKeys, keys), max(p.HighKeys, keys)
 }
 
-// chainReports links each life to its listed reports, and returns the lives for which Sizes does
-// not tell all.
-func (l *Ledger) chainReports() (unsettled []int32) {
-	const none = -1
-	unsettled = l.unsettled[:0]
-	for i := range l.ending {
-		l.Lives[i].latest = none
-		if l.Lives[i].Reports == 0 {
-			unsettled = append(unsettled, i)
-		}
-	}
-	for i := range l.Reports {
+// The values of Ledger.latest that are no report's index.
+const (
+	// settled is for a life of which Sizes tells all.
+	settled = -2
+	// noReport ends a chain.
+	noReport = -1
+)
+
+// chainReports links each life to its listed reports.
+func (l *Ledger) chainReports() {
+	l.latest = slices.Grow(l.latest[:0], cap(l.Lives))[:len(l.Lives)]
+	for i := range l.latest {
 		alarm.Yield(i)
-		l.Lives[l.Reports[i].Life].latest = none
+		l.latest[i] = settled
+	}
+	for i := range l.ending {
+		l.latest[i] = noReport
 	}
 	for i := range l.Reports {
 		alarm.Yield(i)
 		r := &l.Reports[i]
-		life := &l.Lives[r.Life]
-		if life.latest == none {
-			unsettled = append(unsettled, r.Life)
-		}
-		r.earlier, life.latest = life.latest, int32(i)
+		r.earlier, l.latest[r.Life] = l.latest[r.Life], int32(i)
 	}
-	return unsettled
 }
 
-// presenceAt works out how the map holds an unsettled life, and whether all its reports until
+// presenceAt works out how the map holds a life, and whether all its reports until
 // then gave the size that Sizes has.
 func (l *Ledger) presenceAt(i int32, at moment) (p presence, steady bool) {
 	life, s, end := &l.Lives[i], &l.Sizes[i], l.endOf(i)
@@ -125,7 +123,7 @@ func (l *Ledger) presenceAt(i int32, at moment) (p presence, steady bool) {
 	}
 	steady = end.Sent > at.by
 	saved, counter, bytes, keys := s.Changed != measure.Never, life.Counter, s.Bytes, s.Keys
-	for j := life.latest; j >= 0; j = l.Reports[j].earlier {
+	for j := l.latest[i]; j >= 0; j = l.Reports[j].earlier {
 		r := &l.Reports[j]
 		if r.saved() && r.Position <= at.position && (!saved || r.Counter > counter) {
 			saved, counter, bytes, keys = true, r.Counter, r.Bytes, r.Keys
@@ -136,7 +134,7 @@ func (l *Ledger) presenceAt(i int32, at moment) (p presence, steady bool) {
 		p.Sure = end.Doubted > at.by
 		p.admit(bytes, keys)
 	}
-	for j := life.latest; j >= 0; j = l.Reports[j].earlier {
+	for j := l.latest[i]; j >= 0; j = l.Reports[j].earlier {
 		if r := &l.Reports[j]; r.Doubted && r.Sent <= at.by && (!saved || r.Counter > counter) {
 			p.admit(r.Bytes, r.Keys)
 		}
@@ -148,67 +146,50 @@ func (l *Ledger) shares(samples []Sample) []Share {
 	if len(samples) == 0 {
 		return nil
 	}
-	unsettled := l.chainReports()
-	isUnsettled := slices.Grow(l.isUnsettled[:0], cap(l.Lives))[:len(l.Lives)]
-	clear(isUnsettled)
-	l.unsettled, l.isUnsettled = unsettled, isUnsettled
-	for _, i := range unsettled {
-		isUnsettled[i] = true
-	}
+	l.chainReports()
 	shares := make([]Share, len(samples))
 	for i := range samples {
-		shares[i] = l.share(&samples[i], unsettled, isUnsettled)
+		shares[i] = l.share(&samples[i])
 	}
 	return shares
 }
 
-func (l *Ledger) share(sample *Sample, unsettled []int32, isUnsettled []bool) (share Share) {
+// share takes the lives in the order in which they lie in memory, since it is cache misses that cost.
+func (l *Ledger) share(sample *Sample) (share Share) {
 	firstSlot, lastSlot := l.keys.Touched(sample.Range)
 	first, last := int32(firstSlot), int32(lastSlot)
 	steadyBefore := sample.Sent - l.steadyFor - l.slack
-	// place says whether a life that touches the sample's slots touches its range, and lies inside.
-	place := func(i int32) (touches bool, inside uint64) {
-		if s := &l.Sizes[i]; s.First > first && s.Last < last {
-			return true, 1
-		}
-		r := l.rangeOf(i)
-		if within(r, sample.Range) {
-			inside = 1
-		}
-		return r.Overlaps(sample.Range), inside
-	}
+	var sure Totals
 	for i := range l.Sizes {
 		alarm.Yield(i)
 		s := &l.Sizes[i]
-		if s.Last < first || s.First > last || s.Changed == measure.Never || isUnsettled[i] {
+		if s.Last < first || s.First > last || l.latest[i] == settled && s.Changed == measure.Never {
 			continue
 		}
-		if touches, inside := place(int32(i)); touches {
-			share.Low.add(Totals{s.Bytes, s.Keys, 1, inside * s.Bytes})
-			if s.Changed < steadyBefore {
-				share.SteadyBytes += s.Bytes
+		inside, steady := uint64(1), true
+		if s.First <= first || s.Last >= last {
+			if r := l.rangeOf(int32(i)); !r.Overlaps(sample.Range) {
+				continue
+			} else if !within(r, sample.Range) {
+				inside = 0
 			}
 		}
-	}
-	share.High = share.Low
-	for n, i := range unsettled {
-		alarm.Yield(n)
-		s := &l.Sizes[i]
-		if s.Last < first || s.First > last {
-			continue
-		}
-		p, steady := l.presenceAt(i, moment{sample.Answer.Position, sample.Answered + l.slack})
-		touches, inside := place(i)
-		if !touches || !p.Possible {
-			continue
-		}
-		share.High.add(Totals{p.HighBytes, p.HighKeys, 1, inside * p.HighBytes})
-		if p.Sure {
-			share.Low.add(Totals{p.LowBytes, p.LowKeys, 1, inside * p.LowBytes})
+		if l.latest[i] == settled {
+			sure.add(Totals{s.Bytes, s.Keys, 1, inside * s.Bytes})
+		} else {
+			var p presence
+			if p, steady = l.presenceAt(int32(i), moment{sample.Answer.Position, sample.Answered + l.slack}); !p.Possible {
+				continue
+			}
+			share.High.add(Totals{p.HighBytes, p.HighKeys, 1, inside * p.HighBytes})
+			if p.Sure {
+				share.Low.add(Totals{p.LowBytes, p.LowKeys, 1, inside * p.LowBytes})
+			}
 		}
 		if steady && s.Changed < steadyBefore {
 			share.SteadyBytes += s.Bytes
 		}
 	}
+	share.Add(Share{Low: sure, High: sure})
 	return share
 }
