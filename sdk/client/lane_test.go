@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -21,6 +23,9 @@ import (
 type laggingReplica struct {
 	caughtUp        atomic.Bool
 	probes, refused atomic.Int64
+	// mute makes it leave queries unanswered, and count them in ignored. Each answer otherwise takes delay.
+	mute           atomic.Bool
+	ignored, delay atomic.Int64
 }
 
 func (r *laggingReplica) serve(conn net.Conn) {
@@ -37,7 +42,10 @@ func (r *laggingReplica) serve(conn net.Conn) {
 			case frame.Op == wire.OpStatus:
 				r.probes.Add(1)
 				out = wire.AppendFrame(out, frame.ID, wire.OpDone, status)
+			case r.mute.Load():
+				r.ignored.Add(1)
 			case r.caughtUp.Load():
+				time.Sleep(time.Duration(r.delay.Load()))
 				out = wire.AppendFrame(out, frame.ID, wire.OpDone, wire.AppendSize(nil, region.Size{}))
 			default:
 				r.refused.Add(1)
@@ -91,4 +99,44 @@ func TestWaitingCallsFailAtTheirDeadlineThoughTheyAreNotRetried(t *testing.T) {
 	for range calls {
 		require.ErrorIs(t, <-outcomes, client.ErrOverloaded)
 	}
+}
+
+func TestUnansweredCallsEndInTimeAndMostAreNeverSent(t *testing.T) {
+	const calls = 10_000
+	replica, c := startLaggingReplica(t, 300*time.Millisecond)
+	replica.mute.Store(true)
+	outcomes := askSizes(t, c, calls)
+	for range calls {
+		require.ErrorIs(t, <-outcomes, context.DeadlineExceeded)
+	}
+	require.LessOrEqual(t, replica.ignored.Load(), int64(wire.ReadWindow/wire.ReadWeight(0)))
+}
+
+func TestCancellingEndsACallThatHasBeenSent(t *testing.T) {
+	replica, c := startLaggingReplica(t, time.Hour)
+	replica.mute.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	outcome := make(chan error, 1)
+	c.SizeFunc(ctx, region.Range{}, func(_ region.Size, err error) { outcome <- err })
+	require.Eventually(t, func() bool { return replica.ignored.Load() > 0 }, time.Minute, time.Millisecond)
+	cancel()
+	require.ErrorIs(t, <-outcome, context.Canceled)
+	require.EqualValues(t, 1, replica.ignored.Load())
+}
+
+func TestAClientThatAsksTooFastRefusesItsOwnExcess(t *testing.T) {
+	const calls = 60_000
+	replica, c := startLaggingReplica(t, time.Hour)
+	replica.caughtUp.Store(true)
+	replica.delay.Store(int64(50 * time.Microsecond))
+	outcomes, answered := askSizes(t, c, calls), 0
+	for range calls {
+		if err := <-outcomes; !errors.Is(err, client.ErrOverloaded) {
+			require.NoError(t, err)
+			answered++
+		}
+	}
+	require.Positive(t, answered)
+	require.Less(t, answered, calls)
+	require.NoError(t, <-askSizes(t, c, 1))
 }
