@@ -121,8 +121,8 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 	}
 }
 
-func (l *link) flush(arrived time.Time) {
-	l.pacer.Flush(slices.Compact(l.answered), arrived)
+func (l *link) flush() {
+	l.pacer.Flush(slices.Compact(l.answered))
 	clear(l.answered)
 	l.answered = l.answered[:0]
 }

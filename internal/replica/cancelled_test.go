@@ -2,28 +2,37 @@ package replica_test
 
 import (
 	"context"
+	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
 )
 
-func TestCancelledCallsLeaveNoDebtOnTheirConnection(t *testing.T) {
+// gRPC drops an answer without freeing it if the call is cancelled just as the answer is sent.
+func TestCallsThatTimeOutLeaveNoDebtOnTheirConnection(t *testing.T) {
 	cluster := withLongKeys(t)
-	budget := cluster.Servers[0].Budget()
-	// With a fixed window most of an answer stays in the replica until it is read.
-	service := defaultClient(t, cluster.Endpoints[0], grpc.WithStaticStreamWindowSize(64<<10))
-	for range 12 {
-		ctx, cancel := context.WithCancel(t.Context())
-		stream, err := service.LookupStream(ctx)
-		require.NoError(t, err)
-		require.NoError(t, stream.Send(&quarryv1.LookupRequest{Queries: byIDs(30)}))
-		require.Eventually(t, func() bool { return budget.Stats().AnswerBytes > 512<<10 }, time.Minute, time.Millisecond)
-		cancel()
-		require.Eventually(t, func() bool { return budget.Stats().AnswerBytes == 0 }, 20*time.Second, time.Millisecond)
+	service, request := defaultClient(t, cluster.Endpoints[0]), &quarryv1.ScanRequest{Limit: 3}
+	began := time.Now()
+	for range 20 {
+		require.NoError(t, failure(service.Scan(t.Context(), request)))
 	}
-	require.NoError(t, failure(service.Lookup(t.Context(), &quarryv1.LookupRequest{Queries: byIDs(1)})))
+	usual := time.Since(began) / 20
+	var calling sync.WaitGroup
+	for seed := range uint64(8) {
+		calling.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 1500 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(random.Int64N(int64(3*usual))))
+				_, _ = service.Scan(ctx, request)
+				cancel()
+			}
+		})
+	}
+	calling.Wait()
+	require.Eventually(t, func() bool { return cluster.Servers[0].Budget().Stats().AnswerBytes == 0 }, 20*time.Second, time.Millisecond)
+	require.NoError(t, failure(service.Scan(t.Context(), request)))
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -66,7 +65,7 @@ func (t *topology) refresh() {
 		told = append(told, outbox)
 	}
 	t.watchers = map[*framedserver.Outbox]uint32{}
-	go new(framedserver.Pacer).Flush(told, time.Now())
+	go new(framedserver.Pacer).Flush(told)
 }
 
 // ask takes an OpStatus. It is outside the budget, since a client takes a slow answer for a failed

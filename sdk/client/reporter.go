@@ -31,7 +31,7 @@ type ReporterConfig struct {
 	OnAnswers func([]Answer)
 	// MaxDelay is the longest that a heartbeat waits for others to share its message. It waits less
 	// if Flush is called, or the leader has room for more messages. By default the leader alone
-	// decides, from 3 to 12 ms.
+	// decides, from 3 to 10 ms.
 	MaxDelay time.Duration
 	// MaxPending is the most reports that may be unanswered. The default is 262,144.
 	MaxPending int

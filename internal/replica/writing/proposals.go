@@ -168,11 +168,11 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 		b.results[i].Body = b.bodies[start:]
 	}
 	// Writing to hundreds of connections takes several times as long as applying.
-	go p.answer(b, time.Now())
+	go p.answer(b)
 	return nil
 }
 
-func (p *proposals) answer(b *batch, applied time.Time) {
+func (p *proposals) answer(b *batch) {
 	p.release(b)
 	now := time.Now()
 	for i, a := range b.askers {
@@ -180,7 +180,7 @@ func (p *proposals) answer(b *batch, applied time.Time) {
 		p.latency.observe(now.Sub(a.arrived), b.results[i].Reports)
 		b.answered = append(b.answered, a.replier)
 	}
-	p.pacer.Flush(slices.Compact(b.answered), applied)
+	p.pacer.Flush(slices.Compact(b.answered))
 	clear(b.answered)
 	clear(b.askers)
 	clear(b.results)

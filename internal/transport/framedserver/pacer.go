@@ -11,7 +11,7 @@ import (
 const (
 	// The pace is how long a store holds a heartbeat for others to share its message. It moves by a
 	// step in each period, so one stall changes it little.
-	quickestPace, slowestPace = 3 * time.Millisecond, 12 * time.Millisecond
+	quickestPace, slowestPace = 3 * time.Millisecond, 10 * time.Millisecond
 	paceStep, pacePeriod      = time.Millisecond, 100 * time.Millisecond
 	// The pace slows while writing answers takes over busyShare of the cores, and quickens under idleShare.
 	busyShare, idleShare = 0.15, 0.12
@@ -20,8 +20,8 @@ const (
 )
 
 // Pacer writes the answers to many connections, and from the time that this takes sets the pace of
-// their messages. The time includes any wait for a core, and none for a disk or the network, so the
-// pace slows only where fewer messages would help. The zero Pacer is ready for use.
+// their messages. The time grows with the messages and on a crowded machine, but not with a slow disk
+// or network, so the pace slows only where fewer messages would help. The zero Pacer is ready for use.
 type Pacer struct {
 	// slower is how far the pace is from the quickest.
 	slower atomic.Int64
@@ -34,15 +34,16 @@ type Pacer struct {
 // Pace returns what stores should be told.
 func (p *Pacer) Pace() time.Duration { return quickestPace + time.Duration(p.slower.Load()) }
 
-// Flush flushes each of to, whose answers have been ready since then. It does not keep the slice.
-func (p *Pacer) Flush(to []Replier, ready time.Time) {
+// Flush flushes each of to. It does not keep the slice.
+func (p *Pacer) Flush(to []Replier) {
 	for ; len(to) > flushesPerGoroutine; to = to[flushesPerGoroutine:] {
-		go p.Flush(slices.Clone(to[:flushesPerGoroutine]), ready)
+		go p.Flush(slices.Clone(to[:flushesPerGoroutine]))
 	}
+	began := time.Now()
 	for _, replier := range to {
 		replier.Flush()
 	}
-	p.note(ready, time.Now(), runtime.GOMAXPROCS)
+	p.note(began, time.Now(), runtime.GOMAXPROCS)
 }
 
 func (p *Pacer) note(from, now time.Time, cores func(int) int) {

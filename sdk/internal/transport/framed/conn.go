@@ -49,7 +49,7 @@ type Options struct {
 	// Gap is the least time between two writes. Requests that come meanwhile share the second.
 	Gap time.Duration
 	// AfterAnswers, if set, is called after the answers that arrived together, on their goroutine.
-	AfterAnswers func(arrived time.Time)
+	AfterAnswers func()
 }
 
 // Exchange is a request that waits for its answer. The answer's body is only lent.
@@ -126,7 +126,7 @@ func (c *Conn) run(ctx context.Context) error {
 // deliver hands out answers that arrived together. The requests that they lead to share a write.
 func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
 	if c.options.AfterAnswers != nil {
-		defer c.options.AfterAnswers(time.Now())
+		defer c.options.AfterAnswers()
 	}
 	c.mu.Lock()
 	for _, frame := range frames {
