@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
@@ -15,13 +16,18 @@ import (
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
+// staleAfter is the age of a status that was taken before the replica was frozen.
+const staleAfter = 10 * core.TickInterval
+
 // topology tells framed clients who leads, and where to send what. A client that names the topology
 // it has is answered when that changes, so nobody polls.
 type topology struct {
 	// describe returns the topology as it is now.
 	describe func() *quarryv1.StatusResponse
 
-	mu       sync.Mutex
+	mu sync.Mutex
+	// taken is when status was last found true.
+	taken    time.Time
 	digest   uint64
 	status   []byte
 	watchers map[*framedserver.Outbox]uint32
@@ -45,16 +51,20 @@ func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 // run looks for changes until ctx ends.
 func (t *topology) run(ctx context.Context) {
 	for wake.Sleep(ctx, core.TickInterval) {
-		t.mu.Lock()
 		t.refresh()
-		t.mu.Unlock()
 	}
 }
 
 func (t *topology) refresh() {
-	status := t.describe()
+	taken, status := time.Now(), t.describe()
 	encoded, _ := proto.Marshal(status) // It fails only for text that is not UTF-8, which then tells clients nothing.
-	if status.Topology = xxhash.Sum64(encoded); status.Topology == t.digest {
+	status.Topology = xxhash.Sum64(encoded)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if taken.Before(t.taken) {
+		return
+	}
+	if t.taken = taken; status.Topology == t.digest {
 		return
 	}
 	t.status, _ = proto.Marshal(status)
@@ -73,7 +83,11 @@ func (t *topology) refresh() {
 func (t *topology) ask(outbox *framedserver.Outbox, id uint32, body []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.refresh()
+	if time.Since(t.taken) > staleAfter {
+		t.mu.Unlock()
+		t.refresh()
+		t.mu.Lock()
+	}
 	if d := wire.Decode(body); d.More() && d.Uint() == t.digest {
 		earlier, watching := t.watchers[outbox]
 		if t.watchers[outbox], id = id, earlier; !watching {

@@ -8,6 +8,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
 
@@ -49,7 +50,10 @@ func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
 	err := withQueries(c, request, func(queries []region.Query, paged bool) error {
 		// These holds come back to back, so nearly every entry has to wait one out.
 		for chunk := range slices.Chunk(queries, lookupsPerHold/2) {
-			s.lookUp(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })
+			s.Lookups.Add(uint64(len(chunk)))
+			s.state.Map.Read(func(r *regionmap.Reader) {
+				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })
+			})
 			if paged && len(out) >= pageBytes {
 				break
 			}

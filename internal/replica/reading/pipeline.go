@@ -109,18 +109,22 @@ func (p *Pipeline) Submit() {
 		return
 	}
 	s := p.caller.Service
+	batch := s.node.NextReadBatch() // One that begins later than a read's own serves as well.
+	var begun [needs]*group
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	// A batch that begins later serves as well, and one that is taken under the lock is never older than the last.
-	batch := s.node.NextReadBatch()
 	for _, r := range p.fresh {
 		g := s.boarding[r.needs]
 		if g == nil || g.batch != batch {
 			g = &group{batch: batch}
-			s.boarding[r.needs] = g
-			go s.release(g, r.needs)
+			s.boarding[r.needs], begun[r.needs] = g, g
 		}
 		g.jobs = append(g.jobs, &r.job)
+	}
+	s.mu.Unlock()
+	for what, g := range begun {
+		if g != nil {
+			go s.release(g, need(what))
+		}
 	}
 	clear(p.fresh)
 	p.fresh = p.fresh[:0]

@@ -1,7 +1,6 @@
 package reading
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +30,7 @@ var smallScratch, largeScratch = sync.Pool{New: newScratch}, sync.Pool{New: newS
 func newScratch() any { return new(scratch) }
 
 // answerRound answers the reads that are still wanted.
-func (s *Service) answerRound(round []*budget.Job) {
+func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
 	pool := &smallScratch
 	if len(round) == 1 && round[0].Large {
 		pool = &largeScratch
@@ -49,12 +48,12 @@ func (s *Service) answerRound(round []*budget.Job) {
 			w.reuse(out)
 		}
 	}
-	s.answerLookups(w)
+	return s.answerLookups(w)
 }
 
 // answerLookups looks up the keys of many reads together. Their cache misses then overlap, and
 // applying has few holds of the tree to wait for.
-func (s *Service) answerLookups(w *scratch) {
+func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 	for _, r := range w.lookups {
 		w.queries, _, _ = r.transport.codec.decodeLookup(w.queries, r.request) // It has been checked.
 		for len(w.codecs) < len(w.queries) {
@@ -62,10 +61,22 @@ func (s *Service) answerLookups(w *scratch) {
 		}
 	}
 	out, ends := w.out, append(w.ends[:0], 0)
-	for chunk := range slices.Chunk(w.queries, lookupsPerHold) {
-		s.lookUp(chunk, func(span *region.Span) {
-			out = w.codecs[len(ends)-1].appendSpan(out, span)
-			ends = append(ends, len(out))
+	encode := func(span *region.Span) {
+		out = w.codecs[len(ends)-1].appendSpan(out, span)
+		ends = append(ends, len(out))
+	}
+	s.Lookups.Add(uint64(len(w.queries)))
+	for rest := w.queries; len(rest) > 0; {
+		asked := time.Now()
+		s.state.Map.Read(func(r *regionmap.Reader) {
+			// A hold goes on for as long as it was waited for, so that busy applying cannot starve lookups.
+			held := time.Now()
+			blocked += held.Sub(asked)
+			for more := true; more; more = len(rest) > 0 && time.Since(held) < held.Sub(asked) {
+				count := min(lookupsPerHold, len(rest))
+				r.Lookup(rest[:count], encode)
+				rest = rest[count:]
+			}
 		})
 	}
 	first := 0
@@ -77,12 +88,7 @@ func (s *Service) answerLookups(w *scratch) {
 	clear(w.queries)
 	clear(w.lookups)
 	w.queries, w.codecs, w.ends, w.lookups = w.queries[:0], w.codecs[:0], ends, w.lookups[:0]
-}
-
-// lookUp takes one hold of the tree.
-func (s *Service) lookUp(queries []region.Query, visit func(*region.Span)) {
-	s.Lookups.Add(uint64(len(queries)))
-	s.state.Map.Read(func(r *regionmap.Reader) { r.Lookup(queries, visit) })
+	return blocked
 }
 
 func (w *scratch) reuse(out []byte) {

@@ -39,7 +39,7 @@ type Stats struct {
 // Budget is one server's.
 type Budget struct {
 	limits   Limits
-	work     func([]*Job)
+	work     func([]*Job) (blocked time.Duration)
 	requests *semaphore.Weighted
 	accepts  *rate.Limiter
 
@@ -56,8 +56,8 @@ type Budget struct {
 }
 
 // New returns a budget that does no job until SetShares is called. work does the jobs of one round,
-// on several goroutines at once, and must not wait for the network.
-func New(limits Limits, work func([]*Job)) *Budget {
+// on several goroutines at once, and says how long it waited for locks. It must not wait for the network.
+func New(limits Limits, work func([]*Job) (blocked time.Duration)) *Budget {
 	b := &Budget{
 		limits: limits, work: work, requests: semaphore.NewWeighted(int64(limits.RequestBytes)),
 		accepts: rate.NewLimiter(crowdedAccepts, crowdedAccepts/20),
@@ -70,9 +70,8 @@ func New(limits Limits, work func([]*Job)) *Budget {
 // SetShares sets how many cores small jobs may use, and how many large ones may.
 func (b *Budget) SetShares(smallCores, largeCores float64) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
+	defer b.unlock()
 	b.lanes[small].cores, b.lanes[large].cores = smallCores, largeCores
-	b.startWorkers()
 }
 
 // Stats returns the figures as they are now.

@@ -48,11 +48,12 @@ func work(ctx context.Context, cost time.Duration) (time.Duration, error) {
 	return time.Since(asked) - cost, err
 }
 
-func sleepThrough(round []*Job) {
+func sleepThrough(round []*Job) time.Duration {
 	for _, job := range round {
 		cost, _ := job.Task.(time.Duration)
 		time.Sleep(cost)
 	}
+	return 0
 }
 
 // flood has a new client read without pause on so many streams, and returns the work that it gets.
@@ -195,13 +196,15 @@ func TestARoundThatWasDescheduledDoesNotStopItsLaneForLong(t *testing.T) {
 func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 	const clients, jobsEach = 100, 1000
 	var rounds, turns int
-	b := New(limits, func(round []*Job) {
+	var blocked time.Duration
+	b := New(limits, func(round []*Job) time.Duration {
 		rounds++
 		for i, job := range round {
 			if i == 0 || job.Client != round[i-1].Client {
 				turns++
 			}
 		}
+		return blocked
 	})
 	b.SetShares(1, 1)
 	var accounts []*Client
@@ -224,4 +227,8 @@ func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 	require.Less(t, rounds, clients/10)
 	offer(jobsEach)
 	require.Less(t, turns, clients*jobsEach/50, "a client that has fallen behind gets many answers in a write")
+	prompt := rounds
+	blocked = 5 * time.Millisecond
+	offer(jobsEach)
+	require.Less(t, rounds, prompt/5, "rounds that wait for a lock do more at once")
 }

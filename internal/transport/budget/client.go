@@ -65,7 +65,7 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	b.readers[c] = struct{}{}
 	c.grow(connectionBytes, now)
 	crowded := now.Before(b.crowdedUntil)
-	b.mu.Unlock()
+	b.unlock()
 
 	if crowded {
 		_ = b.accepts.Wait(ctx) // It fails only if the connection is to be closed.
@@ -89,14 +89,14 @@ func (c *Client) Writes() {
 // Exempt takes the connection off the budget, so that it is never closed. It is for a replica's.
 func (c *Client) Exempt() {
 	c.budget.mu.Lock()
-	defer c.budget.mu.Unlock()
+	defer c.budget.unlock()
 	c.leave()
 }
 
 // Grow adds to the memory that the connection and its open calls take, or takes from it.
 func (c *Client) Grow(bytes int) {
 	c.budget.mu.Lock()
-	defer c.budget.mu.Unlock()
+	defer c.budget.unlock()
 	c.grow(bytes, time.Now())
 }
 

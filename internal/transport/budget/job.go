@@ -28,7 +28,7 @@ type Job struct {
 // weight is about how many microseconds the job takes.
 func (j *Job) weight() int {
 	if j.Large {
-		return mostWorkers * roundWeight
+		return longestRound
 	}
 	return jobWeight + j.Keys + int(j.Outside.Microseconds())
 }
@@ -43,12 +43,11 @@ func (j *Job) queue() *queue {
 // Add queues jobs, which wait for as long as it takes. The caller must bound their number.
 func (b *Budget) Add(jobs []*Job) {
 	b.mu.Lock()
-	defer b.mu.Unlock()
+	defer b.unlock()
 	now := time.Now()
 	for _, job := range jobs {
 		job.queue().push(job, now)
 	}
-	b.startWorkers()
 }
 
 // Do sets a job's Client and Done, and waits for its round. If that has not begun by the deadline,
@@ -65,8 +64,7 @@ func (c *Client) Do(ctx context.Context, job *Job, deadline time.Time) error {
 		b.runRound(l, new(round))
 		l.workers--
 	}
-	b.startWorkers()
-	b.mu.Unlock()
+	b.unlock()
 
 	var late <-chan time.Time
 	if !deadline.IsZero() {

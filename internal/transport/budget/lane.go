@@ -15,9 +15,11 @@ const small, large = 0, 1
 const (
 	// mostWorkers bounds the memory of answers that are being made, which can be 50 MB each.
 	mostWorkers = 8
-	// A round ends once its jobs weigh roundWeight. A job weighs jobWeight and one more for each key,
-	// and the write to each client writeWeight.
-	roundWeight, jobWeight, writeWeight = 256, 2, 10
+	// A job weighs jobWeight and one more for each key, and the write to each client writeWeight.
+	jobWeight, writeWeight = 1, 10
+	// A client's turn ends at turnWeight, and so does a round, unless the last one waited longer than
+	// that for a lock. It then takes as much as is worth such a wait, up to longestRound.
+	turnWeight, longestRound = 256, 2048
 	// A lane rests once it is burst ahead of its share. A round that would put it further ahead than
 	// longestDebt was descheduled.
 	burst, longestDebt = time.Millisecond, 400 * time.Millisecond
@@ -34,6 +36,8 @@ type lane struct {
 	jobs, weight int
 	workers      int
 	spent        bucket.Bucket
+	// blocked is how long the last round waited for locks.
+	blocked time.Duration
 	// virtualTime is the start tag of the latest round.
 	virtualTime time.Duration
 	ready       queues
@@ -47,13 +51,18 @@ func (b *Budget) hasWork(l *lane) bool {
 	return len(l.ready) > 0 && b.stats.AnswerBytes <= l.answerLimit
 }
 
-// startWorkers gives each lane one for each round that waits, as far as it has slots.
-func (b *Budget) startWorkers() {
+func (l *lane) backlog() int { return l.weight + len(l.ready)*writeWeight }
+
+// unlock releases b.mu, and gives each lane a worker for each round that waits, as far as it has slots.
+func (b *Budget) unlock() {
 	for i := range b.lanes {
-		for l := &b.lanes[i]; l.workers < l.slots() && l.weight+len(l.ready)*writeWeight > l.workers*roundWeight && b.hasWork(l); l.workers++ {
-			go b.runWorker(l)
+		if l := &b.lanes[i]; l.workers < l.slots() && l.backlog() > l.workers*turnWeight && b.hasWork(l) {
+			// Waking a thread takes too long to do with the lock held. The new worker starts the next.
+			l.workers++
+			defer func() { go b.runWorker(l) }()
 		}
 	}
+	b.mu.Unlock()
 }
 
 func (b *Budget) runWorker(l *lane) {
@@ -91,8 +100,8 @@ type charge struct {
 func (b *Budget) runRound(l *lane, r *round) {
 	began := time.Now()
 	weight := r.take(l, began)
-	b.mu.Unlock()
-	b.work(r.jobs)
+	b.unlock()
+	blocked := b.work(r.jobs)
 	jobs := r.jobs
 	for i := range r.charges {
 		c := &r.charges[i]
@@ -105,6 +114,7 @@ func (b *Budget) runRound(l *lane, r *round) {
 	worked := time.Since(began)
 	b.mu.Lock()
 
+	l.blocked = blocked
 	total := worked
 	for _, c := range r.charges {
 		c.queue.used += worked*time.Duration(c.weight)/time.Duration(weight) + c.outside
@@ -119,7 +129,7 @@ func (b *Budget) runRound(l *lane, r *round) {
 // from the lane, and put back when it has.
 func (r *round) take(l *lane, now time.Time) (weight int) {
 	r.jobs, r.charges = r.jobs[:0], r.charges[:0]
-	for weight < roundWeight && len(l.ready) > 0 {
+	for most := min(max(int(l.blocked.Microseconds()), turnWeight), longestRound); weight < most && len(l.ready) > 0; {
 		q := heap.Pop(&l.ready).(*queue)
 		if len(q.jobs) == 0 || q.client.backedUp() {
 			continue
@@ -130,7 +140,7 @@ func (r *round) take(l *lane, now time.Time) (weight int) {
 		q.used, q.client.moved = l.virtualTime, now
 		// All that a client gets in a round shares a write, so falling behind makes its jobs cheaper.
 		c := charge{queue: q, weight: writeWeight}
-		for ; c.weight < roundWeight && len(q.jobs) > 0; c.jobs++ {
+		for ; c.weight < turnWeight && len(q.jobs) > 0; c.jobs++ {
 			job := q.pop(now)
 			r.jobs, c.weight = append(r.jobs, job), c.weight+job.weight()
 		}

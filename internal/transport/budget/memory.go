@@ -69,7 +69,7 @@ func (b *Budget) awaitRequestRoom(ctx context.Context, length int64) error {
 // from it. It never waits: a client that is owed too much gets no more answers.
 func (c *Client) Owe(bytes int) {
 	c.budget.mu.Lock()
-	defer c.budget.mu.Unlock()
+	defer c.budget.unlock()
 	c.owe(bytes)
 }
 
@@ -85,7 +85,6 @@ func (c *Client) owe(bytes int) {
 				q.place()
 			}
 		}
-		b.startWorkers()
 	}
 }
 
@@ -101,7 +100,7 @@ func (c *Client) backedUp() bool {
 // wait for the server.
 func (b *Budget) evictStalled() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
+	defer b.unlock()
 	if !b.answersAreTight() && b.admitting == 0 {
 		return
 	}
