@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -72,8 +73,11 @@ func (r *replicas) keep(ctx context.Context, address string) {
 			trouble = err.Error()
 			r.config.Logger.Warn("cannot carry requests to a replica", "address", address, "cause", err)
 		}
-		r.drop(l, err)
-		l = nil
+		// A replica that has its limit of gateways is asked again on the same connection.
+		if !errors.Is(err, refusal.Overloaded) {
+			r.drop(l, err)
+			l = nil
+		}
 	}
 	if l != nil {
 		r.drop(l, refusal.Unavailable.Because("%s is no longer a member", address))
