@@ -187,11 +187,15 @@ func (r *run) waitUntil(wanted func(survey.Replicas) bool) (survey.Replicas, err
 }
 
 // awaitGateways waits until every replica lists the run's gateways, so that the workers use them
-// from their first call.
+// from their first call. Those on a fleet may share a loopback address, which is listed once.
 func (r *run) awaitGateways() error {
+	addresses := map[string]bool{}
+	for _, gateway := range r.crew.gateways {
+		addresses[gateway.address] = true
+	}
 	_, err := r.waitUntil(func(replicas survey.Replicas) bool {
 		return !slices.ContainsFunc(replicas, func(replica survey.Replica) bool {
-			return len(replica.Status.GetGateways()) < r.Workload.Cluster.Gateways
+			return len(replica.Status.GetGateways()) < len(addresses)
 		})
 	})
 	return err
