@@ -39,6 +39,14 @@ groups:
         annotations:
           summary: "The gateway {{ $labels.instance }} cannot reach every replica that serves."
 
+      - alert: QuarryNeedsGateways
+        # The pace rests at 3 ms, and can rise to 10. A replica that does not lead keeps its last.
+        expr: avg_over_time(quarry_pace_seconds[1m]) > 0.0055 unless on (instance) quarry_leader == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has so many messages that it makes stores hold their heartbeats. Add gateways."
+
       - alert: QuarryHeartbeatsSlow
         expr: |
           sum(rate(quarry_report_duration_seconds_bucket{le="0.02"}[1m]))

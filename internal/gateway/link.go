@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -143,7 +144,7 @@ func (r *request) finish(body []byte, err error) {
 // announce tells the replica where clients reach this gateway, and returns its status. It travels
 // with the clients' requests, so a replica lists only the gateways that can carry them.
 func (l *link) announce(address string) (*quarryv1.StatusResponse, error) {
-	body, err := l.conn.Call(wire.OpGateway, []byte(address))
+	body, err := l.conn.Call(wire.OpGateway, fmt.Appendf(nil, "%s %d", address, l.pacer.Pace().Microseconds()))
 	if err != nil {
 		return nil, err
 	}

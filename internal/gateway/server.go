@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/wire"
@@ -48,6 +49,8 @@ type Stats struct {
 	Clients, Replicas int
 	// Requests counts those forwarded, and Overloads those refused because a replica owed too much.
 	Requests, Overloads uint64
+	// Pace is how long stores must hold heartbeats for this gateway's own sake.
+	Pace time.Duration
 }
 
 // Listen opens a gateway's port.
@@ -79,5 +82,8 @@ func (s *Server) Run(ctx context.Context) error {
 
 // Stats returns the figures as they are now.
 func (s *Server) Stats() Stats {
-	return Stats{Clients: int(s.clients.Load()), Replicas: s.replicas.connected(), Requests: s.requests.Load(), Overloads: s.overloads.Load()}
+	return Stats{
+		Clients: int(s.clients.Load()), Replicas: s.replicas.connected(),
+		Requests: s.requests.Load(), Overloads: s.overloads.Load(), Pace: s.replicas.pacer.Pace(),
+	}
 }

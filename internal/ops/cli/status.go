@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/survey"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
 // feedListTimeout is how long the list of feed servers may take. It needs a majority, and the rest does not.
@@ -33,6 +34,9 @@ type statusResult struct {
 	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
 	Gateways []string `json:"gateways,omitempty"`
+	// PaceMS is the longest that the leader, or one of its gateways, has stores hold a heartbeat.
+	PaceMS        float64 `json:"pace_ms"`
+	NeedsGateways bool    `json:"needs_gateways"`
 	// Feeds are the feed servers that have registered lately. They are not known without a leader.
 	Feeds []feedResult `json:"feed_servers,omitempty"`
 }
@@ -104,6 +108,8 @@ func newStatusResult(replicas survey.Replicas) *statusResult {
 		ClusterID: newest.GetClusterId(), Healthy: replicas.Healthy(), Leader: leader.ID,
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
 	}
+	pace := time.Duration(max(leader.Status.GetPaceMicros(), leader.Status.GetGatewayPaceMicros())) * time.Microsecond
+	result.PaceMS, result.NeedsGateways = float64(pace.Microseconds())/1000, pace >= framedserver.CrowdedPace
 	for _, r := range replicas {
 		var newestVersion uint32
 		if r.Status != nil {
@@ -153,6 +159,9 @@ func (s *statusResult) write(w io.Writer) {
 	}
 	if len(s.Gateways) > 0 {
 		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))
+	}
+	if s.NeedsGateways {
+		fmt.Fprintf(w, "\nStores hold each heartbeat for %g ms, because the leader or a gateway has too many messages. If this lasts, add gateways.\n", s.PaceMS)
 	}
 	s.writeUpgrade(w)
 	gap := "\n"

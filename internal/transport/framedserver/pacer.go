@@ -13,6 +13,8 @@ const (
 	// step in each period, so one stall changes it little.
 	quickestPace, slowestPace = 3 * time.Millisecond, 10 * time.Millisecond
 	paceStep, pacePeriod      = time.Millisecond, 100 * time.Millisecond
+	// CrowdedPace is reached only by a server that needs more gateways to share its messages.
+	CrowdedPace = 2 * quickestPace
 	// The pace slows while writing answers takes over busyShare of the cores, and quickens under idleShare.
 	busyShare, idleShare = 0.15, 0.12
 	// flushesPerGoroutine take about a third of a millisecond.

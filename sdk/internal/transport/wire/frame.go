@@ -41,7 +41,7 @@ const (
 	OpLookup               // queries; spans
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
-	OpGateway              // where clients reach the gateway that sends it; a protobuf StatusResponse
+	OpGateway              // where clients reach the gateway that sends it, a space and its pace in decimal microseconds; a protobuf StatusResponse
 	OpPace                 // none; unasked, how many microseconds a heartbeat should wait for others
 )
 
