@@ -48,6 +48,7 @@ type Node struct {
 	gate      atomic.Int32 // the core.Gate
 	waiting   atomic.Bool  // the application may have something to propose
 	propose   wake.Signal
+	idle      wake.Signal // no proposal awaits its commit
 	nextReads atomic.Pointer[ReadBatch]
 	read      wake.Signal
 }
@@ -75,7 +76,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n := &Node{
 		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{},
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
-		links: map[uint64]*link{}, propose: wake.NewSignal(), read: wake.NewSignal(),
+		links: map[uint64]*link{}, idle: wake.NewSignal(), propose: wake.NewSignal(), read: wake.NewSignal(),
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
 	n.nextReads.Store(newReadBatch())
@@ -114,6 +115,9 @@ func (n *Node) do(event func()) error {
 		n.view.Store(new(view))
 	}
 	n.agreeVersion()
+	if n.core.Idle() {
+		n.idle.Raise()
+	}
 	gate := n.core.Gate()
 	was := core.Gate(n.gate.Swap(int32(gate)))
 	if was == core.Hold && gate != core.Hold && n.waiting.Load() {
@@ -213,7 +217,13 @@ func (n *Node) Wake() {
 	}
 }
 
+// proposeInterval is how long a small entry's successor gathers, unless that one commits sooner.
+// Every entry costs each replica messages, wake-ups and perhaps a sync, whatever its size.
+const proposeInterval = time.Millisecond
+
 func (n *Node) runProposer() {
+	pause := time.NewTimer(0)
+	defer pause.Stop()
 	for stopped := false; !stopped; {
 		select {
 		case <-n.propose:
@@ -228,6 +238,12 @@ func (n *Node) runProposer() {
 			n.waiting.Store(true)
 			if err := n.offer(data, waiter); err != nil {
 				n.app.Lost(waiter, err)
+			} else if len(data) < core.LargeProposalBytes {
+				pause.Reset(proposeInterval)
+				select {
+				case <-pause.C:
+				case <-n.idle:
+				}
 			}
 		}
 	}
@@ -243,6 +259,10 @@ func (n *Node) offer(data []byte, waiter any) (refusal error) {
 			return
 		}
 		n.core.Propose(data, waiter)
+		select {
+		case <-n.idle:
+		default:
+		}
 	})
 	return cmp.Or(err, refusal)
 }

@@ -7,11 +7,10 @@ import "quarry.example/quarry/server/internal/consensus/wal"
 // after which the proposals commit as if nothing had happened.
 const graceTicks = 15
 
-// The pipeline is kept shallow so that small proposals gather into large ones.
-// Holding back large ones would gain nothing and cap the throughput, so those
-// of largeProposalBytes or more are limited only by maxPipelineBytes.
 const (
-	largeProposalBytes = 32 << 10
+	// LargeProposalBytes is the size from which proposals are limited only by maxPipelineBytes. Small
+	// ones are held back so that they gather, which for large ones would only cap the throughput.
+	LargeProposalBytes = 32 << 10
 	maxPipelineBytes   = 4 << 20
 )
 
@@ -87,7 +86,7 @@ func (p *proposals) gateForNext() Gate {
 func (p *proposals) pipelineFull() bool {
 	last := p.raft.log.last.Index
 	uncommitted, unapplied := last-p.raft.state.Commit, last-p.raft.applied.Index
-	if p.lastBytes >= largeProposalBytes {
+	if p.lastBytes >= LargeProposalBytes {
 		return unapplied*uint64(p.lastBytes) >= maxPipelineBytes
 	}
 	return uncommitted >= p.depth || unapplied >= 2*p.depth
