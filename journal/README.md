@@ -15,6 +15,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | Replicas and clients | |
 |---|---|
 | [replication.md](replication.md) | The deterministic core around Raft, and how entries commit |
+| [raft-messages.md](raft-messages.md) | Reads in one round trip, and fewer messages for each commit |
 | [liveness.md](liveness.md) | Status and changes of membership rest on proof from after the request |
 | [consensus-parts.md](consensus-parts.md) | Breaking up the consensus core, and its new names |
 | [elections.md](elections.md) | An election timeout that follows the network |

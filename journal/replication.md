@@ -51,7 +51,7 @@ With 2 million regions, all three replicas were serving 3.0 to 3.1 s after one r
 ## Reads
 
 All waiters share one round, a channel that is closed. Rounds are 1 ms apart while writes go on,
-since each costs the leader a heartbeat to every follower. At first they were always paced, and a
+since each cost the leader a heartbeat to every follower ([no longer](raft-messages.md)). At first they were always paced, and a
 lone client of an idle cluster paid 1.6 ms a query for it.
 
 Reads also caused the worst bug seen with real processes: a leader at 4.7 GiB. While the library is

@@ -39,7 +39,7 @@ func (w *world) readInTurn(times int, replicas ...*replica) {
 }
 
 func TestAFollowerOfThreeReadsWithoutHeartbeats(t *testing.T) {
-	scenario(t, 3, func(t *testing.T, w *world) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
 		_, followers := w.leader()
 		w.run(50 * ms)
 		w.network.hold = func(m core.Message, _ func()) bool { return m.Raft.GetType() == pb.MsgHeartbeatResp }

@@ -398,7 +398,7 @@ func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 	})
 }
 
-// Each read costs a round of heartbeats, and the library answers each heartbeat
+// Each read on the leader costs a round of heartbeats, and the library answers each heartbeat
 // from a follower that it is probing with another batch of entries.
 func TestReadsDoNotFloodAFollowerThatIsBehind(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
