@@ -33,12 +33,17 @@ func (p *pages[T]) emptied() pages[T] {
 	return pages[T]{pages: p.pages[:kept]}
 }
 
-// withRoom returns list with room for one more item. Go cannot interrupt the copying in append, so
-// a collection that began during it would stop the whole process for up to a second.
+// withRoom returns list with room for one more item.
 func withRoom[T any](list []T) []T {
 	if len(list) < cap(list) {
 		return list
 	}
+	return regrown(list)
+}
+
+// regrown returns a copy of list with room for half as much again. Go cannot interrupt the copying in
+// append, so a collection that began during it would stop the whole process for up to a second.
+func regrown[T any](list []T) []T {
 	grown := make([]T, 0, len(list)*3/2+pageItems)
 	for page := range slices.Chunk(list, pageItems) {
 		grown = append(grown, page...)

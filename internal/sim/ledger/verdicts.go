@@ -111,7 +111,10 @@ func (l *Ledger) settle(b *Briefing) {
 			kept = append(kept, *r)
 		}
 	}
-	l.Reports = kept
+	// The room that a backlog took is let go.
+	if l.Reports = kept; len(kept) < cap(kept)/8 && cap(kept) > 64*pageItems {
+		l.Reports = regrown(kept)
+	}
 	l.sheet.Counts[measure.CheckedReports] += judged
 	looked := 0
 	for i := range l.ending {

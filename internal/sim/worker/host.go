@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"net"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -52,6 +53,7 @@ func (h *Host) Assign(a *Assignment, _ *None) error {
 	if err := h.assign(a); err != nil {
 		return err
 	}
+	debug.SetGCPercent(hostGCPercent)
 	h.inbox, h.ledger = ledger.NewInbox(h.clock, h.keys), ledger.New(h.keys)
 	if a.Zero > 0 {
 		h.ledger.Start(measure.NewSchedule(h.workload, a.Zero))
