@@ -64,9 +64,9 @@ func (c *cache) keepAsking(ctx context.Context) {
 func (c *cache) askAll(ctx context.Context) error {
 	began, answers := c.Clock.Now(), make([]*region.Region, len(c.keys))
 	var asking errgroup.Group
-	for first := range askers {
+	for part := range askers {
 		asking.Go(func() (err error) {
-			for i := first; i < len(c.keys) && err == nil; i += askers {
+			for i := part * len(c.keys) / askers; i < (part+1)*len(c.keys)/askers && err == nil; i++ {
 				answers[i], err = c.routes.Locate(ctx, c.keys[i])
 			}
 			return err
