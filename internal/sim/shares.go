@@ -10,7 +10,7 @@ import (
 // Workers are kept small, and each does one kind of work. In a big Go process most of the time goes
 // into waking idle processors, and a scan or a burst of deliveries makes the paced reads late.
 const (
-	pacedCallsPerWorker   = 15_000
+	pacedCallsPerWorker   = 25_000
 	eagerClientsPerWorker = 25
 	connectionsPerWorker  = 1000
 	subscribersPerWorker  = 5000
