@@ -98,8 +98,8 @@ func New(config Config) (*Client, error) {
 		kind.timeout = config.Timeout
 		return c.pool.newLane(c.life, kind)
 	}
-	c.lookups = newLane(laneKind{gateways: true, window: wire.ReadWindow, sheds: true})
-	c.sizes = newLane(laneKind{window: wire.ReadWindow, sheds: true})
+	c.lookups = newLane(laneKind{gateways: true, window: wire.ReadWindow, short: true})
+	c.sizes = newLane(laneKind{window: wire.ReadWindow, short: true})
 	large, writes := laneKind{apart: true, window: largeWindow}, laneKind{audience: leaderOnly, gateways: true}
 	c.largeLookups, c.scans = newLane(large), newLane(large)
 	c.ids, c.timestamps = newIDAllocator(newLane(writes)), newTimestampAllocator(newLane(writes))

@@ -21,6 +21,9 @@ const (
 	maxCalls = 1 << 16
 	// longestQueue is how long a short read may wait behind others that are being answered.
 	longestQueue = time.Second
+	// Once gatherCalls short reads have had no answer for gatherAfter, later ones wait for the next answer
+	// and share a write. A replica that falls behind thus gets fewer messages, each cheaper for both ends.
+	gatherCalls, gatherAfter = 4, 5 * time.Millisecond
 )
 
 var (
@@ -36,9 +39,10 @@ type laneKind struct {
 	// apart gives it connections of its own, where its long messages hold up no other kind.
 	apart bool
 	// window is how much may be unanswered, by weight. The rest waits here, where it can still be
-	// dropped at no cost to the replica. With sheds, that is for no more than longestQueue.
+	// dropped at no cost to the replica.
 	window int
-	sheds  bool
+	// short marks reads that are quick to answer, and worth little once they are late.
+	short bool
 	// timeout is 0 for calls that are retried until life ends.
 	timeout time.Duration
 	// handsBack ends a call with errHandedBack where it would otherwise wait for a retry. See whenReady.
@@ -152,7 +156,7 @@ func (l *lane) send(now time.Time) {
 			from = &l.again
 		}
 		c := (*from)[0]
-		if len(l.sent) > 0 && (l.weight+c.weight() > l.window || !l.retry.HasRoom(len(l.sent))) {
+		if len(l.sent) > 0 && !l.hasRoom(c, now) {
 			return
 		}
 		v, to, err := l.route(now)
@@ -184,6 +188,11 @@ func (l *lane) send(now time.Time) {
 			*from = (*from)[1:]
 		}
 	}
+}
+
+func (l *lane) hasRoom(c *call, now time.Time) bool {
+	gathers := l.short && len(l.sent) >= gatherCalls && now.Sub(l.quietSince) > gatherAfter
+	return !gathers && l.weight+c.weight() <= l.window && l.retry.HasRoom(len(l.sent))
 }
 
 func (l *lane) connOn(to *link) *framed.Conn {

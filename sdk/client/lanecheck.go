@@ -65,10 +65,10 @@ func (l *lane) checkStall(now time.Time) {
 	v, to, err := l.route(now)
 	switch {
 	case err == nil && wayOf(to.Target) != wayOf(conn.Target) && quiet >= l.retry.Patience(topology.StallAfter):
+		l.retry.Moved(len(l.sent))
 		for _, c := range slices.SortedFunc(slices.Values(l.sent), inOrder) {
 			l.putBack(c, true)
 		}
-		l.retry.Moved()
 	case quiet >= framed.DeadAfter:
 		go conn.GiveUp()
 	default:
@@ -85,7 +85,7 @@ func (l *lane) expire(now time.Time) {
 		case c.done == nil:
 		case c.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline):
 			l.fail(c, tooLate(c.ctx, l.failure))
-		case l.sheds && c.on == nil && !l.flowingSince.IsZero() && min(now.Sub(c.began), now.Sub(l.flowingSince)) > longestQueue:
+		case l.short && c.on == nil && !l.flowingSince.IsZero() && min(now.Sub(c.began), now.Sub(l.flowingSince)) > longestQueue:
 			l.fail(c, errLongQueue)
 		case !c.deadline.IsZero():
 			l.checkBy(now.Add(max(c.deadline.Sub(now), grain)), now)

@@ -93,7 +93,7 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 		retry.Succeeded()
 	}
 	if err != nil && trying.Err() != nil {
-		retry.Moved()
+		retry.Moved(1)
 		return errNoAnswer
 	}
 	return err

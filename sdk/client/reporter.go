@@ -19,7 +19,7 @@ const (
 	defaultMaxPending = 1 << 18
 	// maxFrames is the most messages that a Reporter has unanswered, and past maxShortFrames it sends only
 	// full ones. Later reports wait, and so share larger messages.
-	maxFrames, maxShortFrames = 8, 4
+	maxFrames, maxShortFrames = 8, 2
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.
 	farBehind = time.Second
@@ -38,7 +38,7 @@ type ReporterConfig struct {
 }
 
 // Reporter sends one store's reports, on a connection of its own, and retries each until it is
-// answered. None of its methods wait for the network. While four messages are unanswered, later
+// answered. None of its methods wait for the network. While two messages are unanswered, later
 // reports wait to share one, even if asked to go at once.
 //
 // It keeps the keys and peers of each report without copying them, so they must not change until

@@ -60,7 +60,8 @@ func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 			w.codecs = append(w.codecs, r.transport.codec)
 		}
 	}
-	out, ends := w.out, append(w.ends[:0], 0)
+	out, ends := w.out, w.ends[:0]
+	ends = append(ends, 0)
 	encode := func(span *region.Span) {
 		out = w.codecs[len(ends)-1].appendSpan(out, span)
 		ends = append(ends, len(out))

@@ -16,7 +16,7 @@ const (
 	// CrowdedPace is reached only by a server that needs more gateways to share its messages.
 	CrowdedPace = 2 * quickestPace
 	// The pace slows while writing answers takes over busyShare of the cores, and quickens under idleShare.
-	busyShare, idleShare = 0.15, 0.12
+	busyShare, idleShare = 0.2, 0.16
 	// flushesPerGoroutine take about a third of a millisecond.
 	flushesPerGoroutine = 32
 )

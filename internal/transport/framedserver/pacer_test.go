@@ -20,7 +20,7 @@ func TestThePaceFollowsWhatAnsweringCosts(t *testing.T) {
 	}
 	require.Equal(t, quickestPace, run(time.Second, 8*time.Microsecond))
 	require.Equal(t, quickestPace+paceStep, run(pacePeriod, time.Millisecond), "a stall is one step")
-	require.InDelta(t, 7*time.Millisecond, run(2*time.Second, 20*time.Microsecond), float64(paceStep))
+	require.InDelta(t, 7*time.Millisecond, run(2*time.Second, 27*time.Microsecond), float64(paceStep))
 	require.Equal(t, slowestPace, run(2*time.Second, 100*time.Microsecond))
 	require.Equal(t, quickestPace, run(time.Second, 8*time.Microsecond))
 }

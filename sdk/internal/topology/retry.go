@@ -15,7 +15,9 @@ const (
 	// A server that refuses for overload has a quarter of a second's work waiting, or more. Thousands of
 	// clients that came back sooner would only keep it busy refusing.
 	firstOverloadPause, longestOverloadPause = 100 * time.Millisecond, time.Second
-	mostDoublings                            = 10
+	// successesPerMove pay for sending one call twice.
+	successesPerMove = 10
+	mostDoublings    = 10
 )
 
 // backoff is half to all of a time that doubles with each failure. jitter is from 0 to 1.
@@ -30,8 +32,8 @@ type Retry struct {
 	// room is how many calls may be unanswered, or 0 for any number.
 	room     int
 	failures int
-	// moves counts the times since the last success that calls were taken from a way that had stalled.
-	moves int
+	// moves counts the times that calls were taken from a way that had stalled, since unpaid was last 0.
+	moves, unpaid int
 	// way is the one that failed last, which gets no call before resume.
 	way    Way
 	resume time.Time
@@ -51,13 +53,18 @@ func (r *Retry) Failed(way Way, err error, jitter float64, now time.Time) {
 	r.failures = min(r.failures+1, mostDoublings)
 }
 
-// Moved says that calls were taken from a way that may still be working on them.
-func (r *Retry) Moved() { r.room, r.moves = 1, min(r.moves+1, mostDoublings/2) }
+// Moved says that so many calls were taken from a way that may still be working on them.
+func (r *Retry) Moved(calls int) {
+	r.moves, r.unpaid = min(r.moves+1, mostDoublings/2), r.unpaid+calls*successesPerMove
+}
 
 // Succeeded takes a final answer, which may be a refusal.
 func (r *Retry) Succeeded() {
-	if r.failures, r.moves = r.failures/2, 0; r.room > 0 {
+	if r.failures /= 2; r.room > 0 {
 		r.room++
+	}
+	if r.unpaid = max(r.unpaid-1, 0); r.unpaid == 0 {
+		r.moves = 0
 	}
 }
 
@@ -73,5 +80,5 @@ func (r *Retry) Pause(way Way, now time.Time) time.Duration {
 }
 
 // Patience is how long a way must have been quiet for its calls to be moved to a better one. It
-// doubles with each move, so that a long call ends somewhere.
+// doubles with each move until successes have paid for them all, so moving cannot feed an overload.
 func (r *Retry) Patience(usual time.Duration) time.Duration { return usual << r.moves }

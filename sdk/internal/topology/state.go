@@ -48,6 +48,8 @@ type State struct {
 	guessed                 bool
 	mixed                   error
 	activeUntil, doubtUntil time.Time
+	// reader is the address that the last Step chose for reads.
+	reader string
 }
 
 // path is a Way, and what is known of it.
@@ -58,6 +60,10 @@ type path struct {
 	// status is the last answer, and failure what has gone wrong since.
 	status  *quarryv1.StatusResponse
 	failure error
+
+	// keptUntil is how long it keeps the client's reads though it is behind. Followers that are short of
+	// cores are behind by turns, and a crowd that followed that would keep them so.
+	keptUntil time.Time
 
 	// open says that it has a connection, and watching that the replica will push its next status there.
 	open, watching bool
@@ -144,6 +150,9 @@ func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, no
 		p.pinged, p.trip = time.Time{}, min(now.Sub(p.pinged), longestTrip)
 	}
 	s.note(p, p.status == nil || p.status.GetTopology() != status.GetTopology(), now)
+	if status.GetBehind() && !p.status.GetBehind() && p.status != nil && p.Address == s.reader {
+		p.keptUntil = now.Add(lostAfter)
+	}
 	p.status, p.failure = status, nil
 }
 

@@ -39,12 +39,13 @@ func (s *State) Step(now time.Time) Orders {
 	s.forget(now)
 	active := now.Before(s.activeUntil)
 	o := Orders{View: s.choose(active, now)}
+	s.reader = o.Reader.Direct.Address
 	watchAll := active || now.Before(s.doubtUntil) || !o.settled
 	o.wakeAt(s.activeUntil, now)
 	o.wakeAt(s.doubtUntil, now)
 	for _, p := range s.paths {
 		// Every endpoint is heard once, in case they are of different clusters.
-		wanted := watchAll || p.Address == o.Reader.Direct.Address || p.seed && p.heard.IsZero()
+		wanted := watchAll || p.Address == s.reader || p.seed && p.heard.IsZero()
 		if p.Gateway != "" {
 			wanted = active && (p.open || p.trial)
 		}
@@ -56,6 +57,10 @@ func (s *State) Step(now time.Time) Orders {
 		if p.open {
 			o.Open = append(o.Open, p.way())
 		}
+		if p.Address != s.reader {
+			p.keptUntil = time.Time{}
+		}
+		o.wakeAt(p.keptUntil, now)
 		p.doubted, p.trial = false, false
 	}
 	return o

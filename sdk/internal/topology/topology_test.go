@@ -143,7 +143,24 @@ func TestRetriesAreNoMoreThanSuccessesAllow(t *testing.T) {
 		require.False(t, r.HasRoom(room))
 		r.Succeeded()
 	}
-	r.Moved()
-	r.Moved()
-	require.Equal(t, 4*StallAfter, r.Patience(StallAfter))
+	r.Moved(1)
+	r.Moved(2)
+	for range 3 * successesPerMove {
+		require.Equal(t, 4*StallAfter, r.Patience(StallAfter))
+		r.Succeeded()
+	}
+	require.Equal(t, StallAfter, r.Patience(StallAfter))
+}
+
+func TestAClientStaysWithAFollowerThatIsBehindOnlyNowAndThen(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 0)
+	w.run(time.Second, nil)
+	home := w.orders.Reader.Direct.Address
+	for i := range 20 {
+		w.servers["r2"].behind, w.servers["r3"].behind = i%2 == 0, i%2 == 1
+		w.run(lostAfter/3, func() { require.Equal(t, home, w.orders.Reader.Direct.Address) })
+	}
+	w.servers["r2"].behind, w.servers["r3"].behind = home == "r2", home == "r3"
+	w.run(lostAfter+StallAfter, nil)
+	require.NotEqual(t, home, w.orders.Reader.Direct.Address)
 }

@@ -99,7 +99,7 @@ func (p *path) fitness(leader, term uint64, now time.Time) fitness {
 		return outdated
 	case silent:
 		return quiet
-	case p.status.GetBehind():
+	case p.status.GetBehind() && !now.Before(p.keptUntil):
 		return behind
 	}
 	return prompt
