@@ -9,6 +9,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -18,7 +19,7 @@ const (
 	feedBudget, maxWindow = 32 << 20, 4 << 20
 	// Credit is given back half a window at a time. A window doubles if that takes less than
 	// quickGrant, and halves if it takes longer than slowGrant.
-	quickGrant, slowGrant = 250 * time.Millisecond, time.Second
+	quickGrant, slowGrant = 500 * time.Millisecond, 2 * time.Second
 )
 
 // feedConns is a client's connections to feed servers, and its budget for what they bring.
@@ -41,10 +42,10 @@ func (c *Client) feedPool() *feedconn.Pool {
 // feedStream is one subscription on one connection. Only Receive, Fail and close may be called from
 // other goroutines than the subscriber's.
 type feedStream struct {
-	feedconn.Stream
+	feedconn.Subscription
 	budget  *feedConns
 	unhook  func() bool
-	arrived chan struct{}
+	arrived wake.Signal
 
 	mu          sync.Mutex
 	first, last *received
@@ -97,8 +98,8 @@ func (r *received) recycle() {
 
 // openStream returns a stream that ends with ctx, even if nobody reads it again.
 func (c *Client) openStream(ctx context.Context, address string, request []byte) *feedStream {
-	s := &feedStream{budget: &c.feedConns, arrived: make(chan struct{}, 1), window: feedwire.InitialCredit, granted: time.Now()}
-	s.Stream = c.feedPool().Open(address, request, s)
+	s := &feedStream{budget: &c.feedConns, arrived: wake.NewSignal(), window: feedwire.InitialCredit, granted: time.Now()}
+	s.Subscription = c.feedPool().Open(address, request, s)
 	s.unhook = context.AfterFunc(ctx, func() {
 		s.release()
 		s.Fail(context.Cause(ctx))
@@ -137,7 +138,7 @@ func (s *feedStream) Receive(changes []byte, resolved region.Timestamp, part boo
 	r.sealed = part || resolved != 0 && !s.everResolved
 	s.everResolved = s.everResolved || resolved != 0
 	s.mu.Unlock()
-	s.wake()
+	s.arrived.Raise()
 }
 
 // Fail implements feedconn.Receiver. The stream ends after what it has received.
@@ -147,14 +148,7 @@ func (s *feedStream) Fail(err error) {
 	if s.err == nil {
 		s.err = err
 	}
-	s.wake()
-}
-
-func (s *feedStream) wake() {
-	select {
-	case s.arrived <- struct{}{}:
-	default:
-	}
+	s.arrived.Raise()
 }
 
 // await returns once there is a batch to read, or at due.

@@ -36,7 +36,7 @@ func TestBatchesNeitherQueueForTheFrontierNorWaitBehindScans(t *testing.T) {
 	require.EqualValues(t, batches, from.stream.Cursor().Position)
 }
 
-// oneReader delivers every store's batches in turn, as the link to a relay does.
+// oneReader delivers every store's batches in shift, as the link to a relay does.
 type oneReader struct {
 	Routes
 	mu sync.Mutex
@@ -109,18 +109,18 @@ func (c *testCluster) keepBusy(writes int) {
 	c.tb.Cleanup(running.Wait)
 	for own := range slices.Chunk(stores, len(stores)/writers) {
 		running.Go(func() {
-			rng, rounds := rand.New(rand.NewPCG(uint64(len(own[0].keys)), 0)), time.Tick(interval)
-			for round := 0; c.tb.Context().Err() == nil; round++ {
+			rng, fetches := rand.New(rand.NewPCG(uint64(len(own[0].keys)), 0)), time.Tick(interval)
+			for fetch := 0; c.tb.Context().Err() == nil; fetch++ {
 				for range writes / writers / int(time.Second/interval) {
 					s := &own[rng.IntN(len(own))]
 					if err := s.write(int(rng.Float64()*rng.Float64()*float64(len(s.keys))) * 7919 % len(s.keys)); err != nil {
 						c.tb.Error(err)
 					}
 				}
-				for i := round % 10; i < len(own); i += 10 {
+				for i := fetch % 10; i < len(own); i += 10 {
 					own[i].Tick(own[i].now())
 				}
-				<-rounds
+				<-fetches
 			}
 		})
 	}

@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
@@ -96,7 +97,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{config: config, retention: newRetention(config.Cluster, attachGap), inbox: inbox{filled: make(chan struct{}, 1)}}
+	c := &Capture{config: config, retention: newRetention(config.Cluster, true), inbox: inbox{filled: wake.NewSignal()}}
 	c.frontier = frontier.New(frontier.Output{
 		Change: func(encoded []byte) { c.changes = append(c.changes, encoded...) },
 		Expired: func(keys region.Range, through region.Timestamp) {
@@ -134,9 +135,9 @@ func (c *Capture) Stop(keys region.Range) {
 
 // Progress returns how far the captured part of keys has come, in key order: a successor may Start
 // each mark's keys from its timestamp. Neighbours that are at or past cutoff share a mark, and others
-// do as far as is needed to keep within limit. Keys that stand before floor count as up to date.
-func (c *Capture) Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []Mark {
-	progress := frontier.Progress{Left: keys, Floor: floor, Cutoff: cutoff}
+// do as far as is needed to keep within limit. Keys that stand before givenUp count as up to date.
+func (c *Capture) Progress(keys region.Range, givenUp, cutoff region.Timestamp, limit int) []Mark {
+	progress := frontier.Progress{Left: keys, GivenUp: givenUp, Cutoff: cutoff}
 	for more := true; more; {
 		c.lock()
 		more = c.frontier.Measure(&progress)
@@ -194,11 +195,4 @@ func pause(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
-}
-
-func signal(to chan<- struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
-	}
 }

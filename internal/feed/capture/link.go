@@ -9,6 +9,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
@@ -18,10 +19,10 @@ const firstRetry, slowestRetry = 20 * time.Millisecond, 500 * time.Millisecond
 type link struct {
 	capture *Capture
 	store   uint64
-	// address belongs to the follower.
+	// address belongs to the roster.
 	address string
 	// alive is signalled when the map shows that the store has reported.
-	alive chan struct{}
+	alive wake.Signal
 
 	// The capture's lock guards the rest. askScan is nil between paths, and due says that a chore will call it.
 	stream  *frontier.Stream

@@ -19,11 +19,11 @@ const (
 	// readerBytes is the memory that all the reads of a Reader share. One that finds none left goes on
 	// with a region and leastBytes at a time, so a read that is stuck can slow others but not stop them.
 	readerBytes, leastBytes = 64 << 20, 4 << 10
-	// storeTurns is how many scans a Reader makes of one store at once: as many as a store serves.
-	storeTurns = 32
-	// A read goes in rounds. They grow, in regions while those have few changes, and otherwise in bytes.
-	roundGrowth, maxRoundRegions   = 16, 16384
-	firstRoundBytes, maxRoundBytes = 32 << 10, storewire.MaxChangeBytes
+	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
+	storeScans = 32
+	// A read goes in fetches. They grow, in regions while those have few changes, and otherwise in bytes.
+	fetchGrowth, maxFetchRegions   = 16, 16384
+	firstFetchBytes, maxFetchBytes = 32 << 10, storewire.MaxChangeBytes
 )
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
@@ -34,7 +34,7 @@ type Reader struct {
 	cluster   Cluster
 	routes    Routes
 	retention *retention
-	turns     sync.Map // store ID to *semaphore.Weighted
+	slots     sync.Map // store ID to *semaphore.Weighted
 	memory    *semaphore.Weighted
 	// shortages counts the times that memory was wanted and not to be had.
 	shortages atomic.Uint64
@@ -42,7 +42,7 @@ type Reader struct {
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
-	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster, 0), memory: semaphore.NewWeighted(readerBytes)}
+	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster, false), memory: semaphore.NewWeighted(readerBytes)}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
@@ -77,8 +77,8 @@ func (rd *reading) run(ctx context.Context) error {
 		return refusal.Invalid.If(keys.Validate())
 	}
 	retry := newBackoff()
-	for regions, size := 1, firstRoundBytes; !rd.done; {
-		r := &round{reading: rd}
+	for regions, size := 1, firstFetchBytes; !rd.done; {
+		r := &fetch{reading: rd}
 		err := r.run(ctx, regions, size)
 		if r.readRegions+r.readBytes > 0 {
 			retry.Reset()
@@ -89,14 +89,14 @@ func (rd *reading) run(ctx context.Context) error {
 		case errors.Is(err, refusal.Expired), errors.Is(err, refusal.Denied):
 			return err
 		case errors.Is(err, errCutShort):
-			regions, size = max(r.readRegions, 1), min(size*roundGrowth, maxRoundBytes)
+			regions, size = max(r.readRegions, 1), min(size*fetchGrowth, maxFetchBytes)
 		case err == nil:
-			regions = min(regions*roundGrowth, maxRoundRegions, max(regions*(maxRoundBytes/2)/(r.readBytes+1), 1))
-			size = min(max(size, 2*roundGrowth*r.readBytes), maxRoundBytes)
+			regions = min(regions*fetchGrowth, maxFetchRegions, max(regions*(maxFetchBytes/2)/(r.readBytes+1), 1))
+			size = min(max(size, 2*fetchGrowth*r.readBytes), maxFetchBytes)
 		case !pause(ctx, retry.NextBackOff(), nil):
 			return ctx.Err()
 		default:
-			regions, size = 1, firstRoundBytes
+			regions, size = 1, firstFetchBytes
 		}
 	}
 	return nil

@@ -10,39 +10,37 @@ import (
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 )
-
-// attachGap is the gap for the scans that attach keys, of which there is one for each region that moves.
-const attachGap = 20 * time.Millisecond
 
 // retention keeps a store's word from being taken for history that the retention point has passed. A
 // store knows only what it has discarded itself, not what an earlier owner of the keys did.
 type retention struct {
 	cluster Cluster
-	// gap is the least time between two readings, so that many answers share one.
-	gap time.Duration
-	// begun counts the readings of the point. turn lets one be made at a time, and guards the rest.
+	// onBeat has the point read once a beat at most, since every region that moves costs a scan.
+	onBeat bool
+	// begun counts the readings of the point. lock lets one be made at a time, and guards the rest.
 	begun    atomic.Uint64
-	turn     *semaphore.Weighted
+	lock     *semaphore.Weighted
 	finished uint64
 	point    region.Timestamp
-	readAt   time.Time
 }
 
-func newRetention(cluster Cluster, gap time.Duration) *retention {
-	return &retention{cluster: cluster, gap: gap, turn: semaphore.NewWeighted(1)}
+func newRetention(cluster Cluster, onBeat bool) *retention {
+	return &retention{cluster: cluster, onBeat: onBeat, lock: semaphore.NewWeighted(1)}
 }
 
 // read returns the point as of a moment after the call began. Callers that wait together share a reading.
 func (r *retention) read(ctx context.Context) (region.Timestamp, error) {
 	earlier := r.begun.Load()
-	if err := r.turn.Acquire(ctx, 1); err != nil {
+	if err := r.lock.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
-	defer r.turn.Release(1)
+	defer r.lock.Release(1)
 	if r.finished <= earlier {
-		time.Sleep(r.gap - time.Since(r.readAt))
-		r.readAt = time.Now()
+		if r.onBeat {
+			time.Sleep(beat.Until(time.Now(), beat.Relay, beat.Every))
+		}
 		reading := r.begun.Add(1)
 		point, _, err := r.cluster.Retention(ctx)
 		if err != nil {

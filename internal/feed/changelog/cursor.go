@@ -92,7 +92,7 @@ func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 		return Progress{Through: before(openOldest)}
 	}
 	next := &ahead[read]
-	return Progress{Through: before(min(openOldest, next.floor)), More: true, Blocked: read == 0 && out.Size() == 0, Since: next.sealed}
+	return Progress{Through: before(min(openOldest, next.lowest)), More: true, Blocked: read == 0 && out.Size() == 0, Since: next.sealed}
 }
 
 func before(ts region.Timestamp) region.Timestamp { return max(ts, 1) - 1 }
@@ -101,7 +101,7 @@ func before(ts region.Timestamp) region.Timestamp { return max(ts, 1) - 1 }
 type upcoming struct {
 	block  *Block
 	spill  *spill
-	floor  region.Timestamp
+	lowest region.Timestamp
 	sealed time.Time
 }
 
@@ -127,7 +127,7 @@ func (c *Cursor) peek(room []upcoming, after region.Timestamp) ([]upcoming, regi
 	entries := l.entries[c.next.Load()-l.first:]
 	room = room[:min(len(room), len(entries))]
 	for i := range room {
-		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].floor, entries[i].sealed}
+		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].lowest, entries[i].sealed}
 	}
 	return room, region.Timestamp(l.openOldest.Load())
 }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// diskReaders is how many cursors read from disk at once. A turn is one block.
+// diskReaders is how many cursors read from disk at once. Each reads one block.
 const diskReaders = 2
 
 var (
@@ -25,7 +25,7 @@ type disk struct {
 	dir       string
 	fileBytes int64
 	current   *file
-	turns     *semaphore.Weighted
+	readers   *semaphore.Weighted
 }
 
 // file is closed when the last block in it is dropped.
@@ -50,7 +50,7 @@ type spill struct {
 }
 
 func newDisk(dir string, fileBytes int64) *disk {
-	return &disk{dir: dir, fileBytes: fileBytes, turns: semaphore.NewWeighted(diskReaders)}
+	return &disk{dir: dir, fileBytes: fileBytes, readers: semaphore.NewWeighted(diskReaders)}
 }
 
 func (d *disk) close() {
@@ -92,10 +92,10 @@ func (d *disk) read(s *spill) (*Block, error) {
 	if block := s.loaded.Load().Value(); block != nil {
 		return block, nil
 	}
-	if !d.turns.TryAcquire(1) {
+	if !d.readers.TryAcquire(1) {
 		return nil, errDiskTaken
 	}
-	defer d.turns.Release(1)
+	defer d.readers.Release(1)
 	data := make([]byte, s.size)
 	if _, err := s.file.ReadAt(data, s.offset); err != nil {
 		return nil, err

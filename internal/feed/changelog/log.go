@@ -66,10 +66,10 @@ type Log struct {
 type entry struct {
 	block *Block
 	spill *spill
-	// ceiling is the newest timestamp in this block and all before it. floor is the oldest in this
+	// ceiling is the newest timestamp in this block and all before it. lowest is the oldest in this
 	// block and all after it. Neither falls from one entry to the next.
-	ceiling, floor region.Timestamp
-	sealed         time.Time
+	ceiling, lowest region.Timestamp
+	sealed          time.Time
 }
 
 // New returns an empty log of the changes later than base, which spills into dir. With a base
@@ -134,12 +134,12 @@ func (l *Log) seal() {
 	block := l.open.Seal()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	added := entry{block: block, ceiling: block.newest, floor: block.oldest, sealed: time.Now()}
+	added := entry{block: block, ceiling: block.newest, lowest: block.oldest, sealed: time.Now()}
 	if n := len(l.entries); n > 0 {
 		added.ceiling = max(added.ceiling, l.entries[n-1].ceiling)
 	}
-	for i := len(l.entries) - 1; i >= 0 && l.entries[i].floor > block.oldest; i-- {
-		l.entries[i].floor = block.oldest
+	for i := len(l.entries) - 1; i >= 0 && l.entries[i].lowest > block.oldest; i-- {
+		l.entries[i].lowest = block.oldest
 	}
 	l.entries = append(l.entries, added)
 	l.memory += int64(block.Size())

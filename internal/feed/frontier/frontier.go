@@ -52,8 +52,8 @@ type Frontier struct {
 	scans, largeScans, keptBytes int
 	queue                        queue
 	zoning
-	// swept is the key at which sweep goes on.
-	swept []byte
+	// tidied is the key at which tidy goes on.
+	tidied []byte
 }
 
 // piece is what the keys of one stretch have in common.
@@ -184,14 +184,14 @@ func (f *Frontier) standings(keys region.Range) iter.Seq2[region.Range, standing
 	}
 }
 
-// sweepPieces is how many pieces one Advance tidies. A move leaves about two to tidy.
-const sweepPieces = 256
+// tidyPieces is how many pieces one Advance tidies. A move leaves about two to tidy.
+const tidyPieces = 256
 
-// sweep clears the floors that their sources have passed, which lets neighbours join. Otherwise
+// tidy clears the floors that their sources have passed, which lets neighbours join. Otherwise
 // every boundary that a region ever had would be kept.
-func (f *Frontier) sweep() {
-	window := f.window(region.Range{Start: f.swept}, sweepPieces)
-	f.swept = window.End
+func (f *Frontier) tidy() {
+	window := f.window(region.Range{Start: f.tidied}, tidyPieces)
+	f.tidied = window.End
 	held, untidy := f.holds.Lowest(window), false
 	passed := func(p piece) bool { return p.floor != 0 && p.floor <= min(held, f.sources.at(p.source).tick) }
 	for _, p := range f.pieces.Pieces(window) {

@@ -141,7 +141,7 @@ func (c *cluster) move(i, to int) {
 
 // settle ticks until the sweep has been round.
 func (c *cluster) settle() {
-	for range len(c.leaders)/sweepPieces + 2 {
+	for range len(c.leaders)/tidyPieces + 2 {
 		c.tick()
 	}
 }

@@ -26,9 +26,9 @@ type Progress struct {
 	Left region.Range
 	// Neighbours that are both at or past Cutoff share a mark.
 	Cutoff region.Timestamp
-	// Keys that stand before Floor count as up to date, so that they hide no others that lag.
-	Floor region.Timestamp
-	marks []weighedMark
+	// Keys that stand before GivenUp count as up to date, so that they hide no others that lag.
+	GivenUp region.Timestamp
+	marks   []weighedMark
 }
 
 // weighedMark has about as much weight as it has regions.
@@ -64,7 +64,7 @@ func (f *Frontier) Measure(p *Progress) (more bool) {
 			for _, began := range f.captured.Pieces(keys) {
 				started = min(started, began.after)
 			}
-			if stood := max(lowest, started); stood >= p.Floor {
+			if stood := max(lowest, started); stood >= p.GivenUp {
 				p.add(Mark{keys, stood}, z.pieces)
 				continue
 			}
@@ -98,7 +98,7 @@ func (f *Frontier) standingsBefore(keys region.Range, held, cutoff region.Timest
 }
 
 func (p *Progress) add(mark Mark, weight int) {
-	if mark.Resolved < p.Floor {
+	if mark.Resolved < p.GivenUp {
 		mark.Resolved = never
 	}
 	if n := len(p.marks); n > 0 && bytes.Equal(p.marks[n-1].Keys.End, mark.Keys.Start) {

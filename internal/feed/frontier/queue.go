@@ -6,9 +6,9 @@ import (
 	"slices"
 )
 
-// turnParts is how many parts of a queued answer are applied before the next answer's turn.
-// A turn goes through all the scan's kept events, so it takes one more part for each keptBytesPerPart.
-const turnParts, keptBytesPerPart = 3, 2 << 10
+// portionParts is how many parts of a queued answer are applied before the next answer's portion.
+// A portion goes through all the scan's kept events, so it takes one more part for each keptBytesPerPart.
+const portionParts, keptBytesPerPart = 3, 2 << 10
 
 // queue has the long answers that are ready to be applied, the one with the lowest keys left first.
 // Each store's ranges are scattered, so one answer after another would miss the processor's cache at
@@ -35,12 +35,12 @@ func (q *queue) Pop() any {
 // Queued reports whether there are answers for ApplyQueued.
 func (f *Frontier) Queued() bool { return len(f.queue) > 0 }
 
-// ApplyQueued goes on with the long answers, for up to a number of turns of about a microsecond.
-func (f *Frontier) ApplyQueued(turns int) {
-	for ; turns > 0 && f.Queued(); turns-- {
+// ApplyQueued goes on with the long answers, for up to a number of portions of about a microsecond.
+func (f *Frontier) ApplyQueued(portions int) {
+	for ; portions > 0 && f.Queued(); portions-- {
 		next := &f.queue[0]
 		s, scan, answer := next.stream, next.scan, next.scan.answer
-		n := turnParts + scan.keptBytes/keptBytesPerPart
+		n := portionParts + scan.keptBytes/keptBytesPerPart
 		switch {
 		case scan.finished:
 			heap.Pop(&f.queue)
@@ -50,9 +50,9 @@ func (f *Frontier) ApplyQueued(turns int) {
 			return
 		default:
 			for _, part := range answer.Parts[:n] {
-				turns -= len(part.Changes)/256 + len(part.Holds)
+				portions -= len(part.Changes)/256 + len(part.Holds)
 			}
-			turns -= n/turnParts - 1
+			portions -= n/portionParts - 1
 			s.applyParts(scan, answer.Parts[:n])
 			answer.Parts = answer.Parts[n:]
 			next.key = answer.Parts[0].Keys.Start
@@ -69,7 +69,7 @@ func (s *Stream) applyAnswers() {
 		}
 		scan.ready = true
 		s.tick(scan.answer.Tick)
-		if len(scan.answer.Parts) <= turnParts {
+		if len(scan.answer.Parts) <= portionParts {
 			s.applyAnswer(scan)
 		} else {
 			heap.Push(&s.frontier.queue, queued{scan.answer.Parts[0].Keys.Start, scan, s})

@@ -11,7 +11,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// The budgets of scans. Each store has its own, so that a dead one takes no other's turn. What is
+// The budgets of scans. Each store has its own, so that a dead one takes no other's. What is
 // shared only makes a scan larger, and is never waited for.
 const (
 	// maxScans is how many scans of one store may be under way.
@@ -99,7 +99,7 @@ func (s *Stream) NextScan() *Scan {
 	}
 	scan := &Scan{Scan: storewire.Scan{MaxBytes: smallScanBytes}, version: f.version}
 	switch {
-	// Slow ranges always leave a turn for the others.
+	// Slow ranges always leave a scan for the others.
 	case !s.slow.isEmpty() && len(s.scans) < maxScans-1:
 		scan.MaxParts = 1
 		s.slow.remove(region.Range{End: s.fill(scan, &s.slow, nil)})

@@ -27,7 +27,7 @@ type Stream struct {
 	highestFloor region.Timestamp
 
 	// wanted are the keys that the store may own and that are not attached, and scans those under way.
-	// Requests take turns through wanted, from the key next.
+	// Requests go through wanted in order, from the key next.
 	wanted rangeSet
 	next   []byte
 	// slow are wanted too, but each range in a scan of its own, where it holds up no other.

@@ -48,8 +48,8 @@ func (f *Frontier) Unwatch(w *Watch) {
 	}
 }
 
-// round is what Advance leaves for Publish, and Publish's working space.
-type round struct {
+// snapshot is what Advance leaves for Publish, and Publish's working space.
+type snapshot struct {
 	// ticks has each source's tick by slot, and ranked the sources that have keys.
 	ticks  []region.Timestamp
 	ranked []uint32
@@ -70,7 +70,7 @@ type round struct {
 // stores and on what has changed. It returns the lowest timestamp promised for any captured key, or
 // 0 if there is no such key.
 func (f *Frontier) Advance() region.Timestamp {
-	f.sweep()
+	f.tidy()
 	f.refreshZones()
 	f.fresh, f.changed = f.fresh || f.changed, false
 	lowest := f.holds.Lowest(region.Range{})
@@ -142,7 +142,7 @@ func (z *zoning) reorder() {
 
 // lowestTick returns the least tick of some sources. Regions are scattered, so a zone with many is
 // likely to have one of the few that are furthest behind.
-func (r *round) lowestTick(sources []uint32) region.Timestamp {
+func (r *snapshot) lowestTick(sources []uint32) region.Timestamp {
 	for _, slot := range r.ranked[:len(sources)/32] {
 		if _, has := slices.BinarySearch(sources, slot); has {
 			return r.ticks[slot]
@@ -156,7 +156,7 @@ func (r *round) lowestTick(sources []uint32) region.Timestamp {
 }
 
 // lowestBetween returns the minimum over the zones from index from up to, not including, to.
-func (r *round) lowestBetween(from, to int) region.Timestamp {
+func (r *snapshot) lowestBetween(from, to int) region.Timestamp {
 	lowest, n := never, len(r.ordered)
 	for from, to = from+n, to+n; from < to; from, to = (from+1)/2, to/2 {
 		lowest = min(lowest, r.minima[from], r.minima[to-1])

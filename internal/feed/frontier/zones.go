@@ -23,7 +23,7 @@ type zoning struct {
 	// changed says that there has been a tick or a new view since the last Advance.
 	changed bool
 	watches []*Watch
-	round
+	snapshot
 }
 
 // zone is the keys from one cut to the next.

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 )
 
 // redialAfter is how long a store's failure answers for it, however many servers ask.
@@ -49,7 +50,7 @@ type follower struct {
 	id   uint32
 	// at belongs to the stream while the follower is joined.
 	at      storewire.Cursor
-	evicted chan struct{}
+	evicted wake.Signal
 }
 
 // scratch is space for one batch.
@@ -196,7 +197,7 @@ func (s *stream) broadcast(batch *storewire.Batch, space *scratch) error {
 		}
 		if !sent {
 			s.followers[f] = false
-			signal(f.evicted)
+			f.evicted.Raise()
 		}
 	}
 	return nil

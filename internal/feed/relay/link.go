@@ -148,7 +148,7 @@ func (l *link) receive(frame wire.Frame, batch *storewire.Batch) error {
 	case a == nil:
 	case frame.Op == opSilent:
 		a.silent.Store(true)
-		signal(a.route.news)
+		a.route.news.Raise()
 	case frame.Op != opBatch:
 		a.fail(fmt.Errorf("through %s: %w", l.address, frame.Err()))
 	default:

@@ -280,6 +280,11 @@ func (m *Mesh) Status() Status {
 	return Status{RelayedStores: m.hub.liveStreams(), Peers: max(len(m.members.Load().links)-1, 0)}
 }
 
+// Reaches reports whether a server has been heard lately.
+func (m *Mesh) Reaches(address string) bool {
+	return slices.ContainsFunc(m.members.Load().links, func(l *link) bool { return l.address == address && !l.quiet.Load() })
+}
+
 // Isolated reports whether stores are followed, and yet neither they nor any other server has been
 // heard for d.
 func (m *Mesh) Isolated(d time.Duration) bool {

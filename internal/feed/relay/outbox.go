@@ -8,11 +8,12 @@ import (
 
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/feed/beat"
 )
 
 const (
-	// writeGap is the least time between two small writes, so that many stores share a packet.
-	writeGap        = 10 * time.Millisecond
+	// After a smaller write the next waits for the beat, so that many stores share a packet.
 	smallWriteBytes = 64 << 10
 	// pingEvery is the longest that a connection goes without a write.
 	pingEvery = 100 * time.Millisecond
@@ -20,7 +21,7 @@ const (
 
 // outbox queues frames for one connection, so that whoever makes them never waits for its other end.
 type outbox struct {
-	wake chan struct{}
+	wake wake.Signal
 
 	mu  sync.Mutex
 	buf []byte
@@ -28,7 +29,7 @@ type outbox struct {
 	drained chan struct{}
 }
 
-func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1)} }
+func newOutbox() *outbox { return &outbox{wake: wake.NewSignal()} }
 
 // offer queues a copy of frame, unless limit bytes are waiting already.
 func (o *outbox) offer(frame []byte, limit int) bool {
@@ -38,7 +39,7 @@ func (o *outbox) offer(frame []byte, limit int) bool {
 		return false
 	}
 	o.buf = append(o.buf, frame...)
-	signal(o.wake)
+	o.wake.Raise()
 	return true
 }
 
@@ -100,14 +101,7 @@ func (o *outbox) write(ctx context.Context, conn net.Conn) {
 		spare = spoil.Slice(out)
 		if len(out) > 0 && len(out) < smallWriteBytes {
 			spare = wire.Recycle(spare)
-			time.Sleep(writeGap)
+			time.Sleep(beat.Until(time.Now(), beat.Relay, beat.Every))
 		}
-	}
-}
-
-func signal(to chan<- struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -104,7 +105,7 @@ func (p *peer) handle(ctx context.Context, frame wire.Frame) error {
 func (p *peer) follow(ctx context.Context, frame wire.Frame) error {
 	d := wire.Decode(frame.Body)
 	store, from := d.Uint(), storewire.Cursor{Run: d.Uint(), Position: d.Uint()}
-	f := &follower{peer: p, id: frame.ID, at: from, evicted: make(chan struct{}, 1)}
+	f := &follower{peer: p, id: frame.ID, at: from, evicted: wake.NewSignal()}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if d.Err() != nil || p.follows[f.id] != nil || len(p.follows) == maxFollows {

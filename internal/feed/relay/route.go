@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 type route struct {
 	mesh  *Mesh
 	store uint64
-	news  chan struct{}
+	news  wake.Signal
 	// attempts are by relay. One that has failed stays until it is tried again.
 	attempts map[*link]*attempt
 	current  atomic.Pointer[attempt]
@@ -54,7 +55,7 @@ type failure struct {
 
 // Follow delivers a store's events from a cursor on, until every relay has lost the store.
 func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
-	r := &route{mesh: m, store: store, news: make(chan struct{}, 1), attempts: map[*link]*attempt{}, deliver: deliver}
+	r := &route{mesh: m, store: store, news: wake.NewSignal(), attempts: map[*link]*attempt{}, deliver: deliver}
 	r.at.Store(&from)
 	m.heard.CompareAndSwap(0, int64(m.clock()))
 	defer r.close()
@@ -156,7 +157,7 @@ func (a *attempt) isDue() bool {
 
 func (a *attempt) fail(err error) {
 	a.failure.CompareAndSwap(nil, &failure{err, time.Now()})
-	signal(a.route.news)
+	a.route.news.Raise()
 }
 
 func (r *route) isPast(batch *storewire.Batch) bool {
@@ -174,7 +175,7 @@ func (a *attempt) deliver(batch *storewire.Batch) {
 	r.mesh.hear(r.mesh.clock())
 	a.heard.Store(true)
 	if wasSilent := a.silent.Swap(false); wasSilent || r.current.Load() != a {
-		signal(r.news)
+		r.news.Raise()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -185,6 +186,6 @@ func (a *attempt) deliver(batch *storewire.Batch) {
 	if err := r.deliver(batch); err != nil {
 		r.deliver = nil
 		r.refused.Store(new(err))
-		signal(r.news)
+		r.news.Raise()
 	}
 }

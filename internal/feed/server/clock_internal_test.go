@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
@@ -45,7 +46,8 @@ func onBench(t *testing.T, test func(*testing.T, *bench)) {
 		limits := changelog.Limits{MemoryBytes: 1 << 20}
 		b.Server = newServer(Config{Cluster: new(client.Client), Stores: b, Dir: t.TempDir(), MemoryBytes: captureReserve + leastServing + 2<<20, Limits: limits})
 		b.source.view.Store(&view{now: logBase})
-		b.source.start(region.Range{}, logBase)
+		b.source.attach(region.Range{}, logBase)
+		b.source.caughtUp()
 		b.resolve(logBase)
 		defer b.past.running.Wait()
 		defer b.serving.Wait()
@@ -128,7 +130,7 @@ func (l *listener) SendMsg(message any) error {
 	defer encoded.Free()
 	// Timers that are due at once, on many goroutines of one fake clock, crash the race detector.
 	if l.pause > 0 {
-		sleep(l.ctx, l.pause)
+		wake.Sleep(l.ctx, l.pause)
 	}
 	var response quarryv1.SubscribeResponse
 	err := proto.Unmarshal(encoded.Materialize(), &response)
@@ -196,7 +198,7 @@ func TestMessagesThinOutAsSubscribersCome(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
 		synctest.Wait()
-		for _, step := range []struct{ subscribers, millis int64 }{{1, 10}, {900, 10}, {3990, 40}, {7500, 75}, {20_000, 75}} {
+		for _, step := range []struct{ subscribers, millis int64 }{{1, 15}, {900, 15}, {4490, 45}, {7500, 75}, {20_000, 75}} {
 			for b.subscriberCount.Load() < step.subscribers {
 				_, err := b.admitOne()
 				require.NoError(t, err)
@@ -263,7 +265,7 @@ func TestAReadOfAnyLengthEndsAndKeepsItsProgress(t *testing.T) {
 				// Each change takes longer than a minute, and no call gets further than three.
 				var calls int
 				b.beforeYield = func(ctx context.Context, _ *region.Change) error {
-					if calls++; !sleep(ctx, 70*time.Second) || calls%4 == 0 {
+					if calls++; !wake.Sleep(ctx, 70*time.Second) || calls%4 == 0 {
 						return refusal.Unavailable.Because("the store has restarted")
 					}
 					return nil

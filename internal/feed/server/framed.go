@@ -74,7 +74,7 @@ func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 // request is something that a client has asked of one subscription. With no field but id, it is to end.
 type request struct {
 	id       uint32
-	admitted *stream
+	admitted *subscription
 	refused  error
 	credit   int64
 }
@@ -119,9 +119,9 @@ func (m *mux) decode(ctx context.Context, frame wire.Frame) (r request, err erro
 		if err := proto.Unmarshal(frame.Body, &asked); err != nil {
 			return r, err
 		}
-		st := &stream{id: frame.ID, credit: feedwire.InitialCredit}
-		if st.subscriber, r.refused = m.server.admit(ctx, &asked, &m.sender, func() { m.wakeStream(st) }); r.refused == nil {
-			r.admitted = st
+		sub := &subscription{id: frame.ID, credit: feedwire.InitialCredit}
+		if sub.subscriber, r.refused = m.server.admit(ctx, &asked, &m.sender, func() { m.wakeSubscription(sub) }); r.refused == nil {
+			r.admitted = sub
 		}
 	default:
 		err = wire.ErrMalformed

@@ -15,6 +15,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/transport/port"
 )
@@ -44,9 +45,9 @@ func (c encodedCodec) Marshal(message any) (mem.BufferSlice, error) {
 	return c.CodecV2.Marshal(message)
 }
 
-// grpcStream is a subscriber over gRPC. Its credit is HTTP/2's: it has one message in gRPC's queue at
+// grpcSubscription is a subscriber over gRPC. Its credit is HTTP/2's: it has one message in gRPC's queue at
 // a time, which is therefore in memory that is accounted for.
-type grpcStream struct {
+type grpcSubscription struct {
 	*subscriber
 	stream grpc.ServerStream
 	// sentAt is the time of the last message, and resumableAt of the last to carry a point to resume from.
@@ -66,8 +67,8 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		return err
 	}
 	defer remove()
-	wakeup := make(chan struct{}, 1)
-	sub, err := s.admit(ctx, request, from, func() { signal(wakeup) })
+	wakeup := wake.NewSignal()
+	sub, err := s.admit(ctx, request, from, func() { wakeup.Raise() })
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 	if err := stream.Send(&quarryv1.SubscribeResponse{After: uint64(sub.floor)}); err != nil {
 		return err
 	}
-	g := &grpcStream{subscriber: sub, stream: stream, sentAt: time.Now()}
+	g := &grpcSubscription{subscriber: sub, stream: stream, sentAt: time.Now()}
 	return refusal.From(g.run(ctx, wakeup))
 }
 
@@ -103,7 +104,7 @@ func (s *Server) addStream(address string) (remove func(), err error) {
 	}, nil
 }
 
-func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
+func (g *grpcSubscription) run(ctx context.Context, wakeup <-chan struct{}) error {
 	pace, due := pacer{moment: rand.Float64()}, time.NewTimer(longestRound)
 	defer due.Stop()
 	for {
@@ -131,7 +132,7 @@ func (g *grpcStream) run(ctx context.Context, wakeup <-chan struct{}) error {
 }
 
 // step sends the next message, if there is one, and waits until gRPC has written it.
-func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
+func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 	turn := g.awaitTurn(ctx)
 	buffers := g.server.memory.grpc
 	buf := buffers.borrow()
@@ -173,10 +174,12 @@ func (g *grpcStream) step(ctx context.Context) (more bool, err error) {
 	return more, g.send(ctx, [][]byte{*buf}, func() {})
 }
 
-func (g *grpcStream) keepAliveAt() time.Time { return g.sentAt.Add(streamKeepAlive - longestRound) }
+func (g *grpcSubscription) keepAliveAt() time.Time {
+	return g.sentAt.Add(streamKeepAlive - longestRound)
+}
 
 // awaitTurn waits for a turn if the stream is catching up, but not past the time for a keep-alive.
-func (g *grpcStream) awaitTurn(ctx context.Context) turn {
+func (g *grpcSubscription) awaitTurn(ctx context.Context) turn {
 	patience := time.Until(g.keepAliveAt())
 	if !g.catchingUp() || patience <= 0 {
 		return turn{}
@@ -191,7 +194,7 @@ func (g *grpcStream) awaitTurn(ctx context.Context) turn {
 }
 
 // send sends one message, and calls progress as each part of it is written.
-func (g *grpcStream) send(ctx context.Context, parts [][]byte, progress func()) error {
+func (g *grpcSubscription) send(ctx context.Context, parts [][]byte, progress func()) error {
 	g.sender.blockedSince.Store(time.Now().UnixNano())
 	defer func() {
 		g.sender.blockedSince.Store(0)

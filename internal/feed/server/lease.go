@@ -59,7 +59,7 @@ type measurement struct {
 	marks       []capture.Mark
 }
 
-// measure is apart from renew, since it takes turns at the capture's lock, and a busy server must keep its lease.
+// measure is apart from renew, since it waits for the capture's lock, and a busy server must keep its lease.
 func (s *Server) measure(context.Context) error {
 	v := s.source.view.Load()
 	cutoff := s.lease.cutoff(sighting{v.now, time.Now()})
@@ -80,9 +80,12 @@ func (s *Server) renew(ctx context.Context) error {
 		return errGivingWay
 	}
 	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
-	request.Subscriptions, request.Subscribers = subscriptionLoad(s.spans.list(), v)
+	request.Subscriptions, request.Subscribers = subscriptionLoad(s.source.listSpans(), v)
 	if measured := s.measured.Load(); measured != nil && measured.shard == held {
 		s.lease.report(request, measured, region.Timestamp(s.source.resolved.Load()))
+	}
+	if request.GetCaughtUp() {
+		s.source.caughtUp()
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*renewEvery)
 	defer cancel()
@@ -93,38 +96,20 @@ func (s *Server) renew(ctx context.Context) error {
 	if s.lease.givenUp.Store(response.GetGivenUp()); response.GetGeneration() == s.lease.generation {
 		return nil
 	}
+	// The answer has only this server's own shard. If the list is of yet another layout, the next renewal will be too.
+	directory, err := s.cluster.FeedDirectory(ctx)
+	if err != nil || directory.GetShards().GetGeneration() != response.GetGeneration() {
+		return err
+	}
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
 	s.lease.adopted = sighting{s.source.view.Load().now, time.Now()}
-	s.source.adopt(response.GetShard())
+	s.source.adopt(newLayout(directory.GetShards()), response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
 }
 
-// adopt starts each range of a shard from its saved point. The keys of the last shard linger.
-func (s *source) adopt(given *quarryv1.FeedShard) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if given == nil {
-		s.shard.Store(nil)
-		return
-	}
-	v, keys, progress := s.view.Load(), wire.RangeFromProto(given.GetRange()), given.GetProgress()
-	for _, lagging := range progress.GetLagging() {
-		if held := wire.RangeFromProto(lagging.GetRange()); covers(keys, held) {
-			s.start(held, region.Timestamp(lagging.GetCaptured()))
-		}
-	}
-	s.start(keys, v.resumePoint(progress))
-	s.shard.Store(&keys)
-}
-
-// resumePoint returns where to start a shard's healthy keys.
-func (v *view) resumePoint(progress *quarryv1.CaptureProgress) region.Timestamp {
-	return v.startPoint(region.Timestamp(progress.GetResumeAfter()))
-}
-
-// report says in a renewal how far the shard has come. resolved is of all the keys captured: wide
-// subscribers that move to a server need those outside its shard too.
+// report says in a renewal how far the shard has come. resolved is of all the keys captured, those
+// that the server stands by for included.
 func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, measured *measurement, resolved region.Timestamp) {
 	adopted := l.adopted.timestamp
 	behind := resolved <= adopted || slices.ContainsFunc(measured.marks, func(mark capture.Mark) bool { return mark.Resolved <= adopted })

@@ -19,9 +19,6 @@ const loadSampleKeys = 4096
 
 // writeSample is an even sample of the keys changed since it was last taken.
 type writeSample struct {
-	// size is the most keys that it has.
-	size int
-
 	mu    sync.Mutex
 	keys  [][]byte
 	since time.Time
@@ -39,7 +36,7 @@ func (w *writeSample) add(encoded []byte, count int) {
 		}
 		count -= w.skip + 1
 		w.keys = append(w.keys, bytes.Clone(change.Key[:min(len(change.Key), shard.MaxBoundaryBytes)]))
-		if len(w.keys) == w.size {
+		if len(w.keys) == loadSampleKeys {
 			w.keys = slices.DeleteFunc(w.keys, func([]byte) bool { return rand.IntN(2) == 0 })
 			w.thinning++
 		}
@@ -48,18 +45,12 @@ func (w *writeSample) add(encoded []byte, count int) {
 	w.skip -= count
 }
 
-// take returns the sample, how many changes each key stands for and over how long, and starts another.
-func (w *writeSample) take() (keys [][]byte, each float64, over time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	keys, each, over = w.keys, float64(int(1)<<w.thinning), time.Since(w.since)
-	w.keys, w.since, w.thinning, w.skip = nil, time.Now(), 0, 0
-	return keys, each, over
-}
-
-// load takes the sample, and returns the rate of changes within keys, which may be nil.
+// load returns the rate of changes within keys, which may be nil, and starts another sample.
 func (w *writeSample) load(keys *region.Range) *quarryv1.KeyLoad {
-	sample, each, over := w.take()
+	w.mu.Lock()
+	sample, each, over := w.keys, float64(int(1)<<w.thinning), time.Since(w.since)
+	w.keys, w.since, w.thinning, w.skip = nil, time.Now(), 0, 0
+	w.mu.Unlock()
 	sample = slices.DeleteFunc(sample, func(key []byte) bool { return keys == nil || !keys.Contains(key) })
 	slices.SortFunc(sample, bytes.Compare)
 	return keyLoad(sample, each/over.Seconds())

@@ -75,19 +75,19 @@ const narrowBytes = 4 << 10
 
 // sendBuffers lends wide buffers while its share lasts, and then narrow ones. Nobody waits for one.
 type sendBuffers struct {
-	turns        *semaphore.Weighted
+	wideLeft     *semaphore.Weighted
 	wide, narrow sync.Pool
 }
 
 func newSendBuffers(share int64, wideBytes int) *sendBuffers {
-	b := &sendBuffers{turns: semaphore.NewWeighted(share / int64(wideBytes))}
+	b := &sendBuffers{wideLeft: semaphore.NewWeighted(share / int64(wideBytes))}
 	b.wide.New = func() any { return new(make([]byte, 0, wideBytes)) }
 	b.narrow.New = func() any { return new(make([]byte, 0, narrowBytes)) }
 	return b
 }
 
 func (b *sendBuffers) borrow() *[]byte {
-	if b.turns.TryAcquire(1) {
+	if b.wideLeft.TryAcquire(1) {
 		return b.wide.Get().(*[]byte)
 	}
 	return b.narrow.Get().(*[]byte)
@@ -98,7 +98,7 @@ func (b *sendBuffers) giveBack(buf *[]byte, unused bool) {
 	pool := &b.narrow
 	if cap(*buf) > narrowBytes {
 		pool = &b.wide
-		b.turns.Release(1)
+		b.wideLeft.Release(1)
 	}
 	if unused {
 		*buf = spoil.Slice(*buf)

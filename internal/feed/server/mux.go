@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
@@ -23,7 +24,7 @@ const (
 	queuedRequests = 64
 	// leastRoom is the least that a batch is given of the send buffer.
 	leastRoom = narrowBytes / 2
-	// stepsPerTurn bounds a turn in which streams find little to send.
+	// stepsPerTurn bounds a turn in which subscriptions find little to send.
 	stepsPerTurn = 16
 )
 
@@ -38,13 +39,15 @@ type mux struct {
 	conn     net.Conn
 	requests chan request
 	pace     pacer
-	sweep    changelog.Sweep
+	// peer says that the connection carries imports, on which all of another server's subscribers wait.
+	peer  bool
+	sweep changelog.Sweep
 
-	byID    map[uint32]*stream
-	byStart *btree.BTreeG[*stream]
-	due     []*stream
-	// Streams with more to send wait in backlog, or in behind if they need one of the server's turns.
-	backlog, behind []*stream
+	byID    map[uint32]*subscription
+	byStart *btree.BTreeG[*subscription]
+	due     []*subscription
+	// Subscriptions with more to send wait in backlog, or in behind if they need one of the server's turns.
+	backlog, behind []*subscription
 	turn            turn
 
 	// buf is borrowed while there is something to write. err is the first failure to.
@@ -54,16 +57,16 @@ type mux struct {
 	aliveAt time.Time
 
 	wokenMu sync.Mutex
-	woken   []*stream
-	wakeup  chan struct{}
+	woken   []*subscription
+	wakeup  wake.Signal
 }
 
-// stream is a subscriber on a mux.
-type stream struct {
+// subscription is a subscriber on a mux.
+type subscription struct {
 	*subscriber
 	id     uint32
 	credit int64
-	// inBacklog says that the stream is in backlog or behind, and so is left out of rounds.
+	// inBacklog says that the subscription is in backlog or behind, and so is left out of rounds.
 	inBacklog, closed bool
 	// resolvable and idle are this round's.
 	resolvable region.Timestamp
@@ -73,13 +76,13 @@ type stream struct {
 }
 
 func newMux(s *Server, conn net.Conn) *mux {
-	startsFirst := func(a, b *stream) bool {
+	startsFirst := func(a, b *subscription) bool {
 		return cmp.Or(bytes.Compare(a.span.keys.Start, b.span.keys.Start), cmp.Compare(a.id, b.id)) < 0
 	}
 	return &mux{
 		sender: sender{address: conn.RemoteAddr().String()}, server: s, conn: conn, pace: pacer{moment: rand.Float64()},
 		requests: make(chan request, queuedRequests),
-		byID:     map[uint32]*stream{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: make(chan struct{}, 1),
+		byID:     map[uint32]*subscription{}, byStart: btree.NewBTreeGOptions(startsFirst, btree.Options{NoLocks: true}), wakeup: wake.NewSignal(),
 	}
 }
 
@@ -109,7 +112,7 @@ func (m *mux) run(ctx context.Context) error {
 				return errGivingWay
 			}
 			// The round needs the period that follows it, to tell whether a keep-alive can wait.
-			m.pace.adjust(m.server.usualPeriod())
+			m.pace.adjust(m.period())
 			m.round()
 			m.flush()
 			due.Reset(m.pace.wait(time.Now()))
@@ -129,7 +132,14 @@ func (m *mux) run(ctx context.Context) error {
 	return m.err
 }
 
-// catchUp serves the streams that are behind, up to one write or stepsPerTurn, and ends the turn.
+func (m *mux) period() time.Duration {
+	if m.peer {
+		return periodFor(1, int64(len(m.byID)))
+	}
+	return m.server.usualPeriod()
+}
+
+// catchUp serves the subscriptions that are behind, up to one write or stepsPerTurn, and ends the turn.
 func (m *mux) catchUp() {
 	m.wrote = false
 	for steps := 0; steps < stepsPerTurn && len(m.behind) > 0 && !m.wrote; steps++ {
@@ -143,8 +153,8 @@ func (m *mux) close() {
 	for len(m.requests) > 0 {
 		(<-m.requests).discard(m.server)
 	}
-	for _, st := range m.byID {
-		m.remove(st)
+	for _, sub := range m.byID {
+		m.remove(sub)
 	}
 	if m.buf != nil {
 		m.server.memory.framed.giveBack(m.buf, true)
@@ -152,57 +162,58 @@ func (m *mux) close() {
 }
 
 func (m *mux) handle(r request) {
-	st := m.byID[r.id]
+	sub := m.byID[r.id]
 	switch {
-	case st != nil && r.credit > 0:
-		if st.credit += r.credit; st.credit <= r.credit {
-			m.enqueue(st)
+	case sub != nil && r.credit > 0:
+		if sub.credit += r.credit; sub.credit <= r.credit {
+			sub.movedAt = time.Now()
+			m.enqueue(sub)
 		}
-	case st != nil:
-		m.remove(st)
+	case sub != nil:
+		m.remove(sub)
 	}
 	switch {
 	case r.refused != nil:
 		m.refuse(r.id, r.refused)
 	case r.admitted != nil:
-		m.byID[r.id] = r.admitted
+		m.byID[r.id], m.peer = r.admitted, r.admitted.peer
 		m.byStart.Set(r.admitted)
 		m.send(r.id, feedwire.OpBatch, m.room(), 0)
 		m.enqueue(r.admitted)
 	}
 }
 
-func (m *mux) remove(st *stream) {
-	delete(m.byID, st.id)
-	m.byStart.Delete(st)
-	if st.closed = true; st.large != nil {
-		st.large.letGo()
+func (m *mux) remove(sub *subscription) {
+	delete(m.byID, sub.id)
+	m.byStart.Delete(sub)
+	if sub.closed = true; sub.large != nil {
+		sub.large.letGo()
 	}
-	m.server.dismiss(st.subscriber)
+	m.server.dismiss(sub.subscriber)
 }
 
-func (m *mux) enqueue(st *stream) {
+func (m *mux) enqueue(sub *subscription) {
 	switch {
-	case st.inBacklog:
-	case st.catchingUp():
-		m.behind = append(m.behind, st)
+	case sub.inBacklog:
+	case sub.catchingUp() && !sub.peer:
+		m.behind = append(m.behind, sub)
 	default:
-		m.backlog = append(m.backlog, st)
+		m.backlog = append(m.backlog, sub)
 	}
-	st.inBacklog = true
+	sub.inBacklog = true
 }
 
-func dequeue(queue *[]*stream) *stream {
-	st := (*queue)[0]
-	(*queue)[0], *queue, st.inBacklog = nil, (*queue)[1:], false
-	return st
+func dequeue(queue *[]*subscription) *subscription {
+	sub := (*queue)[0]
+	(*queue)[0], *queue, sub.inBacklog = nil, (*queue)[1:], false
+	return sub
 }
 
-func (m *mux) wakeStream(st *stream) {
+func (m *mux) wakeSubscription(sub *subscription) {
 	m.wokenMu.Lock()
 	defer m.wokenMu.Unlock()
-	m.woken = append(m.woken, st)
-	signal(m.wakeup)
+	m.woken = append(m.woken, sub)
+	m.wakeup.Raise()
 }
 
 func (m *mux) takeWoken() {
@@ -210,8 +221,8 @@ func (m *mux) takeWoken() {
 	woken := m.woken
 	m.woken = nil
 	m.wokenMu.Unlock()
-	for _, st := range woken {
-		m.enqueue(st)
+	for _, sub := range woken {
+		m.enqueue(sub)
 	}
 }
 
@@ -224,44 +235,44 @@ func (m *mux) round() {
 		// Each round costs the mux its place in the queue for turns, so in a long queue it would get none.
 		m.catchUp()
 	}
-	due := m.dueStreams()
+	due := m.dueSubscriptions()
 	defer m.dismissStranded(due, now)
-	// A sweep searches the blocks as a read does, so one stream alone would only search them twice.
+	// A sweep searches the blocks as a read does, so one subscription alone would only search them twice.
 	if len(due) == 1 {
 		m.step(due[0], now)
 		return
 	}
 	m.sweep.Begin(m.server.log)
-	for _, st := range due {
-		st.idle = st.large == nil && st.skip(&m.sweep, st.resolvable)
+	for _, sub := range due {
+		sub.idle = sub.large == nil && sub.skip(&m.sweep, sub.resolvable)
 	}
 	m.sweep.End()
-	for _, st := range due {
-		if st.idle {
-			m.finishBatch(st, m.room(), now)
+	for _, sub := range due {
+		if sub.idle {
+			m.finishBatch(sub, m.room(), now)
 		} else {
-			m.step(st, now)
+			m.step(sub, now)
 		}
 	}
 }
 
 // dismissStranded ends a round.
-func (m *mux) dismissStranded(due []*stream, now time.Time) {
-	for _, st := range due {
-		if !st.closed && st.stranded(now) {
-			m.remove(st)
-			m.refuse(st.id, errStranded)
+func (m *mux) dismissStranded(due []*subscription, now time.Time) {
+	for _, sub := range due {
+		if !sub.closed && sub.stranded(now) {
+			m.remove(sub)
+			m.refuse(sub.id, errStranded)
 		}
 	}
 	clear(due)
 }
 
-// dueStreams returns the streams that take part in a round, in key order, each with what is available.
-func (m *mux) dueStreams() []*stream {
+// dueSubscriptions returns the subscriptions that take part in a round, in key order, each with what is available.
+func (m *mux) dueSubscriptions() []*subscription {
 	m.due = m.due[:0]
-	m.byStart.Scan(func(st *stream) bool {
-		if !st.inBacklog && st.credit > 0 {
-			st.resolvable, m.due = st.available(), append(m.due, st)
+	m.byStart.Scan(func(sub *subscription) bool {
+		if !sub.inBacklog && sub.credit > 0 {
+			sub.resolvable, m.due = sub.available(), append(m.due, sub)
 		}
 		return true
 	})

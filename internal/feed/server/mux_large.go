@@ -58,22 +58,22 @@ func (l *largeChange) letGo() {
 }
 
 // offerLarge is a Batch's Pin. It lets the session pass only a change that has been sent.
-func (st *stream) offerLarge(block *changelog.Block, encoded []byte) (sent bool) {
+func (sub *subscription) offerLarge(block *changelog.Block, encoded []byte) (sent bool) {
 	var change region.Change
 	feedwire.ReadChange(encoded, &change)
-	if st.large == nil {
+	if sub.large == nil {
 		l := &largeChange{key: bytes.Clone(change.Key), timestamp: change.Timestamp, length: len(encoded)}
-		if l.hold(st.server.pins, block, encoded) {
-			st.large = l
+		if l.hold(sub.server.pins, block, encoded) {
+			sub.large = l
 		}
 		return false
 	}
-	switch l, same := st.large, st.large.timestamp == change.Timestamp && bytes.Equal(st.large.key, change.Key); {
+	switch l, same := sub.large, sub.large.timestamp == change.Timestamp && bytes.Equal(sub.large.key, change.Key); {
 	case l.finished():
-		st.large = nil
+		sub.large = nil
 		return same
 	case same:
-		l.hold(st.server.pins, block, encoded)
+		l.hold(sub.server.pins, block, encoded)
 	default:
 		l.lost = true
 	}

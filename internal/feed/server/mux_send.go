@@ -9,65 +9,69 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-// step sends a stream its next message, if it has one and the credit for it.
-func (m *mux) step(st *stream, now time.Time) {
-	if st.closed || st.credit <= 0 || m.err != nil {
+// step sends a subscription its next message, if it has one and the credit for it.
+func (m *mux) step(sub *subscription, now time.Time) {
+	if sub.closed || sub.credit <= 0 || m.err != nil {
 		return
 	}
 	room := m.room()
-	room = room[:0:min(int64(cap(room)), max(st.credit, feedwire.Overdraft))]
+	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
 	var err error
 	more := true
-	if rest := st.large.unsent(); len(rest) > 0 {
-		m.sendPart(st, rest, room, now)
+	if rest := sub.large.unsent(); len(rest) > 0 {
+		m.sendPart(sub, rest, room, now)
+		// A peer gets the parts together, or it might have to hold one such change for each import.
+		for rest = sub.large.unsent(); sub.peer && len(rest) > 0; rest = sub.large.unsent() {
+			m.sendPart(sub, rest, m.room(), now)
+		}
 	} else {
-		more, err = m.sendBatch(st, room, now)
+		more, err = m.sendBatch(sub, room, now)
 	}
 	switch {
 	case err != nil:
-		m.remove(st)
-		m.refuse(st.id, err)
-	case st.credit <= 0:
-		st.phase.Store(&phaseStalled)
+		m.remove(sub)
+		m.refuse(sub.id, err)
+	case sub.credit <= 0:
+		sub.phase.Store(&phaseStalled)
 	case more:
-		m.enqueue(st)
+		m.enqueue(sub)
 	}
 }
 
-func (m *mux) sendBatch(st *stream, room []byte, now time.Time) (more bool, err error) {
-	before := st.large
+func (m *mux) sendBatch(sub *subscription, room []byte, now time.Time) (more bool, err error) {
+	before := sub.large
 	if before != nil {
 		room = room[:0:0] // so that the next change is offered, whatever its length
 	}
-	batch := changelog.Batch{Changes: room, Pin: st.offerLarge}
-	more, err = st.produce(&batch)
+	batch := changelog.Batch{Changes: room, Pin: sub.offerLarge}
+	more, err = sub.produce(&batch)
 	switch {
 	case err != nil:
 		return false, err
-	case st.large != nil && st.large.lost:
+	case sub.large != nil && sub.large.lost:
 		return false, errLargeLost
-	case st.large == nil || st.large.finished():
-		m.finishBatch(st, batch.Changes, now)
+	case sub.large == nil || sub.large.finished():
+		m.finishBatch(sub, batch.Changes, now)
 	}
-	return more || st.large != before || len(st.large.unsent()) > 0, nil
+	return more || sub.large != before || len(sub.large.unsent()) > 0, nil
 }
 
-func (m *mux) finishBatch(st *stream, changes []byte, now time.Time) {
-	if resolved := st.resolve(now); resolved != 0 || len(changes) > 0 {
-		st.credit -= int64(len(changes))
-		m.send(st.id, feedwire.OpBatch, changes, resolved)
+func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
+	if resolved := sub.resolve(now); resolved != 0 || len(changes) > 0 {
+		sub.credit -= int64(len(changes))
+		m.send(sub.id, feedwire.OpBatch, changes, resolved)
 	}
 }
 
-func (m *mux) sendPart(st *stream, rest, room []byte, now time.Time) {
+func (m *mux) sendPart(sub *subscription, rest, room []byte, now time.Time) {
 	part, op := room[:copy(room[:cap(room)], rest)], feedwire.OpPart
-	st.large.pin.touch()
-	if st.large.sent += len(part); st.large.finished() {
-		st.large.letGo()
+	sub.large.pin.touch()
+	if sub.large.sent += len(part); sub.large.finished() {
+		sub.large.letGo()
 		op = feedwire.OpBatch
 	}
-	st.credit, st.movedAt = st.credit-int64(len(part)), now
-	m.send(st.id, op, part, 0)
+	sub.credit, sub.movedAt = sub.credit-int64(len(part)), now
+	m.send(sub.id, op, part, 0)
 }
 
 // room returns the place in the send buffer for the next frame's changes, of at least leastRoom.

@@ -1,18 +1,17 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"quarry.example/quarry/server/internal/feed/beat"
+)
 
 const (
 	// A write to a socket costs far more than the changes in it, and each message wakes a subscriber. So
 	// every connection, gRPC stream and subscription adds to the time between rounds of messages.
 	senderShare       = 100 * time.Microsecond
 	subscriptionShare = 10 * time.Microsecond
-	shortestRound     = 10 * time.Millisecond
-	longestRound      = 75 * time.Millisecond
-	// Waking a thread costs as much as a write, so rounds begin together: at multiples of roundStep,
-	// and at no more than a few moments of each period.
-	roundStep = 5 * time.Millisecond
-	moments   = 5
+	longestRound      = 5 * beat.Every
 
 	// TCP cannot slow a connection that has one packet under way at a time. A network that is full of
 	// such packets sheds its load by chance, and the unlucky wait out timeouts that double into seconds.
@@ -32,8 +31,12 @@ const (
 
 // usualPeriod returns the time between a sender's rounds, on a network with room.
 func (s *Server) usualPeriod() time.Duration {
-	period := time.Duration(s.senderCount.Load())*senderShare + time.Duration(s.subscriberCount.Load())*subscriptionShare
-	return min(max(period.Round(roundStep), shortestRound), longestRound)
+	return periodFor(s.senderCount.Load(), s.subscriberCount.Load())
+}
+
+func periodFor(senders, subscriptions int64) time.Duration {
+	period := time.Duration(senders)*senderShare + time.Duration(subscriptions)*subscriptionShare
+	return min(max(period.Round(beat.Every), beat.Every), longestRound)
 }
 
 // pathState is what TCP knows of the way to a client.
@@ -84,6 +87,5 @@ func (p *pacer) wait(now time.Time) time.Duration {
 	if p.slowed > p.usual {
 		return p.slowed
 	}
-	moment := (p.usual * time.Duration(p.moment*moments) / moments).Truncate(roundStep)
-	return p.usual - (time.Duration(now.UnixNano())+moment)%p.usual
+	return beat.Until(now, time.Duration(p.moment*float64(p.usual)).Truncate(beat.Every), p.usual)
 }

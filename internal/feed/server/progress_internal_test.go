@@ -19,6 +19,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -71,7 +72,7 @@ func TestWhoeverIsAdmittedFinishes(t *testing.T) {
 					unfinished.Add(1)
 					b.serving.Go(func() {
 						got, err := read(request, pause)
-						for errors.Is(err, errNotAdmitted) && sleep(b.ctx, time.Second+pause) {
+						for errors.Is(err, errNotAdmitted) && wake.Sleep(b.ctx, time.Second+pause) {
 							got, err = read(request, pause)
 						}
 						if want := (end - first) * perKey; err != nil || got != want {
@@ -163,7 +164,7 @@ func (b *bench) readFramed(request *quarryv1.SubscribeRequest, pause time.Durati
 			if err = errors.Join(refused, err); err != nil || resolved == logBase {
 				return len(seen), err
 			}
-			if len(data) > 0 && sleep(ctx, pause) {
+			if len(data) > 0 && wake.Sleep(ctx, pause) {
 				m.requests <- grant(len(data))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
@@ -47,7 +48,7 @@ func (s *scan) run(ctx context.Context) {
 	defer s.stop()
 	pauses := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 1.6, MaxInterval: time.Second}
 	err := s.read(ctx)
-	for err != nil && refusal.Retryable(err) && sleep(ctx, pauses.NextBackOff()) {
+	for err != nil && refusal.Retryable(err) && wake.Sleep(ctx, pauses.NextBackOff()) {
 		err = s.read(ctx)
 	}
 	s.mu.Lock()
@@ -134,7 +135,7 @@ func (p *past) awaitRoom(ctx context.Context, wanted *page, size int) (*holding,
 		if reserved := p.memory.pages.reserve(int64(size)); reserved != nil {
 			return reserved, nil
 		}
-		if !sleep(ctx, roomPoll) {
+		if !wake.Sleep(ctx, roomPoll) {
 			return nil, ctx.Err()
 		}
 	}

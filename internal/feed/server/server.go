@@ -1,8 +1,8 @@
 // Package server is the feed server. It fills one shared log of changes, and serves subscribers
 // from it over gRPC and over the Go client's framed protocol.
 //
-// A server captures the shard that it holds the lease of, and on demand whatever else its subscribers
-// need. Leases only place work: two servers capturing one range cost time, never a right answer.
+// A server captures the shard that it holds the lease of and one other, and imports from its peers whatever
+// else its subscribers need. Leases only place work: any number of servers may capture one range.
 // A server keeps nothing that the stores cannot give again, so it may be
 // killed at any moment, and a subscriber may resume on any other.
 package server
@@ -21,8 +21,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/changelog"
@@ -75,14 +77,15 @@ type Server struct {
 	port    *port.Server
 	started region.Timestamp
 
-	direct   *capture.Direct
-	mesh     *relay.Mesh
-	source   *source
+	direct *capture.Direct
+	mesh   *relay.Mesh
+	source *source
+	// hangUp ends the connections that carry imports.
+	hangUp   context.CancelFunc
 	lease    lease
 	measured atomic.Pointer[measurement]
 
 	log    *changelog.Log
-	spans  *spans
 	past   *past
 	memory memory
 	turns  turns
@@ -134,8 +137,9 @@ func newServer(config Config) *Server {
 	if config.Stores == nil {
 		config.Stores = newRealStores(capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger})
 	}
-	s.source = newSource(config.Advertise, s.log, config.Stores, s.mesh)
-	s.spans = newSpans(s.source)
+	var life context.Context
+	life, s.hangUp = context.WithCancel(context.Background())
+	s.source = newSource(config, s.log, s.mesh, feedconn.NewPool(life, config.TLS))
 	s.past, s.pins, s.patientPins = newPast(config.Stores, &s.memory), newPins(s.memory.large), newPins(s.memory.patientLarge)
 	return s
 }
@@ -148,6 +152,7 @@ func (s *Server) Address() string { return s.config.Advertise }
 func (s *Server) Run(ctx context.Context) error {
 	defer s.log.Close()
 	defer s.direct.Close()
+	defer s.hangUp()
 	if err := s.join(ctx); err != nil {
 		_ = s.port.Close()
 		if ctx.Err() != nil {
@@ -161,14 +166,14 @@ func (s *Server) Run(ctx context.Context) error {
 	running, alive := errgroup.WithContext(ctx)
 	running.Go(func() error { return s.source.capture.Run(alive) })
 	for _, run := range []func(context.Context){
-		s.mesh.Run, s.source.advance, s.source.shed, s.port.Serve,
+		s.mesh.Run, s.source.advance, s.port.Serve,
 		s.repeat(0, "spilling the log to disk", s.trim),
 		s.repeat(refreshEvery, "reading the feed registry", s.refresh),
 		s.repeat(registerEvery, "registering", s.register),
 		s.repeat(renewEvery, "measuring progress", s.measure),
 		s.repeat(renewEvery, "renewing the lease", s.renew),
 		s.repeat(refreshEvery, "checking who is in reach", s.source.checkReach),
-		s.repeat(sweepEvery, "sweeping the captured ranges", s.sweep),
+		s.repeat(reviewEvery, "reviewing the shards", s.source.review),
 	} {
 		running.Go(func() error {
 			run(alive)
@@ -189,13 +194,13 @@ func (s *Server) join(ctx context.Context) error {
 			err = s.refresh(ctx)
 		}
 		if err == nil {
-			err = s.register(ctx)
+			err = cmp.Or(s.source.review(ctx), s.register(ctx))
 		}
 		if err == nil || ctx.Err() != nil || !refusal.Retryable(err) {
 			return err
 		}
 		s.config.Logger.Warn("waiting for the metadata service", "error", err)
-		sleep(ctx, retryPause)
+		wake.Sleep(ctx, retryPause)
 	}
 }
 
@@ -235,16 +240,11 @@ func (s *Server) refresh(ctx context.Context) error {
 	return nil
 }
 
-func (s *Server) sweep(context.Context) error {
-	s.source.sweep(s.spans.list())
-	return nil
-}
-
 // repeat returns a loop that does a chore until its context ends, and logs the first of each run of failures.
 func (s *Server) repeat(every time.Duration, chore string, do func(context.Context) error) func(context.Context) {
 	return func(ctx context.Context) {
 		var lastFailure time.Time
-		for alive := true; alive; alive = sleep(ctx, every) {
+		for alive := true; alive; alive = wake.Sleep(ctx, every) {
 			if err := do(ctx); err != nil && ctx.Err() == nil {
 				if time.Since(lastFailure) > time.Minute {
 					s.config.Logger.Warn(chore+" failed", "error", err)
@@ -253,13 +253,4 @@ func (s *Server) repeat(every time.Duration, chore string, do func(context.Conte
 			}
 		}
 	}
-}
-
-// sleep reports whether ctx is still alive after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

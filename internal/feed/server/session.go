@@ -57,7 +57,7 @@ var (
 )
 
 func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func()) *session {
-	n := &session{server: s, span: s.spans.acquire(keys, after), floor: after, wake: wake, reach: longestReach}
+	n := &session{server: s, span: s.source.acquire(keys, after), floor: after, wake: wake, reach: longestReach}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)
@@ -67,7 +67,7 @@ func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func
 func (s *session) close() {
 	s.cursor.Close()
 	s.releaseScan()
-	s.server.spans.release(s.span)
+	s.server.source.release(s.span)
 	if s.page != nil {
 		s.server.past.leave(s.page, s)
 	}
@@ -97,7 +97,7 @@ func (s *session) inContents() bool { return s.query != nil && s.query.contents 
 func (s *session) catchingUp() bool { return s.query != nil || s.late }
 
 // available returns how far the session's range is resolved.
-func (s *session) available() region.Timestamp { return s.server.spans.resolved(s.span) }
+func (s *session) available() region.Timestamp { return s.span.resolved() }
 
 // next fills out with the changes that come next, and moves the floor. It reports whether another
 // step would get further at once.
@@ -183,12 +183,12 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	q.from, done = block.ReadFrom(out, wanted, q.from)
 	s.given += out.Size()
 	if done {
-		s.turnPage()
+		s.nextPage()
 	}
 	return done || out.Size() > 0, nil
 }
 
-func (s *session) turnPage() {
+func (s *session) nextPage() {
 	q, p, windowBytes := s.query, s.page, s.server.past.windowBytes
 	s.page, q.from = nil, p.next
 	switch {

@@ -35,7 +35,9 @@ func later(ts region.Timestamp, d time.Duration) region.Timestamp {
 
 // readOver subscribes on one server, and reads as far as ts. It counts a change that is repeated once.
 func (f *feedServer) readOver(keys region.Range, after, ts region.Timestamp) (changes int) {
-	stream, err := f.Subscribe(f.world.ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys), After: uint64(after)})
+	ctx, cancel := context.WithCancel(f.world.ctx)
+	defer cancel()
+	stream, err := f.Subscribe(ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys), After: uint64(after)})
 	require.NoError(f.world.t, err)
 	type identity struct {
 		key       string
@@ -182,64 +184,29 @@ func TestShardsFollowWritesAndSubscribersFollowShards(t *testing.T) {
 	})
 }
 
-func TestSpareKeysAreWarmUntilTheyCostTooMuch(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	w.serve(changelog.Limits{})
-	first := w.newest
-	w.serve(changelog.Limits{})
-	captures := []*fakeCapture{first, w.newest}
-	w.awaitShards(2)
-	capturing := func(key []byte) (count int) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		for _, c := range captures {
-			if c.after.At(key) != 0 {
-				count++
-			}
-		}
-		return count
-	}
-	hot := key(0)
-	w.await("warming", func() bool { return capturing(hot) == 2 })
-	require.Eventually(t, func() bool {
-		w.mu.Lock()
-		w.committed = nil
-		w.mu.Unlock()
-		w.write(5000, 1, 1)
-		return capturing(hot) == 1 && max(capturing([]byte{0}), capturing([]byte{0xff})) == 2
-	}, patience, 20*time.Millisecond, "shedding only the hot shard")
-	w.await("taking back", func() bool { return capturing(hot) == 2 })
-}
-
-// unversioned is a metadata service whose replicas do not all know of shards yet, and whose map is too
-// large to keep warm.
+// unversioned is a metadata service whose replicas do not all know of shards yet.
 type unversioned struct{ *client.Client }
 
 func (u unversioned) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
 	directory, err := u.Client.FeedDirectory(ctx)
-	return &quarryv1.ListFeedServersResponse{Servers: directory.GetServers(), Regions: 1 << 30}, err
+	return &quarryv1.ListFeedServersResponse{Servers: directory.GetServers()}, err
 }
 
-func TestWithoutShardsAServerCapturesOnDemand(t *testing.T) {
+func TestWithoutShardsAServerCapturesEveryKeyOnceAnyIsWanted(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	s := f.serveWith(server.Config{Cluster: unversioned{f.client}})
 	last := f.stores[0].put(0, 1000)
-	narrow := f.follow(client.SubscribeOptions{Range: keys(0, 10)})
-	narrow.expect(last)
-	require.EqualValues(t, 10, s.status().GetChanges())
-
+	require.Zero(t, s.status().GetCapturedRanges())
 	var many []*follower
 	for i := range 200 {
 		many = append(many, f.follow(client.SubscribeOptions{Range: keys(20+2*i, 21+2*i)}))
 	}
-	for _, follower := range append(many, narrow) {
+	for _, follower := range many {
 		follower.expect(last)
 		require.NoError(t, follower.Close())
 	}
-	require.Less(t, s.status().GetCapturedRanges(), uint32(150))
-	s.await("letting go", func(status *quarryv1.FeedStatusResponse) bool { return status.GetCapturedRanges() == 0 })
+	require.EqualValues(t, 1, s.status().GetCapturedRanges())
 	f.follow(client.SubscribeOptions{}).expect(f.stores[0].put(0, 1000))
 	require.Empty(t, f.shards())
 }

@@ -2,46 +2,53 @@ package server
 
 import (
 	"context"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/relay"
 )
 
 const (
-	// sealEvery is how long a change may wait for others to share its block.
-	sealEvery = 10 * time.Millisecond
-	// stuckAfter is how long a server may go without a round or a change, or without a word from any
+	// stuckAfter is how long a server may go without a seal or a change, or without a word from any
 	// store or peer, before it gives way to the others. One that is only busy would pass its overload on.
 	stuckAfter = 750 * time.Millisecond
-	// cutOffAfter is how many checks in a row must find a server out of touch.
-	cutOffAfter = 3
+	// A server is cut off after so many checks in a row. A peer that has died is listed until its lease lapses.
+	noReplicaChecks, noPeerChecks = 3, 6
 )
 
 var errGivingWay = refusal.Unavailable.Because("this feed server is stuck or cut off from the stores, and gives way to the others")
 
-// source fills the log. It captures the shard that the server holds, on demand whatever else its
-// subscribers need, and the other keys too while that is cheap.
+// source fills the log. It captures the shard that the server holds and the one that it stands by for,
+// and imports from the other servers whatever else its subscribers need.
 type source struct {
-	address string
-	log     *changelog.Log
-	capture Capture
-	mesh    *relay.Mesh
+	address   string
+	log       *changelog.Log
+	capture   Capture
+	mesh      *relay.Mesh
+	peers     *feedconn.Pool
+	repeats   repeatFilter
+	clusterID func() uint64
 
 	view              atomic.Pointer[view]
 	changes, expiries atomic.Uint64
-	// writes is for the next renewal, and recent for shedding.
-	writes, recent writeSample
+	// writes is for the next renewal.
+	writes writeSample
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
-	// worked is how long after began the last round ended, or the last change came.
+	// worked is how long after began the last seal was, or the last change came.
 	began  time.Time
 	worked atomic.Int64
 	// noReplicas and noPeers count the checks in a row that found those out of reach.
@@ -49,17 +56,20 @@ type source struct {
 	checkedView         *view
 	checkedTick         region.Timestamp
 
-	mu sync.Mutex
-	// needed gives each captured key the number of the last sweep that it was needed at, or else spare,
-	// and others 0. warm is the keys to go on capturing when they are spare, and coolAt the sweep from
-	// which more may be.
-	needed         *keymap.Map[uint64]
-	warm           *keymap.Map[bool]
-	sweeps, coolAt uint64
-	// ranges is at least how many ranges are captured, and shard is nil if the server holds none. They
-	// are changed under mu, and read without it, so that a stuck server can still say what it is doing.
-	ranges atomic.Int64
-	shard  atomic.Pointer[region.Range]
+	mu      sync.Mutex
+	duties  *keymap.Map[duty]
+	spans   *btree.BTreeG[*span]
+	imports map[[2]string]*importer
+	// imported is how far the log has each key that is imported, at least, and 0 for the others.
+	imported *keymap.Map[region.Timestamp]
+	// assigned is the layout last adopted. Imports go by routing, which is the last to have settled, if any has.
+	assigned, routing layout
+	everSettled       bool
+	settledFor        int
+	// ranges and importCount count what is captured and imported, and shard is nil if the server holds none.
+	// They are changed under mu, and read without it, so that a stuck server can still say what it is doing.
+	ranges, importCount atomic.Int64
+	shard               atomic.Pointer[region.Range]
 }
 
 // view is what the metadata service last said.
@@ -73,11 +83,15 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 	return max(region.TimestampAt(v.now.Time().Add(-d)), 1)
 }
 
-func newSource(address string, log *changelog.Log, stores Stores, mesh *relay.Mesh) *source {
-	s := &source{address: address, log: log, mesh: mesh, needed: keymap.New[uint64](0, nil), warm: keymap.New(false, nil), began: time.Now()}
-	s.sweeps, s.writes.size, s.recent.size = spare+lingerSweeps+1, loadSampleKeys, spareSampleKeys
+func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedconn.Pool) *source {
+	s := &source{
+		address: config.Advertise, clusterID: config.Cluster.ClusterID, log: log, mesh: mesh, peers: peers, began: time.Now(),
+		duties: keymap.New(uncaptured, nil), spans: newSpans(), imports: map[[2]string]*importer{},
+		imported: keymap.New[region.Timestamp](0, nil), routing: newLayout(nil),
+	}
+	s.repeats.seed = maphash.MakeSeed()
 	s.view.Store(new(view))
-	s.capture = stores.NewCapture(s.append, s.skip)
+	s.capture = config.Stores.NewCapture(s.append, s.skip)
 	return s
 }
 
@@ -85,8 +99,11 @@ func (s *source) append(encoded []byte) {
 	count := s.log.AppendEncoded(encoded)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
-	s.recent.add(encoded, count)
 	s.worked.Store(int64(time.Since(s.began)))
+}
+
+func (s *source) appendImported(encoded []byte) {
+	s.repeats.pass(encoded, func(run []byte) { s.changes.Add(uint64(s.log.AppendEncoded(run))) })
 }
 
 // skip gives up on changes that a store has discarded. Only subscribers that need them are refused.
@@ -95,9 +112,9 @@ func (s *source) skip(keys region.Range, through region.Timestamp) {
 	s.expiries.Add(1)
 }
 
-// advance does a round of resolving and sealing every sealEvery, until ctx ends.
+// advance resolves and seals what has come, on each beat until ctx ends.
 func (s *source) advance(ctx context.Context) {
-	for sleep(ctx, sealEvery) {
+	for wake.Sleep(ctx, beat.Until(time.Now(), beat.Seal, beat.Every)) {
 		s.resolved.Store(uint64(s.capture.Advance()))
 		s.log.Seal()
 		s.worked.Store(int64(time.Since(s.began)))
@@ -135,7 +152,7 @@ func (s *source) checkReach(context.Context) error {
 // cutOff says that this server has lost the replicas, or all the other servers. What holds up a
 // subscriber here then may not do so elsewhere.
 func (s *source) cutOff() bool {
-	return max(s.noReplicas.Load(), s.noPeers.Load()) >= cutOffAfter && s.hasPeers()
+	return (s.noReplicas.Load() >= noReplicaChecks || s.noPeers.Load() >= noPeerChecks) && s.hasPeers()
 }
 
 // describe fills in the source's part of a status.
@@ -143,7 +160,7 @@ func (s *source) describe(status *quarryv1.FeedStatusResponse) {
 	relaying := s.mesh.Status()
 	status.Resolved, status.Changes, status.ExpiredRanges = s.resolved.Load(), s.changes.Load(), s.expiries.Load()
 	status.RelayedStores, status.Peers, status.GivingWay = uint32(relaying.RelayedStores), uint32(relaying.Peers), !s.healthy()
-	status.CapturedRanges = uint32(s.ranges.Load())
+	status.CapturedRanges, status.ImportedRanges = uint32(s.ranges.Load()), uint32(s.importCount.Load())
 	if shard := s.shard.Load(); shard != nil {
 		status.Shard = &quarryv1.KeyRange{Start: shard.Start, End: shard.End}
 	}

@@ -3,68 +3,134 @@ package server
 import (
 	"bytes"
 	"cmp"
-	"sync"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // span is a range that someone subscribes to.
 type span struct {
 	keys  region.Range
-	watch Watch
 	users atomic.Int64
+	plan  atomic.Pointer[plan]
 }
 
-// spans is the distinct ranges subscribed to. Each is captured for as long as it is here.
-type spans struct {
-	source *source
-
-	mu     sync.Mutex
-	sorted *btree.BTreeG[*span]
+// plan is where a span's keys come from. It is replaced, never changed.
+type plan struct {
+	parts []part
+	// resolved is how far the plans before it came.
+	resolved region.Timestamp
+	imports  bool
 }
 
-func newSpans(source *source) *spans {
-	less := func(a, b *span) bool {
-		return cmp.Or(bytes.Compare(a.keys.Start, b.keys.Start), bytes.Compare(a.keys.End, b.keys.End)) < 0
+// part is some keys that are all captured, or all imported from one shard.
+type part struct {
+	keys region.Range
+	Watch
+}
+
+// resolved returns a timestamp up to which every change to the span has been appended to the log, or is no
+// later than the log's base. It is 0 until the stores have promised one, and takes no lock.
+func (sp *span) resolved() region.Timestamp {
+	plan, least := sp.plan.Load(), changelog.Never
+	for i := range plan.parts {
+		least = min(least, plan.parts[i].Resolved())
 	}
-	return &spans{source: source, sorted: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
+	return max(plan.resolved, least)
 }
 
-// acquire has keys captured, from about after if they are not yet. The caller must release the span.
-func (s *spans) acquire(keys region.Range, after region.Timestamp) *span {
+func newSpans() *btree.BTreeG[*span] {
+	return btree.NewBTreeGOptions(func(a, b *span) bool {
+		return cmp.Or(bytes.Compare(a.keys.Start, b.keys.Start), bytes.Compare(a.keys.End, b.keys.End)) < 0
+	}, btree.Options{NoLocks: true})
+}
+
+// acquire has the log filled with keys, from about after if it is not yet. The caller must release the span.
+func (s *source) acquire(keys region.Range, after region.Timestamp) *span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sp, found := s.sorted.Get(&span{keys: keys})
+	sp, found := s.spans.Get(&span{keys: keys})
 	if !found {
 		sp = &span{keys: keys.Clone()}
-		s.source.demand(sp.keys, after)
-		sp.watch = s.source.capture.Follow(sp.keys)
-		s.sorted.Set(sp)
+		sp.plan.Store(s.newPlan(sp.keys, 0, after))
+		s.spans.Set(sp)
 	}
 	sp.users.Add(1)
 	return sp
 }
 
-func (s *spans) release(sp *span) {
+func (s *source) release(sp *span) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if sp.users.Add(-1) == 0 {
-		s.sorted.Delete(sp)
-		sp.watch.Close()
+		s.spans.Delete(sp)
+		sp.plan.Load().close()
 	}
 }
 
-// resolved returns a timestamp up to which every change to sp has been appended to the log, or is no
-// later than the log's base. It is 0 until the stores have promised one, and takes no lock.
-func (*spans) resolved(sp *span) region.Timestamp { return sp.watch.Resolved() }
-
-// list returns the spans in order of first key. It holds the lock only to copy the tree's root.
-func (s *spans) list() []*span {
+// listSpans returns them in order of first key. It holds the lock only to copy the tree's root.
+func (s *source) listSpans() []*span {
 	s.mu.Lock()
-	snapshot := s.sorted.Copy()
+	snapshot := s.spans.Copy()
 	s.mu.Unlock()
 	return snapshot.Items()
+}
+
+// mayExport refuses a peer, unless this server's own capture serves all of keys. So imports make no cycle.
+func (s *source) mayExport(keys region.Range) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.allCaptured(keys):
+		return nil
+	case len(s.having(keys, uncaptured)) == 0:
+		return refusal.NotReady.Because("the feed server at %s is still catching up with these keys", s.address)
+	default:
+		return refusal.Unavailable.Because("the feed server at %s does not capture these keys", s.address)
+	}
+}
+
+// allCaptured is for a caller that holds mu, as is all that follows.
+func (s *source) allCaptured(keys region.Range) bool {
+	return slices.EqualFunc(s.having(keys, captured), []region.Range{keys}, region.Range.Equal)
+}
+
+func (s *source) newPlan(keys region.Range, resolved, after region.Timestamp) *plan {
+	p := &plan{resolved: resolved}
+	for stretch, d := range s.duties.Pieces(keys) {
+		if d == captured {
+			p.parts = append(p.parts, part{stretch, s.capture.Follow(stretch)})
+			continue
+		}
+		for _, shard := range s.routing.shards {
+			if shard.keys.Overlaps(stretch) {
+				imported := keymap.Clip(shard.keys, stretch)
+				p.parts, p.imports = append(p.parts, part{imported, s.importKeys(imported, shard, after)}), true
+			}
+		}
+	}
+	return p
+}
+
+// replan follows a change of duties or of routing. The imports that are still wanted go on undisturbed.
+func (s *source) replan() {
+	s.spans.Scan(func(sp *span) bool {
+		if old := sp.plan.Load(); old.imports || !s.allCaptured(sp.keys) {
+			sp.plan.Store(s.newPlan(sp.keys, sp.resolved(), changelog.Never))
+			old.close()
+		}
+		return true
+	})
+}
+
+func (p *plan) close() {
+	for _, part := range p.parts {
+		part.Close()
+	}
 }

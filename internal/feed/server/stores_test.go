@@ -138,10 +138,12 @@ func (w *world) await(what string, holds func() bool) {
 	require.Eventually(w.t, holds, patience, 10*time.Millisecond, what)
 }
 
-func (w *world) shards() []*quarryv1.FeedShard {
+func (w *world) directory() *quarryv1.ListFeedServersResponse {
 	directory, _ := w.client.FeedDirectory(w.ctx)
-	return directory.GetShards().GetShards()
+	return directory
 }
+
+func (w *world) shards() []*quarryv1.FeedShard { return w.directory().GetShards().GetShards() }
 
 func (w *world) awaitShards(n int) {
 	w.t.Helper()

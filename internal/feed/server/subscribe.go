@@ -10,6 +10,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
@@ -31,13 +32,15 @@ type subscriber struct {
 	label         string
 	sender        *sender
 	resolvedEvery time.Duration
+	// peer says that it is another feed server, which imports the range.
+	peer bool
 	// charged is what it holds of the memory for subscribers.
 	charged int64
 
 	// told is the last resolved timestamp sent, or what the subscriber knew already.
 	told   region.Timestamp
 	toldAt time.Time
-	// movedAt is when the floor last rose, or any of the past was sent.
+	// movedAt is when the floor last rose, any of the past was sent, or credit came back.
 	movedAt time.Time
 	// sentThrough is the floor as of the last message, told or not.
 	sentThrough atomic.Uint64
@@ -58,6 +61,11 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	if !s.source.healthy() {
 		return nil, errGivingWay
 	}
+	if request.GetPeer() {
+		if err := cmp.Or(security.PeerOf(ctx).May(security.OpCapture), s.source.mayExport(keys)); err != nil {
+			return nil, err
+		}
+	}
 	after, err := s.startAfter(ctx, after)
 	if err != nil {
 		return nil, err
@@ -73,17 +81,18 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		return nil, errFull
 	}
 	sub := &subscriber{
-		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge, movedAt: time.Now(),
+		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge, peer: request.GetPeer(), movedAt: time.Now(),
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
 	if request.GetContents() {
 		sub.startContents(slices.MaxFunc([][]byte{keys.Start, request.GetContentsFrom()}, bytes.Compare))
-	} else {
-		sub.told = after
+	} else if sub.told = after; sub.peer {
+		// Its own subscribers may be further back, and need to know how far history is whole.
+		sub.told = 1
 	}
 	sub.sentThrough.Store(uint64(after))
 	s.subscribers.Store(sub, nil)
-	s.subscriberCount.Add(1)
+	s.subscriberCount.Add(sub.weight())
 	if (request.GetContents() || s.log.Base(keys) > after) && !sub.reserveScan() {
 		s.dismiss(sub)
 		return nil, errFull
@@ -111,16 +120,29 @@ func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region
 	return cmp.Or(after, now), nil
 }
 
+// weight leaves peers out of the count of subscribers.
+func (s *subscriber) weight() int64 {
+	if s.peer {
+		return 0
+	}
+	return 1
+}
+
 func (s *Server) dismiss(sub *subscriber) {
 	sub.close()
 	s.subscribers.Delete(sub)
-	s.subscriberCount.Add(-1)
+	s.subscriberCount.Add(-sub.weight())
 	s.memory.subscribers.Release(sub.charged)
 }
 
 // resolve returns the resolved timestamp that should follow what has been produced, or 0.
 func (s *subscriber) resolve(now time.Time) region.Timestamp {
-	if s.inContents() || s.floor <= s.told {
+	promised := s.floor
+	if s.peer {
+		// The floor begins at the request's timestamp, which no store may have promised yet.
+		promised = min(promised, s.available())
+	}
+	if s.inContents() || promised <= s.told {
 		return 0
 	}
 	if s.sentThrough.Swap(uint64(s.floor)) != uint64(s.floor) {
@@ -129,8 +151,8 @@ func (s *subscriber) resolve(now time.Time) region.Timestamp {
 	if s.resolvedEvery > 0 && now.Sub(s.toldAt) < s.resolvedEvery {
 		return 0
 	}
-	s.told, s.toldAt = s.floor, now
-	return s.floor
+	s.told, s.toldAt = promised, now
+	return promised
 }
 
 // produce is session.next, counted.
@@ -197,11 +219,4 @@ func (s *Server) addSender(bytes int64) (remove func(), err error) {
 		s.senderCount.Add(-1)
 		s.memory.subscribers.Release(bytes)
 	}, nil
-}
-
-func signal(to chan<- struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
-	}
 }

@@ -44,6 +44,10 @@ type world struct {
 	memoryBytes int64
 	// historyGate, while write-locked, stalls every read of history.
 	historyGate sync.RWMutex
+	// starts counts the ranges that captures have started.
+	starts atomic.Int64
+	// frozenDirectory, once set, is all that servers with a stoppedClock hear of each other.
+	frozenDirectory atomic.Pointer[quarryv1.ListFeedServersResponse]
 
 	mu        sync.Mutex
 	now       region.Timestamp
@@ -218,6 +222,7 @@ func (c *fakeCapture) Start(keys region.Range, after region.Timestamp) []region.
 		c.onExpired(keys, after)
 	}
 	c.after.Set(keys, after)
+	c.starts.Add(1)
 	for _, change := range c.between(keys, after, c.now) {
 		c.take(&change)
 	}
@@ -274,6 +279,13 @@ type stoppedClock struct {
 
 func (c stoppedClock) Timestamp(context.Context) (region.Timestamp, error) {
 	return c.world.last(), nil
+}
+
+func (c stoppedClock) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	if frozen := c.world.frozenDirectory.Load(); frozen != nil {
+		return frozen, nil
+	}
+	return c.Client.FeedDirectory(ctx)
 }
 
 func (c *fakeCapture) Holders(region.Range, int) (holders []capture.Holder) {
@@ -334,22 +346,13 @@ func (f *feedServer) awaitResolved(ts region.Timestamp) {
 	f.await("resolving", func(s *quarryv1.FeedStatusResponse) bool { return s.GetResolved() >= uint64(ts) })
 }
 
-// captureThrough has the server capture every key, and waits until it has resolved them through ts.
-func (f *feedServer) captureThrough(ts region.Timestamp) {
-	ctx, cancel := context.WithCancel(f.world.ctx)
-	defer cancel()
-	stream, err := f.Subscribe(ctx, &quarryv1.SubscribeRequest{After: uint64(ts)})
-	require.NoError(f.world.t, err)
-	_, err = stream.Recv()
-	require.NoError(f.world.t, err)
-	f.await("resolving", func(s *quarryv1.FeedStatusResponse) bool {
-		return s.GetCapturedRanges() > 0 && s.GetResolved() >= uint64(ts)
-	})
-}
+// captureThrough has the server take in every key, and waits until it has resolved them through ts.
+func (f *feedServer) captureThrough(ts region.Timestamp) { f.readOver(region.Range{}, ts-1, ts) }
 
 // follower is a subscription that holds everything it is given against P7 and P8.
 type follower struct {
 	*client.Subscription
+	after    region.Timestamp
 	world    *world
 	keys     region.Range
 	resolved region.Timestamp
@@ -365,11 +368,15 @@ func (w *world) follow(options client.SubscribeOptions) *follower {
 	subscription, err := w.client.Subscribe(w.ctx, options)
 	require.NoError(w.t, err)
 	w.t.Cleanup(func() { _ = subscription.Close() })
-	return &follower{Subscription: subscription, world: w, keys: options.Range, resolved: subscription.After(), newest: map[string]region.Timestamp{}}
+	return &follower{Subscription: subscription, after: subscription.After(), world: w, keys: options.Range, resolved: subscription.After(), newest: map[string]region.Timestamp{}}
 }
 
 func (f *follower) step() error {
 	batch, err := f.Next()
+	return cmp.Or(f.take(batch), err)
+}
+
+func (f *follower) take(batch client.Batch) error {
 	for _, c := range batch.Changes {
 		switch {
 		case c.Timestamp <= f.resolved:
@@ -385,7 +392,7 @@ func (f *follower) step() error {
 		return fmt.Errorf("resolved %d after %d", batch.Resolved, f.resolved)
 	}
 	f.resolved = max(f.resolved, batch.Resolved)
-	return err
+	return nil
 }
 
 func (f *follower) readThrough(ts region.Timestamp) error {
@@ -405,7 +412,7 @@ func (f *follower) expect(ts region.Timestamp) {
 	require.NoError(t, f.readThrough(ts))
 	got := slices.DeleteFunc(slices.Clone(f.firsts), func(c region.Change) bool { return c.Timestamp > ts })
 	sortChanges(got)
-	want := f.world.truth(f.keys, f.After(), ts)
+	want := f.world.truth(f.keys, f.after, ts)
 	require.Equal(t, len(want), len(got))
 	for i := range want {
 		require.Equal(t, want[i], got[i])

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MaxShards is the most servers that hold a shard. Any others capture only on demand.
+	// MaxShards is the most servers that hold a shard. Any others import all that they serve.
 	MaxShards = 64
 	// MaxLagging is the most ranges that one shard's progress lists.
 	MaxLagging = 64

@@ -109,7 +109,9 @@ type SubscribeRequest struct {
 	// What Lag calls this subscriber. At most 256 bytes.
 	Label string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
 	// If not 0: refuse with FAILED_PRECONDITION unless the server belongs to this cluster.
-	ClusterId     uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// For feed servers only: the caller imports the range. It is refused unless this server captures it.
+	Peer          bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +193,13 @@ func (x *SubscribeRequest) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *SubscribeRequest) GetPeer() bool {
+	if x != nil {
+		return x.Peer
+	}
+	return false
 }
 
 type SubscribeResponse struct {
@@ -297,7 +306,7 @@ type FeedStatusResponse struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// A timestamp taken when the server started.
 	Started uint64 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
-	// Always empty: no server takes its log from another.
+	// Always empty.
 	Upstream string `protobuf:"bytes,3,opt,name=upstream,proto3" json:"upstream,omitempty"`
 	// Of all the keys that it captures; 0 if there are none, or until a store has spoken for each.
 	Resolved uint64 `protobuf:"varint,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
@@ -314,7 +323,7 @@ type FeedStatusResponse struct {
 	ClusterId    uint64 `protobuf:"varint,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The shard that it holds, if any.
 	Shard *KeyRange `protobuf:"bytes,20,opt,name=shard,proto3" json:"shard,omitempty"`
-	// How many separate ranges it captures: its shard, and whatever else its subscribers need.
+	// How many separate ranges it captures: its shard, and the one that it stands by for.
 	CapturedRanges uint32 `protobuf:"varint,21,opt,name=captured_ranges,json=capturedRanges,proto3" json:"captured_ranges,omitempty"`
 	// How many stores send their changes through it, and how many other feed servers it reaches.
 	RelayedStores uint32 `protobuf:"varint,22,opt,name=relayed_stores,json=relayedStores,proto3" json:"relayed_stores,omitempty"`
@@ -323,8 +332,10 @@ type FeedStatusResponse struct {
 	GivingWay bool `protobuf:"varint,24,opt,name=giving_way,json=givingWay,proto3" json:"giving_way,omitempty"`
 	// Since it started: ranges skipped ahead because a store had discarded changes before they were captured.
 	ExpiredRanges uint64 `protobuf:"varint,25,opt,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How many ranges it takes from other feed servers, for its subscribers.
+	ImportedRanges uint32 `protobuf:"varint,26,opt,name=imported_ranges,json=importedRanges,proto3" json:"imported_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedStatusResponse) Reset() {
@@ -479,6 +490,13 @@ func (x *FeedStatusResponse) GetGivingWay() bool {
 func (x *FeedStatusResponse) GetExpiredRanges() uint64 {
 	if x != nil {
 		return x.ExpiredRanges
+	}
+	return 0
+}
+
+func (x *FeedStatusResponse) GetImportedRanges() uint32 {
+	if x != nil {
+		return x.ImportedRanges
 	}
 	return 0
 }
@@ -776,7 +794,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xfd\x01\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x91\x02\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -785,12 +803,13 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\rcontents_from\x18\x05 \x01(\fR\fcontentsFrom\x12\x14\n" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\x04R\tclusterId\"r\n" +
+	"cluster_id\x18\a \x01(\x04R\tclusterId\x12\x12\n" +
+	"\x04peer\x18\b \x01(\bR\x04peer\"r\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\"\x13\n" +
-	"\x11FeedStatusRequest\"\xe3\x04\n" +
+	"\x11FeedStatusRequest\"\x8c\x05\n" +
 	"\x12FeedStatusResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x04R\astarted\x12\x1a\n" +
@@ -813,7 +832,8 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x05peers\x18\x17 \x01(\rR\x05peers\x12\x1d\n" +
 	"\n" +
 	"giving_way\x18\x18 \x01(\bR\tgivingWay\x12%\n" +
-	"\x0eexpired_ranges\x18\x19 \x01(\x04R\rexpiredRanges\"M\n" +
+	"\x0eexpired_ranges\x18\x19 \x01(\x04R\rexpiredRanges\x12'\n" +
+	"\x0fimported_ranges\x18\x1a \x01(\rR\x0eimportedRanges\"M\n" +
 	"\n" +
 	"LagRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +

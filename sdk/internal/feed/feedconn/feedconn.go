@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -63,7 +64,7 @@ type conn struct {
 	heard   atomic.Bool
 	wanted  time.Time // guarded by the pool's lock
 	// unsent is signalled when outgoing has frames.
-	unsent chan struct{}
+	unsent wake.Signal
 
 	mu        sync.Mutex // taken after the pool's
 	receivers map[uint32]Receiver
@@ -71,14 +72,14 @@ type conn struct {
 	outgoing  []byte
 }
 
-// Stream is one subscription on one connection.
-type Stream struct {
+// Subscription is one subscription on one connection.
+type Subscription struct {
 	conn *conn
 	id   uint32
 }
 
 // Open sends an encoded SubscribeRequest to a server, without waiting for a connection.
-func (p *Pool) Open(address string, request []byte, to Receiver) Stream {
+func (p *Pool) Open(address string, request []byte, to Receiver) Subscription {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.conn(address)
@@ -87,7 +88,7 @@ func (p *Pool) Open(address string, request []byte, to Receiver) Stream {
 	c.lastID = max(c.lastID+1, 1)
 	c.receivers[c.lastID] = to
 	c.queue(wire.AppendFrame(c.outgoing, c.lastID, feedwire.OpSubscribe, request))
-	return Stream{c, c.lastID}
+	return Subscription{c, c.lastID}
 }
 
 // Answers reports whether a server has been heard on a connection that is still open. If there is
@@ -99,17 +100,17 @@ func (p *Pool) Answers(address string) bool {
 }
 
 // Address returns the server's.
-func (s Stream) Address() string { return s.conn.address }
+func (s Subscription) Address() string { return s.conn.address }
 
 // Grant lets the server send more bytes of changes.
-func (s Stream) Grant(bytes int) {
+func (s Subscription) Grant(bytes int) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	s.conn.queue(feedwire.AppendCredit(s.conn.outgoing, s.id, bytes))
 }
 
 // Close ends the subscription. A call of its Receiver may still be under way.
-func (s Stream) Close() {
+func (s Subscription) Close() {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	delete(s.conn.receivers, s.id)
@@ -120,7 +121,7 @@ func (s Stream) Close() {
 func (p *Pool) conn(address string) *conn {
 	c := p.byAddress[address]
 	if c == nil {
-		c = &conn{address: address, pool: p, unsent: make(chan struct{}, 1), receivers: map[uint32]Receiver{}}
+		c = &conn{address: address, pool: p, unsent: wake.NewSignal(), receivers: map[uint32]Receiver{}}
 		c.ctx, c.stop = context.WithCancel(p.life)
 		p.byAddress[address] = c
 		go func() { c.end(c.run()) }()
@@ -132,10 +133,7 @@ func (p *Pool) conn(address string) *conn {
 // queue replaces the frames that wait to be sent. The caller holds mu.
 func (c *conn) queue(outgoing []byte) {
 	c.outgoing = outgoing
-	select {
-	case c.unsent <- struct{}{}:
-	default:
-	}
+	c.unsent.Raise()
 }
 
 // closeIfUnused ends a connection that has no subscriptions, and has not been asked for lately.
@@ -149,7 +147,7 @@ func (c *conn) closeIfUnused() {
 	}
 }
 
-// retire closes the connection, and keeps new streams off it. The caller holds the pool's lock.
+// retire closes the connection, and keeps new subscriptions off it. The caller holds the pool's lock.
 func (c *conn) retire() {
 	if c.stop(); c.pool.byAddress[c.address] == c {
 		delete(c.pool.byAddress, c.address)
@@ -219,7 +217,7 @@ func (c *conn) write(socket net.Conn) {
 	}
 }
 
-// end passes the connection's failure on to its streams.
+// end passes the connection's failure on to its subscriptions.
 func (c *conn) end(err error) {
 	c.pool.mu.Lock()
 	c.retire()

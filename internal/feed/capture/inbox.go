@@ -7,23 +7,24 @@ import (
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/wake"
 )
 
 // Live events come first. A batch that finds the frontier in use is left in the inbox, which whoever
 // takes the lock next empties before anything else, so its sender never queues. All the work of scans
-// is done by one goroutine, a turn at a time, so there is no queue for others to wait in either.
+// is done by one goroutine, a shift at a time, so there is no queue for others to wait in either.
 const (
-	// inboxBytes is the backlog at which a sender waits for the lock after all. A turn ends at a
+	// inboxBytes is the backlog at which a sender waits for the lock after all. A shift ends at a
 	// quarter of it, so while live events are behind, scans get little.
 	inboxBytes = 4 << 20
 	// batchBytes is about what a batch costs in the inbox, its events apart.
 	batchBytes = 96
-	// A turn lasts as long as it was waited for, within these bounds, so that scans end on a busy server too.
-	// There the lock is idle between two holders until the next is scheduled, so short turns waste most of it.
-	shortestTurn, longestTurn = 10 * time.Millisecond, 40 * time.Millisecond
-	// hurriedTurn is what scans get even while live events are behind. With one step a turn, regions
+	// A shift lasts as long as it was waited for, within these bounds, so that scans end on a busy server too.
+	// There the lock is idle between two holders until the next is scheduled, so short shifts waste most of it.
+	shortestShift, longestShift = 10 * time.Millisecond, 40 * time.Millisecond
+	// hurriedShift is what scans get even while live events are behind. With one step a shift, regions
 	// would move faster than they were attached.
-	hurriedTurn = 3 * time.Millisecond
+	hurriedShift = 3 * time.Millisecond
 	// queuedStep is a step of ApplyQueued.
 	queuedStep = 64
 )
@@ -34,8 +35,8 @@ type inbox struct {
 	live backlog
 	// chores are the steps of scans, oldest first. Each is called with the frontier locked.
 	chores []func()
-	// filled is signalled when there may be work for takeTurns.
-	filled chan struct{}
+	// filled is signalled when there may be work for doScanWork.
+	filled wake.Signal
 }
 
 // backlog is some batches in order of arrival, with their events end to end.
@@ -72,7 +73,7 @@ func (in *inbox) addBatch(from *path, batch *storewire.Batch) int {
 	live, header := &in.live, *batch
 	header.Events, live.events = nil, append(live.events, batch.Events...)
 	live.batches = append(live.batches, arrival{from, header, len(live.events)})
-	signal(in.filled)
+	in.filled.Raise()
 	return live.size()
 }
 
@@ -88,7 +89,7 @@ func (in *inbox) addChore(chore func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.chores = append(in.chores, chore)
-	signal(in.filled)
+	in.filled.Raise()
 }
 
 // nextChore returns nil if there is none.
@@ -110,7 +111,7 @@ func (c *Capture) lock() {
 // unlock passes on the changes that the frontier has delivered, and releases it.
 func (c *Capture) unlock() {
 	if c.flush(); c.frontier.Queued() {
-		signal(c.inbox.filled)
+		c.inbox.filled.Raise()
 	}
 	c.mu.Unlock()
 }
@@ -133,8 +134,8 @@ func (c *Capture) applyBacklog() {
 	}
 }
 
-// takeTurns does the work of scans until ctx ends.
-func (c *Capture) takeTurns(ctx context.Context) error {
+// doScanWork does the work of scans until ctx ends.
+func (c *Capture) doScanWork(ctx context.Context) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -144,9 +145,9 @@ func (c *Capture) takeTurns(ctx context.Context) error {
 		asked := time.Now()
 		c.lock()
 		began := time.Now()
-		for length := min(max(began.Sub(asked), shortestTurn), longestTurn); c.step(); {
-			if taken := time.Since(began); taken > length || taken > hurriedTurn && c.inbox.backlogBytes() > inboxBytes/4 {
-				signal(c.inbox.filled)
+		for length := min(max(began.Sub(asked), shortestShift), longestShift); c.step(); {
+			if taken := time.Since(began); taken > length || taken > hurriedShift && c.inbox.backlogBytes() > inboxBytes/4 {
+				c.inbox.filled.Raise()
 				break
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -18,13 +19,13 @@ const (
 	relistPause = 100 * time.Millisecond
 )
 
-// follower keeps one link for each registered store. It learns from the map which stores to talk
+// roster keeps one link for each registered store. It learns from the map which stores to talk
 // to and when; what each one owns, it takes from that store's own stream, where that is ordered
 // with the changes.
-type follower struct {
+type roster struct {
 	capture *Capture
 	group   *errgroup.Group
-	relist  chan struct{}
+	relist  wake.Signal
 
 	mu    sync.Mutex
 	links map[uint64]*link
@@ -34,19 +35,19 @@ type follower struct {
 // metadata service.
 func (c *Capture) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	f := &follower{capture: c, group: group, relist: make(chan struct{}, 1), links: map[uint64]*link{}}
+	f := &roster{capture: c, group: group, relist: wake.NewSignal(), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
-	group.Go(func() error { return c.takeTurns(ctx) })
+	group.Go(func() error { return c.doScanWork(ctx) })
 	return group.Wait()
 }
 
-func (f *follower) listStores(ctx context.Context) error {
+func (f *roster) listStores(ctx context.Context) error {
 	for {
 		stores, err := f.capture.config.Routes.Stores(ctx)
 		if err == nil {
 			f.link(ctx, stores)
-		} else if signal(f.relist); ctx.Err() == nil && !refusal.Retryable(err) {
+		} else if f.relist.Raise(); ctx.Err() == nil && !refusal.Retryable(err) {
 			return err
 		}
 		if !pause(ctx, relistPause, nil) || !pause(ctx, relistInterval, f.relist) {
@@ -55,44 +56,44 @@ func (f *follower) listStores(ctx context.Context) error {
 	}
 }
 
-func (f *follower) watchMap(ctx context.Context) error {
+func (f *roster) watchMap(ctx context.Context) error {
 	return f.capture.config.Cluster.WatchMap(ctx, client.MapWatch{ChangesOnly: true}, func(update client.MapUpdate) error {
 		f.learn(update)
 		return nil
 	})
 }
 
-func (f *follower) learn(update client.MapUpdate) {
+func (f *roster) learn(update client.MapUpdate) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, store := range update.Stores {
 		f.capture.config.Routes.Reconnect(store.ID)
 	}
 	if update.Clear || len(update.Stores) > 0 {
-		signal(f.relist)
+		f.relist.Raise()
 	}
 	for i := range update.Regions {
 		// A store that reports is up, so its link need not sit out its backoff.
 		if l := f.links[update.Regions[i].Leader]; l != nil {
-			signal(l.alive)
+			l.alive.Raise()
 		} else {
-			signal(f.relist)
+			f.relist.Raise()
 		}
 	}
 }
 
 // link starts a link to each new store, and cuts short the backoff of any whose store has a new address.
-func (f *follower) link(ctx context.Context, stores []client.Store) {
+func (f *roster) link(ctx context.Context, stores []client.Store) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, store := range stores {
 		l := f.links[store.ID]
 		if l == nil {
-			l = &link{capture: f.capture, store: store.ID, alive: make(chan struct{}, 1)}
+			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal()}
 			f.links[store.ID] = l
 			f.group.Go(func() error { l.run(ctx); return nil })
 		} else if l.address != store.Address {
-			signal(l.alive)
+			l.alive.Raise()
 		}
 		l.address = store.Address
 	}

@@ -17,20 +17,20 @@ import (
 )
 
 const (
-	// regionBytes is about what a region costs in a round, its changes apart.
+	// regionBytes is about what a region costs in a fetch, its changes apart.
 	regionBytes = 512
-	// recheckEvery is how often a round that waits for a store looks whether it should go on waiting.
+	// recheckEvery is how often a fetch that waits for a store looks whether it should go on waiting.
 	recheckEvery = 200 * time.Millisecond
 )
 
-var errCutShort = errors.New("the round has ended early")
+var errCutShort = errors.New("the fetch has ended early")
 
-// round asks every store of the next regions at once, and takes the answers in key order.
-type round struct {
+// fetch asks every store of the next regions at once, and takes the answers in key order.
+type fetch struct {
 	*reading
 	stretches []stretch
 	visits    map[uint64]*visit
-	// reserved is the round's share of the reader's memory.
+	// reserved is the fetch's share of the reader's memory.
 	reserved               atomic.Int64
 	readRegions, readBytes int
 }
@@ -52,7 +52,7 @@ type stretch struct {
 	index, regions int
 }
 
-func (r *round) run(ctx context.Context, regions, size int) error {
+func (r *fetch) run(ctx context.Context, regions, size int) error {
 	defer func() { r.memory.Release(r.reserved.Load()) }()
 	if regions > 1 && r.reserve(regions*regionBytes) {
 		r.reserved.Add(int64(regions * regionBytes))
@@ -86,7 +86,7 @@ func (r *round) run(ctx context.Context, regions, size int) error {
 }
 
 // plan shares out the spans, up to the first gap.
-func (r *round) plan(spans []region.Span) {
+func (r *fetch) plan(spans []region.Span) {
 	r.visits = map[uint64]*visit{}
 	left, asked := r.left.Keys, r.left
 	for i := range spans {
@@ -120,13 +120,13 @@ func (r *round) plan(spans []region.Span) {
 }
 
 // call makes a visit's scan, within the store's budget and the reader's memory.
-func (r *round) call(ctx context.Context, v *visit) (err error) {
-	found, _ := r.turns.LoadOrStore(v.store, semaphore.NewWeighted(storeTurns))
-	turns := found.(*semaphore.Weighted)
-	if err := turns.Acquire(ctx, 1); err != nil {
+func (r *fetch) call(ctx context.Context, v *visit) (err error) {
+	found, _ := r.slots.LoadOrStore(v.store, semaphore.NewWeighted(storeScans))
+	slots := found.(*semaphore.Weighted)
+	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer turns.Release(1)
+	defer slots.Release(1)
 	first, reserved := v == r.stretches[0].visit, v.request.MaxBytes
 	if !r.reserve(reserved) {
 		if reserved, v.request.MaxBytes = 0, leastBytes; !first {
@@ -145,7 +145,7 @@ func (r *round) call(ctx context.Context, v *visit) (err error) {
 		used = 0
 	case r.reserve(used - reserved):
 	default:
-		// One change is larger than was asked for. Only a round that holds nothing else may wait for room.
+		// One change is larger than was asked for. Only a fetch that holds nothing else may wait for room.
 		if r.memory.Release(int64(reserved)); len(r.visits) > 1 || r.reserved.Load() > 0 {
 			return errMissed
 		}
@@ -159,8 +159,8 @@ func (r *round) call(ctx context.Context, v *visit) (err error) {
 }
 
 // await waits for the store that has the next keys, for as long as it has them. If others are short
-// of memory meanwhile, the round gives up what it has read ahead.
-func (r *round) await(ctx context.Context, v *visit) error {
+// of memory meanwhile, the fetch gives up what it has read ahead.
+func (r *fetch) await(ctx context.Context, v *visit) error {
 	select {
 	case <-v.done:
 		return v.err
@@ -184,7 +184,7 @@ func (r *round) await(ctx context.Context, v *visit) error {
 }
 
 // take passes on what a store said of a stretch, and fails unless that is all of it.
-func (r *round) take(s stretch) error {
+func (r *fetch) take(s stretch) error {
 	answer := s.answer
 	for len(answer.Parts) > 0 && answer.Parts[0].Asked == s.index && bytes.Equal(answer.Parts[0].Keys.Start, r.left.Keys.Start) {
 		part := &answer.Parts[0]

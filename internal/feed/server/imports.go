@@ -1,0 +1,179 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedconn"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+const (
+	// importCredit is what a peer may send ahead. All that comes goes into the log at once.
+	importCredit = 4 << 20
+	// importPatience is how long a shard's servers may all refuse, as they do until they have seen a new
+	// layout, before this one captures the shard itself.
+	importPatience = time.Second
+)
+
+// importer subscribes to some keys of one shard, at its holder or its standby, and appends them to the
+// log. Each subscribed range has its own, so that nothing outside it holds its resolved timestamp back.
+type importer struct {
+	source   *source
+	keys     region.Range
+	resolved atomic.Uint64
+
+	// The source's lock guards the rest.
+	users int
+	shard placedShard
+	from  region.Timestamp
+	// attempt is nil between two, and after the last.
+	attempt *importAttempt
+	// refusers are the servers that have failed since one last accepted, the first of them at refusedAt.
+	refusers  []string
+	refusedAt time.Time
+}
+
+// importAttempt is an importer's subscription at one server.
+type importAttempt struct {
+	*importer
+	server       string
+	subscription feedconn.Subscription
+	opened       chan struct{}
+	accepted     bool
+	parts        feedwire.Parts
+	owed         int
+}
+
+// through returns how far the log has every change to the keys.
+func (i *importer) through() region.Timestamp {
+	return max(i.from, region.Timestamp(i.resolved.Load()))
+}
+
+// importKeys has keys imported, from about after if they are not yet. The caller holds mu, also to close the watch.
+func (s *source) importKeys(keys region.Range, shard placedShard, after region.Timestamp) Watch {
+	name := [2]string{string(keys.Start), string(keys.End)}
+	i := s.imports[name]
+	if i == nil {
+		i = &importer{source: s, keys: keys, from: s.view.Load().startPoint(after)}
+		// It may overtake other importers of the same keys, so it must leave out nothing that they lack.
+		for _, through := range s.imported.Pieces(keys) {
+			if through != 0 {
+				i.from = min(i.from, through)
+			}
+		}
+		s.startLog(keys, i.from)
+		s.raiseImported(keys, i.from)
+		s.imports[name] = i
+		s.importCount.Add(1)
+	}
+	if i.users, i.shard = i.users+1, shard; i.users == 1 || i.attempt != nil && !slices.Contains(shard.servers, i.attempt.server) {
+		i.connect()
+	}
+	return Watch{Resolved: func() region.Timestamp { return region.Timestamp(i.resolved.Load()) }, Close: func() {
+		if i.users--; i.users == 0 {
+			i.disconnect()
+			delete(s.imports, name)
+			s.importCount.Add(-1)
+		}
+	}}
+}
+
+func (i *importer) disconnect() {
+	if i.attempt != nil {
+		i.attempt.subscription.Close()
+		i.attempt = nil
+	}
+}
+
+// connect tries the next of the shard's servers: the holder first, unless it is out of reach.
+func (i *importer) connect() {
+	s := i.source
+	i.disconnect()
+	untried := slices.DeleteFunc(slices.Clone(i.shard.servers), func(server string) bool {
+		return server == s.address || slices.Contains(i.refusers, server)
+	})
+	if len(untried) == 0 {
+		i.later(0, i.fallBack)
+		return
+	}
+	a := &importAttempt{importer: i, server: untried[max(slices.IndexFunc(untried, s.mesh.Reaches), 0)], opened: make(chan struct{})}
+	// Only text that is not UTF-8 fails to encode.
+	request, _ := proto.Marshal(&quarryv1.SubscribeRequest{
+		Range: wire.RangeToProto(i.keys), After: uint64(i.through()), Peer: true, ClusterId: s.clusterID(), Label: "feed server",
+	})
+	a.subscription, i.attempt = s.peers.Open(a.server, request, a), a
+	a.subscription.Grant(importCredit)
+	close(a.opened)
+}
+
+// later calls do with the lock held, unless the importer has been closed or connected meanwhile.
+func (i *importer) later(wait time.Duration, do func()) {
+	time.AfterFunc(wait, func() {
+		i.source.mu.Lock()
+		defer i.source.mu.Unlock()
+		if i.users > 0 && i.attempt == nil {
+			do()
+		}
+	})
+}
+
+// fallBack is for when no other server gives the keys.
+func (i *importer) fallBack() {
+	s := i.source
+	if time.Since(i.refusedAt) < importPatience && len(s.having(i.keys, uncaptured)) > 0 {
+		i.refusers = i.refusers[:0]
+		i.later(retryPause, i.connect)
+		return
+	}
+	s.noteImported(nil)
+	s.attach(i.shard.keys, s.view.Load().startPoint(i.through()))
+	s.serve(i.shard.keys)
+}
+
+// Receive implements feedconn.Receiver.
+func (a *importAttempt) Receive(changes []byte, resolved region.Timestamp, part bool) {
+	a.accepted = true
+	a.source.appendImported(a.parts.Join(changes, part))
+	// An earlier attempt may still be running, and any promise is as good as another.
+	if uint64(resolved) > a.resolved.Load() {
+		a.resolved.Store(uint64(resolved))
+	}
+	if a.owed += len(changes); a.owed >= importCredit/4 {
+		<-a.opened
+		a.subscription.Grant(a.owed)
+		a.owed = 0
+	}
+}
+
+// Fail implements feedconn.Receiver.
+func (a *importAttempt) Fail(err error) { go a.recover(err) }
+
+func (a *importAttempt) recover(err error) {
+	s, i := a.source, a.importer
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i.attempt != a {
+		return
+	}
+	if a.accepted || i.refusers == nil {
+		i.refusers, i.refusedAt = nil, time.Now()
+	}
+	// One that is catching up will be done before this server could be.
+	if i.refusers = append(i.refusers, a.server); errors.Is(err, refusal.NotReady) {
+		i.refusedAt = time.Now()
+	}
+	if errors.Is(err, refusal.Expired) {
+		i.from = max(i.through(), s.view.Load().now)
+		s.skip(i.keys, i.from)
+	}
+	i.connect()
+}

@@ -1,0 +1,251 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/server"
+)
+
+// anywhere is a follower that reads over gRPC, from whichever server it is told to.
+func (w *world) anywhere(keys region.Range, after region.Timestamp) *follower {
+	return &follower{world: w, keys: keys, after: after, resolved: after, newest: map[string]region.Timestamp{}}
+}
+
+// readAt reads from one server until done.
+func (f *follower) readAt(s *feedServer, done func() bool) error {
+	ctx, cancel := context.WithCancel(f.world.ctx)
+	defer cancel()
+	stream, err := s.Subscribe(ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(f.keys), After: uint64(f.resolved)})
+	for err == nil && !done() {
+		var response *quarryv1.SubscribeResponse
+		response, err = stream.Recv()
+		batch := client.Batch{Resolved: region.Timestamp(response.GetResolved())}
+		for _, c := range response.GetChanges() {
+			batch.Changes = append(batch.Changes, region.Change{Key: c.GetKey(), Value: c.GetValue(), Timestamp: region.Timestamp(c.GetTimestamp()), Deleted: c.GetDeleted()})
+		}
+		if broken := f.take(batch); broken != nil {
+			return refusal.Invalid.If(broken)
+		}
+	}
+	return err
+}
+
+func (f *follower) expectAt(s *feedServer, ts region.Timestamp) {
+	f.world.t.Helper()
+	require.NoError(f.world.t, f.readAt(s, func() bool { return f.resolved >= ts }))
+	f.expect(ts)
+}
+
+// settle starts servers, and writes until each key is captured by just two. It returns those that do not capture key 0.
+func (w *world) settle(n int) (all, others []*feedServer) {
+	var captures []*fakeCapture
+	for range n {
+		all = append(all, w.serve(changelog.Limits{}))
+		captures = append(captures, w.newest)
+	}
+	w.await("settling", func() bool {
+		w.begin(key(9999), 1)()
+		directory := w.directory()
+		shards, behind := directory.GetShards().GetShards(), func(s *quarryv1.FeedServer) bool { return !s.GetCaughtUp() }
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return len(shards) == n && !slices.ContainsFunc(directory.GetServers(), behind) && !slices.ContainsFunc(shards, func(held *quarryv1.FeedShard) bool {
+			return len(slices.DeleteFunc(slices.Clone(captures), func(c *fakeCapture) bool { return c.after.At(held.GetRange().GetStart()) == 0 })) != 2
+		})
+	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, c := range captures {
+		if c.after.At(key(0)) == 0 {
+			others = append(others, all[i])
+		}
+	}
+	return all, others
+}
+
+func TestSubscribersToEveryKeyHaveNoneCapturedAThirdTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, _ := w.settle(4)
+	starts, last := w.starts.Load(), w.write(100, 100, 10)
+	for _, s := range servers {
+		w.anywhere(region.Range{}, w.start).expectAt(s, last)
+	}
+	require.Equal(t, starts, w.starts.Load())
+}
+
+func TestAnOpenWriteHoldsOnlyTheImportsThatCoverIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	_, others := w.settle(3)
+	before := w.write(100, 100, 10)
+	commit := w.begin(key(55), 10)
+	last := w.write(50, 50, 10)
+	held := w.anywhere(region.Range{}, w.start)
+	var reading errgroup.Group
+	reading.Go(func() error { return held.readAt(others[0], func() bool { return held.resolved > before }) })
+	others[0].await("importing", func(s *quarryv1.FeedStatusResponse) bool { return s.GetImportedRanges() > 0 })
+	w.anywhere(keys(0, 50), w.start).expectAt(others[0], last)
+	w.anywhere(keys(56, 60), w.start).expectAt(others[0], last)
+	commit()
+	require.NoError(t, reading.Wait())
+	held.expectAt(others[0], last)
+}
+
+func TestOverlappingImportsRepeatNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	_, others := w.settle(3)
+	const overlapping = 50
+	after := w.last()
+	var reading errgroup.Group
+	var followers []*follower
+	for i := range overlapping {
+		f := w.anywhere(keys(0, 10+i), after)
+		followers = append(followers, f)
+		reading.Go(func() error { return f.readAt(others[0], func() bool { return f.resolved >= after+11 }) })
+	}
+	others[0].await("importing", func(s *quarryv1.FeedStatusResponse) bool { return s.GetImportedRanges() == overlapping })
+	w.write(10, 10, 10)
+	last := w.write(1, 1, 1<<20)
+	require.NoError(t, reading.Wait())
+	for _, f := range followers {
+		f.expect(last)
+		// Two changes may by chance share a place in the filter.
+		require.Less(t, f.repeats, 3*overlapping)
+	}
+}
+
+func TestKeysWhoseServersAreBothGoneAreServedWithoutNewShards(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	servers, others := w.settle(3)
+	// The replicas go on listing the shards as they are.
+	w.frozenDirectory.Store(w.directory())
+	for _, s := range servers {
+		if s != others[0] {
+			s.stop()
+		}
+	}
+	w.anywhere(region.Range{}, w.start).expectAt(others[0], w.write(10, 10, 10))
+}
+
+func TestAServerThatReachesNoOtherSendsAwayThoseWhoseStoreItLacks(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.serve()
+	f.awaitShards(1)
+	nowhere, err := new(net.ListenConfig).Listen(f.ctx, "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer nowhere.Close()
+	alone := f.serveWith(server.Config{Cluster: friendless{cutOff{f.client, f.stores[1].id, nowhere.Addr().String()}}})
+	served, stranded := f.anywhere(left, f.start), f.anywhere(right, f.start)
+	require.ErrorContains(t, stranded.readAt(alone, func() bool { return false }), "cut off")
+	served.expectAt(alone, f.stores[0].put(0, 10))
+}
+
+// friendless lists one feed server, which never answers, and gives no lease.
+type friendless struct{ cutOff }
+
+func (f friendless) FeedDirectory(context.Context) (*quarryv1.ListFeedServersResponse, error) {
+	return &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: f.nowhere, Leased: true}}}, nil
+}
+
+// TestPromisesHoldWhileKeysChangeHands has subscribers to overlapping ranges hop between any servers,
+// while those are stopped and added, the load moves, and writes stay open across it all.
+func TestPromisesHoldWhileKeysChangeHands(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			f, rng := newFleet(t), rand.New(rand.NewPCG(seed, 0))
+			serve := func() *feedServer {
+				return f.serveWith(server.Config{Cluster: f.client, Limits: []changelog.Limits{tiny, {}}[rng.IntN(2)]})
+			}
+			var mu sync.Mutex
+			servers := []*feedServer{serve(), serve(), serve(), serve()}
+			var end atomic.Uint64
+			var followers []*follower
+			var reading errgroup.Group
+			for i := range uint64(16) {
+				first := rng.IntN(390)
+				reader := f.anywhere([]region.Range{{}, keys(first, first+10), keys(first, 400), keys(first/2, first+1)}[i%4], f.start)
+				followers = append(followers, reader)
+				own := rand.New(rand.NewPCG(seed, i+1))
+				finished := func() bool { return end.Load() != 0 && uint64(reader.resolved) >= end.Load() }
+				reading.Go(func() error {
+					for !finished() {
+						mu.Lock()
+						at, until := servers[own.IntN(len(servers))], time.Now().Add(time.Duration(own.IntN(1000<<(i%5)))*time.Millisecond)
+						mu.Unlock()
+						err := reader.readAt(at, func() bool { return finished() || time.Now().After(until) })
+						if err != nil && (f.ctx.Err() != nil || !refusal.Retryable(refusal.From(err))) {
+							return err
+						}
+					}
+					return nil
+				})
+			}
+			commit := func() region.Timestamp { return 0 }
+			began := time.Now()
+			for step := range 900 {
+				// Keys that end in 9 are left to the open writes.
+				f.stores[0].put(10*(rng.IntN(20)+step/45), 9)
+				if step%100 == 0 {
+					commit()
+					commit = f.stores[0].open(10*rng.IntN(40)+9, 1)
+				}
+				if step == 350 || step == 700 {
+					added, i := serve(), rng.IntN(len(servers))
+					mu.Lock()
+					gone := servers[i]
+					servers[i] = added
+					mu.Unlock()
+					gone.stop()
+				}
+				time.Sleep(time.Until(began.Add(time.Duration(step) * 25 * time.Millisecond)))
+			}
+			end.Store(uint64(commit()))
+			require.NoError(t, reading.Wait())
+			for _, reader := range followers {
+				reader.expect(region.Timestamp(end.Load()))
+			}
+		})
+	}
+}
+
+func TestAnImportThatHasExpiredFailsOnlyThoseWhoNeedWhatIsGone(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	all, others := w.settle(3)
+	gone := w.write(10, 10, 10)
+	w.mu.Lock()
+	w.discarded = gone
+	for c := range w.captures {
+		c.onExpired(region.Range{}, gone)
+	}
+	w.mu.Unlock()
+	for _, s := range all {
+		err := w.anywhere(keys(0, 10), w.start).readAt(s, func() bool { return false })
+		require.ErrorIs(t, refusal.From(err), client.ErrExpired)
+	}
+	w.anywhere(keys(0, 10), gone).expectAt(others[0], w.write(10, 10, 10))
+	require.Positive(t, others[0].status().GetExpiredRanges())
+}

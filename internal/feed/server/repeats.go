@@ -1,0 +1,39 @@
+package server
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/region"
+)
+
+// repeatFilter drops most of the changes that have come lately. Subscribed ranges may overlap, and each
+// importer of a key would otherwise add a repeat for every subscriber to it.
+type repeatFilter struct {
+	seed maphash.Seed
+
+	mu   sync.Mutex
+	seen [1 << 16]struct {
+		key       uint64
+		timestamp region.Timestamp
+	}
+}
+
+// pass gives the new changes to take, which has returned before any other call finds them to be repeats.
+func (f *repeatFilter) pass(changes []byte, take func(run []byte)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var c region.Change
+	start, end := 0, 0
+	for size := feedwire.ReadChange(changes, &c); size > 0; size = feedwire.ReadChange(changes[end:], &c) {
+		key := maphash.Bytes(f.seed, c.Key)
+		slot := &f.seen[(key+uint64(c.Timestamp)*0x9e3779b97f4a7c15)>>48]
+		if slot.key == key && slot.timestamp == c.Timestamp {
+			take(changes[start:end])
+			start = end + size
+		}
+		slot.key, slot.timestamp, end = key, c.Timestamp, end+size
+	}
+	take(changes[start:end])
+}
