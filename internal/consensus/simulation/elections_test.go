@@ -169,6 +169,18 @@ func TestANetworkThatKeepsStoppingStopsCausingElections(t *testing.T) {
 	}
 }
 
+// What is held up arrives all at once, in any order.
+func TestANetworkThatKeepsStoppingAndReordersStopsCausingElections(t *testing.T) {
+	for _, stop := range []time.Duration{600 * ms, 1500 * ms} {
+		scenario(t, 3, func(t *testing.T, w *world) {
+			w.run(settle)
+			w.network.queues = func(_, _ *replica) time.Duration { return max(stop-w.now%(stop+1500*ms), 0) }
+			w.run(15 * time.Second)
+			require.Zero(t, w.electionsDuring(30*time.Second))
+		})
+	}
+}
+
 func TestAFollowerThatIsBehindDoesNotHoldUpTheElection(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		w.run(settle)

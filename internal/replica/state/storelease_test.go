@@ -54,6 +54,23 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 	}
 }
 
+// Each registration fences the process before it, so only reports can show that the store lives.
+func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T) {
+	heartbeat, _ := encode([]region.Report{report(1, "a", "b")})
+	l := newLog(t)
+	require.NoError(t, l.registerAt("a:1", 10))
+	for other := range uint64(2 * maxStoreSessions) {
+		require.NoError(t, l.command(Reports, heartbeat).Err)
+		require.NoError(t, l.registerAt("a:1", 100+other))
+		l.now += time.Hour.Milliseconds()
+		l.serve(2 * time.Second)
+		require.ErrorIs(t, l.registerAt("b:1", 20), refusal.Unavailable)
+		require.ErrorIs(t, l.registerAt("b:1", 0), refusal.Unavailable)
+	}
+	l.serve(time.Second)
+	require.NoError(t, l.registerAt("b:1", 20))
+}
+
 func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
 	const original, second = 10, 20
 	l := newLog(t)

@@ -187,6 +187,10 @@ func TestARoundThatWasDescheduledDoesNotStopItsLaneForLong(t *testing.T) {
 		ctx := r.join()
 		_, err := work(ctx, 5*time.Second)
 		require.NoError(t, err)
+		r.mu.Lock()
+		used := ClientOf(ctx).queues[large].used
+		r.mu.Unlock()
+		require.Equal(t, 5*time.Second, used, "its client still goes last")
 		waited, err := work(ctx, time.Millisecond)
 		require.NoError(t, err)
 		require.Less(t, waited, time.Second/2)
