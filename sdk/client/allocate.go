@@ -62,6 +62,9 @@ func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {
 	if count == 0 || count > a.most {
 		return 0, refusal.Invalid.Because("the count must be from 1 to %d, not %d", a.most, count)
 	}
+	// Its time runs from now, and not from when its request leaves.
+	ctx, cancel := context.WithTimeout(ctx, a.lane.timeout)
+	defer cancel()
 	mine := &allocation{ctx: ctx, count: count, done: make(chan error, 1)}
 	a.mu.Lock()
 	if len(a.waiting) >= maxCalls {

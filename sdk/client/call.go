@@ -26,9 +26,10 @@ type call struct {
 	number uint64
 	// deadline is zero for a call that is retried until its lane is closed.
 	began, deadline time.Time
-	// on is the connection that owes its answer, and index then its place in lane.sent.
-	on    *framed.Conn
-	index int
+	// on is the connection that has owed its answer since sentAt, and index then its place in lane.sent.
+	on     *framed.Conn
+	sentAt time.Time
+	index  int
 	// replica is who answered, and maybeDone says that an earlier try may have been carried out.
 	replica   uint64
 	maybeDone bool

@@ -67,9 +67,10 @@ type lane struct {
 	retry  topology.Retry
 	// failure is what has gone wrong since the last answer, if anything.
 	failure error
-	// quietSince is when the answers that are owed were last heard of, and flowingSince when the last trouble ended.
-	quietSince, flowingSince time.Time
-	own                      map[*link]*framed.Conn
+	// The last answer came at heardAt, on heardOn. flowingSince is when the last trouble ended.
+	heardOn               *framed.Conn
+	heardAt, flowingSince time.Time
+	own                   map[*link]*framed.Conn
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
 	timer   *time.Timer
 	checkAt time.Time
@@ -191,7 +192,7 @@ func (l *lane) send(now time.Time) {
 }
 
 func (l *lane) hasRoom(c *call, now time.Time) bool {
-	gathers := l.short && len(l.sent) >= gatherCalls && now.Sub(l.quietSince) > gatherAfter
+	gathers := l.short && len(l.sent) >= gatherCalls && min(now.Sub(l.heardAt), now.Sub(l.sent[0].sentAt)) > gatherAfter
 	return !gathers && l.weight+c.weight() <= l.window && l.retry.HasRoom(len(l.sent))
 }
 
@@ -214,13 +215,10 @@ func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
 		l.failedOn(conn, err, now)
 		return false
 	}
-	if len(l.sent) == 0 {
-		l.quietSince = now
-	}
 	if l.unflushed != nil && l.unflushed != conn {
 		go l.unflushed.Flush()
 	}
-	c.on, c.index, l.unflushed = conn, len(l.sent), conn
+	c.on, c.sentAt, c.index, l.unflushed = conn, now, len(l.sent), conn
 	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
 	return true
 }
@@ -275,7 +273,8 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 			l.troubled.Store(false)
 		}
 		l.pace.Store(int64(from.Pace()))
-		l.quietSince, done, c.done, c.replica = now, c.done, nil, from.Target.ID
+		l.heardOn, l.heardAt = from, now
+		done, c.done, c.replica = c.done, nil, from.Target.ID
 	}
 	l.send(now)
 	l.unlock()

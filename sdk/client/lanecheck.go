@@ -49,15 +49,18 @@ func (l *lane) check() {
 	}
 }
 
-// checkStall moves the calls from a way that has gone quiet, if the pool then prefers another. A
-// frozen process keeps its connections open, and so does one that is only slow: the pool tells them apart.
+// checkStall moves the calls from the oldest one's way if that has gone quiet and the pool
+// then prefers another. A frozen process keeps its connections open, and so does one that is only slow: the pool tells them apart.
 func (l *lane) checkStall(now time.Time) {
-	quiet := now.Sub(l.quietSince)
+	oldest := slices.MinFunc(l.sent, func(a, b *call) int { return a.sentAt.Compare(b.sentAt) })
+	conn, quiet := oldest.on, now.Sub(oldest.sentAt)
+	if conn == l.heardOn {
+		quiet = min(quiet, now.Sub(l.heardAt))
+	}
 	if quiet < topology.StallAfter {
-		l.checkBy(l.quietSince.Add(topology.StallAfter), now)
+		l.checkBy(now.Add(topology.StallAfter-quiet), now)
 		return
 	}
-	conn := l.sent[0].on
 	if quiet > longestQueue/2 {
 		l.flowingSince = time.Time{} // The queue is an outage's, and not overload.
 	}
@@ -65,8 +68,9 @@ func (l *lane) checkStall(now time.Time) {
 	v, to, err := l.route(now)
 	switch {
 	case err == nil && wayOf(to.Target) != wayOf(conn.Target) && quiet >= l.retry.Patience(topology.StallAfter):
-		l.retry.Moved(len(l.sent))
-		for _, c := range slices.SortedFunc(slices.Values(l.sent), inOrder) {
+		stalled := slices.DeleteFunc(slices.Clone(l.sent), func(c *call) bool { return c.on != conn })
+		l.retry.Moved(len(stalled))
+		for _, c := range slices.SortedFunc(slices.Values(stalled), inOrder) {
 			l.putBack(c, true)
 		}
 	case quiet >= framed.DeadAfter:

@@ -17,16 +17,16 @@ import (
 type pulse struct {
 	// patience is how long it may wait for a response before its replica is doubted.
 	patience time.Duration
-	// since is when it began to wait, or nil while it does not. beats counts the responses of a stream.
-	since atomic.Pointer[time.Time]
-	beats atomic.Uint64
+	// since is when it began to wait, or nil while it does not. answers says that this try has had a response.
+	since   atomic.Pointer[time.Time]
+	answers atomic.Bool
 }
 
 func (p *pulse) waiting() { p.since.Store(new(time.Now())) }
 
 func (p *pulse) answered() {
 	p.since.Store(nil)
-	p.beats.Add(1)
+	p.answers.Store(true)
 }
 
 // persist tries a gRPC call until there is a final answer or ctx ends. With a nil pulse, a try is never cut short.
@@ -72,7 +72,8 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 	trying, cancel := context.WithCancel(ctx)
 	defer cancel()
 	p.waiting()
-	beats, patience := p.beats.Load(), retry.Patience(p.patience)
+	p.answers.Store(false)
+	patience := retry.Patience(p.patience)
 	go func() {
 		for next := patience; wake.Sleep(trying, next); {
 			next = patience
@@ -89,8 +90,8 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 		}
 	}()
 	err := c.callAt(trying, replica, try)
-	if p.beats.Load() > beats {
-		retry.Succeeded()
+	if p.answers.Load() {
+		*retry = topology.Retry{} // A stream that has got anywhere resumes from there.
 	}
 	if err != nil && trying.Err() != nil {
 		retry.Moved(1)

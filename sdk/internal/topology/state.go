@@ -157,7 +157,8 @@ func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, no
 }
 
 func (s *State) note(p *path, news bool, now time.Time) {
-	if p.heard, p.jitter, p.repeats = now, s.random.Float64(), p.repeats+1; news {
+	const leastJitter = 0.6
+	if p.heard, p.jitter, p.repeats = now, leastJitter+(1-leastJitter)*s.random.Float64(), p.repeats+1; news {
 		p.repeats = 0
 	}
 }
