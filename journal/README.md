@@ -54,6 +54,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-checks.md](feed-checks.md) | Checking 15 million deliveries a second |
 | [feed-faults.md](feed-faults.md) | Making the simulator see a feed that stalls |
 | [simulator-lateness.md](simulator-lateness.md) | Keeping the simulator on time |
+| [simulator-cost.md](simulator-cost.md) | What the simulator costs, and why that could not be halved |
 | [independent-check.md](independent-check.md) | The check from outside: its design, runs and findings |
 
 | Measuring | |

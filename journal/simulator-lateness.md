@@ -17,7 +17,7 @@ I had guessed that checking would be the cost, with a million scanned regions an
 
 Fewer processors halve the cost, but then a scan or a round of checking holds one of the few, and the lookups wait. So the work is split by kind instead:
 
-- paced reads run in processes with 2 processors and 15,000 calls a second each, which wake at most every 300 µs and send what is due;
+- paced reads run in processes with 2 processors and 15,000 calls a second each ([now 25,000](simulator-cost.md)), which wake at most every 300 µs and send what is due;
 - scans and back-to-back clients, which are never late by definition, have a process of their own;
 - subscribers have theirs, 1,000 to a process.
 
