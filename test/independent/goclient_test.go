@@ -3,6 +3,7 @@ package independent
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -162,7 +163,10 @@ func (c *callers) overloaded() int {
 func TestNoCallIsLeftOnAFrozenFollower(t *testing.T) {
 	t.Parallel()
 	c := startCallers(t, 0)
-	for _, frozen := range c.settle()[1:] {
+	followers := c.settle()[1:]
+	// A client holds later lookups back once several are overdue, so the second pace leaves fewer.
+	for i := range 2 * len(followers) {
+		frozen, apart := followers[i%2], []time.Duration{10 * time.Millisecond, 30 * time.Millisecond}[i/2]
 		// Each client has chosen one of the two followers.
 		var clients []*client.Client
 		for range 4 {
@@ -180,11 +184,11 @@ func TestNoCallIsLeftOnAFrozenFollower(t *testing.T) {
 		rest(c.ctx, 70*time.Millisecond)
 		var outcomes tape[error]
 		sent := 0
-		for ; sent == 0 || len(outcomes.all()) < sent-len(clients) || sent < 100*len(clients); sent += len(clients) {
+		for until := now() + time.Second; now() < until || len(outcomes.all()) < sent && now() < until+lateAfter; sent += len(clients) {
 			for _, from := range clients {
 				from.LookupFunc(c.ctx, []region.Query{{By: region.ByID, ID: 1}}, func(_ []region.Span, err error) { outcomes.add(err) })
 			}
-			rest(c.ctx, 10*time.Millisecond)
+			rest(c.ctx, apart)
 		}
 		c.await("every lookup has ended", func() bool { return len(outcomes.all()) == sent })
 		frozen.Resume()
@@ -208,4 +212,30 @@ func TestAllocationsEndWithinTheirTimeout(t *testing.T) {
 	}
 	waiting.Wait()
 	c.found.report(t)
+}
+
+// TestAWatchLeavesEveryFrozenFollower has one watch outlive many faults, which must not make it slower to move.
+func TestAWatchLeavesEveryFrozenFollower(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 0)
+	var updates atomic.Int64
+	watching := newCrowd(c.ctx, t)
+	watching.Go(func() {
+		err := c.client.WatchMap(watching.ctx, client.MapWatch{}, func(client.MapUpdate) error { updates.Add(1); return nil })
+		assert.Error(t, watching.ctx.Err(), "the watch ended: %v", err)
+	})
+	awaitUpdates := func() {
+		before := updates.Load()
+		c.await("the watch goes on", func() bool { return updates.Load() > before+1 })
+	}
+	followers := c.settle()[1:]
+	for i := range 7 {
+		awaitUpdates()
+		followers[i%2].Pause()
+		from := now()
+		awaitUpdates()
+		require.Less(t, now()-from, lateAfter, "freeze %d", i+1)
+		followers[i%2].Resume()
+		c.settle()
+	}
 }
