@@ -38,3 +38,15 @@ func TestAClientReturnsToItsOwnFollower(t *testing.T) {
 		require.Equal(t, home, w.orders.Reader.Direct.Address, "%+v", fault)
 	}
 }
+
+func TestRedialsThinOutWhileTroubleLasts(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(Config{Endpoints: []string{"r1"}, Seed: seed}, 1, 0)
+		w.servers["r1"].health = dead
+		w.run(4*time.Second, nil)
+		w.asks = 0
+		w.run(time.Second, nil)
+		require.Positive(t, w.asks, "seed %d", seed)
+		require.LessOrEqual(t, w.asks, 5, "seed %d", seed)
+	}
+}
