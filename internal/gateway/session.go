@@ -110,7 +110,8 @@ func (c *session) handle(ctx context.Context, frame wire.Frame) bool {
 	}
 	if frame.Op == wire.OpStatus {
 		frame.Body = nil // A watch would be the whole link's.
-	} else if frame.Op == wire.OpReport {
+	}
+	if frame.Op == wire.OpReport {
 		c.outbox.SetPace(c.link.pace())
 	}
 	c.forward(ctx, frame, to)

@@ -14,7 +14,10 @@ type Fields struct {
 }
 
 // A tag is a field's number, and then three bits for one of these types.
-const VarintField, BytesField = uint64(protowire.VarintType), uint64(protowire.BytesType)
+const (
+	VarintField = uint64(protowire.VarintType)
+	BytesField  = uint64(protowire.BytesType)
+)
 
 // FieldsOf returns the fields of message. Call Next for the first.
 func FieldsOf(message []byte) Fields { return Fields{rest: message} }
