@@ -3,6 +3,7 @@ package reading
 import (
 	"context"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sync/semaphore"
 
@@ -81,6 +82,9 @@ func (p *Pipeline) Add(open Open, frame wire.Frame) error {
 	r := &f.read
 	r.wanted, r.deliver = p.ctx, f.deliver
 	r.job.Client, r.job.Task, r.job.Done = p.caller.Client, r, f.done
+	if !p.gateway {
+		r.job.Bytes = int(unsafe.Sizeof(*f)) + cap(f.body)
+	}
 	p.fresh = append(p.fresh, r)
 	return nil
 }

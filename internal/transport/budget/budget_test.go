@@ -236,3 +236,26 @@ func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 	offer(jobsEach)
 	require.Less(t, rounds, prompt/5, "rounds that wait for a lock do more at once")
 }
+
+func TestWaitingJobsCountAsTheirConnectionsMemory(t *testing.T) {
+	small := limits
+	small.OpenBytes = 1 << 20
+	run(t, small, func(t *testing.T, r *rig) {
+		light, greedy := r.join(), r.join()
+		add := func(count int) {
+			var jobs []*Job
+			for range count {
+				jobs = append(jobs, &Job{Client: ClientOf(greedy), Bytes: 1 << 10, Done: func() {}})
+			}
+			r.Add(jobs)
+			synctest.Wait()
+		}
+		for range 10 {
+			add(900)
+		}
+		require.NoError(t, greedy.Err())
+		add(1100)
+		require.Error(t, greedy.Err())
+		require.NoError(t, light.Err())
+	})
+}

@@ -109,7 +109,7 @@ func (c *Client) grow(bytes int, now time.Time) {
 	if c.in == &b.readers {
 		b.openBytes += bytes
 	}
-	for b.openBytes > b.limits.OpenBytes && c.in == &b.readers {
+	for bytes > 0 && b.openBytes > b.limits.OpenBytes && c.in == &b.readers {
 		b.makeRoom(mostBurdensome(b.readers, c), now)
 	}
 }

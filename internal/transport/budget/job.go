@@ -17,6 +17,8 @@ type Job struct {
 	Large bool
 	// Keys is how many keys a small job looks up.
 	Keys int
+	// Bytes is the memory that it holds while it waits, if its Client has not grown by that already.
+	Bytes int
 	// Outside is what the job costs outside its round, as in gRPC's goroutines. The work may add to it.
 	Outside time.Duration
 	// Task is for the Budget's work function. A job without one only waits its turn, and pays.

@@ -41,6 +41,9 @@ func (q *queue) count(job *Job, sign int, now time.Time) {
 	q.credit, q.creditAt = min(max(q.credit+passed, -mostCredit), mostCredit), now
 	q.lane.jobs += sign
 	q.lane.weight += sign * job.weight()
+	if job.Bytes > 0 {
+		q.client.grow(sign*job.Bytes, now)
+	}
 }
 
 func (q *queue) push(job *Job, now time.Time) {
