@@ -56,7 +56,8 @@ though on a busy machine, so neither is ruled out.
 ## What was kept
 
 - **Fuller workers of paced reads.** A worker with one processor and 14,000 calls a second costs the same for each call as one with two and 28,000. The second
-  also has a processor left while it checks.
+  also has a processor left while it checks. Batches are spread about as thinly as before: on a busy machine, 6 million keys a second were 2.4 to 6.2 ms late
+  from 17 workers (five runs), and 2.4 from 28 (one run).
 - **Less memory.** A host's heap is mostly tables without pointers, and marking 200 MB took 4 ms. So it now allows 30% of garbage instead of 100%, and the
   ledger gives back the room that a backlog took. A host of `rated` peaks at 285 to 300 MiB instead of 420 to 440.
 - A size sample is summed in one pass, in the order of memory, and a route cache is asked for neighbouring keys together.

@@ -16,8 +16,9 @@ const (
 	subscribersPerWorker  = 5000
 	// abusersPerWorker counts entries, since it is the leader that bounds the work of each.
 	abusersPerWorker = 8
-	// keysPerCall is how many more keys in a batch cost as much as one more call.
-	keysPerCall = 20
+	// keysPerCall is how many more keys in a batch count as one more call. They cost less than that,
+	// but drawing and checking them comes in lumps, which make the other calls late.
+	keysPerCall = 10
 
 	// plainProcessors is for every worker but one of paced reads.
 	plainProcessors, pacedProcessors = 4, 2
