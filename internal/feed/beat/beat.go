@@ -8,7 +8,10 @@ import "time"
 const Every = 15 * time.Millisecond
 
 // How long before a beat relays write, and the log is sealed. Subscribers' rounds are on the beat.
-const Relay, Seal = 4 * time.Millisecond, 2 * time.Millisecond
+const (
+	Relay = 4 * time.Millisecond
+	Seal  = 2 * time.Millisecond
+)
 
 // Until returns the time until lead before the next multiple of every.
 func Until(now time.Time, lead, every time.Duration) time.Duration {
