@@ -45,6 +45,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [feed-pacing.md](feed-pacing.md) | Turns for subscribers that catch up; why the resolved lag stays above 150 ms |
 | [feed-network.md](feed-network.md) | Feeds on a full network |
 | [feed-shards.md](feed-shards.md) | Shards, leases and relays, against plain sharding by key; retention's wait |
+| [feed-standby.md](feed-standby.md) | A holder and a standby for each key; what wedged; what a feed server spends its CPU on |
 | [feed-shapes.md](feed-shapes.md) | Changes on arrival or sorted, and one tier of servers or two |
 
 | Checking | |

@@ -1,5 +1,7 @@
 # Shards, leases and relays
 
+Demand and warm keys have since been replaced: see [feed-standby.md](feed-standby.md).
+
 Figures are from 18 cores of a shared machine, over loopback, unless stated.
 
 ## The problem

@@ -322,6 +322,27 @@ func TestACrowdThatRewindsReadsTheStoresOnce(t *testing.T) {
 	})
 }
 
+// Named consumers save every 5 s, so those that stopped together come back with checkpoints that far apart.
+func TestConsumersThatReturnTogetherShareOnePassOverSlowHistory(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 32, 10)
+		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
+			wake.Sleep(ctx, 50*time.Millisecond)
+			return ctx.Err()
+		}
+		var crowd []*listener
+		for i := range uint64(6) {
+			crowd = append(crowd, b.subscribe(&quarryv1.SubscribeRequest{After: (20 - i) * uint64(grain)}, time.Millisecond))
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		for _, l := range crowd {
+			l.requireCaughtUp(t, len(b.stored))
+		}
+		require.Less(t, b.yielded.Load(), int64(len(b.stored)*11/10))
+	})
+}
+
 func TestSlowReadersGetOnThoughTheirPagesAreEvicted(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		// Their pages together are twice the memory for pages.

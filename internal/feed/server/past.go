@@ -82,10 +82,10 @@ func (p *past) join(w changelog.Window) changelog.Window {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	n := p.newest
-	startsNear, endsNear := n.After <= w.After && w.After-n.After <= near, n.Through <= w.Through && w.Through-n.Through <= grain
+	startsNear, endsNear := n.After <= w.After && w.After-n.After <= 2*near, n.Through <= w.Through && w.Through-n.Through <= grain
 	if !startsNear || !endsNear || !n.Keys.Equal(w.Keys) {
-		// Readers do not come in the order of their timestamps.
-		p.newest, p.newest.After = w, max(w.After, grain)-grain
+		// Readers do not come in the order of their timestamps, and checkpoints are saved seconds apart.
+		p.newest, p.newest.After = w, max(w.After, near)-near
 	}
 	return p.newest
 }
