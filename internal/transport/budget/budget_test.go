@@ -259,3 +259,22 @@ func TestWaitingJobsCountAsTheirConnectionsMemory(t *testing.T) {
 		require.NoError(t, light.Err())
 	})
 }
+
+func TestLightClientsCannotStarveOneThatHasFallenBehind(t *testing.T) {
+	run(t, limits, func(t *testing.T, r *rig) {
+		behind := r.flood(100, 20*time.Microsecond)
+		// Each of these has credit, and together they ask for more than there is.
+		for range 20_000 {
+			ctx := r.join()
+			r.running.Go(func() {
+				time.Sleep(time.Second)
+				_, _ = work(ctx, 20*time.Microsecond)
+			})
+		}
+		time.Sleep(time.Second + 10*time.Millisecond)
+		before := behind.Load()
+		time.Sleep(100 * time.Millisecond)
+		require.Greater(t, r.Stats().Waiting, 10_000)
+		require.Greater(t, behind.Load()-before, int64(10*time.Millisecond))
+	})
+}

@@ -50,7 +50,7 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 	c := &Client{budget: b, disconnect: disconnect, requests: semaphore.NewWeighted(clientRequestBytes), in: &b.readers}
 	now := time.Now()
 	for i := range c.queues {
-		c.queues[i] = queue{client: c, lane: &b.lanes[i], credit: firstCredit, creditAt: now, index: -1}
+		c.queues[i] = queue{client: c, lane: &b.lanes[i], credit: firstCredit, creditAt: now}
 	}
 
 	b.mu.Lock()

@@ -40,18 +40,21 @@ type lane struct {
 	blocked time.Duration
 	// virtualTime is the start tag of the latest round.
 	virtualTime time.Duration
-	ready       queues
+	// light holds the clients with jobs that go first, and heavy the others.
+	light, heavy queues
 }
+
+func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
 
 func (l *lane) slots() int { return min(int(math.Ceil(l.cores)), mostWorkers) }
 
 func (l *lane) rest(now time.Time) time.Duration { return l.spent.Debt(now) - burst }
 
 func (b *Budget) hasWork(l *lane) bool {
-	return len(l.ready) > 0 && b.stats.AnswerBytes <= l.answerLimit
+	return l.clients() > 0 && b.stats.AnswerBytes <= l.answerLimit
 }
 
-func (l *lane) backlog() int { return l.weight + len(l.ready)*writeWeight }
+func (l *lane) backlog() int { return l.weight + l.clients()*writeWeight }
 
 // unlock releases b.mu, and gives each lane a worker for each round that waits, as far as it has slots.
 func (b *Budget) unlock() {
@@ -129,8 +132,13 @@ func (b *Budget) runRound(l *lane, r *round) {
 // from the lane, and put back when it has.
 func (r *round) take(l *lane, now time.Time) (weight int) {
 	r.jobs, r.charges = r.jobs[:0], r.charges[:0]
-	for most := min(max(int(l.blocked.Microseconds()), turnWeight), longestRound); weight < most && len(l.ready) > 0; {
-		q := heap.Pop(&l.ready).(*queue)
+	for most := min(max(int(l.blocked.Microseconds()), turnWeight), longestRound); weight < most && l.clients() > 0; {
+		// Light clients' turns are the dearest for each answer, so they must not take all that the others would get.
+		from := &l.heavy
+		if len(l.heavy) == 0 || len(l.light) > 0 && weight < most/2 {
+			from = &l.light
+		}
+		q := heap.Pop(from).(*queue)
 		if len(q.jobs) == 0 || q.client.backedUp() {
 			continue
 		}

@@ -81,7 +81,7 @@ func (c *Client) owe(bytes int) {
 	c.answerBytes, b.stats.AnswerBytes, c.moved = c.answerBytes+bytes, b.stats.AnswerBytes+bytes, time.Now()
 	if bytes < 0 {
 		for i := range c.queues {
-			if q := &c.queues[i]; q.index < 0 {
+			if q := &c.queues[i]; q.in == nil {
 				q.place()
 			}
 		}
@@ -108,7 +108,7 @@ func (b *Budget) evictStalled() {
 	for _, clients := range []map[*Client]struct{}{b.readers, b.writers} {
 		for c := range clients {
 			holds := c.answerBytes > 0 && tight || c.requestBytes > 0 && b.admitting > 0
-			served := (c.queues[small].index >= 0 || c.queues[large].index >= 0) && !c.backedUp()
+			served := (c.queues[small].in != nil || c.queues[large].in != nil) && !c.backedUp()
 			if holds && !served && now.Sub(c.moved) > b.limits.Stall {
 				b.evict(c)
 			}

@@ -13,7 +13,7 @@ const (
 )
 
 // queue is one client's place in one lane. Clients are served by start-time fair queueing, except
-// that in the small lane those with credit go first.
+// that in the small lane those with credit have the first half of each round.
 type queue struct {
 	client *Client
 	lane   *lane
@@ -25,7 +25,8 @@ type queue struct {
 	// less than a light one asks for.
 	credit   time.Duration
 	creditAt time.Time
-	// rank orders the lane, lowest first. index is the place in its heap, or -1.
+	// in is the lane's heap that it is in, or nil. rank orders that, lowest first, and index is its place.
+	in    *queues
 	rank  time.Duration
 	index int
 }
@@ -49,7 +50,7 @@ func (q *queue) count(job *Job, sign int, now time.Time) {
 func (q *queue) push(job *Job, now time.Time) {
 	q.count(job, 1, now)
 	q.jobs = append(q.jobs, job)
-	if q.index < 0 {
+	if q.in == nil {
 		q.place()
 	}
 }
@@ -68,14 +69,17 @@ func (q *queue) pop(now time.Time) *Job {
 
 // place puts q in its place in the lane, if it has jobs.
 func (q *queue) place() {
-	q.rank = max(q.used, q.lane.virtualTime)
-	if q.goesFirst() {
-		q.rank = -q.credit
+	if q.in != nil {
+		heap.Remove(q.in, q.index)
 	}
-	if q.index >= 0 {
-		heap.Fix(&q.lane.ready, q.index)
-	} else if len(q.jobs) > 0 {
-		heap.Push(&q.lane.ready, q)
+	switch {
+	case len(q.jobs) == 0:
+	case q.goesFirst():
+		q.rank = -q.credit
+		heap.Push(&q.lane.light, q)
+	default:
+		q.rank = max(q.used, q.lane.virtualTime)
+		heap.Push(&q.lane.heavy, q)
 	}
 }
 
@@ -92,12 +96,12 @@ func (h queues) Swap(i, j int) {
 
 func (h *queues) Push(x any) {
 	q, _ := x.(*queue)
-	q.index, *h = len(*h), append(*h, q)
+	q.in, q.index, *h = h, len(*h), append(*h, q)
 }
 
 func (h *queues) Pop() any {
 	last := len(*h) - 1
 	q := (*h)[last]
-	q.index, (*h)[last], *h = -1, nil, (*h)[:last]
+	q.in, (*h)[last], *h = nil, nil, (*h)[:last]
 	return q
 }
