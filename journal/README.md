@@ -28,6 +28,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [shared-messages.md](shared-messages.md) | Keeping one report or message from spoiling others, and a retry from losing sizes |
 | [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |
+| [client-pool.md](client-pool.md) | One state machine for where calls go, a budget for retries, and the pace that the leader sets |
+| [shared-rounds.md](shared-rounds.md) | Answering many connections' reads together, and what is left of the read budget |
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
@@ -70,6 +72,8 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [baseline.md](baseline.md) | The first versions that passed, which later ones are compared with |
 | [runs.md](runs.md) | The runs behind the published figures, failures included |
 | [overload-runs.md](overload-runs.md) | The runs after the feeds and the request path were rebuilt, and what they found |
+| [short-of-cores.md](short-of-cores.md) | The runs after the read path, the client and capture were made cheaper |
+| [figures-8bd4cbb.md](figures-8bd4cbb.md) | What was published for 8bd4cbb and 5e95b76: targets, peers, single calls and fleets |
 | [calls.md](calls.md) | Each call and command timed, and the gaps that showed |
 | [fleet.md](fleet.md) | Runs on many machines, and what they changed |
 | [feed-scaling.md](feed-scaling.md) | Feeds on 1 to 8 machines |
