@@ -169,7 +169,7 @@ func (s *Store) Close() {
 	defer s.mu.Unlock()
 	s.closed = true
 	for _, f := range s.stream.followers {
-		signal(f.urgent)
+		f.urgent.Raise()
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -46,7 +47,7 @@ type follower struct {
 	store    *Store
 	position uint64
 	// waiting is signalled when there starts to be something to send, and urgent when it must not wait.
-	waiting, urgent chan struct{}
+	waiting, urgent wake.Signal
 }
 
 func (s *stream) publish(event *storewire.Event) {
@@ -66,9 +67,9 @@ func (s *stream) publish(event *storewire.Event) {
 	for _, f := range s.followers {
 		// Resolved timestamps wait for each tick, and for each range that has moved.
 		if full || event.Kind == storewire.Tick || event.Kind == storewire.Offer {
-			signal(f.urgent)
+			f.urgent.Raise()
 		} else if f.position == before {
-			signal(f.waiting)
+			f.waiting.Raise()
 		}
 	}
 }
@@ -92,20 +93,13 @@ func (s *stream) trim() {
 func (s *stream) hurry() {
 	for _, f := range s.followers {
 		if f.position != s.head.Position {
-			signal(f.urgent)
+			f.urgent.Raise()
 		}
 	}
 }
 
-func signal(to chan struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
-	}
-}
-
 func (s *Store) follow(from storewire.Cursor) *follower {
-	f := &follower{store: s, position: from.Position, waiting: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
+	f := &follower{store: s, position: from.Position, waiting: wake.NewSignal(), urgent: wake.NewSignal()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if from.Run != s.stream.head.Run || from.Position > s.stream.head.Position {
@@ -136,7 +130,7 @@ func (f *follower) next() (storewire.Batch, error) {
 	c := s.chunks[sort.Search(len(s.chunks), func(i int) bool { return s.chunks[i].from > f.position })-1]
 	batch := storewire.Batch{Run: s.head.Run, From: f.position, To: c.from + uint64(len(c.events)), Events: c.events[f.position-c.from:]}
 	if f.position = batch.To; f.position != s.head.Position {
-		signal(f.urgent)
+		f.urgent.Raise()
 	}
 	return batch, nil
 }

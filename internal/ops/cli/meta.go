@@ -37,7 +37,7 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	// With a thousand connections a collection takes tens of milliseconds, and heartbeats have to help.
-	defer runtime.KeepAlive(make([]byte, 2*ballastBytes))
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	server, err := replica.Open(replica.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/wake"
 )
 
 const (
@@ -38,7 +39,7 @@ type call struct {
 	out *bufio.Writer
 	// The windows are how much may be sent, and opened says that they may have grown.
 	connWindow, streamWindow int
-	opened                   chan struct{}
+	opened                   wake.Signal
 
 	// The rest is the receiver's. unacked counts the bytes received since the last window update.
 	received               bytes.Buffer
@@ -59,7 +60,7 @@ func startCall(ctx context.Context, address string, tlsConfig *tls.Config) (*cal
 	if err != nil {
 		return nil, err
 	}
-	c := &call{conn: conn, out: bufio.NewWriter(conn), opened: make(chan struct{}, 1)}
+	c := &call{conn: conn, out: bufio.NewWriter(conn), opened: wake.NewSignal()}
 	c.connWindow, c.streamWindow, c.initialWindow = firstWindow, firstWindow, firstWindow
 	c.framer = http2.NewFramer(c.out, bufio.NewReader(conn))
 	c.framer.SetReuseFrames()
@@ -154,7 +155,7 @@ func (c *call) react(frame http2.Frame) error {
 	case *http2.SettingsFrame:
 		if size, ok := f.Value(http2.SettingInitialWindowSize); ok {
 			c.streamWindow, c.initialWindow = c.streamWindow+int(size)-c.initialWindow, int(size)
-			raise(c.opened)
+			c.opened.Raise()
 		}
 		if !f.IsAck() {
 			_ = c.framer.WriteSettingsAck()
@@ -165,20 +166,13 @@ func (c *call) react(frame http2.Frame) error {
 		} else {
 			c.streamWindow += int(f.Increment)
 		}
-		raise(c.opened)
+		c.opened.Raise()
 	default:
 		if headers, ok := frame.(*http2.HeadersFrame); !ok || headers.StreamEnded() {
 			return fmt.Errorf("the leader ended the call with %v", frame.Header().Type)
 		}
 	}
 	return c.out.Flush()
-}
-
-func raise(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }
 
 func await(ctx context.Context, signal <-chan struct{}) error {

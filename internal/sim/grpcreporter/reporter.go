@@ -15,6 +15,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
@@ -43,7 +44,7 @@ type Config struct {
 type Reporter struct {
 	config Config
 	stop   context.CancelFunc
-	wake   chan struct{}
+	wake   wake.Signal
 
 	mu sync.Mutex
 	// filling is the next message, and fillingBytes the length of its keys.
@@ -66,7 +67,7 @@ type piece struct {
 // New returns a Reporter, which must be closed.
 func New(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Reporter{config: config, stop: stop, wake: make(chan struct{}, 1)}
+	r := &Reporter{config: config, stop: stop, wake: wake.NewSignal()}
 	go func() {
 		for ctx.Err() == nil {
 			_ = r.stream(ctx) // Whatever went wrong, the cure is to send again. The wait is measured.
@@ -123,7 +124,7 @@ func (r *Reporter) flush() {
 
 func (r *Reporter) enqueue(message []piece) {
 	r.messages = append(r.messages, message)
-	raise(r.wake)
+	r.wake.Raise()
 }
 
 // rewind has the next stream start with what the last one left unanswered.

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storehost/disk"
@@ -35,7 +36,7 @@ type batchWriter struct {
 	spare []region.Change
 	// saved is the number of the last batch on disk.
 	saved uint64
-	wake  chan struct{}
+	wake  wake.Signal
 	// newestVersion is the latest timestamp of any version. It may be read without the lock.
 	newestVersion atomic.Uint64
 }
@@ -43,7 +44,7 @@ type batchWriter struct {
 func newBatchWriter(run *runner, d *disk.Disk, dir string, record *simpb.SimHostRecord, observer WriteObserver) *batchWriter {
 	b := &batchWriter{
 		run: run, disk: d, dir: dir, observer: observer,
-		record: record, saved: record.GetBatch(), open: d.NewBatch(), wake: make(chan struct{}, 1),
+		record: record, saved: record.GetBatch(), open: d.NewBatch(), wake: wake.NewSignal(),
 	}
 	b.newestVersion.Store(record.GetNewest())
 	observer.Recovered(b.saved)
@@ -60,7 +61,7 @@ func (b *batchWriter) openNumber() uint64 { return b.record.GetBatch() + 1 }
 func (b *batchWriter) afterSave(do func()) {
 	b.callbacks = append(b.callbacks, do)
 	if len(b.callbacks) == 1 {
-		signal(b.wake)
+		b.wake.Raise()
 	}
 }
 

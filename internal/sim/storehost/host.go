@@ -33,6 +33,7 @@ import (
 	"errors"
 	"time"
 
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storeclient"
@@ -139,7 +140,7 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 		ids: idSequence{last: incarnation<<incarnationShift + uint64(cfg.Index), stride: uint64(w.Cluster.StoreHosts)},
 	}
 	h.stamper = &timestamper{
-		run: run, client: cfg.Client, stores: h.stores, writes: h.writes, wake: make(chan struct{}, 1),
+		run: run, client: cfg.Client, stores: h.stores, writes: h.writes, wake: wake.NewSignal(),
 		tickOffset: storefeed.TickInterval * time.Duration(cfg.Index) / time.Duration(w.Cluster.StoreHosts),
 	}
 	coordinator := &coordinator{run: run, client: cfg.Client, peers: h.peers, keys: keys}

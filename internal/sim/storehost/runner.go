@@ -148,11 +148,3 @@ func (r *runner) receive(ctx context.Context, result <-chan error) error {
 	}
 	return cmp.Or(context.Cause(r.ctx), context.Cause(ctx))
 }
-
-// signal wakes a loop, unless a wake-up is already pending.
-func signal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/storehost/table"
 	"quarry.example/quarry/storefeed"
@@ -28,7 +29,7 @@ type timestamper struct {
 	tickOffset time.Duration
 
 	unstamped []*write
-	wake      chan struct{}
+	wake      wake.Signal
 }
 
 // beginSingle opens a transaction of one key, and queues it for a timestamp.
@@ -38,7 +39,7 @@ func (t *timestamper) beginSingle(w *write, row *table.Row) error {
 		return err
 	}
 	t.unstamped = append(t.unstamped, w)
-	signal(t.wake)
+	t.wake.Raise()
 	return nil
 }
 
