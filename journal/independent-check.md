@@ -259,6 +259,52 @@ Two changes to the product were read, and no wrong answer was found in either.
 | `TestAStoreThatRestartsElsewhereFencesItsOldProcess` (770c81d) | Stricter: the deadline is still 1 s, and the cause must now survive a context that ends late |
 | `TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown` (10735c3) | Stricter: the same assertions, and the route is now sure to be cached, so only the watch can correct it |
 
+### With the rewritten client and read path
+
+Extended and reviewed by a language model that wrote none of the service, with the client's code in view.
+
+The record had the Go client only with one call at a time, or with one kind of call. `TestGoClient` keeps lookups, sizes, timestamps and
+reports under way on shared clients. Each region's size is the number of its last report, so every answer shows whose it is and how old.
+A flood makes too many calls to keep, so each is judged as it ends. Findings 12 to 14 came from reading, and then got a test each:
+**`TestGoClient` passed with 12 and 13 in the product.**
+
+Each seed was chosen beforehand and run once, with `-rounds 2`, on 6 cores of a busy machine.
+
+| Product | Seed | Faults: map; gateways; feeds; client | Result |
+|---|---|---|---|
+| ed42f9c | 13001 | 92; 208; 92; 54 | **`TestGateways/5` failed: finding 16.** The rest passed. The tests of findings 12 to 14 were known to fail, and left out |
+| f5a5475 | 13002 | 92; 208; 92; 54 | Passed every test |
+
+After the fixes, the four new tests also passed on two cores under `-race`. Three changed copies of the product were tried with the short `TestGoClient`:
+
+| Changed | Caught by |
+|---|---|
+| Two lookups of one round get each other's answers | `own answer` |
+| A read joins a group that waits for an earlier ReadIndex | `fresh` |
+| A call that was moved ends twice | `once` |
+
+A fourth, in which a failed call is never marked as ended, gave no result within the 100 s allowed for it.
+
+By reading, the new read rule gives no stale answer. A later leader needs the vote of the old one or of the follower that asks, and either
+would have raised its term first. A follower with an old disk asks nothing until it has recovered. No pooled buffer was found in use after its release.
+
+Tests that their authors changed since 5e95b76, compared by reading:
+
+| Test | As strict? |
+|---|---|
+| `TestANetworkThatKeepsStoppingStopsCausingElections` | **Weaker**: its links no longer reorder. **Restored** beside it, and passes its own five seeds. Over 100 seeds and both lengths of stop, the old form fails 3 of 200 on ed42f9c and none on 5e95b76; the ordered form none on either. TCP keeps order, and the counts are too few to show a change |
+| `TestALiveStoreKeepsItsAddress` | **Weaker**: its tools now change a label. **Restored** for a store that reports. Not for one that only takes timestamps, since registering at the same address now fences it |
+| The released subscriber of the upgrade test | **Weaker, and cannot be restored.** It now resumes with a token. 5e95b76's manual allowed a client without one, and cluster version 3 refuses its saves on purpose. That is a break, with an upgrade step |
+| `TestRunsCoverNoUnusedIDUntilThereAreTooMany` | Its successor is stricter about unused IDs, and a digest pins version 2. **The bound on the number of runs is gone** with the design, as guarantees.md says |
+| `TestOnlyALostGatewaysOwnClientsMove`, `TestARouteReturnsToItsOwnReplica` | Deleted with no successor. **Restored** in `topology/spread_test.go` |
+| `TestProbesThinOutWhileTroubleLasts` | The same. Its limit of five a second is **restored**, and failed: finding 15. Its gaps during an election are not, since replicas now push the news |
+| `TestReportsAreHeldOnlyWhileAnswersStaySlow` | Deleted with its design. The server's pace has a test of its own |
+| `TestReadsAvoidReplicasThatAreBehindUnlessMostAre` | Its successor has every case, and more. Two rows now expect no reads on the leader, as the manual says |
+| `TestATurnThatWasDescheduledDoesNotStopItsLaneForLong` | Its successor had lost "its client still goes last". **Restored** |
+| `TestThoseWhoStallOnDifferentLargeValuesGiveWay` | Another promise: an evicted reader keeps its place, where it had to reconnect. The log's share fell from 760 to 680 MiB |
+| `TestSpareKeysAreWarmUntilTheyCostTooMuch`, `TestWithoutShardsAServerCapturesOnDemand`, `TestMessagesThinOutAsSubscribersCome` | Deleted or changed with their designs. The least spacing of messages is now 15 ms, not 10 |
+| `TestRestoringAllowsForALeaderThatWasFast`; those of formats, upgrades, the log, the sweep and subscriptions; the planted patches | Yes, or stricter |
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
@@ -312,6 +358,16 @@ Two changes to the product were read, and no wrong answer was found in either.
 Findings 8 to 10 were fixed in the product, and `TestDetours` passes unchanged. After one silent gateway a client now goes to the replicas,
 and tries the gateways off the requests' path: with eight, its first call took 1.3 s. A connection to a gateway has a protocol name of its own, on which
 a replica hangs up. `--advertise` is checked. Finding 11 is left.
+
+12. **Calls stayed on a frozen follower until their time was up**, while later ones were answered by another. One clock served all of a lane's
+    connections, so once another kind of call had changed the way, each answer there hid the silence of the old one.
+13. **`Timestamps` and `AllocateIDs` outlasted `Timeout`.** It ran from when a request left, so five callers with 2 s ended after up to 10 s. By reading, 5e95b76 did the same.
+14. **A watch took twice as long to leave each frozen follower as the one before**: 8.6 s at the sixth freeze. A move cost ten successes, and a whole stream counted as one.
+15. **A client dialled a dead replica six times a second**, where the deleted test allowed five.
+16. **One search for a linearization did not end in its minute**: lane 1 of `TestGateways/5`, seed 13001, with the machine's load at up to 70. The result was *unknown*, not *illegal*.
+    The other lanes passed, and so did that lane's `epoch`, `position` and `minority`. A wrong history can also take that long, and the record is not kept, so **it stays undecided**.
+
+Findings 12 to 15 were fixed in 9b71b39, and their tests pass unchanged.
 
 ## Can it fail?
 
