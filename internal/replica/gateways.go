@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A gateway is listed until it has been silent for gatewayPatience of its periods.
-	gatewayPatience = 5
+	// A gateway is listed until it has been silent for gatewayPatience of its periods. Its own clients go
+	// round it much sooner, and a change of the list costs a message to every client of the cluster.
+	gatewayPatience = 100
 	// Every answer to a client's probe holds the list, so it is kept short.
 	maxGateways, maxGatewayAddressBytes = 128, 256
 )
