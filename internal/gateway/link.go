@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// writeGap is the longest that a request waits for others to share its packet.
-	writeGap = time.Millisecond
 	// linkBytes is how much a replica may leave unanswered of lookups, of long batches, and of other
 	// writes. Past half of it, stores that have over lightBytes there are refused.
 	linkBytes, lightBytes = 16 << 20, 64 << 10
@@ -32,7 +30,7 @@ var errOverShare = refusal.Overloaded.Because("this store sends reports faster t
 // link is the one connection to a replica that all clients share.
 type link struct {
 	conn  *framed.Conn
-	pacer *framedserver.Pacer
+	pacer pacer
 	// answered belongs to conn's reader, and holds those who have been given answers that arrived together.
 	answered []framedserver.Replier
 
@@ -103,9 +101,9 @@ func (l *link) count(r *request, sign int) {
 	}
 }
 
-func dialLink(ctx context.Context, address string, config Config, pacer *framedserver.Pacer) *link {
-	l := &link{pacer: pacer, stores: map[uint64]int{}}
-	l.conn = framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: config.TLS, Gap: writeGap, AfterAnswers: l.flush})
+func dialLink(ctx context.Context, address string, config Config) *link {
+	l := &link{stores: map[uint64]int{}}
+	l.conn = framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: config.TLS, Gap: l.pacer.gap, AfterAnswers: l.flush})
 	return l
 }
 
@@ -123,13 +121,15 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 }
 
 func (l *link) flush() {
-	l.pacer.Flush(slices.Compact(l.answered))
+	new(framedserver.Pacer).Flush(slices.Compact(l.answered))
 	clear(l.answered)
 	l.answered = l.answered[:0]
 }
 
-// pace is the slower of the gateway's own and the replica's, of which a heartbeat spends some here.
-func (l *link) pace() time.Duration { return max(l.pacer.Pace(), l.conn.Pace()) - writeGap }
+// pace is the slower of the link's own and the replica's, less the millisecond that a heartbeat spends here.
+func (l *link) pace() time.Duration {
+	return max(l.pacer.pace(), l.conn.Pace()).Truncate(paceStep) - time.Millisecond
+}
 
 // finish gives the client its answer, and pauses one whose reports were refused for overload.
 func (r *request) finish(body []byte, err error) {
@@ -144,10 +144,12 @@ func (r *request) finish(body []byte, err error) {
 // announce tells the replica where clients reach this gateway, and returns its status. It travels
 // with the clients' requests, so a replica lists only the gateways that can carry them.
 func (l *link) announce(address string) (*quarryv1.StatusResponse, error) {
-	body, err := l.conn.Call(wire.OpGateway, fmt.Appendf(nil, "%s %d", address, l.pacer.Pace().Microseconds()))
+	began := time.Now()
+	body, err := l.conn.Call(wire.OpGateway, fmt.Appendf(nil, "%s %d", address, l.pacer.pace().Microseconds()))
 	if err != nil {
 		return nil, err
 	}
+	l.pacer.note(time.Since(began))
 	status := new(quarryv1.StatusResponse)
 	return status, proto.Unmarshal(body, status)
 }

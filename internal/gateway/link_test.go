@@ -26,7 +26,7 @@ func silentLink(t *testing.T) (*link, net.Listener) {
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = silent.Close() })
-	return dialLink(t.Context(), silent.Addr().String(), Config{}, new(framedserver.Pacer)), silent
+	return dialLink(t.Context(), silent.Addr().String(), Config{}), silent
 }
 
 // forward sends a request of about this length, on a new client connection of the store's.

@@ -11,7 +11,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
 // forgetAfter is how long the others must go on without naming a replica before it is left alone.
@@ -24,7 +23,6 @@ type replicaID struct{ cluster, member uint64 }
 type replicas struct {
 	config  Config
 	running sync.WaitGroup
-	pacer   framedserver.Pacer
 
 	mu    sync.Mutex
 	links map[replicaID]*link
@@ -61,7 +59,7 @@ func (r *replicas) keep(ctx context.Context, address string) {
 	var trouble string
 	for tick := time.Tick(wire.GatewayPeriod); ctx.Err() == nil && !r.forget(address); <-tick {
 		if l == nil {
-			l = dialLink(ctx, address, r.config, &r.pacer)
+			l = dialLink(ctx, address, r.config)
 		}
 		status, err := l.announce(r.config.Advertise)
 		if err == nil {
@@ -119,6 +117,15 @@ func (r *replicas) find(id replicaID) *link {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.links[id]
+}
+
+func (r *replicas) slowestPace() (pace time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.links {
+		pace = max(pace, l.pacer.pace())
+	}
+	return pace
 }
 
 func (r *replicas) connected() int {

@@ -84,6 +84,6 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) Stats() Stats {
 	return Stats{
 		Clients: int(s.clients.Load()), Replicas: s.replicas.connected(),
-		Requests: s.requests.Load(), Overloads: s.overloads.Load(), Pace: s.replicas.pacer.Pace(),
+		Requests: s.requests.Load(), Overloads: s.overloads.Load(), Pace: s.replicas.slowestPace(),
 	}
 }

@@ -11,10 +11,10 @@ import (
 const (
 	// The pace is how long a store holds a heartbeat for others to share its message. It moves by a
 	// step in each period, so one stall changes it little.
-	quickestPace, slowestPace = 3 * time.Millisecond, 10 * time.Millisecond
+	QuickestPace, SlowestPace = 3 * time.Millisecond, 10 * time.Millisecond
 	paceStep, pacePeriod      = time.Millisecond, 100 * time.Millisecond
 	// CrowdedPace is reached only by a server that needs more gateways to share its messages.
-	CrowdedPace = 2 * quickestPace
+	CrowdedPace = 2 * QuickestPace
 	// The pace slows while writing answers takes over busyShare of the cores, and quickens under idleShare.
 	busyShare, idleShare = 0.2, 0.16
 	// flushesPerGoroutine take about a third of a millisecond.
@@ -34,7 +34,7 @@ type Pacer struct {
 }
 
 // Pace returns what stores should be told.
-func (p *Pacer) Pace() time.Duration { return quickestPace + time.Duration(p.slower.Load()) }
+func (p *Pacer) Pace() time.Duration { return QuickestPace + time.Duration(p.slower.Load()) }
 
 // Flush flushes each of to. It does not keep the slice.
 func (p *Pacer) Flush(to []Replier) {
@@ -57,9 +57,9 @@ func (p *Pacer) note(from, now time.Time, cores func(int) int) {
 		return
 	}
 	switch share := p.busy.Seconds() / elapsed.Seconds() / float64(cores(0)); {
-	case share > busyShare && p.Pace() < slowestPace:
+	case share > busyShare && p.Pace() < SlowestPace:
 		p.slower.Add(int64(paceStep))
-	case share < idleShare && p.Pace() > quickestPace:
+	case share < idleShare && p.Pace() > QuickestPace:
 		p.slower.Add(-int64(paceStep))
 	}
 	p.began, p.busy = now, 0

@@ -18,9 +18,9 @@ func TestThePaceFollowsWhatAnsweringCosts(t *testing.T) {
 		}
 		return p.Pace()
 	}
-	require.Equal(t, quickestPace, run(time.Second, 8*time.Microsecond))
-	require.Equal(t, quickestPace+paceStep, run(pacePeriod, time.Millisecond), "a stall is one step")
+	require.Equal(t, QuickestPace, run(time.Second, 8*time.Microsecond))
+	require.Equal(t, QuickestPace+paceStep, run(pacePeriod, time.Millisecond), "a stall is one step")
 	require.InDelta(t, 7*time.Millisecond, run(2*time.Second, 27*time.Microsecond), float64(paceStep))
-	require.Equal(t, slowestPace, run(2*time.Second, 100*time.Microsecond))
-	require.Equal(t, quickestPace, run(time.Second, 8*time.Microsecond))
+	require.Equal(t, SlowestPace, run(2*time.Second, 100*time.Microsecond))
+	require.Equal(t, QuickestPace, run(time.Second, 8*time.Microsecond))
 }

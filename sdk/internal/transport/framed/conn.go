@@ -47,7 +47,7 @@ type Options struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// Gap is the least time between two writes. Requests that come meanwhile share the second.
-	Gap time.Duration
+	Gap func() time.Duration
 	// AfterAnswers, if set, is called after the answers that arrived together, on their goroutine.
 	AfterAnswers func()
 }
@@ -140,7 +140,7 @@ func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
 		delete(c.pending, frame.ID)
 		waiting, c.owedBytes = append(waiting, r.exchange), c.owedBytes-r.bytes
 	}
-	held := len(frames) > 1 && !c.writing && c.options.Gap == 0
+	held := len(frames) > 1 && !c.writing && c.options.Gap == nil
 	c.writing = c.writing || held
 	c.mu.Unlock()
 	for i, frame := range frames {
@@ -184,7 +184,7 @@ func (c *Conn) Flush() {
 func (c *Conn) startWrite() {
 	defer c.mu.Unlock()
 	c.writing = len(c.out) > 0
-	if c.writing && c.owedBytes <= inlineBytes && c.options.Gap == 0 {
+	if c.writing && c.owedBytes <= inlineBytes && c.options.Gap == nil {
 		c.writeOnce()
 	}
 	if c.writing {
@@ -207,7 +207,9 @@ func (c *Conn) writeOnce() {
 	c.out, c.spare = c.spare, nil
 	c.mu.Unlock()
 	_, _ = c.socket.Write(out)
-	time.Sleep(c.options.Gap)
+	if c.options.Gap != nil {
+		time.Sleep(c.options.Gap())
+	}
 	c.mu.Lock()
 	c.spare, c.writing = wire.Recycle(out), len(c.out) > 0
 }
