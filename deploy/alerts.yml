@@ -45,7 +45,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has so many messages that it makes stores hold their heartbeats. Add gateways."
+          summary: "{{ $labels.instance }} makes stores hold their heartbeats, for want of packets. Add gateways, unless theirs are what fills the replicas' network."
 
       - alert: QuarryHeartbeatsSlow
         expr: |

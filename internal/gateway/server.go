@@ -49,7 +49,7 @@ type Stats struct {
 	Clients, Replicas int
 	// Requests counts those forwarded, and Overloads those refused because a replica owed too much.
 	Requests, Overloads uint64
-	// Pace is how long stores must hold heartbeats for this gateway's own sake.
+	// Pace is that of the slowest link.
 	Pace time.Duration
 }
 

@@ -161,7 +161,7 @@ func (s *statusResult) write(w io.Writer) {
 		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))
 	}
 	if s.NeedsGateways {
-		fmt.Fprintf(w, "\nStores hold each heartbeat for %g ms, because the leader or a gateway has too many messages. If this lasts, add gateways.\n", s.PaceMS)
+		fmt.Fprintf(w, "\nStores hold each heartbeat for %g ms, because a server has too many packets. If this lasts, add gateways, unless theirs are what fills the replicas' network.\n", s.PaceMS)
 	}
 	s.writeUpgrade(w)
 	gap := "\n"

@@ -298,7 +298,7 @@ type StatusResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// How long this replica asks stores to hold a heartbeat for others to share its message, and the
-	// longest that one of its gateways asks for its own sake. Each rises from 3 to 10 ms with the load.
+	// longest that one of its gateways asks for on the way here. Each rises from 3 to 10 ms with the load.
 	PaceMicros        uint32 `protobuf:"varint,52,opt,name=pace_micros,json=paceMicros,proto3" json:"pace_micros,omitempty"`
 	GatewayPaceMicros uint32 `protobuf:"varint,53,opt,name=gateway_pace_micros,json=gatewayPaceMicros,proto3" json:"gateway_pace_micros,omitempty"`
 	unknownFields     protoimpl.UnknownFields

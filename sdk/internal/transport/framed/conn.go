@@ -46,7 +46,7 @@ func (t Target) String() string {
 type Options struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Gap is the least time between two writes. Requests that come meanwhile share the second.
+	// Gap, if set, gives the least time between two writes. Requests that come meanwhile share the second.
 	Gap func() time.Duration
 	// AfterAnswers, if set, is called after the answers that arrived together, on their goroutine.
 	AfterAnswers func()
