@@ -5,6 +5,7 @@ answers was 0 in every run.** The replicas used under two of their eight cores; 
 
 That was runs 1 to 28. [A second visit](#a-second-visit), after the fixes that they led to, had no collapse and no passing run.
 On [a third](#a-third-visit), with gateways and only 22 machines, heartbeats held at the rated load in two runs, and still no run passed whole.
+[The latest](#600-machines-with-the-clients-pool), on 600 machines with gateways, missed its limits too, and names seven bottlenecks.
 
 ## The machines
 
@@ -358,3 +359,79 @@ learners also had 2 cores to the voters' 5, while a client is as likely to pick 
 All 2 million reports a second were answered. The simulator's stores were up to 1.1 s late, which is nearly all of the heartbeats' p99; that of splits, merges and moves
 was 40 ms. One host, the only one whose machine lost time, kept the coordinator waiting for 10 s, and is the likely one. Whether the service alone holds 20 ms at this rate is still not known.
 The replicas peaked at 4.0 to 4.3 GiB, and had 1.6 to 3.1 GiB on disk at the end.
+
+## 600 machines with the client's pool
+
+**No run passed, and every count of lost or wrong answers was 0 in every run that ended.** Packets were still what ran out. Two faults were found and fixed
+during the visit, and a third is open. These machines were weaker than those on which 8bd4cbb held 18.4 ms with 92,000 segments a second into its leader: here a replica's machine queued
+from about 55,000. That commit was not run again, so **these runs do not say whether the new code is faster or slower than it**.
+
+Every run has seed 4711, and was made once. Times are in ms: the median, and the p99 of the worst window. *Segments* are thousands a second into a machine by its own TCP counters, which
+count the tunnel's too. The *probe* is UDP, 20 datagrams a second from store machines to each replica's: the median sender's p99 to the slowest.
+
+### A rehearsal on 20 machines
+
+Commit 9004c4c, with 6 store hosts, 4 load machines and 2 feed servers. A host's stores share one client, and so one gateway, which left the gateways up to three times apart in load.
+The hosts were 3 to 16 ms late, so all but run 56 are void. Runs 57 to 62 are `rated` without its feeds, and 58 to 60 and 62 had one constant changed.
+
+| # | Work | s | Gateways | Heartbeats | Lookups | Notes |
+|---|---|---|---|---|---|---|
+| 53 | `rated` | 30 | 4 | 31; 102 | 9.3; 72 | Two feed servers were too few: delivery took 57 s |
+| 54 | The same, one gateway frozen for 1 s in 11 | 30 | 4 | 45; 170 | 13; 109 | |
+| 55 | `rated` | 20 | 0 | p99 99 to 174 | p99 17 to 21 | Stopped before its final checks |
+| 56 | 120 stores and 300,000 regions, faults from outside | 70 | 4 | 9.5; 179 | 6.1; 246 | Below |
+| 57 | No feeds | 10 | 0 | 23; 87 | 9.1; 16 | 150 segments, and the pace stayed at 3 |
+| 58 | Two short messages unanswered, not four | 10 | 0 | 15; 40 | 7.0; 12 | Adopted |
+| 59 | One | 10 | 0 | 13; 32 | 5.6; 9.4 | |
+| 60 | Four, and a pace of 15 ms | 10 | 0 | 15; 26 | 5.5; 9.5 | |
+| 61 | No feeds | 10 | 4 | 23; 64 | 13; 54 | The gateways' pace rose to between 5 and 10 |
+| 62 | Two short messages | 10 | 4 | 30; 87 | 15; 64 | No gain |
+
+In run 56 the leader lost power, was cut off from everything, and was cut off from its peers. The slowest reports took 275, 288 and 268 ms. A follower's cut cost 268, and a gateway's 322.
+
+### The runs
+
+Three replicas of 8 cores, 600 store hosts of 1, and 24 gateways, 8 feed servers and 24 load machines of 2.
+
+    quarry sim run WORK --duration S --seed 4711 --fleet HOST:PORT --store-hosts 600 --load-workers 24 --feed-servers 8 --gateways N --insecure
+
+All ran ed42f9c. *New pace* means gateways with the change of 202d8e4, and run 73's replicas also had that of 5e7808c. *Small* is `rated` with 400,000 regions
+that report every 2 s, which loads sooner. Runs 63 to 65 were profiled, and in them one replica's machine lost 0.5 to 1.5 cores to its host. I changed it for another, and the loss moved to a third.
+
+| # | Work | s | Gateways | Heartbeats | Lookups | Sizes | Delivery; lag | Segments: busiest replica; a gateway | Probe |
+|---|---|---|---|---|---|---|---|---|---|
+| 63 | `rated` | 60 | 24 | 20; 213 | 24; 225 | 12; 169 | 212; 827 | 60; 20 | 83 |
+| 64 | `rated` | 60 | 12 | 22; 54 | 19; 50 | 7.0; 19 | 220; 602 | 38; 36 | 9.2 |
+| 65 | `rated` | 30 | 0 | 190; 541 | 113; 1,004 | 117; 954 | 180; 1,376 | 82 | 91 |
+| 66 | `rated`, one gateway frozen for 1 s in 10 | 60 | 24 | 50; 281 | 49; 258 | 26; 208 | 163; 557 | 62; 14 | 68 |
+| 67 | Small (void: routers 2.3 late) | 20 | 24, new pace | 19; 38 | 15; 37 | 9.0; 23 | 177; 492 | 49; 20 | 11 |
+| 68 | Small | 20 | 12, new pace | 20; 47 | 16; 46 | 6.0; 15 | 170; 436 | 39; 33 | 8.7 |
+| 69 | Small | 20 | 24, a fixed gap of 3 ms and pace of 5 | 15; 34 | 13; 43 | 7.8; 35 | 152; 356 | 44; 22 | 17 |
+| 70 | Small, a fixed pace of 20 ms | 20 | 0 | 231; 385 | 147; 473 | 141; 524 | 159; 1,270 | 79 | 73 |
+| 71 | `rated`, one gateway frozen for 1 s in 10 | 30 | 24, new pace | 24; 241 | 34; 233 | 12; 165 | 172; 565 | 59; 15 | 66 |
+| 72 | `faults` | 220 | 24, new pace | 12; 369 | 13; 360 | 8.1; 326 | 565; 9,503 | 61; 17 | 48 |
+| 73 | `takeover`, one gateway frozen at 43, 53 and 63 s | 70 | 24, new pace | 11; 36 | 11; 32 | 7.6; 20 | 7,242; 13,566 | 64; 17 | 8.2 |
+
+Run 65 left 0.3% of lookups waiting over a second. A whole scan of 2 million regions took 8 to 33 s at the median. Setting up took 41 to 55 s and the final checks 25 to 60, which left
+no machine time for `tenfold` or for repeats. No run had only the small map or only the new pace, so **run 67's gain over run 63 is not all shown to be the pace's**. Run 71, against 66, halved the median and little else.
+
+### Bottlenecks, in the order met
+
+1. **Twenty-four gateways filled the replicas' machines** (run 63). Each may write 1,000 times a second to each replica, whatever it carries. The replicas' processes used 1.4 to 1.7 of 8 cores,
+   a third of it in system calls, while the probe's p99 was 37 to 83 ms. With twelve gateways it was 5 to 9.
+2. **The pace did not see that.** It went by the time spent writing answers, and stayed at 3 ms on every replica, even in run 65, and at 3 to 5 on every gateway.
+   A gateway now sets its pace and its gap from its own round trips ([gateways.md](gateways.md#the-pace-follows-round-trips)). The leader's own pace is still blind.
+3. **Twelve gateways fill their own machines** (runs 64 and 68). The process used 0.3 of a core, 55% of it in system calls, but the machine used 1.2 and lost 0.3 to its host, and the probe's
+   p99 to it was 9 to 25 ms. A slower pace took off only a tenth of the segments. Lookups cannot be paced, and in run 71 the tunnel's own segments were two thirds of a gateway's. **Open.**
+4. **One frozen gateway slowed every client** (runs 66 and 71). After 250 ms the replicas dropped it from their lists, and told some 3,800 clients, who each asked to be told of the next change.
+   The sockets' counters, over 4 s of run 71, show the crowd. Each follower had 9,000 to 12,000 messages a second straight from clients, of which sizes explain under 1,000, against 4,000 to 5,000
+   from all gateways. A silent gateway now stays listed for 5 s, since its own clients leave it by their pings. In run 73 the three windows with a freeze had 26, 25 and 26 ms, and
+   the three quiet ones 25 to 28. Its stores report on a tick, so it is a lighter load than run 71.
+5. **After each fault of a replica, p99 stays at 130 to 390 ms for 10 to 15 s** (run 72), against 19 to 30 between faults. Acknowledgements paused 348, 506 and 715 ms for a killed, frozen and
+   isolated leader, and 3.2 s for all replicas. The likely cause is the same crowd: a push fills the network, reads take over 40 ms, the replica says that it is behind, and that is pushed too.
+   The counters of run 71 suggest three or four pushes a second, where the freezes explain 0.2. I did not catch the flag changing, and runs 63, 65 and 70 may have it too. **Open.**
+6. **Without gateways the leader's machine is full, and a slower pace does not empty it** (runs 65 and 70): 82 segments at 3 ms, and 79 at 20. So most of them are not paced heartbeats. Which they are was not counted. **Open.**
+7. **Feeds lagged by 9.5 and 13.6 s after stores were stopped** (runs 72 and 73), against limits of 0.5 outside the grace and 8. Store hosts kept the coordinator waiting at the same times, and a takeover makes machines talk
+   that have not before, which is slow on this network. The cause was not isolated. Delivery kept its limit in every run without such events.
+
+I had guessed that a pace of 20 ms would cure the runs without gateways, as 15 had in the rehearsal, and that a frozen gateway would cost only its own clients.

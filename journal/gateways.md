@@ -2,7 +2,7 @@
 
 **What ships: `quarry gateway`, optional, and found by clients themselves.** On a network capped at 40,000 packets a second it takes `rated`
 from a p99 of 73 to 83 ms to 14 to 18. On a fleet, one on each client's machine gave 12 ms against 207 without. On machines of their own they
-lost their one run on a fleet. They have not been run with 600 machines, which is what they were built for.
+lost their one run on a fleet. With [600 machines](fleet.md#600-machines-with-the-clients-pool) they take a p99 of 400 to 550 ms to between 35 and 50, and no run has passed.
 
 ## The problem
 
@@ -53,8 +53,25 @@ So gateways stay optional. They pay where the replicas' network is the limit, an
 - **Each replica lists the gateways that reach it**, from announcements on the very connection that carries requests. A registry in the log, as for feed
   servers, would keep listing a gateway that is cut off from one replica. Clients that probed gateways themselves would multiply the packets at the worst moment.
 - **Silence is counted in the replica's own ticks.** By the clock, a replica that was frozen for 0.3 s would find every gateway gone, and call all clients to itself.
-- **One write a millisecond.** No other gap was tried.
+- **A silent gateway stays listed for 5 s.** At first it was 250 ms, and on 600 machines telling every client of the change cost far more than the freeze.
+- **One write a millisecond**, or fewer on a crowded network.
 - **Only what a replica answers out of order** shares the connection. One scan would hold up everyone's heartbeats.
+
+## The pace follows round trips
+
+A gateway first set its pace as the leader does, by the time spent writing answers. On [600 machines](fleet.md#bottlenecks-in-the-order-met) that stayed at 3 ms while the network was full, since a write returns long before its packet has left.
+
+| Design, with 24 gateways | Heartbeat p50; p99 | Lookup p99 | |
+|---|---|---|---|
+| By the time spent writing, and a gap of 1 ms | 20; 213 | 225 | On the full map, with a replica's machine that was losing time |
+| A fixed gap of 3 ms, and pace of 5 | 15; 34 | 43 | Every network would pay it |
+| By round trips, and a gap of a third of the pace | 19; 38 | 37 | Chosen. It settled between 4 and 10 ms |
+
+Each is one run. A gateway already announces itself to each replica twenty times a second, through both machines' queues and no disk. An announcement that takes longer than the shortest by more than the pace slows
+the pace by 1 ms, and twenty that do not quicken it as much. It goes by the late ones because the probe's median hardly moved when its p99 had tripled. No other share or threshold was tried.
+
+The announcement also carries the pace, so `quarry status` can ask for more gateways without reaching any. That advice has two limits. The gateway cannot tell its own machine's queue from the replica's, where
+more gateways do harm. And with no gateway at all, nothing sees the network. It is also late: in the runs where the pace passed 6 ms, heartbeats were already past 20.
 
 ## Wrong guesses
 
