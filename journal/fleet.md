@@ -377,7 +377,7 @@ The hosts were 3 to 16 ms late, so all but run 56 are void. Runs 57 to 62 are `r
 | # | Work | s | Gateways | Heartbeats | Lookups | Notes |
 |---|---|---|---|---|---|---|
 | 53 | `rated` | 30 | 4 | 31; 102 | 9.3; 72 | Two feed servers were too few: delivery took 57 s |
-| 54 | The same, one gateway frozen for 1 s in 11 | 30 | 4 | 45; 170 | 13; 109 | |
+| 54 | The same, one gateway frozen for 1 s in 10 | 30 | 4 | 45; 170 | 13; 109 | |
 | 55 | `rated` | 20 | 0 | p99 99 to 174 | p99 17 to 21 | Stopped before its final checks |
 | 56 | 120 stores and 300,000 regions, faults from outside | 70 | 4 | 9.5; 179 | 6.1; 246 | Below |
 | 57 | No feeds | 10 | 0 | 23; 87 | 9.1; 16 | 150 segments, and the pace stayed at 3 |
@@ -413,7 +413,7 @@ that report every 2 s, which loads sooner. Runs 63 to 65 were profiled, and in t
 | 73 | `takeover`, one gateway frozen at 43, 53 and 63 s | 70 | 24, new pace | 11; 36 | 11; 32 | 7.6; 20 | 7,242; 13,566 | 64; 17 | 8.2 |
 
 Run 65 left 0.3% of lookups waiting over a second. A whole scan of 2 million regions took 8 to 33 s at the median. Setting up took 41 to 55 s and the final checks 25 to 60, which left
-no machine time for `tenfold` or for repeats. No run had only the small map or only the new pace, so **run 67's gain over run 63 is not all shown to be the pace's**. Run 71, against 66, halved the median and little else.
+no machine time for `tenfold` or for repeats. Run 67 differs from 63 in its map and one machine too, so **its gain is not all shown to be the pace's**. Run 71, against 66, halved the median and little else.
 
 ### Bottlenecks, in the order met
 
@@ -431,7 +431,7 @@ no machine time for `tenfold` or for repeats. No run had only the small map or o
    isolated leader, and 3.2 s for all replicas. The likely cause is the same crowd: a push fills the network, reads take over 40 ms, the replica says that it is behind, and that is pushed too.
    The counters of run 71 suggest three or four pushes a second, where the freezes explain 0.2. I did not catch the flag changing, and runs 63, 65 and 70 may have it too. **Open.**
 6. **Without gateways the leader's machine is full, and a slower pace does not empty it** (runs 65 and 70): 82 segments at 3 ms, and 79 at 20. So most of them are not paced heartbeats. Which they are was not counted. **Open.**
-7. **Feeds lagged by 9.5 and 13.6 s after stores were stopped** (runs 72 and 73), against limits of 0.5 outside the grace and 8. Store hosts kept the coordinator waiting at the same times, and a takeover makes machines talk
+7. **Feeds lagged by 9.5 and 13.6 s after stores were stopped** (runs 72 and 73), against limits of 0.5 outside the grace and 8. The coordinator's progress lines were 10 to 30 s late at the same times, and a takeover makes machines talk
    that have not before, which is slow on this network. The cause was not isolated. Delivery kept its limit in every run without such events.
 
 I had guessed that a pace of 20 ms would cure the runs without gateways, as 15 had in the rehearsal, and that a frozen gateway would cost only its own clients.

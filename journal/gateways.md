@@ -2,7 +2,7 @@
 
 **What ships: `quarry gateway`, optional, and found by clients themselves.** On a network capped at 40,000 packets a second it takes `rated`
 from a p99 of 73 to 83 ms to 14 to 18. On a fleet, one on each client's machine gave 12 ms against 207 without. On machines of their own they
-lost their one run on a fleet. With [600 machines](fleet.md#600-machines-with-the-clients-pool) they take a p99 of 400 to 550 ms to between 35 and 50, and no run has passed.
+lost their one run on a fleet. With [600 machines](fleet.md#600-machines-with-the-clients-pool) they take a p99 of 400 to 550 ms to between 35 and 50 at best, and no run has passed.
 
 ## The problem
 

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// The pace is how long a store holds a heartbeat for others to share its message. It moves by a
-	// step in each period, so one stall changes it little.
-	QuickestPace, SlowestPace = 3 * time.Millisecond, 10 * time.Millisecond
-	paceStep, pacePeriod      = time.Millisecond, 100 * time.Millisecond
+	// QuickestPace is the shortest that a store holds a heartbeat for others to share its message.
+	QuickestPace = 3 * time.Millisecond
+	// SlowestPace is the longest.
+	SlowestPace = 10 * time.Millisecond
+	// The pace moves by a step in each period, so one stall changes it little.
+	paceStep, pacePeriod = time.Millisecond, 100 * time.Millisecond
 	// CrowdedPace is reached only by a server that needs more gateways to share its messages.
 	CrowdedPace = 2 * QuickestPace
 	// The pace slows while writing answers takes over busyShare of the cores, and quickens under idleShare.
