@@ -9,9 +9,10 @@ import (
 const (
 	probePeriod = 50 * time.Millisecond
 	// A replica is behind unless fastProbes probes in a row have each taken under fastRead,
-	// and the last of them began within fastFor.
+	// and the last of them began within fastFor. Every client is told of each change, so a brief
+	// stall must not make one, or telling them would cause the next.
 	fastProbes        = 4
-	fastRead, fastFor = 40 * time.Millisecond, 200 * time.Millisecond
+	fastRead, fastFor = 40 * time.Millisecond, time.Second
 	// It is stuck unless a probe that began within stuckAfter has succeeded.
 	stuckAfter = time.Second
 )
