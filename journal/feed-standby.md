@@ -85,7 +85,11 @@ Pooling the client's buffers, with one budget, took 100 subscriptions that read 
 
 ## Still missed
 
-- **8bd4cbb's cores**, and so half of them. See [performance.md](../docs/performance.md).
+- **8bd4cbb's cores**, and so half of them. With half the clients of each whole workload, three runs on a machine of their own:
+  `rated` 1.5 against 1.5, `fanout` 2.9 to 3.1 against 2.7, and `firehose` 3.0 (one run) against 2.8. All were void.
+- **Twenty million regions were not measured.** Neither that map nor one of 10 million loaded in the time allowed. With 5 million
+  on four servers (`bench/feeds/five-million.json`) the first subscribers' lag p99 was 154 ms. Two servers peaked at 0.5 GiB and two at 0.9,
+  probably because those came first and were given every key for a moment. At 20 million that could pass the limit.
 - **A resolved lag p99 of 150 ms.** A tick of 100 ms and a round of 75 leave no room, and shortening either costs cores.
 - **`takeover`:** 11.8, 10.4 and 10.1 s against 8, on a quiet machine, all void. With two servers both still capture every key.
   The frontier was not split into parallel parts. Of its 6 s of serial work, 2.4 is finding where offered ranges stand,
