@@ -36,7 +36,7 @@ func TestBatchesNeitherQueueForTheFrontierNorWaitBehindScans(t *testing.T) {
 	require.EqualValues(t, batches, from.stream.Cursor().Position)
 }
 
-// oneReader delivers every store's batches in shift, as the link to a relay does.
+// oneReader delivers every store's batches in turn, as the link to a relay does.
 type oneReader struct {
 	Routes
 	mu sync.Mutex

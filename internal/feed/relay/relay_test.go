@@ -341,9 +341,12 @@ func TestAScanNeverOvertakesTheFilterBeforeIt(t *testing.T) {
 	w.await(func() bool {
 		s.hub.mu.Lock()
 		defer s.hub.mu.Unlock()
-		for followed = range s.hub.streams[1].followers {
+		live := s.hub.streams[1]
+		live.mu.Lock()
+		for followed = range live.followers {
 			break
 		}
+		live.mu.Unlock()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.pathLocked(1).via != nil
