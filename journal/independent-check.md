@@ -305,6 +305,29 @@ Tests that their authors changed since 5e95b76, compared by reading:
 | `TestSpareKeysAreWarmUntilTheyCostTooMuch`, `TestWithoutShardsAServerCapturesOnDemand`, `TestMessagesThinOutAsSubscribersCome` | Deleted or changed with their designs. The least spacing of messages is now 15 ms, not 10 |
 | `TestRestoringAllowsForALeaderThatWasFast`; those of formats, upgrades, the log, the sweep and subscriptions; the planted patches | Yes, or stricter |
 
+### After the gateways' new pace
+
+Run and reviewed by another language model, which wrote none of the service. Seed 13003 was chosen beforehand and run once on 5b60c9d,
+with `-rounds 2` and the check unchanged, at a load of up to 48 on 32 cores. **It passed every test**, with 92, 208, 92 and 54 faults as above.
+That does not decide finding 16.
+
+| Test that its author changed | As strict? |
+|---|---|
+| `readAt`, which now resumes when a server gives way | **Rightly changed, and a little weaker.** The manual has a server give way after 0.75 s without progress, as 5e95b76 did, and its subscribers resume. Losses and repeats still count across the resume. But its tests no longer notice a server that gives way briefly without cause. The failed run was not examined, so its stall is inferred |
+| `captureThrough` | Yes: a subscriber to every key must now reach the timestamp, not only the server's status. It still fails if a server gives way |
+| `TestAScanNeverOvertakesTheFilterBeforeIt` | Yes: it only takes the lock of the map that it reads |
+| `TestThoseWhoStallOnDifferentLargeValuesGiveWay` | Yes, of another promise. The cache was split in two, so 680 MiB leaves room for two values, as 760 did. The gRPC reader must still be cut off, and no other may reconnect |
+| `TestMessagesThinOutAsSubscribersCome` | Still exact, at the manual's new steps of 15 ms |
+| `TestSpareKeysAreWarmUntilTheyCostTooMuch` | Deleted with its design. The tests of imports require exactly two captures of each shard |
+| The other feed tests; the gateway's and the pacer's | Yes: no limit, timing or seed changed. `TestWithoutShardsAServerCapturesEveryKeyOnceAnyIsWanted` drops the bounds of capturing on demand, which is gone |
+
+**`keep-a-pooled-slice` is caught only by chance.** `TestAWatchThatTakesManyResponsesIsUndisturbedByOthers` missed it in one try through
+`test/planted/run`. It then caught it in 16 of 20 runs with 32 processors, and in 20 of 20 with two. The two older tests missed it in their one run.
+
+Of the promises, the check does not cover P4, the sync in P1, compacted tombstones in P2, the latency in P9, or the 20 ms and memory in P11.
+**P13, orders to stores, is not built**, so nothing checks it. Nor does the check cover the gateways' pace, how long a silent one stays listed, when a replica is
+called behind, floors after a restore, or how many servers capture a key. What subscribers get through imports is checked, but no run requires that there were any.
+
 ## Findings
 
 1. **The manual said that a replica can be started on any damaged disk.** With a damaged `identity`
