@@ -64,6 +64,7 @@ func New(limits Limits, work func([]*Job) (blocked time.Duration)) *Budget {
 		readers: map[*Client]struct{}{}, writers: map[*Client]struct{}{},
 	}
 	b.lanes[small].answerLimit, b.lanes[large].answerLimit = 2*limits.AnswerBytes, limits.AnswerBytes
+	b.lanes[small].workersPerCore, b.lanes[large].workersPerCore = 1.6, 1
 	return b
 }
 

@@ -29,6 +29,8 @@ const (
 type lane struct {
 	// cores is its share.
 	cores float64
+	// workersPerCore is above 1 where workers spend much of their time waiting for a lock, which is not charged.
+	workersPerCore float64
 	// answerLimit is how many unwritten bytes, of all clients, stop the lane.
 	answerLimit int
 
@@ -46,7 +48,9 @@ type lane struct {
 
 func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
 
-func (l *lane) slots() int { return min(int(math.Ceil(l.cores)), mostWorkers) }
+func (l *lane) slots() int {
+	return min(max(int(math.Ceil(l.cores)), int(l.cores*l.workersPerCore)), mostWorkers)
+}
 
 func (l *lane) rest(now time.Time) time.Duration { return l.spent.Debt(now) - burst }
 
@@ -77,9 +81,13 @@ func (b *Budget) runWorker(l *lane) {
 			b.runRound(l, r)
 		}
 		if b.hasWork(l) {
-			// Whatever else can run goes first. Only a sleep also lets the network be polled.
+			// A lone worker may have the only core, so whatever else can run goes first. Only a sleep
+			// also lets the network be polled.
+			alone := l.slots() == 1
 			b.mu.Unlock()
-			runtime.Gosched()
+			if alone {
+				runtime.Gosched()
+			}
 			time.Sleep(rest)
 			b.mu.Lock()
 		}
@@ -118,7 +126,7 @@ func (b *Budget) runRound(l *lane, r *round) {
 	b.mu.Lock()
 
 	l.blocked = blocked
-	total := worked
+	total := max(worked-blocked, 0)
 	for _, c := range r.charges {
 		c.queue.used += worked*time.Duration(c.weight)/time.Duration(weight) + c.outside
 		c.queue.credit -= c.outside
