@@ -19,7 +19,7 @@ that wrote answers, one for each connection, and a sixth in the scheduler.
   was to read everything, and drop what has expired in one answer. That costs the replica the reading, 200 MB a second in the larger surge, and was not built.
 - **One measure of cost:** the time that a round takes. Only gRPC and HTTP, which work outside it, still have a price.
 
-Gone are the gate of six readers, the eight turns for each client, the cap on a small turn's charge, the account of time spent on locks, the timers that
+Gone are the gate of six readers, the eight turns for each client, the cap on a small turn's charge, the timers that
 dispatched turns, two sizes of burst, and the price of a frame.
 
 ## What was kept of the old budget, and why
@@ -34,7 +34,8 @@ The plan was round robin for large reads and one limit on gRPC calls a second. N
 
 | Guess | What happened | Now |
 |---|---|---|
-| 64 keys a hold is enough | In a stampede on a crowded machine each handover of the lock took milliseconds, and five workers answered 25,000 to 150,000 keys a second with the follower's cores mostly idle | A hold lasts as long as it was waited for, and a round after such a wait takes more |
+| 64 keys a hold is enough | In a stampede on a crowded machine each handover of the lock took milliseconds, and five workers answered 25,000 to 150,000 keys a second with the follower's cores mostly idle | A hold lasts as long as it was overdue, and a round after such a wait takes more |
+| Five cores' share needs five workers, and waits for locks can be charged | Two followers answered 1.1 million keys a second of 2 | Eight workers, and waits are free again. It is [still slower than before](short-of-cores.md#a-regression-that-is-left-lookups-in-batches) |
 | So rounds should grow with the backlog | A light reader then waited 1.7 ms in the test that allows 1 | They grow only with the wait for the lock |
 | Light clients should always go first | A thousand equal routers split in two. Some kept their credit and took the share in single lookups, and the rest waited 5 s. On one-core followers, 44 and 91% were late or unanswered | Light clients have half of each round: 25 and 29%, in alternate runs at a load average of 70 |
 | A ping can compute a fresh status | Hundreds of sessions queued for the consensus lock, 20 s of waiting in one second | It is computed each 10 ms, and at a ping only after a freeze |
