@@ -90,5 +90,5 @@ All were valid, and passed.
 | 6 million | 5b60c9d | 8.6 | 608 to 804 | 14; 12 |
 | 6 million, 18 s | 5e26d07 | 7.2 | 904 to 1,044 | 15; 8 |
 
-Against the best second of any run, the two of 5b60c9d fall below 80% in most seconds, and the other three at 2 or 6 million do not. I did not find why.
+Against the best second of any run, the two of 5b60c9d fall below 80% in half or more of their seconds, and the other three at 2 or 6 million do not. I did not find why.
 Evicting beside lookups had lookups at 5.5 and 3.4 ms, and gRPC under TLS heartbeats at 9.1 and 6.8.

@@ -62,7 +62,7 @@ though on a busy machine, so neither is ruled out.
   ledger gives back the room that a backlog took. A host of `rated` peaks at 285 to 300 MiB instead of 420 to 440.
 - A size sample is summed in one pass, in the order of memory, and a route cache is asked for neighbouring keys together.
 
-Two processors for a host save under a core, leave it less in hand, and would need a rule for the workloads that want four. Raw system calls
+The raw calls are `experiments/simcost/raw-sockets.patch`. Two processors for a host save under a core, leave it less in hand, and would need a rule for the workloads that want four. Raw system calls
 (`syscall.RawSyscall` on sockets that never block) save about 1.5 cores. But the monitor thread is also what frees a processor that a disk sync holds,
 and it then looks only every 10 ms. The routers' 101 and 371 ms are not explained.
 
