@@ -425,3 +425,8 @@ The checks of gateways were tried in the same way, with the short run except for
 | The Go client never uses a gateway | `TestGateways`: no traffic |
 | The Go client never returns to a gateway | `TestTrials`: no return in a minute |
 | The Go client takes every trial for a pass | `TestTrials`: a later call took 1.4 s |
+
+## After the round's last fix
+
+A language model that wrote none of the service ran the whole check once on 5e26d07, unchanged, with seed 13004 and `-rounds 1`.
+It passed every test, through 223 faults.
