@@ -25,6 +25,9 @@ Half the clients, 10 s, seeds 5001 to 5003, alternately on an own machine. Two s
 | | Feed servers' cores; MiB | | | 3.7, 3.6, 3.6; 733 to 750 | 2.9, 3.0, 2.9; 864 to 876 |
 | All | Void runs | 3 of 9 | 0 of 9 | 9 of 12 | 1 of 12 |
 
+A third set, of 6 s each, had 5e95b76 against 5e26d07. On `rated`, heartbeats were 13.1, 13.6 and 10.8 against 11.8, 10.0 and 8.9, and the replicas took 7.3, 6.8 and 7.5 cores against
+7.1, 7.2 and 7.2. On `routers`, lookups were 15.2, 20.7 and 12.7 against 8.3, 6.1 and 6.1, on 9.5, 9.1 and 9.8 cores against 8.4, 8.7 and 8.8. Five of 5e95b76's six runs were void, and one of 5e26d07's.
+
 Two figures rose by over 5% from 5e95b76.
 
 - **Store hosts on `rated` take 23% more cores.** With 300 stores the leader has room, and sets a pace of 3 ms instead of 6, so they send two thirds more messages. That bought 1 to 4 ms
