@@ -45,13 +45,30 @@ func (d *discarding) write() region.Timestamp {
 
 // subscribe returns once a feed server has taken the subscription. Only then is the window made short.
 func (d *discarding) subscribe(options client.SubscribeOptions) *client.Subscription {
+	defer d.shortenWindow()
+	return d.open(options)
+}
+
+// subscribeLive is subscribe that first waits for the keys to be captured, which may take longer than the short window.
+func (d *discarding) subscribeLive(options client.SubscribeOptions) *client.Subscription {
+	defer d.shortenWindow()
+	feed := d.open(options)
+	_, err := readThrough(feed, d.first.timestamp())
+	require.NoError(d.t, err)
+	return feed
+}
+
+func (d *discarding) shortenWindow() {
+	require.NoError(d.t, d.Client.SetRetentionLimits(d.t.Context(), time.Second, 0))
+}
+
+func (d *discarding) open(options client.SubscribeOptions) *client.Subscription {
 	ctx, cancel := context.WithTimeout(d.t.Context(), patience)
 	d.t.Cleanup(cancel)
 	options.Deduplicate = true
 	feed, err := d.Client.Subscribe(ctx, options)
 	require.NoError(d.t, err)
 	d.t.Cleanup(func() { _ = feed.Close() })
-	require.NoError(d.t, d.Client.SetRetentionLimits(ctx, time.Second, 0))
 	return feed
 }
 
@@ -93,8 +110,7 @@ func TestHistoryDiscardedDuringAReadIsNoSilentGap(t *testing.T) {
 	t.Parallel()
 	d := startDiscarding(t)
 	one := region.Range{End: d.keys[1]}
-	_, err := readThrough(d.subscribe(client.SubscribeOptions{Range: one}), d.first.timestamp())
-	require.NoError(t, err)
+	d.subscribeLive(client.SubscribeOptions{Range: one})
 	d.first.reading.Lock()
 	feed := d.subscribe(client.SubscribeOptions{Range: one, Contents: true})
 	last := d.first.put(nil, d.keys[0])
@@ -107,9 +123,7 @@ func TestHistoryDiscardedDuringAReadIsNoSilentGap(t *testing.T) {
 func TestHistoryDiscardedBeforeItWasCapturedIsNoSilentGap(t *testing.T) {
 	t.Parallel()
 	d := startDiscarding(t)
-	feed := d.subscribe(client.SubscribeOptions{})
-	_, err := readThrough(feed, d.first.timestamp())
-	require.NoError(t, err)
+	feed := d.subscribeLive(client.SubscribeOptions{})
 	d.first.stop()
 	last := d.write()
 	d.first.discardThrough(last)
