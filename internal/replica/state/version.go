@@ -17,8 +17,9 @@ const (
 	Version1 Version = 1
 	Version2 Version = 2
 	Version3 Version = 3
+	Version4 Version = 4
 	// Newest is the last version that this binary knows.
-	Newest = Version3
+	Newest = Version4
 )
 
 func (v Version) check() error {
