@@ -27,7 +27,9 @@ var groups = map[string][]string{
 	"feed":      {"transport"},
 	// The simulator's checks share no logic with what they check.
 	"sim": {"transport", "ops/localcluster", "ops/survey"},
-	"ops": {"consensus", "feed", "gateway", "replica", "sim", "transport"},
+	"ops": {"consensus", "feed", "gateway", "replica", "transport"},
+	// Nothing but the command line depends on the simulator.
+	"cli": {"consensus", "feed", "gateway", "ops", "replica", "sim", "transport"},
 }
 
 // The pure packages reach no clock, lock, goroutine or I/O of their own. Memory comes from package slab.

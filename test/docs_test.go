@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 )
 
 // inDocs is set for the quarry commands that come from the docs.

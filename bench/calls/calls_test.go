@@ -19,7 +19,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/sim/keyspace"

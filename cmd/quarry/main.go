@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 )
 
 func main() {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 )
 
 // TestDetours holds a client to "with none that works, it goes straight to the replicas", within a

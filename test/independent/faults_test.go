@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 )
 
 // fault breaks the cluster and mends it. It gets the members, the leader first.

@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 )
 
 // TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants.

@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"quarry.example/quarry/server/internal/ops/cli"
+	"quarry.example/quarry/server/internal/cli"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 

@@ -109,7 +109,7 @@ func TestATimeInAConfigFileNeedsNoQuotes(t *testing.T) {
 func TestTheShippedConfigFilesAreUnderstood(t *testing.T) {
 	for _, server := range []string{"meta", "feed", "gateway"} {
 		// The credentials are the first thing used once the settings have been accepted.
-		code, output := run(t, server, "--config", "../../../deploy/"+server+".toml", "--tls", t.TempDir())
+		code, output := run(t, server, "--config", "../../deploy/"+server+".toml", "--tls", t.TempDir())
 		require.Equal(t, exitFailure, code)
 		require.Contains(t, output, "not a usable TLS folder")
 	}
