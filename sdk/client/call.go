@@ -30,7 +30,7 @@ type call struct {
 	on     *framed.Conn
 	sentAt time.Time
 	index  int
-	// replica is who answered, and maybeDone says that an earlier try may have been carried out.
+	// replica is who was last asked, and maybeDone says that an earlier try may have been carried out.
 	replica   uint64
 	maybeDone bool
 }

@@ -67,9 +67,10 @@ type lane struct {
 	retry  topology.Retry
 	// failure is what has gone wrong since the last answer, if anything.
 	failure error
-	// The last answer came at heardAt, on heardOn. flowingSince is when the last trouble ended.
+	// The last answer came at heardAt, on heardOn. Since crowdedSince, unless that is zero, calls have
+	// waited for nothing but room in the window, while others were answered.
 	heardOn               *framed.Conn
-	heardAt, flowingSince time.Time
+	heardAt, crowdedSince time.Time
 	own                   map[*link]*framed.Conn
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
 	timer   *time.Timer
@@ -158,6 +159,9 @@ func (l *lane) send(now time.Time) {
 		}
 		c := (*from)[0]
 		if len(l.sent) > 0 && !l.hasRoom(c, now) {
+			if l.crowdedSince.IsZero() && l.failure == nil && l.weight+c.weight() > l.window {
+				l.crowdedSince = now
+			}
 			return
 		}
 		v, to, err := l.route(now)
@@ -182,6 +186,8 @@ func (l *lane) send(now time.Time) {
 			l.fail(c, nil)
 		case !l.transmit(c, l.connOn(to), now):
 			continue
+		default:
+			c.replica = v.choice(l.audience).Direct.ID
 		}
 		if (*from)[0] = nil; len(*from) == 1 {
 			*from = (*from)[:0]
@@ -189,6 +195,7 @@ func (l *lane) send(now time.Time) {
 			*from = (*from)[1:]
 		}
 	}
+	l.crowdedSince = time.Time{}
 }
 
 func (l *lane) hasRoom(c *call, now time.Time) bool {
@@ -234,7 +241,8 @@ func (l *lane) withdraw(c *call) {
 // putBack has a call sent again, if anybody still waits for it.
 func (l *lane) putBack(c *call, maybeDone bool) {
 	l.withdraw(c)
-	if c.maybeDone = c.maybeDone || maybeDone; l.handsBack {
+	c.maybeDone, l.crowdedSince = c.maybeDone || maybeDone, time.Time{}
+	if l.handsBack {
 		l.fail(c, errHandedBack)
 	} else if c.done != nil {
 		i, _ := slices.BinarySearchFunc(l.again, c, inOrder)
@@ -243,7 +251,7 @@ func (l *lane) putBack(c *call, maybeDone bool) {
 }
 
 func (l *lane) noteFailure(err error) {
-	l.failure, l.flowingSince = err, time.Time{}
+	l.failure, l.crowdedSince = err, time.Time{}
 	l.troubled.Store(true)
 }
 
@@ -268,13 +276,13 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	default:
 		l.withdraw(c)
 		l.retry.Succeeded()
-		if l.flowingSince.IsZero() {
-			l.failure, l.flowingSince = nil, now
+		if l.failure != nil {
+			l.failure = nil
 			l.troubled.Store(false)
 		}
 		l.pace.Store(int64(from.Pace()))
 		l.heardOn, l.heardAt = from, now
-		done, c.done, c.replica = c.done, nil, from.Target.ID
+		done, c.done = c.done, nil
 	}
 	l.send(now)
 	l.unlock()

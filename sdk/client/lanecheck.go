@@ -62,7 +62,7 @@ func (l *lane) checkStall(now time.Time) {
 		return
 	}
 	if quiet > longestQueue/2 {
-		l.flowingSince = time.Time{} // The queue is an outage's, and not overload.
+		l.crowdedSince = time.Time{} // The queue is an outage's, and not overload.
 	}
 	l.pool.doubt(wayOf(conn.Target))
 	v, to, err := l.route(now)
@@ -76,6 +76,9 @@ func (l *lane) checkStall(now time.Time) {
 	case quiet >= framed.DeadAfter:
 		go conn.GiveUp()
 	default:
+		if l.apart {
+			conn.Ping(l.retry.DeadAfter(l.pool.config.Timeout))
+		}
 		l.await(v)
 	}
 }
@@ -89,7 +92,7 @@ func (l *lane) expire(now time.Time) {
 		case c.done == nil:
 		case c.ctx.Err() != nil || !c.deadline.IsZero() && !now.Before(c.deadline):
 			l.fail(c, tooLate(c.ctx, l.failure))
-		case l.short && c.on == nil && !l.flowingSince.IsZero() && min(now.Sub(c.began), now.Sub(l.flowingSince)) > longestQueue:
+		case l.short && c.on == nil && !l.crowdedSince.IsZero() && min(now.Sub(c.began), now.Sub(l.crowdedSince)) > longestQueue:
 			l.fail(c, errLongQueue)
 		case !c.deadline.IsZero():
 			l.checkBy(now.Add(max(c.deadline.Sub(now), grain)), now)

@@ -59,7 +59,7 @@ type view struct {
 
 func newPool(life context.Context, config Config) *pool {
 	p := &pool{life: life, config: config, state: topology.New(topology.Config{
-		Endpoints: config.Endpoints, OnlyEndpoints: config.OnlyEndpoints, ClusterID: config.ClusterID, Seed: rand.Uint64(),
+		Endpoints: config.Endpoints, OnlyEndpoints: config.OnlyEndpoints, ClusterID: config.ClusterID, Timeout: config.Timeout, Seed: rand.Uint64(),
 	})}
 	p.timer = time.AfterFunc(time.Hour, func() { p.step(func(time.Time) {}) })
 	p.timer.Stop()

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/topology"
@@ -29,8 +32,37 @@ var grpcOptions = []grpc.DialOption{
 // grpcConns holds one gRPC connection for each replica that has been called.
 type grpcConns struct {
 	mu     sync.Mutex
-	conns  map[string]*grpc.ClientConn
+	conns  map[string]*grpcConn
 	closed bool
+}
+
+type grpcConn struct {
+	*grpc.ClientConn
+	pinging bool
+}
+
+// ping closes a replica's connection unless it answers a health check in time, so that the next call makes another.
+// It does not wait, and does nothing while one is unanswered.
+func (p *grpcConns) ping(life context.Context, address string, patience time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	conn := p.conns[address]
+	if conn == nil || conn.pinging {
+		return
+	}
+	conn.pinging = true
+	go func() {
+		ctx, cancel := context.WithTimeout(life, patience)
+		defer cancel()
+		_, err := healthpb.NewHealthClient(conn).Check(ctx, new(healthpb.HealthCheckRequest))
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		conn.pinging = false
+		if status.Code(err) == codes.DeadlineExceeded {
+			delete(p.conns, address)
+			_ = conn.Close()
+		}
+	}()
 }
 
 func (p *grpcConns) close() {
@@ -50,16 +82,16 @@ func (c *Client) grpcConn(address string) (*grpc.ClientConn, error) {
 		return nil, ErrClosed
 	}
 	if conn := p.conns[address]; conn != nil {
-		return conn, nil
+		return conn.ClientConn, nil
 	}
 	conn, err := dial.GRPC(address, c.config.TLS, security.Replica, grpcOptions...)
 	if err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
 	if p.conns == nil {
-		p.conns = map[string]*grpc.ClientConn{}
+		p.conns = map[string]*grpcConn{}
 	}
-	p.conns[address] = conn
+	p.conns[address] = &grpcConn{ClientConn: conn}
 	return conn, nil
 }
 

@@ -15,9 +15,6 @@ import (
 // call's default time. It makes one call at a time, as a quiet store does. A busy client finds
 // several bad gateways at once, which hides how long that takes.
 func TestDetours(t *testing.T) {
-	if !long() {
-		t.Skip("only in the long check")
-	}
 	t.Parallel()
 	requireAnswer := func(c *cluster) {
 		lone, err := client.New(client.Config{Endpoints: addressesOf(c.members())})

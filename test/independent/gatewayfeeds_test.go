@@ -14,9 +14,6 @@ import (
 
 // TestGatewayFeeds is TestFeeds with the stores reporting and taking timestamps through gateways, which fail too.
 func TestGatewayFeeds(t *testing.T) {
-	if !long() {
-		t.Skip("only in the long check")
-	}
 	t.Parallel()
 	f := startFeeds(t, 2, false)
 	// The writers' own lookups stay away, so that the gateways' metrics count the stores' requests.

@@ -12,9 +12,6 @@ import (
 // TestTrials holds a client to "it returns to each gateway that passes a trial, for which no request waits".
 // It asks one replica for lookups, so that no call waits for an election or a disk.
 func TestTrials(t *testing.T) {
-	if !long() {
-		t.Skip("only in the long check")
-	}
 	t.Parallel()
 	c := startCluster(t, 1, 3)
 	c.awaitListing(c.members(), c.gateways, true)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 )
 
@@ -19,6 +20,12 @@ const (
 	successesPerMove = 10
 	mostDoublings    = 10
 )
+
+// DeadAfter is how long a ping may go unanswered before its connection is replaced, so that a call with this timeout
+// has time for another. It doubles with each that was given up in a row, in case the server is only slow.
+func DeadAfter(timeout time.Duration, givenUp int) time.Duration {
+	return min(min(max(timeout/2, 2*StallAfter), framed.DeadAfter)<<min(givenUp, mostDoublings), framed.DeadAfter)
+}
 
 // backoff is half to all of a time that doubles with each failure. jitter is from 0 to 1.
 func backoff(first, longest time.Duration, failures int, jitter float64) time.Duration {
@@ -57,6 +64,9 @@ func (r *Retry) Failed(way Way, err error, jitter float64, now time.Time) {
 func (r *Retry) Moved(calls int) {
 	r.moves, r.unpaid = min(r.moves+1, mostDoublings/2), r.unpaid+calls*successesPerMove
 }
+
+// DeadAfter is the function of that name, for a connection that only this kind of call uses.
+func (r *Retry) DeadAfter(timeout time.Duration) time.Duration { return DeadAfter(timeout, r.failures) }
 
 // Succeeded takes a final answer, which may be a refusal.
 func (r *Retry) Succeeded() {

@@ -34,6 +34,7 @@ type Config struct {
 	Endpoints     []string
 	OnlyEndpoints bool
 	ClusterID     uint64
+	Timeout       time.Duration
 	// Seed spreads clients over followers and gateways.
 	Seed uint64
 }
@@ -70,6 +71,8 @@ type path struct {
 	// pinged is when the ping that is unanswered was sent, or zero. trip is how long the last one took.
 	pinged time.Time
 	trip   time.Duration
+	// givenUp counts the connections in a row whose ping had no answer.
+	givenUp int
 	// doubted asks for a ping, and trial for a connection to a gateway.
 	doubted, trial bool
 	// heard is when it last answered or failed, and repeats how often in a row that was no news.
@@ -83,6 +86,10 @@ func (p *path) way() Way { return Way{p.Address, p.Gateway} }
 func (p *path) silentAt() time.Time { return p.pinged.Add(pingSlack + 2*p.trip) }
 
 func (p *path) silent(now time.Time) bool { return !p.pinged.IsZero() && !now.Before(p.silentAt()) }
+
+func (s *State) deadAt(p *path) time.Time {
+	return p.pinged.Add(DeadAfter(s.config.Timeout, p.givenUp))
+}
 
 // New returns a State that knows only the endpoints.
 func New(config Config) *State {
@@ -153,7 +160,7 @@ func (s *State) Answered(ask Ask, status *quarryv1.StatusResponse, err error, no
 	if status.GetBehind() && !p.status.GetBehind() && p.status != nil && p.Address == s.reader {
 		p.keptUntil = now.Add(lostAfter)
 	}
-	p.status, p.failure = status, nil
+	p.status, p.failure, p.givenUp = status, nil, 0
 }
 
 func (s *State) note(p *path, news bool, now time.Time) {

@@ -69,7 +69,8 @@ func (s *State) Step(now time.Time) Orders {
 // forget gives up connections that are dead, and drops the members and gateways that are gone.
 func (s *State) forget(now time.Time) {
 	for _, p := range s.paths {
-		if !p.pinged.IsZero() && now.Sub(p.pinged) >= framed.DeadAfter {
+		if !p.pinged.IsZero() && !now.Before(s.deadAt(p)) {
+			p.givenUp++
 			s.fail(p, silence(p), now)
 		}
 	}
@@ -107,6 +108,6 @@ func (s *State) tend(p *path, o *Orders, now time.Time) {
 	if !p.pinged.IsZero() {
 		o.wakeAt(p.silentAt(), now)
 		o.wakeAt(p.pinged.Add(lostAfter), now)
-		o.wakeAt(p.pinged.Add(framed.DeadAfter), now)
+		o.wakeAt(s.deadAt(p), now)
 	}
 }

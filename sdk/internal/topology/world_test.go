@@ -47,6 +47,7 @@ type world struct {
 func replicaAt(id uint64) string { return "r" + string(rune('0'+id)) }
 
 func newWorld(config Config, replicas, gateways int) *world {
+	config.Timeout = 10 * time.Second
 	w := &world{State: New(config), now: time.Unix(1e9, 0), servers: map[string]*server{}, leader: 1, term: 1, calling: true}
 	for id := range uint64(replicas) {
 		w.members, w.servers[replicaAt(id+1)] = append(w.members, id+1), new(server)

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// DeadAfter is how long a connection may owe an answer, and give none, before it should be given up.
+	// DeadAfter is the longest that a connection may owe an answer, and give none, before it should be given up.
 	DeadAfter = 10 * time.Second
 	// inlineBytes is how much may be unanswered for a caller to write the socket itself. That
 	// saves waking a goroutine, and so little fits in any socket's buffer without blocking.
@@ -64,6 +64,7 @@ type Conn struct {
 	options Options
 	cancel  context.CancelFunc
 	pace    atomic.Int64
+	pinging atomic.Bool
 
 	mu     sync.Mutex
 	socket net.Conn
@@ -164,7 +165,10 @@ func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err == nil {
-		c.nextID++
+		// IDs wrap within a day, and a watch can wait for longer. No request has ID 0.
+		for c.nextID++; c.nextID == 0 || c.pending[c.nextID].exchange != nil; {
+			c.nextID++
+		}
 		c.pending[c.nextID] = request{exchange: e, bytes: wire.HeaderBytes + len(body)}
 		c.out, c.owedBytes = wire.AppendFrame(c.out, c.nextID, op, body), c.owedBytes+wire.HeaderBytes+len(body)
 	}
@@ -242,9 +246,21 @@ func (w *waiter) Answered(_ *Conn, body []byte, err error) {
 	w.done <- err
 }
 
-// GiveUp is Fail for a connection that has been silent for DeadAfter.
+// Ping gives the connection up unless it answers a ping in time. It does not wait, and does nothing while one is unanswered.
+func (c *Conn) Ping(patience time.Duration) {
+	if c.pinging.Swap(true) {
+		return
+	}
+	go func() {
+		defer c.pinging.Store(false)
+		defer time.AfterFunc(patience, c.GiveUp).Stop()
+		_, _ = c.Call(wire.OpStatus, nil) // A refusal is an answer too.
+	}()
+}
+
+// GiveUp is Fail for a connection that has been silent for too long.
 func (c *Conn) GiveUp() {
-	c.Fail(refusal.Unavailable.Because("%s has not answered for %v", c.Target, DeadAfter))
+	c.Fail(refusal.Unavailable.Because("%s has stopped answering", c.Target))
 }
 
 // Fail closes the connection, and gives err to every exchange that waits or comes later.
