@@ -140,14 +140,14 @@ func (m *Model) Reset(r region.Range) {
 	for to < len(m.spans) && m.spans[to].IsGap() {
 		to++
 	}
-	for _, s := range m.spans[from:to] {
-		delete(m.newest, s.ID)
+	if r.Equal(region.Range{}) {
+		maps.DeleteFunc(m.newest, func(id uint64, _ region.Report) bool {
+			_, live := m.ByID(id)
+			return !live
+		})
 	}
 	m.spans = slices.Replace(m.spans, from, to, gap(m.spans[from].Range.Start, m.spans[to-1].Range.End, 0))
 	m.reset[string(m.spans[from].Range.Start)] = true
-	if r.Equal(region.Range{}) {
-		clear(m.newest)
-	}
 }
 
 // with returns the spans that result from putting a region in, and which of them count as reset.

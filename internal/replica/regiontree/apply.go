@@ -162,7 +162,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	if r.Unmeasured {
 		bytes, keys = t.records.At(own).bytes, t.records.At(own).keys
 	}
-	reset := t.overlapWasReset()
+	reset, spans := t.overlapWasReset(), t.spans()
 	if own != 0 {
 		t.vacate(own)
 	} else if reset {
@@ -196,6 +196,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	for _, gap := range [...]uint32{left, right, own} {
 		t.joinGaps(gap)
 	}
+	t.chargeGrowth(r.Leader, spans)
 	if t.sweeper.debt > 0 {
 		t.pay(paidPerReshape)
 	}

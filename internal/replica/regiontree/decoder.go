@@ -34,6 +34,7 @@ type decoder struct {
 	trusted, beforeCycle, ripe uint64
 	debt                       uint64
 	lingering                  loads
+	accounts                   accounts
 
 	// lastID is where the last run read ends.
 	lastID uint64
@@ -45,7 +46,7 @@ type decoder struct {
 }
 
 func newDecoder(source Source) *decoder {
-	return &decoder{source: source, fields: fields{data: make([]byte, maxSpanBytes)}}
+	return &decoder{source: source, accounts: accounts{}, fields: fields{data: make([]byte, maxSpanBytes)}}
 }
 
 func (d *decoder) numbers(targets ...*uint64) (err error) {
@@ -82,6 +83,14 @@ func (d *decoder) header() error {
 		var lingering load
 		err = d.numbers(&store, &lingering.bytes, &lingering.keys)
 		d.lingering.add(store, lingering)
+	}
+	if err == nil && d.rules >= Rules4 {
+		err = d.numbers(&stores)
+	}
+	for ; stores > 0 && err == nil; stores-- {
+		var store, added, millis uint64
+		err = d.numbers(&store, &added, &millis)
+		d.accounts[store] = account{bytes: added, millis: int64(millis)}
 	}
 	return err
 }

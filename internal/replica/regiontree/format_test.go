@@ -3,6 +3,7 @@ package regiontree
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -33,9 +34,9 @@ func TestFirstFormatIsStillRead(t *testing.T) {
 		_, err := Restore(2, bytes.NewReader(encoded[:length]))
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}
-	encoded[0] = 4
+	encoded[0] = byte(NewestRules + 1)
 	_, err = Restore(2, bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "it has format 4")
+	require.ErrorContains(t, err, fmt.Sprint("it has format ", NewestRules+1))
 }
 
 func play(t *Tree, message regionmodel.Message) {

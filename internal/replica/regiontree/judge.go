@@ -112,7 +112,7 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)
 	case t.rules >= Rules2:
-		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, held)), reshapes)
+		return savedUnless(cmp.Or(t.checkVersion(r, o.highest), t.checkGrowth(r, held), t.priceGrowth(r, own)), reshapes)
 	default:
 		return ruling{verdict: region.Saved, effect: reshapes}
 	}

@@ -17,6 +17,8 @@ type overlap struct {
 	sameStart, sameEnd bool
 	// highest is the highest of their versions and floors.
 	highest uint64
+	// innerKeyBytes is the length of the start keys after the first, as far as a narrow report reaches.
+	innerKeyBytes uint64
 }
 
 // survey returns the first span in a report's range that has its version or a higher one. If there is
@@ -39,7 +41,9 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 			o.sameEnd = !more && len(r.Range.End) == 0 || more && bytes.Equal(c.Key, r.Range.End)
 			break
 		}
-		if len(o.slots) >= t.limits.narrow && c.Leaf != leaf {
+		if len(o.slots) < t.limits.narrow {
+			o.innerKeyBytes += uint64(len(c.Key))
+		} else if c.Leaf != leaf {
 			t.skip(r, leaf)
 		}
 	}

@@ -24,7 +24,8 @@ type Reset struct {
 //
 // Tombstones do not say which keys they had. So the gap is marked, and no tombstone stands against
 // a report of marked keys. The first to fill them may be a late one, so they keep the mark until a
-// region is reported there a second time. A reset of every key drops the tombstones, as any does under Rules2.
+// region is reported there a second time. A reset of every key drops the earlier tombstones, as any does under
+// Rules2. Any reset empties the stores' accounts, since the owners must report their regions anew.
 func (t *Tree) Reset(keys region.Range) (done Reset) {
 	c := &t.cursor
 	c.SeekLE(t.order, keys.Start)
@@ -47,6 +48,9 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 		}
 	}
 
+	if t.rules < Rules3 || len(keys.Start)+len(keys.End) == 0 {
+		t.tombstones.forget()
+	}
 	for i, slot := range slots {
 		span := t.records.At(slot)
 		if span.version >= t.trusted {
@@ -54,6 +58,9 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 			t.trusted = 0
 		}
 		if span.kind() == Region {
+			if t.rules >= Rules4 {
+				t.tombstones.recent.push(tombstone{id: span.id, version: span.version})
+			}
 			t.vacate(slot)
 			done.Regions++
 		}
@@ -69,9 +76,7 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	t.floors.add(0, +1)
 	t.order.Lower(gap.leaf, floor)
 	t.joinGaps(slots[0])
-	if t.rules < Rules3 || len(keys.Start)+len(keys.End) == 0 {
-		t.tombstones.forget()
-	}
+	clear(t.accounts)
 	return done
 }
 

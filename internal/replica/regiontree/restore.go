@@ -27,7 +27,7 @@ func (t *Tree) restore(d *decoder) error {
 	if err := d.header(); err != nil {
 		return err
 	}
-	t.rules, t.trusted = d.rules, d.trusted
+	t.rules, t.trusted, t.accounts = d.rules, d.trusted, d.accounts
 	t.sweeper.debt, t.sweeper.lingering = d.debt, d.lingering
 	if err := t.tombstones.restore(d); err != nil {
 		return err

@@ -3,6 +3,7 @@ package regiontree
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
@@ -35,6 +36,7 @@ type Snapshotter struct {
 	rules          Rules
 	trusted, spans uint64
 	debt           uint64
+	accounts       accounts
 	// lingering and census are complete once the spans detached before the start have been swept.
 	lingering loads
 	census    census
@@ -83,7 +85,7 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 		t.lastMark = 0
 	}
 	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, rules: t.rules, trusted: t.trusted, spans: t.spans()}
-	c.debt = t.sweeper.debt
+	c.debt, c.accounts = t.sweeper.debt, maps.Clone(t.accounts)
 	for store, lingering := range t.sweeper.lingering {
 		c.lingering.add(store, lingering)
 	}

@@ -24,7 +24,8 @@ const (
 // only matters to a region that was evicted and is still alive, which a run could keep out. So a
 // tombstone stays exact for a whole cycle, in which every key is reported. Where a silent region or
 // a gap holds the cycle open, it stays until as many have followed it as the map has spans. That of a
-// region that left a gap behind stays for as long as there is a gap with that floor.
+// region that left a gap behind stays for as long as there is a gap with that floor, and there are
+// no more such tombstones than spans.
 //
 // A run covers only IDs that have been in the map, except that Rules2 joins runs when they are too many.
 //
@@ -106,13 +107,18 @@ func (t *Tree) compact(steps int) {
 		if m.older.count > keep {
 			switch gone, last := m.older.pop(); {
 			case !last || t.knows(gone.id):
-			case t.rules >= Rules3 && gone.partial && t.floors[gone.version] > 0:
+			case t.rules >= Rules3 && gone.partial && t.floors[gone.version] > 0 && !t.olderIsFull():
 				m.older.push(gone)
 			default:
 				t.addToRuns(gone)
 			}
 		}
 	}
+}
+
+// olderIsFull reports whether more tombstones wait for their gaps than honest stores could have left.
+func (t *Tree) olderIsFull() bool {
+	return t.rules >= Rules4 && t.tombstones.older.count > t.limits.tombstones+int(t.spans())
 }
 
 func (t *Tree) addToRuns(gone tombstone) {

@@ -19,7 +19,7 @@ import (
 var histories = flag.Uint64("histories", 3000, "how many histories are searched for IDs that return")
 
 // harsh compacts every tombstone as soon as the rules allow, into two runs.
-var harsh = limits{runs: 2, narrow: 2}
+var harsh = limits{runs: 2, narrow: 2, allowance: usualLimits.allowance}
 
 // A minute passes with every report, and regions that are long gone go on reporting.
 func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
@@ -55,8 +55,10 @@ func TestNoIDReturnsAtAnOlderVersion(t *testing.T) {
 		fell, _ = search(Rules2, limits)
 		require.Zero(t, fell)
 	}
-	fell, _ = search(Rules3, harsh)
-	require.Zero(t, fell)
+	for _, rules := range []Rules{Rules3, Rules4} {
+		fell, _ = search(rules, harsh)
+		require.Zero(t, fell)
+	}
 }
 
 // shapes splits and merges regions at three keys, so that boundaries come back and IDs wander. It
@@ -154,7 +156,7 @@ func TestEarlierTombstoneDoesNotHideALaterOne(t *testing.T) {
 
 func TestAnUnusedIDGetsInHoweverManyOthersHaveLeft(t *testing.T) {
 	s := newScene(t)
-	s.tree.limits = limits{tombstones: 10, runs: 100, narrow: 16}
+	s.tree.limits = limits{tombstones: 10, runs: 100, narrow: 16, allowance: usualLimits.allowance}
 	s.send(at(2, "-x", 1), at(1, "x-", 50))
 	s.churn(100, 1000, 2)
 	// These are made up, and far above those that are still to be handed out.
@@ -233,7 +235,7 @@ func TestRunsAreAsReleasedUnderRules2(t *testing.T) {
 func TestCompactionUnderstatesNoVersionAndSurvivesARestore(t *testing.T) {
 	for seed := range uint64(6) {
 		world, s, twin := regionmodel.NewWorld(seed, 20), newScene(t), newScene(t)
-		s.tree.limits = limits{tombstones: int(seed), runs: 3 * int(seed+1), narrow: 16}
+		s.tree.limits = limits{tombstones: int(seed), runs: 3 * int(seed+1), narrow: 16, allowance: usualLimits.allowance}
 		twin.tree.limits = s.tree.limits
 		highest := map[uint64]uint64{}
 		for i := range 1000 {

@@ -34,6 +34,8 @@ type Tree struct {
 	trusted uint64
 	// largeLoads has, by store, the sum of the large regions that it leads.
 	largeLoads loads
+	// accounts has, by store, what its reports have added to the map.
+	accounts accounts
 	// highestID is at least every ID that is in the map or has a tombstone.
 	highestID uint64
 
@@ -55,6 +57,7 @@ type Tree struct {
 	// Working space for judging.
 	cursor  keytree.Cursor
 	overlap overlap
+	growth  growth
 	last    keytree.Cursor
 	// near is a slot, in any state, that the next new ID is likely to lie beside.
 	near uint32
@@ -68,9 +71,13 @@ type limits struct {
 	tombstones, runs int
 	// narrow is the most spans that a report replaces one by one. It is at least 2.
 	narrow int
+	// allowance is the most that a store's account may hold, and freeRuns how many runs there are before
+	// it pays for more.
+	allowance uint64
+	freeRuns  int
 }
 
-var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16}
+var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16, allowance: 1 << 30, freeRuns: 1 << 16}
 
 // New returns a map that is one gap.
 func New() *Tree {
@@ -80,7 +87,7 @@ func New() *Tree {
 }
 
 func newEmpty() *Tree {
-	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, invalid: map[reportName]error{}}
+	t := &Tree{rules: Rules1, limits: usualLimits, floors: floors{}, accounts: accounts{}, invalid: map[reportName]error{}}
 	t.records.Table = slab.NewTable[record](&t.pool)
 	t.peers = slab.NewArena(&t.pool)
 	t.order = keytree.New(&t.pool, &t.records)
@@ -100,7 +107,8 @@ const (
 	Rules1 Rules = 1 + iota
 	Rules2
 	Rules3
-	NewestRules = Rules3
+	Rules4
+	NewestRules = Rules4
 )
 
 // Upgrade turns on the rules of a cluster version, for good. A new tree follows Rules1. It counts as a change.

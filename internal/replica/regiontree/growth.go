@@ -1,0 +1,91 @@
+package regiontree
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// From Rules4 on, each store has an account of the memory that its reports have added to the map.
+// Its merges lower the account, and so does time. A report that would take it past the allowance is
+// refused, so a sick store stops itself and no other.
+//
+// Prices depend only on the log, never on how a replica happens to have laid out its memory.
+
+const (
+	// spanPrice is about what a region or a gap takes in the tree and the size index, apart from its key.
+	spanPrice = 128
+	// stretchPrice is for an ID with no used one beside it, which will one day be a run of its own. That
+	// is far more than a run takes, because runs are kept for good.
+	stretchPrice = 1000
+	// forgivenPerMilli is how fast an account falls. It pays for what a store splits off and others merge.
+	forgivenPerMilli = 1
+)
+
+// account is what a store had added at a time of the log's clock.
+type account struct {
+	bytes  uint64
+	millis int64
+}
+
+// accounts has those that were not empty when they last changed, by store.
+type accounts map[uint64]account
+
+func (a accounts) at(store uint64, nowMillis int64) uint64 {
+	held := a[store]
+	return held.bytes - min(held.bytes, uint64(max(nowMillis-held.millis, 0))*forgivenPerMilli)
+}
+
+func (a accounts) appendTo(dst []byte) []byte {
+	dst = appendNumbers(dst, uint64(len(a)))
+	for _, store := range slices.Sorted(maps.Keys(a)) {
+		dst = appendNumbers(dst, store, a[store].bytes, uint64(a[store].millis))
+	}
+	return dst
+}
+
+// growth is what a report that reshapes the map adds, and what it frees apart from whole spans.
+type growth struct {
+	spans, bytes, freedBytes uint64
+}
+
+// priceGrowth fills in t.growth for a report over t.overlap, and refuses one that its store cannot afford.
+func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
+	if t.rules < Rules4 {
+		return nil
+	}
+	o, g := &t.overlap, &t.growth
+	newStart, newEnd := bit(!o.sameStart), bit(!o.sameEnd)
+	g.spans, g.freedBytes = newStart+newEnd, o.innerKeyBytes
+	g.bytes = g.spans*spanPrice + newStart*uint64(len(r.Range.Start)) + newEnd*uint64(len(r.Range.End))
+	// Looking at the neighbours would slow the first load of a map, and a few runs cost nothing.
+	if own == 0 && t.tombstones.runs.count >= t.limits.freeRuns && !t.wasUsed(r.ID) {
+		below, above := t.wasUsed(r.ID-1), t.wasUsed(r.ID+1)
+		g.bytes += bit(!below && !above) * stretchPrice
+		g.freedBytes += bit(below && above) * stretchPrice
+	}
+	if g.bytes > 0 && t.accounts.at(r.Leader, t.now)+g.bytes > t.limits.allowance {
+		return fmt.Errorf("store %d has used up its allowance for growing the map: it has made too many regions or gaps, "+
+			"or left too many IDs unused between those that it reports", r.Leader)
+	}
+	return nil
+}
+
+// chargeGrowth enters t.growth in a store's account, once the map has changed from so many spans.
+func (t *Tree) chargeGrowth(store, spansBefore uint64) {
+	if t.rules < Rules4 {
+		return
+	}
+	g := &t.growth
+	owed, freed := t.accounts.at(store, t.now)+g.bytes, g.freedBytes+(spansBefore+g.spans-t.spans())*spanPrice
+	if owed > freed {
+		t.accounts[store] = account{bytes: owed - freed, millis: t.now}
+	} else {
+		delete(t.accounts, store)
+	}
+}
+
+// wasUsed reports whether an ID is in the map or has left it.
+func (t *Tree) wasUsed(id uint64) bool { return t.knows(id) || t.tombstones.runs.version(id) != 0 }
