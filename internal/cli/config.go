@@ -119,7 +119,8 @@ func listAsTyped(items []any, target reflect.Type) (_ string, err error) {
 
 func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	written, inFile := s.values[flag.Name]
-	if !inFile || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	// A flag that has no variable must be typed.
+	if !inFile || len(flag.Envs) == 0 || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
 	value, err := asTyped(written, flag.Target.Type())

@@ -61,7 +61,7 @@ type simRunCmd struct {
 	Report       string   `placeholder:"FILE" help:"Write the full report here, as JSON."`
 	Seed         *uint64  `help:"Use this seed instead of the file's."`
 	Duration     seconds  `placeholder:"SECONDS" help:"Run the load this long instead, such as 20 or 30m."`
-	Endpoints    []string `placeholder:"HOST:PORT" xor:"own" help:"Use this running cluster instead of starting one. Its map is replaced, so it must have no real stores."`
+	Endpoints    []string `placeholder:"HOST:PORT" xor:"own" env:"-" help:"Use this running cluster instead of starting one. Its map is replaced, so it must have no real stores. Never taken from the environment or a config file."`
 	Secure       bool     `xor:"own,fleet" help:"Run the cluster with mutual TLS, under an authority made for the run."`
 	Profile      string   `placeholder:"FOLDER" help:"Save each process's CPU profile of the load here."`
 	ServerBinary string   `placeholder:"FILE" type:"existingfile" xor:"fleet" help:"Run the replicas, gateways and feed servers from this build of quarry, to compare it with another."`
@@ -115,6 +115,9 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmp.Or(err, cmd.check(env, cmd.Fleet)); err != nil {
 		return err
 	}
+	if err := cmd.checkReport(); err != nil {
+		return err
+	}
 	// A report that cannot be written should be known before the run, and an earlier one must not
 	// pass for this run's.
 	if err := cmd.saveReport(nil); err != nil {
@@ -134,6 +137,23 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 		}
 		return fmt.Errorf("%q did not pass", w.Name)
 	})
+}
+
+// checkReport refuses to replace any file but an earlier report.
+func (cmd *simRunCmd) checkReport() error {
+	if info, err := os.Stat(cmd.Report); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil //nolint:nilerr // Writing says what is wrong with the path.
+	}
+	file, err := os.Open(cmd.Report)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var earlier struct{ Void *bool }
+	if json.NewDecoder(file).Decode(&earlier) != nil || earlier.Void == nil {
+		return fmt.Errorf("--report: %s exists and is not a report, so it is not replaced", cmd.Report)
+	}
+	return nil
 }
 
 func (cmd *simRunCmd) saveReport(outcome *report.Report) error {

@@ -117,7 +117,7 @@ func (c *checker) rounds(n int) {
 }
 
 func (c *checker) round() error {
-	ctx, cancel := context.WithTimeoutCause(c.ctx, lostAfter, fmt.Errorf("no answer for %v", lostAfter))
+	ctx, cancel := withPatience(c.ctx, lostAfter)
 	defer cancel()
 	if err := c.setClocks(ctx); err != nil {
 		return err

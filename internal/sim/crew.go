@@ -27,13 +27,15 @@ var none worker.None
 type link struct {
 	worker.Identity
 	*rpc.Client
+	// patience is the deadline of a call that brings none.
+	patience time.Duration
 	// hungUp is closed by hangUp.
 	hungUp chan struct{}
 	once   sync.Once
 }
 
-func newLink(conn net.Conn) *link {
-	return &link{Client: rpc.NewClient(conn), hungUp: make(chan struct{})}
+func (r *run) newLink(conn net.Conn) *link {
+	return &link{Client: rpc.NewClient(conn), patience: r.patience(), hungUp: make(chan struct{})}
 }
 
 func (l *link) hangUp() {
@@ -45,14 +47,29 @@ func (l *link) hangUp() {
 
 // call calls a method. After an error, reply must not be used.
 func (l *link) call(ctx context.Context, method string, args, reply any) error {
+	if _, has := ctx.Deadline(); !has {
+		var cancel context.CancelFunc
+		ctx, cancel = withPatience(ctx, l.patience)
+		defer cancel()
+	}
 	done := make(chan error, 1)
 	go func() { done <- l.Call(worker.Service+"."+method, args, reply) }()
 	select {
 	case err := <-done:
 		return err
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return fmt.Errorf("%s: %w", method, context.Cause(ctx))
 	}
+}
+
+// patience is how long any call may take that does not wait on purpose. Some go through the whole map.
+func (r *run) patience() time.Duration {
+	const perRegion = 30 * time.Microsecond
+	return lostAfter + time.Duration(r.Workload.Cluster.Regions)*perRegion
+}
+
+func withPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, patience, fmt.Errorf("no answer for %v", patience.Round(time.Second)))
 }
 
 // process is a replica, a gateway, a feed server or a worker.
@@ -147,7 +164,7 @@ func (c *crew) listen(address string) (err error) {
 
 // greet hands a new connection to whoever waits for it, and keeps it open until it is done with.
 func (c *crew) greet(ctx context.Context, conn net.Conn) {
-	l := newLink(conn)
+	l := c.run.newLink(conn)
 	defer l.hangUp()
 	if security.PeerOf(ctx).May(security.OpRead) != nil || l.call(ctx, "Identify", none, &l.Identity) != nil {
 		return

@@ -112,8 +112,11 @@ func (r *run) checkFeeds(lastCommit region.Timestamp) {
 	if limit := r.Workload.Limits.Drain; limit != nil {
 		order.Patience = max(drainWait, 2*workload.Seconds(*limit).Duration())
 	}
+	// Reading the journals takes longer the longer the load was.
+	ctx, cancel := withPatience(r.ctx, order.Patience+r.patience()+r.Workload.Duration.Duration())
+	defer cancel()
 	drained := end
-	if err := ask(r.ctx, c, r.crew.loads, "Drain", func(*process) any { return order }, func(at *time.Duration) { drained = max(drained, *at) }); err != nil {
+	if err := ask(ctx, c, r.crew.loads, "Drain", func(*process) any { return order }, func(at *time.Duration) { drained = max(drained, *at) }); err != nil {
 		r.notef("%v", err)
 		drained = measure.Never
 	}
@@ -123,13 +126,16 @@ func (r *run) checkFeeds(lastCommit region.Timestamp) {
 			result.Drain -= end
 		}
 	})
-	err := ask(r.ctx, c, r.crew.loads, "CheckFeeds", func(p *process) any {
+	err := ask(ctx, c, r.crew.loads, "CheckFeeds", func(p *process) any {
 		var journals []worker.Journal
 		for _, h := range r.crew.hosts {
 			journals = append(journals, worker.Journal{Address: h.address, Ahead: time.Duration(h.wallAhead.Load() - p.wallAhead.Load())})
 		}
 		return journals
 	}, func(sheet *measure.Sheet) { c.locked(func() { c.sheet.Merge(sheet) }) })
+	if err == nil && !r.crew.whole() {
+		err = errIncomplete
+	}
 	if err != nil {
 		for _, counter := range report.FeedFaults {
 			r.skip(err, string(counter))

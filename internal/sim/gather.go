@@ -114,7 +114,7 @@ func (r *run) spawnHere(cluster *localcluster.Cluster) error {
 func (r *run) keepHere(p *process, k *keeper.Keeper) error {
 	k.TLS = r.TLS
 	near, far := net.Pipe()
-	p.keeper = newLink(near)
+	p.keeper = r.newLink(near)
 	return worker.ServeConn(far, k)
 }
 

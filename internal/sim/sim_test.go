@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -265,4 +266,37 @@ func TestARunningClusterCanBeUsedAgainUnlessItHasRealStores(t *testing.T) {
 	require.Contains(t, said, "store 99")
 	_, said = simRun(t.Context(), t, `{"events": [{"do": "kill", "target": "leader"}]}`, flags...)
 	require.Contains(t, said, "events[0]")
+}
+
+func TestARunTakesNoClusterFromTheEnvironmentOrAConfigFile(t *testing.T) {
+	cluster := replicatest.Start(t, 1)
+	config := filepath.Join(t.TempDir(), "quarry.toml")
+	require.NoError(t, os.WriteFile(config, []byte(`endpoints = ["`+cluster.Endpoints[0]+`"]`), 0o600))
+	const tiny = `{"duration_s": 0.5, "cluster": {"replicas": 1, "stores": 1, "regions": 10}}`
+	_, fromFile := simRun(t.Context(), t, tiny, "--config", config)
+	t.Setenv("QUARRY_ENDPOINTS", cluster.Endpoints[0])
+	_, fromEnvironment := simRun(t.Context(), t, tiny)
+	stores, err := cluster.Client().Stores(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, stores)
+	require.Contains(t, fromFile, "Starting 1 replicas")
+	require.Contains(t, fromEnvironment, "Starting 1 replicas")
+}
+
+func TestAReportReplacesNoOtherKindOfFile(t *testing.T) {
+	const workload = `{"duration_s": 0.1, "cluster": {"replicas": 1, "stores": 1, "regions": 10}}`
+	file := filepath.Join(t.TempDir(), "workload.json")
+	require.NoError(t, os.WriteFile(file, []byte(workload), 0o600))
+	require.NotZero(t, cli.Run(t.Context(), []string{"sim", "run", file, "--report", file}, t.Output(), t.Output()))
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+	require.JSONEq(t, workload, string(text))
+}
+
+func TestAMinorityAcknowledgesNothing(t *testing.T) {
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 4, "cluster": {"stores": 20, "regions": 200}, "heartbeats": {"interval_s": 1},
+		"events": [{"at_s": 0.5, "do": "isolate", "target": "replicas", "for_s": 3}]}`)
+	minority := slices.IndexFunc(outcome.Limits, func(l report.Limit) bool { return l.Name == string(measure.MinorityAcks) })
+	require.GreaterOrEqual(t, minority, 0, said)
+	require.True(t, outcome.Limits[minority].Held, said)
 }

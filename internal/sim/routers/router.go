@@ -23,31 +23,10 @@ type router struct {
 	client *client.Client
 
 	mu          sync.Mutex
-	fresh       notes
+	fresh       pages
 	lastRegions uint64 // of the last size answer
 	// unchecked holds the calls that have been timed, and wait for the news to catch up with them.
-	unchecked notes
-	spare     notes
-}
-
-type notes struct {
-	calls []call
-	// sightings holds those of all calls, in order.
-	sightings []truth.Sighting
-	gaps      []truth.Gap
-	samples   []ledger.Sample
-	wrong     []string
-	failure   error // the last
-}
-
-// call is a call that has ended, or a stretch of a scan.
-type call struct {
-	due, sent, ended time.Duration
-	// position is that of a size answer.
-	position uint64
-	// weight is the number of keys looked up, 0 for a stretch of a scan, and otherwise 1.
-	weight, sightings int32
-	failed            bool
+	unchecked pages
 }
 
 // note records that a call has just ended. Unless it failed, describe adds what it returned.
@@ -55,14 +34,15 @@ func (r *router) note(c call, err error, describe func(c *call, n *notes)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.ended, c.failed = r.group.Clock.Now(), err != nil
-	before := len(r.fresh.sightings)
+	n := r.fresh.open()
+	before := len(n.sightings)
 	if err != nil {
-		r.fresh.failure = err
+		n.failure = err
 	} else if describe != nil {
-		describe(&c, &r.fresh)
+		describe(&c, n)
 	}
-	c.sightings = int32(len(r.fresh.sightings) - before)
-	r.fresh.calls = append(r.fresh.calls, c)
+	c.sightings = int32(len(n.sightings) - before)
+	n.calls = append(n.calls, c)
 }
 
 func (r *router) lookup(queries []region.Query, due time.Duration, ended func(error)) {
@@ -194,11 +174,16 @@ type tally struct {
 // collect times the fresh notes, and moves them to unchecked.
 func (r *router) collect(t *tally) {
 	r.mu.Lock()
-	n := r.fresh
-	r.fresh = r.spare
+	fresh := r.fresh
+	r.fresh = nil
 	r.mu.Unlock()
-	r.spare = notes{calls: n.calls[:0], sightings: n.sightings[:0]}
+	for _, n := range fresh {
+		r.time(n, t)
+	}
+	r.unchecked = append(r.unchecked, fresh...)
+}
 
+func (r *router) time(n *notes, t *tally) {
 	schedule := r.group.schedule
 	for _, c := range n.calls {
 		if c.weight == 0 {
@@ -222,26 +207,30 @@ func (r *router) collect(t *tally) {
 	}
 	t.Gaps, t.Samples = append(t.Gaps, n.gaps...), append(t.Samples, n.samples...)
 	t.checked += uint64(len(n.gaps))
-	r.unchecked.calls = append(r.unchecked.calls, n.calls...)
-	r.unchecked.sightings = append(r.unchecked.sightings, n.sightings...)
 }
 
 // check holds the answers that arrived before a time against the view.
 func (r *router) check(t *tally, before time.Duration) {
-	view, calls, sightings := r.group.view, r.unchecked.calls, r.unchecked.sightings
-	for ; len(calls) > 0 && calls[0].ended < before; calls = calls[1:] {
-		c := &calls[0]
-		for _, s := range sightings[:c.sightings] {
+	for len(r.unchecked) > 0 && r.checkPage(r.unchecked[0], t, before) {
+		r.unchecked[0].recycle()
+		r.unchecked[0], r.unchecked = nil, r.unchecked[1:]
+	}
+}
+
+func (r *router) checkPage(n *notes, t *tally, before time.Duration) (finished bool) {
+	view := r.group.view
+	for ; n.checkedCalls < len(n.calls) && n.calls[n.checkedCalls].ended < before; n.checkedCalls++ {
+		c := &n.calls[n.checkedCalls]
+		for _, s := range n.sightings[n.checkedSightings:][:c.sightings] {
 			alarm.Yield(int(t.checked))
 			view.CheckRegion(s, c.sent, c.ended, t.Sheet)
 			t.checked++
 		}
-		sightings = sightings[c.sightings:]
+		n.checkedSightings += int(c.sightings)
 		if r.entry.Kind == workload.Size && !c.failed {
 			view.CheckPosition(c.position, c.sent, t.Sheet)
 			t.checked++
 		}
 	}
-	r.unchecked.calls = append(r.unchecked.calls[:0], calls...)
-	r.unchecked.sightings = append(r.unchecked.sightings[:0], sightings...)
+	return n.checkedCalls == len(n.calls)
 }

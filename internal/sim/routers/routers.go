@@ -176,9 +176,11 @@ func (g *Group) Check(b *Briefing) Findings {
 		for _, r := range e.routers {
 			r.collect(&t)
 			r.check(&t, b.Complete-b.Slack)
-			f.Waiting += len(r.unchecked.calls)
-			for i := range r.unchecked.calls {
-				horizon = min(horizon, r.unchecked.calls[i].sent)
+			for _, n := range r.unchecked {
+				f.Waiting += len(n.calls) - n.checkedCalls
+				for _, c := range n.calls[n.checkedCalls:] {
+					horizon = min(horizon, c.sent)
+				}
 			}
 		}
 		f.Sheet.Series(measure.Metric(e.Kind)).Merge(t.waits)

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"slices"
 	"sort"
@@ -44,14 +42,6 @@ type Result struct {
 	Examples []string
 }
 
-// Journal is one store host's record of its writes.
-type Journal struct {
-	// Open returns what writetruth's Export wrote for some keys.
-	Open func(context.Context, region.Range) (io.ReadCloser, error)
-	// Ahead is how far the host's wall clock is ahead of this machine's.
-	Ahead time.Duration
-}
-
 // Check stops the subscribers and holds them against the journals of all store hosts.
 func (g *Group) Check(ctx context.Context, journals []Journal, recorder Recorder) (Result, error) {
 	g.stop()
@@ -60,15 +50,8 @@ func (g *Group) Check(ctx context.Context, journals []Journal, recorder Recorder
 		return Result{}, nil
 	}
 	a := newAudit(g)
-	for host, source := range journals {
-		a.aheadMicros = source.Ahead.Microseconds()
-		journal, err := source.Open(ctx, g.hull())
-		if err == nil {
-			err = errors.Join(writetruth.Read(journal, a), journal.Close())
-		}
-		if err != nil {
-			return Result{}, fmt.Errorf("reading the writes of store host %d: %w", host, err)
-		}
+	if err := a.read(ctx, journals); err != nil {
+		return Result{}, err
 	}
 	a.time(recorder)
 	return a.result(), nil
