@@ -97,6 +97,25 @@ A reset now marks its gap, and tombstones are waived on marked keys. The mark pa
 objection under "Wrong reports". It is a bit beside the time last heard, so a heartbeat clears it for nothing. Dating tombstones and keeping a list of
 reset ranges would be exact, but a run has no date.
 
+### Version 4: an allowance for each store
+
+One store that made up IDs grew every replica by 1.2 GB an hour. Leaving gaps, splitting without end and long keys did the same.
+
+| Option | Trouble |
+|---|---|
+| Take only IDs that were handed out | A sick store can take real ones and use every other. Stores that bring their own would break |
+| A limit on the map's runs | Refuses everyone for one store's fault |
+| Charge the store that evicts a region | A merge of the sick store's regions charges the healthy one |
+| A limit on the regions that a store leads | Misses gaps, keys and runs |
+| **An account for each store, charged when a report adds a span or an isolated ID** | It must fall with time, since one store splits what another merges. So the bound is 1 GiB and 1,000 bytes a second |
+
+An isolated ID costs two more lookups, so it is looked for only once there are 65,536 runs. The first load of a map, where nearly
+every ID is isolated at first, never pays. Writing the tests showed one more way to grow: one gap kept any number of tombstones with its floor exact.
+Those are now limited to the number of spans.
+
+A reset removed its own regions without tombstones, so a late report of one got in on other keys at an older version. They now get
+tombstones like any other, which the reset's mark waives on their own keys.
+
 ## An unchanged counter
 
 A report equal in order to the one held, but with another size or leader, was answered *saved* and dropped.
