@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/url"
 
@@ -19,6 +20,7 @@ CREATE TABLE IF NOT EXISTS data (key BLOB PRIMARY KEY, value BLOB NOT NULL);
 CREATE TABLE IF NOT EXISTS pending (timestamp INTEGER, key BLOB, value BLOB NOT NULL, deleted INTEGER NOT NULL, PRIMARY KEY (timestamp, key));
 CREATE TABLE IF NOT EXISTS progress (writer INTEGER NOT NULL, resolved INTEGER NOT NULL, range_start BLOB, range_end BLOB);
 INSERT INTO progress SELECT 0, 0, NULL, NULL WHERE NOT EXISTS (SELECT * FROM progress);
+CREATE TABLE IF NOT EXISTS origin (cluster INTEGER NOT NULL);
 DELETE FROM pending;`
 
 // Beside max, SQLite takes a group's other columns from the row that has the maximum.
@@ -41,10 +43,23 @@ type database struct {
 	resolved region.Timestamp
 }
 
+// origin is what is being copied.
+type origin struct {
+	cluster uint64
+	// restoredAt is not 0 if the cluster has lately been restored, which gave it a new ID.
+	restoredAt region.Timestamp
+	keys       region.Range
+}
+
+// continues reports whether a copy that came from a cluster can go on from this one.
+func (o origin) continues(cluster uint64, resolved region.Timestamp) bool {
+	return cluster == o.cluster || resolved <= o.restoredAt
+}
+
 // openDatabase takes a copy over. It waits a minute for a process that is inside a transaction.
-func openDatabase(ctx context.Context, path string, keys region.Range, reseed bool) (*database, error) {
-	// A power cut may undo the last transactions, but then their resolved timestamp too.
-	const settings = "?_txlock=immediate&_pragma=busy_timeout(60000)&_pragma=journal_mode(wal)&_pragma=synchronous(normal)&_pragma=cache_size(-65536)"
+func openDatabase(ctx context.Context, path string, from origin, reseed bool) (*database, error) {
+	// Each commit is synced. Once a timestamp is confirmed, stores may discard what a power cut would undo.
+	const settings = "?_txlock=immediate&_pragma=busy_timeout(60000)&_pragma=journal_mode(wal)&_pragma=synchronous(full)&_pragma=cache_size(-65536)"
 	pool, err := sql.Open("sqlite", "file:"+url.PathEscape(path)+settings)
 	if err != nil {
 		return nil, err
@@ -61,10 +76,20 @@ func openDatabase(ctx context.Context, path string, keys region.Range, reseed bo
 		if reseed {
 			db.resolved = 0
 		}
-		if db.resolved != 0 && !copied.Equal(keys) {
+		if db.resolved != 0 && !copied.Equal(from.keys) {
 			return errors.New("this is a copy of another range: use another file, or -reseed to replace it")
 		}
-		_, err := tx.ExecContext(ctx, "UPDATE progress SET writer = ?, resolved = ?, range_start = ?, range_end = ?", db.writer, db.resolved, keys.Start, keys.End)
+		var cluster int64
+		if err := tx.QueryRowContext(ctx, "SELECT coalesce(max(cluster), ?) FROM origin", int64(from.cluster)).Scan(&cluster); err != nil {
+			return err
+		}
+		if db.resolved != 0 && !from.continues(uint64(cluster), db.resolved) {
+			return fmt.Errorf("this is a copy from another cluster, %d: use another file, or -reseed to replace it", uint64(cluster))
+		}
+		if _, err := tx.ExecContext(ctx, "DELETE FROM origin; INSERT INTO origin VALUES (?)", int64(from.cluster)); err != nil {
+			return err
+		}
+		_, err := tx.ExecContext(ctx, "UPDATE progress SET writer = ?, resolved = ?, range_start = ?, range_end = ?", db.writer, db.resolved, from.keys.Start, from.keys.End)
 		return err
 	})
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 func open(tb testing.TB, path string, reseed bool) *database {
-	db, err := openDatabase(tb.Context(), path, region.Range{}, reseed)
+	db, err := openDatabase(tb.Context(), path, origin{}, reseed)
 	require.NoError(tb, err)
 	tb.Cleanup(db.close)
 	return db
@@ -67,8 +67,13 @@ func TestTheCopyIsExactAtEachResolvedTimestamp(t *testing.T) {
 		require.Equal(t, want, contents(t, db.sql))
 	}
 
-	_, err := openDatabase(t.Context(), path, region.Range{Start: []byte("b")}, false)
+	_, err := openDatabase(t.Context(), path, origin{keys: region.Range{Start: []byte("b")}}, false)
 	require.ErrorContains(t, err, "another range")
+	_, err = openDatabase(t.Context(), path, origin{cluster: 1 << 63}, false)
+	require.ErrorContains(t, err, "another cluster")
+	restored, err := openDatabase(t.Context(), path, origin{cluster: 1 << 63, restoredAt: 1500}, false)
+	require.NoError(t, err)
+	restored.close()
 	db = open(t, path, true)
 	require.NoError(t, db.write(t.Context(), client.Batch{Changes: []region.Change{{Key: []byte("only"), Timestamp: 1}}, Resolved: 2000}))
 	require.Equal(t, map[string]string{"only": ""}, contents(t, db.sql))
@@ -85,4 +90,14 @@ func BenchmarkWrite(b *testing.B) {
 		}
 		require.NoError(b, db.write(b.Context(), batch))
 	}
+}
+
+// A batch is confirmed as soon as its transaction has ended, and stores then keep only what follows it.
+// In WAL mode SQLite syncs a commit only at synchronous=FULL or above.
+func TestATransactionIsOnDiskBeforeItIsConfirmed(t *testing.T) {
+	const full = 2
+	var level int
+	db := open(t, filepath.Join(t.TempDir(), "copy.db"), false)
+	require.NoError(t, db.sql.QueryRowContext(t.Context(), "PRAGMA synchronous").Scan(&level))
+	require.GreaterOrEqual(t, level, full)
 }

@@ -66,7 +66,11 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := openDatabase(ctx, *path, named.Range, *reseed)
+	retention, err := cluster.RetentionLimits(ctx)
+	if err != nil {
+		return err
+	}
+	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, named.Range}, *reseed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *path, err)
 	}

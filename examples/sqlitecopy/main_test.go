@@ -38,18 +38,22 @@ func TestTheCopyIsRightBesideAPausedTwin(t *testing.T) {
 		return cmd
 	}
 
-	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
-	up := prepare("quarry", "up", "--json", "--replicas=1", "--feed-servers=1", "--host", host, "--keep", filepath.Join(dir, "cluster"))
-	up.Cancel = func() error { return up.Process.Signal(syscall.SIGINT) }
-	welcome, err := up.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, up.Start())
-	var cluster struct{ Endpoints []string }
-	require.NoError(t, json.NewDecoder(welcome).Decode(&cluster))
-	endpoints := "--endpoints=" + cluster.Endpoints[0]
-	quarry := func(command string) []byte {
-		return output(filepath.Join(dir, "quarry"), append(strings.Fields(command), endpoints, "--json")...)
+	found := func(name string) (endpoints string, quarry func(command string) []byte) {
+		host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
+		up := prepare("quarry", "up", "--json", "--replicas=1", "--feed-servers=1", "--host", host, "--keep", filepath.Join(dir, name))
+		up.Cancel = func() error { return up.Process.Signal(syscall.SIGINT) }
+		welcome, err := up.StdoutPipe()
+		require.NoError(t, err)
+		require.NoError(t, up.Start())
+		var cluster struct{ Endpoints []string }
+		require.NoError(t, json.NewDecoder(welcome).Decode(&cluster))
+		endpoints = "--endpoints=" + cluster.Endpoints[0]
+		return endpoints, func(command string) []byte {
+			return output(filepath.Join(dir, "quarry"), append(strings.Fields(command), endpoints, "--json")...)
+		}
 	}
+	foreignEndpoints, foreign := found("foreign")
+	endpoints, quarry := found("cluster")
 
 	path := filepath.Join(dir, "copy.db")
 	open(t, path, false)
@@ -109,6 +113,16 @@ func TestTheCopyIsRightBesideAPausedTwin(t *testing.T) {
 	require.Error(t, start().Wait(), "a write failed")
 	_, err = reader.ExecContext(ctx, "DROP TRIGGER full")
 	require.NoError(t, err)
-	start()
+	fourth := start()
 	copies("put other outside", map[string]string{"user/3": "missed", "user/4": "refused"})
+	require.NoError(t, fourth.Process.Kill())
+
+	foreign("subscription create users --prefix user/")
+	refused := prepare("sqlitecopy", foreignEndpoints, "-name=users", "-db", path)
+	var said strings.Builder
+	refused.Stderr = &said
+	require.NoError(t, refused.Start())
+	defer time.AfterFunc(patience/4, func() { _ = refused.Process.Kill() }).Stop()
+	require.Error(t, refused.Wait())
+	require.Contains(t, said.String(), "another cluster")
 }
