@@ -94,6 +94,14 @@ func behind(resolved, now region.Timestamp) *lag {
 	return new(lag(max(now.Time().UnixMilli()-resolved.Time().UnixMilli(), 0)))
 }
 
+// atLeast takes in a feed server's own measure, which holds while timestamps are ahead of the clock.
+func (l *lag) atLeast(millis uint64) *lag {
+	if l == nil {
+		return nil
+	}
+	return new(max(*l, lag(millis)))
+}
+
 func (l *lag) String() string {
 	if l == nil {
 		return "unknown"
@@ -140,7 +148,7 @@ func (r *lagReport) add(address string, answer *quarryv1.LagResponse, err error,
 	}
 	status := answer.GetStatus()
 	server := lagServer{
-		Address: address, Subscribers: status.GetSubscribers(), Behind: behind(region.Timestamp(status.GetResolved()), now),
+		Address: address, Subscribers: status.GetSubscribers(), Behind: behind(region.Timestamp(status.GetResolved()), now).atLeast(status.GetOvertakenMillis()),
 		CapturedRanges: status.GetCapturedRanges(), RelayedStores: status.GetRelayedStores(), GivingWay: status.GetGivingWay(),
 	}
 	if shard := status.GetShard(); shard != nil {
@@ -149,13 +157,13 @@ func (r *lagReport) add(address string, answer *quarryv1.LagResponse, err error,
 	r.Servers = append(r.Servers, server)
 	for _, h := range answer.GetHolders() {
 		r.Holders = append(r.Holders, lagHolder{
-			Behind: behind(region.Timestamp(h.GetResolved()), now), Cause: h.GetCause(), Store: h.GetStore(),
+			Behind: behind(region.Timestamp(h.GetResolved()), now).atLeast(h.GetOvertakenMillis()), Cause: h.GetCause(), Store: h.GetStore(),
 			Transaction: h.GetTransaction(), Start: h.GetRange().GetStart(), End: h.GetRange().GetEnd(),
 		})
 	}
 	for _, s := range answer.GetSubscribers() {
 		r.Subscribers = append(r.Subscribers, lagSubscriber{
-			Unread: behind(max(region.Timestamp(s.GetResolved()), 1), region.Timestamp(s.GetAvailable())), State: s.GetState(),
+			Unread: behind(max(region.Timestamp(s.GetResolved()), 1), region.Timestamp(s.GetAvailable())).atLeast(s.GetUnreadMillis()), State: s.GetState(),
 			Name: s.GetLabel(), Address: s.GetAddress(), Server: address, Start: s.GetRange().GetStart(), End: s.GetRange().GetEnd(),
 		})
 	}

@@ -41,7 +41,9 @@ type placement struct {
 	mu        sync.Mutex
 	directory *quarryv1.ListFeedServersResponse
 	listed    time.Time
-	turn      int
+	// refused is why the last listing failed, if trying again cannot help.
+	refused error
+	turn    int
 	// checks counts those since the last listing, from a random start that keeps clients apart.
 	checks int
 	// shunned is when each server last failed.
@@ -56,6 +58,10 @@ type placement struct {
 func (c *Client) placeFeed(ctx context.Context, keys region.Range, current, avoid string) (string, error) {
 	p := &c.placement
 	err := p.refresh(ctx, c, current == "")
+	if current == "" && avoid != "" && err != nil && !refusal.Retryable(err) {
+		// The servers that are listed may be of a cluster that is gone.
+		return "", err
+	}
 	address, stale := p.chooseNow(keys, current, avoid)
 	if current != "" && address != current && stale {
 		// The server may have restarted since it was listed as caught up.
@@ -152,11 +158,11 @@ func (p *placement) holders(keys region.Range) (holders []string) {
 func (p *placement) refresh(ctx context.Context, c *Client, wait bool) error {
 	p.mu.Lock()
 	p.checks++
-	known, fresh := p.directory != nil, time.Since(p.listed) < directoryAge || !wait && p.checks < checksPerListing
+	refused, known, fresh := p.refused, p.directory != nil, time.Since(p.listed) < directoryAge || !wait && p.checks < checksPerListing
 	p.mu.Unlock()
 	var impatient <-chan time.Time
 	if known && fresh {
-		return nil
+		return refused
 	} else if known {
 		impatient = time.After(directoryPatience)
 	}
@@ -169,6 +175,9 @@ func (p *placement) refresh(ctx context.Context, c *Client, wait bool) error {
 		}
 		// After a long outage of the metadata service, every registration has lapsed for a moment.
 		p.listed, p.checks = time.Now(), rand.N(checksPerListing/2)
+		if p.refused = nil; err != nil && !refusal.Retryable(err) {
+			p.refused = err
+		}
 		if len(directory.GetServers()) > 0 {
 			p.directory = directory
 		}

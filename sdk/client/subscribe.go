@@ -61,7 +61,6 @@ type Subscription struct {
 	options SubscribeOptions
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	unhook  func() bool
 
 	stream *feedStream
 	// placeAt is when to check again that the stream is on the right server. That waits for a resolved
@@ -92,7 +91,8 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	options.Range = options.Range.Clone()
 	s := &Subscription{client: c, options: options, resolved: options.After, inContents: options.Contents}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.unhook = context.AfterFunc(c.life, func() { s.cancel(ErrClosed) })
+	unhook := context.AfterFunc(c.life, func() { s.cancel(ErrClosed) })
+	context.AfterFunc(s.ctx, func() { unhook() })
 	if options.Deduplicate {
 		s.newest = map[string]region.Timestamp{}
 	}
@@ -189,7 +189,7 @@ func (s *Subscription) dropRepeats(changes []region.Change) []region.Change {
 func (s *Subscription) request() *quarryv1.SubscribeRequest {
 	return &quarryv1.SubscribeRequest{
 		Range: wire.RangeToProto(s.options.Range), After: uint64(s.resolved), Label: s.options.Name,
-		Contents: s.inContents, ContentsFrom: s.lastKey, ClusterId: s.client.ClusterID(),
+		Contents: s.inContents, ContentsFrom: s.lastKey, ClusterId: s.client.ClusterID(), TakesCreditBack: true,
 		ResolvedEveryMillis: uint32(min(max(s.options.ResolvedEvery, 0), resumePointEvery).Milliseconds()),
 	}
 }
@@ -198,7 +198,6 @@ func (s *Subscription) request() *quarryv1.SubscribeRequest {
 // all that can fail.
 func (s *Subscription) Close() error {
 	s.cancel(ErrClosed)
-	s.unhook()
 	if s.stream != nil {
 		s.stream.close()
 	}

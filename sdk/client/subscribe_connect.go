@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -50,9 +51,9 @@ func (s *Subscription) open(address string) error {
 		return refusal.Invalid.If(err)
 	}
 	stream := s.client.openStream(s.ctx, address, request)
-	if _, err := stream.await(nil); err != nil {
+	if accepted, err := stream.await(time.After(s.client.config.Timeout)); !accepted {
 		stream.close()
-		return err
+		return cmp.Or[error](err, refusal.Unavailable.Because("the feed server at %s has neither accepted nor refused the subscription", address))
 	}
 	s.stream = stream
 	return nil

@@ -97,7 +97,8 @@ func (c *checkpointer) run(ctx context.Context) error {
 // subscriptionLost says whether a save was refused for good. ErrInvalid is for a subscription that
 // was made again with another range.
 func subscriptionLost(err error) bool {
-	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrFenced) || errors.Is(err, ErrInvalid)
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrDenied) || errors.Is(err, ErrFenced) || errors.Is(err, ErrInvalid) ||
+		errors.Is(err, ErrWrongCluster)
 }
 
 func (c *checkpointer) save(ctx context.Context, release bool) (NamedSubscription, error) {

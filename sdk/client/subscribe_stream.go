@@ -18,7 +18,7 @@ import (
 const (
 	feedBudget, maxWindow = 32 << 20, 4 << 20
 	// Credit is given back half a window at a time. A window doubles if that takes less than
-	// quickGrant, and halves if it takes longer than slowGrant.
+	// quickGrant, and halves if it takes longer than slowGrant. It also loses what the server hands back.
 	quickGrant, slowGrant = 500 * time.Millisecond, 2 * time.Second
 )
 
@@ -39,8 +39,8 @@ func (c *Client) feedPool() *feedconn.Pool {
 	return c.feedConns.pool
 }
 
-// feedStream is one subscription on one connection. Only Receive, Fail and close may be called from
-// other goroutines than the subscriber's.
+// feedStream is one subscription on one connection. Only close and a Receiver's methods may be called
+// from other goroutines than the subscriber's.
 type feedStream struct {
 	feedconn.Subscription
 	budget  *feedConns
@@ -56,14 +56,13 @@ type feedStream struct {
 	// reading is what the subscriber was last given.
 	reading *received
 	parts   feedwire.Parts
-	// owed is what has been read since the grant at granted, and waited says that the subscriber has
-	// run out of batches since.
-	owed    int
+	// waited says that the subscriber has run out of batches since the grant at granted.
 	granted time.Time
 	waited  bool
-	// window and closed are changed under the budget's lock.
-	window int
-	closed bool
+	// The stream's lock guards the rest too. owed is the part of the window that is neither with the server
+	// nor waiting to be read.
+	window, owed int
+	closed       bool
 }
 
 // received is a batch, or several that have been joined.
@@ -114,11 +113,28 @@ func (s *feedStream) close() {
 
 func (s *feedStream) release() {
 	s.Close()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resize(feedwire.InitialCredit)
+	s.closed = true
+}
+
+// resize changes the window, if the budget allows. The caller holds mu.
+func (s *feedStream) resize(window int) {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
-	if !s.closed {
-		s.budget.lent, s.closed = s.budget.lent-(s.window-feedwire.InitialCredit), true
+	// None takes more than half of what is left, so a latecomer finds some.
+	if change := min(max(window, feedwire.InitialCredit), maxWindow) - s.window; !s.closed && 2*change <= feedBudget-s.budget.lent {
+		s.window, s.owed, s.budget.lent = s.window+change, s.owed+change, s.budget.lent+change
 	}
+}
+
+// TakeBack implements feedconn.Receiver.
+func (s *feedStream) TakeBack(credit int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owed += credit
+	s.resize(s.window - max(s.owed, 0))
 }
 
 // Receive implements feedconn.Receiver. Small batches are joined, so that what waits takes little more
@@ -175,12 +191,9 @@ func (s *feedStream) await(due <-chan time.Time) (some bool, err error) {
 // read waits for a batch, which is valid until the next call. At due it returns an empty one.
 func (s *feedStream) read(due <-chan time.Time) (Batch, error) {
 	if s.reading != nil {
-		s.owed += len(s.reading.data)
+		s.grant(len(s.reading.data))
 		s.reading.recycle()
 		s.reading = nil
-	}
-	if s.owed >= s.window/2 {
-		s.grant()
 	}
 	if some, err := s.await(due); !some {
 		return Batch{}, err
@@ -200,21 +213,20 @@ func (s *feedStream) read(due <-chan time.Time) (Batch, error) {
 }
 
 // grant gives back the credit that has been read, and fits the window to the subscriber's pace.
-func (s *feedStream) grant() {
-	taken, change := time.Since(s.granted), 0
-	s.budget.mu.Lock()
-	switch {
-	case s.closed:
-	// None takes more than half of what is left, so a latecomer finds some.
-	case taken < quickGrant && s.waited && s.window < maxWindow && 2*s.window <= feedBudget-s.budget.lent:
-		change = s.window
-	case taken > slowGrant && s.window > feedwire.InitialCredit:
-		change = -s.window / 2
+func (s *feedStream) grant(read int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.owed += read; s.owed < s.window/2 {
+		return
 	}
-	s.window, s.budget.lent = s.window+change, s.budget.lent+change
-	s.budget.mu.Unlock()
-	if s.owed+change > 0 {
-		s.Grant(s.owed + change)
+	switch taken := time.Since(s.granted); {
+	case taken < quickGrant && s.waited:
+		s.resize(2 * s.window)
+	case taken > slowGrant:
+		s.resize(s.window - s.window/2)
+	}
+	if s.owed > 0 {
+		s.Grant(s.owed)
 	}
 	s.owed, s.granted, s.waited = 0, time.Now(), false
 }

@@ -21,6 +21,8 @@ type Block struct {
 	starts []uint32 // where each change begins, then where the last ends
 	// heads has the beginning of each key, so that a search seldom leaves the processor's cache.
 	heads []head
+	// gates has each change's, as far as the last that has one.
+	gates []region.Timestamp
 
 	oldest, newest region.Timestamp
 }
@@ -56,7 +58,9 @@ func NewBlock(run []byte) *Block {
 }
 
 // Size returns the bytes of memory that the block holds.
-func (b *Block) Size() int { return cap(b.data) + 4*cap(b.starts) + headBytes*cap(b.heads) }
+func (b *Block) Size() int {
+	return cap(b.data) + 4*cap(b.starts) + headBytes*cap(b.heads) + 8*cap(b.gates)
+}
 
 // Batch receives the changes of one message to a subscriber.
 type Batch struct {
@@ -109,12 +113,13 @@ func (b *Block) read(out *Batch, w Window, from int) (next int, done bool) {
 	if len(w.Keys.End) > 0 {
 		end = b.seek(next, w.Keys.End)
 	}
-	if b.oldest > w.After && b.newest <= w.Through {
+	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) {
 		next += b.copyOut(out, next, end)
 		return next, next == end
 	}
 	for ; next < end; next++ {
-		if ts := b.change(next).Timestamp; ts > w.After && ts <= w.Through && b.copyOut(out, next, next+1) == 0 {
+		open := next >= len(b.gates) || b.gates[next] <= w.After
+		if ts := b.change(next).Timestamp; open && ts > w.After && ts <= w.Through && b.copyOut(out, next, next+1) == 0 {
 			break
 		}
 	}

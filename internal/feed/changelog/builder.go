@@ -19,7 +19,7 @@ type Builder struct {
 // encoded locates one change in a Builder.
 type encoded struct {
 	head                         head
-	timestamp                    region.Timestamp
+	timestamp, gate              region.Timestamp
 	start, end, keyStart, keyEnd uint32
 }
 
@@ -27,20 +27,20 @@ type encoded struct {
 func (b *Builder) Add(c *region.Change) {
 	start := len(b.data)
 	b.data = feedwire.AppendChange(b.data, c)
-	b.index(start, c)
+	b.index(start, c, 0)
 }
 
 // AddEncoded copies one encoded change, which decodes to c, into the builder.
-func (b *Builder) AddEncoded(data []byte, c *region.Change) {
+func (b *Builder) AddEncoded(data []byte, c *region.Change, gate region.Timestamp) {
 	start := len(b.data)
 	b.data = append(b.data, data...)
-	b.index(start, c)
+	b.index(start, c, gate)
 }
 
-func (b *Builder) index(start int, c *region.Change) {
+func (b *Builder) index(start int, c *region.Change, gate region.Timestamp) {
 	keyEnd := len(b.data) - feedwire.BytesAfterKey(c)
 	b.changes = append(b.changes, encoded{
-		head: headOf(c.Key), timestamp: c.Timestamp,
+		head: headOf(c.Key), timestamp: c.Timestamp, gate: gate,
 		start: uint32(start), end: uint32(len(b.data)),
 		keyStart: uint32(keyEnd - len(c.Key)), keyEnd: uint32(keyEnd),
 	})
@@ -73,7 +73,10 @@ func (b *Builder) block(changes []encoded) *Block {
 		size += c.size()
 	}
 	block := &Block{data: make([]byte, 0, size), starts: make([]uint32, 1, len(changes)+1), heads: make([]head, 0, len(changes)), oldest: Never}
-	for _, c := range changes {
+	for i, c := range changes {
+		if c.gate != 0 {
+			block.gates = append(append(block.gates, make([]region.Timestamp, i-len(block.gates))...), c.gate)
+		}
 		block.data = append(block.data, b.data[c.start:c.end]...)
 		block.starts, block.heads = append(block.starts, uint32(len(block.data))), append(block.heads, c.head)
 		block.oldest, block.newest = min(block.oldest, c.timestamp), max(block.newest, c.timestamp)

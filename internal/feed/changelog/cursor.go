@@ -22,6 +22,7 @@ type Cursor struct {
 	// dropped is the log's when the cursor was placed. started is the base of its keys, as of the
 	// log's count rebased.
 	dropped, started region.Timestamp
+	required         region.Timestamp
 	rebased          uint64
 }
 
@@ -46,6 +47,9 @@ func (c *Cursor) place(after region.Timestamp) {
 	l.cursors.placed(next)
 }
 
+// Require has the cursor read nothing before it has come as far as base, which its changes are gated by.
+func (c *Cursor) Require(base region.Timestamp) { c.required = max(c.required, base) }
+
 // Close lets the log forget what only this cursor needed.
 func (c *Cursor) Close() { c.log.cursors.remove(c) }
 
@@ -69,7 +73,7 @@ type Progress struct {
 func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 	var room [blocksPerRead + 1]upcoming
 	ahead, openOldest := c.peek(room[:], after)
-	if base := max(c.dropped, c.started); base > after {
+	if base := max(c.dropped, c.started, c.required); base > after {
 		return Progress{Base: base}
 	}
 	read := 0

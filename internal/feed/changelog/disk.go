@@ -1,13 +1,17 @@
 package changelog
 
 import (
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"os"
+	"slices"
 	"sync/atomic"
 	"weak"
 
 	"golang.org/x/sync/semaphore"
+
+	"quarry.example/quarry/region"
 )
 
 // diskReaders is how many cursors read from disk at once. Each reads one block.
@@ -46,7 +50,9 @@ type spill struct {
 	file           *file
 	offset         int64
 	size, checksum uint32
-	loaded         atomic.Pointer[weak.Pointer[Block]]
+	// gates is how many follow the changes.
+	gates  uint32
+	loaded atomic.Pointer[weak.Pointer[Block]]
 }
 
 func newDisk(dir string, fileBytes int64) *disk {
@@ -62,7 +68,10 @@ func (d *disk) close() {
 
 // write saves a block. The caller releases the spill's file once.
 func (d *disk) write(block *Block) (*spill, error) {
-	data := block.data
+	data, err := binary.Append(slices.Clip(block.data), binary.NativeEndian, block.gates)
+	if err != nil {
+		return nil, err
+	}
 	if d.current == nil || d.current.size >= d.fileBytes {
 		d.close()
 		created, err := os.CreateTemp(d.dir, "changes-*")
@@ -80,7 +89,7 @@ func (d *disk) write(block *Block) (*spill, error) {
 		d.close()
 		return nil, err
 	}
-	spilled := &spill{file: f, offset: f.size, size: uint32(len(data)), checksum: crc32.Checksum(data, castagnoli)}
+	spilled := &spill{file: f, offset: f.size, size: uint32(len(data)), gates: uint32(len(block.gates)), checksum: crc32.Checksum(data, castagnoli)}
 	spilled.loaded.Store(new(weak.Make(block)))
 	f.size += int64(len(data))
 	f.users.Add(1)
@@ -103,7 +112,11 @@ func (d *disk) read(s *spill) (*Block, error) {
 	if crc32.Checksum(data, castagnoli) != s.checksum {
 		return nil, errDamaged
 	}
-	block := NewBlock(data)
+	block := NewBlock(data[:s.size-8*s.gates])
+	block.gates = make([]region.Timestamp, s.gates)
+	if _, err := binary.Decode(data[len(block.data):], binary.NativeEndian, block.gates); err != nil {
+		return nil, err
+	}
 	s.loaded.Store(new(weak.Make(block)))
 	return block, nil
 }

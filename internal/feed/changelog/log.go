@@ -100,12 +100,15 @@ func (l *Log) Append(changes []region.Change) {
 
 // AppendEncoded is Append for a run of changes as package feedwire encodes them. It stops at a
 // malformed one, and returns how many it took.
-func (l *Log) AppendEncoded(run []byte) (count int) {
+//
+// Only cursors that have come as far as gate are given them. So a source that starts at gate can overtake
+// one that began earlier, and the readers of that one still find each key's changes in order.
+func (l *Log) AppendEncoded(run []byte, gate region.Timestamp) (count int) {
 	l.appending.Lock()
 	defer l.appending.Unlock()
 	var c region.Change
 	for n := feedwire.ReadChange(run, &c); n > 0; n = feedwire.ReadChange(run, &c) {
-		l.open.AddEncoded(run[:n], &c)
+		l.open.AddEncoded(run[:n], &c, gate)
 		l.added(c.Timestamp)
 		run, count = run[n:], count+1
 	}

@@ -50,7 +50,7 @@ func (s *Sweep) End() {
 // Skip does what c.Read would, if that is to read nothing and reach the end of the log. It returns
 // the Progress's Through. Cursors must come in the order of their ranges' starts.
 func (s *Sweep) Skip(c *Cursor, after region.Timestamp) (through region.Timestamp, skipped bool) {
-	if next := c.next.Load(); next < s.first || next > s.end || c.rebased != s.rebased || max(c.dropped, c.started) > after {
+	if next := c.next.Load(); next < s.first || next > s.end || c.rebased != s.rebased || max(c.dropped, c.started, c.required) > after {
 		return 0, false
 	}
 	if !s.exhausted && bytes.Compare(s.key, c.keys.Start) < 0 {

@@ -375,3 +375,16 @@ func TestLongHistoryIsResolvedOnTheWay(t *testing.T) {
 		require.Less(t, l.repeats, len(b.stored)/2)
 	})
 }
+
+// admitTo gives a mux that has yet to run its subscription 1.
+func (b *bench) admitTo(m *mux, request []byte) error {
+	if err := m.open(b.ctx, wire.Frame{ID: 1, Body: request}); err != nil {
+		return err
+	}
+	m.handle(<-m.requests)
+	r := <-m.requests
+	if r.refused == nil {
+		m.handle(r)
+	}
+	return r.refused
+}

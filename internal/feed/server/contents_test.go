@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
@@ -28,4 +30,25 @@ func TestContentsThatEndInALargeValueAreResolvedBeforeAnyChange(t *testing.T) {
 		}
 	}
 	f.expect(last)
+}
+
+func TestNoPointToResumeFromIsGivenBeforeTheContentsEnd(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.serve(changelog.Limits{})
+	s.awaitResolved(w.write(100, 100, 4<<10))
+	stream, err := s.Subscribe(w.ctx, &quarryv1.SubscribeRequest{Contents: true})
+	require.NoError(t, err)
+	for received := 0; received < 100; {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		if received += len(response.GetChanges()); received < 100 {
+			require.Zero(t, max(response.GetResolved(), response.GetAfter()), "resuming there would drop the rest")
+		}
+	}
+
+	stream, err = s.Subscribe(w.ctx, &quarryv1.SubscribeRequest{Contents: true, ContentsFrom: key(50)})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.ErrorIs(t, refusal.From(err), client.ErrInvalid, "the two halves would be of different times")
 }

@@ -202,7 +202,7 @@ func (s *source) noteImported(next []region.Range) {
 	before := s.imported
 	s.imported = keymap.New[region.Timestamp](0, nil)
 	for _, i := range s.imports {
-		s.raiseImported(i.keys, i.through())
+		s.raiseImported(i.keys, i.covered())
 	}
 	for _, keys := range next {
 		s.spans.Scan(func(sp *span) bool {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync"
 	"syscall"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 const (
@@ -25,22 +25,12 @@ const (
 	refusalTimeout = 10 * time.Second
 	// unsentBytes is the most that waits in a socket, ahead of every subscription on it.
 	unsentBytes = 256 << 10
-	// earlierProtocol had a connection for each subscription.
-	earlierProtocol = "QFS1"
 )
 
-// serveFramed serves one connection of feedwire.Protocol.
+// serveFramed serves one connection of feedwire.Protocol. After the refusal that ends it, it reads on until
+// the client hangs up, because closing a socket that has unread bytes resets it, and the refusal could be lost.
 func (s *Server) serveFramed(ctx context.Context, conn net.Conn) {
-	refuse(conn, s.runFramed(ctx, conn))
-}
-
-func refuseEarlierProtocol(_ context.Context, conn net.Conn) {
-	refuse(conn, refusal.Invalid.Because("this program's Quarry client is older than the feed server: rebuild it with a current one"))
-}
-
-// refuse ends a connection. It reads on until the client hangs up, because closing a socket that has
-// unread bytes resets it, and the refusal could be lost.
-func refuse(conn net.Conn, err error) {
+	err := s.runFramed(ctx, conn)
 	_ = conn.SetDeadline(time.Now().Add(refusalTimeout))
 	if _, err := conn.Write(wire.AppendRefusal(nil, 0, err)); err == nil {
 		_, _ = io.Copy(io.Discard, conn)
@@ -62,24 +52,32 @@ func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 		m.pace.path = pathOf(socket)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	var reading sync.WaitGroup
-	reading.Go(func() { cancel(m.readRequests(ctx, conn)) })
+	m.reading.Go(func() { cancel(m.readRequests(ctx, conn)) })
 	cancel(m.run(ctx))
 	_ = conn.SetReadDeadline(time.Now())
-	reading.Wait()
+	m.reading.Wait()
 	m.close()
 	return context.Cause(ctx)
 }
 
 // request is something that a client has asked of one subscription. With no field but id, it is to end.
 type request struct {
-	id       uint32
-	admitted *subscription
-	refused  error
-	credit   int64
+	id     uint32
+	credit int64
+	// opened is a new subscription. Another request follows, with its verdict.
+	opened *subscription
+	verdict
 }
 
-// readRequests admits subscribers here, so that a crowd of new ones takes no time from the rounds.
+// verdict is how a subscription's admission ended.
+type verdict struct {
+	on       *subscription
+	admitted *subscriber
+	refused  error
+}
+
+// readRequests admits subscribers, so that a crowd of new ones takes no time from the rounds. It waits
+// for nothing else, or the others on the connection would run out of credit.
 func (m *mux) readRequests(ctx context.Context, conn net.Conn) error {
 	reader := wire.NewFrameReader(conn)
 	for {
@@ -88,45 +86,63 @@ func (m *mux) readRequests(ctx context.Context, conn net.Conn) error {
 			return err
 		}
 		for _, frame := range frames {
-			r, err := m.decode(ctx, frame)
+			r := request{id: frame.ID}
+			switch frame.Op {
+			case feedwire.OpCancel:
+				m.submit(ctx, r)
+			case feedwire.OpCredit:
+				if r.credit, err = feedwire.ReadCredit(frame.Body); err == nil {
+					m.submit(ctx, r)
+				}
+			case feedwire.OpSubscribe:
+				err = m.open(ctx, frame)
+			default:
+				err = wire.ErrMalformed
+			}
 			if err != nil {
 				return refusal.Invalid.If(err)
 			}
-			select {
-			case m.requests <- r:
-			case <-ctx.Done():
-				r.discard(m.server)
-				return nil
-			}
 		}
 	}
 }
 
-func (r request) discard(s *Server) {
-	if r.admitted != nil {
-		s.dismiss(r.admitted.subscriber)
+func (m *mux) submit(ctx context.Context, r request) {
+	select {
+	case m.requests <- r:
+	case <-ctx.Done():
+		r.discard(m.server)
 	}
 }
 
-func (m *mux) decode(ctx context.Context, frame wire.Frame) (r request, err error) {
-	r.id = frame.ID
-	switch frame.Op {
-	case feedwire.OpCancel:
-	case feedwire.OpCredit:
-		r.credit, err = feedwire.ReadCredit(frame.Body)
-	case feedwire.OpSubscribe:
-		var asked quarryv1.SubscribeRequest
-		if err := proto.Unmarshal(frame.Body, &asked); err != nil {
-			return r, err
-		}
-		sub := &subscription{id: frame.ID, credit: feedwire.InitialCredit}
-		if sub.subscriber, r.refused = m.server.admit(ctx, &asked, &m.sender, func() { m.wakeSubscription(sub) }); r.refused == nil {
-			r.admitted = sub
-		}
+func (v verdict) discard(s *Server) {
+	if v.admitted != nil {
+		s.dismiss(v.admitted)
+	}
+}
+
+func (m *mux) open(ctx context.Context, frame wire.Frame) error {
+	asked, sub := new(quarryv1.SubscribeRequest), &subscription{id: frame.ID, credit: feedwire.InitialCredit}
+	if err := proto.Unmarshal(frame.Body, asked); err != nil {
+		return err
+	}
+	sub.returnsCredit = asked.GetTakesCreditBack()
+	m.submit(ctx, request{id: sub.id, opened: sub})
+	admit := func() {
+		admitted, err := m.server.admit(ctx, asked, &m.sender, func() { m.wakeSubscription(sub) })
+		m.submit(ctx, request{id: sub.id, verdict: verdict{sub, admitted, err}})
+	}
+	switch memory, charge := m.server.memory.subscribers, int64(streamBytes+len(frame.Body)); {
+	case m.server.reached(region.Timestamp(asked.GetAfter())):
+		admit()
+	case memory.TryAcquire(charge):
+		m.reading.Go(func() {
+			defer memory.Release(charge)
+			admit()
+		})
 	default:
-		err = wire.ErrMalformed
+		m.submit(ctx, request{id: sub.id, verdict: verdict{on: sub, refused: errFull}})
 	}
-	return r, err
+	return nil
 }
 
 func socketOf(conn net.Conn) (syscall.RawConn, error) {

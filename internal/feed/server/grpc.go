@@ -73,7 +73,11 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		return err
 	}
 	defer s.dismiss(sub)
-	if err := stream.Send(&quarryv1.SubscribeResponse{After: uint64(sub.floor)}); err != nil {
+	first := &quarryv1.SubscribeResponse{After: uint64(sub.floor)}
+	if request.GetContents() {
+		first = &quarryv1.SubscribeResponse{ContentsAt: uint64(sub.floor)}
+	}
+	if err := stream.Send(first); err != nil {
 		return err
 	}
 	g := &grpcSubscription{subscriber: sub, stream: stream, sentAt: time.Now()}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -27,8 +28,10 @@ const (
 // importer subscribes to some keys of one shard, at its holder or its standby, and appends them to the
 // log. Each subscribed range has its own, so that nothing outside it holds its resolved timestamp back.
 type importer struct {
-	source   *source
-	keys     region.Range
+	source *source
+	keys   region.Range
+	// gate is that of its changes in the log.
+	gate     region.Timestamp
 	resolved atomic.Uint64
 
 	// The source's lock guards the rest.
@@ -58,34 +61,57 @@ func (i *importer) through() region.Timestamp {
 	return max(i.from, region.Timestamp(i.resolved.Load()))
 }
 
-// importKeys has keys imported, from about after if they are not yet. The caller holds mu, also to close the watch.
-func (s *source) importKeys(keys region.Range, shard placedShard, after region.Timestamp) Watch {
+// covered is through, as far as every reader of the log is concerned.
+func (i *importer) covered() region.Timestamp {
+	if i.gate != 0 {
+		return 1
+	}
+	return i.through()
+}
+
+// importKeys has keys imported, from a timestamp if they are not yet. The caller holds mu, also to close the watch.
+func (s *source) importKeys(keys region.Range, shard placedShard, from region.Timestamp) part {
 	name := [2]string{string(keys.Start), string(keys.End)}
 	i := s.imports[name]
 	if i == nil {
-		i = &importer{source: s, keys: keys, from: s.view.Load().startPoint(after)}
-		// It may overtake other importers of the same keys, so it must leave out nothing that they lack.
-		for _, through := range s.imported.Pieces(keys) {
-			if through != 0 {
-				i.from = min(i.from, through)
-			}
-		}
-		s.startLog(keys, i.from)
-		s.raiseImported(keys, i.from)
+		i = s.newImporter(keys, from)
+		s.raiseImported(keys, i.covered())
 		s.imports[name] = i
 		s.importCount.Add(1)
 	}
 	if i.users, i.shard = i.users+1, shard; i.users == 1 || i.attempt != nil && !slices.Contains(shard.servers, i.attempt.server) {
 		i.connect()
 	}
-	return Watch{Resolved: func() region.Timestamp { return region.Timestamp(i.resolved.Load()) }, Close: func() {
+	return part{keys, i.gate, Watch{Resolved: func() region.Timestamp { return region.Timestamp(i.resolved.Load()) }, Close: func() {
 		if i.users--; i.users == 0 {
 			i.disconnect()
 			delete(s.imports, name)
 			s.importCount.Add(-1)
 		}
-	}}
+	}}}
 }
+
+// newImporter may overtake other importers of the same keys. So it leaves out nothing that they lack,
+// or, if one of them is held, it is gated, and that one's subscribers do not see it.
+func (s *source) newImporter(keys region.Range, from region.Timestamp) *importer {
+	others := from
+	for _, through := range s.imported.Pieces(keys) {
+		others = min(others, cmp.Or(through, from))
+	}
+	if others >= min(from, max(s.view.Load().cutoff, 2)) {
+		s.startLog(keys, others)
+		return &importer{source: s, keys: keys, from: others}
+	}
+	for part, through := range s.imported.Pieces(keys) {
+		if through == 0 {
+			s.log.Start(part, from)
+		}
+	}
+	return &importer{source: s, keys: keys, from: from, gate: from}
+}
+
+// TakeBack implements feedconn.Receiver. An import does not allow it.
+func (*importAttempt) TakeBack(int) {}
 
 func (i *importer) disconnect() {
 	if i.attempt != nil {
@@ -142,7 +168,7 @@ func (i *importer) fallBack() {
 // Receive implements feedconn.Receiver.
 func (a *importAttempt) Receive(changes []byte, resolved region.Timestamp, part bool) {
 	a.accepted = true
-	a.source.appendImported(a.parts.Join(changes, part))
+	a.source.appendImported(a.parts.Join(changes, part), a.gate)
 	// An earlier attempt may still be running, and any promise is as good as another.
 	if uint64(resolved) > a.resolved.Load() {
 		a.resolved.Store(uint64(resolved))

@@ -45,7 +45,7 @@ func (s *Server) Lag(_ context.Context, request *quarryv1.LagRequest) (*quarryv1
 	for _, holder := range s.source.capture.Holders(keys, limit) {
 		response.Holders = append(response.Holders, &quarryv1.Holder{
 			Range: wire.RangeToProto(holder.Keys), Resolved: uint64(holder.Resolved), Store: holder.Store,
-			Cause: holder.Cause.String(), Transaction: holder.Txn,
+			Cause: holder.Cause.String(), Transaction: holder.Txn, OvertakenMillis: s.source.sightings.overtaken(holder.Resolved),
 		})
 	}
 	return response, nil

@@ -27,29 +27,12 @@ const (
 type lease struct {
 	// givenUp is the timestamp before which retention waits for no keys.
 	givenUp atomic.Uint64
-	// sightings belong to the goroutine that measures, and the rest to the one that renews.
-	sightings  []sighting
+	// The rest belongs to the goroutine that renews.
 	generation uint64
 	// inherited is the shard's progress when it was taken up, at adopted. A key's capture may start later
 	// than it says, and until a store speaks for the key, retention must go on waiting where it was.
 	inherited *quarryv1.CaptureProgress
 	adopted   sighting
-}
-
-// sighting is a timestamp, and when it was the newest known here. The difference between two timestamps
-// is no measure of time: they jump with a leader's clock, and crawl while they are ahead of it.
-type sighting struct {
-	timestamp region.Timestamp
-	at        time.Time
-}
-
-// cutoff notes the newest timestamp, and returns the one of laggingAfter ago, or else the first that it was given.
-func (l *lease) cutoff(now sighting) region.Timestamp {
-	l.sightings = append(l.sightings, now)
-	for len(l.sightings) > 1 && now.at.Sub(l.sightings[1].at) >= laggingAfter {
-		l.sightings = l.sightings[1:]
-	}
-	return max(l.sightings[0].timestamp, 1)
 }
 
 // measurement is how far a shard had come. Each adoption has a shard pointer of its own.
@@ -62,10 +45,9 @@ type measurement struct {
 // measure is apart from renew, since it waits for the capture's lock, and a busy server must keep its lease.
 func (s *Server) measure(context.Context) error {
 	v := s.source.view.Load()
-	cutoff := s.lease.cutoff(sighting{v.now, time.Now()})
 	if held := s.source.shard.Load(); held != nil {
-		marks := s.source.capture.Progress(*held, region.Timestamp(s.lease.givenUp.Load()), cutoff, progressMarks)
-		s.measured.Store(&measurement{held, v.now, cutoff, marks})
+		marks := s.source.capture.Progress(*held, region.Timestamp(s.lease.givenUp.Load()), v.cutoff, progressMarks)
+		s.measured.Store(&measurement{held, v.now, v.cutoff, marks})
 	}
 	return nil
 }

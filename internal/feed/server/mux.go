@@ -38,7 +38,9 @@ type mux struct {
 	server   *Server
 	conn     net.Conn
 	requests chan request
-	pace     pacer
+	// reading is the goroutines that send requests.
+	reading sync.WaitGroup
+	pace    pacer
 	// peer says that the connection carries imports, on which all of another server's subscribers wait.
 	peer  bool
 	sweep changelog.Sweep
@@ -61,11 +63,14 @@ type mux struct {
 	wakeup  wake.Signal
 }
 
-// subscription is a subscriber on a mux.
+// subscription is a subscriber on a mux. Until that is admitted it is nil, and only credit is counted.
 type subscription struct {
 	*subscriber
 	id     uint32
 	credit int64
+	// spent is the credit used since the last keep-alive.
+	spent         int64
+	returnsCredit bool
 	// inBacklog says that the subscription is in backlog or behind, and so is left out of rounds.
 	inBacklog, closed bool
 	// resolvable and idle are this round's.
@@ -162,8 +167,17 @@ func (m *mux) close() {
 }
 
 func (m *mux) handle(r request) {
-	sub := m.byID[r.id]
-	switch {
+	switch sub := m.byID[r.id]; {
+	case r.on != nil && r.on != sub:
+		r.discard(m.server)
+	case r.refused != nil:
+		m.remove(sub)
+		m.refuse(r.id, r.refused)
+	case r.admitted != nil:
+		sub.subscriber, m.peer = r.admitted, r.admitted.peer
+		m.byStart.Set(sub)
+		m.send(r.id, feedwire.OpBatch, m.room(), 0)
+		m.enqueue(sub)
 	case sub != nil && r.credit > 0:
 		if sub.credit += r.credit; sub.credit <= r.credit {
 			sub.movedAt = time.Now()
@@ -172,19 +186,15 @@ func (m *mux) handle(r request) {
 	case sub != nil:
 		m.remove(sub)
 	}
-	switch {
-	case r.refused != nil:
-		m.refuse(r.id, r.refused)
-	case r.admitted != nil:
-		m.byID[r.id], m.peer = r.admitted, r.admitted.peer
-		m.byStart.Set(r.admitted)
-		m.send(r.id, feedwire.OpBatch, m.room(), 0)
-		m.enqueue(r.admitted)
+	if r.opened != nil {
+		m.byID[r.id] = r.opened
 	}
 }
 
 func (m *mux) remove(sub *subscription) {
-	delete(m.byID, sub.id)
+	if delete(m.byID, sub.id); sub.subscriber == nil {
+		return
+	}
 	m.byStart.Delete(sub)
 	if sub.closed = true; sub.large != nil {
 		sub.large.letGo()
@@ -232,6 +242,7 @@ func (m *mux) round() {
 		m.aliveAt = now
 		m.room()
 		*m.buf = wire.AppendFrame(*m.buf, 0, feedwire.OpKeepAlive, nil)
+		m.byStart.Scan(m.returnCredit)
 		// Each round costs the mux its place in the queue for turns, so in a long queue it would get none.
 		m.catchUp()
 	}

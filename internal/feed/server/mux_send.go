@@ -58,7 +58,7 @@ func (m *mux) sendBatch(sub *subscription, room []byte, now time.Time) (more boo
 
 func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
 	if resolved := sub.resolve(now); resolved != 0 || len(changes) > 0 {
-		sub.credit -= int64(len(changes))
+		sub.credit, sub.spent = sub.credit-int64(len(changes)), sub.spent+int64(len(changes))
 		m.send(sub.id, feedwire.OpBatch, changes, resolved)
 	}
 }
@@ -70,8 +70,18 @@ func (m *mux) sendPart(sub *subscription, rest, room []byte, now time.Time) {
 		sub.large.letGo()
 		op = feedwire.OpBatch
 	}
-	sub.credit, sub.movedAt = sub.credit-int64(len(part)), now
+	sub.credit, sub.spent, sub.movedAt = sub.credit-int64(len(part)), sub.spent+int64(len(part)), now
 	m.send(sub.id, op, part, 0)
+}
+
+// returnCredit hands back what a subscription would not use in a second, for its client's others.
+func (m *mux) returnCredit(sub *subscription) bool {
+	spare := sub.credit - max(sub.spent*int64(time.Second/feedwire.KeepAlive), feedwire.InitialCredit)
+	if sub.spent = 0; spare > 0 && sub.returnsCredit {
+		m.room()
+		*m.buf, sub.credit = feedwire.AppendCredit(*m.buf, sub.id, int(spare)), sub.credit-spare
+	}
+	return true
 }
 
 // room returns the place in the send buffer for the next frame's changes, of at least leastRoom.

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"errors"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -49,9 +48,7 @@ func (b *bench) connect(t *testing.T) *lossyConn {
 	m.pace.moment, m.pace.path = 0, func() pathState { return pathState{lost: c.lost.Load()} }
 	body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: logBase})
 	require.NoError(t, err)
-	r, err := m.decode(b.ctx, wire.Frame{ID: 1, Op: feedwire.OpSubscribe, Body: body})
-	require.NoError(t, errors.Join(err, r.refused))
-	m.handle(r)
+	require.NoError(t, b.admitTo(m, body))
 	b.serving.Go(func() {
 		defer m.close()
 		_ = m.run(b.ctx)

@@ -139,11 +139,9 @@ func (b *bench) readFramed(request *quarryv1.SubscribeRequest, pause time.Durati
 	if err != nil {
 		return 0, err
 	}
-	r, err := m.decode(ctx, wire.Frame{ID: 1, Op: feedwire.OpSubscribe, Body: body})
-	if err != nil || r.refused != nil {
+	if b.admitTo(m, body) != nil {
 		return 0, errNotAdmitted
 	}
-	m.handle(r)
 	b.serving.Go(func() { _ = m.run(ctx); m.close() })
 	var parts feedwire.Parts
 	seen := map[[2]uint64]bool{}

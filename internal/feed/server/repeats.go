@@ -15,13 +15,13 @@ type repeatFilter struct {
 
 	mu   sync.Mutex
 	seen [1 << 16]struct {
-		key       uint64
-		timestamp region.Timestamp
+		key             uint64
+		timestamp, gate region.Timestamp
 	}
 }
 
 // pass gives the new changes to take, which has returned before any other call finds them to be repeats.
-func (f *repeatFilter) pass(changes []byte, take func(run []byte)) {
+func (f *repeatFilter) pass(changes []byte, gate region.Timestamp, take func(run []byte)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var c region.Change
@@ -29,11 +29,13 @@ func (f *repeatFilter) pass(changes []byte, take func(run []byte)) {
 	for size := feedwire.ReadChange(changes, &c); size > 0; size = feedwire.ReadChange(changes[end:], &c) {
 		key := maphash.Bytes(f.seed, c.Key)
 		slot := &f.seen[(key+uint64(c.Timestamp)*0x9e3779b97f4a7c15)>>48]
-		if slot.key == key && slot.timestamp == c.Timestamp {
+		if slot.key == key && slot.timestamp == c.Timestamp && slot.gate <= gate {
 			take(changes[start:end])
 			start = end + size
+		} else {
+			slot.key, slot.timestamp, slot.gate = key, c.Timestamp, gate
 		}
-		slot.key, slot.timestamp, end = key, c.Timestamp, end+size
+		end += size
 	}
 	take(changes[start:end])
 }

@@ -123,7 +123,6 @@ func Listen(config Config) (*Server, error) {
 	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.mesh)
 	listening.Handle(relay.Protocol, s.mesh.Serve)
 	listening.Handle(feedwire.Protocol, s.serveFramed)
-	listening.Handle(earlierProtocol, refuseEarlierProtocol)
 	return s, nil
 }
 
@@ -229,6 +228,8 @@ func (s *Server) refresh(ctx context.Context) error {
 	if v.now, err = s.cluster.Timestamp(ctx); err != nil {
 		return err
 	}
+	s.source.sightings.note(v.now)
+	v.cutoff = s.source.sightings.ago(laggingAfter)
 	s.source.view.Store(&v)
 	var peers, lapsed []string
 	for _, server := range v.directory.GetServers() {

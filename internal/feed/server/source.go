@@ -43,6 +43,7 @@ type source struct {
 	clusterID func() uint64
 
 	view              atomic.Pointer[view]
+	sightings         sightings
 	changes, expiries atomic.Uint64
 	// writes is for the next renewal.
 	writes writeSample
@@ -60,7 +61,8 @@ type source struct {
 	duties  *keymap.Map[duty]
 	spans   *btree.BTreeG[*span]
 	imports map[[2]string]*importer
-	// imported is how far the log has each key that is imported, at least, and 0 for the others.
+	// imported is how far the log has each key that is imported, at least, and 0 for the others. Gated
+	// imports count as 1, since not every reader can use them.
 	imported *keymap.Map[region.Timestamp]
 	// assigned is the layout last adopted. Imports go by routing, which is the last to have settled, if any has.
 	assigned, routing layout
@@ -74,8 +76,9 @@ type source struct {
 
 // view is what the metadata service last said.
 type view struct {
-	now, retention region.Timestamp
-	directory      *quarryv1.ListFeedServersResponse
+	// cutoff was now, laggingAfter before.
+	now, cutoff, retention region.Timestamp
+	directory              *quarryv1.ListFeedServersResponse
 }
 
 // ago returns the timestamp of d before now.
@@ -96,14 +99,14 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedc
 }
 
 func (s *source) append(encoded []byte) {
-	count := s.log.AppendEncoded(encoded)
+	count := s.log.AppendEncoded(encoded, 0)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
 	s.worked.Store(int64(time.Since(s.began)))
 }
 
-func (s *source) appendImported(encoded []byte) {
-	s.repeats.pass(encoded, func(run []byte) { s.changes.Add(uint64(s.log.AppendEncoded(run))) })
+func (s *source) appendImported(encoded []byte, gate region.Timestamp) {
+	s.repeats.pass(encoded, gate, func(run []byte) { s.changes.Add(uint64(s.log.AppendEncoded(run, gate))) })
 }
 
 // skip gives up on changes that a store has discarded. Only subscribers that need them are refused.
@@ -159,6 +162,7 @@ func (s *source) cutOff() bool {
 func (s *source) describe(status *quarryv1.FeedStatusResponse) {
 	relaying := s.mesh.Status()
 	status.Resolved, status.Changes, status.ExpiredRanges = s.resolved.Load(), s.changes.Load(), s.expiries.Load()
+	status.OvertakenMillis = s.sightings.overtaken(region.Timestamp(status.GetResolved()))
 	status.RelayedStores, status.Peers, status.GivingWay = uint32(relaying.RelayedStores), uint32(relaying.Peers), !s.healthy()
 	status.CapturedRanges, status.ImportedRanges = uint32(s.ranges.Load()), uint32(s.importCount.Load())
 	if shard := s.shard.Load(); shard != nil {

@@ -26,12 +26,17 @@ type plan struct {
 	parts []part
 	// resolved is how far the plans before it came.
 	resolved region.Timestamp
-	imports  bool
+	// gate is the latest of any part, in this plan or an earlier one.
+	gate region.Timestamp
+	// from is where the first plan began.
+	from    region.Timestamp
+	imports bool
 }
 
 // part is some keys that are all captured, or all imported from one shard.
 type part struct {
 	keys region.Range
+	gate region.Timestamp
 	Watch
 }
 
@@ -58,7 +63,7 @@ func (s *source) acquire(keys region.Range, after region.Timestamp) *span {
 	sp, found := s.spans.Get(&span{keys: keys})
 	if !found {
 		sp = &span{keys: keys.Clone()}
-		sp.plan.Store(s.newPlan(sp.keys, 0, after))
+		sp.plan.Store(s.newPlan(sp.keys, &plan{from: s.view.Load().startPoint(after)}, nil))
 		s.spans.Set(sp)
 	}
 	sp.users.Add(1)
@@ -101,17 +106,24 @@ func (s *source) allCaptured(keys region.Range) bool {
 	return slices.EqualFunc(s.having(keys, captured), []region.Range{keys}, region.Range.Equal)
 }
 
-func (s *source) newPlan(keys region.Range, resolved, after region.Timestamp) *plan {
-	p := &plan{resolved: resolved}
+// newPlan gives p its parts, which go on from where the earlier ones stand.
+func (s *source) newPlan(keys region.Range, p *plan, earlier []part) *plan {
 	for stretch, d := range s.duties.Pieces(keys) {
 		if d == captured {
-			p.parts = append(p.parts, part{stretch, s.capture.Follow(stretch)})
+			p.parts = append(p.parts, part{stretch, 0, s.capture.Follow(stretch)})
 			continue
 		}
 		for _, shard := range s.routing.shards {
 			if shard.keys.Overlaps(stretch) {
-				imported := keymap.Clip(shard.keys, stretch)
-				p.parts, p.imports = append(p.parts, part{imported, s.importKeys(imported, shard, after)}), true
+				var stood region.Timestamp
+				wanted := keymap.Clip(shard.keys, stretch)
+				for _, old := range earlier {
+					if resolved := max(old.Resolved(), p.resolved, p.from); old.keys.Overlaps(wanted) {
+						stood = min(cmp.Or(stood, resolved), resolved)
+					}
+				}
+				imported := s.importKeys(wanted, shard, cmp.Or(stood, p.from))
+				p.parts, p.gate, p.imports = append(p.parts, imported), max(p.gate, imported.gate), true
 			}
 		}
 	}
@@ -122,7 +134,7 @@ func (s *source) newPlan(keys region.Range, resolved, after region.Timestamp) *p
 func (s *source) replan() {
 	s.spans.Scan(func(sp *span) bool {
 		if old := sp.plan.Load(); old.imports || !s.allCaptured(sp.keys) {
-			sp.plan.Store(s.newPlan(sp.keys, sp.resolved(), changelog.Never))
+			sp.plan.Store(s.newPlan(sp.keys, &plan{resolved: sp.resolved(), gate: old.gate, from: old.from}, old.parts))
 			old.close()
 		}
 		return true

@@ -20,6 +20,8 @@ const (
 	maxLabelBytes = 256
 	// strandedAfter is how long a server that is cut off keeps a subscriber that gets no further.
 	strandedAfter = time.Second
+	// startTries is how many times as long a newcomer waits for the replicas.
+	startTries = 10
 )
 
 var errStranded = refusal.Unavailable.Because("this feed server is cut off from the replicas or the other feed servers, and another may serve this subscriber better")
@@ -54,6 +56,9 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	}
 	if n := len(request.GetLabel()); n > maxLabelBytes {
 		return nil, refusal.Invalid.Because("a label of %d bytes is past the limit of %d", n, maxLabelBytes)
+	}
+	if len(request.GetContentsFrom()) > 0 && request.GetContents() && after == 0 {
+		return nil, refusal.Invalid.Because("contents that go on from a key must be read at the same timestamp: give the first message's contents_at as after")
 	}
 	if id := request.GetClusterId(); id != 0 && id != s.cluster.ClusterID() {
 		return nil, refusal.WrongCluster.Because("the feed server at %s belongs to cluster %d, not %d", s.Address(), s.cluster.ClusterID(), id)
@@ -100,24 +105,33 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	return sub, nil
 }
 
+// reached reports whether a feed may start after a timestamp, as far as is known without the replicas.
+func (s *Server) reached(after region.Timestamp) bool {
+	// A start may be read from a clock, and no two clocks agree.
+	const clockSkew = 2 * time.Second
+	return after != 0 && after <= max(s.source.view.Load().now, s.source.capture.Newest(), region.TimestampAt(time.Now().Add(clockSkew)))
+}
+
 // startAfter turns 0 into now, and refuses a timestamp that is yet to be reached: the changes until
 // then would be left out in silence.
 func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region.Timestamp, error) {
-	if after != 0 && after <= max(s.source.view.Load().now, s.source.capture.Newest()) {
-		return after, nil
+	for tries := 1; !s.reached(after); tries++ {
+		// Meanwhile a store's tick may show as much, or this server turn out to be cut off.
+		asking, cancel := context.WithTimeout(ctx, strandedAfter)
+		now, err := s.cluster.Timestamp(asking)
+		overdue := asking.Err() != nil && ctx.Err() == nil
+		switch cancel(); {
+		case err == nil && after <= now:
+			return cmp.Or(after, now), nil
+		case err == nil:
+			return 0, refusal.Invalid.Because("the start, %d (%s), is in the future: the cluster's newest timestamp is %d (%s). "+
+				"It may be Unix time, or come from a clock that is ahead, another cluster, or one that was restored with too low a time floor",
+				after, after.Time().UTC().Format(time.RFC3339Nano), now, now.Time().UTC().Format(time.RFC3339Nano))
+		case !overdue || tries == startTries || s.source.cutOff():
+			return 0, refusal.From(err)
+		}
 	}
-	now, err := s.cluster.Timestamp(ctx)
-	if err != nil {
-		return 0, refusal.From(err)
-	}
-	// A start may be read from a clock, and no two clocks agree.
-	const clockSkew = 2 * time.Second
-	if after > max(now, region.TimestampAt(time.Now().Add(clockSkew))) {
-		return 0, refusal.Invalid.Because("the start, %d (%s), is in the future: the cluster's newest timestamp is %d (%s). "+
-			"It may be Unix time, or come from a clock that is ahead, another cluster, or one that was restored with too low a time floor",
-			after, after.Time().UTC().Format(time.RFC3339Nano), now, now.Time().UTC().Format(time.RFC3339Nano))
-	}
-	return cmp.Or(after, now), nil
+	return after, nil
 }
 
 // weight leaves peers out of the count of subscribers.
@@ -188,10 +202,12 @@ func (s *Server) slowest(keys region.Range, limit int) []*quarryv1.Subscriber {
 }
 
 func (s *subscriber) describe() *quarryv1.Subscriber {
-	sent := s.sentThrough.Load()
+	sent := region.Timestamp(s.sentThrough.Load())
+	available, sightings := max(sent, s.available()), &s.server.source.sightings
+	allowed := sightings.overtaken(available)
 	return &quarryv1.Subscriber{
 		Label: s.label, Address: s.sender.address, Range: wire.RangeToProto(s.span.keys), State: s.state(),
-		Resolved: sent, Available: max(sent, uint64(s.available())),
+		Resolved: uint64(sent), Available: uint64(available), UnreadMillis: sightings.overtaken(sent) - allowed,
 	}
 }
 

@@ -36,16 +36,13 @@ func (b *bench) takeTurns() (giveBack func()) {
 }
 
 // subscribeFramed is subscribe on a connection of its own. If stalled, that is never read.
-func (b *bench) subscribeFramed(t *testing.T, request *quarryv1.SubscribeRequest, stalled bool) *listener {
+func (b *bench) subscribeFramed(t *testing.T, asked *quarryv1.SubscribeRequest, stalled bool) *listener {
 	near, far := net.Pipe()
-	body, err := proto.Marshal(request)
+	body, err := proto.Marshal(asked)
 	require.NoError(t, err)
 	m, l := newMux(b.Server, near), new(listener)
-	for _, frame := range []wire.Frame{{ID: 1, Op: feedwire.OpSubscribe, Body: body}, {ID: 1, Op: feedwire.OpCredit, Body: []byte{0, 0, 0, 1}}} {
-		r, err := m.decode(b.ctx, frame)
-		require.NoError(t, err)
-		m.handle(r)
-	}
+	require.NoError(t, b.admitTo(m, body))
+	m.handle(request{id: 1, credit: 1 << 24})
 	m.aliveAt = time.Now()
 	b.serving.Go(func() { _ = m.run(b.ctx); m.close() })
 	b.serving.Go(func() { <-b.ctx.Done(); _ = far.Close() })

@@ -37,6 +37,7 @@ type world struct {
 	t         testing.TB
 	ctx       context.Context
 	client    *client.Client
+	replicas  *replicatest.Cluster
 	endpoints []string
 	start     region.Timestamp
 
@@ -62,7 +63,7 @@ func newWorld(t testing.TB) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	replicas := replicatest.Start(t, 1)
-	w := &world{t: t, ctx: ctx, client: replicas.Client(), endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
+	w := &world{t: t, ctx: ctx, client: replicas.Client(), replicas: replicas, endpoints: replicas.Endpoints, open: map[string]region.Timestamp{}, captures: map[*fakeCapture]struct{}{}}
 	var err error
 	w.start, err = w.client.Timestamps(ctx, 1<<16)
 	require.NoError(t, err)

@@ -27,11 +27,11 @@ func ListenFeed(ctx context.Context, config Config) (*Server, error) {
 func measureFeed(m *meter, s *quarryv1.FeedStatusResponse) {
 	var lag float64
 	if s.GetResolved() != 0 {
-		lag = behind(s.GetResolved()).Seconds()
+		lag = max(behind(s.GetResolved()).Seconds(), float64(s.GetOvertakenMillis())/1000)
 	} else if s.GetCapturedRanges() > 0 {
 		lag = math.Inf(1)
 	}
-	m.gauge("feed_resolved_lag_seconds", lag, "How far the resolved timestamp of the keys that this server captures trails the clock.")
+	m.gauge("feed_resolved_lag_seconds", lag, "How far the resolved timestamp of the keys that this server captures trails the present.")
 	m.flag("feed_capturing", s.GetShard() != nil, "1 if this server holds a shard.")
 	m.flag("feed_giving_way", s.GetGivingWay(), "1 if this server is stuck or cut off, and leaves its work to the others.")
 	m.gauge("feed_captured_ranges", float64(s.GetCapturedRanges()), "Separate ranges captured: the shard, and what else subscribers need.")

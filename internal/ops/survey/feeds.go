@@ -26,13 +26,13 @@ type Feed struct {
 }
 
 // Behind returns how far the server's resolved timestamp trailed this machine's clock when it
-// answered. That is unknown until a store has spoken for each key that it captures.
+// answered, or the cluster's timestamps if they are ahead. That is unknown until a store has spoken for each key that it captures.
 func (f Feed) Behind() (lag time.Duration, known bool) {
 	resolved := region.Timestamp(f.Lag.GetStatus().GetResolved())
 	if resolved == 0 {
 		return 0, f.Lag != nil && f.Lag.GetStatus().GetCapturedRanges() == 0
 	}
-	return max(0, f.AnsweredAt.Sub(resolved.Time())), true
+	return max(time.Duration(f.Lag.GetStatus().GetOvertakenMillis())*time.Millisecond, f.AnsweredAt.Sub(resolved.Time())), true
 }
 
 // Trouble says why the server gave no answer. It is empty if it gave one.

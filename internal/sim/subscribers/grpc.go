@@ -144,7 +144,7 @@ func (f *grpcFeed) batchOf(response *quarryv1.SubscribeResponse) client.Batch {
 	if resolved := response.GetResolved(); resolved != 0 {
 		f.request.After, f.request.Contents, f.request.ContentsFrom = resolved, false, nil
 	}
-	f.request.After = max(f.request.GetAfter(), response.GetAfter())
+	f.request.After = max(f.request.GetAfter(), response.GetAfter(), response.GetContentsAt())
 	return client.Batch{Changes: f.changes, Resolved: region.Timestamp(response.GetResolved())}
 }
 

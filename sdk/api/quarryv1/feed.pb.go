@@ -102,18 +102,21 @@ type SubscribeRequest struct {
 	// The least time between two resolved timestamps. With 0 they come as often as they advance.
 	ResolvedEveryMillis uint32 `protobuf:"varint,3,opt,name=resolved_every_millis,json=resolvedEveryMillis,proto3" json:"resolved_every_millis,omitempty"`
 	// First send the range's contents as of after: each live key's last change, in key order. The
-	// first resolved timestamp marks their end. If the stream breaks before it, ask again.
+	// first resolved timestamp marks their end. If the stream breaks before it, ask for them again,
+	// with contents_at as after.
 	Contents bool `protobuf:"varint,4,opt,name=contents,proto3" json:"contents,omitempty"`
-	// When asking for contents again: leave out the keys before this one.
+	// When asking for contents again: leave out the keys before this one. It needs an after.
 	ContentsFrom []byte `protobuf:"bytes,5,opt,name=contents_from,json=contentsFrom,proto3" json:"contents_from,omitempty"`
 	// What Lag calls this subscriber. At most 256 bytes.
 	Label string `protobuf:"bytes,6,opt,name=label,proto3" json:"label,omitempty"`
 	// If not 0: refuse with FAILED_PRECONDITION unless the server belongs to this cluster.
 	ClusterId uint64 `protobuf:"varint,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// For feed servers only: the caller imports the range. It is refused unless this server captures it.
-	Peer          bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Peer bool `protobuf:"varint,8,opt,name=peer,proto3" json:"peer,omitempty"`
+	// For the Go client's own protocol only: the server may hand back credit that it is not using.
+	TakesCreditBack bool `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -202,14 +205,24 @@ func (x *SubscribeRequest) GetPeer() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetTakesCreditBack() bool {
+	if x != nil {
+		return x.TakesCreditBack
+	}
+	return false
+}
+
 type SubscribeResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// If not 0: with this message, every change at or before it has been sent, and none will follow.
 	Resolved uint64 `protobuf:"varint,2,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	// If not 0, where to resume. The first message has the request's after, or the timestamp that stood
-	// for now. Later ones have it in place of a resolved timestamp that resolved_every_millis holds back.
-	After         uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// for now, unless contents were asked for. Later ones have it in place of a resolved timestamp that
+	// resolved_every_millis holds back.
+	After uint64 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// In the first message, if contents were asked for: the timestamp as of which they are read.
+	ContentsAt    uint64 `protobuf:"varint,4,opt,name=contents_at,json=contentsAt,proto3" json:"contents_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +278,13 @@ func (x *SubscribeResponse) GetAfter() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetContentsAt() uint64 {
+	if x != nil {
+		return x.ContentsAt
+	}
+	return 0
+}
+
 type FeedStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -306,8 +326,6 @@ type FeedStatusResponse struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// A timestamp taken when the server started.
 	Started uint64 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
-	// Always empty.
-	Upstream string `protobuf:"bytes,3,opt,name=upstream,proto3" json:"upstream,omitempty"`
 	// Of all the keys that it captures; 0 if there are none, or until a store has spoken for each.
 	Resolved uint64 `protobuf:"varint,4,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	// Its log holds every change to those keys later than this. Earlier ones are read from the stores.
@@ -334,8 +352,11 @@ type FeedStatusResponse struct {
 	ExpiredRanges uint64 `protobuf:"varint,25,opt,name=expired_ranges,json=expiredRanges,proto3" json:"expired_ranges,omitempty"`
 	// How many ranges it takes from other feed servers, for its subscribers.
 	ImportedRanges uint32 `protobuf:"varint,26,opt,name=imported_ranges,json=importedRanges,proto3" json:"imported_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For how long it has known of a later timestamp than resolved, to about a second. Unlike the time
+	// in a timestamp, this measures lag also while timestamps are ahead of the clock.
+	OvertakenMillis uint64 `protobuf:"varint,27,opt,name=overtaken_millis,json=overtakenMillis,proto3" json:"overtaken_millis,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FeedStatusResponse) Reset() {
@@ -380,13 +401,6 @@ func (x *FeedStatusResponse) GetStarted() uint64 {
 		return x.Started
 	}
 	return 0
-}
-
-func (x *FeedStatusResponse) GetUpstream() string {
-	if x != nil {
-		return x.Upstream
-	}
-	return ""
 }
 
 func (x *FeedStatusResponse) GetResolved() uint64 {
@@ -501,6 +515,13 @@ func (x *FeedStatusResponse) GetImportedRanges() uint32 {
 	return 0
 }
 
+func (x *FeedStatusResponse) GetOvertakenMillis() uint64 {
+	if x != nil {
+		return x.OvertakenMillis
+	}
+	return 0
+}
+
 type LagRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every key, if absent.
@@ -565,9 +586,11 @@ type Holder struct {
 	// Why, in words.
 	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The open transaction, if that is the cause.
-	Transaction   uint64 `protobuf:"varint,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transaction uint64 `protobuf:"varint,5,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// As in FeedStatusResponse.
+	OvertakenMillis uint64 `protobuf:"varint,6,opt,name=overtaken_millis,json=overtakenMillis,proto3" json:"overtaken_millis,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Holder) Reset() {
@@ -635,6 +658,13 @@ func (x *Holder) GetTransaction() uint64 {
 	return 0
 }
 
+func (x *Holder) GetOvertakenMillis() uint64 {
+	if x != nil {
+		return x.OvertakenMillis
+	}
+	return 0
+}
+
 type Subscriber struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Label string                 `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
@@ -646,7 +676,9 @@ type Subscriber struct {
 	// How far it could have been, if it read fast enough.
 	Available uint64 `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	// What it waits for, in words.
-	State         string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// The time from resolved to available, measured as FeedStatusResponse.overtaken_millis is.
+	UnreadMillis  uint64 `protobuf:"varint,7,opt,name=unread_millis,json=unreadMillis,proto3" json:"unread_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -723,6 +755,13 @@ func (x *Subscriber) GetState() string {
 	return ""
 }
 
+func (x *Subscriber) GetUnreadMillis() uint64 {
+	if x != nil {
+		return x.UnreadMillis
+	}
+	return 0
+}
+
 type LagResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status *FeedStatusResponse    `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
@@ -794,7 +833,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\x91\x02\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xbd\x02\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -804,16 +843,18 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x05label\x18\x06 \x01(\tR\x05label\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\a \x01(\x04R\tclusterId\x12\x12\n" +
-	"\x04peer\x18\b \x01(\bR\x04peer\"r\n" +
+	"\x04peer\x18\b \x01(\bR\x04peer\x12*\n" +
+	"\x11takes_credit_back\x18\t \x01(\bR\x0ftakesCreditBack\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\x13\n" +
-	"\x11FeedStatusRequest\"\x8c\x05\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x1f\n" +
+	"\vcontents_at\x18\x04 \x01(\x04R\n" +
+	"contentsAt\"\x13\n" +
+	"\x11FeedStatusRequest\"\xab\x05\n" +
 	"\x12FeedStatusResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x04R\astarted\x12\x1a\n" +
-	"\bupstream\x18\x03 \x01(\tR\bupstream\x12\x1a\n" +
 	"\bresolved\x18\x04 \x01(\x04R\bresolved\x12\x1b\n" +
 	"\tlog_after\x18\x05 \x01(\x04R\blogAfter\x12(\n" +
 	"\x10log_memory_bytes\x18\x06 \x01(\x04R\x0elogMemoryBytes\x12$\n" +
@@ -833,17 +874,19 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"giving_way\x18\x18 \x01(\bR\tgivingWay\x12%\n" +
 	"\x0eexpired_ranges\x18\x19 \x01(\x04R\rexpiredRanges\x12'\n" +
-	"\x0fimported_ranges\x18\x1a \x01(\rR\x0eimportedRanges\"M\n" +
+	"\x0fimported_ranges\x18\x1a \x01(\rR\x0eimportedRanges\x12)\n" +
+	"\x10overtaken_millis\x18\x1b \x01(\x04R\x0fovertakenMillisJ\x04\b\x03\x10\x04R\bupstream\"M\n" +
 	"\n" +
 	"LagRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x9d\x01\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xc8\x01\n" +
 	"\x06Holder\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +
 	"\x05store\x18\x03 \x01(\x04R\x05store\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12 \n" +
-	"\vtransaction\x18\x05 \x01(\x04R\vtransaction\"\xb7\x01\n" +
+	"\vtransaction\x18\x05 \x01(\x04R\vtransaction\x12)\n" +
+	"\x10overtaken_millis\x18\x06 \x01(\x04R\x0fovertakenMillis\"\xdc\x01\n" +
 	"\n" +
 	"Subscriber\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x18\n" +
@@ -851,7 +894,8 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x05range\x18\x03 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1a\n" +
 	"\bresolved\x18\x04 \x01(\x04R\bresolved\x12\x1c\n" +
 	"\tavailable\x18\x05 \x01(\x04R\tavailable\x12\x14\n" +
-	"\x05state\x18\x06 \x01(\tR\x05state\"\xaa\x01\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12#\n" +
+	"\runread_millis\x18\a \x01(\x04R\funreadMillis\"\xaa\x01\n" +
 	"\vLagResponse\x125\n" +
 	"\x06status\x18\x01 \x01(\v2\x1d.quarry.v1.FeedStatusResponseR\x06status\x12+\n" +
 	"\aholders\x18\x02 \x03(\v2\x11.quarry.v1.HolderR\aholders\x127\n" +

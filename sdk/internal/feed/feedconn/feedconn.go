@@ -37,6 +37,8 @@ type Receiver interface {
 	// Receive is lent a batch. The first is empty, and says that the server has accepted. If part is
 	// set, changes is a piece of one change, and the next batch goes on with it.
 	Receive(changes []byte, resolved region.Timestamp, part bool)
+	// TakeBack is given credit that the server will not use, if the request allowed that.
+	TakeBack(credit int)
 	// Fail says that nothing more will come.
 	Fail(err error)
 }
@@ -185,7 +187,11 @@ func (c *conn) run() error {
 }
 
 func (c *conn) deliver(frame wire.Frame) {
+	var credit int64
 	changes, resolved, err := feedwire.ReadBatch(frame)
+	if frame.Op == feedwire.OpCredit {
+		credit, err = feedwire.ReadCredit(frame.Body)
+	}
 	c.mu.Lock()
 	to := c.receivers[frame.ID]
 	if err != nil {
@@ -196,6 +202,8 @@ func (c *conn) deliver(frame wire.Frame) {
 	case to == nil:
 	case err != nil:
 		to.Fail(err)
+	case frame.Op == feedwire.OpCredit:
+		to.TakeBack(int(credit))
 	default:
 		to.Receive(changes, resolved, frame.Op == feedwire.OpPart)
 	}

@@ -22,7 +22,7 @@ const (
 	OpSubscribe wire.Op = iota + 1 // from the client: a protobuf SubscribeRequest
 	OpBatch                        // a resolved timestamp or 0, and the changes that precede it
 	OpPart                         // as OpBatch, but its bytes begin a change that the next frame goes on with
-	OpCredit                       // from the client: how many more bytes it has room for
+	OpCredit                       // from the client: how many more bytes it has room for; from the server: how many it hands back
 	OpCancel                       // from the client: empty
 	OpKeepAlive                    // empty, with ID 0
 )
