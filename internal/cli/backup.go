@@ -19,11 +19,17 @@ import (
 
 type backupCmd struct {
 	clusterFlags
-	File string `arg:"" help:"File to write. An earlier one is replaced only once the new one is whole."`
+	File string `arg:"" help:"File to write. An earlier backup of the same cluster is replaced, once the new one is whole."`
+
+	Overwrite bool `env:"-" help:"Replace the file even if it is something else, or another cluster's backup."`
 }
 
 func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 	if err := checkBackupPath(cmd.File); err != nil {
+		return err
+	}
+	earlier, err := cmd.replacedCluster()
+	if err != nil {
 		return err
 	}
 	file, err := renameio.NewPendingFile(cmd.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(cmd.File)))
@@ -38,6 +44,13 @@ func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
+	cluster, err := consensus.BackupCluster(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return err
+	}
+	if earlier != 0 && earlier != cluster {
+		return fmt.Errorf("%s is a backup of another cluster (%d, and this is %d): choose another name, or add --overwrite", cmd.File, earlier, cluster)
+	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
@@ -47,6 +60,23 @@ func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 	return env.Print(map[string]any{"file": cmd.File, "bytes": size}, func(w io.Writer) {
 		fmt.Fprintf(w, "Saved %s to %s.\n", humanize.IBytes(uint64(size)), cmd.File)
 	})
+}
+
+// replacedCluster returns the cluster whose backup the file holds, or 0 if there is nothing to keep.
+func (cmd *backupCmd) replacedCluster() (uint64, error) {
+	if info, err := os.Stat(cmd.File); cmd.Overwrite || err != nil || info.Size() == 0 {
+		return 0, nil //nolint:nilerr // Writing the file says what is wrong with its path.
+	}
+	file, err := os.Open(cmd.File)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	cluster, err := consensus.BackupCluster(file)
+	if err != nil {
+		return 0, fmt.Errorf("%s exists and is not a backup: choose another name, or add --overwrite", cmd.File)
+	}
+	return cluster, nil
 }
 
 func checkBackupPath(path string) error {

@@ -16,11 +16,13 @@ import (
 
 type certsCmd struct {
 	Role   security.Role   `arg:"" enum:"replica,store,feed,gateway,reader,subscriber,admin" help:"replica, store, feed, gateway, reader, subscriber or admin."`
-	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate there is replaced, and a ca.crt with several authorities is kept."`
+	Folder string          `arg:"" help:"Folder to write, which the holder then passes to --tls. An earlier certificate of the same holder is renewed, and a ca.crt with several authorities is kept."`
 	CA     string          `name:"ca" default:"certs/ca" type:"path" placeholder:"FOLDER" help:"Folder of the cluster's authority, created on first use. Default: ${default}."`
 	Hosts  []string        `placeholder:"HOST" help:"Names and IP addresses at which the holder is reached. Needed by replicas, feed servers, gateways and stores that serve feeds."`
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`
+
+	Overwrite bool `env:"-" help:"Replace the folder's certificate even if it is another holder's, or from another authority."`
 }
 
 func (c *certsCmd) Validate() error {
@@ -51,12 +53,16 @@ func absolute(path string) string {
 }
 
 func (c *certsCmd) Run(env *Env) error {
+	holder := security.Identity{Role: c.Role, Stores: c.Store}
+	if err := authority.CheckRenewal(c.Folder, c.CA, holder); err != nil && !c.Overwrite {
+		return fmt.Errorf("%w; --overwrite replaces it all the same", err)
+	}
 	signer, created, err := authority.Open(c.CA)
 	if err != nil {
 		return err
 	}
 	life := time.Duration(c.Days) * 24 * time.Hour
-	if err := signer.Issue(c.Folder, security.Identity{Role: c.Role, Stores: c.Store}, c.Hosts, life); err != nil {
+	if err := signer.Issue(c.Folder, holder, c.Hosts, life); err != nil {
 		return err
 	}
 	trusted, err := authority.CountTrusted(c.Folder)

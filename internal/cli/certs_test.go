@@ -53,7 +53,7 @@ func TestCertsKeepsBothAuthoritiesDuringAMove(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, "ca.crt"), []byte(text), 0o644))
 	}
 	issue := func(dir, ca string) string {
-		code, output := run(t, "certs", "reader", dir, "--ca", ca)
+		code, output := run(t, "certs", "reader", dir, "--ca", ca, "--overwrite")
 		require.Zero(t, code, output)
 		return output
 	}

@@ -67,6 +67,9 @@ func readSettings(path string, app *kong.Application) (*settings, error) {
 		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == name }) {
 			return nil, fmt.Errorf("unknown setting %q: settings are named as the flags are", written)
 		}
+		if isConfirmation := func(flag *kong.Flag) bool { return flag.Name == name && flag.Tag.Get("env") == "-" }; slices.ContainsFunc(flags, isConfirmation) {
+			return nil, fmt.Errorf("--%s confirms a loss, so it can be given only on the command line", name)
+		}
 		if _, twice := s.values[name]; twice {
 			return nil, fmt.Errorf("the setting %q is there twice", name)
 		}

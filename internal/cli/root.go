@@ -4,8 +4,8 @@
 //	Run(ctx context.Context, env *Env) error
 //
 // The context ends at the first Ctrl-C or SIGTERM, and a command must then return promptly. Results
-// go to env.Stdout, and everything else to env.Stderr. Every flag can also be set in the
-// environment or in the config file, with no work on the command's part.
+// go to env.Stdout, and everything else to env.Stderr. A flag can also be set in the
+// environment or in the config file, unless it confirms a loss and is tagged env:"-".
 package cli
 
 import (

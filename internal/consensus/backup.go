@@ -39,6 +39,9 @@ func ReadBackup(r io.Reader, machine StateMachine) (uint64, error) {
 	return core.RestoreFrom(r, machine)
 }
 
+// BackupCluster reads from the start of a backup which cluster it is of.
+func BackupCluster(r io.Reader) (uint64, error) { return core.SnapshotCluster(r) }
+
 // Salvage loads all that a stopped replica's data folder holds into a fresh
 // machine, and returns the last index. It is for when a majority is lost, and
 // leaves the folder exactly as it is.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,9 +49,9 @@ func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 	}
 	for _, name := range slices.Backward(names) {
 		switch {
-		case strings.HasSuffix(name, blockfile.PartialSuffix):
+		case isUnfinished(name):
 			obsolete = append(obsolete, name)
-		case !strings.HasPrefix(name, snapshotPrefix):
+		case !isSnapshot(name):
 		case newest.name != "":
 			obsolete = append(obsolete, name)
 		default:
@@ -73,11 +74,20 @@ func findNewestSnapshot(folder disk.Folder, onDamage func(error) error) (newest 
 	return newest, obsolete, nil
 }
 
-// OwnsName reports whether a replica takes a file of that name for its own.
+// OwnsName reports whether a replica, of this release or an earlier one, takes a file of that name for its own.
 func OwnsName(name string) bool {
-	return slices.Contains([]string{identityFile, seedFile, disk.LockFile, blockfile.SpareFile}, name) ||
+	return slices.Contains(singleFiles, name) ||
 		strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, wal.FilePrefix) || strings.HasSuffix(name, blockfile.PartialSuffix)
 }
+
+var singleFiles = []string{identityFile, seedFile, disk.LockFile, blockfile.SpareFile}
+
+func isUnfinished(name string) bool {
+	name, partial := strings.CutSuffix(name, blockfile.PartialSuffix)
+	return partial && (slices.Contains(singleFiles, name) || isSnapshot(name))
+}
+
+var isSegment = regexp.MustCompile(`^` + wal.FilePrefix + `\d+$`).MatchString
 
 func removeAll(folder disk.Folder, names []string) error {
 	for _, name := range names {

@@ -6,11 +6,9 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
-	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 const identityFile = "identity"
@@ -46,12 +44,15 @@ func (s *identityStore) load() error {
 		}
 		return err
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, wal.FilePrefix) }) {
+	if slices.ContainsFunc(names, isSegment) {
 		return errors.New("it holds a log but no identity file; empty the folder and start again, and the other replicas will refill it")
+	}
+	if slices.Contains(names, blockfile.SpareFile) {
+		return fmt.Errorf("it holds a file named %q, which a replica would write over, and no identity file: choose an empty folder", blockfile.SpareFile)
 	}
 	s.seeded = slices.Contains(names, seedFile)
 	// A snapshot without an identity is left from a founding that was cut short.
-	return removeAll(s.folder, slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, snapshotPrefix) }))
+	return removeAll(s.folder, slices.DeleteFunc(names, func(name string) bool { return !isSnapshot(name) }))
 }
 
 func saveIdentity(folder disk.Folder, id identity) error {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"regexp"
 
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
@@ -36,6 +37,9 @@ func snapshotName(index, nonce uint64) string {
 	return fmt.Sprintf("%s%020d-%016x", snapshotPrefix, index, nonce)
 }
 
+// isSnapshot matches what snapshotName returns and no more, since the folder may hold others' files.
+var isSnapshot = regexp.MustCompile(`^` + snapshotPrefix + `\d{20}-[0-9a-f]{16}$`).MatchString
+
 // SaveSnapshot checks and saves a snapshot at index that another replica sends.
 // It needs no Core, and may block. nonce must be random.
 func SaveSnapshot(folder disk.Folder, r io.Reader, index, nonce uint64, pace disk.Pace) (file SnapshotFile, err error) {
@@ -54,15 +58,25 @@ func CopySnapshot(folder disk.Folder, name string, w io.Writer) (uint64, error) 
 	return header.Index, err
 }
 
+// SnapshotCluster reads from the start of a snapshot or backup which cluster it is of.
+func SnapshotCluster(r io.Reader) (uint64, error) {
+	header, _, err := readSnapshotHeader(r)
+	return header.Cluster, err
+}
+
+func readSnapshotHeader(r io.Reader) (header snapshotHeader, payload io.Reader, err error) {
+	payload, err = blockfile.NewReader(r, &header)
+	if err == nil && header.Index == 0 {
+		err = fmt.Errorf("%w: it is not a snapshot", disk.ErrDamaged)
+	}
+	return header, payload, err
+}
+
 // RestoreFrom loads a snapshot or backup into machine and returns its index.
 func RestoreFrom(r io.Reader, machine StateMachine) (uint64, error) {
-	var header snapshotHeader
-	payload, err := blockfile.NewReader(r, &header)
+	header, payload, err := readSnapshotHeader(r)
 	if err != nil {
 		return 0, err
-	}
-	if header.Index == 0 {
-		return 0, fmt.Errorf("%w: it is not a snapshot", disk.ErrDamaged)
 	}
 	if header.Blank {
 		err = machine.Apply(header.Index, nil, nil)

@@ -88,7 +88,8 @@ func (id Identity) URI() *url.URL {
 	return uri
 }
 
-func identityIn(certificate *x509.Certificate) Identity {
+// IdentityIn returns the identity that a certificate claims, without checking who signed it.
+func IdentityIn(certificate *x509.Certificate) Identity {
 	for _, uri := range certificate.URIs {
 		id := Identity{Role: Role(uri.Host), name: certificate.Subject.CommonName}
 		if uri.Scheme != uriScheme || !slices.Contains(Roles, id.Role) {

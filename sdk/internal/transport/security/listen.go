@@ -30,7 +30,7 @@ func CheckOwnRole(config *tls.Config, role Role) error {
 		return nil
 	}
 	own := config.Certificates[0].Leaf
-	if id := identityIn(own); id.Role != role {
+	if id := IdentityIn(own); id.Role != role {
 		return fmt.Errorf("--tls holds %s, and this server needs the role %s", id, role)
 	}
 	if _, err := own.Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {

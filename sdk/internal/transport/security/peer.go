@@ -17,7 +17,7 @@ func Verified(state *tls.ConnectionState) Identity {
 	if state == nil || len(state.VerifiedChains) == 0 {
 		return Identity{}
 	}
-	return identityIn(state.VerifiedChains[0][0])
+	return IdentityIn(state.VerifiedChains[0][0])
 }
 
 // AuthType makes an Identity gRPC's credentials.AuthInfo.

@@ -41,7 +41,7 @@ func Expect(config *tls.Config, server Server) *tls.Config {
 			}
 		}
 		// VerifiedChains would be empty for a config that verifies chains in callbacks of its own.
-		return server.check(identityIn(state.PeerCertificates[0]))
+		return server.check(IdentityIn(state.PeerCertificates[0]))
 	}
 	return expecting
 }
@@ -51,5 +51,5 @@ func Own(config *tls.Config) Identity {
 	if config == nil {
 		return Identity{}
 	}
-	return identityIn(config.Certificates[0].Leaf)
+	return IdentityIn(config.Certificates[0].Leaf)
 }
