@@ -45,8 +45,12 @@ The lost cluster's last retention point cannot be known, nor can its checkpoints
 
 One that fails reports so in its last save. Its hold lasts a window more, since a supervisor will restart a subscriber
 before a person can give it a timestamp. Clients that report nothing are bounded by their TTL, which
-starting and stopping no longer renew. Still open: until the point passes the restore, feeds rely on stores to say what
-is gone, so a region that moves to a store that has discarded less can hide a gap from a subscriber that was behind.
+starting and stopping no longer renew. The subscriber's word does not show that its history is whole: see [store-safety.md](store-safety.md#after-a-restore).
+
+## Uptime through elections
+
+A leader counted a second of its own before each tick, so with a new leader every 0.7 s a TTL of 2 s had not ended after 12. Now every replica
+counts the time in which it knows a leader, from the last tick that it applied. A tick names the uptime that it follows, so two leaders cannot add the same second.
 
 ## Saves without a token
 

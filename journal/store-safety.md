@@ -24,9 +24,20 @@ The price: a subscriber that has fallen behind the point expires even if no stor
 yet. That includes one whose store was down for longer than `--max-wait`, and that missed nothing. A feed
 server that cannot reach the replicas attaches no keys until it can.
 
-Left open: a restore takes the point back to the backup's, and how far the lost cluster had moved it
-cannot be known. Treating everything before the restore as gone would expire every subscriber, and
-doubting each region that has moved since the backup would expire every wide one.
+### After a restore
+
+A restore takes the point back to the backup's, and how far the lost cluster had moved it cannot be known: its window may have been cut to a
+second, and any subscription dropped. This was first left open, and a restore and then a move lost 3,229 of 57,118 changes with no error.
+
+| Option | Verdict |
+|---|---|
+| Doubt only what is older than the restore less the window | Wrong if the window was shortened after the backup |
+| Trust a subscriber that brings its own timestamp | Its subscription may have expired since, and the restored state is the same either way |
+| Trust regions that have not changed hands since the backup | Every store restarts after a restore, so every term rises, and a leadership that went away and came back cannot be told from that |
+| Raise the retention point to the restore | Safe, but stores then discard what an operator could have saved |
+| **Doubt all before the restore, in feeds only, until someone who knows vouches** | Chosen. Either all stores say that they pass on what was discarded, or an administrator names the lost point |
+
+The price: with stores that do not say so, even a subscriber that was up to date needs the administrator's word.
 
 ## A replaced store
 
@@ -45,6 +56,16 @@ names no store, so the replicas could only guess, by fencing unknown sessions th
 stop healthy stores. The client therefore remembers which registrations were not kept, and confirms them
 before it uses the first timestamp from version 3. A store built on an older client must restart once.
 
+### One rule
+
+That left three holes. A fenced session was unfenced by registering any store. A tool's `Subscribe` took a timestamp with its session. And a
+process without a session was trusted, though nothing could stop it. Cluster version 4 has one rule: the owner is the last session to register and then
+take a timestamp, all before it are fenced for good, and feed servers follow only stores with an owner.
+
+Making every registration a takeover would be simpler still, but tools written for version 3 change labels with that call, and would stop
+healthy stores. They keep working, and new ones have `SetStoreLabels`. Refusing registrations without a session would have stopped stores
+that serve no feed. The list of fenced sessions is bounded, so a store in a crash loop could flush it: once it is full, a session that no store lists is refused too.
+
 ## Timestamps after a restore
 
 The floor allowed for a fast leader by comparing its clock with the backup file's date, which a copy
@@ -56,6 +77,11 @@ leader. So it counts too, if it is within a day of the recorded clock.
 No file shows a clock that went wrong after the backup, or one that was as fast as the backup's machine.
 Only stores know then, so they may say what they have used. That moves counters that never come back, so
 one store can move them at most an hour ahead of the clock.
+
+Passing every store's bound was a wrong guess. A store rounds its bound up by a few seconds, from timestamps that the last store has just
+pushed, so 60 restarts put the cluster 5 minutes ahead, and past the floors of the next restore. But a cluster knows when it may have forgotten
+something. It now passes a store's bound once, and only just after a restore or if no rounding explains it. Waiting for the clock to reach
+the bound was rejected, since timestamps that are hours ahead hardly move.
 
 A feed that started after a timestamp yet to be reached dropped every change until then. Waiting for
 it would drop the same changes, so it is refused. A server asks for a timestamp only if the start is past

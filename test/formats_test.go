@@ -103,7 +103,7 @@ func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
 	stores, err := c.Stores(t.Context())
 	require.NoError(t, err)
 	require.Len(t, stores, 3)
-	stores[2].Heard = time.Time{}
+	stores[2].Heard, stores[2].Unowned = time.Time{}, false
 	require.Equal(t, sampleStore, stores[2])
 
 	subscriptions, err := c.Subscriptions(t.Context())

@@ -78,6 +78,8 @@ func TestNamedSubscribersAfterARestore(t *testing.T) {
 	require.Equal(t, "true true", c.column("history_expired", "subscription", "list"))
 
 	last := store.put([]byte("new"), []byte("user/3"))
+	fails(t, "--lost-point", c.aimed("watch", fmt.Sprint("--after=", consumed))...)
+	c.quarry("subscription", "retention", fmt.Sprint("--lost-point=", consumed))
 	printed := c.consume("current", last, fmt.Sprint("--after=", consumed))
 	require.Equal(t, 2, strings.Count(printed, `"key"`), printed)
 	require.Equal(t, "true false", c.column("history_expired", "subscription", "list"))

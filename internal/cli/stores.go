@@ -48,11 +48,11 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 	for _, total := range totals {
 		totalOf[total.Store] = total
 	}
-	const header = "STORE\tADDRESS\tLEADS\tLED SIZE\tHOLDS\tHELD SIZE\tHEARD\tLABELS"
+	const header = "STORE\tSTATE\tADDRESS\tLEADS\tLED SIZE\tHOLDS\tHELD SIZE\tHEARD\tLABELS"
 	return printRows(env, header, stores, func(s *client.Store) any {
 		t := totalOf[s.ID]
 		return map[string]any{
-			"id": jsonID(s.ID), "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(),
+			"id": jsonID(s.ID), "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(), "unowned": s.Unowned,
 			"leader_regions": t.LeaderRegions, "leader_bytes": t.LeaderBytes, "leader_keys": t.LeaderKeys,
 			"peer_regions": t.PeerRegions, "peer_bytes": t.PeerBytes,
 		}
@@ -62,7 +62,14 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 			labels = append(labels, text(name)+"="+text(s.Labels[name]))
 		}
 		t := totalOf[s.ID]
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
 			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), ago(s.Heard), strings.Join(labels, " "))
 	})
+}
+
+func describeState(s *client.Store) string {
+	if s.Unowned {
+		return "unowned"
+	}
+	return "up"
 }

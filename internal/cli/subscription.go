@@ -160,11 +160,17 @@ func (cmd *subscriptionDropCmd) Run(ctx context.Context, env *Env) error {
 
 type subscriptionRetentionCmd struct {
 	clusterFlags
-	Window  *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
-	MaxWait *time.Duration `help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
+	Window    *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
+	MaxWait   *time.Duration `help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
+	LostPoint moment         `env:"-" placeholder:"TIME" help:"After a restore: let feeds start from this time, on your word that the lost cluster's retention point never passed it. If it did, they miss changes with no error."`
 }
 
 func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) error {
+	if cmd.LostPoint != 0 {
+		if err := c.SetLostPoint(ctx, region.Timestamp(cmd.LostPoint)); err != nil {
+			return err
+		}
+	}
 	switch {
 	case cmd.MaxWait != nil && cmd.Window != nil:
 		return c.SetRetentionLimits(ctx, *cmd.Window, *cmd.MaxWait)
@@ -194,7 +200,11 @@ func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		answer := map[string]any{"point": jsonID(point), "window_ms": window.Milliseconds(), "max_wait_ms": limits.MaxWait.Milliseconds()}
+		wholeAfter, _, err := c.WholeAfter(ctx)
+		if err != nil {
+			return err
+		}
+		answer := map[string]any{"point": jsonID(point), "whole_after": jsonID(wholeAfter), "window_ms": window.Milliseconds(), "max_wait_ms": limits.MaxWait.Milliseconds()}
 		if limits.RestoredAt != 0 {
 			answer["restored_at"] = jsonID(limits.RestoredAt)
 		}
@@ -203,6 +213,7 @@ func (cmd *subscriptionRetentionCmd) Run(ctx context.Context, env *Env) error {
 			if limits.RestoredAt != 0 {
 				fmt.Fprintf(w, "That is when the cluster was restored. The lost one may have let stores discard any earlier change.\n")
 				fmt.Fprintf(w, "They keep what they still have after the retention point, %s.\n", dated(point))
+				fmt.Fprintf(w, "Feeds can start from %s. --lost-point lets them start earlier.\n", dated(wholeAfter))
 			}
 			fmt.Fprintf(w, "The retention point trails by %s, or by more while a named subscription needs it.\n", window)
 			fmt.Fprintf(w, "It also waits up to %s for a range that has not been captured.\n", limits.MaxWait)

@@ -39,6 +39,7 @@ const readBytes = 4 * region.MaxKeyBytes
 func (s *Server) listOperations() []operation {
 	const longest, command = region.MaxMessageBytes, framedserver.LargeBytes
 	maps, feeds, cluster, repair := mapService{Server: s}, feedRegistryService{s}, clusterService{s}, repairService{s}
+	stores := storeService{s}
 	return []operation{
 		{method: pb.MapService_Report_FullMethodName, frame: wire.OpReport, maxBytes: longest, writes: true, stream: maps.reportStream},
 		{method: pb.MapService_RegisterStore_FullMethodName, maxBytes: command, writes: true, call: call(maps.RegisterStore)},
@@ -63,6 +64,8 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListSubscriptions)},
 		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.GetRetention)},
 
+		{method: pb.StoreService_SetStoreLabels_FullMethodName, maxBytes: command, call: call(stores.SetStoreLabels)},
+
 		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
 
 		{method: pb.ClusterService_Status_FullMethodName, frame: wire.OpStatus, maxBytes: readBytes, call: call(cluster.Status)},
@@ -77,7 +80,7 @@ func (s *Server) listOperations() []operation {
 
 // services are the gRPC services whose methods the operations are.
 var services = []*grpc.ServiceDesc{
-	&pb.MapService_ServiceDesc, &pb.FeedRegistryService_ServiceDesc, &pb.RepairService_ServiceDesc, &pb.ClusterService_ServiceDesc,
+	&pb.MapService_ServiceDesc, &pb.FeedRegistryService_ServiceDesc, &pb.StoreService_ServiceDesc, &pb.RepairService_ServiceDesc, &pb.ClusterService_ServiceDesc,
 }
 
 func (o *operation) checkLength(length int) error {

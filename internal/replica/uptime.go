@@ -4,27 +4,40 @@ import (
 	"context"
 	"time"
 
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-// countUptime proposes a tick for each period that this replica leads, until ctx ends. The time that
-// a tick takes to commit counts towards the next. If that is the whole period, a new one starts once the
-// tick is settled, so a pause or an outage of any length adds at most one.
+// uptimeStep is how often a replica looks whether the cluster has a leader.
+const uptimeStep = state.TickPeriod / 10
+
+// countUptime has a tick proposed for each period in which the cluster has had a leader, until ctx ends.
+// Every replica counts, so a new leader goes on where the last one stopped.
 func (s *Server) countUptime(ctx context.Context) {
-	var due time.Time
-	for {
-		if due = due.Add(state.TickPeriod); time.Until(due) <= 0 {
-			due = time.Now().Add(state.TickPeriod)
-		}
-		_, _, led := s.node.Leader()
+	var served time.Duration
+	var uptime int64
+	for looked := time.Now(); ; {
 		select {
-		case <-time.After(time.Until(due)):
+		case <-time.After(uptimeStep):
 		case <-ctx.Done():
 			return
 		}
-		if led {
-			// A tick that is lost only delays expiry.
-			_, _ = s.writes.Write(ctx, state.Tick, nil)
+		// A longer wait was a pause of this process, or an outage during the last tick.
+		waited := time.Since(looked)
+		looked = looked.Add(waited)
+		leader, _, leads := s.node.Leader()
+		if leader != 0 && waited < state.TickPeriod {
+			served += waited
+		}
+		if applied := s.state.Uptime(); applied != uptime {
+			served, uptime = 0, applied
+		}
+		if !leads || served < state.TickPeriod {
+			continue
+		}
+		// A tick that is lost only delays expiry.
+		if _, err := s.writes.Write(ctx, state.Tick, wire.AppendUints(nil, uint64(uptime))); err == nil {
+			served, uptime = min(served-state.TickPeriod, uptimeStep), s.state.Uptime()
 		}
 	}
 }

@@ -19,49 +19,80 @@ type Store struct {
 	// Heard is set in answers: when the store last registered or reported.
 	Heard time.Time
 	// HighestTimestamp and HighestRegionID are for RegisterStore: at least the highest timestamp that the
-	// store has committed or ticked at, and the highest region ID that it has used. The cluster then
-	// hands out only higher ones, even if it was restored with floors that were too low.
+	// store has committed or ticked at, and the highest region ID that it has used. The timestamp may be rounded
+	// up by a minute. The cluster hands out only numbers above those used, even if it was restored with floors that were too low.
 	HighestTimestamp region.Timestamp
 	HighestRegionID  uint64
+	// InheritsExpiry promises that the store learns, with any keys that arrive, how far their history had been
+	// discarded, and refuses reads from before that. If all stores do, feeds can go on from before a restore.
+	InheritsExpiry bool
+	// Unowned is set in answers: no process has registered the store and then taken a timestamp. It could
+	// not be fenced, so feed servers take nothing from it.
+	Unowned bool
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
-	return Store{ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis())}
+	return Store{
+		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
+		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(),
+	}
 }
 
 // registrar is what a client remembers of the stores that it has registered.
 type registrar struct {
-	session atomic.Uint64
+	// token names this client in its registrations. It becomes the session once one has succeeded.
+	token, session atomic.Uint64
 	// unconfirmed has, by ID, the address of each store that was registered while the cluster kept no
 	// sessions. confirmable is set once an answer with timestamps says that it can be told of them.
 	unconfirmed sync.Map
 	confirmable atomic.Bool
 }
 
-// RegisterStore adds a store, or replaces its address and labels. A store must be registered
-// before any report names it as a peer.
+// RegisterStore is for a store's own process: it adds the store, or takes it over. A store must be
+// registered before any report names it as a peer. Tools call SetStoreLabels.
 //
-// If another client registered the store, this one replaces it: the other's calls for timestamps are
-// ErrFenced until it registers a store again. That is immediate at the same address, except that a
-// change of labels replaces nobody until this client takes a timestamp. A new address needs the store
-// to have sent no report, and the other client to have taken no timestamp, for 3 seconds. The call
-// waits for that, and is ErrUnavailable if the store stays live.
+// This client owns the store from the next timestamp that it takes. Whichever had it before is fenced by
+// then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
+// and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
+// ErrUnavailable if the store stays live.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
-	c.timestamps.session.CompareAndSwap(0, newToken())
+	r := &c.timestamps.registrar
+	r.token.CompareAndSwap(0, newToken())
 	response, err := c.register(ctx, &quarryv1.RegisterStoreRequest{
-		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels},
+		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry},
 		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
 	})
-	if response.GetSessionKept() {
-		c.timestamps.unconfirmed.Delete(store.ID)
-	} else if err == nil {
-		c.timestamps.unconfirmed.Store(store.ID, store.Address)
+	if err != nil {
+		return err
 	}
+	r.session.Store(r.token.Load())
+	if response.GetSessionKept() {
+		r.unconfirmed.Delete(store.ID)
+	} else {
+		r.unconfirmed.Store(store.ID, store.Address)
+	}
+	return nil
+}
+
+// SetStoreLabels replaces a store's labels until it next registers. Whoever runs the store is unaffected.
+func (c *Client) SetStoreLabels(ctx context.Context, store uint64, labels map[string]string) error {
+	request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: labels}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.SetStoreLabels, request)
 	return err
 }
 
+// anonymousTimestamp is Timestamp for the client's own needs. It claims no store, and is never fenced.
+func (c *Client) anonymousTimestamp(ctx context.Context) (region.Timestamp, error) {
+	if c.timestamps.session.Load() == 0 {
+		return c.Timestamp(ctx)
+	}
+	request := &quarryv1.AllocateTimestampsRequest{Count: 1}
+	response, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.AllocateTimestamps, request)
+	return region.Timestamp(response.GetFirst()), err
+}
+
 func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	request.Session = c.timestamps.session.Load()
+	request.Session = c.timestamps.token.Load()
 	return unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
 }
 

@@ -100,7 +100,7 @@ func (c *Client) Subscribe(ctx context.Context, options SubscribeOptions) (*Subs
 	if options.Name != "" {
 		err = s.resumeNamed()
 	} else if s.resolved == 0 {
-		s.resolved, err = c.Timestamp(ctx)
+		s.resolved, err = c.anonymousTimestamp(ctx)
 	}
 	if err == nil {
 		s.options.After = s.resolved

@@ -28,7 +28,7 @@ type Cluster interface {
 	Stores(ctx context.Context) ([]client.Store, error)
 	WatchMap(ctx context.Context, from client.MapWatch, apply func(client.MapUpdate) error) error
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
-	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
+	WholeAfter(ctx context.Context) (point region.Timestamp, restored bool, err error)
 }
 
 // Routes carry streams and scans between a feed server and the stores, by any path.

@@ -183,8 +183,8 @@ func (c *testCluster) Contents(keys region.Range, at region.Timestamp, yield fun
 
 func (c *testCluster) ClusterID() uint64 { return testClusterID }
 
-func (*testCluster) Retention(context.Context) (region.Timestamp, time.Duration, error) {
-	return 0, time.Hour, nil
+func (*testCluster) WholeAfter(context.Context) (region.Timestamp, bool, error) {
+	return 0, false, nil
 }
 
 func (c *testCluster) Stores(context.Context) (stores []client.Store, _ error) {

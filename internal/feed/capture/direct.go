@@ -56,7 +56,9 @@ type address struct {
 	unlist context.CancelFunc
 	// doubtful says that a connection has failed since.
 	doubtful bool
-	idle     []*storeConn
+	// unowned says that its process could not be fenced, so that another might write beside it.
+	unowned bool
+	idle    []*storeConn
 }
 
 // storeConn is a connection whose reads fail when the store is silent.
@@ -195,16 +197,18 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 // find returns a store's address. It asks the metadata service if the last one has failed, and
 // makes do with that one if there is no answer.
 func (d *Direct) find(ctx context.Context, store uint64) (address, error) {
-	if at := d.lookUp(store); !at.doubtful {
-		return at, nil
+	var err error
+	if d.lookUp(store).doubtful {
+		_, err, _ = d.listing.Do("", func() (any, error) {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
+			defer cancel()
+			return d.Stores(ctx)
+		})
 	}
-	_, err, _ := d.listing.Do("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
-		defer cancel()
-		return d.Stores(ctx)
-	})
 	at := d.lookUp(store)
 	switch {
+	case at.unowned:
+		return at, refusal.Unavailable.Because("store %d could not be fenced: its process must register it with a session, and take timestamps with that", store)
 	case at.host != "":
 		return at, nil
 	case err != nil:
@@ -233,11 +237,19 @@ func (d *Direct) Stores(ctx context.Context) ([]client.Store, error) {
 		return stores, err
 	}
 	d.lastListing = number
+	listed := make(map[uint64]bool, len(stores))
 	for _, store := range stores {
-		if a := d.stores[store.ID]; a == nil || a.host != store.Address {
+		if a := d.stores[store.ID]; a == nil || a.host != store.Address || a.unowned != store.Unowned {
 			d.replace(store.ID, store.Address)
 		}
-		d.stores[store.ID].doubtful = false
+		d.stores[store.ID].doubtful, d.stores[store.ID].unowned, listed[store.ID] = false, store.Unowned, true
+	}
+	for id, a := range d.stores {
+		if !listed[id] {
+			a.unlist()
+			a.closeIdle()
+			delete(d.stores, id)
+		}
 	}
 	return stores, nil
 }
@@ -253,12 +265,13 @@ func (d *Direct) Reconnect(store uint64) {
 
 // replace ends a store's connections, and gives it a doubtful address. The caller holds mu.
 func (d *Direct) replace(store uint64, host string) {
-	if old := d.stores[store]; old != nil {
+	old := d.stores[store]
+	if old != nil {
 		old.unlist()
 		old.closeIdle()
 	}
 	listed, unlist := context.WithCancel(context.Background())
-	d.stores[store] = &address{host: host, listed: listed, unlist: unlist, doubtful: true}
+	d.stores[store] = &address{host: host, listed: listed, unlist: unlist, doubtful: true, unowned: old != nil && old.unowned}
 }
 
 // doubt drops what may have gone stale when a connection failed.
@@ -289,7 +302,7 @@ func (d *Direct) keepIdle(store uint64, conn *storeConn, lastBytes int) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if a := d.stores[store]; !d.closed && a.listed == conn.listed && len(a.idle) < maxIdleConns {
+	if a := d.stores[store]; !d.closed && a != nil && a.listed == conn.listed && len(a.idle) < maxIdleConns {
 		a.idle = append(a.idle, conn)
 	} else {
 		_ = conn.Close()

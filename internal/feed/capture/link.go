@@ -19,8 +19,10 @@ const firstRetry, slowestRetry = 20 * time.Millisecond, 500 * time.Millisecond
 type link struct {
 	capture *Capture
 	store   uint64
-	// address belongs to the roster.
+	// address, unowned and end belong to the roster.
 	address string
+	unowned bool
+	end     context.CancelFunc
 	// alive is signalled when the map shows that the store has reported.
 	alive wake.Signal
 

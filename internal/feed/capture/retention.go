@@ -13,8 +13,8 @@ import (
 	"quarry.example/quarry/server/internal/feed/beat"
 )
 
-// retention keeps a store's word from being taken for history that the retention point has passed. A
-// store knows only what it has discarded itself, not what an earlier owner of the keys did.
+// retention keeps a store's word from being taken for history that the retention point has passed, here or in
+// a cluster that was lost. A store knows only what it has discarded itself, not what an earlier owner of the keys did.
 type retention struct {
 	cluster Cluster
 	// onBeat has the point read once a beat at most, since every region that moves costs a scan.
@@ -24,6 +24,7 @@ type retention struct {
 	lock     *semaphore.Weighted
 	finished uint64
 	point    region.Timestamp
+	restored bool
 }
 
 func newRetention(cluster Cluster, onBeat bool) *retention {
@@ -31,10 +32,10 @@ func newRetention(cluster Cluster, onBeat bool) *retention {
 }
 
 // read returns the point as of a moment after the call began. Callers that wait together share a reading.
-func (r *retention) read(ctx context.Context) (region.Timestamp, error) {
+func (r *retention) read(ctx context.Context) (point region.Timestamp, restored bool, err error) {
 	earlier := r.begun.Load()
 	if err := r.lock.Acquire(ctx, 1); err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	defer r.lock.Release(1)
 	if r.finished <= earlier {
@@ -42,13 +43,13 @@ func (r *retention) read(ctx context.Context) (region.Timestamp, error) {
 			time.Sleep(beat.Until(time.Now(), beat.Relay, beat.Every))
 		}
 		reading := r.begun.Add(1)
-		point, _, err := r.cluster.Retention(ctx)
+		point, restored, err := r.cluster.WholeAfter(ctx)
 		if err != nil {
-			return 0, err
+			return 0, false, err
 		}
-		r.finished, r.point = reading, max(r.point, point)
+		r.finished, r.point, r.restored = reading, point, restored
 	}
-	return r.point, nil
+	return r.point, r.restored, nil
 }
 
 // check marks as expired the parts that were read from before the retention point. The point is taken
@@ -57,7 +58,7 @@ func (r *retention) check(ctx context.Context, request *storewire.Scan, answer *
 	if len(answer.Parts) == 0 {
 		return nil
 	}
-	point, err := r.read(ctx)
+	point, restored, err := r.read(ctx)
 	if err != nil {
 		return err
 	}
@@ -71,6 +72,10 @@ func (r *retention) check(ctx context.Context, request *storewire.Scan, answer *
 			part.Outcome, part.Changes, part.Holds = storewire.Expired, nil, nil
 			answer.Failure = fmt.Sprintf("timestamp %d has fallen behind the retention point, %d (%s), so stores may have discarded changes from key %.64q on",
 				asked.After, point, point.Time().UTC().Format(time.RFC3339), part.Keys.Start)
+			if restored {
+				answer.Failure = fmt.Sprintf("the cluster was restored, and the lost one may have let stores discard changes up to %d (%s); "+
+					"an administrator who knows how far it did can say so with `quarry subscription retention --lost-point`", point, point.Time().UTC().Format(time.RFC3339))
+			}
 		}
 	}
 	return nil

@@ -82,19 +82,27 @@ func (f *roster) learn(update client.MapUpdate) {
 	}
 }
 
-// link starts a link to each new store, and cuts short the backoff of any whose store has a new address.
+// link starts a link to each new store, cuts short the backoff of any whose store has a new address or owner, and
+// ends those to stores that have been removed.
 func (f *roster) link(ctx context.Context, stores []client.Store) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	listed := make(map[uint64]*link, len(stores))
 	for _, store := range stores {
 		l := f.links[store.ID]
 		if l == nil {
-			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal()}
-			f.links[store.ID] = l
+			ctx, end := context.WithCancel(ctx)
+			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), end: end}
 			f.group.Go(func() error { l.run(ctx); return nil })
-		} else if l.address != store.Address {
+		} else if l.address != store.Address || l.unowned != store.Unowned {
 			l.alive.Raise()
 		}
-		l.address = store.Address
+		l.address, l.unowned, listed[store.ID] = store.Address, store.Unowned, l
 	}
+	for id, l := range f.links {
+		if listed[id] == nil {
+			l.end()
+		}
+	}
+	f.links = listed
 }

@@ -45,6 +45,7 @@ const (
 // Cluster is what a feed server needs of the metadata service. A *client.Client has it.
 type Cluster interface {
 	capture.Cluster
+	Retention(ctx context.Context) (point region.Timestamp, window time.Duration, err error)
 	Timestamp(ctx context.Context) (region.Timestamp, error)
 	RegisterFeedServer(ctx context.Context, address string) error
 	FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServersResponse, error)

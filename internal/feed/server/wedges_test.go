@@ -29,11 +29,11 @@ type severable struct {
 
 var errSevered = refusal.Unavailable.Because("no replica answers")
 
-func (s severable) Retention(ctx context.Context) (region.Timestamp, time.Duration, error) {
+func (s severable) WholeAfter(ctx context.Context) (region.Timestamp, bool, error) {
 	if s.severed.Load() {
-		return 0, 0, errSevered
+		return 0, false, errSevered
 	}
-	return s.Client.Retention(ctx)
+	return s.Client.WholeAfter(ctx)
 }
 
 func (s severable) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {

@@ -21,9 +21,10 @@ const (
 	SetRetention       Kind = 8
 	RenewFeedLease     Kind = 32
 	AssignFeedShards   Kind = 33 // FeedShards, with the generation to replace; nothing
-	Tick               Kind = 30 // nothing; nothing
+	Tick               Kind = 30 // the uptime that it follows, as a varint, or nothing; nothing
 	ResetRange         Kind = 12
 	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
+	SetStoreLabels     Kind = 40 // from here on, again the gRPC messages of the same name
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
@@ -45,6 +46,7 @@ var commandTable = map[Kind]struct {
 	AssignFeedShards:   {Version2, (*Machine).assignShards},
 	Tick:               {Version2, (*Machine).tick},
 	SkipAhead:          {Version2, (*Machine).skipAhead},
+	SetStoreLabels:     {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.setStoreLabels) }},
 }
 
 // KnownAt says whether the log may hold commands of this kind at a cluster version.

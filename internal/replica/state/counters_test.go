@@ -244,3 +244,19 @@ func TestScatteredReportedIDsStayCoveredAndLeaveRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoresSlackMovesTimestampsAtMostOnceAfterARestore(t *testing.T) {
+	l := newLog(t)
+	restart := func(id uint64) (moved bool) {
+		l.reload()
+		bound := later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), 5*time.Second)
+		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, HighestTimestamp: uint64(bound)}))
+		return l.lastTimestamp >= bound
+	}
+	require.False(t, restart(1))
+	l.Refound(Floors{Timestamp: timestampAt(l.now + 3*time.Hour.Milliseconds())}, time.UnixMilli(l.now))
+	require.True(t, restart(1))
+	require.False(t, restart(1))
+	l.now += 5 * time.Hour.Milliseconds()
+	require.False(t, restart(2))
+}

@@ -43,6 +43,8 @@ type feedTable struct {
 	// restoredAt is the first timestamp after the last restore or forced recovery, from version 3 on.
 	// Checkpoints and the retention point may have been anywhere up to it before they fell back.
 	restoredAt region.Timestamp
+	// lostPoint, if set, is an administrator's word that the point had not passed it. It is from version 4 on.
+	lostPoint region.Timestamp
 }
 
 func newFeedTable() feedTable {
@@ -120,6 +122,9 @@ func (t *feedTable) registerServer(s step, request *quarryv1.RegisterFeedServerR
 }
 
 func (t *feedTable) setRetention(s step, request *quarryv1.SetRetentionRequest) (*quarryv1.SetRetentionResponse, error) {
+	if s.version >= Version4 && request.GetLostPoint() != 0 {
+		return &quarryv1.SetRetentionResponse{}, t.setLostPoint(region.Timestamp(request.GetLostPoint()))
+	}
 	window := request.GetWindowMillis()
 	if window < sweepEvery || window > longestPeriod {
 		return nil, refusal.Invalid.Because("history is kept for between a second and ten years, not %d ms", window)
@@ -140,8 +145,16 @@ func (t *feedTable) setRetention(s step, request *quarryv1.SetRetentionRequest) 
 	return &quarryv1.SetRetentionResponse{}, nil
 }
 
+func (t *feedTable) setLostPoint(point region.Timestamp) error {
+	if t.restoredAt <= t.retention {
+		return refusal.Invalid.Because("no history is in doubt: the cluster was never restored, or the retention point has passed the restore")
+	}
+	t.lostPoint = min(point, t.restoredAt)
+	return nil
+}
+
 // saveFeeds writes uptime, the timeline and the tombstones, and then one item for each feed server
-// and subscription, in their lists' order. Version 3 ends with restoredAt.
+// and subscription, in their lists' order. Version 3 adds restoredAt, and version 4 lostPoint.
 func saveFeeds(all *tables) []byte {
 	t := &all.feeds
 	buf := t.timeline.appendTo(wire.AppendUints(nil, uint64(t.uptime)))
@@ -157,6 +170,9 @@ func saveFeeds(all *tables) []byte {
 	}
 	if all.version >= Version3 {
 		buf = wire.AppendUints(buf, uint64(t.restoredAt))
+	}
+	if all.version >= Version4 {
+		buf = wire.AppendUints(buf, uint64(t.lostPoint))
 	}
 	return buf
 }
@@ -174,6 +190,9 @@ func loadFeeds(all *tables, d *wire.Decoder) {
 	}
 	if all.version >= Version3 {
 		t.restoredAt = region.Timestamp(d.Uint())
+	}
+	if all.version >= Version4 {
+		t.lostPoint = region.Timestamp(d.Uint())
 	}
 }
 
@@ -205,6 +224,11 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	answer := &quarryv1.GetRetentionResponse{Point: uint64(t.retention), WindowMillis: t.window, MaxWaitMillis: t.shards.maxWait}
 	if t.restoredAt > t.retention {
 		answer.RestoredAt = uint64(t.restoredAt)
+	}
+	// A store knows what it has discarded itself. Unless each also knows what earlier owners did, a gap would not show.
+	doubt := cmp.Or(t.lostPoint, t.restoredAt)
+	if doubt > t.retention && slices.ContainsFunc(m.stores.sorted, func(s *store) bool { return !s.record.GetInheritsExpiry() }) {
+		answer.DoubtfulUntil = uint64(doubt)
 	}
 	return answer
 }

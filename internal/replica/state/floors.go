@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"time"
 
-	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -18,8 +17,6 @@ const (
 	// Floors rise this many times as fast as the counters may, so that each cluster founded on them
 	// stays below the floors of the next, with room for clocks that differ.
 	floorSpeed = 2
-	// maxStoreLead is how far ahead of the clock a store can move the counters, which never come back.
-	maxStoreLead = time.Hour
 )
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
@@ -105,7 +102,10 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.raise(floors, now.UnixMilli())
-	m.skippedTerm, m.feeds.restoredAt = 0, m.lastTimestamp
+	m.skippedTerm, m.feeds.restoredAt, m.feeds.lostPoint = 0, m.lastTimestamp, 0
+	for _, s := range m.stores.sorted {
+		s.boundsKnown = false
+	}
 }
 
 func (c *counters) raise(floors Floors, now int64) {
@@ -117,21 +117,6 @@ func (c *counters) pass(used Floors) {
 	c.lastID, c.lastTimestamp = max(c.lastID, used.ID), max(c.lastTimestamp, used.Timestamp)
 }
 
-// checkUsed refuses what a store says that it has used, if only an operator should move the counters so far.
-func (c *counters) checkUsed(used Floors, now int64) error {
-	const advice = "if the cluster was restored and the store is right, restore it again with a higher"
-	furthest := now + maxStoreLead.Milliseconds()
-	switch {
-	case used.Timestamp > max(c.lastTimestamp, timestampAt(furthest)):
-		return refusal.Invalid.Because("the store has used timestamp %d (%s), which was never handed out and is over an hour ahead of the leader's clock: %s --time-floor",
-			used.Timestamp, used.Timestamp.Time().UTC().Format(time.RFC3339), advice)
-	case used.ID > max(c.lastID, idRate.floorRise(furthest-EpochMillis)):
-		return refusal.Invalid.Because("the store has used region ID %d, which is far above any that was handed out: %s --id-floor", used.ID, advice)
-	default:
-		return nil
-	}
-}
-
 // skipAhead moves the counters past whatever a forced recovery may have lost, once for each.
 func (m *Machine) skipAhead(s step, payload []byte) error {
 	d := wire.Decode(payload)
@@ -139,7 +124,7 @@ func (m *Machine) skipAhead(s step, payload []byte) error {
 		m.raise(m.safeFloors(Floors{}, s.now), s.now)
 		m.skippedTerm = term
 		if s.version >= Version3 {
-			m.feeds.restoredAt = m.lastTimestamp
+			m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
 		}
 	}
 	return nil

@@ -67,3 +67,21 @@ func TestACheckpointThatRetentionHasPassedNeverHoldsItAgain(t *testing.T) {
 	require.NoError(t, l.save(saving{token: 1, checkpoint: consumed}))
 	require.Greater(t, l.serve(5*time.Second), point)
 }
+
+func TestHistoryFromBeforeARestoreIsInDoubtUntilSomeoneVouches(t *testing.T) {
+	l, _, consumed := newRestoredLog(t)
+	doubt := func() uint64 {
+		l.reload()
+		return l.DescribeRetention().GetDoubtfulUntil()
+	}
+	require.Equal(t, l.DescribeRetention().GetRestoredAt(), doubt())
+	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: consumed}))
+	require.Equal(t, consumed, doubt())
+	require.NoError(t, l.command(SkipAhead, []byte{1}).Err)
+	for id := range uint64(3) {
+		require.Greater(t, doubt(), consumed, "the word was given for another loss")
+		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id + 1, Address: "s:1", InheritsExpiry: true}}))
+	}
+	require.Zero(t, doubt())
+	require.Error(t, newLog(t).message(SetRetention, &quarryv1.SetRetentionRequest{LostPoint: consumed}))
+}

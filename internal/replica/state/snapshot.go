@@ -24,13 +24,15 @@ import (
 // sections holds, by number, whatever else the tables keep. save is called between two entries and
 // must be quick. load is called after the lists have been read.
 var sections = map[uint64]struct {
-	save func(t *tables) []byte
-	load func(t *tables, d *wire.Decoder)
+	since Version
+	save  func(t *tables) []byte
+	load  func(t *tables, d *wire.Decoder)
 }{
-	1:  {saveCounters, loadCounters},
-	30: {saveFeeds, loadFeeds},
-	31: {saveSessions, loadSessions},
-	32: {saveShards, loadShards},
+	1:  {Version2, saveCounters, loadCounters},
+	30: {Version2, saveFeeds, loadFeeds},
+	31: {Version2, saveSessions, loadSessions},
+	32: {Version2, saveShards, loadShards},
+	40: {Version4, saveOwners, loadOwners},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.
@@ -57,8 +59,8 @@ func (m *Machine) Snapshot() *Snapshot {
 	for i, store := range m.stores.sorted {
 		s.stores[i] = store.current()
 	}
-	if m.version >= Version2 {
-		for _, number := range slices.Sorted(maps.Keys(sections)) {
+	for _, number := range slices.Sorted(maps.Keys(sections)) {
+		if m.version >= sections[number].since {
 			s.sections = wire.AppendBytes(wire.AppendUints(s.sections, number), sections[number].save(&m.tables))
 		}
 	}

@@ -27,10 +27,11 @@ type sessionTable struct {
 	// leases has the uptime until which each session is live.
 	leases map[uint64]int64
 	// fenced has the store that each deposed session lost, and fencedOrder those sessions, oldest first.
+	// From version 4 on it has 0 for one that never owned the store, which may be a tool and can still change labels.
 	fenced      map[uint64]uint64
 	fencedOrder []uint64
-	// claims counts, for each session, the stores in whose lists it follows another.
-	claims map[uint64]int
+	// bound counts, for each session, the stores that list it, and claims those of them that it does not own yet.
+	bound, claims map[uint64]int
 }
 
 func (t *sessionTable) tick(uptime int64) {
@@ -57,6 +58,9 @@ func (t *storeTable) renewSession(s step, payload []byte) (answerEnd []uint64, e
 	if s.version < Version3 {
 		return nil, nil
 	}
+	if s.version >= Version4 {
+		return []uint64{uint64(s.version)}, t.prove(s, session)
+	}
 	for i := 0; t.claims[session] > 0; i++ {
 		t.fenceOldest(t.sorted[i], max(slices.Index(t.sorted[i].sessions, session), 0))
 	}
@@ -64,6 +68,9 @@ func (t *storeTable) renewSession(s step, payload []byte) (answerEnd []uint64, e
 }
 
 func errReplaced(store uint64) error {
+	if store == 0 {
+		return refusal.Fenced.Because("another process has registered a store after this one did, so this one must not write")
+	}
 	return refusal.Fenced.Because("another process has registered store %d, so this one must stop writing", store)
 }
 
@@ -77,14 +84,20 @@ func (t *sessionTable) checkSilent(s *store, session uint64) error {
 }
 
 // confirm binds a session that registered a store at version 1, unless another has done so since.
-func (t *storeTable) confirm(record *quarryv1.Store, session uint64) error {
+func (t *storeTable) confirm(at step, record *quarryv1.Store, session uint64) error {
 	s := t.byID[record.GetId()]
+	lost, fenced := t.fenced[session]
 	switch {
 	case s == nil || session == 0:
 		return refusal.Invalid.Because("only a registered store can be confirmed, and only with its session")
 	case slices.Contains(s.sessions, session):
+	case at.version >= Version4 && fenced:
+		return errReplaced(lost)
 	case len(s.sessions) == 0 && s.record.GetAddress() == record.GetAddress():
-		t.setSessions(s, []uint64{session})
+		t.setOwner(s, []uint64{session}, ownership{})
+		if at.version >= Version4 {
+			t.amend(at, s, func(*quarryv1.Store) {})
+		}
 	default:
 		return errReplaced(record.GetId())
 	}
@@ -109,7 +122,7 @@ func (t *sessionTable) bind(version Version, s *store, session uint64, replaces 
 		if version >= Version3 {
 			// The first may be writing, even if it is idle. No other has taken a timestamp yet, nor now can.
 			dropped = 1
-			t.fence(sessions[dropped], s.record.GetId())
+			t.fence(sessions[dropped], s.record.GetId()*bit(version < Version4))
 		}
 		sessions = slices.Delete(sessions, dropped, dropped+1)
 	}
@@ -123,17 +136,26 @@ func (t *sessionTable) fenceOldest(s *store, count int) {
 	t.setSessions(s, s.sessions[count:])
 }
 
-func (t *sessionTable) setSessions(s *store, sessions []uint64) {
+func (t *sessionTable) setSessions(s *store, sessions []uint64) { t.setOwner(s, sessions, s.owner) }
+
+func (t *sessionTable) setOwner(s *store, sessions []uint64, owner ownership) {
 	count := func(change int) {
-		for _, session := range s.sessions[min(1, len(s.sessions)):] {
-			if t.claims[session] += change; t.claims[session] == 0 {
-				delete(t.claims, session)
+		for i, session := range s.sessions {
+			tally(t.bound, session, change)
+			if i > 0 || s.owner.unproven {
+				tally(t.claims, session, change)
 			}
 		}
 	}
 	count(-1)
-	s.sessions = sessions
+	s.sessions, s.owner = sessions, owner
 	count(1)
+}
+
+func tally(counts map[uint64]int, key uint64, change int) {
+	if counts[key] += change; counts[key] == 0 {
+		delete(counts, key)
+	}
 }
 
 func (t *sessionTable) fence(session, store uint64) {

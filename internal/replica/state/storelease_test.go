@@ -82,13 +82,13 @@ func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
 	require.NoError(t, l.registerAt("b:1", second))
 	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 	require.NoError(t, l.timestampFor(second))
-	require.ErrorIs(t, l.registerAt("a:2", original), refusal.Unavailable)
+	require.ErrorIs(t, l.registerAt("a:2", original), refusal.Fenced)
 	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 
 	l.serve(3 * time.Second)
-	require.NoError(t, l.registerAt("a:2", original))
-	require.NoError(t, l.timestampFor(original))
-	require.ErrorIs(t, l.timestampFor(second), refusal.Fenced)
+	require.ErrorIs(t, l.registerAt("a:2", original), refusal.Fenced, "a fence is for good")
+	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
+	require.NoError(t, l.timestampFor(second))
 }
 
 func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
@@ -116,7 +116,7 @@ func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
 			require.NoError(t, replace(l))
 			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 			require.NoError(t, l.timestampFor(second))
-			require.ErrorIs(t, l.registerAt("a:1", original), refusal.Unavailable, "its successor is live")
+			require.ErrorIs(t, l.registerAt("a:1", original), refusal.Fenced)
 			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 			require.Empty(t, l.stores.claims)
 		})
@@ -149,4 +149,43 @@ func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {
 	for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
 		require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
 	}
+}
+
+func TestAFenceOutlastsAnyNumberOfOthers(t *testing.T) {
+	const original, second = 10, 20
+	l := newLog(t)
+	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original), l.registerAt("a:1", second)))
+	for restart := range uint64(maxStores + 2) {
+		sick := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 100 + restart}
+		require.NoError(t, l.message(RegisterStore, sick))
+	}
+	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
+	require.NoError(t, l.timestampFor(second))
+}
+
+func TestAStoreHasAnOwnerOnlyOnceItCanBeFenced(t *testing.T) {
+	const original, second = 10, 20
+	l := newLog(t)
+	unowned := func() bool {
+		stores, _ := l.Stores(0, 0, 1)
+		return stores[0].GetUnowned()
+	}
+	require.True(t, unowned(), "it has no session")
+	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(0)))
+	require.True(t, unowned(), "it takes timestamps without its session")
+	require.NoError(t, l.timestampFor(original))
+	require.False(t, unowned())
+	told, _ := l.Stores(0, l.position-1, 1)
+	require.Len(t, told, 1, "watches hear of the owner")
+
+	require.ErrorIs(t, l.registerAt("a:1", 0), refusal.Invalid)
+	require.NoError(t, errors.Join(l.relabel(0), l.relabel(second)))
+	require.NoError(t, l.message(SetStoreLabels, &quarryv1.SetStoreLabelsRequest{Store: 1}))
+	require.NoError(t, l.timestampFor(original))
+	require.False(t, unowned())
+
+	l.serve(3 * time.Second)
+	require.NoError(t, l.registerAt("b:1", 0))
+	require.True(t, unowned())
+	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 }

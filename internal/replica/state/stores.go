@@ -36,12 +36,24 @@ type store struct {
 	heard  atomic.Int64
 	// leasedUntil is the uptime until which its last report shows it to be live.
 	leasedUntil int64
-	// sessions have registered it at its present address, oldest first. Only setSessions changes them.
+	// sessions have registered it at its present address, oldest first. Only setOwner changes them.
 	sessions []uint64
+	owner    ownership
+	// boundsKnown says that the counters are past all that the store has used. A restore clears it.
+	boundsKnown bool
 }
 
 func newStoreTable() storeTable {
-	return storeTable{byID: map[uint64]*store{}, sessionTable: sessionTable{leases: map[uint64]int64{}, fenced: map[uint64]uint64{}, claims: map[uint64]int{}}}
+	return storeTable{byID: map[uint64]*store{}, sessionTable: sessionTable{
+		leases: map[uint64]int64{}, fenced: map[uint64]uint64{}, bound: map[uint64]int{}, claims: map[uint64]int{},
+	}}
+}
+
+func (t *storeTable) find(id uint64) (*store, error) {
+	if s := t.byID[id]; s != nil {
+		return s, nil
+	}
+	return nil, refusal.NotFound.If(unknownStore(id))
 }
 
 // hear notes that a store has reported, and says whether it is registered.
@@ -62,10 +74,13 @@ func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) 
 		return response, m.stores.register(s, request)
 	}
 	if request.GetConfirm() {
-		return response, m.stores.confirm(request.GetStore(), request.GetSession())
+		return response, m.stores.confirm(s, request.GetStore(), request.GetSession())
 	}
 	used := Floors{request.GetHighestRegionId(), region.Timestamp(request.GetHighestTimestamp())}
-	if err := m.checkUsed(used, s.now); err != nil {
+	if s.version >= Version4 {
+		return response, m.claimStore(s, request, used)
+	}
+	if err := m.checkUsed(used, timestampAt(s.now+maxStoreLead.Milliseconds()), s.now); err != nil {
 		return nil, err
 	}
 	if err := m.stores.register(s, request); err != nil {
@@ -75,15 +90,39 @@ func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) 
 	return response, nil
 }
 
+func (m *Machine) claimStore(s step, request *quarryv1.RegisterStoreRequest, used Floors) error {
+	id := request.GetStore().GetId()
+	forgotten, err := m.forgotten(m.stores.byID[id], used, s.now)
+	if err != nil {
+		return err
+	}
+	process, err := m.stores.claim(s, request)
+	if process && used.Timestamp != 0 {
+		m.stores.byID[id].boundsKnown = true
+	}
+	if process {
+		m.pass(forgotten)
+	}
+	return err
+}
+
+func (t *storeTable) checkRecord(version Version, record *quarryv1.Store) error {
+	if err := validateStore(version, record); err != nil {
+		return err
+	}
+	if t.byID[record.GetId()] == nil && len(t.sorted) == maxStores {
+		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
+	}
+	return nil
+}
+
+// register is for the versions before 4.
 func (t *storeTable) register(s step, request *quarryv1.RegisterStoreRequest) error {
 	record, session := request.GetStore(), request.GetSession()
-	if err := validateStore(s.version, record); err != nil {
+	if err := t.checkRecord(s.version, record); err != nil {
 		return err
 	}
 	old := t.byID[record.GetId()]
-	if old == nil && len(t.sorted) == maxStores {
-		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
-	}
 	moved := old != nil && old.record.GetAddress() != record.GetAddress()
 	// A process that was replaced must not take the store back from a live successor.
 	_, replaced := t.fenced[session]
@@ -120,19 +159,31 @@ func (t *storeTable) put(record *quarryv1.Store) {
 	s.heard.Store(record.GetHeardMillis())
 }
 
+// amend replaces a store's record by a changed copy, of which watches are told.
+func (t *storeTable) amend(at step, s *store, change func(*quarryv1.Store)) {
+	record := s.current().describe()
+	record.Position = at.position
+	change(record)
+	t.put(record)
+}
+
 func validateStore(version Version, record *quarryv1.Store) error {
 	if record.GetId() == 0 {
 		return refusal.Invalid.Because("store ID 0 is not allowed")
 	}
-	if len(record.GetLabels()) > maxLabels {
-		return refusal.Invalid.Because("%d labels are past the limit of %d", len(record.GetLabels()), maxLabels)
+	return cmp.Or(validateLabels(record.GetLabels()), validateAddress(version, record.GetAddress()))
+}
+
+func validateLabels(labels map[string]string) error {
+	if len(labels) > maxLabels {
+		return refusal.Invalid.Because("%d labels are past the limit of %d", len(labels), maxLabels)
 	}
-	for name, value := range record.GetLabels() {
+	for name, value := range labels {
 		if name == "" || len(name) > maxTextBytes || len(value) > maxTextBytes {
 			return refusal.Invalid.Because("a label has a name of 1 to %d bytes and a value of at most as many", maxTextBytes)
 		}
 	}
-	return validateAddress(version, record.GetAddress())
+	return nil
 }
 
 func validateAddress(version Version, address string) error {
@@ -158,7 +209,7 @@ func (s *store) current() heardStore { return heardStore{s.record, s.heard.Load(
 // describe returns a record of its own, whose labels are shared.
 func (s heardStore) describe() *quarryv1.Store {
 	r := s.record
-	return &quarryv1.Store{Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard}
+	return &quarryv1.Store{Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard, InheritsExpiry: r.GetInheritsExpiry()}
 }
 
 // Stores returns, in order, up to limit of the stores whose ID is above afterID and whose address
@@ -177,7 +228,9 @@ func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarr
 		if len(page) == limit {
 			return page, true
 		}
-		page = append(page, s.current().describe())
+		record := s.current().describe()
+		record.Unowned = m.Version() >= Version4 && !s.hasOwner()
+		page = append(page, record)
 	}
 	return page, false
 }

@@ -9,7 +9,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// TickPeriod is how long a replica must have led since its last Tick before it proposes another.
+// TickPeriod is how long the cluster must have had a leader since the last Tick before another is proposed.
 //
 // Uptime is the sum of the periods in the log, in milliseconds. Expiry, retention and stores' leases
 // are measured in it, so that neither a wrong wall clock nor an outage counts.
@@ -24,11 +24,22 @@ const (
 	recentSamples = 16
 )
 
-func (m *Machine) tick(s step, _ []byte) error {
+func (m *Machine) tick(s step, payload []byte) error {
+	// A new leader may propose the same tick as the last one did.
+	if d := wire.Decode(payload); s.version >= Version4 && d.More() && int64(d.Uint()) != m.feeds.uptime {
+		return nil
+	}
 	m.catchUpTimestamps(s.now)
 	m.feeds.tick(s, m.lastTimestamp)
 	m.stores.tick(m.feeds.uptime)
 	return nil
+}
+
+// Uptime returns the sum of the periods in the log, in milliseconds.
+func (m *Machine) Uptime() int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.uptime
 }
 
 // timeline samples a rising timestamp against uptime, oldest first. The difference between two

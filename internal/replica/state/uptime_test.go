@@ -93,3 +93,11 @@ func TestRetentionKeepsAWindowOfUptime(t *testing.T) {
 	}
 	require.Less(t, len(l.feeds.timeline), 2*samplesPerWindow)
 }
+
+func TestATickThatTwoLeadersProposeCountsOnce(t *testing.T) {
+	l := newLog(t)
+	for range 2 {
+		require.NoError(t, l.command(Tick, []byte{0}).Err)
+	}
+	require.Equal(t, tickMillis, l.Uptime())
+}

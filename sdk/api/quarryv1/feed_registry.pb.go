@@ -1208,7 +1208,9 @@ type GetRetentionResponse struct {
 	MaxWaitMillis int64 `protobuf:"varint,3,opt,name=max_wait_millis,json=maxWaitMillis,proto3" json:"max_wait_millis,omitempty"`
 	// If not 0, the cluster was restored at this timestamp, and the point has yet to pass it. The lost
 	// cluster may have let stores discard changes between the two.
-	RestoredAt    uint64 `protobuf:"varint,4,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	RestoredAt uint64 `protobuf:"varint,4,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// If not 0, a feed must start here or later, since nothing shows that earlier history is whole.
+	DoubtfulUntil uint64 `protobuf:"varint,5,opt,name=doubtful_until,json=doubtfulUntil,proto3" json:"doubtful_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,12 +1273,22 @@ func (x *GetRetentionResponse) GetRestoredAt() uint64 {
 	return 0
 }
 
+func (x *GetRetentionResponse) GetDoubtfulUntil() uint64 {
+	if x != nil {
+		return x.DoubtfulUntil
+	}
+	return 0
+}
+
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At least 1,000.
 	WindowMillis int64 `protobuf:"varint,1,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
 	// Unchanged if absent.
 	MaxWaitMillis *int64 `protobuf:"varint,2,opt,name=max_wait_millis,json=maxWaitMillis,proto3,oneof" json:"max_wait_millis,omitempty"`
+	// If not 0, the administrator's word that the cluster lost before the last restore never moved its
+	// retention point past this timestamp. Feeds may then start from it. Nothing else is changed.
+	LostPoint     uint64 `protobuf:"varint,3,opt,name=lost_point,json=lostPoint,proto3" json:"lost_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1333,13 @@ func (x *SetRetentionRequest) GetWindowMillis() int64 {
 func (x *SetRetentionRequest) GetMaxWaitMillis() int64 {
 	if x != nil && x.MaxWaitMillis != nil {
 		return *x.MaxWaitMillis
+	}
+	return 0
+}
+
+func (x *SetRetentionRequest) GetLostPoint() uint64 {
+	if x != nil {
+		return x.LostPoint
 	}
 	return 0
 }
@@ -1448,16 +1467,19 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"\x9a\x01\n" +
+	"\x13GetRetentionRequest\"\xc1\x01\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
 	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
 	"\x0fmax_wait_millis\x18\x03 \x01(\x03R\rmaxWaitMillis\x12\x1f\n" +
 	"\vrestored_at\x18\x04 \x01(\x04R\n" +
-	"restoredAt\"{\n" +
+	"restoredAt\x12%\n" +
+	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\"\x9a\x01\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
-	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01B\x12\n" +
+	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"lost_point\x18\x03 \x01(\x04R\tlostPointB\x12\n" +
 	"\x10_max_wait_millis\"\x16\n" +
 	"\x14SetRetentionResponse2\xe5\x05\n" +
 	"\x13FeedRegistryService\x12a\n" +

@@ -84,12 +84,12 @@ type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	// A random number that a store's process keeps for its life, and gives to AllocateTimestamps too.
-	// A tool that only changes labels leaves it out. The process that registered a store can change
+	// Without it, feed servers take nothing from the store. The process that registered a store can change
 	// the address at once. Any other is refused with UNAVAILABLE until the store has been silent for
-	// 3 seconds.
+	// 3 seconds. A session that has been fenced is ABORTED.
 	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	// At least the highest timestamp that the store has committed or ticked at, and the highest region
-	// ID that it has used. The cluster hands out only higher ones, even after a restore.
+	// ID that it has used. The cluster hands out only numbers above those used, even after a restore.
 	HighestTimestamp uint64 `protobuf:"varint,3,opt,name=highest_timestamp,json=highestTimestamp,proto3" json:"highest_timestamp,omitempty"`
 	HighestRegionId  uint64 `protobuf:"varint,4,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
 	// Repeats a registration whose session was not kept. It changes no address or label, and is

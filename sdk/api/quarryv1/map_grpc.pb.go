@@ -40,7 +40,7 @@ const (
 // The region map. Writes go to the leader, and are answered once a majority of replicas hold them
 // on disk. Reads go to any replica, and see every write answered before they were sent.
 type MapServiceClient interface {
-	// Adds a store, or replaces its address and labels. A store registers before it reports.
+	// Adds a store, or takes one over. A store's process calls it before it reports. Tools call SetStoreLabels.
 	RegisterStore(ctx context.Context, in *RegisterStoreRequest, opts ...grpc.CallOption) (*RegisterStoreResponse, error)
 	// Saves heartbeats, splits, merges and moves. Each request gets one response, in order. Send
 	// without waiting. If the stream fails, send what is unanswered again: repeats are harmless.
@@ -217,7 +217,7 @@ func (c *mapServiceClient) StoreTotals(ctx context.Context, in *StoreTotalsReque
 // The region map. Writes go to the leader, and are answered once a majority of replicas hold them
 // on disk. Reads go to any replica, and see every write answered before they were sent.
 type MapServiceServer interface {
-	// Adds a store, or replaces its address and labels. A store registers before it reports.
+	// Adds a store, or takes one over. A store's process calls it before it reports. Tools call SetStoreLabels.
 	RegisterStore(context.Context, *RegisterStoreRequest) (*RegisterStoreResponse, error)
 	// Saves heartbeats, splits, merges and moves. Each request gets one response, in order. Send
 	// without waiting. If the stream fails, send what is unanswered again: repeats are harmless.

@@ -473,7 +473,13 @@ type Store struct {
 	// In answers: when it last registered or reported, in Unix milliseconds.
 	HeardMillis int64 `protobuf:"varint,4,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
 	// In answers: the log position at which its address, labels or process last changed.
-	Position      uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
+	// The store learns, with any keys that arrive, how far their history had been discarded, and refuses
+	// reads from before that. If all stores do, feeds can go on from before a restore.
+	InheritsExpiry bool `protobuf:"varint,6,opt,name=inherits_expiry,json=inheritsExpiry,proto3" json:"inherits_expiry,omitempty"`
+	// In answers: no process has registered it with a session and then taken a timestamp with that. It
+	// could not be fenced, so feed servers take nothing from it.
+	Unowned       bool `protobuf:"varint,7,opt,name=unowned,proto3" json:"unowned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +547,20 @@ func (x *Store) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *Store) GetInheritsExpiry() bool {
+	if x != nil {
+		return x.InheritsExpiry
+	}
+	return false
+}
+
+func (x *Store) GetUnowned() bool {
+	if x != nil {
+		return x.Unowned
+	}
+	return false
 }
 
 // The detail attached to every error status. The status message says the cause in words.
@@ -615,13 +635,15 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xe1\x01\n" +
+	"\x04kind\"\xa4\x02\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
 	"\x06labels\x18\x03 \x03(\v2\x1c.quarry.v1.Store.LabelsEntryR\x06labels\x12!\n" +
 	"\fheard_millis\x18\x04 \x01(\x03R\vheardMillis\x12\x1a\n" +
-	"\bposition\x18\x05 \x01(\x04R\bposition\x1a9\n" +
+	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
+	"\x0finherits_expiry\x18\x06 \x01(\bR\x0einheritsExpiry\x12\x18\n" +
+	"\aunowned\x18\a \x01(\bR\aunowned\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +

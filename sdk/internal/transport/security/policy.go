@@ -46,6 +46,10 @@ var policy = map[string][]Role{
 	"/quarry.v1.MapService/Cut":                Roles,
 	"/quarry.v1.MapService/StoreTotals":        Roles,
 
+	"/quarry.v1.StoreService/SetStoreLabels": {Store},
+	"/quarry.v1.StoreService/ReportStore":    {Store},
+	"/quarry.v1.StoreService/ListOrders":     Roles,
+
 	"/quarry.v1.ClusterService/Status": Roles,
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},

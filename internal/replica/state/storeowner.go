@@ -1,0 +1,164 @@
+package state
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// From version 4 on, a store's owner is the last session to register it and then take a timestamp.
+// Every session before the owner is fenced for good, and feeds follow only a store that has an owner.
+
+// ownership is what is kept of the first of a store's sessions.
+type ownership struct {
+	// unproven says that it has yet to take a timestamp, so nothing shows that a fence would stop it.
+	unproven bool
+	// labels is a digest of those that it gave the store, or 0 if they are not known.
+	labels uint64
+}
+
+func digest(labels map[string]string) uint64 {
+	hash := fnv.New64a()
+	for _, name := range slices.Sorted(maps.Keys(labels)) {
+		_, _ = hash.Write(wire.AppendBytes(wire.AppendBytes(nil, []byte(name)), []byte(labels[name])))
+	}
+	return binary.BigEndian.Uint64(hash.Sum(nil)) | 1
+}
+
+func (s *store) hasOwner() bool { return len(s.sessions) > 0 && !s.owner.unproven }
+
+// claim is register from version 4 on. It reports whether the caller may be the store's process.
+func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (process bool, err error) {
+	record, session := request.GetStore(), request.GetSession()
+	s := t.byID[record.GetId()]
+	if err := t.checkRecord(at.version, record); err != nil {
+		return false, err
+	}
+	moved := s == nil || s.record.GetAddress() != record.GetAddress()
+	// A call that changes only labels may be a tool's, so it fences nobody yet.
+	relabels := !moved && (!maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.relabelled(record.GetLabels()))
+	lost, fenced := t.fenced[session]
+	switch {
+	case relabels && (session == 0 || fenced && lost == 0):
+		t.setLabels(at, s, record.GetLabels())
+		return false, nil
+	case fenced:
+		return false, errReplaced(lost)
+	case s != nil && moved:
+		if err := t.checkSilent(s, session); err != nil {
+			return false, err
+		}
+	case session == 0 && s != nil && len(s.sessions) > 0:
+		return false, refusal.Invalid.Because("store %d was registered with a session, and a process without one cannot replace it: give one, or call SetStoreLabels", record.GetId())
+	}
+
+	if moved || !slices.Contains(s.sessions, session) && session != 0 ||
+		!maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.record.GetInheritsExpiry() != record.GetInheritsExpiry() {
+		t.put(&quarryv1.Store{
+			Id: record.GetId(), Address: record.GetAddress(), Labels: record.GetLabels(), InheritsExpiry: record.GetInheritsExpiry(), Position: at.position,
+		})
+	}
+	s = t.byID[record.GetId()]
+	s.heard.Store(at.now)
+	first := len(s.sessions) > 0 && s.sessions[0] == session
+	if !relabels && !first {
+		t.depose(s, len(s.sessions), session)
+	}
+	if !first && (len(s.sessions) == 0 || !relabels) {
+		t.setOwner(s, nil, ownership{unproven: true})
+	}
+	t.bind(at.version, s, session, false)
+	if len(s.sessions) > 0 && s.sessions[0] == session {
+		s.owner.labels = digest(record.GetLabels())
+	}
+	return true, nil
+}
+
+// relabelled says whether labels are not the ones that the store gave itself.
+func (s *store) relabelled(labels map[string]string) bool {
+	if s.owner.labels == 0 {
+		return len(s.sessions) > 1
+	}
+	return s.owner.labels != digest(labels)
+}
+
+// depose fences a store's oldest sessions, but for one. The caller takes them off its list.
+func (t *sessionTable) depose(s *store, count int, spared uint64) {
+	for i, session := range s.sessions[:count] {
+		switch {
+		case session == spared:
+		case i == 0 && !s.owner.unproven:
+			t.fence(session, s.record.GetId())
+		default:
+			t.fence(session, 0)
+		}
+	}
+}
+
+// prove runs when a session takes a timestamp. It then owns each store that it has registered.
+func (t *storeTable) prove(at step, session uint64) error {
+	if len(t.fencedOrder) == maxStores && t.bound[session] == 0 {
+		return refusal.Fenced.Because("this process owns no store, and may be one that was replaced long ago, so it must stop writing")
+	}
+	for i := 0; t.claims[session] > 0; i++ {
+		s := t.sorted[i]
+		place := slices.Index(s.sessions, session)
+		if place < 0 || place == 0 && !s.owner.unproven {
+			continue
+		}
+		owner := ownership{labels: s.owner.labels}
+		if place > 0 {
+			owner.labels = digest(s.record.GetLabels())
+		}
+		t.depose(s, place, session)
+		t.setOwner(s, s.sessions[place:], owner)
+		s.boundsKnown = true
+		t.amend(at, s, func(*quarryv1.Store) {})
+	}
+	return nil
+}
+
+func (m *Machine) setStoreLabels(at step, request *quarryv1.SetStoreLabelsRequest) (*quarryv1.SetStoreLabelsResponse, error) {
+	s, err := m.stores.find(request.GetStore())
+	if err == nil {
+		err = validateLabels(request.GetLabels())
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.stores.setLabels(at, s, request.GetLabels())
+	return &quarryv1.SetStoreLabelsResponse{}, nil
+}
+
+func (t *storeTable) setLabels(at step, s *store, labels map[string]string) {
+	if !maps.Equal(s.record.GetLabels(), labels) {
+		t.amend(at, s, func(record *quarryv1.Store) { record.Labels = labels })
+	}
+}
+
+// saveOwners writes what version 4 added to each store's sessions.
+func saveOwners(all *tables) (buf []byte) {
+	for _, s := range all.stores.sorted {
+		buf = wire.AppendUints(buf, s.owner.labels, bit(s.owner.unproven), bit(s.boundsKnown))
+	}
+	return buf
+}
+
+func loadOwners(all *tables, d *wire.Decoder) {
+	for _, s := range all.stores.sorted {
+		all.stores.setOwner(s, s.sessions, ownership{labels: d.Uint(), unproven: d.Uint() != 0})
+		s.boundsKnown = d.Uint() != 0
+	}
+}
+
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
