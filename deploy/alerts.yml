@@ -40,12 +40,11 @@ groups:
           summary: "The gateway {{ $labels.instance }} cannot reach every replica that serves."
 
       - alert: QuarryNeedsGateways
-        # The pace rests at 3 ms, and can rise to 10. A replica that does not lead keeps its last.
-        expr: avg_over_time(quarry_pace_seconds[1m]) > 0.0055 unless on (instance) quarry_leader == 0
+        expr: quarry_network_wait_seconds >= 0.008 unless on (instance) quarry_leader == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} makes stores hold their heartbeats, for want of packets. Add gateways, unless theirs are what fills the replicas' network."
+          summary: "Reports to {{ $labels.instance }} wait on the network. Unless that is distance, add gateways, up to one on every twelfth store machine."
 
       - alert: QuarryHeartbeatsSlow
         expr: |

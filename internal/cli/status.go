@@ -11,8 +11,10 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/survey"
-	"quarry.example/quarry/server/internal/transport/framedserver"
 )
+
+// A heartbeat can wait out one round trip and then take another, so this much would use up its 20 ms.
+const longestNetworkWaitMS = 8
 
 // feedListTimeout is how long the list of feed servers may take. It needs a majority, and the rest does not.
 const feedListTimeout = time.Second
@@ -34,8 +36,8 @@ type statusResult struct {
 	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
 	Gateways []string `json:"gateways,omitempty"`
-	// PaceMS is the longest that the leader, or one of its gateways, has stores hold a heartbeat.
-	PaceMS        float64 `json:"pace_ms"`
+	// NetworkWaitMS is how much of the median store's round trip is spent outside the leader.
+	NetworkWaitMS float64 `json:"network_wait_ms"`
 	NeedsGateways bool    `json:"needs_gateways"`
 	// Feeds are the feed servers that have registered lately. They are not known without a leader.
 	Feeds []feedResult `json:"feed_servers,omitempty"`
@@ -108,8 +110,8 @@ func newStatusResult(replicas survey.Replicas) *statusResult {
 		ClusterID: newest.GetClusterId(), Healthy: replicas.Healthy(), Leader: leader.ID,
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
 	}
-	pace := time.Duration(max(leader.Status.GetPaceMicros(), leader.Status.GetGatewayPaceMicros())) * time.Microsecond
-	result.PaceMS, result.NeedsGateways = float64(pace.Microseconds())/1000, pace >= framedserver.CrowdedPace
+	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
+	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS
 	for _, r := range replicas {
 		var newestVersion uint32
 		if r.Status != nil {
@@ -161,7 +163,7 @@ func (s *statusResult) write(w io.Writer) {
 		fmt.Fprintf(w, "\nGateways: %s\n", text(strings.Join(s.Gateways, ", ")))
 	}
 	if s.NeedsGateways {
-		fmt.Fprintf(w, "\nStores hold each heartbeat for %g ms, because a server has too many packets. If this lasts, add gateways, unless theirs are what fills the replicas' network.\n", s.PaceMS)
+		fmt.Fprintf(w, "\nStores' reports spend %g ms on the network. Unless that is distance, a server has too many packets: add gateways, up to one on every twelfth store machine.\n", s.NetworkWaitMS)
 	}
 	s.writeUpgrade(w)
 	gap := "\n"

@@ -10,14 +10,14 @@ import (
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
-func TestStatusAsksForGatewaysWhenTheLeaderOrOneOfItsGatewaysIsCrowded(t *testing.T) {
+func TestStatusAsksForGatewaysWhenTheLeadersReportsWaitOnTheNetwork(t *testing.T) {
 	for _, c := range []struct {
-		leader, gateway uint32
-		advice          string
-	}{{3000, 0, ""}, {5000, 5000, ""}, {6000, 0, "for 6 ms"}, {3000, 10_000, "for 10 ms"}} {
+		leader uint32
+		advice string
+	}{{0, ""}, {7000, ""}, {8000, "spend 8 ms"}, {30_000, "spend 30 ms"}} {
 		result := newStatusResult(survey.Replicas{
-			{ID: 1, Status: &quarryv1.StatusResponse{Id: 1, Leader: 2, Serving: true, PaceMicros: 10_000}},
-			{ID: 2, Status: &quarryv1.StatusResponse{Id: 2, Leader: 2, Serving: true, PaceMicros: c.leader, GatewayPaceMicros: c.gateway}},
+			{ID: 1, Status: &quarryv1.StatusResponse{Id: 1, Leader: 2, Serving: true, NetworkWaitMicros: 10_000}},
+			{ID: 2, Status: &quarryv1.StatusResponse{Id: 2, Leader: 2, Serving: true, NetworkWaitMicros: c.leader}},
 		})
 		var text strings.Builder
 		result.write(&text)

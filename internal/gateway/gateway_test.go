@@ -11,8 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/transport/framed"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/gateway"
 	"quarry.example/quarry/server/internal/replica/replicatest"
@@ -192,23 +190,4 @@ func TestAGatewayGivenAsAnEndpointSaysWhatItIs(t *testing.T) {
 	defer c.Close()
 	_, err = c.Locate(t.Context(), nil)
 	require.ErrorContains(t, err, "is a gateway, and endpoints must be replicas")
-}
-
-func TestAReplicaKnowsTheSlowestPaceOfItsGateways(t *testing.T) {
-	t.Parallel()
-	cluster := replicatest.Start(t, 1)
-	c, replica := cluster.Client(), cluster.Endpoints[0]
-	awaitPace := func(want func(micros uint32) bool, meanwhile func()) {
-		require.Eventually(t, func() bool {
-			meanwhile()
-			status, err := c.Status(t.Context(), replica)
-			return err == nil && want(status.GetGatewayPaceMicros())
-		}, patience, time.Millisecond)
-	}
-	start(t, cluster, "")
-	crowded := framed.Dial(t.Context(), framed.Target{Address: replica}, framed.Options{})
-	awaitPace(func(micros uint32) bool { return micros == 12_000 }, func() { _, _ = crowded.Call(wire.OpGateway, []byte("crowded:1 12000")) })
-	awaitPace(func(micros uint32) bool { return micros >= 3000 && micros <= 10_000 }, func() {})
-	_, err := crowded.Call(wire.OpGateway, []byte("older:1"))
-	require.NoError(t, err)
 }

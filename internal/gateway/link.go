@@ -1,9 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/transport/framedserver"
@@ -21,16 +23,21 @@ const (
 	// linkBytes is how much a replica may leave unanswered of lookups, of long batches, and of other
 	// writes. Past half of it, stores that have over lightBytes there are refused.
 	linkBytes, lightBytes = 16 << 20, 64 << 10
-	// requestBytes is added to each write's length, which bounds their number too.
-	requestBytes = linkBytes / framedserver.GatewayRequests
+	requestBytes          = framedserver.WriteOverhead
 )
+
+// slowAnswer is how long requests wait for the answer to the link's last message. That may have held
+// only the reports of a store that must wait its turn, which is no reason for others to.
+var slowAnswer = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("X_SLOW"), "8ms")); return d }()
 
 var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
 
-// link is the one connection to a replica that all clients share.
+// link is the one connection to a replica that all clients share. It has one message unanswered, and the
+// requests that come meanwhile leave together with its answer.
 type link struct {
-	conn  *framed.Conn
-	pacer pacer
+	conn *framed.Conn
+	// afterSweep calls write, and overdue gives up waiting.
+	afterSweep, overdue *poll.Timer
 	// answered belongs to conn's reader, and holds those who have been given answers that arrived together.
 	answered []framedserver.Replier
 
@@ -40,6 +47,8 @@ type link struct {
 	stores       map[uint64]int
 	// Lookups are counted apart, so that they cannot shut out writes.
 	lookups, lookupBytes int
+	// queued is the number of the last message with a request in it, and awaited that of the unanswered one, or 0.
+	queued, awaited uint64
 }
 
 // request is a client's request on its way.
@@ -48,7 +57,9 @@ type request struct {
 	session *session
 	to      framedserver.Replier
 	op      wire.Op
-	id      uint32
+	ticket  framedserver.Ticket
+	// message is the number of the one that it went in, on the link.
+	message uint64
 	length  int
 	// store is who a batch of reports is charged to.
 	store uint64
@@ -103,17 +114,53 @@ func (l *link) count(r *request, sign int) {
 
 func dialLink(ctx context.Context, address string, config Config) *link {
 	l := &link{stores: map[uint64]int{}}
-	l.conn = framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: config.TLS, Gap: l.pacer.gap, AfterAnswers: l.flush})
+	l.afterSweep, l.overdue = poll.Main.NewTimer(l.write), poll.Main.NewTimer(func() {
+		l.mu.Lock()
+		l.awaited = 0
+		l.mu.Unlock()
+		l.write()
+	})
+	l.conn = framed.Dial(ctx, framed.Target{Address: address}, framed.Options{TLS: config.TLS, AfterAnswers: l.flush})
 	return l
+}
+
+// send has a request go in the link's next message.
+func (l *link) send(r *request, body []byte) {
+	l.mu.Lock()
+	message, err := l.conn.Queue(r.op, body, r)
+	r.message, l.queued = message, message
+	idle := l.awaited == 0
+	l.mu.Unlock()
+	if err != nil {
+		r.Answered(l.conn, nil, err)
+	} else if idle {
+		l.afterSweep.AfterSweep()
+	}
+}
+
+// write sends the requests that wait, unless a message is unanswered.
+func (l *link) write() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.awaited == 0 && l.queued > l.conn.Written() {
+		l.awaited = l.queued
+		l.conn.Flush()
+		l.overdue.Set(slowAnswer)
+	}
 }
 
 func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 	l := r.link
 	l.mu.Lock()
 	l.count(r, -1)
+	if l.awaited != 0 && r.message >= l.awaited {
+		l.awaited = 0
+		l.overdue.Stop()
+	}
 	l.mu.Unlock()
+	r.finish(body, err)
 	// An error may be the connection's, which comes on any goroutine.
-	if r.finish(body, err); err != nil || from != l.conn {
+	if err != nil || from != l.conn {
 		r.to.Flush()
 	} else {
 		l.answered = append(l.answered, r.to)
@@ -121,22 +168,18 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 }
 
 func (l *link) flush() {
-	new(framedserver.Pacer).Flush(slices.Compact(l.answered))
+	l.write()
+	framedserver.FlushAll(slices.Compact(l.answered))
 	clear(l.answered)
 	l.answered = l.answered[:0]
-}
-
-// pace is the slower of the link's own and the replica's, less the millisecond that a heartbeat spends here.
-func (l *link) pace() time.Duration {
-	return max(l.pacer.pace(), l.conn.Pace()).Truncate(paceStep) - time.Millisecond
 }
 
 // finish gives the client its answer, and pauses one whose reports were refused for overload.
 func (r *request) finish(body []byte, err error) {
 	if err != nil && r.op == wire.OpReport && errors.Is(err, refusal.Overloaded) {
-		r.session.sender.Refused(r.store, r.length)
+		r.session.conn.Refused(r.store, r.length)
 	}
-	r.to.Reply(r.id, body, err)
+	r.to.Reply(r.ticket, body, err)
 	r.session.unanswered.Done()
 	r.session.open.Add(-1)
 }
@@ -144,12 +187,10 @@ func (r *request) finish(body []byte, err error) {
 // announce tells the replica where clients reach this gateway, and returns its status. It travels
 // with the clients' requests, so a replica lists only the gateways that can carry them.
 func (l *link) announce(address string) (*quarryv1.StatusResponse, error) {
-	began := time.Now()
-	body, err := l.conn.Call(wire.OpGateway, fmt.Appendf(nil, "%s %d", address, l.pacer.pace().Microseconds()))
+	body, err := l.conn.Call(wire.OpGateway, []byte(address))
 	if err != nil {
 		return nil, err
 	}
-	l.pacer.note(time.Since(began))
 	status := new(quarryv1.StatusResponse)
 	return status, proto.Unmarshal(body, status)
 }

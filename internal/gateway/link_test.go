@@ -14,10 +14,13 @@ import (
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
+// mostRequests is how many writes, or lookups, a link may have unanswered.
+const mostRequests = 16 << 10
+
 // answers collects the outcomes of requests.
 type answers chan error
 
-func (a answers) Reply(_ uint32, _ []byte, err error) { a <- err }
+func (a answers) Reply(_ framedserver.Ticket, _ []byte, err error) { a <- err }
 
 func (answers) Flush() {}
 
@@ -31,16 +34,16 @@ func silentLink(t *testing.T) (*link, net.Listener) {
 
 // forward sends a request of about this length, on a new client connection of the store's.
 func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to answers) {
-	c := &session{server: &Server{replicas: newReplicas(Config{})}, guard: &framedserver.Guard{Caller: security.Unchecked()}, link: l, received: func() {}}
-	c.sender.Intake = framedserver.NewIntake()
+	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l, received: func() {}}
+	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake()
 	var encoder wire.ReportEncoder
 	encoder.Add(&region.Report{Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)
-	c.forward(ctx, wire.Frame{Op: op, Body: encoder.Buf}, to)
+	c.forward(ctx, wire.Frame{Op: op, Body: encoder.Buf}, to, framedserver.Ticket{})
 }
 
 func TestALinkRefusesItsHeaviestUsersFirstAndAnswersAllWhenItFails(t *testing.T) {
 	l, _ := silentLink(t)
-	to, accepted := make(answers, 2*framedserver.GatewayRequests), 0
+	to, accepted := make(answers, 2*mostRequests), 0
 	fill := func(op wire.Op, length int, store func() uint64) (count int) {
 		for forward(t.Context(), l, op, store(), length, to); len(to) == 0; count++ {
 			forward(t.Context(), l, op, store(), length, to)
@@ -50,14 +53,14 @@ func TestALinkRefusesItsHeaviestUsersFirstAndAnswersAllWhenItFails(t *testing.T)
 		return count
 	}
 	require.InDelta(t, framedserver.StoreBytes>>17, fill(wire.OpReport, 128<<10, func() uint64 { return 1 }), 1)
-	require.Equal(t, framedserver.GatewayRequests, fill(wire.OpLookup, 1, func() uint64 { return 0 }))
+	require.Equal(t, mostRequests, fill(wire.OpLookup, 1, func() uint64 { return 0 }))
 	for store := uint64(200); l.shared <= linkBytes/2; store++ {
 		fill(wire.OpReport, 128<<10, func() uint64 { return store })
 	}
 	require.InDelta(t, lightBytes/requestBytes, fill(wire.OpReport, 1, func() uint64 { return 2 }), 2)
 	next := uint64(1000)
 	require.Greater(t, fill(wire.OpReport, 1, func() uint64 { next++; return next }), 7000)
-	require.LessOrEqual(t, accepted, 2*framedserver.GatewayRequests)
+	require.LessOrEqual(t, accepted, 2*mostRequests)
 
 	l.conn.Fail(refusal.Unavailable.Because("gone"))
 	for range accepted {

@@ -119,15 +119,6 @@ func (r *replicas) find(id replicaID) *link {
 	return r.links[id]
 }
 
-func (r *replicas) slowestPace() (pace time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, l := range r.links {
-		pace = max(pace, l.pacer.pace())
-	}
-	return pace
-}
-
 func (r *replicas) connected() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -14,7 +14,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/wire"
@@ -49,8 +48,6 @@ type Stats struct {
 	Clients, Replicas int
 	// Requests counts those forwarded, and Overloads those refused because a replica owed too much.
 	Requests, Overloads uint64
-	// Pace is that of the slowest link.
-	Pace time.Duration
 }
 
 // Listen opens a gateway's port.
@@ -84,6 +81,6 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) Stats() Stats {
 	return Stats{
 		Clients: int(s.clients.Load()), Replicas: s.replicas.connected(),
-		Requests: s.requests.Load(), Overloads: s.overloads.Load(), Pace: s.replicas.slowestPace(),
+		Requests: s.requests.Load(), Overloads: s.overloads.Load(),
 	}
 }

@@ -29,7 +29,7 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.IndexReady, status.IndexPosition, status.IndexBacklog = stats.IndexReady, stats.IndexPosition, uint64(stats.IndexBacklog)
 	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
 	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.writes.Overloads.Load(), s.reads.Lookups.Load(), s.reads.Sizes.Load()
-	status.PaceMicros, status.GatewayPaceMicros = uint32(s.writes.Pace().Microseconds()), s.gateways.slowestPace()
+	status.NetworkWaitMicros = uint32(s.writes.NetworkWait().Microseconds())
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()
 		for _, second := range s.node.SyncTimes() {

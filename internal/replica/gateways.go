@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -31,8 +30,6 @@ type gateways struct {
 type gateway struct {
 	address string
 	session *session
-	// pace is its own, in microseconds.
-	pace uint32
 	// silent counts periods in which this replica ran. By the clock, one that was frozen would
 	// find every gateway gone, and send all their clients to itself.
 	silent int
@@ -40,14 +37,13 @@ type gateway struct {
 
 // announce lists a gateway, or keeps it listed.
 func (g *gateways) announce(from *session, announcement string) error {
-	address, micros, _ := strings.Cut(announcement, " ")
-	pace, _ := strconv.ParseUint(micros, 10, 32) // An older gateway gives none.
+	address, _, _ := strings.Cut(announcement, " ")
 	if hostport.CheckAdvertised(address) != nil || len(address) > maxGatewayAddressBytes {
 		return refusal.Invalid.Because("the gateway's address %.64q is not host:port", address)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	entry := gateway{address: address, session: from, pace: uint32(pace)}
+	entry := gateway{address: address, session: from}
 	switch i := slices.IndexFunc(g.entries, func(e gateway) bool { return e.session == from }); {
 	case i >= 0:
 		g.entries[i] = entry
@@ -76,15 +72,6 @@ func (g *gateways) expire(ctx context.Context) {
 		g.entries = slices.DeleteFunc(g.entries, func(e gateway) bool { return e.silent > gatewayPatience })
 		g.mu.Unlock()
 	}
-}
-
-func (g *gateways) slowestPace() (micros uint32) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, e := range g.entries {
-		micros = max(micros, e.pace)
-	}
-	return micros
 }
 
 func (g *gateways) list() (addresses []string) {

@@ -6,6 +6,8 @@ import (
 	"net"
 	"time"
 
+	"quarry.example/quarry/internal/transport/poll"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -14,151 +16,110 @@ import (
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
-// A gateway counts a request as answered a moment before its reservation here ends.
-const gatewayRequests = 2 * framedserver.GatewayRequests
+// A gateway's connection carries reports too, so it is always read, and past gatewayReadBytes its reads are refused.
+const gatewayReadBytes = 8 << 20
 
-// session serves one framed connection. Its goroutine reads the socket, and others write the answers.
+var errGatewayReads = refusal.Overloaded.Because("this replica has too many reads waiting from the gateway")
+
+// session handles the requests of one framed connection.
 type session struct {
 	caller
-	guard     *framedserver.Guard
-	clusterID uint64
-	outbox    *framedserver.Outbox
-	sender    writing.Sender
-	pipeline  *reading.Pipeline
-	// writes says that the connection has carried one.
-	writes bool
+	conn   *framedserver.Conn
+	sender writing.Sender
+	// writer says that the budget knows the connection for a store's or a gateway's.
+	writer bool
 }
 
-func (s *Server) serveFrames(ctx context.Context, conn net.Conn) {
+func (s *Server) serveFrames(ctx context.Context, accepted net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &session{caller: s.newCaller(reading.OverFrames, budget.ClientOf(ctx)), guard: framedserver.NewGuard(ctx)}
-	c.outbox = framedserver.NewOutbox(conn, c.Client.Owe)
-	c.sender.Caller, c.sender.Intake, c.sender.HangUp = c.guard.Caller, s.writes.Intake, func() { _ = conn.Close() }
+	client := budget.ClientOf(ctx)
+	// Readers have a loop of their own, so that no flood of theirs delays a report.
+	conn, err := framedserver.NewConn(ctx, accepted, s.writes.Intake, poll.Background, client.Owe)
+	if err != nil {
+		return
+	}
+	c := &session{caller: s.newCaller(reading.OverFrames, client), conn: conn, sender: writing.Sender{Sender: &conn.Sender}}
 	defer s.gateways.leave(c)
-	defer s.topology.leave(c.outbox)
-	reader := wire.NewFrameReader(conn)
-	reader.BacklogBytes = budget.SmallRequestBytes
-	for err := error(nil); err == nil; {
-		err = c.serveSome(ctx, reader)
-	}
+	defer s.topology.leave(conn)
+	conn.Serve(ctx, c)
 }
 
-// serveSome handles the frames that have arrived. A long request is received only once it has room.
-func (c *session) serveSome(ctx context.Context, reader *wire.FrameReader) error {
-	op, length, err := reader.Peek()
-	if err = cmp.Or(err, c.outbox.Drained(ctx)); err != nil {
-		return err
-	}
-	if row := c.server.framed[op]; length > budget.SmallRequestBytes && (row == nil || !row.writes || c.guard.Admit(op) != nil) {
-		release, err := c.Client.Admit(ctx, length, time.Time{})
-		if err != nil {
-			return err
-		}
-		defer release()
-		defer reader.Shrink()
-	} else if length > framedserver.ShortBytes && !c.sender.Gateway {
-		release, err := c.sender.Admit(ctx, length)
-		if err != nil {
-			return err
-		}
-		defer release()
-		defer reader.Shrink()
-	}
-	frames, err := reader.Next()
-	for _, frame := range frames {
-		if err := c.handle(ctx, frame); err != nil {
-			// Pacing a connection that carries writes would delay those.
-			if !c.writes {
-				c.Pace(ctx)
-			}
-			c.outbox.Put(frame.ID, nil, err)
-			c.outbox.Flush()
-		}
-	}
-	if c.pipeline != nil {
-		c.pipeline.Submit()
-	}
-	return err
-}
-
-func (c *session) handle(ctx context.Context, frame wire.Frame) error {
-	if frame.Op == wire.OpHello {
-		d := wire.Decode(frame.Body)
-		c.clusterID = d.Uint()
-		return nil
-	}
-	if err := cmp.Or(c.guard.Admit(frame.Op), c.server.checkCluster(c.clusterID)); err != nil {
-		return err
-	}
-	if frame.Op == wire.OpGateway {
-		if err := c.server.gateways.announce(c, string(frame.Body)); err != nil {
-			return err
-		}
-		c.sender.Gateway = true
-		c.noteWrite()
-		frame.Op, frame.Body = wire.OpStatus, nil
-	}
-	op := c.server.framed[frame.Op]
-	switch err := op.checkLength(len(frame.Body)); {
-	case err != nil:
-		return err
-	case op.read != nil:
-		return c.read(ctx, op.read, frame)
-	case op.writes:
-		return c.write(ctx, frame)
+func (c *session) AwaitRoom(ctx context.Context, op wire.Op, length int) (release func(), err error) {
+	switch row := c.server.framed[op]; {
+	case row == nil || !row.writes || c.conn.Allow(op) != nil:
+		return c.Client.Admit(ctx, length, time.Time{})
+	case c.sender.Gateway:
+		return func() {}, nil
 	default:
-		c.server.topology.ask(c.outbox, frame.ID, frame.Body)
-		c.outbox.Flush()
-		return nil
+		return c.sender.Admit(ctx, length)
 	}
 }
 
-func (c *session) read(ctx context.Context, open reading.Open, frame wire.Frame) error {
-	if c.pipeline == nil {
-		c.pipeline = c.NewPipeline(ctx, c.outbox, c.sender.Gateway)
-	}
-	if len(frame.Body) <= budget.SmallRequestBytes {
-		return c.pipeline.Add(open, frame)
-	}
-	// A long request is not copied, so the connection waits for its answer.
-	c.pipeline.Submit()
-	return c.Finish(ctx, c.Begin(open, frame.Body), time.Time{}, func(answer []byte) {
-		c.outbox.Put(frame.ID, answer, nil)
-		c.outbox.Flush()
-	})
-}
-
-func (c *session) noteWrite() {
-	if !c.writes {
-		c.writes = true
+func (c *session) Handle(ctx context.Context, frame wire.Frame, ticket framedserver.Ticket) error {
+	if c.conn.Writes && !c.writer {
+		c.writer = true
 		c.Client.Writes()
 	}
+	switch err := c.start(ctx, frame, ticket); {
+	case err == nil:
+	case c.writer:
+		c.conn.Reply(ticket, nil, err)
+	default:
+		c.Refuse(ctx, err, c.conn, ticket)
+	}
+	return nil
 }
 
-func (c *session) write(ctx context.Context, frame wire.Frame) error {
-	c.noteWrite()
-	room, writes := writing.ClientRequests, c.server.writes
-	if c.sender.Gateway {
-		room = gatewayRequests
-	}
-	err := c.outbox.Reserve(ctx, room)
-	if err != nil {
+// start sets about answering a request, or says why not.
+func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserver.Ticket) error {
+	s := c.server
+	if err := cmp.Or(c.conn.Allow(frame.Op), s.checkCluster(c.conn.ClusterID)); err != nil {
 		return err
 	}
 	switch frame.Op {
-	case wire.OpIDs:
-		err = writes.Propose(state.AllocateIDs, frame.Body, c.outbox, frame.ID)
-	case wire.OpTimestamps:
-		err = writes.Propose(state.AllocateTimestamps, frame.Body, c.outbox, frame.ID)
+	case wire.OpTrip:
+		d := wire.Decode(frame.Body)
+		s.writes.NoteTrip(time.Duration(min(d.Uint(), 1<<32)) * time.Microsecond)
+		c.conn.Reply(ticket, nil, nil)
+		return nil
+	case wire.OpGateway:
+		if err := s.gateways.announce(c, string(frame.Body)); err != nil {
+			return err
+		}
+		c.sender.Gateway = true
+		c.conn.CarriesOthers()
+		frame.Op, frame.Body = wire.OpStatus, nil
 	default:
-		c.sender.Pause(ctx)
-		c.outbox.SetPace(writes.Pace())
-		err = writes.ProposeReports(&c.sender, frame.Body, c.outbox, frame.ID)
 	}
-	if err != nil {
-		c.outbox.Reply(frame.ID, nil, err)
-		c.outbox.Flush()
+	op := s.framed[frame.Op]
+	if err := op.checkLength(len(frame.Body)); err != nil {
+		return err
 	}
-	return nil
+	switch frame.Op {
+	case wire.OpStatus:
+		s.topology.ask(c.conn, ticket, frame.Body)
+		return nil
+	case wire.OpReport:
+		return s.writes.ProposeReports(&c.sender, frame.Body, c.conn, ticket)
+	case wire.OpIDs:
+		return s.writes.Propose(state.AllocateIDs, frame.Body, c.conn, ticket)
+	case wire.OpTimestamps:
+		return s.writes.Propose(state.AllocateTimestamps, frame.Body, c.conn, ticket)
+	default:
+		return c.read(ctx, op.read, frame.Body, ticket)
+	}
+}
+
+func (c *session) read(ctx context.Context, open reading.Open, request []byte, ticket framedserver.Ticket) error {
+	switch {
+	case c.sender.Gateway && c.conn.UnansweredReads() > gatewayReadBytes:
+		return errGatewayReads
+	case len(request) <= framedserver.BriefBytes:
+		c.Start(ctx, open, request, c.conn, ticket, !c.sender.Gateway)
+		return nil
+	default:
+		// A long request is not copied, so the connection waits for its answer.
+		return c.Finish(ctx, c.Begin(open, request), time.Time{}, func(answer []byte) { c.conn.Reply(ticket, answer, nil) })
+	}
 }

@@ -30,7 +30,7 @@ type topology struct {
 	taken    time.Time
 	digest   uint64
 	status   []byte
-	watchers map[*framedserver.Outbox]uint32
+	watchers map[*framedserver.Conn]framedserver.Ticket
 }
 
 // role returns the part of the replica's status that clients route by: cheap, and needing no lock that
@@ -64,23 +64,24 @@ func (t *topology) refresh() {
 	if taken.Before(t.taken) {
 		return
 	}
-	if t.taken = taken; status.Topology == t.digest {
+	t.taken = taken
+	if status.Topology == t.digest {
 		return
 	}
 	t.status, _ = proto.Marshal(status)
 	t.digest = status.Topology
 	var told []framedserver.Replier
-	for outbox, id := range t.watchers {
-		outbox.Put(id, t.status, nil)
-		told = append(told, outbox)
+	for conn, ticket := range t.watchers {
+		conn.Reply(ticket, t.status, nil)
+		told = append(told, conn)
 	}
-	t.watchers = map[*framedserver.Outbox]uint32{}
-	go new(framedserver.Pacer).Flush(told)
+	t.watchers = map[*framedserver.Conn]framedserver.Ticket{}
+	go framedserver.FlushAll(told)
 }
 
 // ask takes an OpStatus. It is outside the budget, since a client takes a slow answer for a failed
 // replica. A connection has one watch, and the next ends it.
-func (t *topology) ask(outbox *framedserver.Outbox, id uint32, body []byte) {
+func (t *topology) ask(conn *framedserver.Conn, ticket framedserver.Ticket, body []byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if time.Since(t.taken) > staleAfter {
@@ -89,16 +90,17 @@ func (t *topology) ask(outbox *framedserver.Outbox, id uint32, body []byte) {
 		t.mu.Lock()
 	}
 	if d := wire.Decode(body); d.More() && d.Uint() == t.digest {
-		earlier, watching := t.watchers[outbox]
-		if t.watchers[outbox], id = id, earlier; !watching {
+		earlier, watching := t.watchers[conn]
+		t.watchers[conn], ticket = ticket, earlier
+		if !watching {
 			return
 		}
 	}
-	outbox.Put(id, t.status, nil)
+	conn.Reply(ticket, t.status, nil)
 }
 
-func (t *topology) leave(outbox *framedserver.Outbox) {
+func (t *topology) leave(conn *framedserver.Conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.watchers, outbox)
+	delete(t.watchers, conn)
 }

@@ -26,14 +26,23 @@ type call struct {
 	number uint64
 	// deadline is zero for a call that is retried until its lane is closed.
 	began, deadline time.Time
-	// on is the connection that has owed its answer since sentAt, and index then its place in lane.sent.
-	on     *framed.Conn
+	// message has been owed an answer since sentAt, unless it is zero, and index is then the call's place in lane.sent.
+	message
 	sentAt time.Time
 	index  int
 	// replica is who was last asked, and maybeDone says that an earlier try may have been carried out.
-	replica   uint64
-	maybeDone bool
+	replica    uint64
+	answeredOn *framed.Conn
+	maybeDone  bool
 }
+
+// message is one write on a connection.
+type message struct {
+	on      *framed.Conn
+	written uint64
+}
+
+func (m message) hasLeft() bool { return m.on != nil && m.on.Written() >= m.written }
 
 func (c *call) weight() int { return wire.ReadWeight(len(c.body)) }
 

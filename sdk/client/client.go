@@ -3,8 +3,8 @@
 //
 // A Client finds the leader for writes, sends reads to a follower, uses the cluster's
 // gateways if it has any, and retries what may succeed later, until the call's context or
-// Config.Timeout ends. It is safe for concurrent use. Callbacks run on the client's own goroutines
-// and hold up later answers, so they must not wait for another call to this client.
+// Config.Timeout ends. It is safe for concurrent use. Callbacks run on a goroutine that the process's
+// clients share, and hold up later answers. They should be brief, and must not wait for another call to this client.
 package client
 
 import (
@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
@@ -78,8 +79,10 @@ type Client struct {
 
 	lookups, sizes, largeLookups, scans *lane
 	ids, timestamps                     *allocator
-	feedConns                           feedConns
-	placement                           placement
+	// reporter is the one that shares its connection with the allocators.
+	reporter  atomic.Pointer[Reporter]
+	feedConns feedConns
+	placement placement
 }
 
 // New returns a client, without waiting for the cluster.
@@ -100,7 +103,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.lookups = newLane(laneKind{gateways: true, window: wire.ReadWindow, short: true})
 	c.sizes = newLane(laneKind{window: wire.ReadWindow, short: true})
-	large, writes := laneKind{apart: true, window: largeWindow}, laneKind{audience: leaderOnly, gateways: true}
+	large, writes := laneKind{apart: true, window: largeWindow}, laneKind{audience: leaderOnly, gateways: true, flush: c.rideOnReports}
 	c.largeLookups, c.scans = newLane(large), newLane(large)
 	c.ids, c.timestamps = newIDAllocator(newLane(writes)), newTimestampAllocator(newLane(writes))
 	return c, nil

@@ -13,7 +13,9 @@ import (
 
 	"quarry.example/quarry/internal/topology"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
 const (
@@ -21,9 +23,8 @@ const (
 	maxCalls = 1 << 16
 	// longestQueue is how long a short read may wait behind others that are being answered.
 	longestQueue = time.Second
-	// Once gatherCalls short reads have had no answer for gatherAfter, later ones wait for the next answer
-	// and share a write. A replica that falls behind thus gets fewer messages, each cheaper for both ends.
-	gatherCalls, gatherAfter = 4, 5 * time.Millisecond
+	// fullWeight of short reads make a message that would gain nothing from waiting for more.
+	fullWeight = wire.ReadWindow / 2
 )
 
 var (
@@ -41,8 +42,11 @@ type laneKind struct {
 	// window is how much may be unanswered, by weight. The rest waits here, where it can still be
 	// dropped at no cost to the replica.
 	window int
-	// short marks reads that are quick to answer, and worth little once they are late.
+	// short marks reads that are quick to answer, and worth little once they are late. One message of them is
+	// unanswered at a time: those that come meanwhile leave together with its answer, or once they fill a message.
 	short bool
+	// flush, if set, stands for the connection's Flush.
+	flush func(*framed.Conn)
 	// timeout is 0 for calls that are retried until life ends.
 	timeout time.Duration
 	// handsBack ends a call with errHandedBack where it would otherwise wait for a retry. See whenReady.
@@ -54,17 +58,18 @@ type lane struct {
 	laneKind
 	life context.Context
 	pool *pool
-	// troubled says that the last thing to happen was a failure. pace is the last that a server has asked for.
+	// troubled says that the last thing to happen was a failure.
 	troubled atomic.Bool
-	pace     atomic.Int64
 
 	mu sync.Mutex
 	// again holds the calls that are to be sent again, which go before the queue.
 	again, queue, sent []*call
 	numbered           uint64
-	// weight adds up the calls in sent.
-	weight int
-	retry  topology.Retry
+	// weight adds up the calls in sent, and queuedWeight those that have come since the last were sent.
+	weight, queuedWeight int
+	// last is the last message, until any of it has been answered.
+	last  message
+	retry topology.Retry
 	// failure is what has gone wrong since the last answer, if anything.
 	failure error
 	// The last answer came at heardAt, on heardOn. Since crowdedSince, unless that is zero, calls have
@@ -73,7 +78,7 @@ type lane struct {
 	heardAt, crowdedSince time.Time
 	own                   map[*link]*framed.Conn
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
-	timer   *time.Timer
+	timer   *poll.Timer
 	checkAt time.Time
 	awaited context.Context
 	// outcomes and unflushed are what unlock has to see to.
@@ -82,7 +87,12 @@ type lane struct {
 }
 
 func (p *pool) newLane(life context.Context, kind laneKind) *lane {
-	return &lane{laneKind: kind, life: life, pool: p}
+	l := &lane{laneKind: kind, life: life, pool: p}
+	l.timer = poll.Main.NewTimer(l.check)
+	if l.flush == nil {
+		l.flush = (*framed.Conn).Flush
+	}
+	return l
 }
 
 func (l *lane) unlock() {
@@ -90,7 +100,7 @@ func (l *lane) unlock() {
 	l.outcomes, l.unflushed = nil, nil
 	l.mu.Unlock()
 	if conn != nil {
-		conn.Flush()
+		l.flush(conn)
 	}
 	for _, o := range outcomes {
 		o.done(nil, o.err)
@@ -120,7 +130,7 @@ func (l *lane) add(c *call) {
 		l.fail(c, errTooManyCalls)
 	default:
 		l.numbered++
-		c.number, l.queue = l.numbered, append(l.queue, c)
+		c.number, l.queue, l.queuedWeight = l.numbered, append(l.queue, c), l.queuedWeight+c.weight()
 		l.checkBy(now.Add(topology.StallAfter), now)
 		l.checkBy(c.deadline, now)
 		l.send(now)
@@ -152,13 +162,16 @@ func (l *lane) route(now time.Time) (*view, *link, error) {
 
 // send sends the calls that wait, as far as there is room.
 func (l *lane) send(now time.Time) {
+	if l.short && l.queuedWeight < fullWeight && l.last.hasLeft() {
+		return
+	}
 	for len(l.again)+len(l.queue) > 0 {
 		from := &l.queue
 		if len(l.again) > 0 {
 			from = &l.again
 		}
 		c := (*from)[0]
-		if len(l.sent) > 0 && !l.hasRoom(c, now) {
+		if len(l.sent) > 0 && !l.hasRoom(c) {
 			if l.crowdedSince.IsZero() && l.failure == nil && l.weight+c.weight() > l.window {
 				l.crowdedSince = now
 			}
@@ -198,9 +211,8 @@ func (l *lane) send(now time.Time) {
 	l.crowdedSince = time.Time{}
 }
 
-func (l *lane) hasRoom(c *call, now time.Time) bool {
-	gathers := l.short && len(l.sent) >= gatherCalls && min(now.Sub(l.heardAt), now.Sub(l.sent[0].sentAt)) > gatherAfter
-	return !gathers && l.weight+c.weight() <= l.window && l.retry.HasRoom(len(l.sent))
+func (l *lane) hasRoom(c *call) bool {
+	return l.weight+c.weight() <= l.window && l.retry.HasRoom(len(l.sent))
 }
 
 func (l *lane) connOn(to *link) *framed.Conn {
@@ -218,14 +230,16 @@ func (l *lane) connOn(to *link) *framed.Conn {
 }
 
 func (l *lane) transmit(c *call, conn *framed.Conn, now time.Time) bool {
-	if err := conn.Queue(c.op, c.body, c); err != nil {
+	number, err := conn.Queue(c.op, c.body, c)
+	if err != nil {
 		l.failedOn(conn, err, now)
 		return false
 	}
 	if l.unflushed != nil && l.unflushed != conn {
 		go l.unflushed.Flush()
 	}
-	c.on, c.sentAt, c.index, l.unflushed = conn, now, len(l.sent), conn
+	c.message, c.sentAt, c.index = message{on: conn, written: number}, now, len(l.sent)
+	l.last, l.unflushed, l.queuedWeight = c.message, conn, 0
 	l.sent, l.weight = append(l.sent, c), l.weight+c.weight()
 	return true
 }
@@ -235,7 +249,10 @@ func (l *lane) withdraw(c *call) {
 	last := len(l.sent) - 1
 	l.sent[c.index], l.sent[last].index = l.sent[last], c.index
 	l.sent[last], l.sent = nil, l.sent[:last]
-	c.on, l.weight = nil, l.weight-c.weight()
+	if c.message == l.last {
+		l.last = message{}
+	}
+	c.message, l.weight = message{}, l.weight-c.weight()
 }
 
 // putBack has a call sent again, if anybody still waits for it.
@@ -280,15 +297,21 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 			l.failure = nil
 			l.troubled.Store(false)
 		}
-		l.pace.Store(int64(from.Pace()))
 		l.heardOn, l.heardAt = from, now
-		done, c.done = c.done, nil
+		done, c.done, c.answeredOn = c.done, nil, from
 	}
 	l.send(now)
 	l.unlock()
 	if done != nil {
 		done(body, err)
 	}
+}
+
+// awaitsShort reports whether all that the lane has unanswered is one short call on conn.
+func (l *lane) awaitsShort(conn *framed.Conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.sent) == 1 && l.sent[0].on == conn && l.sent[0].hasLeft() && l.weight < fullWeight
 }
 
 // close ends the lane's own connections, once its life has ended.

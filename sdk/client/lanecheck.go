@@ -12,15 +12,10 @@ import (
 // checkBy has the lane checked no later than at, unless that is zero. Answers never touch the timer,
 // which keeps it off the path of each call.
 func (l *lane) checkBy(at, now time.Time) {
-	switch {
-	case at.IsZero() || !l.checkAt.IsZero() && !at.Before(l.checkAt):
-		return
-	case l.timer == nil:
-		l.timer = time.AfterFunc(at.Sub(now), l.check)
-	default:
-		l.timer.Reset(at.Sub(now))
+	if !at.IsZero() && (l.checkAt.IsZero() || at.Before(l.checkAt)) {
+		l.checkAt = at
+		l.timer.Set(at.Sub(now))
 	}
-	l.checkAt = at
 }
 
 // await has the lane checked when v is replaced.

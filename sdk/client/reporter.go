@@ -4,47 +4,54 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
 const (
-	// firstPace is how long a heartbeat waits for others until the leader has said.
-	firstPace         = 6 * time.Millisecond
 	defaultMaxPending = 1 << 18
-	// maxFrames is the most messages that a Reporter has unanswered, and past maxShortFrames it sends only
-	// full ones. Later reports wait, and so share larger messages.
-	maxFrames, maxShortFrames = 8, 2
+	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full.
+	maxFrames = 8
+	// tripPeriod is how often the leader is told how long its answers take to come.
+	tripPeriod = 5 * time.Second
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.
 	farBehind = time.Second
 )
 
+// hold is how long a heartbeat waits for others to share its message. See journal/sending.md.
+var hold = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("X_HOLD"), "3ms")); return d }()
+var maxShort = func() int { d, _ := strconv.Atoi(cmp.Or(os.Getenv("X_SHORT"), "1")); return d }()
+
 // ReporterConfig sets up a Reporter.
 type ReporterConfig struct {
 	// OnAnswers is called with each batch of answers, one call at a time. The slice is only lent.
 	OnAnswers func([]Answer)
-	// MaxDelay is the longest that a heartbeat waits for others to share its message. It waits less
-	// if Flush is called, or the leader has room for more messages. By default the leader alone
-	// decides, from 3 to 10 ms.
+	// MaxDelay is how long a heartbeat is held for others to share its message, unless Flush is
+	// called. The default, and the most, is 3 ms.
 	MaxDelay time.Duration
 	// MaxPending is the most reports that may be unanswered. The default is 262,144.
 	MaxPending int
 }
 
-// Reporter sends one store's reports, on a connection of its own, and retries each until it is
-// answered. None of its methods wait for the network. While two messages are unanswered, later
-// reports wait to share one, even if asked to go at once.
+// Reporter sends one store's reports, and retries each until it is answered. None of its methods
+// wait for the network. While a message is unanswered, later reports wait to share the next, even if
+// asked to go at once, unless they fill one. So it sends fewer messages whenever anything on the way is slow.
 //
 // It keeps the keys and peers of each report without copying them, so they must not change until
 // the report is answered.
 type Reporter struct {
 	config ReporterConfig
+	client *Client
 	lane   *lane
 	stop   context.CancelCauseFunc
 
@@ -57,7 +64,7 @@ type Reporter struct {
 	due bool
 	// recovering holds the backlog back until the lane is ready again.
 	recovering bool
-	timer      *time.Timer
+	timer      *poll.Timer
 	timing     bool
 	// next has lent its buffer to the backlog, and will carry the next message.
 	next *frame
@@ -66,25 +73,43 @@ type Reporter struct {
 	// releasing says that a goroutine is answering backlog.released.
 	releasing bool
 
+	// delivering also guards the sum and count of the round trips since toldAt.
 	delivering sync.Mutex
+	trips      time.Duration
+	tripCount  int
+	toldAt     time.Time
 }
 
 // NewReporter returns a Reporter, which must be closed. With a negative setting it refuses every report.
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
-	config.MaxDelay, config.MaxPending = cmp.Or(config.MaxDelay, math.MaxInt64), cmp.Or(config.MaxPending, defaultMaxPending)
+	config.MaxDelay, config.MaxPending = min(cmp.Or(config.MaxDelay, hold), hold), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
-	r := &Reporter{config: config, stop: stop}
-	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, apart: true, window: math.MaxInt, handsBack: true})
-	r.timer = time.AfterFunc(time.Hour, r.expire)
-	r.timer.Stop()
+	r := &Reporter{config: config, client: c, stop: stop, toldAt: time.Now()}
+	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, window: math.MaxInt, handsBack: true})
+	r.timer = poll.Main.NewTimer(r.expire)
+	// A connection has one store's share of the leader, so a client's further Reporters get their own.
+	r.lane.apart = !c.reporter.CompareAndSwap(nil, r)
 	return r
 }
 
-// Close drops the connection. Reports that are still unanswered get no answer, and may or may not
+// rideOnReports sends the allocations that are queued on conn in one message with the heartbeats that
+// are held. If a short message of those is unanswered, they leave when its answer comes.
+func (c *Client) rideOnReports(conn *framed.Conn) {
+	r := c.reporter.Load()
+	if r != nil {
+		r.Flush()
+	}
+	if r == nil || !r.lane.awaitsShort(conn) {
+		conn.Flush()
+	}
+}
+
+// Close ends the Reporter. Reports that are still unanswered get no answer, and may or may not
 // be saved.
 func (r *Reporter) Close() {
 	r.stop(ErrClosed)
 	r.lane.close()
+	r.client.reporter.CompareAndSwap(r, nil)
 }
 
 // Heartbeat queues a report of a region that has been announced at this epoch. Its keys and peers
@@ -107,7 +132,7 @@ func (r *Reporter) Heartbeat(report *region.Report, tag uint64) error {
 	full := !r.due && len(r.backlog.queue) >= frameReports
 	if !r.timing && !r.due {
 		r.timing = true
-		r.timer.Reset(min(r.config.MaxDelay, cmp.Or(time.Duration(r.lane.pace.Load()), firstPace)))
+		r.timer.Set(r.config.MaxDelay)
 	}
 	r.mu.Unlock()
 	if full {
@@ -235,7 +260,7 @@ func (r *Reporter) nextFrame() *frame {
 		}
 	}()
 	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
-	if open := len(r.frames); open >= maxFrames || open >= maxShortFrames && !r.backlog.fillsMessage() || open > 0 && r.lane.troubled.Load() {
+	if open := len(r.frames); open >= maxFrames || open >= maxShort && !r.backlog.fillsMessage() || open > 0 && r.lane.troubled.Load() {
 		return nil
 	}
 	reports := r.backlog.peek()
@@ -302,7 +327,25 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	if len(answers) > 0 && r.config.OnAnswers != nil {
 		r.config.OnAnswers(answers)
 	}
+	r.noteTrip(f)
 	r.delivering.Unlock()
 	f.answers = answers
 	f.recycle()
 }
+
+// noteTrip tells the leader of the mean round trip of short messages, from which it knows whether gateways are needed.
+func (r *Reporter) noteTrip(f *frame) {
+	if f.call.answeredOn == nil || len(f.reports) >= frameReports {
+		return
+	}
+	now := time.Now()
+	r.trips, r.tripCount = r.trips+now.Sub(f.call.sentAt), r.tripCount+1
+	if now.Sub(r.toldAt) >= tripPeriod {
+		f.call.answeredOn.Send(wire.OpTrip, wire.AppendUints(nil, uint64(r.trips.Microseconds())/uint64(r.tripCount)), ignored{})
+		r.trips, r.tripCount, r.toldAt = 0, 0, now
+	}
+}
+
+type ignored struct{}
+
+func (ignored) Answered(*framed.Conn, []byte, error) {}

@@ -71,10 +71,10 @@ tests:
     input_series:
       - {series: 'quarry_leader{instance="leader"}', values: 1x40}
       - {series: 'quarry_leader{instance="follower"}', values: 0x40}
-      - {series: 'quarry_pace_seconds{instance="leader"}', values: 0.003x40}
-      - {series: 'quarry_pace_seconds{instance="follower"}', values: 0.01x40}
-      - {series: 'quarry_pace_seconds{instance="crowded"}', values: 0.006x40}
-      - {series: 'quarry_pace_seconds{instance="burst"}', values: 0.003x5 0.01 0.003x30}
+      - {series: 'quarry_network_wait_seconds{instance="leader"}', values: 0.003x40}
+      - {series: 'quarry_network_wait_seconds{instance="follower"}', values: 0.01x40}
+      - {series: 'quarry_network_wait_seconds{instance="crowded"}', values: 0.009x40}
+      - {series: 'quarry_network_wait_seconds{instance="burst"}', values: 0.003x5 0.01 0.003x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 2m30s

@@ -16,7 +16,6 @@ func ListenGateway(config Config, stats func() gateway.Stats) (*Server, error) {
 		now := stats()
 		m.gauge("gateway_clients", float64(now.Clients), "Connections from stores and routers.")
 		m.gauge("gateway_replicas", float64(now.Replicas), "Replicas that this gateway can reach.")
-		m.gauge("pace_seconds", now.Pace.Seconds(), paceHelp)
 		m.counter("gateway_requests_total", now.Requests, "Requests forwarded.")
 		m.counter("gateway_overload_refusals_total", now.Overloads, "Requests refused because a replica had left too many unanswered.")
 		return nil

@@ -10,10 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 )
 
-const (
-	metricPrefix = "quarry_"
-	paceHelp     = "How long stores must hold a heartbeat so that this server keeps up with their messages."
-)
+const metricPrefix = "quarry_"
 
 // syncWindowSeconds is how far back the slowest sync is looked for: longer than a usual scrape interval.
 const syncWindowSeconds = 60
@@ -78,7 +75,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.gauge("commit_position", float64(s.GetCommit()), "The last log position known to be committed.")
 	m.gauge("applied_position", float64(s.GetApplied()), "The last log position applied to the map.")
 	m.gauge("gateways", float64(len(s.GetGateways())), "Gateways that can reach this replica.")
-	m.gauge("pace_seconds", float64(s.GetPaceMicros())/1e6, paceHelp)
+	m.gauge("network_wait_seconds", float64(s.GetNetworkWaitMicros())/1e6, "How much of the median store's round trip is spent on the network and in gateways.")
 	m.gauge("slowest_sync_seconds", slowestSync(s.GetSlowestSyncs()), "The slowest sync of the log in the last minute.")
 
 	m.gauge("regions", float64(s.GetRegions()), "Regions in the map.")

@@ -63,7 +63,7 @@ func (r *Read) Bytes() int { return len(r.request) }
 
 // fail makes err the answer. It waits for a round as any other would, so that a flood of bad requests is paced.
 func (r *Read) fail(err error) {
-	r.answer, r.batch = func(out []byte) ([]byte, error) { return out, err }, nil
+	r.answer, r.batch, r.needs = func(out []byte) ([]byte, error) { return out, err }, nil, needsNothing
 	r.job.Large = len(r.request) > budget.SmallRequestBytes
 }
 

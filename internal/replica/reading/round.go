@@ -1,6 +1,7 @@
 package reading
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -12,10 +13,6 @@ import (
 
 // scratchBytes is the largest buffer that is kept for later answers.
 const scratchBytes = 4 << 20
-
-// usualWait is a wait for the tree that does not lengthen the hold. While applying waits for one long
-// hold, all other readers wait too.
-const usualWait = time.Millisecond
 
 // scratch is what a round works in.
 type scratch struct {
@@ -71,17 +68,11 @@ func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 		ends = append(ends, len(out))
 	}
 	s.Lookups.Add(uint64(len(w.queries)))
-	for rest := w.queries; len(rest) > 0; {
+	for some := range slices.Chunk(w.queries, lookupsPerHold) {
 		asked := time.Now()
 		s.state.Map.Read(func(r *regionmap.Reader) {
-			// A hold goes on for as long as it was overdue, so that busy applying cannot starve lookups.
-			held := time.Now()
-			blocked += held.Sub(asked)
-			for more := true; more; more = len(rest) > 0 && time.Since(held) < held.Sub(asked)-usualWait {
-				count := min(lookupsPerHold, len(rest))
-				r.Lookup(rest[:count], encode)
-				rest = rest[count:]
-			}
+			blocked += time.Since(asked)
+			r.Lookup(some, encode)
 		})
 	}
 	first := 0

@@ -60,11 +60,15 @@ const (
 	needsTree need = iota
 	needsSizes
 	needsStoreTotals
+	needsNothing
 	needs
 )
 
 // catchUp returns once what is needed has every write that was answered before batch began.
 func (s *Service) catchUp(ctx context.Context, batch *consensus.ReadBatch, what need) error {
+	if what == needsNothing {
+		return nil
+	}
 	position, err := batch.Wait(ctx)
 	if err == nil && what != needsTree {
 		err = s.state.Map.AwaitIndex(ctx, position, what == needsStoreTotals)

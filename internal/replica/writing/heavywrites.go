@@ -21,7 +21,7 @@ var errOverShare = refusal.Overloaded.Because("this store sends reports faster t
 
 // Sender is a connection or stream that carries reports.
 type Sender struct {
-	framedserver.Sender
+	*framedserver.Sender
 	// Gateway says that it carries many stores' messages, and so is never paused.
 	Gateway bool
 	// store is who its last message was charged to.
@@ -52,7 +52,7 @@ type heavyCommand struct {
 }
 
 // submitReports is submit for a batch of reports. A refusal costs next to nothing.
-func (p *proposals) submitReports(from *Sender, payload []byte, to replier, ticket uint32) error {
+func (p *proposals) submitReports(from *Sender, payload []byte, to replier, ticket framedserver.Ticket) error {
 	id, a := framedserver.StoreOf(from.Caller, payload), asker{ticket: ticket, arrived: time.Now()}
 	// A short batch is soon screened, and then needs the lock only once.
 	if len(payload) > wire.WholeBatchBytes {

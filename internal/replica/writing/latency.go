@@ -26,6 +26,13 @@ func (h *histogram) observe(wait time.Duration, count int) {
 	h.sumMicros.Add(uint64(wait.Microseconds()) * uint64(count))
 }
 
+func (h *histogram) total() (count, sumMicros uint64) {
+	for i := range h.counts {
+		count += h.counts[i].Load()
+	}
+	return count, h.sumMicros.Load()
+}
+
 // Latency returns the waits of reports since the replica started, from arrival to answer, and their sum.
 func (s *Service) Latency() (buckets []*quarryv1.LatencyBucket, sumMicros uint64) {
 	h := &s.latency

@@ -35,7 +35,6 @@ type proposals struct {
 
 	state   *state.Machine
 	latency histogram
-	pacer   framedserver.Pacer
 	wake    func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
@@ -67,7 +66,7 @@ var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 type asker struct {
 	replier replier
-	ticket  uint32
+	ticket  framedserver.Ticket
 	arrived time.Time
 }
 
@@ -75,7 +74,7 @@ var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB 
 
 // submit queues a command other than reports, copying its payload. Unless it is refused, the
 // replier gets exactly one reply.
-func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket uint32) error {
+func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket framedserver.Ticket) error {
 	if p.bytes.Load() > 2*reportQueueBytes {
 		p.Overloads.Add(1)
 		return errOverloaded
@@ -180,7 +179,7 @@ func (p *proposals) answer(b *batch) {
 		p.latency.observe(now.Sub(a.arrived), b.results[i].Reports)
 		b.answered = append(b.answered, a.replier)
 	}
-	p.pacer.Flush(slices.Compact(b.answered))
+	framedserver.FlushAll(slices.Compact(b.answered))
 	clear(b.answered)
 	clear(b.askers)
 	clear(b.results)

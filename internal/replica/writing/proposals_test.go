@@ -22,9 +22,7 @@ func newTestProposals() *proposals {
 }
 
 func newTestSender() *Sender {
-	from := new(Sender)
-	from.Caller, from.Intake = security.Unchecked(), framedserver.NewIntake()
-	return from
+	return &Sender{Sender: &framedserver.Sender{Caller: security.Unchecked(), Intake: framedserver.NewIntake()}}
 }
 
 // batchOf returns full reports of one store, separate or as one split.
@@ -52,7 +50,7 @@ func TestAFloodIsRefusedToItsStoreAlone(t *testing.T) {
 	var futures []*future
 	submit := func(store uint64, count int) error {
 		f := newFuture()
-		err := p.submitReports(newTestSender(), batchOf(store, count, 100, false), f, 0)
+		err := p.submitReports(newTestSender(), batchOf(store, count, 100, false), f, framedserver.Ticket{})
 		if err == nil {
 			futures = append(futures, f)
 		}
@@ -64,7 +62,7 @@ func TestAFloodIsRefusedToItsStoreAlone(t *testing.T) {
 	require.ErrorIs(t, submit(1, 1), refusal.Overloaded)
 	require.NoError(t, submit(2, 1))
 	require.NoError(t, submit(3, region.MaxBatch))
-	require.NoError(t, p.submit(state.AllocateTimestamps, []byte{1}, newFuture(), 0))
+	require.NoError(t, p.submit(state.AllocateTimestamps, []byte{1}, newFuture(), framedserver.Ticket{}))
 
 	batches, bytes := takeAll(p)
 	require.Less(t, bytes, 300<<10, "only a little of the flood may be in the log")
@@ -82,17 +80,17 @@ func TestAFloodIsRefusedToItsStoreAlone(t *testing.T) {
 func TestOneConnectionHasOneShareWhomeverItNames(t *testing.T) {
 	p, from := newTestProposals(), newTestSender()
 	store := uint64(1)
-	for ; p.submitReports(from, batchOf(store, 100, 100, false), newFuture(), 0) == nil; store++ {
+	for ; p.submitReports(from, batchOf(store, 100, 100, false), newFuture(), framedserver.Ticket{}) == nil; store++ {
 		require.Less(t, store, uint64(500))
 	}
-	require.NoError(t, p.submitReports(newTestSender(), batchOf(store, 100, 100, false), newFuture(), 0))
+	require.NoError(t, p.submitReports(newTestSender(), batchOf(store, 100, 100, false), newFuture(), framedserver.Ticket{}))
 }
 
 func TestALongSplitIsOneEntryAndKeepsItsPlace(t *testing.T) {
 	p, from := newTestProposals(), newTestSender()
 	payloads := [][]byte{batchOf(1, 1, 10, false), batchOf(1, 1023, region.MaxKeyBytes, true)}
 	for _, payload := range payloads {
-		require.NoError(t, p.submitReports(from, payload, newFuture(), 0))
+		require.NoError(t, p.submitReports(from, payload, newFuture(), framedserver.Ticket{}))
 	}
 	batches, _ := takeAll(p)
 	require.Len(t, batches, len(payloads))
@@ -106,7 +104,7 @@ func TestASlicedMessageGetsOneAnswerWithEveryVerdict(t *testing.T) {
 	p, f := newTestProposals(), newFuture()
 	p.state = state.New(slog.New(slog.DiscardHandler))
 	defer p.state.Map.Close()
-	require.NoError(t, p.submitReports(newTestSender(), batchOf(1, 3000, 20, false), f, 0))
+	require.NoError(t, p.submitReports(newTestSender(), batchOf(1, 3000, 20, false), f, framedserver.Ticket{}))
 	batches, _ := takeAll(p)
 	require.Greater(t, len(batches), 4)
 	for i, b := range batches {
@@ -126,9 +124,9 @@ func TestAHeavyStoreIsPacedOnlyBesideLightOnes(t *testing.T) {
 			p := newTestProposals()
 			for range 1000 {
 				if beside {
-					require.NoError(t, p.submitReports(newTestSender(), batchOf(2, 1, 10, false), newFuture(), 0))
+					require.NoError(t, p.submitReports(newTestSender(), batchOf(2, 1, 10, false), newFuture(), framedserver.Ticket{}))
 				}
-				_ = p.submitReports(newTestSender(), flood, newFuture(), 0)
+				_ = p.submitReports(newTestSender(), flood, newFuture(), framedserver.Ticket{})
 				batches, bytes := takeAll(p)
 				for _, b := range batches {
 					p.release(b)
@@ -150,7 +148,7 @@ func TestManyStoresBacklogsShareEntries(t *testing.T) {
 	p := newTestProposals()
 	for range messages {
 		for store := range uint64(stores) {
-			require.NoError(t, p.submitReports(newTestSender(), batchOf(store+1, 30, 10, false), newFuture(), 0))
+			require.NoError(t, p.submitReports(newTestSender(), batchOf(store+1, 30, 10, false), newFuture(), framedserver.Ticket{}))
 		}
 	}
 	entries, commands := 0, 0

@@ -19,12 +19,13 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/transport/framedserver"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// streamBytes is how much of a stream's reports may be unanswered before it is no longer read. A
+// streamBytes and streamRequests are how much of a stream's reports may be unanswered before it is no longer read. A
 // refusal ends a stream, so one that is its store's only stream waits instead.
-const streamBytes = 1 << 20
+const streamBytes, streamRequests = 1 << 20, 64
 
 // reportStream is a gRPC report stream. One goroutine reads requests, and another sends the answers
 // in order. A request's ticket is its number.
@@ -38,7 +39,7 @@ type reportStream struct {
 	wake wake.Signal
 
 	mu    sync.Mutex
-	slots [ClientRequests]reportSlot
+	slots [streamRequests]reportSlot
 	sent  uint32
 	ended error
 }
@@ -56,7 +57,7 @@ var errStalled = refusal.Unavailable.Because("a long message was begun and not f
 func (s *Service) Report(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	r := &reportStream{service: s, stream: stream, room: semaphore.NewWeighted(streamBytes), wake: wake.NewSignal()}
-	r.sender.Caller, r.sender.Intake, r.sender.HangUp = security.PeerOf(ctx), s.Intake, func() { r.end(errStalled) }
+	r.sender.Sender = &framedserver.Sender{Caller: security.PeerOf(ctx), Intake: s.Intake, HangUp: func() { r.end(errStalled) }}
 	defer context.AfterFunc(ctx, func() { r.end(consensus.Refusal(ctx.Err())) })()
 	port.ExpectSmallMessages(ctx)
 	go r.receiveAll(ctx)
@@ -85,7 +86,7 @@ func (r *reportStream) nextAnswer() reportSlot {
 	const keptBodyBytes = 64
 	for ; ; <-r.wake {
 		r.mu.Lock()
-		slot := &r.slots[r.sent%ClientRequests]
+		slot := &r.slots[r.sent%streamRequests]
 		next, ended := *slot, r.ended
 		if next.answered {
 			r.sent, slot.answered = r.sent+1, false
@@ -103,11 +104,11 @@ func (r *reportStream) nextAnswer() reportSlot {
 	}
 }
 
-func (r *reportStream) Reply(ticket uint32, body []byte, err error) {
+func (r *reportStream) Reply(ticket framedserver.Ticket, body []byte, err error) {
 	r.mu.Lock()
-	slot := &r.slots[ticket%ClientRequests]
+	slot := &r.slots[ticket.ID%streamRequests]
 	slot.answered, slot.body, slot.err = true, append(slot.body[:0], body...), err
-	next := ticket == r.sent
+	next := ticket.ID == r.sent
 	r.mu.Unlock()
 	if next {
 		r.wake.Raise()
@@ -125,8 +126,8 @@ func (*reportStream) Flush() {}
 
 // receiveAll gives the error that ends it, which is io.EOF if all is well, as the last answer.
 func (r *reportStream) receiveAll(ctx context.Context) {
-	const slotWeight = streamBytes / ClientRequests
-	for ticket := uint32(0); r.room.Acquire(ctx, slotWeight) == nil; ticket++ {
+	const slotWeight = streamBytes / streamRequests
+	for ticket := (framedserver.Ticket{}); r.room.Acquire(ctx, slotWeight) == nil; ticket.ID++ {
 		length, err := port.NextLength(r.stream)
 		weight := min(max(length, slotWeight), streamBytes)
 		switch {
@@ -150,7 +151,7 @@ func (r *reportStream) receiveAll(ctx context.Context) {
 
 var reportPayloads = sync.Pool{New: func() any { return new([]byte) }}
 
-func (r *reportStream) receive(ctx context.Context, ticket uint32, length, weight int) error {
+func (r *reportStream) receive(ctx context.Context, ticket framedserver.Ticket, length, weight int) error {
 	release, err := r.sender.Admit(ctx, length)
 	if err != nil {
 		return err
@@ -174,7 +175,7 @@ func (r *reportStream) receive(ctx context.Context, ticket uint32, length, weigh
 		return refusal.Invalid.If(err)
 	}
 	r.mu.Lock()
-	slot := &r.slots[ticket%ClientRequests]
+	slot := &r.slots[ticket.ID%streamRequests]
 	slot.pieces, slot.weight = pieces, weight
 	r.mu.Unlock()
 	return r.service.ProposeReports(&r.sender, payload, r, ticket)

@@ -7,10 +7,10 @@ package writing
 import (
 	"bytes"
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
@@ -18,14 +18,12 @@ import (
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
 
-// ClientRequests is how many of a connection's writes may await their answer. Past that it is not read.
-const ClientRequests = 64
-
 // Service is one replica's.
 type Service struct {
 	proposals
 	Intake *framedserver.Intake
 	node   *consensus.Node
+	trips  trips
 }
 
 // New returns the Service that applies the log to machine.
@@ -35,15 +33,13 @@ func New(machine *state.Machine) *Service {
 
 // Bind names the node whose application s is.
 func (s *Service) Bind(node *consensus.Node) {
-	s.node, s.wake = node, node.Wake
+	// What arrives in one sweep shares an entry.
+	s.node, s.wake = node, poll.Main.NewTimer(node.Wake).AfterSweep
 	s.version = func() state.Version { return max(state.Version(node.AgreedVersion()), s.state.Version()) }
 }
 
-// Pace returns how long stores should hold a heartbeat for others to share its message.
-func (s *Service) Pace() time.Duration { return s.pacer.Pace() }
-
 // Propose sends a command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
-func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket uint32) error {
+func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
 	if len(payload) > framedserver.LargeBytes {
 		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
 	}
@@ -73,7 +69,7 @@ func (s *Service) mayPropose(kind state.Kind) error {
 
 // ProposeReports is Propose for a batch of reports, of which only the caller's own reach the log.
 // Those are judged when they are applied.
-func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.Replier, ticket uint32) error {
+func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
 	if err := s.mayPropose(state.Reports); err != nil {
 		return err
 	}
@@ -88,7 +84,7 @@ func (s *Service) SkipAheadIfForced() error {
 	if term == 0 || term <= s.state.SkippedTerm() || !state.SkipAhead.KnownAt(s.version()) {
 		return nil
 	}
-	return s.Propose(state.SkipAhead, wire.AppendUints(nil, term), newFuture(), 0)
+	return s.Propose(state.SkipAhead, wire.AppendUints(nil, term), newFuture(), framedserver.Ticket{})
 }
 
 // future is a Replier for a caller that waits.
@@ -99,7 +95,7 @@ type future struct {
 
 func newFuture() *future { return &future{done: make(chan error, 1)} }
 
-func (f *future) Reply(_ uint32, body []byte, err error) {
+func (f *future) Reply(_ framedserver.Ticket, body []byte, err error) {
 	f.body = bytes.Clone(body)
 	f.done <- err
 }
@@ -118,7 +114,7 @@ func (f *future) wait(ctx context.Context) ([]byte, error) {
 // Write runs one command and waits for its result.
 func (s *Service) Write(ctx context.Context, kind state.Kind, payload []byte) ([]byte, error) {
 	f := newFuture()
-	if err := s.Propose(kind, payload, f, 0); err != nil {
+	if err := s.Propose(kind, payload, f, framedserver.Ticket{}); err != nil {
 		return nil, err
 	}
 	return f.wait(ctx)

@@ -200,7 +200,6 @@ func TestARoundThatWasDescheduledDoesNotStopItsLaneForLong(t *testing.T) {
 func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 	const clients, jobsEach = 100, 1000
 	var rounds, turns int
-	var blocked time.Duration
 	b := New(limits, func(round []*Job) time.Duration {
 		rounds++
 		for i, job := range round {
@@ -208,7 +207,7 @@ func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 				turns++
 			}
 		}
-		return blocked
+		return 0
 	})
 	b.SetShares(1, 1)
 	var accounts []*Client
@@ -224,17 +223,13 @@ func TestWaitingJobsOfManyClientsShareRounds(t *testing.T) {
 		}
 		rounds, turns = 0, 0
 		done.Add(len(jobs))
-		b.Add(jobs)
+		go b.Work(jobs)
 		done.Wait()
 	}
 	offer(1)
 	require.Less(t, rounds, clients/10)
 	offer(jobsEach)
 	require.Less(t, turns, clients*jobsEach/50, "a client that has fallen behind gets many answers in a write")
-	prompt := rounds
-	blocked = 5 * time.Millisecond
-	offer(jobsEach)
-	require.Less(t, rounds, prompt/5, "rounds that wait for a lock do more at once")
 }
 
 func TestWaitingJobsCountAsTheirConnectionsMemory(t *testing.T) {
@@ -247,7 +242,7 @@ func TestWaitingJobsCountAsTheirConnectionsMemory(t *testing.T) {
 			for range count {
 				jobs = append(jobs, &Job{Client: ClientOf(greedy), Bytes: 1 << 10, Done: func() {}})
 			}
-			r.Add(jobs)
+			r.Work(jobs)
 			synctest.Wait()
 		}
 		for range 10 {

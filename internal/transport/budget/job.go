@@ -30,7 +30,7 @@ type Job struct {
 // weight is about how many microseconds the job takes.
 func (j *Job) weight() int {
 	if j.Large {
-		return longestRound
+		return 2 * workerWeight
 	}
 	return jobWeight + j.Keys + int(j.Outside.Microseconds())
 }
@@ -42,13 +42,22 @@ func (j *Job) queue() *queue {
 	return &j.Client.queues[small]
 }
 
-// Add queues jobs, which wait for as long as it takes. The caller must bound their number.
-func (b *Budget) Add(jobs []*Job) {
+// Work queues jobs, which wait for as long as it takes. The caller must bound their number, and may be
+// made a worker for as long as there are small jobs, which saves waking one.
+func (b *Budget) Work(jobs []*Job) {
 	b.mu.Lock()
-	defer b.unlock()
 	now := time.Now()
 	for _, job := range jobs {
 		job.queue().push(job, now)
+	}
+	l := &b.lanes[small]
+	works := b.wantsWorker(l)
+	if works {
+		l.workers++
+	}
+	b.unlock()
+	if works {
+		b.runWorker(l)
 	}
 }
 

@@ -17,9 +17,8 @@ const (
 	mostWorkers = 8
 	// A job weighs jobWeight and one more for each key, and the write to each client writeWeight.
 	jobWeight, writeWeight = 1, 10
-	// A client's turn ends at turnWeight, and so does a round, unless the last one waited longer than
-	// that for a lock. It then takes as much as is worth such a wait, up to longestRound.
-	turnWeight, longestRound = 256, 2048
+	// A client's turn ends at turnWeight, and so does a round. A lane gets a worker for each workerWeight that waits.
+	turnWeight, workerWeight = 256, 1024
 	// A lane rests once it is burst ahead of its share. A round that would put it further ahead than
 	// longestDebt was descheduled.
 	burst, longestDebt = time.Millisecond, 400 * time.Millisecond
@@ -38,8 +37,6 @@ type lane struct {
 	jobs, weight int
 	workers      int
 	spent        bucket.Bucket
-	// blocked is how long the last round waited for locks.
-	blocked time.Duration
 	// virtualTime is the start tag of the latest round.
 	virtualTime time.Duration
 	// light holds the clients with jobs that go first, and heavy the others.
@@ -60,10 +57,14 @@ func (b *Budget) hasWork(l *lane) bool {
 
 func (l *lane) backlog() int { return l.weight + l.clients()*writeWeight }
 
-// unlock releases b.mu, and gives each lane a worker for each round that waits, as far as it has slots.
+func (b *Budget) wantsWorker(l *lane) bool {
+	return l.workers < l.slots() && l.backlog() > l.workers*workerWeight && b.hasWork(l)
+}
+
+// unlock releases b.mu, and gives each lane the workers that it wants.
 func (b *Budget) unlock() {
 	for i := range b.lanes {
-		if l := &b.lanes[i]; l.workers < l.slots() && l.backlog() > l.workers*turnWeight && b.hasWork(l) {
+		if l := &b.lanes[i]; b.wantsWorker(l) {
 			// Waking a thread takes too long to do with the lock held. The new worker starts the next.
 			l.workers++
 			defer func() { go b.runWorker(l) }()
@@ -125,7 +126,6 @@ func (b *Budget) runRound(l *lane, r *round) {
 	worked := time.Since(began)
 	b.mu.Lock()
 
-	l.blocked = blocked
 	total := max(worked-blocked, 0)
 	for _, c := range r.charges {
 		c.queue.used += worked*time.Duration(c.weight)/time.Duration(weight) + c.outside
@@ -140,10 +140,10 @@ func (b *Budget) runRound(l *lane, r *round) {
 // from the lane, and put back when it has.
 func (r *round) take(l *lane, now time.Time) (weight int) {
 	r.jobs, r.charges = r.jobs[:0], r.charges[:0]
-	for most := min(max(int(l.blocked.Microseconds()), turnWeight), longestRound); weight < most && l.clients() > 0; {
+	for weight < turnWeight && l.clients() > 0 {
 		// Light clients' turns are the dearest for each answer, so they must not take all that the others would get.
 		from := &l.heavy
-		if len(l.heavy) == 0 || len(l.light) > 0 && weight < most/2 {
+		if len(l.heavy) == 0 || len(l.light) > 0 && weight < turnWeight/2 {
 			from = &l.light
 		}
 		q := heap.Pop(from).(*queue)

@@ -1,8 +1,6 @@
 package framedserver
 
 import (
-	"context"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
@@ -19,25 +17,21 @@ var operations = [...]string{
 	wire.OpScan:       quarryv1.MapService_Scan_FullMethodName,
 	wire.OpSize:       quarryv1.MapService_Size_FullMethodName,
 	wire.OpGateway:    security.OpGateway,
+	wire.OpTrip:       quarryv1.MapService_Report_FullMethodName,
 }
 
 // Guard knows what the caller on one connection may do.
-type Guard struct {
-	Caller security.Identity
-	denied [len(operations)]error
-}
+type Guard struct{ denied [len(operations)]error }
 
-// NewGuard returns the Guard of the connection whose handler was given ctx.
-func NewGuard(ctx context.Context) *Guard {
-	g := &Guard{Caller: security.PeerOf(ctx)}
+func newGuard(caller security.Identity) (g Guard) {
 	for op := wire.OpStatus; int(op) < len(operations); op++ {
-		g.denied[op] = g.Caller.May(operations[op])
+		g.denied[op] = caller.May(operations[op])
 	}
 	return g
 }
 
-// Admit says why the caller may not use op, if it may not.
-func (g *Guard) Admit(op wire.Op) error {
+// Allow says why the caller may not use op, if it may not.
+func (g *Guard) Allow(op wire.Op) error {
 	if op < wire.OpHello || int(op) >= len(g.denied) {
 		return refusal.Invalid.Because("this version of Quarry has no operation %d", op)
 	}

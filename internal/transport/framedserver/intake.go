@@ -80,9 +80,11 @@ func (s *Sender) Refused(store uint64, length int) {
 	s.pausedUntil.Store(new(s.Intake.charge(store, length)))
 }
 
+func (s *Sender) paused() bool { return s.pausedUntil.Load() != nil }
+
 // Pause waits until the next batch may be read, or ctx ends.
 func (s *Sender) Pause(ctx context.Context) {
-	if s.pausedUntil.Load() != nil {
+	if s.paused() {
 		wake.Sleep(ctx, time.Until(*s.pausedUntil.Swap(nil)))
 	}
 }
@@ -104,7 +106,7 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	stalled := time.AfterFunc(readPatience+time.Duration(size)*time.Second/slowestRate, s.HangUp)
 	return func() {
 		stalled.Stop()
-		if s.pausedUntil.Load() == nil {
+		if !s.paused() {
 			room.Release(size)
 		} else {
 			time.AfterFunc(readingTime(length), func() { room.Release(size) })

@@ -14,7 +14,7 @@ import (
 // Replier receives the answer to a request. Answers may come in any order, and several at once.
 // Others wait meanwhile, so it must not block, and the body is only lent.
 type Replier interface {
-	Reply(ticket uint32, body []byte, err error)
+	Reply(ticket Ticket, body []byte, err error)
 	// Flush must follow, soon. Answers that are given before it share a write.
 	Flush()
 }
@@ -121,7 +121,7 @@ type screened struct {
 	refused []wire.Exception
 }
 
-func (s *screened) Reply(ticket uint32, body []byte, err error) {
+func (s *screened) Reply(ticket Ticket, body []byte, err error) {
 	if err == nil {
 		body, err = s.merge(body)
 	}

@@ -13,7 +13,7 @@ import (
 
 type recorded struct{ body []byte }
 
-func (r *recorded) Reply(_ uint32, body []byte, _ error) { r.body = body }
+func (r *recorded) Reply(_ Ticket, body []byte, _ error) { r.body = body }
 
 // batchOf encodes groups of reports, given by their leaders. IDs count from 1.
 func batchOf(groups ...[]uint64) []byte {
@@ -42,7 +42,7 @@ func TestADeniedReportIsTakenOutAndAnsweredAlone(t *testing.T) {
 		require.Equal(t, want, [2]uint64{batch.Reports[i].ID, batch.Reports[i].Leader})
 	}
 
-	replier.Reply(0, wire.AppendException(wire.AppendUints(nil, 42), &wire.Exception{Index: 1, Verdict: region.SendInFull}), nil)
+	replier.Reply(Ticket{}, wire.AppendException(wire.AppendUints(nil, 42), &wire.Exception{Index: 1, Verdict: region.SendInFull}), nil)
 	position, exceptions, err := wire.DecodeVerdicts(to.body, 6)
 	require.NoError(t, err)
 	require.EqualValues(t, 42, position)

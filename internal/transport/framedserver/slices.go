@@ -79,7 +79,7 @@ type slice struct {
 	first, count int
 }
 
-func (s *slice) Reply(ticket uint32, body []byte, err error) {
+func (s *slice) Reply(ticket Ticket, body []byte, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {

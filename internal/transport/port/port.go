@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"quarry.example/quarry/internal/transport/accept"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/region"
 )
 
@@ -50,7 +51,7 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 	if err != nil {
 		return nil, err
 	}
-	listener.Wrap = func(conn *net.TCPConn) net.Conn { return &Socket{TCPConn: conn} }
+	listener.Wrap = func(conn *net.TCPConn) net.Conn { return &Socket{Socket: poll.Socket{TCPConn: conn}} }
 	defaults := []grpc.ServerOption{
 		grpc.Creds(handshakeDone{}),
 		grpc.ChainUnaryInterceptor(guardUnary),

@@ -1,14 +1,13 @@
 package port
 
 import (
-	"bytes"
 	"io"
-	"math/rand/v2"
 	"net"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/transport/poll"
 )
 
 func socketPair(t *testing.T) (*Socket, net.Conn) {
@@ -20,26 +19,7 @@ func socketPair(t *testing.T) (*Socket, net.Conn) {
 	accepted, err := listener.AcceptTCP()
 	require.NoError(t, err)
 	t.Cleanup(func() { _, _ = client.Close(), accepted.Close() })
-	return &Socket{TCPConn: accepted}, client
-}
-
-func TestWritesToAClientThatDoesNotReadAreKeptInOrder(t *testing.T) {
-	socket, client := socketPair(t)
-	var owed atomic.Int64
-	socket.NeverWait(func(bytes int) { owed.Add(int64(bytes)) })
-	random := rand.NewChaCha8([32]byte{})
-	var want bytes.Buffer
-	for piece := make([]byte, 70_001); owed.Load() < 4<<20; {
-		_, _ = random.Read(piece)
-		_, err := io.MultiWriter(socket, &want).Write(piece)
-		require.NoError(t, err)
-	}
-	got := make([]byte, want.Len())
-	_, err := io.ReadFull(client, got)
-	require.NoError(t, err)
-	require.True(t, bytes.Equal(want.Bytes(), got))
-	require.NoError(t, socket.Drained(t.Context()))
-	require.Zero(t, owed.Load())
+	return &Socket{Socket: poll.Socket{TCPConn: accepted}}, client
 }
 
 // TLS reads a backlog in pieces that are no longer than its records.

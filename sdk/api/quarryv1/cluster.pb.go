@@ -297,10 +297,8 @@ type StatusResponse struct {
 	// after every member has been upgraded raises the one to the other, and there is no way back.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
-	// How long this replica asks stores to hold a heartbeat for others to share its message, and the
-	// longest that one of its gateways asks for on the way here. Each rises from 3 to 10 ms with the load.
-	PaceMicros        uint32 `protobuf:"varint,52,opt,name=pace_micros,json=paceMicros,proto3" json:"pace_micros,omitempty"`
-	GatewayPaceMicros uint32 `protobuf:"varint,53,opt,name=gateway_pace_micros,json=gatewayPaceMicros,proto3" json:"gateway_pace_micros,omitempty"`
+	// How much of the median store's round trip has lately been spent outside this replica: on the network and in gateways.
+	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -573,16 +571,9 @@ func (x *StatusResponse) GetNewestVersion() uint32 {
 	return 0
 }
 
-func (x *StatusResponse) GetPaceMicros() uint32 {
+func (x *StatusResponse) GetNetworkWaitMicros() uint32 {
 	if x != nil {
-		return x.PaceMicros
-	}
-	return 0
-}
-
-func (x *StatusResponse) GetGatewayPaceMicros() uint32 {
-	if x != nil {
-		return x.GatewayPaceMicros
+		return x.NetworkWaitMicros
 	}
 	return 0
 }
@@ -1114,7 +1105,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xc1\t\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xac\t\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1152,10 +1143,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fdeparted_ids\x18\x1a \x01(\x04R\vdepartedIds\x12(\n" +
 	"\x10map_memory_bytes\x18\x1b \x01(\x04R\x0emapMemoryBytes\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12\x1f\n" +
-	"\vpace_micros\x184 \x01(\rR\n" +
-	"paceMicros\x12.\n" +
-	"\x13gateway_pace_micros\x185 \x01(\rR\x11gatewayPaceMicros\"+\n" +
+	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12.\n" +
+	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicrosJ\x04\b4\x105J\x04\b5\x106\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +

@@ -5,6 +5,7 @@
 package dial
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
@@ -57,16 +59,23 @@ func CheckEndpoints(endpoints []string) error {
 
 // Framed connects to a server and selects one of its framed protocols.
 func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server security.Server, protocol string) (net.Conn, error) {
-	dial := new(net.Dialer).DialContext
-	if tlsConfig != nil {
-		dial = (&tls.Dialer{Config: security.Expect(tlsConfig, server)}).DialContext
-	}
-	conn, err := dial(ctx, "tcp", address)
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := io.WriteString(conn, protocol); err != nil {
-		_ = conn.Close()
+	var conn net.Conn = &poll.Socket{TCPConn: raw.(*net.TCPConn)}
+	if tlsConfig != nil {
+		config := security.Expect(tlsConfig, server)
+		host, _, _ := net.SplitHostPort(address) // It has been dialled.
+		config.ServerName = cmp.Or(config.ServerName, host)
+		secured := tls.Client(conn, config)
+		conn, err = secured, secured.HandshakeContext(ctx)
+	}
+	if err == nil {
+		_, err = io.WriteString(conn, protocol)
+	}
+	if err != nil {
+		_ = raw.Close()
 		return nil, err
 	}
 	return conn, nil

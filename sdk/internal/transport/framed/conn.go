@@ -13,18 +13,14 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-const (
-	// DeadAfter is the longest that a connection may owe an answer, and give none, before it should be given up.
-	DeadAfter = 10 * time.Second
-	// inlineBytes is how much may be unanswered for a caller to write the socket itself. That
-	// saves waking a goroutine, and so little fits in any socket's buffer without blocking.
-	inlineBytes = 16 << 10
-)
+// DeadAfter is the longest that a connection may owe an answer, and give none, before it should be given up.
+const DeadAfter = 10 * time.Second
 
 // Target is a replica, and the way to it.
 type Target struct {
@@ -46,9 +42,7 @@ func (t Target) String() string {
 type Options struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// Gap, if set, gives the least time between two writes. Requests that come meanwhile share the second.
-	Gap func() time.Duration
-	// AfterAnswers, if set, is called after the answers that arrived together, on their goroutine.
+	// AfterAnswers, if set, is called after the answers that arrived together, in place of Flush.
 	AfterAnswers func()
 }
 
@@ -63,30 +57,24 @@ type Conn struct {
 	Target  Target
 	options Options
 	cancel  context.CancelFunc
-	pace    atomic.Int64
 	pinging atomic.Bool
+	// writes counts the messages that have been written.
+	writes atomic.Uint64
 
-	mu     sync.Mutex
-	socket net.Conn
-	err    error
-	out    []byte
-	spare  []byte
-	// writing says that out will be written without another Flush.
-	writing   bool
-	nextID    uint32
-	pending   map[uint32]request
-	owedBytes int
-}
-
-type request struct {
-	exchange Exchange
-	bytes    int
+	mu sync.Mutex
+	// socket is nil until the connection is made, and held says that a flush is about to follow.
+	socket  net.Conn
+	held    bool
+	err     error
+	out     []byte
+	nextID  uint32
+	pending map[uint32]Exchange
 }
 
 // Dial returns at once. Requests queue until the connection is made.
 func Dial(life context.Context, to Target, options Options) *Conn {
 	ctx, cancel := context.WithCancel(life)
-	c := &Conn{Target: to, options: options, cancel: cancel, pending: map[uint32]request{}, writing: true}
+	c := &Conn{Target: to, options: options, cancel: cancel, pending: map[uint32]Exchange{}}
 	c.out = wire.AppendFrame(nil, 0, wire.OpHello, wire.AppendUints(nil, to.ClusterID, to.ID))
 	go func() {
 		err := c.run(ctx)
@@ -107,120 +95,89 @@ func (c *Conn) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	polled := poll.SocketOf(socket)
+	context.AfterFunc(ctx, func() { _ = polled.Close() })
+	if err := polled.Adopt(poll.Main, func(int) {}); err != nil {
+		return err
+	}
 	c.mu.Lock()
 	c.socket = socket
 	c.mu.Unlock()
-	go c.writeAll()
+	c.Flush()
 
 	reader := wire.NewFrameReader(socket)
 	var waiting []Exchange
-	for {
+	return polled.Lend(func() error {
 		frames, err := reader.Next()
-		if err != nil {
-			return err
+		if err == nil {
+			waiting = c.deliver(frames, waiting[:0])
 		}
-		waiting = c.deliver(frames, waiting[:0])
-	}
+		return err
+	})
 }
 
-// deliver hands out answers that arrived together. The requests that they lead to share a write.
+// deliver hands out answers that arrived together. The requests that they lead to share a message.
 func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
-	if c.options.AfterAnswers != nil {
-		defer c.options.AfterAnswers()
-	}
 	c.mu.Lock()
 	for _, frame := range frames {
-		if frame.Op == wire.OpPace {
-			d := wire.Decode(frame.Body)
-			c.pace.Store(int64(d.Uint()))
-			waiting = append(waiting, nil)
-			continue
-		}
-		r := c.pending[frame.ID]
+		waiting = append(waiting, c.pending[frame.ID])
 		delete(c.pending, frame.ID)
-		waiting, c.owedBytes = append(waiting, r.exchange), c.owedBytes-r.bytes
 	}
-	held := len(frames) > 1 && !c.writing && c.options.Gap == nil
-	c.writing = c.writing || held
+	c.held = c.options.AfterAnswers == nil
 	c.mu.Unlock()
 	for i, frame := range frames {
 		if waiting[i] != nil {
 			waiting[i].Answered(c, frame.Body, frame.Err())
 		}
 	}
-	if held {
-		c.mu.Lock()
-		c.startWrite()
-	}
 	clear(waiting)
+	if c.options.AfterAnswers != nil {
+		c.options.AfterAnswers()
+		return waiting
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.held = false
+	c.write()
 	return waiting
 }
 
-// Pace returns how long the server last asked heartbeats to wait for others, or 0 if it has not.
-func (c *Conn) Pace() time.Duration { return time.Duration(c.pace.Load()) * time.Microsecond }
-
-// Queue copies a request, for Flush to write. If the connection has failed it returns why, and e hears nothing.
-func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) error {
+// Queue copies a request, for Flush to write, and returns the number of the message that it will be in.
+// If the connection has failed it returns why, and e hears nothing.
+func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) (message uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.err == nil {
 		// IDs wrap within a day, and a watch can wait for longer. No request has ID 0.
-		for c.nextID++; c.nextID == 0 || c.pending[c.nextID].exchange != nil; {
+		for c.nextID++; c.nextID == 0 || c.pending[c.nextID] != nil; {
 			c.nextID++
 		}
-		c.pending[c.nextID] = request{exchange: e, bytes: wire.HeaderBytes + len(body)}
-		c.out, c.owedBytes = wire.AppendFrame(c.out, c.nextID, op, body), c.owedBytes+wire.HeaderBytes+len(body)
+		c.pending[c.nextID], c.out = e, wire.AppendFrame(c.out, c.nextID, op, body)
 	}
-	return c.err
+	return c.writes.Load() + 1, c.err
 }
 
-// Flush has what is queued written, and does not wait for the network.
+// Written returns the number of the last message that was written.
+func (c *Conn) Written() uint64 { return c.writes.Load() }
+
+// Flush writes what is queued as one message. It does not wait for the network.
 func (c *Conn) Flush() {
-	if c.mu.Lock(); c.writing {
-		c.mu.Unlock()
-	} else {
-		c.startWrite()
-	}
-}
-
-// startWrite releases c.mu.
-func (c *Conn) startWrite() {
-	defer c.mu.Unlock()
-	c.writing = len(c.out) > 0
-	if c.writing && c.owedBytes <= inlineBytes && c.options.Gap == nil {
-		c.writeOnce()
-	}
-	if c.writing {
-		go c.writeAll()
-	}
-}
-
-func (c *Conn) writeAll() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for more := true; more; more = c.writing {
-		c.writeOnce()
-	}
+	c.write()
 }
 
-// writeOnce writes what is queued and waits out the gap, releasing c.mu meanwhile. It leaves
-// c.writing set if more has come. A failed write needs no handling: the reader fails too.
-func (c *Conn) writeOnce() {
-	out := c.out
-	c.out, c.spare = c.spare, nil
-	c.mu.Unlock()
-	_, _ = c.socket.Write(out)
-	if c.options.Gap != nil {
-		time.Sleep(c.options.Gap())
+func (c *Conn) write() {
+	if c.socket != nil && !c.held && len(c.out) > 0 {
+		c.writes.Add(1)
+		_, _ = c.socket.Write(c.out) // A failed write needs no handling: the next read fails too.
+		c.out = wire.Recycle(c.out)
 	}
-	c.mu.Lock()
-	c.spare, c.writing = wire.Recycle(out), len(c.out) > 0
 }
 
 // Send is Queue and Flush. If the connection has failed, e hears of it before Send returns.
 func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
-	if err := c.Queue(op, body, e); err != nil {
+	if _, err := c.Queue(op, body, e); err != nil {
 		e.Answered(c, nil, err)
 	} else {
 		c.Flush()
@@ -274,7 +231,7 @@ func (c *Conn) Fail(err error) {
 	c.mu.Unlock()
 	c.cancel()
 	for _, id := range slices.Sorted(maps.Keys(pending)) {
-		pending[id].exchange.Answered(c, nil, err)
+		pending[id].Answered(c, nil, err)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"quarry.example/quarry/internal/spoil"
@@ -41,8 +42,8 @@ const (
 	OpLookup               // queries; spans
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
-	OpGateway              // where clients reach the gateway that sends it, a space and its pace in decimal microseconds; a protobuf StatusResponse
-	OpPace                 // none; unasked, how many microseconds a heartbeat should wait for others
+	OpGateway              // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
+	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; empty
 )
 
 // GatewayPeriod is how often a gateway sends OpGateway to each replica.
@@ -124,10 +125,12 @@ func NewFrameReader(from io.Reader) *FrameReader {
 
 // Next waits for a frame and returns it with all others that have arrived, so that they can be
 // handled together. They are valid until the next call.
-func (r *FrameReader) Next() ([]Frame, error) {
+func (r *FrameReader) Next() ([]Frame, error) { return r.some(math.MaxInt) }
+
+func (r *FrameReader) some(most int) ([]Frame, error) {
 	r.forget()
 	for {
-		need, err := r.split()
+		need, err := r.split(most)
 		if len(r.frames) > 0 || err != nil {
 			return r.frames, err
 		}
@@ -136,6 +139,18 @@ func (r *FrameReader) Next() ([]Frame, error) {
 		}
 	}
 }
+
+// One is Next for a single frame.
+func (r *FrameReader) One() (Frame, error) {
+	frames, err := r.some(1)
+	if err != nil {
+		return Frame{}, err
+	}
+	return frames[0], nil
+}
+
+// Buffered reports whether any more than the frames returned has been read.
+func (r *FrameReader) Buffered() bool { return len(r.unread) > 0 }
 
 // Peek waits for the header of the next frame, and returns its op and the length of its body. Like
 // Next, it ends the validity of earlier frames.
@@ -166,9 +181,9 @@ func (r *FrameReader) forget() {
 	r.frames = r.frames[:0]
 }
 
-// split moves every whole frame to r.frames, and returns the length of the one after them.
-func (r *FrameReader) split() (need int, err error) {
-	for len(r.unread) >= HeaderBytes {
+// split moves whole frames to r.frames, and returns the length of the one after them.
+func (r *FrameReader) split(most int) (need int, err error) {
+	for len(r.unread) >= HeaderBytes && len(r.frames) < most {
 		length := binary.LittleEndian.Uint32(r.unread)
 		if length > region.MaxMessageBytes {
 			return 0, fmt.Errorf("a message of %d bytes is past the limit of %d", length, region.MaxMessageBytes)

@@ -1,0 +1,208 @@
+package framedserver
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"quarry.example/quarry/internal/transport/poll"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/transport/buffers"
+)
+
+const (
+	// BriefBytes is the longest request that is handled on a loop.
+	BriefBytes = 16 << 10
+	// WriteOverhead is added to the length of each write that awaits its answer, which bounds their number too.
+	WriteOverhead = 1 << 10
+)
+
+// A connection has credit in bytes for each kind of request, and is not read while it has used either up.
+const reads, writes = 0, 1
+
+// clientCredit is more than the Go client leaves unanswered, so its pings are always read. gatewayCredit is
+// more than a gateway does, since many clients share its connection.
+var clientCredit, gatewayCredit = [2]int64{2*wire.ReadWindow + 4<<10, StoreBytes}, [2]int64{64 << 20, 64 << 20}
+
+// Ticket names a request that awaits its answer.
+type Ticket struct {
+	ID uint32
+	// weight is what it has taken of the connection's credit of one kind.
+	weight int32
+	kind   uint8
+}
+
+// Handler handles one connection's requests, one at a time.
+type Handler interface {
+	// AwaitRoom waits until a request of over BriefBytes may be received. Its room lasts until it has been handled.
+	AwaitRoom(ctx context.Context, op wire.Op, length int) (release func(), err error)
+	// Handle must see to it that the request gets one Reply, or else return an error, which ends the connection.
+	// It may wait only if the request is longer than BriefBytes. The frame is only lent.
+	Handle(ctx context.Context, frame wire.Frame, ticket Ticket) error
+}
+
+// Conn is one client's connection. Its requests are read and handled by a loop, and by its own goroutine
+// only when one has to wait. Whoever gives an answer also writes it, and a slow client never holds that up.
+type Conn struct {
+	Guard
+	Sender
+	// ClusterID and ReplicaID are whom the client means to reach.
+	ClusterID, ReplicaID uint64
+	// Writes says that it has carried a write.
+	Writes bool
+
+	conn       net.Conn
+	socket     *poll.Socket
+	reader     *wire.FrameReader
+	credit     *[2]int64
+	unanswered [2]atomic.Int64
+	answered   wake.Signal
+
+	mu  sync.Mutex
+	out *[]byte
+}
+
+// NewConn returns the Conn of a connection that a port accepted, whose handler was given ctx. It starts
+// on loop, and moves to the main one with its first write. owe is as for poll.Socket.Adopt.
+func NewConn(ctx context.Context, conn net.Conn, intake *Intake, loop *poll.Loop, owe func(bytes int)) (*Conn, error) {
+	c := &Conn{
+		Guard: newGuard(security.PeerOf(ctx)), conn: conn, socket: poll.SocketOf(conn), reader: wire.NewFrameReader(conn),
+		credit: &clientCredit, answered: wake.NewSignal(),
+	}
+	c.Caller, c.Intake, c.HangUp = security.PeerOf(ctx), intake, func() { _ = c.socket.Close() }
+	c.reader.BacklogBytes = BriefBytes
+	return c, c.socket.Adopt(loop, owe)
+}
+
+// CarriesOthers gives the connection a gateway's credit. Only its Handler may call it.
+func (c *Conn) CarriesOthers() { c.credit = &gatewayCredit }
+
+// UnansweredReads returns how much of its credit for reads is in use.
+func (c *Conn) UnansweredReads() int64 { return c.unanswered[reads].Load() }
+
+func kindOf(op wire.Op) uint8 {
+	if op == wire.OpReport || op == wire.OpIDs || op == wire.OpTimestamps || op == wire.OpGateway {
+		return writes
+	}
+	return reads
+}
+
+var errMustWait = errors.New("the next request must wait")
+
+// Serve handles requests until the connection or ctx ends.
+func (c *Conn) Serve(ctx context.Context, h Handler) {
+	step := func() error {
+		op, length, err := c.reader.Peek()
+		if err == nil && (length > BriefBytes || !c.hasCredit(op) || c.socket.Backlogged() || c.paused() || c.beginsToWrite(op)) {
+			err = errMustWait
+		}
+		if err == nil {
+			err = c.handleNext(ctx, h)
+		}
+		if err != nil || !c.reader.Buffered() {
+			c.Flush()
+		}
+		return err
+	}
+	for err := error(nil); err == nil && errors.Is(c.socket.Lend(step), errMustWait); {
+		err = c.awaitNext(ctx, h)
+	}
+}
+
+func (c *Conn) hasCredit(op wire.Op) bool {
+	return c.unanswered[kindOf(op)].Load() < c.credit[kindOf(op)]
+}
+
+func (c *Conn) beginsToWrite(op wire.Op) bool {
+	return !c.Writes && kindOf(op) == writes && c.Allow(op) == nil
+}
+
+// awaitNext waits until the next request may be handled, and handles it if it is long.
+func (c *Conn) awaitNext(ctx context.Context, h Handler) error {
+	op, length, _ := c.reader.Peek() // It has been read.
+	if c.beginsToWrite(op) {
+		c.Writes = true
+		c.socket.Move(poll.Main)
+	}
+	for !c.hasCredit(op) && ctx.Err() == nil {
+		select {
+		case <-c.answered:
+		case <-ctx.Done():
+		}
+	}
+	c.Pause(ctx)
+	if err := c.socket.Drained(ctx); err != nil || length <= BriefBytes {
+		return err
+	}
+	release, err := h.AwaitRoom(ctx, op, length)
+	if err != nil {
+		return err
+	}
+	defer c.Flush()
+	defer release()
+	if length > ShortBytes {
+		defer c.reader.Shrink()
+	}
+	return c.handleNext(ctx, h)
+}
+
+func (c *Conn) handleNext(ctx context.Context, h Handler) error {
+	frame, err := c.reader.One()
+	if err != nil {
+		return err
+	}
+	if frame.Op == wire.OpHello {
+		d := wire.Decode(frame.Body)
+		c.ClusterID, c.ReplicaID = d.Uint(), d.Uint()
+		return nil
+	}
+	ticket := Ticket{ID: frame.ID, kind: kindOf(frame.Op), weight: int32(wire.ReadWeight(len(frame.Body)))}
+	if ticket.kind == writes {
+		ticket.weight = int32(len(frame.Body) + WriteOverhead)
+	}
+	c.unanswered[ticket.kind].Add(int64(ticket.weight))
+	return h.Handle(ctx, frame, ticket)
+}
+
+// Reply adds an answer, or a refusal, to the next write. It copies body. An answer that a Handler gives at once needs no Flush.
+func (c *Conn) Reply(ticket Ticket, body []byte, err error) {
+	op := wire.OpDone
+	if err != nil {
+		op, body = wire.OpRefused, wire.RefusalBody(err)
+	}
+	c.mu.Lock()
+	c.out = buffers.Grow(c.out, wire.HeaderBytes+len(body))
+	*c.out = wire.AppendFrame(*c.out, ticket.ID, op, body)
+	c.mu.Unlock()
+	c.unanswered[ticket.kind].Add(-int64(ticket.weight))
+	c.answered.Raise()
+}
+
+// Flush writes the answers that have been given, if any.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.out != nil {
+		_, _ = c.conn.Write(*c.out) // A failed write needs no handling: the next read fails too.
+		buffers.Put(c.out)
+		c.out = nil
+	}
+}
+
+// flushesPerGoroutine take about half a millisecond.
+const flushesPerGoroutine = 96
+
+// FlushAll flushes each of to, on several goroutines if they are many. It does not keep the slice.
+func FlushAll(to []Replier) {
+	for ; len(to) > flushesPerGoroutine*3/2; to = to[flushesPerGoroutine:] {
+		go FlushAll(slices.Clone(to[:flushesPerGoroutine]))
+	}
+	for _, replier := range to {
+		replier.Flush()
+	}
+}

@@ -1,0 +1,204 @@
+package poll
+
+import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"math"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// cadence is the least time between two sweeps of a loop that has more than one thing to do in each.
+// It is added to a message's wait at most once at each end. See journal/event-loop.md.
+var cadence = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("X_CADENCE"), "500us")); return d }()
+
+const (
+	// A goroutine that spends from one to two reliefPeriods on one sweep is relieved by another, so
+	// a callback that waits holds up only its own socket.
+	reliefPeriod = 4 * time.Millisecond
+	never        = time.Duration(math.MaxInt64)
+)
+
+// Main serves all that is in a hurry, and Background whatever must not delay that. Each starts when it is first used.
+var Main, Background = new(Loop), new(Loop)
+
+var epoch = time.Now()
+
+func clock() time.Duration { return time.Since(epoch) }
+
+// Loop gives turns to sockets that have something to read, and then to timers that are due.
+type Loop struct {
+	mu     sync.Mutex
+	kernel *kernel
+	byFD   map[int32]*Socket
+	timers timerHeap
+	// ready are the sockets of this sweep, from next on, and later those of the one after.
+	ready, later []*Socket
+	next         int
+
+	// The sweep under way, or the last, began at began, and has done so many turns and timers.
+	sweeping bool
+	began    time.Duration
+	done     int
+	// alarm is when a loop that waits will wake by itself, and resting says that nothing may wake it sooner.
+	alarm   time.Duration
+	resting bool
+
+	// keeper numbers the goroutine that runs the loop. relief is nil while the loop is idle.
+	keeper int
+	relief *time.Timer
+}
+
+// start is called with the lock held.
+func (l *Loop) start() (err error) {
+	if l.kernel != nil {
+		return nil
+	}
+	l.kernel, err = openKernel()
+	if err == nil {
+		l.byFD, l.sweeping = map[int32]*Socket{}, true
+		go l.run(l.keeper)
+	}
+	return err
+}
+
+func (l *Loop) watch(s *Socket) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.start(); err != nil {
+		return err
+	}
+	l.byFD[int32(s.fd)] = s
+	return l.kernel.add(s.fd)
+}
+
+// forget also has s read once more, in case it is being closed.
+func (l *Loop) forget(s *Socket) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.kernel != nil {
+		delete(l.byFD, int32(s.fd))
+		l.kernel.remove(s.fd)
+	}
+	l.notify(s)
+	l.wakeBy(0)
+}
+
+func (l *Loop) notify(s *Socket) {
+	s.readable.Store(true)
+	if s.Backlogged() {
+		s.canWrite.Raise()
+	}
+	if s.step == nil {
+		s.canRead.Raise()
+	} else if !s.busy {
+		s.busy, l.later = true, append(l.later, s)
+	}
+}
+
+// wakeBy makes sure of a sweep by then, or as soon afterwards as the cadence allows.
+func (l *Loop) wakeBy(at time.Duration) {
+	if l.kernel != nil && !l.sweeping && !l.resting && at < l.alarm {
+		l.alarm = at
+		l.kernel.setAlarm(at - clock())
+	}
+}
+
+// giveTurn releases the lock meanwhile.
+func (l *Loop) giveTurn(s *Socket) {
+	l.mu.Unlock()
+	err := s.takeTurn()
+	l.mu.Lock()
+	switch {
+	case !errors.Is(err, ErrEmpty):
+		s.step, s.busy = nil, false
+		s.returned <- err
+	case s.readable.Load():
+		l.later = append(l.later, s)
+		l.wakeBy(0)
+	default:
+		s.busy = false
+	}
+}
+
+func (l *Loop) run(keeper int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for {
+		// A goroutine that has been relieved still helps to finish its sweep.
+		for l.next < len(l.ready) {
+			s := l.ready[l.next]
+			l.ready[l.next], l.next, l.done = nil, l.next+1, l.done+1
+			l.giveTurn(s)
+		}
+		for l.keeper == keeper && len(l.timers) > 0 && l.timers[0].at <= l.began {
+			t, _ := heap.Pop(&l.timers).(*Timer)
+			if t.at > 0 {
+				l.done++
+			}
+			l.mu.Unlock()
+			t.fire()
+			l.mu.Lock()
+		}
+		if l.keeper != keeper {
+			return
+		}
+		l.wait()
+		l.beginSweep()
+	}
+}
+
+// wait releases the lock until the next sweep is due. A lone request is answered at once, so
+// only a loop that has had several things to do rests.
+func (l *Loop) wait() {
+	if len(l.later) > 0 || l.kernel.overflowed() {
+		return
+	}
+	l.sweeping, l.resting, l.alarm = false, l.done > 1, never
+	if l.resting {
+		l.alarm = l.began + cadence
+	} else if len(l.timers) > 0 {
+		l.alarm = l.timers[0].at
+	}
+	wait, listens := l.alarm-clock(), !l.resting
+	if wait > 0 {
+		l.kernel.setAlarm(wait)
+		l.mu.Unlock()
+		l.kernel.wait(listens)
+		l.mu.Lock()
+	}
+}
+
+func (l *Loop) beginSweep() {
+	l.sweeping, l.began, l.done = true, clock(), 0
+	for _, event := range l.kernel.collect() {
+		if s := l.byFD[event.Fd]; s != nil {
+			if event.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0 {
+				s.ending.Store(true)
+			}
+			l.notify(s)
+		}
+	}
+	l.ready, l.later, l.next = l.later, l.ready[:0], 0
+	if l.relief == nil {
+		l.relief = time.AfterFunc(reliefPeriod, l.checkProgress)
+	}
+}
+
+func (l *Loop) checkProgress() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if clock()-l.began >= reliefPeriod {
+		if !l.sweeping {
+			l.relief = nil
+			return
+		}
+		l.keeper++
+		go l.run(l.keeper)
+	}
+	l.relief.Reset(reliefPeriod)
+}

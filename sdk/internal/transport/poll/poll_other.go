@@ -1,0 +1,51 @@
+//go:build !linux
+
+package poll
+
+import "time"
+
+// Loop stands for Go's own poller and timers.
+type Loop struct{}
+
+// Main and Background are the process's loops.
+var Main, Background = new(Loop), new(Loop)
+
+type polled struct{}
+
+func (*Socket) join(*Loop) error              { return nil }
+func (*Socket) writeSome([]byte) (int, error) { return 0, nil }
+func (s *Socket) writeAll(p []byte)           { _, _ = s.TCPConn.Write(p) }
+
+// Move does nothing.
+func (*Socket) Move(*Loop) {}
+
+// Lend calls step until it fails.
+func (*Socket) Lend(step func() error) error {
+	for {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+}
+
+// Timer calls a function.
+type Timer struct {
+	timer *time.Timer
+	fire  func()
+}
+
+// NewTimer returns a Timer that is not set.
+func (*Loop) NewTimer(fire func()) *Timer {
+	t := &Timer{timer: time.AfterFunc(time.Hour, fire), fire: fire}
+	t.Stop()
+	return t
+}
+
+// Set has the function called once, after wait.
+func (t *Timer) Set(wait time.Duration) { t.timer.Reset(wait) }
+
+// Stop undoes Set.
+func (t *Timer) Stop() { t.timer.Stop() }
+
+// AfterSweep calls the function.
+func (t *Timer) AfterSweep() { t.fire() }

@@ -1,0 +1,100 @@
+// Package poll serves many sockets and timers from one goroutine, in sweeps. Waking a thread costs as
+// much as five to ten messages, and what arrives between two sweeps of a busy Loop wakes none.
+//
+// A connection's goroutine calls Adopt once, and then Lend for as long as it has nothing to wait for.
+// On Linux the Loop then does its reading. Elsewhere the goroutine does, with the same results.
+package poll
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+)
+
+// ErrEmpty ends a lent socket's read that would wait. It is a timeout, which TLS does not take for a failure.
+var ErrEmpty = os.ErrDeadlineExceeded
+
+// Socket is a TCP connection, beneath any TLS.
+type Socket struct {
+	*net.TCPConn
+	polled
+	// owe is nil until Adopt.
+	owe func(bytes int)
+
+	mu sync.Mutex
+	// unsent waits for room in the kernel's buffer. drained is nil unless some does.
+	unsent  [][]byte
+	drained atomic.Pointer[chan struct{}]
+}
+
+// SocketOf returns the Socket beneath conn, which must have one.
+func SocketOf(conn net.Conn) *Socket {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return conn.(interface{ socket() *Socket }).socket()
+}
+
+func (s *Socket) socket() *Socket { return s }
+
+// Adopt has loop watch the socket, and ends its deadlines. From then on Write never waits: what the
+// kernel has no room for is kept, and owe is told of those bytes as they come and go. The caller must bound them.
+func (s *Socket) Adopt(loop *Loop, owe func(bytes int)) error {
+	s.owe = owe
+	return s.join(loop)
+}
+
+func (s *Socket) Write(p []byte) (int, error) {
+	if s.owe == nil {
+		return s.TCPConn.Write(p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rest := p
+	if !s.Backlogged() {
+		n, err := s.writeSome(p)
+		if n == len(p) || err != nil {
+			return n, err
+		}
+		rest = p[n:]
+		s.drained.Store(new(make(chan struct{})))
+		go s.drain()
+	}
+	s.unsent = append(s.unsent, append([]byte(nil), rest...))
+	s.owe(len(rest))
+	return len(p), nil
+}
+
+func (s *Socket) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.unsent) > 0 {
+		unsent := s.unsent
+		s.unsent = nil
+		s.mu.Unlock()
+		for i, piece := range unsent {
+			s.writeAll(piece) // A failed write needs no handling: the next read fails too.
+			s.owe(-len(piece))
+			unsent[i] = nil
+		}
+		s.mu.Lock()
+	}
+	close(*s.drained.Swap(nil))
+}
+
+// Backlogged reports whether the kernel has yet to take some of what was written.
+func (s *Socket) Backlogged() bool { return s.drained.Load() != nil }
+
+// Drained waits until the socket is not Backlogged, or ctx ends.
+func (s *Socket) Drained(ctx context.Context) error {
+	if drained := s.drained.Load(); drained != nil {
+		select {
+		case <-*drained:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,164 @@
+package poll
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"quarry.example/quarry/internal/wake"
+)
+
+// turnBytes ends a lent socket's turn. If it has more, it gets another in the next sweep.
+const turnBytes = 32 << 10
+
+// polled is what a Socket has once it has left Go's poller, which would wake a thread for each packet.
+type polled struct {
+	// loop is nil until then.
+	loop atomic.Pointer[Loop]
+	// open is held for each use of fd, and exclusively to close it or change its loop.
+	open   sync.RWMutex
+	fd     int
+	closed bool
+
+	// readable says that a read may find something, and ending that the last will find the end.
+	readable, ending atomic.Bool
+	// canRead and canWrite wake goroutines that wait. returned ends Lend.
+	canRead, canWrite wake.Signal
+	returned          chan error
+
+	// The loop's lock guards step, which is nil unless the socket is lent, and busy: it has a turn, or awaits one.
+	step func() error
+	busy bool
+	// inTurn and quota belong to whoever reads.
+	inTurn bool
+	quota  int
+}
+
+func (s *Socket) join(loop *Loop) error {
+	s.open.Lock()
+	defer s.open.Unlock()
+	raw, err := s.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(err, os.NewSyscallError("dup", dupErr)); err != nil {
+		return err
+	}
+	s.canRead, s.canWrite, s.returned = wake.NewSignal(), wake.NewSignal(), make(chan error, 1)
+	s.readable.Store(true)
+	s.loop.Store(loop)
+	return errors.Join(s.TCPConn.Close(), loop.watch(s))
+}
+
+// Move gives an adopted socket that is not lent to another loop.
+func (s *Socket) Move(to *Loop) {
+	var err error
+	s.open.Lock()
+	if !s.closed {
+		s.loop.Swap(to).forget(s)
+		err = to.watch(s)
+	}
+	s.open.Unlock()
+	if err != nil {
+		_ = s.Close()
+	}
+}
+
+// Close ends every read and write, and Lend.
+func (s *Socket) Close() error {
+	s.open.Lock()
+	defer s.open.Unlock()
+	loop := s.loop.Load()
+	if loop == nil || s.closed {
+		return s.TCPConn.Close()
+	}
+	s.closed = true
+	loop.forget(s)
+	return unix.Close(s.fd)
+}
+
+// Lend calls step until that returns an error other than ErrEmpty, and returns the error. Meanwhile a read
+// that would wait fails with ErrEmpty, and step is called again, by the loop, once there is more. It should not wait.
+func (s *Socket) Lend(step func() error) error {
+	loop := s.loop.Load()
+	loop.mu.Lock()
+	s.step, s.busy = step, true
+	loop.giveTurn(s)
+	loop.mu.Unlock()
+	return <-s.returned
+}
+
+func (s *Socket) takeTurn() (err error) {
+	s.inTurn, s.quota = true, turnBytes
+	for err == nil {
+		err = s.step()
+	}
+	s.inTurn = false
+	return err
+}
+
+func (s *Socket) Read(p []byte) (int, error) {
+	if s.loop.Load() == nil || len(p) == 0 {
+		return s.TCPConn.Read(p)
+	}
+	for {
+		if (s.quota > 0 || !s.inTurn) && s.readable.Swap(false) {
+			n, err := s.use(unix.Read, p)
+			// A short read has emptied the socket, so no second call is needed to learn that.
+			if err == nil && (n == len(p) || s.ending.Load()) || errors.Is(err, net.ErrClosed) {
+				s.readable.Store(true)
+			}
+			s.quota -= n
+			if n == 0 && err == nil {
+				return 0, io.EOF
+			}
+			if !errors.Is(err, unix.EAGAIN) {
+				return n, err
+			}
+		}
+		if s.inTurn {
+			return 0, ErrEmpty
+		}
+		<-s.canRead
+	}
+}
+
+func (s *Socket) use(call func(int, []byte) (int, error), p []byte) (int, error) {
+	s.open.RLock()
+	defer s.open.RUnlock()
+	if s.closed {
+		return 0, net.ErrClosed
+	}
+	n, err := call(s.fd, p)
+	return max(n, 0), err
+}
+
+// writeSome writes what the kernel has room for.
+func (s *Socket) writeSome(p []byte) (int, error) {
+	n, err := s.use(unix.Write, p)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return n, err
+}
+
+func (s *Socket) writeAll(p []byte) {
+	for {
+		n, err := s.writeSome(p)
+		if n == len(p) || err != nil {
+			return
+		}
+		if n == 0 {
+			<-s.canWrite
+		}
+		p = p[n:]
+	}
+}
