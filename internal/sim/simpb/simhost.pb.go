@@ -23,10 +23,8 @@ const (
 )
 
 type OfferRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	// For a merge: the store must lead a region that starts at this key.
-	MergeAt       []byte `protobuf:"bytes,2,opt,name=merge_at,json=mergeAt,proto3" json:"merge_at,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offers        []*SimOffer            `protobuf:"bytes,1,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,14 +59,60 @@ func (*OfferRequest) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *OfferRequest) GetStore() uint64 {
+func (x *OfferRequest) GetOffers() []*SimOffer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+type SimOffer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// For a merge: the store must lead a region that starts at this key.
+	MergeAt       []byte `protobuf:"bytes,2,opt,name=merge_at,json=mergeAt,proto3" json:"merge_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SimOffer) Reset() {
+	*x = SimOffer{}
+	mi := &file_quarry_v1_simhost_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SimOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SimOffer) ProtoMessage() {}
+
+func (x *SimOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_simhost_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SimOffer.ProtoReflect.Descriptor instead.
+func (*SimOffer) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SimOffer) GetStore() uint64 {
 	if x != nil {
 		return x.Store
 	}
 	return 0
 }
 
-func (x *OfferRequest) GetMergeAt() []byte {
+func (x *SimOffer) GetMergeAt() []byte {
 	if x != nil {
 		return x.MergeAt
 	}
@@ -76,14 +120,16 @@ func (x *OfferRequest) GetMergeAt() []byte {
 }
 
 type OfferResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each offer: why it is declined, or empty.
+	Objections    []string `protobuf:"bytes,1,rep,name=objections,proto3" json:"objections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferResponse) Reset() {
 	*x = OfferResponse{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[1]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -95,7 +141,7 @@ func (x *OfferResponse) String() string {
 func (*OfferResponse) ProtoMessage() {}
 
 func (x *OfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[1]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -108,7 +154,14 @@ func (x *OfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferResponse.ProtoReflect.Descriptor instead.
 func (*OfferResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{1}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OfferResponse) GetObjections() []string {
+	if x != nil {
+		return x.Objections
+	}
+	return nil
 }
 
 // One version of one key.
@@ -124,7 +177,7 @@ type SimVersion struct {
 
 func (x *SimVersion) Reset() {
 	*x = SimVersion{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[2]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +189,7 @@ func (x *SimVersion) String() string {
 func (*SimVersion) ProtoMessage() {}
 
 func (x *SimVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[2]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +202,7 @@ func (x *SimVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimVersion.ProtoReflect.Descriptor instead.
 func (*SimVersion) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SimVersion) GetKey() []byte {
@@ -189,7 +242,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[3]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +254,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[3]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +267,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CopyRequest) GetVersions() []*SimVersion {
@@ -232,7 +285,7 @@ type CopyResponse struct {
 
 func (x *CopyResponse) Reset() {
 	*x = CopyResponse{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[4]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -244,7 +297,7 @@ func (x *CopyResponse) String() string {
 func (*CopyResponse) ProtoMessage() {}
 
 func (x *CopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[4]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -257,7 +310,7 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
 func (*CopyResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{5}
 }
 
 // A write that has not committed yet.
@@ -276,7 +329,7 @@ type SimOpenWrite struct {
 
 func (x *SimOpenWrite) Reset() {
 	*x = SimOpenWrite{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[5]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +341,7 @@ func (x *SimOpenWrite) String() string {
 func (*SimOpenWrite) ProtoMessage() {}
 
 func (x *SimOpenWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[5]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +354,7 @@ func (x *SimOpenWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimOpenWrite.ProtoReflect.Descriptor instead.
 func (*SimOpenWrite) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SimOpenWrite) GetVersion() *SimVersion {
@@ -346,7 +399,7 @@ type SimHandover struct {
 
 func (x *SimHandover) Reset() {
 	*x = SimHandover{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[6]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +411,7 @@ func (x *SimHandover) String() string {
 func (*SimHandover) ProtoMessage() {}
 
 func (x *SimHandover) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[6]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +424,7 @@ func (x *SimHandover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimHandover.ProtoReflect.Descriptor instead.
 func (*SimHandover) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SimHandover) GetNumber() uint64 {
@@ -396,22 +449,16 @@ func (x *SimHandover) GetMerge() bool {
 }
 
 type AdoptRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	FromHost uint32                 `protobuf:"varint,1,opt,name=from_host,json=fromHost,proto3" json:"from_host,omitempty"`
-	Handover *SimHandover           `protobuf:"bytes,2,opt,name=handover,proto3" json:"handover,omitempty"`
-	// The sender will never again send this host a handover with a lower number.
-	SettledBelow uint64           `protobuf:"varint,3,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
-	Region       *quarryv1.Region `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	OpenWrites   []*SimOpenWrite  `protobuf:"bytes,5,rep,name=open_writes,json=openWrites,proto3" json:"open_writes,omitempty"`
-	// The highest timestamp that an earlier owner promised to feed servers.
-	Promised      uint64 `protobuf:"varint,6,opt,name=promised,proto3" json:"promised,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromHost      uint32                 `protobuf:"varint,1,opt,name=from_host,json=fromHost,proto3" json:"from_host,omitempty"`
+	Arrivals      []*SimArrival          `protobuf:"bytes,2,rep,name=arrivals,proto3" json:"arrivals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdoptRequest) Reset() {
 	*x = AdoptRequest{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[7]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +470,7 @@ func (x *AdoptRequest) String() string {
 func (*AdoptRequest) ProtoMessage() {}
 
 func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[7]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +483,7 @@ func (x *AdoptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptRequest.ProtoReflect.Descriptor instead.
 func (*AdoptRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdoptRequest) GetFromHost() uint32 {
@@ -446,35 +493,86 @@ func (x *AdoptRequest) GetFromHost() uint32 {
 	return 0
 }
 
-func (x *AdoptRequest) GetHandover() *SimHandover {
+func (x *AdoptRequest) GetArrivals() []*SimArrival {
+	if x != nil {
+		return x.Arrivals
+	}
+	return nil
+}
+
+// A region on its way to another host.
+type SimArrival struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Handover *SimHandover           `protobuf:"bytes,1,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The sender will never again send this host a handover with a lower number.
+	SettledBelow uint64           `protobuf:"varint,2,opt,name=settled_below,json=settledBelow,proto3" json:"settled_below,omitempty"`
+	Region       *quarryv1.Region `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	OpenWrites   []*SimOpenWrite  `protobuf:"bytes,4,rep,name=open_writes,json=openWrites,proto3" json:"open_writes,omitempty"`
+	// The highest timestamp that an earlier owner promised to feed servers.
+	Promised      uint64 `protobuf:"varint,5,opt,name=promised,proto3" json:"promised,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SimArrival) Reset() {
+	*x = SimArrival{}
+	mi := &file_quarry_v1_simhost_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SimArrival) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SimArrival) ProtoMessage() {}
+
+func (x *SimArrival) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_simhost_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SimArrival.ProtoReflect.Descriptor instead.
+func (*SimArrival) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SimArrival) GetHandover() *SimHandover {
 	if x != nil {
 		return x.Handover
 	}
 	return nil
 }
 
-func (x *AdoptRequest) GetSettledBelow() uint64 {
+func (x *SimArrival) GetSettledBelow() uint64 {
 	if x != nil {
 		return x.SettledBelow
 	}
 	return 0
 }
 
-func (x *AdoptRequest) GetRegion() *quarryv1.Region {
+func (x *SimArrival) GetRegion() *quarryv1.Region {
 	if x != nil {
 		return x.Region
 	}
 	return nil
 }
 
-func (x *AdoptRequest) GetOpenWrites() []*SimOpenWrite {
+func (x *SimArrival) GetOpenWrites() []*SimOpenWrite {
 	if x != nil {
 		return x.OpenWrites
 	}
 	return nil
 }
 
-func (x *AdoptRequest) GetPromised() uint64 {
+func (x *SimArrival) GetPromised() uint64 {
 	if x != nil {
 		return x.Promised
 	}
@@ -482,17 +580,16 @@ func (x *AdoptRequest) GetPromised() uint64 {
 }
 
 type AdoptResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Merged bool                   `protobuf:"varint,1,opt,name=merged,proto3" json:"merged,omitempty"`
-	// The time at which the receiver began to take the region's work, from the start of the load.
-	SinceNanos    int64 `protobuf:"varint,2,opt,name=since_nanos,json=sinceNanos,proto3" json:"since_nanos,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each arrival.
+	Adoptions     []*SimAdoption `protobuf:"bytes,1,rep,name=adoptions,proto3" json:"adoptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdoptResponse) Reset() {
 	*x = AdoptResponse{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[8]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +601,7 @@ func (x *AdoptResponse) String() string {
 func (*AdoptResponse) ProtoMessage() {}
 
 func (x *AdoptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[8]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,21 +614,76 @@ func (x *AdoptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptResponse.ProtoReflect.Descriptor instead.
 func (*AdoptResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *AdoptResponse) GetMerged() bool {
+func (x *AdoptResponse) GetAdoptions() []*SimAdoption {
+	if x != nil {
+		return x.Adoptions
+	}
+	return nil
+}
+
+type SimAdoption struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Merged bool                   `protobuf:"varint,1,opt,name=merged,proto3" json:"merged,omitempty"`
+	// The time at which the receiver began to take the region's work, from the start of the load.
+	SinceNanos int64 `protobuf:"varint,2,opt,name=since_nanos,json=sinceNanos,proto3" json:"since_nanos,omitempty"`
+	// The keys have come back before the receiver heard that they had left, and must be sent again.
+	TooEarly      bool `protobuf:"varint,3,opt,name=too_early,json=tooEarly,proto3" json:"too_early,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SimAdoption) Reset() {
+	*x = SimAdoption{}
+	mi := &file_quarry_v1_simhost_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SimAdoption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SimAdoption) ProtoMessage() {}
+
+func (x *SimAdoption) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_simhost_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SimAdoption.ProtoReflect.Descriptor instead.
+func (*SimAdoption) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SimAdoption) GetMerged() bool {
 	if x != nil {
 		return x.Merged
 	}
 	return false
 }
 
-func (x *AdoptResponse) GetSinceNanos() int64 {
+func (x *SimAdoption) GetSinceNanos() int64 {
 	if x != nil {
 		return x.SinceNanos
 	}
 	return 0
+}
+
+func (x *SimAdoption) GetTooEarly() bool {
+	if x != nil {
+		return x.TooEarly
+	}
+	return false
 }
 
 // One split, merge, move or write that has fallen due.
@@ -546,7 +698,7 @@ type SimWork struct {
 
 func (x *SimWork) Reset() {
 	*x = SimWork{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[9]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +710,7 @@ func (x *SimWork) String() string {
 func (*SimWork) ProtoMessage() {}
 
 func (x *SimWork) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[9]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +723,7 @@ func (x *SimWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimWork.ProtoReflect.Descriptor instead.
 func (*SimWork) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SimWork) GetEntry() uint32 {
@@ -597,7 +749,7 @@ type DelegateRequest struct {
 
 func (x *DelegateRequest) Reset() {
 	*x = DelegateRequest{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[10]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +761,7 @@ func (x *DelegateRequest) String() string {
 func (*DelegateRequest) ProtoMessage() {}
 
 func (x *DelegateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[10]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +774,7 @@ func (x *DelegateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateRequest.ProtoReflect.Descriptor instead.
 func (*DelegateRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DelegateRequest) GetWork() []*SimWork {
@@ -640,7 +792,7 @@ type DelegateResponse struct {
 
 func (x *DelegateResponse) Reset() {
 	*x = DelegateResponse{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[11]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +804,7 @@ func (x *DelegateResponse) String() string {
 func (*DelegateResponse) ProtoMessage() {}
 
 func (x *DelegateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[11]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +817,7 @@ func (x *DelegateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateResponse.ProtoReflect.Descriptor instead.
 func (*DelegateResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{14}
 }
 
 type OpenWritesRequest struct {
@@ -677,7 +829,7 @@ type OpenWritesRequest struct {
 
 func (x *OpenWritesRequest) Reset() {
 	*x = OpenWritesRequest{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[12]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +841,7 @@ func (x *OpenWritesRequest) String() string {
 func (*OpenWritesRequest) ProtoMessage() {}
 
 func (x *OpenWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[12]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +854,7 @@ func (x *OpenWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWritesRequest.ProtoReflect.Descriptor instead.
 func (*OpenWritesRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenWritesRequest) GetWrites() []*SimOpenWrite {
@@ -722,7 +874,7 @@ type OpenWritesResponse struct {
 
 func (x *OpenWritesResponse) Reset() {
 	*x = OpenWritesResponse{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[13]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +886,7 @@ func (x *OpenWritesResponse) String() string {
 func (*OpenWritesResponse) ProtoMessage() {}
 
 func (x *OpenWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[13]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +899,7 @@ func (x *OpenWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenWritesResponse.ProtoReflect.Descriptor instead.
 func (*OpenWritesResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenWritesResponse) GetTickets() []uint64 {
@@ -768,7 +920,7 @@ type StampWritesRequest struct {
 
 func (x *StampWritesRequest) Reset() {
 	*x = StampWritesRequest{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[14]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +932,7 @@ func (x *StampWritesRequest) String() string {
 func (*StampWritesRequest) ProtoMessage() {}
 
 func (x *StampWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[14]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +945,7 @@ func (x *StampWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampWritesRequest.ProtoReflect.Descriptor instead.
 func (*StampWritesRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StampWritesRequest) GetTickets() []uint64 {
@@ -818,7 +970,7 @@ type StampWritesResponse struct {
 
 func (x *StampWritesResponse) Reset() {
 	*x = StampWritesResponse{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[15]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +982,7 @@ func (x *StampWritesResponse) String() string {
 func (*StampWritesResponse) ProtoMessage() {}
 
 func (x *StampWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[15]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +995,7 @@ func (x *StampWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampWritesResponse.ProtoReflect.Descriptor instead.
 func (*StampWritesResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{18}
 }
 
 // On a host's disk: its state apart from regions and keys.
@@ -867,7 +1019,7 @@ type SimHostRecord struct {
 
 func (x *SimHostRecord) Reset() {
 	*x = SimHostRecord{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[16]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1031,7 @@ func (x *SimHostRecord) String() string {
 func (*SimHostRecord) ProtoMessage() {}
 
 func (x *SimHostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[16]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1044,7 @@ func (x *SimHostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimHostRecord.ProtoReflect.Descriptor instead.
 func (*SimHostRecord) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SimHostRecord) GetFormat() uint32 {
@@ -952,7 +1104,7 @@ type SimRegionRecord struct {
 
 func (x *SimRegionRecord) Reset() {
 	*x = SimRegionRecord{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[17]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1116,7 @@ func (x *SimRegionRecord) String() string {
 func (*SimRegionRecord) ProtoMessage() {}
 
 func (x *SimRegionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[17]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1129,7 @@ func (x *SimRegionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimRegionRecord.ProtoReflect.Descriptor instead.
 func (*SimRegionRecord) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SimRegionRecord) GetRegion() *quarryv1.Region {
@@ -1012,7 +1164,7 @@ type SimReceipts struct {
 
 func (x *SimReceipts) Reset() {
 	*x = SimReceipts{}
-	mi := &file_quarry_v1_simhost_proto_msgTypes[18]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1176,7 @@ func (x *SimReceipts) String() string {
 func (*SimReceipts) ProtoMessage() {}
 
 func (x *SimReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simhost_proto_msgTypes[18]
+	mi := &file_quarry_v1_simhost_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1189,7 @@ func (x *SimReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SimReceipts.ProtoReflect.Descriptor instead.
 func (*SimReceipts) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_simhost_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SimReceipts) GetSettledBelow() uint64 {
@@ -1058,11 +1210,16 @@ var File_quarry_v1_simhost_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\n" +
-	"\x17quarry/v1/simhost.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"?\n" +
-	"\fOfferRequest\x12\x14\n" +
+	"\x17quarry/v1/simhost.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\";\n" +
+	"\fOfferRequest\x12+\n" +
+	"\x06offers\x18\x01 \x03(\v2\x13.quarry.v1.SimOfferR\x06offers\";\n" +
+	"\bSimOffer\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x19\n" +
-	"\bmerge_at\x18\x02 \x01(\fR\amergeAt\"\x0f\n" +
-	"\rOfferResponse\"l\n" +
+	"\bmerge_at\x18\x02 \x01(\fR\amergeAt\"/\n" +
+	"\rOfferResponse\x12\x1e\n" +
+	"\n" +
+	"objections\x18\x01 \x03(\tR\n" +
+	"objections\"l\n" +
 	"\n" +
 	"SimVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1081,19 +1238,25 @@ const file_quarry_v1_simhost_proto_rawDesc = "" +
 	"\vSimHandover\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x14\n" +
-	"\x05merge\x18\x03 \x01(\bR\x05merge\"\x85\x02\n" +
+	"\x05merge\x18\x03 \x01(\bR\x05merge\"^\n" +
 	"\fAdoptRequest\x12\x1b\n" +
-	"\tfrom_host\x18\x01 \x01(\rR\bfromHost\x122\n" +
-	"\bhandover\x18\x02 \x01(\v2\x16.quarry.v1.SimHandoverR\bhandover\x12#\n" +
-	"\rsettled_below\x18\x03 \x01(\x04R\fsettledBelow\x12)\n" +
-	"\x06region\x18\x04 \x01(\v2\x11.quarry.v1.RegionR\x06region\x128\n" +
-	"\vopen_writes\x18\x05 \x03(\v2\x17.quarry.v1.SimOpenWriteR\n" +
+	"\tfrom_host\x18\x01 \x01(\rR\bfromHost\x121\n" +
+	"\barrivals\x18\x02 \x03(\v2\x15.quarry.v1.SimArrivalR\barrivals\"\xe6\x01\n" +
+	"\n" +
+	"SimArrival\x122\n" +
+	"\bhandover\x18\x01 \x01(\v2\x16.quarry.v1.SimHandoverR\bhandover\x12#\n" +
+	"\rsettled_below\x18\x02 \x01(\x04R\fsettledBelow\x12)\n" +
+	"\x06region\x18\x03 \x01(\v2\x11.quarry.v1.RegionR\x06region\x128\n" +
+	"\vopen_writes\x18\x04 \x03(\v2\x17.quarry.v1.SimOpenWriteR\n" +
 	"openWrites\x12\x1a\n" +
-	"\bpromised\x18\x06 \x01(\x04R\bpromised\"H\n" +
-	"\rAdoptResponse\x12\x16\n" +
+	"\bpromised\x18\x05 \x01(\x04R\bpromised\"E\n" +
+	"\rAdoptResponse\x124\n" +
+	"\tadoptions\x18\x01 \x03(\v2\x16.quarry.v1.SimAdoptionR\tadoptions\"c\n" +
+	"\vSimAdoption\x12\x16\n" +
 	"\x06merged\x18\x01 \x01(\bR\x06merged\x12\x1f\n" +
 	"\vsince_nanos\x18\x02 \x01(\x03R\n" +
-	"sinceNanos\"1\n" +
+	"sinceNanos\x12\x1b\n" +
+	"\ttoo_early\x18\x03 \x01(\bR\btooEarly\"1\n" +
 	"\aSimWork\x12\x14\n" +
 	"\x05entry\x18\x01 \x01(\rR\x05entry\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"9\n" +
@@ -1145,56 +1308,62 @@ func file_quarry_v1_simhost_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_simhost_proto_rawDescData
 }
 
-var file_quarry_v1_simhost_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_quarry_v1_simhost_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_quarry_v1_simhost_proto_goTypes = []any{
 	(*OfferRequest)(nil),        // 0: quarry.v1.OfferRequest
-	(*OfferResponse)(nil),       // 1: quarry.v1.OfferResponse
-	(*SimVersion)(nil),          // 2: quarry.v1.SimVersion
-	(*CopyRequest)(nil),         // 3: quarry.v1.CopyRequest
-	(*CopyResponse)(nil),        // 4: quarry.v1.CopyResponse
-	(*SimOpenWrite)(nil),        // 5: quarry.v1.SimOpenWrite
-	(*SimHandover)(nil),         // 6: quarry.v1.SimHandover
-	(*AdoptRequest)(nil),        // 7: quarry.v1.AdoptRequest
-	(*AdoptResponse)(nil),       // 8: quarry.v1.AdoptResponse
-	(*SimWork)(nil),             // 9: quarry.v1.SimWork
-	(*DelegateRequest)(nil),     // 10: quarry.v1.DelegateRequest
-	(*DelegateResponse)(nil),    // 11: quarry.v1.DelegateResponse
-	(*OpenWritesRequest)(nil),   // 12: quarry.v1.OpenWritesRequest
-	(*OpenWritesResponse)(nil),  // 13: quarry.v1.OpenWritesResponse
-	(*StampWritesRequest)(nil),  // 14: quarry.v1.StampWritesRequest
-	(*StampWritesResponse)(nil), // 15: quarry.v1.StampWritesResponse
-	(*SimHostRecord)(nil),       // 16: quarry.v1.SimHostRecord
-	(*SimRegionRecord)(nil),     // 17: quarry.v1.SimRegionRecord
-	(*SimReceipts)(nil),         // 18: quarry.v1.SimReceipts
-	(*quarryv1.Region)(nil),     // 19: quarry.v1.Region
+	(*SimOffer)(nil),            // 1: quarry.v1.SimOffer
+	(*OfferResponse)(nil),       // 2: quarry.v1.OfferResponse
+	(*SimVersion)(nil),          // 3: quarry.v1.SimVersion
+	(*CopyRequest)(nil),         // 4: quarry.v1.CopyRequest
+	(*CopyResponse)(nil),        // 5: quarry.v1.CopyResponse
+	(*SimOpenWrite)(nil),        // 6: quarry.v1.SimOpenWrite
+	(*SimHandover)(nil),         // 7: quarry.v1.SimHandover
+	(*AdoptRequest)(nil),        // 8: quarry.v1.AdoptRequest
+	(*SimArrival)(nil),          // 9: quarry.v1.SimArrival
+	(*AdoptResponse)(nil),       // 10: quarry.v1.AdoptResponse
+	(*SimAdoption)(nil),         // 11: quarry.v1.SimAdoption
+	(*SimWork)(nil),             // 12: quarry.v1.SimWork
+	(*DelegateRequest)(nil),     // 13: quarry.v1.DelegateRequest
+	(*DelegateResponse)(nil),    // 14: quarry.v1.DelegateResponse
+	(*OpenWritesRequest)(nil),   // 15: quarry.v1.OpenWritesRequest
+	(*OpenWritesResponse)(nil),  // 16: quarry.v1.OpenWritesResponse
+	(*StampWritesRequest)(nil),  // 17: quarry.v1.StampWritesRequest
+	(*StampWritesResponse)(nil), // 18: quarry.v1.StampWritesResponse
+	(*SimHostRecord)(nil),       // 19: quarry.v1.SimHostRecord
+	(*SimRegionRecord)(nil),     // 20: quarry.v1.SimRegionRecord
+	(*SimReceipts)(nil),         // 21: quarry.v1.SimReceipts
+	(*quarryv1.Region)(nil),     // 22: quarry.v1.Region
 }
 var file_quarry_v1_simhost_proto_depIdxs = []int32{
-	2,  // 0: quarry.v1.CopyRequest.versions:type_name -> quarry.v1.SimVersion
-	2,  // 1: quarry.v1.SimOpenWrite.version:type_name -> quarry.v1.SimVersion
-	6,  // 2: quarry.v1.AdoptRequest.handover:type_name -> quarry.v1.SimHandover
-	19, // 3: quarry.v1.AdoptRequest.region:type_name -> quarry.v1.Region
-	5,  // 4: quarry.v1.AdoptRequest.open_writes:type_name -> quarry.v1.SimOpenWrite
-	9,  // 5: quarry.v1.DelegateRequest.work:type_name -> quarry.v1.SimWork
-	5,  // 6: quarry.v1.OpenWritesRequest.writes:type_name -> quarry.v1.SimOpenWrite
-	19, // 7: quarry.v1.SimRegionRecord.region:type_name -> quarry.v1.Region
-	6,  // 8: quarry.v1.SimRegionRecord.handover:type_name -> quarry.v1.SimHandover
-	0,  // 9: quarry.v1.SimHostService.Offer:input_type -> quarry.v1.OfferRequest
-	3,  // 10: quarry.v1.SimHostService.Copy:input_type -> quarry.v1.CopyRequest
-	7,  // 11: quarry.v1.SimHostService.Adopt:input_type -> quarry.v1.AdoptRequest
-	10, // 12: quarry.v1.SimHostService.Delegate:input_type -> quarry.v1.DelegateRequest
-	12, // 13: quarry.v1.SimHostService.OpenWrites:input_type -> quarry.v1.OpenWritesRequest
-	14, // 14: quarry.v1.SimHostService.StampWrites:input_type -> quarry.v1.StampWritesRequest
-	1,  // 15: quarry.v1.SimHostService.Offer:output_type -> quarry.v1.OfferResponse
-	4,  // 16: quarry.v1.SimHostService.Copy:output_type -> quarry.v1.CopyResponse
-	8,  // 17: quarry.v1.SimHostService.Adopt:output_type -> quarry.v1.AdoptResponse
-	11, // 18: quarry.v1.SimHostService.Delegate:output_type -> quarry.v1.DelegateResponse
-	13, // 19: quarry.v1.SimHostService.OpenWrites:output_type -> quarry.v1.OpenWritesResponse
-	15, // 20: quarry.v1.SimHostService.StampWrites:output_type -> quarry.v1.StampWritesResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	1,  // 0: quarry.v1.OfferRequest.offers:type_name -> quarry.v1.SimOffer
+	3,  // 1: quarry.v1.CopyRequest.versions:type_name -> quarry.v1.SimVersion
+	3,  // 2: quarry.v1.SimOpenWrite.version:type_name -> quarry.v1.SimVersion
+	9,  // 3: quarry.v1.AdoptRequest.arrivals:type_name -> quarry.v1.SimArrival
+	7,  // 4: quarry.v1.SimArrival.handover:type_name -> quarry.v1.SimHandover
+	22, // 5: quarry.v1.SimArrival.region:type_name -> quarry.v1.Region
+	6,  // 6: quarry.v1.SimArrival.open_writes:type_name -> quarry.v1.SimOpenWrite
+	11, // 7: quarry.v1.AdoptResponse.adoptions:type_name -> quarry.v1.SimAdoption
+	12, // 8: quarry.v1.DelegateRequest.work:type_name -> quarry.v1.SimWork
+	6,  // 9: quarry.v1.OpenWritesRequest.writes:type_name -> quarry.v1.SimOpenWrite
+	22, // 10: quarry.v1.SimRegionRecord.region:type_name -> quarry.v1.Region
+	7,  // 11: quarry.v1.SimRegionRecord.handover:type_name -> quarry.v1.SimHandover
+	0,  // 12: quarry.v1.SimHostService.Offer:input_type -> quarry.v1.OfferRequest
+	4,  // 13: quarry.v1.SimHostService.Copy:input_type -> quarry.v1.CopyRequest
+	8,  // 14: quarry.v1.SimHostService.Adopt:input_type -> quarry.v1.AdoptRequest
+	13, // 15: quarry.v1.SimHostService.Delegate:input_type -> quarry.v1.DelegateRequest
+	15, // 16: quarry.v1.SimHostService.OpenWrites:input_type -> quarry.v1.OpenWritesRequest
+	17, // 17: quarry.v1.SimHostService.StampWrites:input_type -> quarry.v1.StampWritesRequest
+	2,  // 18: quarry.v1.SimHostService.Offer:output_type -> quarry.v1.OfferResponse
+	5,  // 19: quarry.v1.SimHostService.Copy:output_type -> quarry.v1.CopyResponse
+	10, // 20: quarry.v1.SimHostService.Adopt:output_type -> quarry.v1.AdoptResponse
+	14, // 21: quarry.v1.SimHostService.Delegate:output_type -> quarry.v1.DelegateResponse
+	16, // 22: quarry.v1.SimHostService.OpenWrites:output_type -> quarry.v1.OpenWritesResponse
+	18, // 23: quarry.v1.SimHostService.StampWrites:output_type -> quarry.v1.StampWritesResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_simhost_proto_init() }
@@ -1208,7 +1377,7 @@ func file_quarry_v1_simhost_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_simhost_proto_rawDesc), len(file_quarry_v1_simhost_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,11 +33,11 @@ const (
 //
 // What the hosts of simulated stores ask of each other. Not for users.
 type SimHostServiceClient interface {
-	// Asks whether a store could take a region now. It binds neither side.
+	// Asks whether stores could take regions now. It binds neither side.
 	Offer(ctx context.Context, in *OfferRequest, opts ...grpc.CallOption) (*OfferResponse, error)
 	// Saves some of the history of a region that is about to arrive.
 	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*CopyResponse, error)
-	// Hands a region over. It cannot be refused for good, and a repeat changes nothing.
+	// Hands regions over. None can be refused for good, and a repeat changes nothing.
 	Adopt(ctx context.Context, in *AdoptRequest, opts ...grpc.CallOption) (*AdoptResponse, error)
 	// Passes on the work that was waiting for a region when it left.
 	Delegate(ctx context.Context, in *DelegateRequest, opts ...grpc.CallOption) (*DelegateResponse, error)
@@ -121,11 +121,11 @@ func (c *simHostServiceClient) StampWrites(ctx context.Context, in *StampWritesR
 //
 // What the hosts of simulated stores ask of each other. Not for users.
 type SimHostServiceServer interface {
-	// Asks whether a store could take a region now. It binds neither side.
+	// Asks whether stores could take regions now. It binds neither side.
 	Offer(context.Context, *OfferRequest) (*OfferResponse, error)
 	// Saves some of the history of a region that is about to arrive.
 	Copy(context.Context, *CopyRequest) (*CopyResponse, error)
-	// Hands a region over. It cannot be refused for good, and a repeat changes nothing.
+	// Hands regions over. None can be refused for good, and a repeat changes nothing.
 	Adopt(context.Context, *AdoptRequest) (*AdoptResponse, error)
 	// Passes on the work that was waiting for a region when it left.
 	Delegate(context.Context, *DelegateRequest) (*DelegateResponse, error)

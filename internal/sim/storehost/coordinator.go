@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/keyspace"
@@ -20,12 +22,17 @@ import (
 const (
 	// groupTimeout bounds a group of transactions up to its timestamps.
 	groupTimeout = time.Second
-	// maxGroupKeys and maxGroupBytes close a group, so that its messages stay within their limits.
+	// maxGroupKeys and maxGroupBytes bound a transaction and a group, so that their messages stay within their limits.
 	maxGroupKeys  = region.MaxBatch
 	maxGroupBytes = region.MaxMessageBytes / 2
+	// maxKeysInFlight is how many keys a coordinator takes through the steps at once, unless one transaction
+	// has more. Other groups wait their turn before their time starts, so a backlog makes none time out.
+	maxKeysInFlight = 4096
+	// maxWaitingBytes bounds the groups that wait. Further transactions are left undone, which voids the run.
+	maxWaitingBytes = 256 << 20
 )
 
-// coordinator runs transactions of several keys. Only submit is called with the lock.
+// coordinator runs transactions of several keys. Only submit and isFull are called with the lock.
 type coordinator struct {
 	run    *runner
 	client *client.Client
@@ -34,6 +41,9 @@ type coordinator struct {
 
 	// filling is the group that has yet to begin.
 	filling *txnGroup
+	// room is for keys in flight, and bytes counts the groups that have not ended.
+	room  *semaphore.Weighted
+	bytes int
 }
 
 // txnGroup is the transactions that go through the steps together, with one message to each participant.
@@ -64,15 +74,18 @@ type hostWrites struct {
 	tickets      []uint64
 }
 
+func (c *coordinator) isFull() bool { return c.bytes > maxWaitingBytes }
+
 // submit adds a transaction to the next group.
 func (c *coordinator) submit(txn *transaction) {
 	g := c.filling
-	if g == nil || g.keys+len(txn.writes) > maxGroupKeys || g.bytes+txn.bytes > maxGroupBytes {
+	if g == nil || g.keys+len(txn.writes) > maxKeysInFlight/4 || g.bytes+txn.bytes > maxGroupBytes {
 		g = &txnGroup{}
 		c.filling = g
 		c.run.background(func() { c.commit(g) })
 	}
 	g.transactions, g.keys, g.bytes = append(g.transactions, txn), g.keys+len(txn.writes), g.bytes+txn.bytes
+	c.bytes += txn.bytes
 }
 
 // commit lets a group fill, and then takes it through the steps.
@@ -83,6 +96,11 @@ func (c *coordinator) commit(g *txnGroup) {
 			c.filling = nil
 		}
 	})
+	keys := int64(min(g.keys, maxKeysInFlight))
+	if c.room.Acquire(c.run.ctx, keys) != nil {
+		return
+	}
+	defer c.room.Release(keys)
 	ctx, cancel := context.WithTimeout(c.run.ctx, groupTimeout)
 	defer cancel()
 	hosts := c.route(ctx, g)
@@ -105,6 +123,7 @@ func (c *coordinator) commit(g *txnGroup) {
 	}
 	inParallel(hosts, c.stampWrites)
 	c.run.locked(func() {
+		c.bytes -= g.bytes
 		for _, txn := range g.transactions {
 			txn.onEnd()
 		}

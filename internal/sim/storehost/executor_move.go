@@ -101,7 +101,7 @@ func (e *executor) moveFailed(mv *move, b *backlog) {
 }
 
 // moveSucceeded forwards to the receiver the waiting tasks, and a merge that it could not yet make.
-func (e *executor) moveSucceeded(mv *move, b *backlog, adopted *simpb.AdoptResponse) {
+func (e *executor) moveSucceeded(mv *move, b *backlog, adopted *simpb.SimAdoption) {
 	var follow []*task
 	switch {
 	case b.cause == nil:

@@ -24,6 +24,9 @@ func (e *executor) transact(t *task, row *table.Row) {
 		_ = e.stamper.beginSingle(first, row)
 		return
 	}
+	if e.coordinator.isFull() {
+		return
+	}
 	first.txn = e.txnIDs.next()
 	plan := txnPlan{task: t, first: first, keys: t.keptKeys[:min(len(t.keptKeys), count-1)]}
 	plan.picks = make([]keyspace.Pick, count-1-len(plan.keys))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,25 +33,37 @@ type receiver struct {
 	// onStoppedLeader is called for a region that has had to go to a stopped store.
 	onStoppedLeader func(row *table.Row, takeover *workload.Dist, now time.Time)
 
-	// receipts holds, by sending host, the numbers of the handovers taken, so that a retry changes nothing.
+	// receipts holds, by sending host, the numbers of the handovers taken, in order, so that a retry changes nothing.
 	receipts map[uint64]*simpb.SimReceipts
 }
 
 func (r *receiver) recover(d *disk.Disk) error {
 	r.receipts = map[uint64]*simpb.SimReceipts{}
-	return d.Receipts(func(from uint64, receipts *simpb.SimReceipts) { r.receipts[from] = receipts })
+	return d.Receipts(func(from uint64, receipts *simpb.SimReceipts) {
+		slices.Sort(receipts.GetNumbers())
+		r.receipts[from] = receipts
+	})
 }
 
 func (r *receiver) Offer(_ context.Context, request *simpb.OfferRequest) (*simpb.OfferResponse, error) {
 	r.run.mu.Lock()
 	defer r.run.mu.Unlock()
-	if to := r.stores.byID[request.GetStore()]; to == nil || !to.live() {
-		return nil, refusal.Unavailable.Because("store %d is not running here", request.GetStore())
+	response := &simpb.OfferResponse{}
+	for i, offer := range request.GetOffers() {
+		response.Objections = append(response.Objections, r.objectTo(offer))
+		r.run.yield(i)
 	}
-	if len(request.GetMergeAt()) > 0 && r.regions.mergeTargetAt(request.GetMergeAt()) == nil {
-		return nil, refusal.NotReady.Because("the right neighbour is busy, or has left")
+	return response, nil
+}
+
+func (r *receiver) objectTo(offer *simpb.SimOffer) string {
+	if to := r.stores.byID[offer.GetStore()]; to == nil || !to.live() {
+		return fmt.Sprintf("store %d is not running here", offer.GetStore())
 	}
-	return &simpb.OfferResponse{}, nil
+	if len(offer.GetMergeAt()) > 0 && r.regions.mergeTargetAt(offer.GetMergeAt()) == nil {
+		return "the right neighbour is busy, or has left"
+	}
+	return ""
 }
 
 func (r *receiver) Copy(ctx context.Context, request *simpb.CopyRequest) (*simpb.CopyResponse, error) {
@@ -68,29 +81,47 @@ func (r *receiver) Copy(ctx context.Context, request *simpb.CopyRequest) (*simpb
 }
 
 func (r *receiver) Adopt(ctx context.Context, request *simpb.AdoptRequest) (*simpb.AdoptResponse, error) {
-	report := region.Report{Region: wire.RegionFromProto(request.GetRegion())}
-	if err := errors.Join(report.Validate(), r.validate(&report.Region, request.GetOpenWrites())); err != nil {
-		return nil, refusal.Invalid.If(err)
+	arrivals := request.GetArrivals()
+	reports := make([]region.Report, len(arrivals))
+	for i, arrival := range arrivals {
+		reports[i].Region = wire.RegionFromProto(arrival.GetRegion())
+		if err := errors.Join(reports[i].Validate(), r.validate(&reports[i].Region, arrival.GetOpenWrites())); err != nil {
+			return nil, refusal.Invalid.If(err)
+		}
 	}
-	response := &simpb.AdoptResponse{}
-	return response, r.batches.updateAndWait(ctx, func() (err error) {
-		response.SinceNanos = int64(r.clock.elapsed())
-		from, number := uint64(request.GetFromHost()), request.GetHandover().GetNumber()
-		receipts := r.receipts[from]
-		if number < receipts.GetSettledBelow() || slices.Contains(receipts.GetNumbers(), number) {
-			return nil
+	response, from := &simpb.AdoptResponse{}, uint64(request.GetFromHost())
+	return response, r.batches.updateAndWait(ctx, func() error {
+		if r.receipts[from] == nil {
+			r.receipts[from] = &simpb.SimReceipts{}
 		}
-		response.Merged, err = r.install(&report.Region, request)
-		if err != nil {
-			return err
+		for i, arrival := range arrivals {
+			response.Adoptions = append(response.Adoptions, r.adopt(&reports[i].Region, arrival, r.receipts[from]))
+			// The batch may close while the lock is yielded, and no region may be saved without its receipt.
+			if i%itemsPerYield == itemsPerYield-1 || i == len(arrivals)-1 {
+				r.batches.open.SetReceipts(from, r.receipts[from])
+			}
+			r.run.yield(i)
 		}
-		settled := max(receipts.GetSettledBelow(), request.GetSettledBelow())
-		numbers := slices.DeleteFunc(receipts.GetNumbers(), func(n uint64) bool { return n < settled })
-		receipts = &simpb.SimReceipts{SettledBelow: settled, Numbers: append(numbers, number)}
-		r.receipts[from] = receipts
-		r.batches.open.SetReceipts(from, receipts)
 		return nil
 	})
+}
+
+// adopt takes a region unless it has a receipt, and adds that.
+func (r *receiver) adopt(arriving *region.Region, arrival *simpb.SimArrival, receipts *simpb.SimReceipts) *simpb.SimAdoption {
+	adoption, number := &simpb.SimAdoption{SinceNanos: int64(r.clock.elapsed())}, arrival.GetHandover().GetNumber()
+	at, taken := slices.BinarySearch(receipts.GetNumbers(), number)
+	switch {
+	case taken || number < receipts.GetSettledBelow():
+	case r.regions.table.Overlaps(arriving.Range):
+		adoption.TooEarly = true
+	default:
+		adoption.Merged = r.install(arriving, arrival)
+		numbers := slices.Insert(receipts.GetNumbers(), at, number)
+		receipts.SettledBelow = max(receipts.GetSettledBelow(), arrival.GetSettledBelow())
+		settled, _ := slices.BinarySearch(numbers, receipts.GetSettledBelow())
+		receipts.Numbers = numbers[settled:]
+	}
+	return adoption
 }
 
 // validate needs no lock.
@@ -109,11 +140,8 @@ func (r *receiver) validate(arriving *region.Region, open []*simpb.SimOpenWrite)
 // install takes a region. The sender cannot have it back, so if its store has stopped or its
 // neighbour has gone since the offer, any live store takes it unmerged. If none is live a stopped
 // store does, and it waits for a takeover like that store's other regions.
-func (r *receiver) install(arriving *region.Region, request *simpb.AdoptRequest) (merged bool, err error) {
+func (r *receiver) install(arriving *region.Region, request *simpb.SimArrival) (merged bool) {
 	keys := arriving.Range
-	if r.regions.table.Overlaps(keys) {
-		return false, refusal.NotReady.Because("these keys have come back before the host heard that they had left")
-	}
 	to, right := r.stores.byID[request.GetHandover().GetStore()], r.regions.mergeTargetAt(keys.End)
 	merged = request.GetHandover().GetMerge() && right != nil
 	if merged {
@@ -134,5 +162,5 @@ func (r *receiver) install(arriving *region.Region, request *simpb.AdoptRequest)
 	if !to.live() {
 		r.onStoppedLeader(row, to.outage.takeover, time.Now())
 	}
-	return merged, nil
+	return merged
 }

@@ -3,8 +3,9 @@ package storehost
 import (
 	"bytes"
 	"context"
-	"slices"
 	"time"
+
+	"github.com/tidwall/btree"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -32,36 +33,31 @@ const (
 	// cooldownBatches is how many syncs a region stays where it has arrived. Without a cooldown, the
 	// tasks forwarded after a much-moved region would never catch up with it.
 	cooldownBatches = 3
+	// maxHandovers is how many a host has under way. Further ones wait their turn, and take writes meanwhile.
+	maxHandovers = 1024
 )
 
 func (m *mover) startHandover(row *table.Row, mv *move) {
 	mv.row, mv.keys, row.State = row, m.regions.table.Range(row), table.Offered
 	m.leaving[row.Handle()] = mv
-	justArrived := row.SavedBy+cooldownBatches > m.batches.saved
-	m.run.background(func() {
-		if justArrived {
-			m.run.sleep(cooldownBatches * minSyncInterval)
-		}
-		err := m.offer(mv)
-		if err == nil {
-			err = m.precopy(mv)
-		}
-		if err == nil {
-			err = m.freeze(mv)
-		}
-		if err != nil {
-			m.run.locked(func() { m.abort(mv, err) })
-			return
-		}
-		m.send(mv)
-	})
+	m.queued = append(m.queued, mv)
+	m.startQueued()
+}
+
+func (m *mover) startQueued() {
+	for len(m.queued) > 0 && len(m.leaving)-len(m.queued) < maxHandovers {
+		mv := m.queued[0]
+		m.queued[0], m.queued = nil, m.queued[1:]
+		justArrived := mv.row.SavedBy+cooldownBatches > m.batches.saved
+		m.run.background(func() { m.handOver(mv, justArrived) })
+	}
 }
 
 // resume carries on with a region that was frozen when the host stopped.
 func (m *mover) resume(row *table.Row, to *simpb.SimHandover) {
 	mv := &move{to: to, row: row, keys: m.regions.table.Range(row), released: true}
 	m.leaving[row.Handle()] = mv
-	m.unsettled = append(m.unsettled, to)
+	m.unsettledTo(to).Insert(to.GetNumber())
 	m.run.background(func() { m.send(mv) })
 }
 
@@ -73,39 +69,55 @@ func (m *mover) abort(mv *move, cause error) {
 	mv.row.State = table.Settled
 	delete(m.leaving, mv.row.Handle())
 	mv.end(moveResult{err: cause})
+	m.startQueued()
 }
 
 // finish forgets a region that the receiver has saved.
-func (m *mover) finish(mv *move, response *simpb.AdoptResponse) {
+func (m *mover) finish(mv *move, adoption *simpb.SimAdoption) {
 	m.regions.markLed(mv.row)
 	m.regions.saveRemoval(mv.row.ID)
 	delete(m.leaving, mv.row.Handle())
 	m.regions.remove(mv.row)
-	m.batches.afterSave(func() {
-		m.unsettled = slices.DeleteFunc(m.unsettled, func(other *simpb.SimHandover) bool { return other == mv.to })
-	})
-	mv.end(moveResult{adopted: response})
+	m.batches.afterSave(func() { m.unsettledTo(mv.to).Delete(mv.to.GetNumber()) })
+	mv.end(moveResult{adopted: adoption})
+	m.startQueued()
 }
 
-// settledBelow returns the lowest number that the host might yet send to a handover's receiver.
-func (m *mover) settledBelow(handover *simpb.SimHandover) uint64 {
-	lowest := handover.GetNumber()
-	for _, other := range m.unsettled {
-		if m.keys.HostOf(other.GetStore()) == m.keys.HostOf(handover.GetStore()) {
-			lowest = min(lowest, other.GetNumber())
-		}
+// unsettledTo returns the numbers that the host might yet send to a handover's receiver.
+func (m *mover) unsettledTo(handover *simpb.SimHandover) *btree.Set[uint64] {
+	host := m.keys.HostOf(handover.GetStore())
+	if m.unsettled[host] == nil {
+		m.unsettled[host] = new(btree.Set[uint64])
 	}
-	return lowest
+	return m.unsettled[host]
 }
 
 // The methods below are the steps of the handover's own goroutine, and are called without the lock.
 
+func (m *mover) handOver(mv *move, justArrived bool) {
+	if justArrived {
+		m.run.sleep(cooldownBatches * minSyncInterval)
+	}
+	err := m.offer(mv)
+	if err == nil {
+		err = m.precopy(mv)
+	}
+	if err == nil {
+		err = m.freeze(mv)
+	}
+	if err != nil {
+		m.run.locked(func() { m.abort(mv, err) })
+		return
+	}
+	m.send(mv)
+}
+
 // offer finds a merge's destination in the map, and asks the destination if it is ready.
 func (m *mover) offer(mv *move) error {
-	ctx, cancel := context.WithTimeout(m.run.ctx, quickCallTimeout)
-	defer cancel()
-	request := &simpb.OfferRequest{Store: mv.to.GetStore()}
+	request := &simpb.SimOffer{Store: mv.to.GetStore()}
 	if mv.to.GetMerge() {
+		ctx, cancel := context.WithTimeout(m.run.ctx, quickCallTimeout)
+		defer cancel()
 		right, err := m.client.Locate(ctx, mv.keys.End)
 		if err != nil {
 			return err
@@ -115,8 +127,22 @@ func (m *mover) offer(mv *move) error {
 		}
 		mv.to.Store, request.Store, request.MergeAt = right.Leader, right.Leader, mv.keys.End
 	}
-	_, err := call(m.peers, request.GetStore(), quickCallTimeout, simpb.SimHostServiceClient.Offer, request)
+	objection, err := m.offers.ask(request.GetStore(), request)
+	if objection != "" {
+		return refusal.Unavailable.Because("%s", objection)
+	}
 	return err
+}
+
+func (m *mover) sendOffers(store uint64, offers []*simpb.SimOffer) ([]string, error) {
+	response, err := call(m.peers, store, quickCallTimeout, simpb.SimHostServiceClient.Offer, &simpb.OfferRequest{Offers: offers})
+	return response.GetObjections(), err
+}
+
+func (m *mover) sendArrivals(store uint64, arrivals []*simpb.SimArrival) ([]*simpb.SimAdoption, error) {
+	request := &simpb.AdoptRequest{FromHost: uint32(m.hostIndex), Arrivals: arrivals}
+	response, err := call(m.peers, store, slowCallTimeout, simpb.SimHostServiceClient.Adopt, request)
+	return response.GetAdoptions(), err
 }
 
 // precopy sends the history of a region that still takes writes, until what is left fits in a message.
@@ -176,7 +202,7 @@ func (m *mover) freeze(mv *move) (err error) {
 	return m.batches.updateAndWait(m.run.ctx, func() error {
 		m.lastNumber++
 		mv.to.Number = m.lastNumber
-		m.unsettled = append(m.unsettled, mv.to)
+		m.unsettledTo(mv.to).Insert(mv.to.GetNumber())
 		m.regions.save(mv.row, mv.to)
 		return nil
 	})
@@ -188,19 +214,23 @@ func (m *mover) send(mv *move) {
 	if !copied {
 		return
 	}
-	request := &simpb.AdoptRequest{FromHost: uint32(m.hostIndex), Handover: mv.to}
+	request := &simpb.SimArrival{Handover: mv.to}
 	m.run.locked(func() {
-		request.Region, request.SettledBelow = m.regions.toProto(mv.row), m.settledBelow(mv.to)
+		request.Region = m.regions.toProto(mv.row)
+		request.SettledBelow, _ = m.unsettledTo(mv.to).Min()
 		request.Promised = uint64(m.feeds.release(mv.row).Promised)
 		request.OpenWrites, mv.released = m.writes.take(mv.keys), true
 	})
-	var response *simpb.AdoptResponse
+	var adoption *simpb.SimAdoption
 	arrived := m.retry(mv, func() (err error) {
-		response, err = call(m.peers, mv.to.GetStore(), slowCallTimeout, simpb.SimHostServiceClient.Adopt, request)
+		adoption, err = m.arrivals.ask(mv.to.GetStore(), request)
+		if adoption.GetTooEarly() {
+			return refusal.NotReady.Because("the receiver has yet to hear that these keys had left it")
+		}
 		return err
 	})
 	if arrived {
-		m.run.locked(func() { m.finish(mv, response) })
+		m.run.locked(func() { m.finish(mv, adoption) })
 	}
 }
 

@@ -33,6 +33,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidwall/btree"
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/simpb"
@@ -143,15 +146,16 @@ func (h *Host) assemble(ctx context.Context, cfg *Config, record *simpb.SimHostR
 		run: run, client: cfg.Client, stores: h.stores, writes: h.writes, wake: wake.NewSignal(),
 		tickOffset: storefeed.TickInterval * time.Duration(cfg.Index) / time.Duration(w.Cluster.StoreHosts),
 	}
-	coordinator := &coordinator{run: run, client: cfg.Client, peers: h.peers, keys: keys}
+	coordinator := &coordinator{run: run, client: cfg.Client, peers: h.peers, keys: keys, room: semaphore.NewWeighted(maxKeysInFlight)}
 	h.participant = &participant{run: run, table: h.regions.table, writes: h.writes, tickets: map[uint64]*write{}}
 	feeds := &feeds{run: run, history: h.history, stores: h.stores, regions: h.regions, writes: h.writes}
 	topology := &topology{regions: h.regions, reporting: h.reporting, feeds: feeds}
 	mover := &mover{
 		run: run, client: cfg.Client, peers: h.peers, keys: keys, batches: h.batches, history: h.history, stores: h.stores, regions: h.regions,
 		writes: h.writes, feeds: feeds, topology: topology,
-		hostIndex: cfg.Index, lastNumber: incarnation << incarnationShift, leaving: map[table.Handle]*move{},
+		hostIndex: cfg.Index, lastNumber: incarnation << incarnationShift, leaving: map[table.Handle]*move{}, unsettled: map[int]*btree.Set[uint64]{},
 	}
+	mover.offers, mover.arrivals = newCourier(run, keys, mover.sendOffers), newCourier(run, keys, mover.sendArrivals)
 	h.faults = &faults{
 		run: run, rng: rng, batches: h.batches, stores: h.stores, regions: h.regions, reporting: h.reporting, writes: h.writes, feeds: feeds, mover: mover,
 	}

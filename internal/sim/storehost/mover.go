@@ -1,6 +1,8 @@
 package storehost
 
 import (
+	"github.com/tidwall/btree"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -24,10 +26,14 @@ type mover struct {
 	topology  *topology
 	hostIndex int
 
-	// leaving holds the handovers under way, by region.
+	offers   *courier[*simpb.SimOffer, string]
+	arrivals *courier[*simpb.SimArrival, *simpb.SimAdoption]
+
+	// leaving holds the handovers by region, and queued those of them that have yet to begin.
 	leaving map[table.Handle]*move
-	// unsettled holds the handovers that might be sent again after a restart.
-	unsettled  []*simpb.SimHandover
+	queued  []*move
+	// unsettled holds, by receiving host, the numbers of those that might be sent again after a restart.
+	unsettled  map[int]*btree.Set[uint64]
 	lastNumber uint64
 }
 
@@ -52,7 +58,7 @@ type move struct {
 // moveResult has an error if the region stayed, and the receiver's answer if it went to another host.
 type moveResult struct {
 	err     error
-	adopted *simpb.AdoptResponse
+	adopted *simpb.SimAdoption
 }
 
 func moveTo(store uint64) *move { return &move{to: &simpb.SimHandover{Store: store}} }
