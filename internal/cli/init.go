@@ -32,7 +32,8 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 	defer c.Close()
 	ctx, cancel := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New("gave up waiting for the replicas"))
 	defer cancel()
-	if _, err := survey.Until(ctx, c, addresses, survey.Replicas.Answered); err != nil {
+	before, err := survey.Until(ctx, c, addresses, survey.Replicas.Answered)
+	if err != nil {
 		return err
 	}
 	id, err := c.Init(ctx)
@@ -43,6 +44,10 @@ func (cmd *initCmd) Run(ctx context.Context, env *Env) error {
 		return fmt.Errorf("cluster %d is founded but does not serve yet: %w", id, err)
 	}
 	return env.Print(map[string]string{"cluster_id": fmt.Sprint(id)}, func(w io.Writer) {
-		fmt.Fprintf(w, "Founded cluster %d. Reach it with --endpoints %s\n", id, strings.Join(addresses, ","))
+		outcome := "Founded cluster %d."
+		if before.Newest().GetClusterId() != 0 {
+			outcome = "These replicas already form cluster %d."
+		}
+		fmt.Fprintf(w, outcome+" Reach it with --endpoints %s\n", id, strings.Join(addresses, ","))
 	})
 }

@@ -29,7 +29,7 @@ type commands struct {
 
 	Up      upCmd      `cmd:"" group:"run" help:"Run a whole cluster on this machine, with simulated stores, until Ctrl-C."`
 	Meta    metaCmd    `cmd:"" group:"run" help:"Run one metadata replica."`
-	Init    initCmd    `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Do this once."`
+	Init    initCmd    `cmd:"" group:"run" help:"Found a cluster on replicas whose disks are empty. Repeating it is harmless."`
 	Sim     simCmd     `cmd:"" group:"run" help:"Run a workload on a simulated cluster, and check every answer."`
 	Feed    feedCmd    `cmd:"" group:"run" help:"Run a feed server."`
 	Gateway gatewayCmd `cmd:"" group:"run" help:"Run a gateway, which joins many clients' packets into few for the replicas."`

@@ -6,8 +6,7 @@ import (
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
-// CheckAddress refuses what cannot be a member's address. An address is kept for life,
-// and one that names no host would lead each replica to its own machine.
+// CheckAddress refuses what cannot be a member's address. One that names no host would lead each replica to its own machine.
 func CheckAddress(address string) error {
 	if err := hostport.CheckAdvertised(address); err != nil {
 		return core.Refused("%s", refusal.From(err).Cause)

@@ -14,13 +14,14 @@ import (
 const foundingTimeout = 5 * time.Minute
 
 // Init founds a cluster of the waiting replicas at addresses, numbered from 1 in
-// that order, and returns when they all serve. It fails with
-// ErrAlreadyInitialised if any of them belongs to a cluster. If it is cut short,
+// that order, and returns when they all serve. Repeating it is harmless. It fails with
+// ErrAlreadyInitialised if any of them belongs to a cluster of other members. If it is cut short,
 // either nothing has happened or the founding completes by itself.
 func (n *Node) Init(ctx context.Context, addresses []string) error {
 	if len(addresses) == 0 || len(addresses) > core.MaxMembers {
 		return core.Refused("a cluster has 1 to %d replicas, not %d", core.MaxMembers, len(addresses))
 	}
+	founded := n.hasMembers(addresses)
 	var replies []reply
 	for _, address := range addresses {
 		if err := CheckAddress(address); err != nil {
@@ -30,7 +31,10 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		if err != nil {
 			return err
 		}
-		if r.Cluster != 0 {
+		if founded && r.Seeded {
+			return fmt.Errorf("%w: %s holds restored state, so the others must start with empty folders", ErrAlreadyInitialised, address)
+		}
+		if r.Cluster != 0 && (!founded || r.Cluster != n.ClusterID()) {
 			return fmt.Errorf("%w: %s is replica %d of cluster %d", ErrAlreadyInitialised, address, r.ID, r.Cluster)
 		}
 		if i := slices.IndexFunc(replies, func(other reply) bool { return other.Incarnation == r.Incarnation }); i >= 0 {
@@ -41,13 +45,15 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		}
 		replies = append(replies, r)
 	}
-	// Two runs of the same command pick the same founder, which obeys only one.
-	founder := max(slices.IndexFunc(replies, seeded), 0)
-	c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, To: uint64(founder + 1), Founders: addresses}, foundingTimeout)
-	if err != nil {
-		return fmt.Errorf("found the cluster at %s: %w", addresses[founder], err)
+	if !founded {
+		// Two runs of the same command pick the same founder, which obeys only one.
+		founder := max(slices.IndexFunc(replies, seeded), 0)
+		c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, To: uint64(founder + 1), Founders: addresses}, foundingTimeout)
+		if err != nil {
+			return fmt.Errorf("found the cluster at %s: %w", addresses[founder], err)
+		}
+		c.close()
 	}
-	c.close()
 	for _, address := range addresses {
 		err := n.poll(ctx, func() bool {
 			r, err := n.probe(ctx, address)
@@ -58,6 +64,12 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 		}
 	}
 	return nil
+}
+
+// hasMembers reports whether this replica's cluster has members at just these addresses.
+func (n *Node) hasMembers(addresses []string) bool {
+	members := n.Status().Members
+	return len(members) == len(addresses) && !slices.ContainsFunc(members, func(m Member) bool { return !slices.Contains(addresses, m.Address) })
 }
 
 func seeded(r reply) bool { return r.Seeded }
@@ -117,6 +129,37 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 		return 0, err
 	}
 	return id, nil
+}
+
+// MoveMember records that replica id, with its folder, now runs at addr. Only the
+// leader can do it, and repeating it is harmless.
+func (n *Node) MoveMember(ctx context.Context, id uint64, addr string) error {
+	if err := CheckAddress(addr); err != nil {
+		return err
+	}
+	if _, _, isSelf := n.Leader(); !isSelf {
+		return ErrNotLeader
+	}
+	if n.app.Version() < movesVersion {
+		return core.Refused("a member can change its address from cluster version %d on: upgrade every replica first", movesVersion)
+	}
+	moved, err := n.probe(ctx, addr)
+	if err != nil {
+		return err
+	}
+	if moved.Cluster != n.ClusterID() || moved.ID != id {
+		return core.Refused("the replica at %s does not have the data folder of member %d; `quarry member replace %d %s` takes an empty one", addr, id, id, addr)
+	}
+	// Two processes on copies of one folder would have one vote each.
+	for _, m := range n.Status().Members {
+		if m.ID != id {
+			continue
+		}
+		if old, err := n.probe(ctx, m.Address); err == nil && old.Cluster == moved.Cluster && old.ID == id && old.Incarnation != moved.Incarnation {
+			return core.Refused("member %d still runs at %s: stop that process for good first", id, m.Address)
+		}
+	}
+	return n.command(ctx, func(done func(error)) { n.core.MoveMember(id, addr, done) })
 }
 
 // RemoveMember removes a replica for good. Only the leader can do it; asked to

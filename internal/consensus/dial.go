@@ -37,6 +37,7 @@ const (
 type link struct {
 	id      uint64
 	address string
+	end     context.CancelFunc
 	wake    wake.Signal
 	redial  wake.Signal
 	failure error // why it is down; guarded by the Node's lock
@@ -65,8 +66,8 @@ func (l *link) setConnected(connected bool) {
 	l.connected, l.queue, l.bytes = connected, nil, 0
 }
 
-func (n *Node) runLink(l *link) {
-	for wait := minRedial; ; wait = min(2*wait, maxRedial) {
+func (n *Node) runLink(ctx context.Context, l *link) {
+	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
 		h, wanted := n.helloTo(l, forMessages)
 		if !wanted {
 			return
@@ -76,10 +77,10 @@ func (n *Node) runLink(l *link) {
 		if h.Membership.Removed(l.id) {
 			retry = nil
 		}
-		c, _, err := n.connect(n.alive, l.address, h, helloTimeout)
+		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(n.alive, c, n.longestSilence), minRedial
+			err, wait = l.stream(ctx, c, n.longestSilence), minRedial
 		}
 		n.notify(func() {
 			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
@@ -91,7 +92,7 @@ func (n *Node) runLink(l *link) {
 		select {
 		case <-retry:
 		case <-l.redial:
-		case <-n.alive.Done():
+		case <-ctx.Done():
 		}
 	}
 }

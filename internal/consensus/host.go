@@ -39,11 +39,17 @@ func (h *host) SendSnapshot(m *pb.Message, file string) func() {
 }
 
 func (h *host) AddPeer(m core.Member) {
-	if n := (*Node)(h); n.links[m.ID] == nil {
-		l := &link{id: m.ID, address: m.Address, wake: wake.NewSignal(), redial: wake.NewSignal()}
-		n.links[m.ID] = l
-		n.tasks.Go(func() { n.runLink(l) })
+	n := (*Node)(h)
+	if old := n.links[m.ID]; old != nil {
+		if old.address == m.Address {
+			return
+		}
+		old.end()
 	}
+	ctx, end := context.WithCancel(n.alive)
+	l := &link{id: m.ID, address: m.Address, end: end, wake: wake.NewSignal(), redial: wake.NewSignal()}
+	n.links[m.ID] = l
+	n.tasks.Go(func() { n.runLink(ctx, l) })
 }
 
 func (h *host) Run(queue core.Queue, work func() error, done func()) {

@@ -17,8 +17,12 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// stopTransferTimeout bounds the leadership transfer of a leader that is stopping.
-const stopTransferTimeout = time.Second
+const (
+	// stopTransferTimeout bounds the leadership transfer of a leader that is stopping.
+	stopTransferTimeout = time.Second
+	// rollCallTimeout is how long a replica that is stopping waits to hear who could witness its seal.
+	rollCallTimeout = 300 * time.Millisecond
+)
 
 // Node is one running replica. Its methods are safe for concurrent use.
 //
@@ -129,7 +133,8 @@ func (n *Node) do(event func()) error {
 // notify runs an event that no longer matters once the core has stopped.
 func (n *Node) notify(event func()) { _ = n.do(event) }
 
-// Run works until ctx ends, when a leader first hands over, or until the disk
+// Run works until ctx ends, when a leader hands over and the folder is sealed, or
+// until the disk
 // fails, which it returns. It closes the Node.
 func (n *Node) Run(ctx context.Context) error {
 	var queues [core.Queues]sync.WaitGroup
@@ -142,6 +147,7 @@ func (n *Node) Run(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		n.transferBeforeStop(context.WithoutCancel(ctx))
+		n.callRoll(context.WithoutCancel(ctx))
 		n.notify(func() { n.core.Stop(ErrStopped) })
 	case <-n.alive.Done():
 	}
@@ -155,7 +161,7 @@ func (n *Node) Run(ctx context.Context) error {
 		queues[i].Wait()
 	}
 	if errors.Is(cause, ErrStopped) {
-		cause = nil
+		cause = n.core.Seal()
 	}
 	return errors.Join(cause, n.core.Close(), n.unlock())
 }
@@ -177,6 +183,13 @@ func (n *Node) transferBeforeStop(ctx context.Context) {
 	if err != nil {
 		n.config.Logger.Info("stopping without a handover", "cause", err)
 	}
+}
+
+func (n *Node) callRoll(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
+	defer cancel()
+	n.notify(n.core.BeginRollCall)
+	_ = n.pollCore(ctx, n.core.RollCallDone) // The seal makes do with those last heard from.
 }
 
 // poll waits until done reports true.

@@ -6,8 +6,12 @@ import (
 	"quarry.example/quarry/server/internal/consensus/core"
 )
 
-// firstVersion is the cluster version of a replica that names none.
-const firstVersion = 1
+const (
+	// firstVersion is the cluster version of a replica that names none.
+	firstVersion = 1
+	// movesVersion is the first in which every replica follows a member to a new address.
+	movesVersion = 4
+)
 
 // versions is what this replica has heard of the other members' binaries.
 type versions struct {

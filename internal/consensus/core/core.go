@@ -90,6 +90,7 @@ type Core struct {
 	sender    *snapshotSender
 	catchUp   *catchUp
 	acks      *acknowledger
+	sealer    *sealer
 	recovery  *recovery
 	responder *recoveryResponder
 
@@ -152,13 +153,17 @@ func newCore(config Config) *Core {
 	c.snapshots.onCompacted = c.sender.cancelObsolete
 	c.catchUp = &catchUp{host: host, raft: c.raft, send: c.send, stop: c.Stop, waiting: map[uint64][]*pb.Message{}}
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
+	c.sealer = &sealer{
+		folder: config.Folder, logger: logger, clock: c.clock, identity: c.identity, raft: c.raft,
+		members: c.members, guard: c.guard, election: c.election, send: c.send, lastHeard: map[uint64]int{},
+	}
 	c.recovery = &recovery{
-		logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
+		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
 		members: c.members, guard: c.guard, writer: c.writer, election: c.election, addPeer: host.AddPeer, send: c.send,
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
-		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, send: c.send,
+		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer, send: c.send,
 	}
 	return c
 }
@@ -177,7 +182,7 @@ func (c *Core) startRaft() error {
 	unusedBytes := max(int64(stored.Segments)*c.config.SegmentBytes-stored.log.Bytes(), 0)
 	c.snapshots.start(stored.snapshot, unusedBytes)
 	c.recovery.beginAttempt()
-	return nil
+	return c.sealer.load(stored.Found)
 }
 
 // Do runs event, then acts on all that follows from it. Once the replica has
@@ -225,6 +230,15 @@ func (c *Core) Stop(cause error) {
 
 // Stopped returns what was given to Stop. It may be called outside Do.
 func (c *Core) Stopped() error { return c.stopped }
+
+// Seal marks the folder as left by a clean stop, which lets the next start go on without some of
+// the voters. It is called outside Do, after Stop, once every Queue is idle.
+func (c *Core) Seal() error {
+	if !c.raft.started() {
+		return nil
+	}
+	return c.sealer.save()
+}
 
 // Close closes the files, once every Queue is idle. It is called outside Do.
 func (c *Core) Close() error {

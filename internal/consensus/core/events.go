@@ -11,6 +11,7 @@ import (
 
 // Receive takes a message from another replica of this cluster.
 func (c *Core) Receive(m Message) {
+	c.sealer.observe(m)
 	switch {
 	case !c.raft.started() || m.To != c.identity.ID:
 	case c.members.newest.Removed(m.From):

@@ -80,7 +80,7 @@ func OwnsName(name string) bool {
 		strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, wal.FilePrefix) || strings.HasSuffix(name, blockfile.PartialSuffix)
 }
 
-var singleFiles = []string{identityFile, seedFile, disk.LockFile, blockfile.SpareFile}
+var singleFiles = []string{identityFile, sealFile, seedFile, disk.LockFile, blockfile.SpareFile}
 
 func isUnfinished(name string) bool {
 	name, partial := strings.CutSuffix(name, blockfile.PartialSuffix)

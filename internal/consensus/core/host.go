@@ -85,7 +85,7 @@ type Host interface {
 	// then reports to SnapshotSent. cancel makes it fail soon, unless it has ended.
 	SendSnapshot(m *pb.Message, file string) (cancel func())
 	// AddPeer gives the address of a replica to connect to and send messages to.
-	// An ID's address never changes.
+	// It replaces any that the ID had.
 	AddPeer(m Member)
 	// Run queues work, and may be called from other work. If it succeeds, done
 	// (if not nil) is called within Core.Do; an error goes to Core.Stop.

@@ -60,6 +60,9 @@ func (r *reconfiguration) add(address string, learner bool, done func(id uint64,
 		case i < 0 && len(m.Members) >= MaxMembers:
 			return m, 0, Refused("a cluster has at most %d members", MaxMembers)
 		case i < 0:
+		case m.Members[i].Learner && m.Members[i].Joining == wanted.Joining:
+			// A new version would start the check for its promotion over.
+			return m, m.Members[i].ID, nil
 		case m.Members[i].Learner:
 			wanted.ID = m.Members[i].ID
 		case learner:
@@ -68,6 +71,22 @@ func (r *reconfiguration) add(address string, learner bool, done func(id uint64,
 			return m, m.Members[i].ID, nil
 		}
 		return m.with(wanted), wanted.ID, nil
+	})
+}
+
+func (r *reconfiguration) move(id uint64, address string, done func(error)) {
+	r.begin(func(_ uint64, err error) { done(err) }, func(m Membership) (Membership, uint64, error) {
+		member, found := m.Member(id)
+		switch {
+		case !found:
+			return m, id, Refused("there is no replica %d", id)
+		case member.Address == address:
+			return m, id, nil
+		case slices.ContainsFunc(m.Members, func(other Member) bool { return other.Address == address }):
+			return m, id, Refused("%s is another replica's address", address)
+		}
+		member.Address = address
+		return m.with(member), id, nil
 	})
 }
 
@@ -131,6 +150,9 @@ func (r *reconfiguration) tick() {
 		r.pendingIndex = r.raft.log.last.Index
 	default:
 		r.proposeChange(ch)
+		if r.change == nil { // Requests that change nothing could take every tick.
+			r.promoteLearner()
+		}
 	}
 	r.recentCommit = r.raft.state.Commit
 }

@@ -23,6 +23,9 @@ const (
 // Every start goes through three stages: outside Raft until an attempt succeeds; fenced,
 // in Raft with its votes restricted; and recovered, once it has caught up.
 type recovery struct {
+	incarnation uint64
+
+	sealer   *sealer
 	logger   *slog.Logger
 	random   *rand.Rand
 	clock    *clock
@@ -48,7 +51,7 @@ type recovery struct {
 }
 
 func (r *recovery) beginAttempt() {
-	r.attempt = &recoveryAttempt{request: RecoveryRequest{Nonce: r.random.Uint64()}, began: r.clock.now, answers: map[uint64]RecoveryResponse{}}
+	r.attempt = &recoveryAttempt{request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation}, began: r.clock.now, answers: map[uint64]RecoveryResponse{}}
 }
 
 func (r *recovery) tick() {
@@ -77,15 +80,20 @@ func (r *recovery) tick() {
 func (r *recovery) broadcast() {
 	request := r.attempt.request
 	request.Force = r.forcedHere && r.forced()
-	voters := map[uint64]bool{}
+	voters := map[uint64]Member{}
 	for _, m := range r.attempt.memberships(r.members.newest) {
 		// A learner's addition may never commit, and its ID then goes to another address.
 		// A voter's has committed, since it was a learner first.
 		for _, member := range m.Members {
 			if !member.Learner {
-				r.addPeer(member)
-				voters[member.ID] = true
+				voters[member.ID] = member
 			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(voters)) {
+		// A member keeps its committed address.
+		if _, known := r.members.newest.Member(id); !known {
+			r.addPeer(voters[id])
 		}
 	}
 	delete(voters, r.raft.id)
@@ -120,14 +128,20 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 // enterRaft follows the last round of an attempt.
 func (r *recovery) enterRaft(proved bool) {
 	a, minLog := r.attempt, r.attempt.minLog(r.members.newest)
+	first := !r.guard.fenced
 	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, a.request.Term, minLog
 	r.attempt, r.fencedAt = nil, r.clock.now
 	r.raft.raiseTerm(a.highestTerm())
+	if first {
+		sealed := a.provedSeals(r.members.newest)
+		_, r.guard.proved = sealed[r.raft.id]
+		r.sealer.observeFence(sealed)
+	}
 	r.election.schedule(staggerTicks)
 	if !proved {
 		r.logger.Warn("recovering without proof, as the operator asked: acknowledged reports may have been lost")
 	}
-	r.logger.Info("catching up", "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
+	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
 	r.maybeFinish()
 }
 

@@ -16,6 +16,8 @@ type RecoveryRequest struct {
 	Term uint64
 	// Force passes the operator's force-recover on to others that recover.
 	Force bool `json:"AcceptRisk"`
+	// Incarnation is the sender's.
+	Incarnation uint64
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
@@ -24,8 +26,12 @@ type RecoveryResponse struct {
 	Nonce, Term uint64
 	Incarnation uint64 `json:"Life"`
 	Last        wal.Position
-	// Recovered says that the replica has caught up since it last started.
+	// Recovered says that the replica has caught up since it last started, or was fenced on a proved seal.
 	Recovered bool
+	// Fenced says that an attempt of this incarnation has succeeded. Until then it has its Seal, if any.
+	Fenced    bool
+	Seal      *Seal
+	Testimony *Testimony
 	// Damaged says that its disk is known to have lost something, or is empty.
 	Damaged bool
 	// Founding says that it holds the state the cluster was founded on, and
@@ -90,7 +96,7 @@ func (a *recoveryAttempt) nextRound(nonce uint64, now int) {
 	if a.previous != nil && term <= a.request.Term {
 		a.fencing, term = true, a.request.Term+1
 	}
-	a.request, a.began = RecoveryRequest{Nonce: nonce, Term: term}, now
+	a.request, a.began = RecoveryRequest{Nonce: nonce, Term: term, Incarnation: a.request.Incarnation}, now
 	a.previous, a.answers = a.answers, map[uint64]RecoveryResponse{}
 }
 
@@ -117,24 +123,31 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	if committed.Version == 0 {
 		return "waiting for another replica to say who the members are"
 	}
+	sealed := a.provedSeals(committed)
+	current := func(id uint64) bool { _, proved := sealed[id]; return proved || id != self && a.answers[id].Recovered }
+	own, _ := committed.Member(self)
+	force := fmt.Sprintf("`quarry member force-recover %s --accept-data-loss`", own.Address)
 	for _, m := range a.memberships(committed) {
-		if m.hasMajority(func(id uint64) bool { return id != self && a.answers[id].Recovered }) {
+		if m.hasMajority(current) {
 			continue
 		}
-		if silent := m.voters(func(id uint64) bool { return !a.answered(id) }); len(silent) > 0 {
-			return fmt.Sprintf("cannot prove that its disk is up to date without an answer from replicas %v; "+
-				"if they are gone for good, `quarry member force-recover` accepts the risk of losing what only they held", silent)
-		}
+		silent := m.voters(func(id uint64) bool { return !a.answered(id) })
 		damaged := func(id uint64) bool { return a.answers[id].Damaged }
-		if m.hasMajority(damaged) && !a.founding(m) {
-			return fmt.Sprintf("replicas %v, a majority, have lost data; "+
-				"`quarry member force-recover` accepts the risk and carries on with what is left", m.voters(damaged))
+		switch {
+		case len(silent) > 0 && !committed.hasMajority(a.answered):
+			return fmt.Sprintf("it has no majority without replicas %v: start them, or if they are gone for good, "+
+				"stop this one and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER`", silent)
+		case len(silent) > 0:
+			return fmt.Sprintf("cannot prove that its disk is up to date without an answer from replicas %v: start them, or "+
+				"if they are gone for good, %s accepts the risk of losing what only they held", silent, force)
+		case m.hasMajority(damaged) && !a.founding(m):
+			return fmt.Sprintf("replicas %v, a majority, have lost data; %s accepts the risk and carries on with what is left", m.voters(damaged), force)
 		}
 	}
 	// A removal may have been committed with the help of the replica that it removed.
 	if a.minLog(committed).Compare(committed.Entry) < 0 {
 		return "no voter still holds the last change of membership, or perhaps the writes before it; " +
-			"`quarry recover` founds a cluster on the folder of the replica that was removed, which does"
+			"`quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` founds a cluster on the folder of the replica that was removed, which does"
 	}
 	return ""
 }

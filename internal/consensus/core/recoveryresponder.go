@@ -13,11 +13,13 @@ type recoveryResponder struct {
 	election    *election
 	transfer    *leaderTransfer
 	snapshots   *snapshots
+	sealer      *sealer
 	send        func(Message)
 }
 
 // respond moves to the request's term, and answers once that is saved.
 func (r *recoveryResponder) respond(from uint64, request RecoveryRequest) {
+	r.sealer.testimony = r.sealer.testimony.with(from, request)
 	r.raft.drainReady()
 	deposed := r.raft.isLeader() && request.Term > r.raft.state.Term || r.alreadyDeposedBy(request.Term)
 	r.raft.raiseTerm(request.Term)
@@ -44,10 +46,11 @@ func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 	snapshot, state, log := r.snapshots.current, r.raft.state, r.raft.log
 	return &RecoveryResponse{
 		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last,
-		Recovered: r.guard.recovered,
+		Recovered: r.guard.current(),
 		Damaged:   r.identity.Damaged || log.last.Index == 0,
 		Founding:  snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged,
 
+		Fenced: r.guard.fenced, Seal: r.sealer.seal, Testimony: r.sealer.testimony,
 		Membership: r.members.newest, Pending: log.pendingMemberships(),
 	}
 }

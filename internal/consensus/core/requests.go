@@ -34,6 +34,11 @@ func (c *Core) AddMember(address string, learner bool, done func(id uint64, err 
 	c.reconfig.add(address, learner, done)
 }
 
+// MoveMember gives a replica a new address. It must no longer run at its old one. Repeating it is harmless.
+func (c *Core) MoveMember(id uint64, address string, done func(error)) {
+	c.reconfig.move(id, address, done)
+}
+
 // RemoveMember removes a replica for good. Asked to remove itself, the leader
 // transfers its leadership and answers ErrNotLeader, so that its successor is asked.
 func (c *Core) RemoveMember(id uint64, done func(error)) { c.reconfig.remove(id, done) }
@@ -46,4 +51,16 @@ func (c *Core) ForceRecover() error {
 	}
 	c.recovery.force()
 	return nil
+}
+
+// BeginRollCall asks which voters could witness a Seal. Without it, Seal names those last heard from.
+func (c *Core) BeginRollCall() {
+	if c.raft.started() {
+		c.sealer.beginRollCall(c.random.Uint64())
+	}
+}
+
+// RollCallDone reports whether there is nothing to gain by waiting for more answers.
+func (c *Core) RollCallDone() bool {
+	return !c.guard.current() || c.members.newest.hasMajority(func(id uint64) bool { return id == c.raft.id || c.sealer.present[id] })
 }

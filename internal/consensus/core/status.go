@@ -133,11 +133,11 @@ func (c *Core) reason() string {
 	switch c.phase() {
 	case WaitingForInit:
 		if c.identity.seeded {
-			return "it holds restored state: `quarry init` founds a new cluster on it"
+			return "it holds restored state: `quarry init`, given every replica's address, founds a new cluster on it"
 		}
-		return "its data folder is empty: `quarry init` founds a new cluster, `quarry member add` adds it to one, and a cluster that it already belongs to will find it"
+		return "its data folder is empty: `quarry init`, given every replica's address, founds a new cluster, `quarry member add` with its address adds it to one, and a cluster that it already belongs to will find it"
 	case Removed:
-		return "it was removed from the cluster: to use it again, empty its data folder and run `quarry member add`"
+		return "it was removed from the cluster: to use it again, empty its data folder and run `quarry member add` with its address"
 	case Recovering:
 		return cmp.Or(c.recovery.obstacle, "it is asking the other replicas what it must catch up to")
 	case CatchingUp:

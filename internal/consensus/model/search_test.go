@@ -17,6 +17,9 @@ var (
 	termsFlag    = flag.Uint("terms", 3, "highest term in TestBound")
 	crashesFlag  = flag.Uint("crashes", 1, "restarts in TestBound")
 	withoutFlag  = flag.String("without", "", "part of the rule that TestBound leaves out")
+
+	sealRestartsFlag = flag.Uint("restarts", 1, "restarts in TestSeals, after the first clean stops")
+	walksFlag        = flag.Int("walks", 2000, "walks in TestSealsOnRandomWalks")
 )
 
 var weakerRules = map[string]rule{

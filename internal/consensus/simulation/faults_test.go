@@ -199,7 +199,9 @@ func (s *storm) tend() bool {
 	return s.raging
 }
 
-func runSeed(t *testing.T, seed uint64) *world {
+func runSeed(t *testing.T, seed uint64) *world { return newStorm(t, seed).rage() }
+
+func newStorm(t *testing.T, seed uint64) *storm {
 	size := []int{3, 5, 3, 5, 3, 3, 5, 1, 2, 4}[seed%10]
 	s := &storm{world: newWorld(t, seed, size), voters: size, raging: true}
 	s.changes = s.chance(0.3)
@@ -207,6 +209,10 @@ func runSeed(t *testing.T, seed uint64) *world {
 	for len(s.faults) == 0 {
 		s.faults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return s.chance(0.5) })
 	}
+	return s
+}
+
+func (s *storm) rage() *world {
 	for _, r := range s.replicas[1:] {
 		r.damaged = true // a founding member starts out empty
 	}

@@ -167,3 +167,18 @@ func TestAnAdditionThatFailsGivesOutNoID(t *testing.T) {
 		require.Equal(t, core.WaitingForInit, failed.status().Phase)
 	})
 }
+
+func TestRepeatingAnAdditionDoesNotStarveThePromotion(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		leader, _ := w.leader()
+		added := w.addReplica()
+		w.every(ms, func() bool {
+			leader.command(func(c *core.Core) { c.AddMember(added.address, false, func(uint64, error) {}) })
+			return true
+		})
+		w.await("the promotion", func() bool {
+			members := leader.status().Members
+			return len(members) == 4 && !members[3].Learner
+		})
+	})
+}

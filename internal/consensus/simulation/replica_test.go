@@ -123,6 +123,15 @@ func (r *replica) kill() {
 	})
 }
 
+// stopCleanly ends the process as a server does, after its roll call.
+func (p *process) stopCleanly() {
+	p.core.Stop(core.ErrStopped)
+	if err := p.core.Seal(); err != nil {
+		p.stopped(err)
+	}
+	p.kill()
+}
+
 func (r *replica) losePower() {
 	if p := r.process; p != nil {
 		r.process = nil

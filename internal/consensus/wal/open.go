@@ -39,6 +39,8 @@ type Contents struct {
 	ConfChanges []*pb.Entry
 	// Segments counts the segments that had to be read.
 	Segments int
+	// Found is where the log ended before it was opened.
+	Found Mark
 }
 
 // Open replays the folder's log, creating it if there is none. A torn last
@@ -76,7 +78,7 @@ func (r *replay) run() error {
 	if err := r.replaySegments(); err != nil {
 		return err
 	}
-	r.contents.Segments = len(r.live)
+	r.contents.Segments, r.contents.Found = len(r.live), r.Mark()
 	snapshot := r.options.Snapshot
 	if r.base > snapshot.Index {
 		if err := r.options.OnDamage(fmt.Errorf("%w: the entries from %d to %d are missing", disk.ErrDamaged, snapshot.Index+1, r.base)); err != nil {
@@ -86,7 +88,7 @@ func (r *replay) run() error {
 	update := Update{State: r.state}
 	if r.base > snapshot.Index || r.last.Index < snapshot.Index || r.contents.Terms.At(snapshot.Index) != snapshot.Term {
 		update.Reset = &snapshot
-		r.contents = Contents{Segments: r.contents.Segments}
+		r.contents = Contents{Segments: r.contents.Segments, Found: r.contents.Found}
 	}
 	if err := r.resume(update); err != nil {
 		return err

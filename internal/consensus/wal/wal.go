@@ -69,6 +69,22 @@ type Log struct {
 // location is an entry's record: the low half of a segment's sequence, and a span.
 type location struct{ sequence, offset, size uint32 }
 
+// Mark is where a log ends. Every write moves it, and so does Open, to where no log has ended before.
+type Mark struct {
+	Salt uint64
+	End  int64
+}
+
+// Mark returns where the log ends. It must not overlap with Write.
+func (l *Log) Mark() Mark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.live) == 0 {
+		return Mark{}
+	}
+	return Mark{Salt: l.current().header.Salt, End: l.current().end}
+}
+
 // Write saves the updates with one sync, and as a rule one write.
 func (l *Log) Write(updates []Update) error {
 	if l.wantsNewSegment() {

@@ -1,0 +1,361 @@
+package model
+
+import (
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/stretchr/testify/require"
+)
+
+// This is a second, coarser model, of the seals that a clean stop leaves. A seal goes wrong only after
+// four or more restarts, which the first model cannot reach. So here Raft is one step, in which a
+// majority commits an entry, and so are an attempt's rounds, though the last may be cut short.
+
+// sealedDisk is what a restart can bring back.
+type sealedDisk struct {
+	term, log uint8
+	// seal is the seal's term, or 0 for none, and named are its witnesses.
+	seal  uint8
+	named set
+	// earlier is the highest term that each replica's earlier incarnations asked for, and latest its present one.
+	earlier, latest [maxReplicas]uint8
+}
+
+type sealingReplica struct {
+	sealedDisk
+	fence uint8 // 0 until it is fenced
+	// current says that it was fenced as a member of the current set, or has caught up since.
+	current bool
+	// The rest is known to the checker only. lastFence is that of its last incarnation to be fenced.
+	damaged   bool
+	lastFence uint8
+	kept      sealedDisk
+}
+
+type sealingState struct {
+	replicas                     [maxReplicas]sealingReplica
+	committed, restarts, attempt uint8
+	// bySeal counts the attempts that needed a seal.
+	bySeal    uint8
+	violation uint8
+}
+
+var sealViolations = []string{"", "a stale seal is believed", "a committed entry is in no answer", "a fence is not above an earlier one"}
+
+// sealRule is the real rule, less the parts that are set.
+type sealRule struct {
+	anyWitness    bool // a bare majority vouches, whichever it is
+	trustSealed   bool // a witness that is itself only sealed cannot be an old copy
+	anySealed     bool // a sealed witness need not be proved in turn
+	keepForgotten bool // a witness that may have lost its disk vouches as if it had not
+	keepSeal      bool // a seal outlasts the start
+}
+
+type sealModel struct {
+	sealRule
+	size               int
+	restarts, attempts uint8
+}
+
+func (m sealModel) quorum() int { return m.size/2 + 1 }
+
+// subsets calls f with every set of replicas that has n members or more.
+func (m sealModel) subsets(n int, f func(set)) {
+	for s := range set(1 << m.size) {
+		if s.size() >= n {
+			f(s)
+		}
+	}
+}
+
+func (s set) members(yield func(int) bool) {
+	for ; s != 0 && yield(bits.TrailingZeros8(uint8(s))); s &= s - 1 {
+	}
+}
+
+// currentAmong returns the answerers whose disks are proved current.
+func (m sealModel) currentAmong(s *sealingState, answered set) (current set) {
+	for i := range answered.members {
+		if r := &s.replicas[i]; r.current || r.seal != 0 {
+			current |= 1 << i
+		}
+	}
+	for before := set(0); before != current; {
+		before = current
+		for i := range current.members {
+			if !s.replicas[i].current && !m.vouched(s, i, answered, current) {
+				current &^= 1 << i
+			}
+		}
+	}
+	return current
+}
+
+func (m sealModel) vouched(s *sealingState, i int, answered, current set) bool {
+	var fenced, sealed set
+	for j := range (answered &^ (1 << i)).members {
+		switch w := &s.replicas[j]; {
+		case w.earlier[i] > s.replicas[i].seal:
+		case w.fence != 0:
+			fenced |= 1 << j
+		case current.has(j), m.anySealed && w.seal != 0:
+			sealed |= 1 << j
+		}
+	}
+	witnesses := fenced | sealed
+	liars := min(sealed.size(), max((m.size-1)/2-1, 0))
+	if m.trustSealed {
+		liars = 0
+	}
+	reached := witnesses.size() >= m.quorum() || s.replicas[i].named&^witnesses == 0 || m.anyWitness && witnesses.size()+1 >= m.quorum()
+	return reached && witnesses.size()-liars > m.size-1-m.quorum()
+}
+
+func (m sealModel) successors(s sealingState, next func(sealingState)) {
+	m.subsets(m.quorum(), func(some set) {
+		m.commit(s, some, next)
+		for i := range some.members {
+			m.recover(s, i, some, next)
+		}
+	})
+	for i := range m.size {
+		m.restart(s, i, next)
+	}
+}
+
+// commit has fenced replicas elect a leader and commit its entry, which ends their recovery.
+func (m sealModel) commit(s sealingState, majority set, next func(sealingState)) {
+	var term uint8
+	for i := range majority.members {
+		if s.replicas[i].fence == 0 {
+			return
+		}
+		term = max(term, s.replicas[i].term)
+	}
+	if term < s.committed {
+		return // recover checks that none can be fenced below it
+	}
+	s.committed = term
+	for i := range majority.members {
+		r := &s.replicas[i]
+		r.term, r.log, r.current, r.damaged = term, term, true, false
+	}
+	next(s)
+}
+
+func (m sealModel) recover(s sealingState, i int, answered set, next func(sealingState)) {
+	if s.replicas[i].fence != 0 || s.attempt == m.attempts {
+		return
+	}
+	current := m.currentAmong(&s, answered)
+	everyone := answered.size() == m.size
+	if current.size() < m.quorum() && !everyone {
+		return
+	}
+	s.attempt++
+	var fence, log uint8
+	for j := range answered.members {
+		r := &s.replicas[j]
+		fence, log = max(fence, r.term+1), max(log, r.log)
+		if current.has(j) && !r.current && r.seal < r.lastFence {
+			s.violation = 1
+		}
+	}
+	ask := func(s *sealingState, j int) {
+		s.replicas[j].term, s.replicas[j].latest[i] = fence, fence
+	}
+	for j := range answered.members {
+		cutShort := s
+		ask(&cutShort, j)
+		next(cutShort)
+	}
+	for j := range answered.members {
+		ask(&s, j)
+	}
+	r := &s.replicas[i]
+	for j := range m.size {
+		if other := &s.replicas[j]; other.lastFence >= fence {
+			s.violation = 3
+		} else if j != i && !m.keepForgotten {
+			r.earlier[j], r.latest[j] = fence, fence
+			if current.has(j) && !other.current {
+				r.earlier[j] = other.seal
+			}
+		}
+	}
+	if log < s.committed {
+		s.violation = 2
+	}
+	if current.has(i) && !everyone {
+		s.bySeal = 1
+	}
+	r.fence, r.lastFence, r.current = fence, fence, current.has(i)
+	r.seal, r.named, r.earlier[i], r.latest[i] = 0, 0, 0, 0
+	next(s)
+}
+
+// start begins a new incarnation of replica i on a disk.
+func (m sealModel) start(s sealingState, i int, disk sealedDisk) sealingState {
+	r := &s.replicas[i]
+	r.sealedDisk, r.fence, r.current = disk, 0, false
+	for j := range m.size {
+		for _, d := range []*sealedDisk{&s.replicas[j].sealedDisk, &s.replicas[j].kept} {
+			d.earlier[i], d.latest[i] = max(d.earlier[i], d.latest[i]), 0
+		}
+	}
+	return s
+}
+
+// stopCleanly restarts replica i with each seal that it may leave, and keeps a copy of that disk.
+func (m sealModel) stopCleanly(s sealingState, i int, next func(sealingState)) {
+	m.subsets(m.quorum()-1, func(named set) {
+		r := s.replicas[i]
+		if r.current && !named.has(i) && named.size() == m.quorum()-1 {
+			r.seal, r.named = max(r.fence, r.log), named
+		} else if r.seal == 0 || r.named != named {
+			return
+		}
+		n := m.start(s, i, r.sealedDisk)
+		if r.kept.seal != 0 {
+			next(n)
+		}
+		n.replicas[i].kept = n.replicas[i].sealedDisk
+		next(n)
+	})
+}
+
+func (m sealModel) restart(s sealingState, i int, next func(sealingState)) {
+	if s.restarts == m.restarts {
+		return
+	}
+	s.restarts++
+	m.stopCleanly(s, i, next)
+	r := s.replicas[i]
+	crashed := sealedDisk{term: r.term, log: r.log}
+	if m.keepSeal {
+		crashed, crashed.term, crashed.log = r.kept, r.term, r.log
+	}
+	next(m.start(s, i, crashed))
+	s.replicas[i].damaged = true
+	damaged := 0
+	for _, other := range s.replicas {
+		if other.damaged {
+			damaged++
+		}
+	}
+	if damaged < m.size-m.size/2 {
+		next(m.start(s, i, sealedDisk{}))
+		next(m.start(s, i, r.kept))
+	}
+}
+
+// beginnings are a serving cluster, after any number of its replicas have stopped cleanly.
+func (m sealModel) beginnings() []sealingState {
+	serving := sealingState{committed: 1}
+	for i := range m.size {
+		serving.replicas[i] = sealingReplica{sealedDisk: sealedDisk{term: 1, log: 1}, fence: 1, lastFence: 1, current: true}
+	}
+	all := []sealingState{serving}
+	for i, from := 0, 0; i < m.size; i++ {
+		last := all[from:]
+		from = len(all)
+		for _, s := range last {
+			m.stopCleanly(s, i, func(n sealingState) { all = append(all, n) })
+		}
+	}
+	return all
+}
+
+// search visits every reachable state, or stops at the first violation.
+func (m sealModel) search() (r result) {
+	seen, stack := map[uint64]struct{}{}, m.beginnings()
+	var scratch sealingState
+	for len(stack) > 0 && r.violation == "" {
+		s := stack[len(stack)-1]
+		stack = stack[:len(stack)-1]
+		r.count(&s)
+		m.successors(s, func(n sealingState) {
+			scratch = n
+			key := xxhash.Sum64(raw(&scratch))
+			if _, ok := seen[key]; !ok {
+				seen[key] = struct{}{}
+				stack = append(stack, n)
+			}
+		})
+	}
+	return r
+}
+
+func (r *result) count(s *sealingState) {
+	r.states, r.recoveries, r.violation = r.states+1, r.recoveries+int(s.bySeal), sealViolations[s.violation]
+}
+
+// wander takes seeded random walks, which go deeper than a search can. Restarts far outnumber
+// the other steps, so it first draws whether to take one.
+func (m sealModel) wander(walks int) (r result) {
+	random, beginnings := rand.New(rand.NewPCG(1, 1)), m.beginnings()
+	var steps [2][]sealingState
+	for ; walks > 0 && r.violation == ""; walks-- {
+		s := beginnings[random.IntN(1+random.IntN(len(beginnings)))]
+		for step := 0; step < 60 && r.violation == ""; step++ {
+			steps[0], steps[1] = steps[0][:0], steps[1][:0]
+			m.successors(s, func(n sealingState) {
+				if n.violation != 0 {
+					r.count(&n)
+				} else if n != s {
+					steps[n.restarts-s.restarts] = append(steps[n.restarts-s.restarts], n)
+				}
+			})
+			kind := steps[0]
+			if len(kind) == 0 || random.IntN(3) == 0 {
+				kind = steps[1]
+			}
+			if len(kind) == 0 || r.violation != "" {
+				break
+			}
+			s = kind[random.IntN(len(kind))]
+			r.count(&s)
+		}
+	}
+	return r
+}
+
+func TestSeals(t *testing.T) {
+	t.Parallel()
+	r := sealModel{size: *replicasFlag, restarts: uint8(*sealRestartsFlag), attempts: uint8(*termsFlag)}.search()
+	t.Logf("%d states", r.states)
+	require.Empty(t, r.violation)
+	require.NotZero(t, r.recoveries)
+}
+
+func TestSealsOnRandomWalks(t *testing.T) {
+	for size := 2; size <= maxReplicas; size++ {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			r := sealModel{size: size, restarts: 60, attempts: 60}.wander(*walksFlag)
+			t.Logf("%d steps", r.states)
+			require.Empty(t, r.violation)
+		})
+	}
+}
+
+func TestWeakerSealsFail(t *testing.T) {
+	for name, m := range map[string]sealModel{
+		"any witness":          {sealRule: sealRule{anyWitness: true}, size: 3},
+		"forgetful witness":    {sealRule: sealRule{keepForgotten: true}, size: 3},
+		"seal used twice":      {sealRule: sealRule{keepSeal: true}, size: 3},
+		"two old copies":       {sealRule: sealRule{trustSealed: true}, size: 5},
+		"an unproved copy too": {sealRule: sealRule{anySealed: true}, size: 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m.restarts, m.attempts = 60, 60
+			r := m.wander(200_000)
+			t.Logf("%s after %d steps", r.violation, r.states)
+			require.NotEmpty(t, r.violation)
+		})
+	}
+}
