@@ -77,7 +77,7 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 	c.awaitTraffic(gateway)
 
 	status, _ := get(t, &tls.Config{RootCAs: c.TLS.RootCAs}, "https://"+c.Replicas[0].HTTPAddr+"/metrics")
-	require.Zero(t, status, "no certificate")
+	require.Equal(t, http.StatusForbidden, status, "no certificate")
 	fails(t, "check --endpoints and --tls", "status", "--endpoints", c.Replicas[0].Addr)
 	fails(t, "needs the role replica", "meta", "--data", t.TempDir(), "--tls", c.holder(security.Reader).dir)
 	fails(t, "needs the role gateway", "gateway", "--tls", c.holder(security.Store).dir)

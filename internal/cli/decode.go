@@ -55,15 +55,26 @@ func decodeDuration(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err != nil {
 		return err
 	}
-	duration, err := time.ParseDuration(token.String())
+	duration, err := parseDuration(token.String())
 	if err != nil || duration < 0 {
-		return fmt.Errorf("%q is not a length of time, such as 30s or 24h", token.String())
+		return fmt.Errorf("%q is not a length of time, such as 30s, 24h or 7d", token.String())
 	}
 	if duration == 0 && ctx.Value.Tag.Has("positive") {
 		return errors.New("the time must be above 0")
 	}
 	target.SetInt(int64(duration))
 	return nil
+}
+
+var leadingDays = regexp.MustCompile(`^([\d.]+)d(.*)$`)
+
+// parseDuration adds days, of 24 hours, to what package time reads.
+func parseDuration(typed string) (time.Duration, error) {
+	parts := leadingDays.FindStringSubmatch(typed)
+	if parts == nil {
+		return time.ParseDuration(typed)
+	}
+	return time.ParseDuration(strings.Repeat(parts[1]+"h", 24) + parts[2])
 }
 
 var leadingZeros = regexp.MustCompile(`^0[0_]*(\d)`)

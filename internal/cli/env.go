@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
@@ -32,9 +33,11 @@ type Env struct {
 	TLS *tls.Config
 	// TLSDir is the folder that TLS was read from, for passing on to child processes.
 	TLSDir string
+	// patient says that the command is to wait for replicas that are not running.
+	patient bool
 }
 
-func (f *globalFlags) env(stdout, stderr io.Writer) (*Env, error) {
+func (f *globalFlags) env(ctx context.Context, stdout, stderr io.Writer) (*Env, error) {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	env := &Env{Stdout: stdout, Stderr: stderr, JSON: f.JSON, TLSDir: f.TLS, Logger: slog.New(slog.NewTextHandler(stderr, options))}
 	if f.JSON {
@@ -42,7 +45,7 @@ func (f *globalFlags) env(stdout, stderr io.Writer) (*Env, error) {
 	}
 	if f.TLS != "" {
 		var err error
-		if env.TLS, err = tlsfolder.Load(f.TLS); err != nil {
+		if env.TLS, err = tlsfolder.Follow(ctx, f.TLS, env.Logger); err != nil {
 			return nil, fmt.Errorf("--tls: %w", err)
 		}
 	}

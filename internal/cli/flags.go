@@ -70,11 +70,16 @@ type endpointFlags struct {
 // clusterFlags are for those that do so as its clients.
 type clusterFlags struct {
 	endpointFlags
-	Timeout time.Duration `default:"10s" positive:"" help:"How long to keep trying each call."`
+	Timeout time.Duration `default:"10s" positive:"" help:"How long to keep trying each call. Unless it is given, endpoints that all refuse connections fail at once."`
 }
 
 // connect returns a client, which the caller must close.
 func (f *clusterFlags) connect(env *Env) (*client.Client, error) {
+	if !env.patient {
+		if err := checkListening(trimmed(f.Endpoints)); err != nil {
+			return nil, err
+		}
+	}
 	return connect(env, f.Endpoints, f.Timeout)
 }
 

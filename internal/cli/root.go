@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -89,9 +90,6 @@ func Main(args []string) int {
 
 // Run is Main with the context and the outputs given.
 func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	if len(args) == 0 {
-		args = []string{"--help"}
-	}
 	var cli commands
 	helped := false
 	parser := kong.Must(&cli,
@@ -111,7 +109,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if helped {
 		return 0
 	}
-	parsed, err := parser.Parse(args)
+	parsed, err := parser.Parse(spelledOut(args))
 	if helped {
 		return 0
 	}
@@ -120,8 +118,14 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return exitUsage
 	}
 	warnOfUnknownVariables(parser.Model, stderr)
-	env, err := cli.env(stdout, stderr)
+	if !usesTLS(parsed) {
+		cli.TLS = ""
+	}
+	following, done := context.WithCancel(ctx)
+	defer done()
+	env, err := cli.env(following, stdout, stderr)
 	if err == nil {
+		env.patient = isPatient(parsed)
 		err = parsed.Run(env)
 	}
 	if err != nil {
@@ -132,6 +136,30 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return exitFailure
 	}
 	return 0
+}
+
+// usesTLS is false for the commands that dial nobody, and may be run before the folder exists.
+func usesTLS(parsed *kong.Context) bool {
+	return !slices.Contains([]string{"certs", "version", "completion", "restore", "recover"}, parsed.Selected().Path())
+}
+
+// isPatient is true for a server, for status, which says what each replica does, and if --timeout is given.
+func isPatient(parsed *kong.Context) bool {
+	return slices.Contains([]string{"feed", "status", "member list"}, parsed.Selected().Path()) || os.Getenv(envPrefix+"_TIMEOUT") != "" ||
+		slices.ContainsFunc(parsed.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" })
+}
+
+// spelledOut turns the usual ways of asking for help or the version into the command line's own.
+func spelledOut(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help":
+		return append(slices.Clone(args[1:]), "--help")
+	case args[0] == "--version":
+		return append([]string{"version"}, args[1:]...)
+	}
+	return args
 }
 
 // commandPath names as much of the command as was understood before a mistake.

@@ -20,10 +20,13 @@ func (versionCmd) Run(env *Env) error {
 	})
 }
 
-// version is the tag or commit that the Go toolchain stamped into the binary.
+// release is the version that this source is, or will become. go.mod requires the SDK at the same one.
+const release = "v0.4.0"
+
+// version is the tag or commit that the Go toolchain stamped into the binary, if it did.
 func version() string {
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
+	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" && build.Main.Version != "(devel)" {
 		return build.Main.Version
 	}
-	return "(devel)"
+	return release + "-devel"
 }

@@ -21,6 +21,10 @@ func ListenFeed(ctx context.Context, config Config) (*Server, error) {
 		}
 		return err
 	}))
+	s.handleProbes(func(ctx context.Context) bool {
+		status, err := quarryv1.NewFeedServiceClient(s.self).FeedStatus(ctx, &quarryv1.FeedStatusRequest{})
+		return err == nil && status.GetClusterId() != 0 && !status.GetGivingWay()
+	})
 	return s, routes.RegisterFeedServiceHandlerClient(ctx, s.json, quarryv1.NewFeedServiceClient(s.self))
 }
 

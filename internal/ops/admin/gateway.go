@@ -6,7 +6,7 @@ import (
 	"quarry.example/quarry/server/internal/gateway"
 )
 
-// ListenGateway opens the HTTP port of a gateway, which has only metrics and profiles.
+// ListenGateway opens the HTTP port of a gateway, which has only probes, metrics and profiles.
 func ListenGateway(config Config, stats func() gateway.Stats) (*Server, error) {
 	s, err := listenBeside(config)
 	if err != nil {
@@ -20,5 +20,6 @@ func ListenGateway(config Config, stats func() gateway.Stats) (*Server, error) {
 		m.counter("gateway_overload_refusals_total", now.Overloads, "Requests refused because a replica had left too many unanswered.")
 		return nil
 	}))
+	s.handleProbes(func(context.Context) bool { return stats().Replicas > 0 })
 	return s, nil
 }

@@ -30,17 +30,24 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 	own, leave := s.join(security.WithCaller(ctx, security.Unchecked()))
 	budget.ClientOf(own).Exempt()
 	context.AfterFunc(ctx, leave)
-	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
+	status := func(ctx context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
 		asking, cancel := context.WithCancel(own)
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
+		return quarryv1.NewClusterServiceClient(s.self).Status(asking, request)
+	}
+	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
 		measureBudget(m, local.Budget().Stats())
-		status, err := quarryv1.NewClusterServiceClient(s.self).Status(asking, &quarryv1.StatusRequest{Syncs: true})
+		now, err := status(ctx, &quarryv1.StatusRequest{Syncs: true})
 		if err == nil {
-			measureReplica(m, status)
+			measureReplica(m, now)
 		}
 		return err
 	}))
+	s.handleProbes(func(ctx context.Context) bool {
+		now, err := status(ctx, &quarryv1.StatusRequest{})
+		return err == nil && now.GetServing()
+	})
 	s.handle("/overview", security.OpRead, s.limited(&dashboard.Overview{Address: config.Server, Self: s.self, Client: c, TLS: config.TLS}))
 	s.handleReset()
 	s.handle("/", security.OpRead, dashboard.Handler())

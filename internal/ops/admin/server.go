@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -79,7 +80,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 		return nil, fmt.Errorf("opening the HTTP port: %w", err)
 	}
 	if config.TLS != nil {
-		listener = tls.NewListener(listener, config.TLS)
+		listener = listenTLS(listener, config.TLS)
 	}
 	s := &Server{
 		config: config, listener: listener, self: self, routes: http.NewServeMux(), json: newJSONRoutes(),
@@ -95,20 +96,6 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
 	s.handle("/debug/pprof/trace", security.OpProfile, http.HandlerFunc(pprof.Trace))
 	return s, nil
-}
-
-// selfTLS lets a process dial itself at an address, such as 0.0.0.0, that is not in its certificate.
-func selfTLS(config *tls.Config) *tls.Config {
-	if config == nil {
-		return nil
-	}
-	config = config.Clone()
-	if leaf := config.Certificates[0].Leaf; len(leaf.DNSNames) > 0 {
-		config.ServerName = leaf.DNSNames[0]
-	} else if len(leaf.IPAddresses) > 0 {
-		config.ServerName = leaf.IPAddresses[0].String()
-	}
-	return config
 }
 
 func (s *Server) handle(pattern, operation string, handler http.Handler) {
@@ -132,10 +119,10 @@ func (s *Server) limited(next http.Handler) http.Handler {
 func (s *Server) Serve(ctx context.Context) error {
 	defer s.release()
 	server := &http.Server{
-		Handler:           http.MaxBytesHandler(s.routes, region.MaxMessageBytes),
+		Handler:           http.MaxBytesHandler(stillTrusted(s.config.TLS, s.routes), region.MaxMessageBytes),
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug),
+		ErrorLog:          log.New(serverLog{slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug).Writer()}, "", 0),
 	}
 	if s.join != nil {
 		joinConnections(server, s.join)

@@ -76,10 +76,21 @@ func load(certPath, keyPath string) (*Authority, error) {
 		var pair tls.Certificate
 		pair, err = tls.X509KeyPair(encodePEM(certificateBlock, certificate), key)
 		if err == nil {
+			pair.Certificate = append(pair.Certificate, intermediates(trusted, certificate)...)
 			return &Authority{pair: pair, trusted: trusted}, nil
 		}
 	}
 	return nil, err
+}
+
+// intermediates returns the certificates, other than own, that are not roots.
+func intermediates(certificates [][]byte, own []byte) [][]byte {
+	return slices.DeleteFunc(slices.Clone(certificates), func(der []byte) bool { return bytes.Equal(der, own) || isRoot(der) })
+}
+
+func isRoot(der []byte) bool {
+	certificate, err := x509.ParseCertificate(der)
+	return err != nil || bytes.Equal(certificate.RawIssuer, certificate.RawSubject)
 }
 
 func missing(path string) bool {
@@ -138,10 +149,10 @@ func (a *Authority) writeTrusted(path string) error {
 	return disk.WriteFile(path, encodePEM(certificateBlock, trusted...), 0o644)
 }
 
-// CountTrusted returns how many authorities the holder of the TLS folder dir trusts.
+// CountTrusted returns how many root authorities the holder of the TLS folder dir trusts.
 func CountTrusted(dir string) (int, error) {
 	trusted, err := readCertificates(filepath.Join(dir, tlsfolder.AuthorityFile))
-	return len(trusted), err
+	return len(trusted) - len(intermediates(trusted, nil)), err
 }
 
 // writePair makes a key and a certificate for it. Without a signer, the certificate signs itself.
@@ -168,7 +179,9 @@ func writePair(certPath, keyPath string, template *x509.Certificate, signer *tls
 	if err := disk.WriteFile(keyPath, encodePEM("PRIVATE KEY", keyDER), 0o600); err != nil {
 		return err
 	}
-	return disk.WriteFile(certPath, encodePEM(certificateBlock, certDER), 0o644)
+	// With the intermediate authorities, it also satisfies those who trust only the root.
+	chain := append([][]byte{certDER}, intermediates(signer.Certificate, nil)...)
+	return disk.WriteFile(certPath, encodePEM(certificateBlock, chain...), 0o644)
 }
 
 func encodePEM(kind string, blocks ...[]byte) (text []byte) {

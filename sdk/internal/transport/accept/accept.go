@@ -5,11 +5,13 @@
 package accept
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -36,6 +38,7 @@ type Listener struct {
 	Wrap func(*net.TCPConn) net.Conn
 
 	socket   net.Listener
+	name     string // the host that Listen was given, unless that was an IP address
 	tls      *tls.Config
 	handlers map[string]Handler
 }
@@ -46,14 +49,22 @@ func Listen(address string, tlsConfig *tls.Config) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{socket: socket, tls: tlsConfig, handlers: map[string]Handler{}}, nil
+	name, _, _ := net.SplitHostPort(address)
+	if _, err := netip.ParseAddr(name); err == nil {
+		name = ""
+	}
+	return &Listener{socket: socket, name: name, tls: tlsConfig, handlers: map[string]Handler{}}, nil
 }
 
 // Addr returns where the port listens.
 func (l *Listener) Addr() net.Addr { return l.socket.Addr() }
 
-// Address returns the host and port of Addr.
-func (l *Listener) Address() string { return l.Addr().String() }
+// Address returns the host and port of Addr. A host that was given by name keeps it, since that is
+// what a certificate has.
+func (l *Listener) Address() string {
+	host, port, _ := net.SplitHostPort(l.Addr().String())
+	return net.JoinHostPort(cmp.Or(l.name, host), port)
+}
 
 // Handle gives the connections that open with protocol to handler, each on its own goroutine. A
 // protocol is four bytes, of which the last is by convention a version. Call it before Serve.
@@ -94,8 +105,11 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
 	_ = raw.SetDeadline(time.Now().Add(helloTimeout))
-	conn, caller, err := l.identify(raw)
+	open, closed := context.WithCancel(ctx)
+	defer closed()
+	conn, caller, err := l.identify(open, raw)
 	if err != nil {
+		LogFailedHandshake(raw.RemoteAddr().String(), err)
 		return
 	}
 	var protocol [4]byte
@@ -108,11 +122,13 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 	}
 }
 
-func (l *Listener) identify(raw net.Conn) (net.Conn, security.Identity, error) {
+func (l *Listener) identify(open context.Context, raw net.Conn) (net.Conn, security.Identity, error) {
 	if l.tls == nil {
 		return raw, security.Unchecked(), nil
 	}
-	secured := tls.Server(raw, l.tls)
+	secured := tls.Server(raw, security.Current(l.tls))
 	err := secured.Handshake()
-	return secured, security.Verified(new(secured.ConnectionState())), err
+	state := secured.ConnectionState()
+	security.OnDistrust(open, l.tls, &state, func() { _ = raw.Close() })
+	return secured, security.Verified(&state), err
 }

@@ -29,7 +29,7 @@ import (
 func GRPC(address string, tlsConfig *tls.Config, server security.Server, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	creds := insecure.NewCredentials()
 	if tlsConfig != nil {
-		creds = credentials.NewTLS(security.Expect(tlsConfig, server))
+		creds = renewedCredentials{credentials.NewTLS(tlsConfig), tlsConfig, server}
 	}
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(creds),

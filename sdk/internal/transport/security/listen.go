@@ -33,7 +33,7 @@ func CheckOwnRole(config *tls.Config, role Role) error {
 	if id := IdentityIn(own); id.Role != role {
 		return fmt.Errorf("--tls holds %s, and this server needs the role %s", id, role)
 	}
-	if _, err := own.Verify(x509.VerifyOptions{Roots: config.RootCAs}); err != nil {
+	if err := (&Credentials{Pair: config.Certificates[0], Pool: config.RootCAs}).Verify(x509.ExtKeyUsageServerAuth); err != nil {
 		return fmt.Errorf("--tls holds a certificate that cannot be used: %w", err)
 	}
 	return nil

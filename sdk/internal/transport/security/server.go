@@ -30,10 +30,10 @@ func (s StoreID) check(reached Identity) error {
 	return fmt.Errorf("the server presents %s, and must be store %d", reached, s)
 }
 
-// Expect returns a copy of config whose handshakes fail with anyone but server. That is before the
+// Expect returns a copy of config, with its newest credentials, whose handshakes fail with anyone but server. That is before the
 // dialler has sent a request, or its own certificate.
 func Expect(config *tls.Config, server Server) *tls.Config {
-	expecting := config.Clone()
+	expecting := Current(config).Clone()
 	expecting.VerifyConnection = func(state tls.ConnectionState) error {
 		if config.VerifyConnection != nil {
 			if err := config.VerifyConnection(state); err != nil {

@@ -1,0 +1,91 @@
+package security
+
+import (
+	"context"
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"slices"
+)
+
+// Credentials are what a TLS folder held at one time.
+type Credentials struct {
+	Pair        tls.Certificate
+	Authorities []*x509.Certificate
+	Pool        *x509.CertPool
+	// Replaced ends once there are newer ones.
+	Replaced context.Context
+}
+
+// Verify says why the holder's own peers would turn its certificate away, if they would.
+func (c *Credentials) Verify(usage x509.ExtKeyUsage) error {
+	options := x509.VerifyOptions{Roots: c.Pool, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, der := range c.Pair.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return err
+		}
+		options.Intermediates.AddCert(intermediate)
+	}
+	_, err := c.Pair.Leaf.Verify(options)
+	return err
+}
+
+func (c *Credentials) trusts(chains [][]*x509.Certificate) bool {
+	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
+		return slices.ContainsFunc(c.Authorities, chain[len(chain)-1].Equal)
+	})
+}
+
+// RenewedKey is a private key whose certificate is renewed. A tls.Config has no callback for the
+// authorities that a dialler trusts, so the key carries the newest credentials through every Clone.
+type RenewedKey struct {
+	crypto.Signer
+	Newest func() *Credentials
+}
+
+// newest returns nil for a config that is never renewed.
+func newest(config *tls.Config) *Credentials {
+	if config == nil || len(config.Certificates) == 0 {
+		return nil
+	}
+	if key, renewed := config.Certificates[0].PrivateKey.(RenewedKey); renewed {
+		return key.Newest()
+	}
+	return nil
+}
+
+// Current returns config with its newest credentials. Every handshake must begin with it.
+func Current(config *tls.Config) *tls.Config {
+	now := newest(config)
+	if now == nil {
+		return config
+	}
+	config = config.Clone()
+	config.Certificates, config.RootCAs, config.ClientCAs = []tls.Certificate{now.Pair}, now.Pool, now.Pool
+	return config
+}
+
+// StillTrusted reports whether config trusts, by now, the authority that a handshake relied on.
+func StillTrusted(config *tls.Config, state *tls.ConnectionState) bool {
+	now := newest(config)
+	return now == nil || len(state.VerifiedChains) == 0 || now.trusts(state.VerifiedChains)
+}
+
+// OnDistrust calls end if the authority that a handshake relied on stops being trusted before ctx ends.
+func OnDistrust(ctx context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
+	now := newest(config)
+	if now == nil || len(state.VerifiedChains) == 0 || ctx.Err() != nil {
+		return
+	}
+	if !now.trusts(state.VerifiedChains) {
+		end()
+		return
+	}
+	either, release := context.WithCancel(now.Replaced)
+	forget := context.AfterFunc(ctx, release)
+	context.AfterFunc(either, func() {
+		forget()
+		OnDistrust(ctx, config, state, end)
+	})
+}
