@@ -276,6 +276,7 @@ func TestMovingToANewAuthorityShutsAHolderOut(t *testing.T) {
 	require.NoError(t, err)
 	for _, replica := range c.Replicas {
 		code, _ := get(t, config, "https://"+replica.HTTPAddr+"/metrics")
-		require.Zero(t, code)
+		// Go offers no certificate that the server has said it would not trust.
+		require.Equal(t, http.StatusForbidden, code)
 	}
 }

@@ -67,8 +67,8 @@ func readSettings(path string, app *kong.Application) (*settings, error) {
 		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == name }) {
 			return nil, fmt.Errorf("unknown setting %q: settings are named as the flags are", written)
 		}
-		if isConfirmation := func(flag *kong.Flag) bool { return flag.Name == name && flag.Tag.Get("env") == "-" }; slices.ContainsFunc(flags, isConfirmation) {
-			return nil, fmt.Errorf("--%s confirms a loss, so it can be given only on the command line", name)
+		if !slices.ContainsFunc(flags, func(flag *kong.Flag) bool { return flag.Name == name && !mustBeTyped(flag) }) {
+			return nil, fmt.Errorf("--%s can destroy something, so it can be given only on the command line", name)
 		}
 		if _, twice := s.values[name]; twice {
 			return nil, fmt.Errorf("the setting %q is there twice", name)
@@ -123,7 +123,7 @@ func listAsTyped(items []any, target reflect.Type) (_ string, err error) {
 func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	written, inFile := s.values[flag.Name]
 	// A flag that has no variable must be typed.
-	if !inFile || len(flag.Envs) == 0 || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !inFile || mustBeTyped(flag) || len(flag.Envs) == 0 || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
 		return nil, nil
 	}
 	value, err := asTyped(written, flag.Target.Type())
@@ -137,6 +137,9 @@ func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any,
 	}
 	return value, nil
 }
+
+// mustBeTyped is true of a flag that neither the environment nor a file may set, because it can destroy something.
+func mustBeTyped(flag *kong.Flag) bool { return flag.Tag.Get("env") == "-" }
 
 func allFlags(app *kong.Application) []*kong.Flag {
 	var flags []*kong.Flag

@@ -76,7 +76,7 @@ func TestSlipsAreRefusedBeforeTheClusterIsAsked(t *testing.T) {
 	endpoints := "--endpoints=" + replicatest.Start(t, 1).Endpoints[0]
 	for cause, args := range map[string][]string{
 		`--silent: "-5s" is not a length of time`: {"scan", "--silent=-5s"},
-		`"7d" is not a length of time`:            {"subscription", "retention", "7d"},
+		`"7w" is not a length of time`:            {"subscription", "retention", "7w"},
 		"a backup is a file":                      {"backup", t.TempDir()},
 		`"127.0.0.1" is not HOST:PORT`:            {"member", "add", "127.0.0.1"},
 	} {
@@ -87,7 +87,7 @@ func TestSlipsAreRefusedBeforeTheClusterIsAsked(t *testing.T) {
 }
 
 func TestPaths(t *testing.T) {
-	_, output := run(t, "version", "--config", writeConfig(t, `tls = "~/no such folder"`))
+	_, output := run(t, "status", "--config", writeConfig(t, `tls = "~/no such folder"`))
 	require.Contains(t, output, kong.ExpandPath("~/no such folder")+" is not a usable TLS folder")
 	_, output = run(t, "meta", "--data=")
 	require.Contains(t, output, "--data: the path is empty")
