@@ -29,6 +29,25 @@ func TestThirdPartyBrowser(t *testing.T) {
 	output(t, browser(c, "dashboard.js"))
 }
 
+func TestThirdPartyBrowserWithLongKeys(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	const regions = 600
+	key := func(i uint64) string {
+		if i%regions == 0 {
+			return ""
+		}
+		return fmt.Sprintf("%s%04d", strings.Repeat("table/", 83)[:496], i)
+	}
+	for i := range uint64(regions) {
+		announce(t, c.Client, regionOf(i+1, key(i), key(i+1), 2, 1000))
+	}
+	for range 2 {
+		_, err := c.StartFeed()
+		require.NoError(t, err)
+	}
+	output(t, browser(c, "ways.js"))
+}
+
 // Each case of failures.js gets a healthy cluster, and prints the faults that it wants.
 func TestThirdPartyBrowserOnAFailingCluster(t *testing.T) {
 	for _, name := range []string{"killed replica", "frozen replica", "no leader", "frozen stores", "frozen relay", "frozen feed servers", "slow lookup"} {

@@ -62,8 +62,11 @@ const cases = {
 
   async "no leader"() {
     const followers = await addresses("#replicas", "follower");
+    await locate("a");
+    await sees("#lookup-result", "Region");
     await Promise.all(followers.map((follower) => inject("kill", follower)));
     await sees("#health", "no leader");
+    await page.locator("#lookup-result:empty").waitFor({ state: "attached" });
     await screenshot(name);
     await seesNoFigures();
     await Promise.all(followers.map((follower) => inject("start", follower)));
@@ -74,7 +77,8 @@ const cases = {
     await inject("pause", "store_host");
     await sees("#health", "degraded");
     await sees("#problems", "No store has reported");
-    await sees("#problems", "behind");
+    await sees("#problems", "is silent, so feeds on its keys are");
+    assert.doesNotMatch(await page.innerText("#problems"), /Feed server/);
     await sees("#rate", /^0$/);
     await screenshot(name);
     await inject("resume", "store_host");

@@ -4,16 +4,19 @@
 /**
  * @typedef {{start: string, end: string}} KeyRange
  * @typedef {{range: KeyRange, bytes: string, regions: string}} Part
- * @typedef {{store: string, leaderBytes: string, leaderKeys: string, leaderRegions: string}} StoreTotal
+ * @typedef {{store: string, leaderBytes: string, leaderKeys: string, leaderRegions: string,
+ *   peerBytes: string, peerRegions: string}} StoreTotal
+ * @typedef {{id: string, address: string, labels: Record<string, string>, heardMillis: string, draining?: boolean, down?: boolean}} Store
  * @typedef {{id: string, range: KeyRange, epoch: {version: string, confVer: string}, leader: string,
  *   peers: string[], bytes: string, keys: string, heardMillis: string}} Region
  * @typedef {{region?: Region, gap?: {range: KeyRange}}} Span
  * @typedef {{upperMicros: string, count: string}} Bucket
  * @typedef {{clusterId: string, term: string, applied: string, regions: string, gaps: string, stores: string,
  *   indexReady: boolean, indexBacklog: string, reports: string, reportLatency: Bucket[]}} Status
- * @typedef {{id: number, address: string, state: string, trouble: string, status: Status | null}} Replica
- * @typedef {{address: string, trouble: string, shard: string, subscribers: number | null, lagMillis: number | null, heldBy: string}} Feed
- * @typedef {{status: Status, ageMillis: number}} Leader
+ * @typedef {{id: number, address: string, state: string, trouble: string, syncMillis: number, status: Status | null}} Replica
+ * @typedef {{address: string, trouble: string, shard: KeyRange | null, subscribers: number | null, lagMillis: number | null,
+ *   heldBy: string, heldAt: KeyRange | null}} Feed
+ * @typedef {{address: string, status: Status, ageMillis: number}} Leader
  * @typedef {{healthy: boolean, problems: string[], leader: Leader | null, replicas: Replica[], feeds: Feed[] | null}} Overview
  */
 
@@ -51,3 +54,33 @@ export const cut = async (range, parts) => (await call("v1/cut", { range, parts 
  * @returns {Promise<Span>}
  */
 export const lookup = async (key) => (await call("v1/lookup", { queries: [{ key }] })).spans[0];
+
+/**
+ * Lists up to limit regions. A page of a scan can be empty, so it may take many.
+ * @param {KeyRange} range
+ * @param {number} limit
+ * @param {string} [store] Only those that it has a copy of.
+ * @returns {Promise<{regions: Region[], next: string}>} next is empty at the end of the range.
+ */
+export async function scan(range, limit, store) {
+  /** @type {Region[]} */
+  const regions = [];
+  let next = range.start;
+  do {
+    /** @type {{spans: Span[], next: string}} */
+    // oxlint-disable-next-line no-await-in-loop -- Each page starts where the last one ended.
+    const page = await call("v1/scan", { range: { start: next, end: range.end }, limit: limit - regions.length, filter: { store } });
+    regions.push(...page.spans.flatMap((span) => span.region ?? []));
+    next = page.next;
+  } while (next && regions.length < limit);
+  return { regions, next };
+}
+
+/**
+ * @param {string} id
+ * @returns {Promise<Store | undefined>}
+ */
+export async function store(id) {
+  const [found] = (await call(`v1/stores?after=${BigInt(id) - 1n}&limit=1`)).stores;
+  return found?.id === id ? found : undefined;
+}

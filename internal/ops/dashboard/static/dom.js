@@ -7,20 +7,31 @@ export function byId(id) {
   return found;
 }
 
+/** @typedef {string | Node} Content */
+
 /**
  * @param {string} tag
- * @param {string} text
+ * @param {Content | Content[]} content
  * @param {string} [className]
  */
-export function element(tag, text, className = "") {
-  return Object.assign(document.createElement(tag), { textContent: text, className });
+export function element(tag, content, className = "") {
+  const made = Object.assign(document.createElement(tag), { className });
+  made.append(...[content].flat());
+  return made;
 }
 
-/** @param {HTMLElement[]} cells */
-export function row(...cells) {
-  const tr = document.createElement("tr");
-  tr.append(...cells);
-  return tr;
+/**
+ * Makes a row of a table. Each cell gets its column's title, which a narrow screen shows beside it.
+ * @param {string} id The table's body.
+ * @param {HTMLElement[]} cells
+ */
+export function row(id, ...cells) {
+  const titles = byId(id).closest("table")?.querySelectorAll("th") ?? [];
+  for (const [i, cell] of cells.entries()) {
+    if (cell.classList.contains("remark")) cell.setAttribute("colspan", String(titles.length - i));
+    else cell.dataset.title = titles[i].textContent ?? "";
+  }
+  return element("tr", cells);
 }
 
 /**
@@ -28,18 +39,35 @@ export function row(...cells) {
  * @param {string} text
  * @param {string} className
  */
-export function remark(text, className) {
-  return Object.assign(element("td", text, className), { colSpan: 6 });
+export const remark = (text, className) => element("td", text, `remark ${className}`);
+
+/** @param {Record<string, Content | Content[]>} named */
+export const facts = (named) => Object.entries(named).flatMap(([name, value]) => [element("dt", name), element("dd", value)]);
+
+/**
+ * Gives an element new content. Only what differs is touched, which keeps the selection and the focus.
+ * @param {Node} shown
+ * @param {Node} wanted
+ */
+function patch(shown, wanted) {
+  const [old, fresh] = [[...shown.childNodes], [...wanted.childNodes]];
+  for (const extra of old.slice(fresh.length)) extra.remove();
+  for (const [i, node] of fresh.entries()) {
+    if (!old[i]) shown.appendChild(node);
+    else if (old[i].cloneNode().isEqualNode(node.cloneNode())) patch(old[i], node);
+    else if (old[i] instanceof Text && node instanceof Text) old[i].nodeValue = node.data;
+    else old[i].replaceWith(node);
+  }
 }
 
 /**
  * @param {string} id
- * @param {string} text
+ * @param {Content | Content[]} content
  * @param {boolean} [bad]
  */
-export function show(id, text, bad = false) {
-  byId(id).textContent = text;
-  byId(id).classList.toggle("bad", bad);
+export function show(id, content, bad) {
+  patch(byId(id), element("div", content === "" ? [] : content));
+  if (bad !== undefined) byId(id).classList.toggle("bad", bad);
 }
 
 /**
@@ -77,7 +105,7 @@ export class Panel {
   clear(problem = "") {
     this.#latest++;
     this.erase();
-    this.problem?.replaceChildren(problem);
+    if (this.problem) patch(this.problem, element("p", problem));
   }
 }
 

@@ -53,7 +53,7 @@ export function showHeartbeats(leader) {
   } else {
     history.push({ time });
     show("rate", "–");
-    show("p99", "–");
+    show("p99", "–", false);
   }
   draw("rate", time, 10, format.compact);
   draw("p99", time, promiseMillis * 1.2, format.millis).mark(promiseMillis, "limit", `promised: under ${promiseMillis} ms`);

@@ -4,6 +4,7 @@ import * as api from "./api.js";
 import { byId, element, messageOf, remark, row, show } from "./dom.js";
 import * as format from "./format.js";
 import { showHeartbeats } from "./heartbeats.js";
+import * as keys from "./keys.js";
 
 /** @returns {Promise<string>} Why there are no figures, or nothing if there are. */
 export async function refreshOverview() {
@@ -18,12 +19,12 @@ export async function refreshOverview() {
   const { healthy, problems, leader, replicas, feeds } = overview;
   if (!leader) showHealth("no leader", "bad", problems);
   else if (!healthy) showHealth("degraded", "bad", problems);
-  // A failed feed server soon drops off the list, and then looks like one that was never started.
-  else if (feeds?.length === 0) showHealth("serving, with no feed server", "quiet", []);
+  else if (feeds?.length === 0) showHealth("healthy, with no feed server", "good", []);
   else showHealth("healthy", "good", []);
   showHeartbeats(leader);
+  show("leader", leader ? `${leader.address} leads` : "");
   showMap(leader?.status);
-  byId("replicas").replaceChildren(...replicas.map(replicaRow));
+  show("replicas", replicas.map(replicaRow));
   showFeeds(feeds);
   return leader ? "" : "there is no leader";
 }
@@ -31,8 +32,9 @@ export async function refreshOverview() {
 export function clearOverview() {
   showHealth("connecting", "quiet", []);
   showHeartbeats(null);
+  show("leader", "");
   showMap(undefined);
-  byId("replicas").replaceChildren(row(remark("Unknown.", "quiet")));
+  show("replicas", row("replicas", remark("Unknown.", "quiet")));
   showFeeds(null);
 }
 
@@ -42,35 +44,38 @@ export function clearOverview() {
  * @param {string[]} problems
  */
 function showHealth(verdict, tone, problems) {
-  Object.assign(byId("health"), { textContent: verdict, className: `pill ${tone}` });
-  byId("problems").replaceChildren(...problems.map((problem) => element("li", problem)));
+  show("health", verdict);
+  byId("health").className = `pill ${tone}`;
+  // Commands stand between backquotes.
+  show("problems", problems.map((problem) => element("li", problem.split("`").map((part, i) => (i % 2 === 1 ? element("code", part) : part)))));
 }
 
 /** @param {api.Status | undefined} status The leader's, if there is one. */
 function showMap(status) {
   if (!status) {
-    for (const id of ["regions", "index"]) show(id, "–");
+    for (const id of ["regions", "index"]) show(id, "–", false);
     for (const id of ["cluster", "gaps", "stores", "backlog"]) show(id, "");
     return;
   }
   show("cluster", `cluster ${status.clusterId}, term ${status.term}`);
   show("regions", format.count(status.regions));
-  show("gaps", `${format.count(status.gaps)} gaps`);
-  show("stores", `${format.count(status.stores)} stores registered`);
+  show("gaps", format.plural(status.gaps, "gap"));
+  show("stores", `${format.plural(status.stores, "store")} registered`);
   show("index", status.indexReady ? "ready" : "building", !status.indexReady);
   show("backlog", `backlog ${format.count(status.indexBacklog)}`);
 }
 
 /** @param {api.Replica} replica */
-function replicaRow({ id, address, state, trouble, status }) {
-  const stateClass = trouble ? "bad" : state === "leader" ? "good" : "";
+function replicaRow({ id, address, state, trouble, syncMillis, status }) {
+  const stateClass = trouble && !["leader", "follower", "learner"].includes(state) ? "bad" : state === "leader" ? "good" : "";
   const cells = [element("td", String(id || "–")), element("td", address), element("td", state, stateClass)];
-  if (trouble || !status) return row(...cells, remark(trouble, "quiet"));
+  if (!status) return row("replicas", ...cells, remark("No answer.", "quiet"));
   return row(
+    "replicas",
     ...cells,
     element("td", format.count(status.applied), "number"),
     element("td", status.indexReady ? "ready" : "building", status.indexReady ? "" : "bad"),
-    element("td", format.count(status.indexBacklog), "number"),
+    element("td", format.millis(syncMillis), "number"),
   );
 }
 
@@ -81,19 +86,20 @@ function showFeeds(feeds) {
   const subscribers = answered.reduce((sum, feed) => sum + (feed.subscribers ?? 0), 0);
   const partly = answered.length === feeds?.length ? "" : `, on ${answered.length} of ${feeds?.length} servers`;
   show("lag", Number.isFinite(worst) ? format.millis(worst) : "–");
-  show("subscribers", answered.length > 0 ? `${format.count(subscribers)} subscribers${partly}` : "");
+  show("subscribers", answered.length > 0 ? format.plural(subscribers, "subscriber") + partly : "");
   const none = feeds ? "No feed server is listed." : "Unknown: the list of feed servers cannot be read.";
-  byId("feeds").replaceChildren(...(feeds?.length ? feeds.map(feedRow) : [row(remark(none, "quiet"))]));
+  show("feeds", feeds?.length ? feeds.map(feedRow) : row("feeds", remark(none, "quiet")));
 }
 
 /** @param {api.Feed} feed */
-function feedRow({ address, trouble, shard, subscribers, lagMillis, heldBy }) {
-  if (trouble) return row(element("td", address), remark(trouble, "bad"));
+function feedRow({ address, trouble, shard, subscribers, lagMillis, heldBy, heldAt }) {
+  if (trouble) return row("feeds", element("td", address), remark(trouble, "bad"));
   return row(
+    "feeds",
     element("td", address),
-    element("td", shard),
+    element("td", shard ? keys.span(shard) : "none"),
     element("td", format.count(subscribers ?? 0), "number"),
     element("td", lagMillis === null ? "unknown" : format.millis(lagMillis), "number"),
-    element("td", heldBy),
+    element("td", heldAt ? [`${heldBy}, from `, keys.bounds(heldAt)[0]] : heldBy),
   );
 }
