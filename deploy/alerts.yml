@@ -1,5 +1,5 @@
-# Prometheus alert rules. They expect the replicas' HTTP ports under the job quarry-meta, the feed
-# servers' under quarry-feed, and any gateways' under quarry-gateway.
+# Prometheus alert rules, for the jobs in prometheus.yml. Metrics of the cluster as a whole come from
+# the leader, so their rules drop the instance, and a change of leader does not reset them.
 groups:
   - name: quarry
     rules:
@@ -19,7 +19,7 @@ groups:
 
       - alert: QuarryReplicaNotServing
         # An average, so that a replica which catches up now and then does not reset the wait.
-        expr: avg_over_time(quarry_serving[1m]) <= 0.5
+        expr: avg_over_time(quarry_serving[2m]) <= 0.5
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -48,15 +48,23 @@ groups:
 
       - alert: QuarryHeartbeatsSlow
         expr: |
-          sum(rate(quarry_report_duration_seconds_bucket{le="0.02"}[1m]))
-            / sum(rate(quarry_report_duration_seconds_count[1m])) < 0.99
+          sum(rate(quarry_report_duration_seconds_bucket{le="0.02"}[3m]))
+            / sum(rate(quarry_report_duration_seconds_count[3m])) < 0.99
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Heartbeat p99 is over 20 ms. Look at the leader's disk and CPU.
+          summary: Heartbeat p99 is over 20 ms. QuarryDiskSlow names any replica whose disk is the cause. Otherwise look at the leader's CPU and the network between the replicas.
+
+      - alert: QuarryDiskSlow
+        # A heartbeat waits out one sync and then takes another.
+        expr: quarry_mean_sync_seconds > 0.008
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes {{ $value | humanizeDuration }} to sync. If a majority's are slow, so is every heartbeat."
 
       - alert: QuarryOverloaded
-        expr: rate(quarry_overload_refusals_total[1m]) > 0
+        expr: rate(quarry_overload_refusals_total[3m]) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -76,7 +84,7 @@ groups:
           summary: "{{ $labels.instance }} refuses size queries."
 
       - alert: QuarryIndexStuck
-        expr: quarry_index_position < quarry_applied_position offset 1m and quarry_index_ready == 1
+        expr: quarry_index_position < quarry_applied_position offset 2m and quarry_index_ready == 1
         labels: {severity: warning}
         annotations:
           summary: "The size index of {{ $labels.instance }} is over a minute behind its map, so size queries wait."
@@ -93,6 +101,83 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Some keys are in no region. "quarry scan --gaps" lists them.
+
+      - alert: QuarryUnhealthy
+        expr: max by (part) (quarry_problems) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Something is wrong with the {{ $labels.part }}. \"quarry status\" says what."
+
+      - alert: QuarryStoresSilent
+        expr: max(quarry_silent_stores) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} stores do not report. \"quarry stores --silent 30s\" lists them."
+
+      - alert: QuarryRegionsSilent
+        expr: max(quarry_silent_regions) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} regions or more are not reported. \"quarry scan --silent 5m\" lists them."
+
+      - alert: QuarryDepartedIDsGrowing
+        # Tombstones alone stay below this. The rest are runs, which are kept for good.
+        expr: max(quarry_departed_ids) > 2 * max(quarry_regions) + 2 * max(quarry_gaps) + 1e6
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Some store makes up its region IDs or leaves many unused, which costs every replica memory for good.
+
+      - alert: QuarryVersionHeldBack
+        expr: max(quarry_newest_cluster_version) > max(quarry_cluster_version)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: An upgrade is unfinished. "quarry status" names the members that it waits for.
+
+      - alert: QuarryNoRecentBackup
+        # A replica forgets its last backup when it restarts, and Prometheus does not.
+        expr: time() - max(max_over_time(quarry_last_backup_timestamp_seconds[2d])) > 26 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Nobody has run "quarry backup" for over a day.
+
+      - alert: QuarryFeedServerMissing
+        expr: max(quarry_missing_feed_servers) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A feed server has vanished. "quarry status" names it, and says how to dismiss it.
+
+      - alert: QuarryFeedLostChanges
+        expr: increase(quarry_feed_expired_ranges_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A store discarded changes before {{ $labels.instance }} had captured them. Subscribers of those keys must copy them again."
+
+      - alert: QuarrySubscriptionBehind
+        expr: max by (subscription) (quarry_subscription_lag_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The checkpoint of {{ $labels.subscription }} is over an hour old, and stores keep all history since."
+
+      - alert: QuarrySubscriptionExpiring
+        expr: min by (subscription) (quarry_subscription_expiry_seconds / quarry_subscription_ttl_seconds) < 0.25
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Nobody saves {{ $labels.subscription }}, which will soon expire and lose its place."
+
+      - alert: QuarrySubscriptionLostHistory
+        expr: max by (subscription) (quarry_subscription_history_expired) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Changes after the checkpoint of {{ $labels.subscription }} are gone, so it must copy its keys again."
 
       - alert: QuarryFeedBehind
         expr: quarry_feed_resolved_lag_seconds > 10

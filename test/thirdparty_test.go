@@ -89,14 +89,16 @@ func TestThirdPartyTools(t *testing.T) {
 
 	gateway, err := c.StartGateway()
 	require.NoError(t, err)
+	c.quarry("subscription", "create", "search")
 	var metrics string
-	for _, p := range []*localcluster.Process{replica, feed, gateway} {
+	for _, p := range []*localcluster.Process{c.leader(), feed, gateway} {
 		scraped := curl("--fail", p.HTTPAddr+"/metrics")
 		check := command(t, "", "promtool", "check", "metrics")
 		check.Stdin = strings.NewReader(scraped)
 		output(t, check)
 		metrics += scraped
 	}
+	tool("promtool", "check", "config", "--syntax-only", "../deploy/prometheus.yml")
 	tool("promtool", "check", "rules", "../deploy/alerts.yml")
 	tool("promtool", "test", "rules", "testdata/alerts_test.yml")
 	rules, err := os.ReadFile("../deploy/alerts.yml")
@@ -104,7 +106,7 @@ func TestThirdPartyTools(t *testing.T) {
 	for _, name := range regexp.MustCompile(`quarry_\w+({le="[\d.]+"})?`).FindAllString(string(rules), -1) {
 		// Only a server with TLS has a certificate.
 		if !strings.HasPrefix(name, "quarry_certificate_") {
-			require.Contains(t, metrics, "\n"+name+" ", "an alert rule names a metric that no server has")
+			require.Regexp(t, "\n"+regexp.QuoteMeta(name)+"[ {]", metrics, "an alert rule names a metric that no server has")
 		}
 	}
 

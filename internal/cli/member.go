@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
@@ -16,6 +17,7 @@ import (
 const catchUpTimeout = 10 * time.Minute
 
 type memberCmd struct {
+	List         memberListCmd         `cmd:"" help:"List the replicas."`
 	Add          memberAddCmd          `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
 	Remove       memberRemoveCmd       `cmd:"" help:"Remove a replica for good."`
 	Replace      memberReplaceCmd      `cmd:"" help:"Add a replica at a new address, then remove an old one."`
@@ -26,6 +28,19 @@ type memberCmd struct {
 // done reports a change to one member.
 func done(env *Env, id uint64, what string) error {
 	return env.Print(map[string]jsonID{"id": jsonID(id)}, func(w io.Writer) { fmt.Fprintf(w, "Member %d %s.\n", id, what) })
+}
+
+type memberListCmd struct{ clusterFlags }
+
+func (cmd *memberListCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.withClient(env, func(c *client.Client) error {
+		replicas := survey.Take(ctx, c, cmd.Endpoints)
+		if replicas.Newest() == nil {
+			return errNoReplica
+		}
+		result := newStatusResult(health.Observation{Replicas: replicas})
+		return env.Print(map[string]any{"replicas": result.Replicas}, result.writeReplicas)
+	})
 }
 
 type memberAddCmd struct {

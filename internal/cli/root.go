@@ -47,7 +47,7 @@ type commands struct {
 	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
 	Stores  storesCmd  `cmd:"" group:"map" help:"List the stores, what they hold and when they were last heard from."`
 
-	Status     statusCmd     `cmd:"" group:"operate" help:"Show the replicas, and who leads."`
+	Status     statusCmd     `cmd:"" group:"operate" help:"Show the servers, who leads, and what is wrong."`
 	Member     memberCmd     `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
 	Rebalance  rebalanceCmd  `cmd:"" group:"operate" help:"Plan the moves that even out the stores or drain one, and carry them out."`
 	ResetRange resetRangeCmd `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
@@ -145,7 +145,7 @@ func usesTLS(parsed *kong.Context) bool {
 
 // isPatient is true for a server, for status, which says what each replica does, and if --timeout is given.
 func isPatient(parsed *kong.Context) bool {
-	return slices.Contains([]string{"feed", "status", "member list"}, parsed.Selected().Path()) || os.Getenv(envPrefix+"_TIMEOUT") != "" ||
+	return slices.Contains([]string{"feed", "status"}, parsed.Selected().Path()) || os.Getenv(envPrefix+"_TIMEOUT") != "" ||
 		slices.ContainsFunc(parsed.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" })
 }
 

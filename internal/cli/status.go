@@ -7,17 +7,17 @@ import (
 	"io"
 	"strings"
 	"time"
+	"unicode"
 
-	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 // A heartbeat can wait out one round trip and then take another, so this much would use up its 20 ms.
 const longestNetworkWaitMS = 8
 
-// feedListTimeout is how long the list of feed servers may take. It needs a majority, and the rest does not.
-const feedListTimeout = time.Second
+var errNoReplica = errors.New(`no replica answers: check --endpoints and --tls, or start a local cluster with "quarry up"`)
 
 type statusCmd struct {
 	clusterFlags
@@ -32,6 +32,9 @@ type statusResult struct {
 	Gaps      uint64          `json:"gaps"`
 	Stores    uint64          `json:"stores"`
 	Replicas  []replicaResult `json:"replicas"`
+	// Problems is empty if the cluster is Healthy. ReplicasReady is what --wait waits for.
+	Problems      []health.Problem `json:"problems"`
+	ReplicasReady bool             `json:"replicas_ready"`
 	// Version is the cluster version in force.
 	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
@@ -39,7 +42,7 @@ type statusResult struct {
 	// NetworkWaitMS is how much of the median store's round trip is spent outside the leader.
 	NetworkWaitMS float64 `json:"network_wait_ms"`
 	NeedsGateways bool    `json:"needs_gateways"`
-	// Feeds are the feed servers that have registered lately. They are not known without a leader.
+	// Feeds are the feed servers that have registered lately, or are missing. They are not known without a leader.
 	Feeds []feedResult `json:"feed_servers,omitempty"`
 }
 
@@ -48,6 +51,7 @@ type feedResult struct {
 	Behind  *lag   `json:"behind_ms"`
 	// Trouble says why it gave no answer.
 	Trouble string `json:"trouble,omitempty"`
+	Missing bool   `json:"missing,omitempty"`
 }
 
 type replicaResult struct {
@@ -58,6 +62,8 @@ type replicaResult struct {
 	Applied      uint64 `json:"applied,string"`
 	IndexReady   bool   `json:"index_ready"`
 	IndexBacklog uint64 `json:"index_backlog"`
+	// SyncMS is the mean sync of its log in the last minute.
+	SyncMS float64 `json:"sync_ms"`
 	// NewestVersion is the last cluster version that its binary knows, or 0 if it did not answer.
 	NewestVersion uint32 `json:"newest_version"`
 	Trouble       string `json:"trouble,omitempty"`
@@ -68,46 +74,42 @@ func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 		waiting, cancel := context.WithTimeout(ctx, cmd.Wait)
 		defer cancel()
 		replicas, _ := survey.Until(waiting, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
-		result := newStatusResult(replicas)
-		if result.Leader != 0 {
-			result.Feeds = surveyFeeds(ctx, env, c)
-		}
+		observer := health.Observer{Client: c, TLS: env.TLS, Replicas: func(context.Context) survey.Replicas { return replicas }}
+		result := newStatusResult(observer.Observe(ctx))
 		switch err := env.Print(result, result.write); {
 		case err != nil:
 			return err
 		case replicas.Newest() == nil:
-			return errors.New(`no replica answers: check --endpoints and --tls, or start a local cluster with "quarry up"`)
+			return errNoReplica
 		case result.Leader == 0:
 			return errors.New("no replica leads")
-		case cmd.Wait > 0 && !result.Healthy:
+		case cmd.Wait > 0 && !result.ReplicasReady:
 			return fmt.Errorf("not every member serves and reaches every voter after %v", cmd.Wait)
 		}
 		return nil
 	})
 }
 
-func surveyFeeds(ctx context.Context, env *Env, c *client.Client) (results []feedResult) {
-	listing, cancel := context.WithTimeout(ctx, feedListTimeout)
-	defer cancel()
-	addresses, err := c.FeedServers(listing)
-	if err != nil {
-		fmt.Fprintf(env.Stderr, "Cannot list the feed servers: %v\n", err)
-	}
-	for _, feed := range survey.Feeds(ctx, addresses, env.TLS, &quarryv1.LagRequest{Limit: 1}) {
+func feedResults(seen health.Observation) (results []feedResult) {
+	for _, feed := range seen.Feeds {
 		result := feedResult{Address: feed.Address, Trouble: feed.Trouble()}
 		if behind, known := feed.Behind(); known {
 			result.Behind = new(lag(behind.Milliseconds()))
 		}
 		results = append(results, result)
 	}
+	for _, server := range seen.Missing {
+		results = append(results, feedResult{Address: server.GetAddress(), Trouble: "last heard from " + ago(time.UnixMilli(server.GetHeardMillis())), Missing: true})
+	}
 	return results
 }
 
-func newStatusResult(replicas survey.Replicas) *statusResult {
+func newStatusResult(seen health.Observation) *statusResult {
+	replicas, problems := seen.Replicas, seen.Problems()
 	newest := replicas.Newest()
 	leader, _ := replicas.Leader()
 	result := &statusResult{
-		ClusterID: newest.GetClusterId(), Healthy: replicas.Healthy(), Leader: leader.ID,
+		ClusterID: newest.GetClusterId(), Healthy: len(problems) == 0, Problems: problems, ReplicasReady: replicas.Healthy(), Leader: leader.ID, Feeds: feedResults(seen),
 		Regions: newest.GetRegions(), Gaps: newest.GetGaps(), Stores: newest.GetStores(), Gateways: leader.Status.GetGateways(),
 	}
 	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
@@ -119,8 +121,10 @@ func newStatusResult(replicas survey.Replicas) *statusResult {
 			newestVersion = max(r.Status.GetNewestVersion(), 1)
 			result.Version = max(result.Version, r.Status.GetClusterVersion(), 1)
 		}
+		sync, _ := survey.RecentSyncs(r.Status)
 		result.Replicas = append(result.Replicas, replicaResult{
-			ID: r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), NewestVersion: newestVersion,
+			SyncMS: float64(sync.Microseconds()) / 1000,
+			ID:     r.ID, Address: r.Address, State: r.State(), Trouble: r.Trouble(), NewestVersion: newestVersion,
 			Term: r.Status.GetTerm(), Applied: r.Status.GetApplied(),
 			IndexReady: r.Status.GetIndexReady(), IndexBacklog: r.Status.GetIndexBacklog(),
 		})
@@ -132,29 +136,18 @@ func (s *statusResult) write(w io.Writer) {
 	if s.ClusterID != 0 {
 		fmt.Fprintf(w, "Cluster %d, version %d: %s, %s, %s\n\n", s.ClusterID, s.Version, plural(s.Regions, "region"), plural(s.Gaps, "gap"), plural(s.Stores, "store"))
 	}
-	fmt.Fprintln(w, "ID\tADDRESS\tSTATE\tTERM\tAPPLIED\tSIZE INDEX")
-	for _, r := range s.Replicas {
-		id, progress := "-", "-\t-\t-"
-		if r.ID != 0 {
-			id = fmt.Sprint(r.ID)
-		}
-		if r.Term != 0 {
-			index := "building"
-			if r.IndexReady {
-				index = "ready, backlog " + count(r.IndexBacklog)
-			}
-			progress = fmt.Sprintf("%d\t%d\t%s", r.Term, r.Applied, index)
-		}
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", id, text(r.Address), r.State, progress)
-	}
+	s.writeReplicas(w)
 	if len(s.Feeds) > 0 {
 		fmt.Fprintln(w, "\nFEED SERVER\tSTATE")
 	}
 	for _, f := range s.Feeds {
 		state := "has not yet heard from every store"
-		if f.Trouble != "" {
+		switch {
+		case f.Missing:
+			state = "missing: " + f.Trouble
+		case f.Trouble != "":
 			state = "unreachable: " + text(f.Trouble)
-		} else if f.Behind != nil {
+		case f.Behind != nil:
 			state = f.Behind.String() + " behind"
 		}
 		fmt.Fprintf(w, "%s\t%s\n", text(f.Address), state)
@@ -166,13 +159,44 @@ func (s *statusResult) write(w io.Writer) {
 		fmt.Fprintf(w, "\nStores' reports spend %g ms on the network. Unless that is distance, a server has too many packets: add gateways, up to one on every twelfth store machine.\n", s.NetworkWaitMS)
 	}
 	s.writeUpgrade(w)
-	gap := "\n"
+	fmt.Fprintln(w)
 	for _, r := range s.Replicas {
-		if r.Trouble != "" {
-			fmt.Fprintf(w, "%s%s: %s\n", gap, text(r.Address), r.Trouble)
-			gap = ""
+		if s.Leader != 0 && r.ID == 0 {
+			fmt.Fprintf(w, "%s is no member: %s\n", text(r.Address), r.Trouble)
 		}
 	}
+	if s.Healthy {
+		fmt.Fprintln(w, "Healthy.")
+	}
+	for _, problem := range s.Problems {
+		// Servers choose some of these words.
+		fmt.Fprintln(w, strings.Map(printable, problem.Text))
+	}
+}
+
+func (s *statusResult) writeReplicas(w io.Writer) {
+	fmt.Fprintln(w, "ID\tADDRESS\tSTATE\tTERM\tAPPLIED\tSIZE INDEX\tDISK SYNC")
+	for _, r := range s.Replicas {
+		id, progress := "-", "-\t-\t-\t-"
+		if r.ID != 0 {
+			id = fmt.Sprint(r.ID)
+		}
+		if r.Term != 0 {
+			index := "building"
+			if r.IndexReady {
+				index = "ready, backlog " + count(r.IndexBacklog)
+			}
+			progress = fmt.Sprintf("%d\t%d\t%s\t%.1f ms", r.Term, r.Applied, index, r.SyncMS)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", id, text(r.Address), r.State, progress)
+	}
+}
+
+func printable(r rune) rune {
+	if !unicode.IsPrint(r) {
+		return unicode.ReplacementChar
+	}
+	return r
 }
 
 // writeUpgrade names the members that keep the cluster below a version which another one knows.

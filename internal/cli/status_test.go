@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
@@ -15,10 +16,10 @@ func TestStatusAsksForGatewaysWhenTheLeadersReportsWaitOnTheNetwork(t *testing.T
 		leader uint32
 		advice string
 	}{{0, ""}, {7000, ""}, {8000, "spend 8 ms"}, {30_000, "spend 30 ms"}} {
-		result := newStatusResult(survey.Replicas{
+		result := newStatusResult(health.Observation{Replicas: survey.Replicas{
 			{ID: 1, Status: &quarryv1.StatusResponse{Id: 1, Leader: 2, Serving: true, NetworkWaitMicros: 10_000}},
 			{ID: 2, Status: &quarryv1.StatusResponse{Id: 2, Leader: 2, Serving: true, NetworkWaitMicros: c.leader}},
-		})
+		}})
 		var text strings.Builder
 		result.write(&text)
 		require.Equal(t, c.advice != "", strings.Contains(text.String(), "add gateways"), "%+v", c)

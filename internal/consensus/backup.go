@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk"
@@ -31,8 +32,14 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (uint64, error) {
 	}
 	index, err := core.CopySnapshot(n.folder, file, w)
 	n.notify(func() { n.core.Unpin(file, err) })
+	if err == nil {
+		n.lastBackup.Store(time.Now().UnixMilli())
+	}
 	return index, err
 }
+
+// LastBackupMillis is when Backup last succeeded, in Unix milliseconds, or 0.
+func (n *Node) LastBackupMillis() int64 { return n.lastBackup.Load() }
 
 // ReadBackup loads what Backup wrote into a fresh machine, and returns its index.
 func ReadBackup(r io.Reader, machine StateMachine) (uint64, error) {

@@ -30,10 +30,13 @@ func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequ
 	status.IndexMismatches, status.Reports = stats.AuditMismatches, s.state.ReportCount()
 	status.OverloadRefusals, status.Lookups, status.SizeQueries = s.writes.Overloads.Load(), s.reads.Lookups.Load(), s.reads.Sizes.Load()
 	status.NetworkWaitMicros = uint32(s.writes.NetworkWait().Microseconds())
+	status.LastBackupMillis = s.node.LastBackupMillis()
 	if request.GetSyncs() {
 		status.ReportLatency, status.ReportLatencySumMicros = s.writes.Latency()
 		for _, second := range s.node.SyncTimes() {
-			status.SlowestSyncs = append(status.SlowestSyncs, &quarryv1.SlowestSync{UnixSeconds: second.Unix, Micros: second.Slowest.Microseconds()})
+			status.SlowestSyncs = append(status.SlowestSyncs, &quarryv1.SlowestSync{
+				UnixSeconds: second.Unix, Micros: second.Slowest.Microseconds(), Count: int64(second.Count), TotalMicros: second.Total.Microseconds(),
+			})
 		}
 	}
 	return status, nil

@@ -3,17 +3,15 @@ package admin
 import (
 	"context"
 	"crypto/tls"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 const metricPrefix = "quarry_"
-
-// syncWindowSeconds is how far back the slowest sync is looked for: longer than a usual scrape interval.
-const syncWindowSeconds = 60
 
 // collector reads a server's figures at each scrape. If it fails, so does the scrape.
 type collector func(context.Context, *meter) error
@@ -46,12 +44,17 @@ func (m *meter) counter(name string, value uint64, help string) {
 	m.out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.CounterValue, float64(value))
 }
 
-func (m *meter) flag(name string, set bool, help string) {
-	value := 0.0
+func (m *meter) labelled(name, label, labelValue string, value float64, help string) {
+	m.out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, []string{label}, nil), prometheus.GaugeValue, value, labelValue)
+}
+
+func (m *meter) flag(name string, set bool, help string) { m.gauge(name, asNumber(set), help) }
+
+func asNumber(set bool) float64 {
 	if set {
-		value = 1
+		return 1
 	}
-	m.gauge(name, value, help)
+	return 0
 }
 
 func (m *meter) latency(name string, buckets []*quarryv1.LatencyBucket, sumMicros uint64, help string) {
@@ -76,7 +79,12 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.gauge("applied_position", float64(s.GetApplied()), "The last log position applied to the map.")
 	m.gauge("gateways", float64(len(s.GetGateways())), "Gateways that can reach this replica.")
 	m.gauge("network_wait_seconds", float64(s.GetNetworkWaitMicros())/1e6, "How much of the median store's round trip is spent on the network and in gateways.")
-	m.gauge("slowest_sync_seconds", slowestSync(s.GetSlowestSyncs()), "The slowest sync of the log in the last minute.")
+	mean, slowest := survey.RecentSyncs(s)
+	m.gauge("mean_sync_seconds", mean.Seconds(), "The mean sync of this replica's log in the last minute.")
+	m.gauge("slowest_sync_seconds", slowest.Seconds(), "The slowest sync of the log in the last minute.")
+	m.gauge("cluster_version", float64(s.GetClusterVersion()), "The cluster version in force.")
+	m.gauge("newest_cluster_version", float64(s.GetNewestVersion()), "The last cluster version that this replica's binary knows.")
+	m.gauge("last_backup_timestamp_seconds", float64(s.GetLastBackupMillis())/1000, "When this process last sent a whole backup, or 0.")
 
 	m.gauge("regions", float64(s.GetRegions()), "Regions in the map.")
 	m.gauge("gaps", float64(s.GetGaps()), "Stretches of keys that no region covers.")
@@ -96,19 +104,9 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.counter("index_mismatches_total", s.GetIndexMismatches(), "Times the audit found the size index wrong.")
 }
 
-func slowestSync(syncs []*quarryv1.SlowestSync) (seconds float64) {
-	since := time.Now().Unix() - syncWindowSeconds
-	for _, sync := range syncs {
-		if sync.GetUnixSeconds() >= since {
-			seconds = max(seconds, float64(sync.GetMicros())/1e6)
-		}
-	}
-	return seconds
-}
-
 func certificateExpiry(config *tls.Config) collector {
 	return func(_ context.Context, m *meter) error {
-		m.gauge("certificate_expiry_timestamp_seconds", float64(config.Certificates[0].Leaf.NotAfter.Unix()), "When this process's certificate expires.")
+		m.gauge("certificate_expiry_timestamp_seconds", float64(security.Current(config).Certificates[0].Leaf.NotAfter.Unix()), "When this process's certificate expires.")
 		return nil
 	}
 }

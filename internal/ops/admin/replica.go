@@ -6,22 +6,19 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 	routes "quarry.example/quarry/server/internal/ops/admin/quarryv1"
 	"quarry.example/quarry/server/internal/ops/dashboard"
+	"quarry.example/quarry/server/internal/ops/survey"
 	"quarry.example/quarry/server/internal/replica"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 // ListenReplica opens the HTTP port of a metadata replica.
 func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*Server, error) {
-	c, err := client.New(client.Config{Endpoints: []string{config.Server}, TLS: config.TLS})
-	if err != nil {
-		return nil, err
-	}
-	s, err := listen(config, local.Local(), c.Close)
+	cluster := &ownCluster{tls: config.TLS}
+	s, err := listen(config, local.Local(), cluster.close)
 	if err != nil {
 		return nil, err
 	}
@@ -36,19 +33,28 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		defer context.AfterFunc(ctx, cancel)()
 		return quarryv1.NewClusterServiceClient(s.self).Status(asking, request)
 	}
+	cluster.self = func(ctx context.Context) survey.Replica {
+		now, err := status(ctx, &quarryv1.StatusRequest{})
+		return survey.Replica{Address: config.Server, Status: now, Err: err}
+	}
+	var whole clusterMetrics
 	s.metrics.MustRegister(collector(func(ctx context.Context, m *meter) error {
 		measureBudget(m, local.Budget().Stats())
 		now, err := status(ctx, &quarryv1.StatusRequest{Syncs: true})
-		if err == nil {
-			measureReplica(m, now)
+		if err != nil {
+			return err
 		}
-		return err
+		measureReplica(m, now)
+		if !(survey.Replica{Status: now}).Leads() {
+			return nil
+		}
+		if observer := cluster.connect(ctx); observer != nil {
+			whole.measure(ctx, m, observer)
+		}
+		return nil
 	}))
-	s.handleProbes(func(ctx context.Context) bool {
-		now, err := status(ctx, &quarryv1.StatusRequest{})
-		return err == nil && now.GetServing()
-	})
-	s.handle("/overview", security.OpRead, s.limited(&dashboard.Overview{Address: config.Server, Self: s.self, Client: c, TLS: config.TLS}))
+	s.handleProbes(func(ctx context.Context) bool { return cluster.self(ctx).Status.GetServing() })
+	s.handle("/overview", security.OpRead, s.limited(dashboard.Overview(cluster.observe)))
 	s.handleReset()
 	s.handle("/", security.OpRead, dashboard.Handler())
 	return s, errors.Join(

@@ -42,6 +42,14 @@ func (r Replica) Leads() bool {
 	return r.Status.GetServing() && r.Status.GetLeader() == r.Status.GetId()
 }
 
+// Members returns the addresses of the members that the replica knows of.
+func (r Replica) Members() (addresses []string) {
+	for _, member := range r.Status.GetMembers() {
+		addresses = append(addresses, member.GetAddress())
+	}
+	return addresses
+}
+
 // State says in a word or two what the replica is doing.
 func (r Replica) State() string {
 	switch {

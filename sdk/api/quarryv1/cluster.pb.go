@@ -91,11 +91,14 @@ func (x *Member) GetMatch() uint64 {
 	return 0
 }
 
-// The slowest sync of the log in one second.
+// The syncs of the log in one second.
 type SlowestSync struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixSeconds   int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
-	Micros        int64                  `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	UnixSeconds int64                  `protobuf:"varint,1,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// The slowest.
+	Micros        int64 `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	Count         int64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	TotalMicros   int64 `protobuf:"varint,4,opt,name=total_micros,json=totalMicros,proto3" json:"total_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +143,20 @@ func (x *SlowestSync) GetUnixSeconds() int64 {
 func (x *SlowestSync) GetMicros() int64 {
 	if x != nil {
 		return x.Micros
+	}
+	return 0
+}
+
+func (x *SlowestSync) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SlowestSync) GetTotalMicros() int64 {
+	if x != nil {
+		return x.TotalMicros
 	}
 	return 0
 }
@@ -297,6 +314,8 @@ type StatusResponse struct {
 	// after every member has been upgraded raises the one to the other, and there is no way back.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// When this process last sent a whole backup, in Unix milliseconds, or 0.
+	LastBackupMillis int64 `protobuf:"varint,55,opt,name=last_backup_millis,json=lastBackupMillis,proto3" json:"last_backup_millis,omitempty"`
 	// How much of the median store's round trip has lately been spent outside this replica: on the network and in gateways.
 	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -567,6 +586,13 @@ func (x *StatusResponse) GetClusterVersion() uint32 {
 func (x *StatusResponse) GetNewestVersion() uint32 {
 	if x != nil {
 		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetLastBackupMillis() int64 {
+	if x != nil {
+		return x.LastBackupMillis
 	}
 	return 0
 }
@@ -1097,15 +1123,17 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x14\n" +
-	"\x05match\x18\x04 \x01(\x04R\x05match\"H\n" +
+	"\x05match\x18\x04 \x01(\x04R\x05match\"\x81\x01\n" +
 	"\vSlowestSync\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x16\n" +
-	"\x06micros\x18\x02 \x01(\x03R\x06micros\"H\n" +
+	"\x06micros\x18\x02 \x01(\x03R\x06micros\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x03R\x05count\x12!\n" +
+	"\ftotal_micros\x18\x04 \x01(\x03R\vtotalMicros\"H\n" +
 	"\rLatencyBucket\x12!\n" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xac\t\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xda\t\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1143,7 +1171,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fdeparted_ids\x18\x1a \x01(\x04R\vdepartedIds\x12(\n" +
 	"\x10map_memory_bytes\x18\x1b \x01(\x04R\x0emapMemoryBytes\x12'\n" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12.\n" +
+	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12,\n" +
+	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
 	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicrosJ\x04\b4\x105J\x04\b5\x106\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +

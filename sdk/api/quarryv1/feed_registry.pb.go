@@ -680,7 +680,9 @@ type ListFeedServersResponse struct {
 	// its captured covers them.
 	Shards *FeedShards `protobuf:"bytes,2,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How many regions the map has.
-	Regions       uint64 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
+	Regions uint64 `protobuf:"varint,3,opt,name=regions,proto3" json:"regions,omitempty"`
+	// Servers that dropped off the list without stopping cleanly, until they return or are dismissed.
+	Missing       []*FeedServer `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *ListFeedServersResponse) GetRegions() uint64 {
 		return x.Regions
 	}
 	return 0
+}
+
+func (x *ListFeedServersResponse) GetMissing() []*FeedServer {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
 }
 
 type Subscription struct {
@@ -1432,11 +1441,12 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x19RegisterFeedServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1c\n" +
 	"\x1aRegisterFeedServerResponse\"\x18\n" +
-	"\x16ListFeedServersRequest\"\x93\x01\n" +
+	"\x16ListFeedServersRequest\"\xc4\x01\n" +
 	"\x17ListFeedServersResponse\x12/\n" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
 	"\x06shards\x18\x02 \x01(\v2\x15.quarry.v1.FeedShardsR\x06shards\x12\x18\n" +
-	"\aregions\x18\x03 \x01(\x04R\aregions\"\x97\x02\n" +
+	"\aregions\x18\x03 \x01(\x04R\aregions\x12/\n" +
+	"\amissing\x18\x04 \x03(\v2\x15.quarry.v1.FeedServerR\amissing\"\x97\x02\n" +
 	"\fSubscription\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x1e\n" +
@@ -1543,31 +1553,32 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	1,  // 8: quarry.v1.RenewFeedLeaseResponse.shard:type_name -> quarry.v1.FeedShard
 	0,  // 9: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
 	4,  // 10: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
-	23, // 11: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
-	12, // 12: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
-	12, // 13: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
-	12, // 14: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
-	8,  // 15: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
-	6,  // 16: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
-	10, // 17: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	13, // 18: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	15, // 19: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	17, // 20: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	19, // 21: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	21, // 22: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	9,  // 23: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 24: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 25: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	14, // 26: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	16, // 27: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	18, // 28: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	20, // 29: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	22, // 30: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	0,  // 11: quarry.v1.ListFeedServersResponse.missing:type_name -> quarry.v1.FeedServer
+	23, // 12: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
+	12, // 13: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
+	12, // 14: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
+	12, // 15: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
+	8,  // 16: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
+	6,  // 17: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
+	10, // 18: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	13, // 19: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	15, // 20: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	17, // 21: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	19, // 22: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	21, // 23: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	9,  // 24: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 25: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 26: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	14, // 27: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	16, // 28: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	18, // 29: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	20, // 30: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	22, // 31: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_registry_proto_init() }

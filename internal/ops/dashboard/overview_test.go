@@ -1,0 +1,39 @@
+package dashboard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/health"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+// healthyCluster was observed a minute ago, as if another server had held up the survey.
+func healthyCluster() (seen health.Observation) {
+	at := time.Now().Add(-time.Minute).Truncate(time.Millisecond)
+	for id := uint64(1); id <= 3; id++ {
+		status := &quarryv1.StatusResponse{Id: id, Leader: 1, Term: 5, Serving: true, IndexReady: true, Regions: 1000}
+		seen.Replicas = append(seen.Replicas, survey.Replica{ID: id, Status: status, AnsweredAt: at})
+	}
+	status := &quarryv1.FeedStatusResponse{Resolved: uint64(region.TimestampAt(at.Add(-200 * time.Millisecond)))}
+	seen.Feeds = []survey.Feed{{Lag: &quarryv1.LagResponse{Status: status}, AnsweredAt: at}}
+	return seen
+}
+
+func TestFiguresAreAsOfEachServersAnswer(t *testing.T) {
+	result := newOverview(healthyCluster())
+	require.True(t, result.Healthy, result.Problems)
+	require.EqualValues(t, 200, *result.Feeds[0].LagMillis)
+	require.GreaterOrEqual(t, result.Leader.AgeMillis, time.Minute.Milliseconds())
+}
+
+func TestOnlyTheLatestTermHasALeader(t *testing.T) {
+	seen := healthyCluster()
+	seen.Replicas[1].Status.Leader, seen.Replicas[1].Status.Term = 2, 6
+	rows := newOverview(seen).Replicas
+	require.Equal(t, []string{"deposed", "leader"}, []string{rows[0].State, rows[1].State})
+}

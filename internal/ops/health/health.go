@@ -1,0 +1,102 @@
+// Package health works out whether a cluster is healthy, and what is wrong if it is not. The status
+// command, the dashboard and the metrics all show its verdict.
+package health
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+// observeTimeout is how long a frozen server can hold up an observation.
+const observeTimeout = 1500 * time.Millisecond
+
+// Observation is what the servers said.
+type Observation struct {
+	Replicas survey.Replicas
+	// Feeds are the listed feed servers, and Missing those that fell silent without stopping cleanly.
+	Feeds   []survey.Feed
+	Missing []*quarryv1.FeedServer
+	Stores  []Store
+	// These say why a list is unknown.
+	FeedsErr, StoresErr error
+}
+
+// Store is a registered store.
+type Store struct {
+	client.Store
+	// Silence is how long ago it last reported.
+	Silence time.Duration
+	// Leads says that it leads a region. One that does not has nothing to report.
+	Leads bool
+}
+
+// Observer asks a cluster's servers how they are. Concurrent calls share one observation, which must not be changed.
+type Observer struct {
+	Client *client.Client
+	// TLS is for reaching the feed servers.
+	TLS *tls.Config
+	// Replicas surveys the replicas.
+	Replicas func(context.Context) survey.Replicas
+
+	observations singleflight.Group
+}
+
+// Observe needs no majority, though without one it learns only of the replicas.
+func (o *Observer) Observe(ctx context.Context) Observation {
+	shared, _, _ := o.observations.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), observeTimeout)
+		defer cancel()
+		var seen Observation
+		var asking sync.WaitGroup
+		asking.Go(func() { seen.Feeds, seen.Missing, seen.FeedsErr = o.feeds(ctx) })
+		asking.Go(func() { seen.Stores, seen.StoresErr = o.stores(ctx) })
+		seen.Replicas = o.Replicas(ctx)
+		if _, led := seen.Replicas.Leader(); !led {
+			cancel()
+		}
+		asking.Wait()
+		return seen, nil
+	})
+	return shared.(Observation)
+}
+
+func (o *Observer) feeds(ctx context.Context) ([]survey.Feed, []*quarryv1.FeedServer, error) {
+	directory, err := o.Client.FeedDirectory(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var addresses []string
+	for _, server := range directory.GetServers() {
+		addresses = append(addresses, server.GetAddress())
+	}
+	return survey.Feeds(ctx, addresses, o.TLS, &quarryv1.LagRequest{Limit: 1}), directory.GetMissing(), nil
+}
+
+func (o *Observer) stores(ctx context.Context) ([]Store, error) {
+	asked := time.Now()
+	registered, err := o.Client.Stores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	totals, _, err := o.Client.StoreTotals(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leads := map[uint64]bool{}
+	for _, total := range totals {
+		leads[total.Store] = total.LeaderRegions > 0
+	}
+	stores := make([]Store, len(registered))
+	for i, store := range registered {
+		stores[i] = Store{Store: store, Silence: asked.Sub(store.Heard), Leads: leads[store.ID]}
+	}
+	return stores, nil
+}

@@ -1,0 +1,154 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+const (
+	// maxStoreSilence is three of the usual heartbeat periods.
+	maxStoreSilence = 30 * time.Second
+	// maxMapSilence is how long all stores together may be silent, in a map of at least busyMapRegions.
+	// A smaller map may have no heartbeat due in that time.
+	maxMapSilence  = 3 * time.Second
+	busyMapRegions = 100
+	// maxFeedLag is about ten times a working feed's lag.
+	maxFeedLag = 3 * time.Second
+)
+
+// Part is where the cause of a problem lies.
+type Part string
+
+// The parts.
+const (
+	Replicas    Part = "replicas"
+	Map         Part = "map"
+	Stores      Part = "stores"
+	FeedServers Part = "feed_servers"
+)
+
+// Parts lists every part.
+var Parts = []Part{Replicas, Map, Stores, FeedServers}
+
+// Problem is one thing that is wrong.
+type Problem struct {
+	Part Part `json:"part"`
+	// Text is a sentence or two.
+	Text string `json:"text"`
+}
+
+func (p Part) problem(format string, args ...any) Problem {
+	return Problem{Part: p, Text: fmt.Sprintf(format, args...)}
+}
+
+// Problems lists all that keeps the cluster from being called healthy. What could not be checked is
+// a problem too. It is never nil.
+func (seen Observation) Problems() []Problem {
+	problems := append([]Problem{}, replicaProblems(seen.Replicas)...)
+	leader, led := seen.Replicas.Leader()
+	if !led {
+		return slices.Insert(problems, 0, Replicas.problem("No replica leads, so nothing can be saved or read."))
+	}
+	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions() > 0 {
+		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them."))
+	}
+	if seen.StoresErr != nil {
+		problems = append(problems, Stores.problem("The stores' state is unknown: %v.", seen.StoresErr))
+	}
+	if seen.FeedsErr != nil {
+		problems = append(problems, FeedServers.problem("The feed servers' state is unknown: %v.", seen.FeedsErr))
+	}
+	ofStores := storeProblems(seen.Stores, leader.Status.GetRegions())
+	return slices.Concat(problems, ofStores, seen.feedProblems(len(ofStores) > 0))
+}
+
+func replicaProblems(replicas survey.Replicas) (problems []Problem) {
+	_, led := replicas.Leader()
+	for _, r := range replicas {
+		switch {
+		case led && r.ID == 0: // It was only among the endpoints.
+		case !r.Status.GetServing() && r.Trouble() != "":
+			problems = append(problems, Replicas.problem("Replica %s is %s: %s.", r.Address, r.State(), r.Trouble()))
+		case !r.Status.GetServing():
+			problems = append(problems, Replicas.problem("Replica %s is %s.", r.Address, r.State()))
+		case !r.Status.GetIndexReady():
+			problems = append(problems, Replicas.problem("Replica %s is building its size index.", r.Address))
+		case r.Status.GetStuck() || r.Status.GetBehind():
+			problems = append(problems, Replicas.problem("Replica %s is slow to answer reads.", r.Address))
+		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status != nil }):
+			// A voter that nobody reaches has a line of its own.
+			problems = append(problems, Replicas.problem("Replica %s serves, but %s.", r.Address, r.Trouble()))
+		}
+	}
+	return problems
+}
+
+// Silent reports whether the store should have been heard from by now.
+func (s Store) Silent() bool { return s.Leads && s.Silence > maxStoreSilence }
+
+func storeProblems(stores []Store, regions uint64) []Problem {
+	leading := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Leads })
+	if len(leading) > 0 {
+		shortest := slices.MinFunc(leading, func(a, b Store) int { return cmp.Compare(a.Silence, b.Silence) }).Silence
+		if shortest > maxStoreSilence || shortest > maxMapSilence && regions >= busyMapRegions {
+			return []Problem{Stores.problem("No store has reported for %v.", shortest.Truncate(time.Second))}
+		}
+	}
+	silent := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Silent() })
+	if len(silent) == 0 {
+		return nil
+	}
+	return []Problem{Stores.problem("Silent for over %v: %d of %d stores, starting with store %d. `quarry stores --silent %[1]v` lists them.",
+		maxStoreSilence, len(silent), len(stores), silent[0].ID)}
+}
+
+func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) {
+	var heldBy uint64
+	var longestHeld time.Duration
+	for _, feed := range seen.Feeds {
+		lag, known := feed.Behind()
+		switch store := seen.silentHolder(feed); {
+		case feed.Err != nil:
+			problems = append(problems, FeedServers.problem("Feed server %s is unreachable.", feed.Address))
+		case store != 0 && (!known || lag > maxFeedLag):
+			if heldBy == 0 || lag > longestHeld {
+				heldBy, longestHeld = store, lag
+			}
+		case storesAreSilent && slices.ContainsFunc(feed.Lag.GetHolders(), func(h *quarryv1.Holder) bool { return h.GetStore() == 0 }):
+			// No store answers for the keys, which has been said.
+		case feed.Lag.GetStatus().GetGivingWay():
+			problems = append(problems, FeedServers.problem("Feed server %s is stuck or cut off, and gives way to the others.", feed.Address))
+		case !known:
+			problems = append(problems, FeedServers.problem("Feed server %s has not yet heard from every store.", feed.Address))
+		case lag > maxFeedLag:
+			problems = append(problems, FeedServers.problem("The feed on %s is %v behind. `quarry lag` says what holds it.", feed.Address, lag.Truncate(time.Second)))
+		}
+	}
+	if heldBy != 0 {
+		behind := "behind"
+		if longestHeld > 0 {
+			behind = fmt.Sprintf("%v behind", longestHeld.Truncate(time.Second))
+		}
+		problems = append(problems, Stores.problem("Store %d is silent, so feeds on its keys are %s.", heldBy, behind))
+	}
+	for _, server := range seen.Missing {
+		problems = append(problems, FeedServers.problem("Feed server %s has been missing since %s. Start it again, or run `quarry dismiss %[1]s`.",
+			server.GetAddress(), time.UnixMilli(server.GetHeardMillis()).UTC().Format(time.RFC3339)))
+	}
+	return problems
+}
+
+// silentHolder returns the store that holds a feed server back, if the replicas do not hear from it either.
+func (seen Observation) silentHolder(feed survey.Feed) uint64 {
+	for _, holder := range feed.Lag.GetHolders() {
+		if slices.ContainsFunc(seen.Stores, func(s Store) bool { return s.ID == holder.GetStore() && s.Silence > maxFeedLag/2 }) {
+			return holder.GetStore()
+		}
+	}
+	return 0
+}

@@ -1,0 +1,79 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/survey"
+)
+
+func leading(id uint64, silence time.Duration) Store {
+	return Store{Store: client.Store{ID: id}, Silence: silence, Leads: true}
+}
+
+// healthyCluster was observed a minute ago, as if another server had held up the survey.
+func healthyCluster() Observation {
+	at := time.Now().Add(-time.Minute).Truncate(time.Millisecond)
+	seen := Observation{Stores: []Store{leading(7, 0), leading(8, 10*time.Second), {Silence: time.Hour}}}
+	for id := uint64(1); id <= 3; id++ {
+		status := &quarryv1.StatusResponse{Id: id, Leader: 1, Term: 5, Serving: true, IndexReady: true, Regions: 1000}
+		seen.Replicas = append(seen.Replicas, survey.Replica{ID: id, Status: status, AnsweredAt: at})
+	}
+	status := &quarryv1.FeedStatusResponse{Resolved: uint64(region.TimestampAt(at.Add(-200 * time.Millisecond)))}
+	seen.Feeds = []survey.Feed{{Lag: &quarryv1.LagResponse{Status: status}, AnsweredAt: at}}
+	return seen
+}
+
+func heldBy(store uint64) func(*Observation) {
+	return func(o *Observation) {
+		o.Feeds[0].AnsweredAt = o.Feeds[0].AnsweredAt.Add(5 * time.Second)
+		o.Feeds[0].Lag.Holders = []*quarryv1.Holder{{Store: store}}
+
+	}
+}
+
+func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
+	require.Empty(t, healthyCluster().Problems())
+	for part, failures := range map[Part]map[string]func(*Observation){
+		Replicas: {
+			"No replica leads":        func(o *Observation) { o.Replicas[0].Status.Leader = 0 },
+			"is unreachable":          func(o *Observation) { o.Replicas[1].Status, o.Replicas[0].Status.Unreachable = nil, []uint64{2} },
+			"building its size index": func(o *Observation) { o.Replicas[1].Status.IndexReady = false },
+			"slow to answer":          func(o *Observation) { o.Replicas[1].Status.Stuck = true },
+			"serves, but":             func(o *Observation) { o.Replicas[1].Status.Unreachable = []uint64{3} },
+		},
+		Map: {"has a gap": func(o *Observation) { o.Replicas[0].Status.Gaps = 1 }},
+		Stores: {
+			"No store has reported for 4s":                          func(o *Observation) { o.Stores[0].Silence = 4 * time.Second },
+			"1 of 3 stores, starting with store 8":                  func(o *Observation) { o.Stores[1].Silence = time.Minute },
+			"stores' state is unknown":                              func(o *Observation) { o.StoresErr = client.ErrUnavailable },
+			"Store 8 is silent, so feeds on its keys are 5s behind": heldBy(8),
+		},
+		FeedServers: {
+			"servers' state is unknown":    func(o *Observation) { o.Feeds, o.FeedsErr = nil, client.ErrUnavailable },
+			"Feed server f is unreachable": func(o *Observation) { o.Feeds[0] = survey.Feed{Address: "f", Err: client.ErrUnavailable} },
+			"not yet heard":                func(o *Observation) { o.Feeds[0].Lag.Status = &quarryv1.FeedStatusResponse{CapturedRanges: 1} },
+			"5s behind":                    heldBy(7),
+			"`quarry dismiss f:1`":         func(o *Observation) { o.Missing = []*quarryv1.FeedServer{{Address: "f:1"}} },
+		},
+	} {
+		for want, fail := range failures {
+			seen := healthyCluster()
+			fail(&seen)
+			problems := seen.Problems()
+			require.Len(t, problems, 1, want)
+			require.Contains(t, problems[0].Text, want)
+			require.Equal(t, part, problems[0].Part, want)
+		}
+	}
+}
+
+func TestASmallMapMayPauseBetweenHeartbeats(t *testing.T) {
+	require.Empty(t, storeProblems([]Store{leading(7, 10*time.Second)}, 1))
+	require.NotEmpty(t, storeProblems([]Store{leading(7, time.Minute)}, 1))
+}
