@@ -15,6 +15,22 @@ type Spot struct {
 // SeekMany finds, for each key, the last key that is not above it, which must exist. A search is a
 // chain of cache misses and little else; taking each step for all keys together overlaps them.
 func (t *Tree) SeekMany(keys [][]byte, spots []Spot) {
+	var leaves [MaxSeeks]Leaf
+	t.FindLeaves(keys, leaves[:])
+	for i, leaf := range leaves[:len(keys)] {
+		p := t.page(leaf)
+		count, _, _ := p.search(keys[i])
+		if count == 0 {
+			leaf = t.leaf(leaf).previous
+			p = t.page(leaf)
+			count = len(p.headers)
+		}
+		spots[i] = Spot{Slot: p.headers[count-1].slot, leaf: leaf, at: count - 1}
+	}
+}
+
+// FindLeaves finds and fetches the leaf where each of up to MaxSeeks keys belongs.
+func (t *Tree) FindLeaves(keys [][]byte, leaves []Leaf) {
 	var allNodes [MaxSeeks]uint32
 	var known [MaxSeeks]bounds
 	nodes := allNodes[:len(keys)]
@@ -31,22 +47,12 @@ func (t *Tree) SeekMany(keys [][]byte, spots []Spot) {
 			nodes[i] = b.children[b.childFor(t.arena.Bytes(b.separators), keys[i], &known[i])]
 		}
 	}
-	for _, id := range nodes {
+	for i, id := range nodes {
+		leaves[i] = Leaf(id)
 		slab.Prefetch(t.leaf(Leaf(id)))
 	}
 	for _, id := range nodes {
 		warm(t.arena.Bytes(t.leaf(Leaf(id)).block))
-	}
-	for i, id := range nodes {
-		leaf := Leaf(id)
-		p := t.page(leaf)
-		count, _, _ := p.search(keys[i])
-		if count == 0 {
-			leaf = t.leaf(leaf).previous
-			p = t.page(leaf)
-			count = len(p.headers)
-		}
-		spots[i] = Spot{Slot: p.headers[count-1].slot, leaf: leaf, at: count - 1}
 	}
 }
 

@@ -3,7 +3,9 @@ package regionmap
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"flag"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -281,5 +283,44 @@ func BenchmarkEviction(b *testing.B) {
 	}
 	for unit, took := range worst {
 		b.ReportMetric(took.Seconds()*1000, unit)
+	}
+}
+
+// BenchmarkLargestSplit applies one split that nearly fills a message, with many pieces or with long keys.
+func BenchmarkLargestSplit(b *testing.B) {
+	for _, count := range []int{region.MaxPieces, 512} {
+		for _, shared := range []bool{true, false} {
+			b.Run(fmt.Sprintf("pieces=%d/shared=%t", count, shared), func(b *testing.B) {
+				r, grid, random := newReplica(b), regionmodel.Grid{Regions: 200_000}, rand.NewChaCha8([32]byte{})
+				r.load(grid, shuffled(grid.Regions))
+				r.publish()
+				var tree, index time.Duration
+				for i := 1; b.Loop(); i++ {
+					pieces, verdicts := slices.Repeat([]region.Report{grid.Report(i)}, count), make([]region.Verdict, count)
+					for j := range pieces {
+						pieces[j].ID, pieces[j].Epoch.Version = uint64(grid.Regions+i*count+j), 2
+						if j == 0 {
+							continue
+						}
+						number, filler := binary.BigEndian.AppendUint16(nil, uint16(j)), make([]byte, region.MaxMessageBytes/2/count-100)
+						cut := slices.Concat(grid.Key(i), filler, number)
+						if !shared {
+							_, _ = random.Read(filler)
+							cut = slices.Concat(grid.Key(i), number, filler)
+						}
+						pieces[j-1].Range.End, pieces[j].Range.Start = cut, cut
+					}
+					r.position++
+					start := time.Now()
+					r.Apply(r.position, r.now, func(w *Writer) { w.Pieces(pieces, verdicts) })
+					applied := time.Now()
+					r.publish()
+					tree, index = tree+applied.Sub(start), index+time.Since(applied)
+					require.Equal(b, region.Saved, slices.Max(verdicts))
+				}
+				b.ReportMetric(tree.Seconds()*1000/float64(b.N), "tree-ms")
+				b.ReportMetric(index.Seconds()*1000/float64(b.N), "index-ms")
+			})
+		}
 	}
 }

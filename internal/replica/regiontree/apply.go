@@ -1,6 +1,8 @@
 package regiontree
 
 import (
+	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -12,7 +14,7 @@ import (
 // warmGroup is how many spans have their memory fetched together.
 const warmGroup = 64
 
-// Hint is a guess at the slot of a report's region. A wrong one costs only time.
+// Hint is a guess at the slot of a report's region or, for a new one, of the span where it starts. A wrong one costs only time.
 type Hint = uint32
 
 // Heartbeats judges and applies independent reports in order, and fills in their verdicts.
@@ -25,9 +27,39 @@ func (t *Tree) Heartbeats(reports []region.Report, verdicts []region.Verdict) {
 	}
 }
 
-// Guess fills in a hint for each report. It counts as a read. A heartbeat is two dependent cache
-// misses and little else, and this is the first.
+// Guess fills in a hint for each report. It counts as a read.
 func (t *Tree) Guess(reports []region.Report, hints []Hint) {
+	t.guessByID(reports, hints)
+	t.guessByKey(reports, hints[:len(reports)])
+}
+
+// guessByKey finds where new regions start. Searching for many together overlaps the cache misses, which
+// are most of a first load. One that continues the report before it, as a split's pieces do, needs no search.
+func (t *Tree) guessByKey(reports []region.Report, hints []Hint) {
+	var places [keytree.MaxSeeks]int
+	var keys [keytree.MaxSeeks][]byte
+	var spots [keytree.MaxSeeks]keytree.Spot
+	for next := 0; next < len(hints); {
+		count := 0
+		for ; next < len(hints) && count < len(keys); next++ {
+			if hints[next] != 0 || reports[next].Short {
+				continue
+			}
+			if start := reports[next].Range.Start; next == 0 || !bytes.Equal(start, reports[next-1].Range.End) {
+				places[count], keys[count] = next, start
+				count++
+			}
+		}
+		t.order.SeekMany(keys[:count], spots[:])
+		for i, place := range places[:count] {
+			hints[place] = spots[i].Slot
+		}
+	}
+}
+
+// guessByID finds the regions that the map has. A heartbeat is two dependent cache misses and little
+// else, and this is the first.
+func (t *Tree) guessByID(reports []region.Report, hints []Hint) {
 	hints = hints[:len(reports)]
 	for i := range hints {
 		hints[i] = t.ids.hash(reports[i].ID)
@@ -56,7 +88,7 @@ func (t *Tree) Hinted(reports []region.Report, hints []Hint, verdicts []region.V
 		for i, own := range slots {
 			r := &reports[start+i]
 			if t.records.At(own).id != r.ID || t.Sweeping() {
-				own = t.slotOf(r.ID)
+				t.near, own = cmp.Or(own, t.near), t.slotOf(r.ID)
 			}
 			verdicts[start+i] = t.apply(r, own)
 		}
@@ -71,7 +103,10 @@ func (t *Tree) warmKeys(reports []region.Report, slots []Hint) {
 		if r := &reports[i]; !r.Short && slot != 0 {
 			held := t.records.At(slot)
 			leaves = append(leaves, held.leaf)
-			if !reshaping && r.Epoch.Version > held.version {
+			if held.id != r.ID {
+				t.ids.warm(t.ids.hash(r.ID))
+			}
+			if !reshaping && (r.Epoch.Version > held.version || held.id != r.ID) {
 				reshaping, t.near = true, slot
 			}
 		}

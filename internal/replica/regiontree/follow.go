@@ -114,6 +114,13 @@ func (t *Tree) TakeDirty(b *Batch, limit int) {
 			slots[i] = t.dirty.Pop()
 			slab.Prefetch(t.records.At(slots[i]))
 		}
+		leaves := make([]keytree.Leaf, 0, warmGroup)
+		for _, slot := range slots {
+			if r := t.records.At(slot); r.dirt&dirtMoved != 0 {
+				leaves = append(leaves, r.leaf)
+			}
+		}
+		t.order.Warm(leaves, false)
 		for _, slot := range slots {
 			limit -= b.take(t, slot)
 		}

@@ -248,7 +248,7 @@ func TestAuditFindsAPlantedMismatchAndRebuilds(t *testing.T) {
 		"start key": func(r *rig) {
 			x := extent(r)
 			x.Start = append(x.Start, 0)
-			r.sums.move(x)
+			r.sums.move(x, 0)
 		},
 		"subtree sums that cancel out": func(r *rig) {
 			r.sums.order.Reweigh(r.sums.entries.At(slot).leaf, keytree.Weight{Bytes: 1})

@@ -77,12 +77,29 @@ func (s *sums) apply(batch *regiontree.Batch) {
 	for sizes := range slices.Chunk(batch.Sizes, keytree.MaxResizes) {
 		s.resize(sizes)
 	}
-	for i := range batch.Extents {
-		switch x := &batch.Extents[i]; {
+	for extents := range slices.Chunk(batch.Extents, keytree.MaxSeeks) {
+		s.change(extents)
+	}
+}
+
+// change takes in a few slots that have changed in more than size.
+func (s *sums) change(extents []regiontree.Extent) {
+	var all [keytree.MaxSeeks]keytree.Leaf
+	keys, leaves := make([][]byte, 0, keytree.MaxSeeks), all[:]
+	for i := range extents {
+		if x := &extents[i]; x.Keyed {
+			keys = append(keys, x.Start)
+		}
+	}
+	s.order.FindLeaves(keys, leaves)
+	s.order.Warm(leaves[:len(keys)], true)
+	for i := range extents {
+		switch x := &extents[i]; {
+		case x.Keyed:
+			s.move(x, leaves[0])
+			leaves = leaves[1:]
 		case x.Kind == regiontree.Unused:
 			s.remove(x.Slot)
-		case x.Keyed:
-			s.move(x)
 		default:
 			s.update(x)
 		}
@@ -130,12 +147,12 @@ func (s *sums) update(x *regiontree.Extent) {
 	s.order.Reweigh(e.leaf, e.weight().Minus(before))
 }
 
-// move puts a slot at a new start key.
-func (s *sums) move(x *regiontree.Extent) {
+// move puts a slot at a new start key, which belonged in the leaf near a moment ago.
+func (s *sums) move(x *regiontree.Extent, near keytree.Leaf) {
 	s.remove(x.Slot)
 	s.set(x)
 	// A slot that still has the key here lost it in the tree, and is dirty.
-	if former := s.order.Insert(x.Start, x.Slot); former != 0 {
+	if former := s.order.InsertNear(x.Start, x.Slot, near); former != 0 {
 		s.remove(former)
 		s.order.Insert(x.Start, x.Slot)
 	}

@@ -50,15 +50,28 @@ func newWatch(g *Group, index int) *watch {
 }
 
 func (w *watch) follow(ctx context.Context, c *client.Client) {
+	type arrival struct {
+		client.MapUpdate
+		at time.Duration
+	}
+	// Reducing a whole map takes as long as receiving it, so the two overlap.
+	arrivals := make(chan arrival, 4)
+	var err error
+	go func() {
+		defer close(arrivals)
+		err = c.WatchMap(ctx, client.MapWatch{ChangesOnly: !w.whole}, func(u client.MapUpdate) error {
+			arrivals <- arrival{u, w.Clock.Now()}
+			return nil
+		})
+	}()
 	var once sync.Once
 	var scratch region.Region
-	err := c.WatchMap(ctx, client.MapWatch{ChangesOnly: !w.whole}, func(u client.MapUpdate) error {
-		w.note(u, w.Clock.Now(), &scratch)
-		if u.Position > 0 {
+	for a := range arrivals {
+		w.note(a.MapUpdate, a.at, &scratch)
+		if a.Position > 0 {
 			once.Do(func() { w.started <- nil })
 		}
-		return nil
-	})
+	}
 	once.Do(func() { w.started <- err })
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -45,7 +45,7 @@ func (set *regionSet) recoverInitial(records map[uint64]*simpb.SimRegionRecord) 
 	var all []placed
 	var r region.Region
 	for _, s := range set.stores.all {
-		for slot := range set.keys.LedBy(s.id) {
+		for _, slot := range slices.Sorted(set.keys.LedBy(s.id)) {
 			if records[set.keys.ID(slot)] != nil {
 				continue
 			}

@@ -19,6 +19,9 @@ import (
 // maxBurst is the most heartbeats sent in one step, and how far announceAll runs ahead of its answers.
 const maxBurst = 8192
 
+// announcedPerTurn is how many regions an average store announces before the next has its turn.
+const announcedPerTurn = 32
+
 // reporting sends the stores' reports: heartbeats on a schedule, and announcements of new epochs and
 // terms. It delays and duplicates some, as the workload says.
 type reporting struct {
@@ -73,38 +76,45 @@ func (r *reporting) reportable(member uint32) *table.Row {
 	return nil
 }
 
-// announceAll is Host.ReportAll. It is called without the lock.
+// announceAll is Host.ReportAll. It is called without the lock. Real stores would all report at once, so
+// they take turns here, and each goes through the same share of its regions in a round.
 func (r *reporting) announceAll(ctx context.Context) error {
-	for _, s := range r.stores.all {
-		for turn, more := 0, true; more; turn += itemsPerStep {
+	var rounds int
+	r.run.locked(func() { rounds = r.regions.table.Len()/len(r.stores.all)/announcedPerTurn + 1 })
+	next := make([]int, len(r.stores.all))
+	for round := 1; round <= rounds; round++ {
+		for i := 0; i < len(next); {
 			err := r.run.await(ctx, func() bool {
 				if r.unanswered() > maxBurst {
 					return false
 				}
-				more = r.announceFrom(s, turn)
+				for room := itemsPerStep; room > 0 && i < len(next); {
+					s := r.stores.all[i]
+					end := len(s.schedule.Members()) * round / rounds
+					count := min(end-next[i], room)
+					r.announceMembers(s, s.schedule.Members()[next[i]:][:count])
+					next[i], room = next[i]+count, room-count
+					if next[i] == end {
+						i++
+					}
+				}
 				return true
 			})
 			if err != nil {
-				return fmt.Errorf("report the regions of store %d: %w", s.id, err)
+				return fmt.Errorf("report the stores' regions: %w", err)
 			}
 		}
 	}
 	return r.run.await(ctx, func() bool { return r.clock.started || r.unanswered() == 0 })
 }
 
-// announceFrom announces some of a store's regions, and says whether it may have more.
-func (r *reporting) announceFrom(s *store, turn int) bool {
-	members := s.schedule.Members()
-	if !s.live() || turn >= len(members) {
-		return false
-	}
+func (r *reporting) announceMembers(s *store, members []uint32) {
 	now := time.Now()
-	for _, member := range members[turn:min(turn+itemsPerStep, len(members))] {
-		if row := r.reportable(member); row != nil {
+	for _, member := range members {
+		if row := r.reportable(member); row != nil && s.live() {
 			r.send(outgoing{via: s.reporter, pieces: r.regions.nextReport(row), announcement: true}, now)
 		}
 	}
-	return true
 }
 
 // announce saves a region that has a new range or leader, or the pieces of a split, and then reports it.
