@@ -26,15 +26,9 @@ type treeLock struct {
 
 func (l *treeLock) Lock() {
 	l.writers.Add(1)
-	if l.rw.TryLock() {
-		return
+	if !l.rw.TryLock() && !spin(writerSpin, l.rw.TryLock) {
+		l.rw.Lock()
 	}
-	for start := time.Now(); time.Since(start) < writerSpin; {
-		if l.rw.TryLock() {
-			return
-		}
-	}
-	l.rw.Lock()
 }
 
 func (l *treeLock) Unlock() {

@@ -23,8 +23,10 @@ import (
 
 // Map is the region map at the last position applied.
 type Map struct {
-	// mu guards the tree and the changes.
+	// mu keeps a whole entry from those who need the tree at a log position: the index and snapshots.
+	// reads keeps each report or split from Readers. Changing the tree or the changes takes both, mu first.
 	mu      treeLock
+	reads   readLock
 	tree    *regiontree.Tree
 	changes changeLog
 	// position is ahead of the tree's after entries that were passed. It needs no lock for those.
@@ -44,8 +46,19 @@ type Map struct {
 func New(logger *slog.Logger) *Map {
 	m := &Map{logger: logger, detached: wake.NewSignal(), tree: regiontree.New()}
 	m.index = sizeindex.New(m.hold, logger)
+	m.writer.reads = &m.reads
 	m.readers.New = func() any { return &Reader{m: m} }
 	return m
+}
+
+func (m *Map) lock() {
+	m.mu.Lock()
+	m.reads.Lock()
+}
+
+func (m *Map) unlock() {
+	m.reads.Unlock()
+	m.mu.Unlock()
 }
 
 func (m *Map) hold(read func(*regiontree.Tree)) (position uint64) {
@@ -61,16 +74,19 @@ func (m *Map) logChanges(rerouted []uint64) (news bool) {
 	return !m.tree.Sweeping() && m.changes.seal(m.position.Load())
 }
 
-// Guess fills in a hint for each report, for Writer.Hinted. It is for the goroutine that applies the
-// log, so it does not queue behind the callers of Read.
+// Guess fills in a hint for each report, for Writer.Hinted. It is for the goroutine that applies the log.
 func (m *Map) Guess(reports []region.Report, hints []regiontree.Hint) {
 	m.hold(func(t *regiontree.Tree) { t.Guess(reports, hints) })
 }
 
+// stepReports is how many heartbeats are applied between two looks for waiting Readers.
+const stepReports = 128
+
 // Writer changes the map during one log entry. The reports given to it must have passed
 // region.Report.Validate or region.ValidatePieces, and are only borrowed.
 type Writer struct {
-	tree *regiontree.Tree
+	tree  *regiontree.Tree
+	reads *readLock
 	// resets are this entry's, to be logged once the lock is free.
 	resets []regiontree.Reset
 }
@@ -88,11 +104,15 @@ func (w *Writer) Reset(keys region.Range) regiontree.Reset {
 // Hinted judges and applies independent reports, short or full, in order, and fills in one verdict
 // for each. hints are what Map.Guess gave for the reports, at any earlier position.
 func (w *Writer) Hinted(reports []region.Report, hints []regiontree.Hint, verdicts []region.Verdict) {
-	w.tree.Hinted(reports, hints, verdicts)
+	for start := 0; start < len(reports); start += stepReports {
+		w.reads.Yield()
+		w.tree.Hinted(reports[start:min(start+stepReports, len(reports))], hints[start:], verdicts[start:])
+	}
 }
 
 // Pieces judges and applies one split or merge, and fills in one verdict for each piece.
 func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+	w.reads.Yield()
 	w.tree.Pieces(pieces, verdicts)
 }
 
@@ -102,22 +122,23 @@ func (w *Writer) Explain(r *region.Report, verdict region.Verdict) (held region.
 	return w.tree.Explain(r, verdict)
 }
 
-// Apply moves the map to the entry at position, which the leader stamped with nowMillis, in one
-// step as readers see it. change may be nil. An entry without a stamp passes 0.
+// Apply moves the map to the entry at position, which the leader stamped with nowMillis. Readers
+// may see its first reports meanwhile, but never part of a split. change may be nil. An entry without a stamp passes 0.
 func (m *Map) Apply(position uint64, nowMillis int64, change func(*Writer)) {
-	m.mu.Lock()
-	m.changes.open(m.position.Swap(position))
+	m.lock()
+	m.changes.open(m.position.Load())
 	m.tree.Begin(position, nowMillis)
 	if change != nil {
 		m.writer.tree = m.tree
 		change(&m.writer)
 	}
+	m.position.Store(position)
 	news := m.logChanges(m.tree.End())
 	backlog, evictions := m.tree.Backlog(), m.tree.MassEvictions()
 	if m.tree.Sweeping() {
 		m.detached.Raise()
 	}
-	m.mu.Unlock()
+	m.unlock()
 
 	m.index.Applied(backlog)
 	if news {
@@ -168,11 +189,11 @@ func (m *Map) Close() {
 }
 
 func (m *Map) replace(tree *regiontree.Tree) {
-	m.mu.Lock()
+	m.lock()
 	old := m.tree
 	m.tree, m.changes = tree, changeLog{completeAfter: tree.Position()}
 	m.position.Store(tree.Position())
-	m.mu.Unlock()
+	m.unlock()
 	old.Free()
 	m.changed.raise()
 }

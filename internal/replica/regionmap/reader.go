@@ -5,7 +5,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/regiontree"
 )
 
-// Reader reads the map at one position. The slices in its spans are only lent: they are valid until
+// Reader reads the map in one state: at Position, perhaps with the next entry's first reports. The slices in its spans are only lent: they are valid until
 // it reads another span, or the hold ends.
 type Reader struct {
 	m    *Map
@@ -14,13 +14,13 @@ type Reader struct {
 }
 
 // Read calls read during one hold of the tree's read lock. Reports wait meanwhile, so a long job
-// must be divided into holds of a few hundred spans. Applying an entry waits for every reader that was
-// queued behind the one before, so only a few goroutines may call it at once.
+// must be divided into holds of a few hundred spans. A reader that waits keeps its core busy, so only a
+// few goroutines may call it at once.
 func (m *Map) Read(read func(*Reader)) {
 	r := m.readers.Get().(*Reader)
 	defer m.readers.Put(r)
-	m.mu.RLock()
-	defer m.mu.RUnlock()
+	m.reads.RLock()
+	defer m.reads.RUnlock()
 	r.view.Of(m.tree)
 	read(r)
 	r.view.Release()

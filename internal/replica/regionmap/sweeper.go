@@ -1,6 +1,10 @@
 package regionmap
 
-import "context"
+import (
+	"context"
+
+	"quarry.example/quarry/server/internal/replica/regiontree"
+)
 
 func (m *Map) runSweeper(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -15,15 +19,15 @@ func (m *Map) runSweeper(ctx context.Context) {
 }
 
 // sweep takes one short hold to clear away what wide reports have detached, and reports whether
-// there was anything. It looks as a reader first, which lets waiting entries and waiting readers go ahead.
+// there was anything. It looks as a reader first, which lets waiting entries go ahead.
 func (m *Map) sweep() (swept bool) {
-	if m.Read(func(*Reader) { swept = m.tree.Sweeping() }); !swept {
+	if m.hold(func(t *regiontree.Tree) { swept = t.Sweeping() }); !swept {
 		return false
 	}
-	m.mu.Lock()
+	m.lock()
 	news := m.logChanges(m.tree.Sweep())
 	backlog := m.tree.Backlog()
-	m.mu.Unlock()
+	m.unlock()
 	m.index.Applied(backlog)
 	if news {
 		m.changed.raise()
