@@ -51,6 +51,8 @@ type Status struct {
 	Incarnation uint64
 	// Seeded says that the folder holds state to found a cluster on.
 	Seeded bool
+	// Proved says that witnesses proved the seal that it started with.
+	Proved bool
 }
 
 // MemberStatus is a member and, if the leader is asked, how it is doing.
@@ -111,7 +113,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		View: c.View(), Reason: c.reason(), Incarnation: c.incarnation, Seeded: c.identity.seeded && !c.raft.started(),
 		Term: c.raft.state.Term, Commit: c.raft.state.Commit, Applied: c.raft.applied.Index, Elections: c.election.count,
-		ReadIndex: c.reads.confirmed, WriteTicks: c.writer.writeTicks(),
+		Proved: c.guard.proved, ReadIndex: c.reads.confirmed, WriteTicks: c.writer.writeTicks(),
 		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
 	}
 	if !c.raft.started() {

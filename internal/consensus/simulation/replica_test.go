@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk"
 	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
@@ -45,6 +47,9 @@ type replica struct {
 	sweepSteps int
 	// lastFailure is what last made a process stop by itself.
 	lastFailure error
+	// fences counts its incarnations that were fenced, and sealedAfter has that count for each seal, by its hash.
+	fences      int
+	sealedAfter map[uint64]int
 }
 
 // process is one incarnation of a replica. It is the core's Host.
@@ -59,6 +64,9 @@ type process struct {
 	greeted map[uint64]*process
 	// sending holds the snapshots that are on their way.
 	sending map[*pb.Message]bool
+	// diskFences is how many of the replica's fences its disk has been through, if it is sealed or fenced.
+	diskFences int
+	fenced     bool
 }
 
 type job struct {
@@ -73,6 +81,9 @@ func (r *replica) start() {
 	p := &process{replica: r, greeted: map[uint64]*process{}, sending: map[*pb.Message]bool{}}
 	p.app = newApplication(p)
 	r.process = p
+	if r.sealedAfter != nil {
+		p.diskFences = r.sealedAfter[r.sealHash()]
+	}
 	logger := slog.New(slog.DiscardHandler)
 	if *traceFlag {
 		logger = slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -130,6 +141,33 @@ func (p *process) stopCleanly() {
 		p.stopped(err)
 	}
 	p.kill()
+	if p.sealedAfter == nil {
+		p.sealedAfter = map[uint64]int{}
+	}
+	if _, earlier := p.sealedAfter[p.sealHash()]; !earlier {
+		p.sealedAfter[p.sealHash()] = p.diskFences
+	}
+}
+
+func (r *replica) sealHash() uint64 {
+	hash := xxhash.New()
+	_, _ = blockfile.Load(r.disk.Copy(), "seal", func(file io.Reader) error { // There may be none.
+		_, err := io.Copy(hash, file)
+		return err
+	})
+	return hash.Sum64()
+}
+
+// checkFence requires that a seal is proved only if no later incarnation was fenced.
+func (p *process) checkFence() {
+	if phase := p.core.View().Phase; p.fenced || phase != core.CatchingUp && phase != core.Serving {
+		return
+	}
+	if p.core.Status().Proved && p.diskFences != p.fences {
+		p.fail("%s believes a seal from before its last %d fences", p.address, p.fences-p.diskFences)
+	}
+	p.fences++
+	p.fenced, p.diskFences = true, p.fences
 }
 
 func (r *replica) losePower() {
@@ -206,6 +244,7 @@ func (p *process) do(event func()) {
 		p.stopped(cause)
 		return
 	}
+	p.checkFence()
 	if p.damaged && p.serving() {
 		p.damaged = false
 	}
