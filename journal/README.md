@@ -21,6 +21,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [elections.md](elections.md) | An election timeout that follows the network |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
+| [clean-restarts.md](clean-restarts.md) | Proving that a cleanly stopped disk is current, without every voter |
 | [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |
 | [counters.md](counters.md) | IDs, timestamps and log positions across restores |
 | [wire.md](wire.md) | How reports travel: short or whole, frames or gRPC, direct or gathered |
@@ -32,8 +33,10 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [shared-rounds.md](shared-rounds.md) | Answering many connections' reads together, and what is left of the read budget |
 | [strain.md](strain.md) | Overload, sick disks and handovers with real processes |
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
+| [health.md](health.md) | One verdict for status, dashboard and metrics; renewing certificates |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
 | [modules.md](modules.md) | A module of their own for the public packages |
+| [release.md](release.md) | A release that `go install` takes |
 
 | Feeds | |
 |---|---|

@@ -1,0 +1,79 @@
+# Proving that a cleanly stopped disk is current
+
+## The problem
+
+[Every start is a recovery](recovery.md), which needs a recovered majority of the *other* voters, or every voter. So with
+one of three dead, a clean restart of another was an outage until someone typed `--accept-data-loss`. So was four of five
+coming back after a clean stop. A mark on the disk is not enough, because a copy of the disk has the same mark.
+
+## The options
+
+Only the last was built. The others failed on paper, or in the model.
+
+| Option | Outcome |
+|---|---|
+| Trust a mark of a clean stop | A copy taken while it was stopped, the usual way to copy a disk, erases later writes |
+| Leave a one-time token with peers at the stop | Those who stop last have nobody to leave it with, so four of five fail after an orderly shutdown |
+| Any bare majority may vouch | A starts with B and commits. A's copy then starts with C, which saw nothing. The model finds it |
+| A witness compares its own term with the seal's | Each handover raises the term, so an orderly shutdown spoils the earlier seals |
+| The seal's term is the replica's last | A later, empty incarnation can be fenced *at* a term that only the sealer held. It must be one that a majority held |
+| **Witnesses remember whom they saw recover; the seal names the witnesses** | Nothing is sent or saved until the stop, and simultaneous stops work |
+
+## The rule
+
+Every recovery moves its answerers to a fencing term, above any that a majority has held. So the fence *is* the spending of the token.
+
+- **Testimony.** Each replica keeps, for every other, the highest term that its present incarnation has asked for, and the highest that earlier
+  ones have. When it is itself fenced it may have lost that, so it sets all to its own term, except for those whose seals it has just seen proved.
+- **The seal.** A replica whose disk is current writes, at a clean stop: a term that a majority has held; enough witnesses to make a
+  bare majority with it, chosen by a roll call; the membership; its testimony; and where its log ends. Every start moves the log's end, an
+  earlier release's too, so a seal serves once. One that was never fenced passes its seal on unchanged.
+- **The proof.** A witness vouches if it has seen no other incarnation ask for a term above the seal's. It must be fenced, or have a seal that
+  is proved in turn. A seal is proved if its named witnesses vouch, or a majority of the voters do, and if enough remain after striking
+  off as many sealed ones as could be old copies too (one of five, none of three).
+- A proved replica counts as recovered, for itself too. The rounds, the fence and the floor are as before.
+
+## The argument
+
+Suppose some proved seals are stale, and take the one whose later incarnation was fenced first. That incarnation asked either a
+majority of the others, or, on this same seal, its named witnesses. (An older seal would have been stale earlier.)
+
+1. If a majority of the others: it left out at most one of five, and none of three. More witnesses than that are honest, since a minority
+   of disks is damaged and this is one. One of them saw it, and does not vouch.
+2. If the named witnesses: today's witnesses include one of them. Of three or four voters it cannot be an old copy too. Of five, it
+   was fenced when it answered, or it would not have counted. Were it stale now, it would have been so first.
+
+A change of membership changes the majorities, so seals count only at their own version, with no change pending. The first change after the
+stop is in the log of a majority of the others, and so of an honest witness.
+
+## The checks
+
+The first model cannot reach the four restarts that a stale seal needs, so `model/seals_test.go` is a second one, in which an attempt and a
+commit are one step each. It was run before the code was written. It starts from any number of clean stops, and checks that no stale seal
+is believed, that each attempt hears of every commit, and that fences rise.
+
+| Rule | Replicas | Further restarts, attempts | Size | Result |
+|---|---|---|---|---|
+| Whole | 3 | 1, 3 and 2, 3 | 655,112 and 7,839,257 states | safe |
+| Whole | 3 | 3, 3 | unfinished after 100 s | |
+| Whole | 5 | 1, 1 | 14,236,811 states | safe |
+| Whole | 2, 3, 4, 5 | up to 60 | a million random walks of 60 steps each | safe |
+| Any witness; a witness that forgets; a seal used twice | 3 | | under 4,000 steps each | a stale seal believed |
+| Sealed witnesses taken as honest; as proved | 5 | | under 450,000 steps each | the same |
+
+The seeded simulation runs the real code, with interleaved rounds, sealed copies and changes of membership: 8,000 seeds pass. As first
+written it caught neither of two planted bugs in 200 seeds, since a stale seal seldom goes on to lose a write. It now fails as soon as
+one is believed, and catches them in 20 and 2 seeds of 200.
+
+## What still needs an operator
+
+- A crash, or a second kill, while another voter is dead. Nothing shows that such a disk is current.
+- Of three: a witness that dies after the stop. Only one of the two pairs may be allowed, and nobody knows in advance which. Likewise, of three that all
+  stopped, only the last two can go on alone.
+- Of five: two dead, and two more stopped at once. Both could be old copies.
+- A forced recovery may bypass a seal's witness. So remove the dead member afterwards, and do not start it beside an old copy.
+
+## A new address
+
+`quarry member move` is a change of membership that keeps the ID. Letting a replica announce its address would have needed no majority,
+but a copied folder would then join by itself, with a second vote. The leader refuses while the old address still answers as that member.
