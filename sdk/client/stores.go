@@ -29,12 +29,14 @@ type Store struct {
 	// Unowned is set in answers: no process has registered the store and then taken a timestamp. It could
 	// not be fenced, so feed servers take nothing from it.
 	Unowned bool
+	// Position is set in answers. It changes with the store's address, labels or process.
+	Position uint64
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
-		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(),
+		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(),
 	}
 }
 

@@ -20,8 +20,8 @@ const (
 	// ringTicks is for how many ticks events are kept that every follower has had, so that a feed
 	// server can resume by another path.
 	ringTicks = 50
-	// flushInterval is the least time between two small writes to a feed server, ticks and offers
-	// apart. An event after a quiet spell goes at once; on a busy store, events share a write.
+	// flushInterval is the least time between two small writes to a feed server, apart from ticks
+	// and the first offer after each. An event after a quiet spell goes at once; on a busy store, events share a write.
 	flushInterval = 20 * time.Millisecond
 )
 
@@ -31,9 +31,10 @@ var errClosed = refusal.Unavailable.Because("the store has stopped")
 type stream struct {
 	head storewire.Cursor
 	// chunks is never empty. Bytes are only ever appended to one, so they can be read without the lock.
-	chunks    []chunk
-	ticks     uint64
-	followers []*follower
+	chunks []chunk
+	// ticks counts them, and offeredBefore is the count that the next had at the last offer.
+	ticks, offeredBefore uint64
+	followers            []*follower
 }
 
 type chunk struct {
@@ -64,9 +65,14 @@ func (s *stream) publish(event *storewire.Event) {
 		s.chunks = append(s.chunks, chunk{from: s.head.Position, ticks: s.ticks, events: make([]byte, 0, room)})
 		s.trim()
 	}
+	// Resolved timestamps wait for each tick, and for each range that has moved. In a takeover, a write for
+	// each of those would cost more than attaching it.
+	urgent := full || event.Kind == storewire.Tick
+	if event.Kind == storewire.Offer {
+		urgent, s.offeredBefore = urgent || s.offeredBefore <= s.ticks, s.ticks+1
+	}
 	for _, f := range s.followers {
-		// Resolved timestamps wait for each tick, and for each range that has moved.
-		if full || event.Kind == storewire.Tick || event.Kind == storewire.Offer {
+		if urgent {
 			f.urgent.Raise()
 		} else if f.position == before {
 			f.waiting.Raise()

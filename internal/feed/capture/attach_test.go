@@ -18,22 +18,19 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
 )
 
-func TestBatchesNeitherQueueForTheFrontierNorWaitBehindScans(t *testing.T) {
+func TestBatchesDoNotQueueForAStreamThatIsInUse(t *testing.T) {
 	const batches = 1000
-	c := New(Config{})
-	from := &path{link: &link{stream: c.frontier.Follow(1, func() {})}}
-	c.lock()
+	l := &link{stream: New(Config{}).Follow(1, func(frontier.Lane) {}), path: new(path)}
+	l.mu.Lock()
 	for position := range uint64(batches) {
-		c.receive(from, &storewire.Batch{Run: 1, From: position, To: position + 1})
-		c.inbox.addChore(func() { t.Error("a scan went ahead of live events") })
+		l.receive(&storewire.Batch{Run: 1, From: position, To: position + 1})
 	}
-	c.unlock()
-	c.lock()
-	defer c.unlock()
-	require.EqualValues(t, batches, from.stream.Cursor().Position)
+	l.unlock()
+	require.EqualValues(t, batches, l.stream.Cursor().Position)
 }
 
 // oneReader delivers every store's batches in turn, as the link to a relay does.
@@ -135,13 +132,13 @@ func BenchmarkAttachBesideWrites(b *testing.B) {
 			c.keepBusy(writes)
 			warm, cold := c.regions(0, 1_000_000), c.regions(1_000_000, 2_000_000)
 			var delivery atomic.Int64
-			r := New(Config{Cluster: c, Routes: &oneReader{Routes: newTestRoutes(b, c)}, Logger: slog.New(slog.DiscardHandler), OnChanges: func(encoded []byte) {
+			r := New(Config{Cluster: c, Routes: &oneReader{Routes: newTestRoutes(b, c)}, Logger: slog.New(slog.DiscardHandler), Output: frontier.Output{Changes: func(encoded []byte) {
 				for change, now := new(region.Change), time.Now(); len(encoded) > 0; {
 					if encoded = encoded[feedwire.ReadChange(encoded, change):]; warm.Contains(change.Key) {
 						delivery.Store(max(delivery.Load(), int64(now.Sub(change.Timestamp.Time()))))
 					}
 				}
-			}})
+			}}})
 			var running sync.WaitGroup
 			b.Cleanup(running.Wait)
 			running.Go(func() { _ = r.Run(b.Context()) })

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -96,7 +97,7 @@ func TestStoreSaysWhyItRefuses(t *testing.T) {
 	c := newTestCluster(t, 1, 1)
 	for hello, reason := range map[[2]uint64]error{{testClusterID + 1, 1}: refusal.WrongCluster, {testClusterID, 2}: refusal.NotFound} {
 		direct := newTestRoutes(t, otherCluster{c, hello[0]})
-		direct.stores[hello[1]] = &address{host: c.address, listed: t.Context()}
+		direct.stores[hello[1]] = &address{store: client.Store{Address: c.address}, listed: t.Context()}
 		require.ErrorIs(t, direct.Follow(t.Context(), hello[1], storewire.Cursor{}, nil), reason)
 	}
 }
@@ -133,12 +134,12 @@ func BenchmarkStart(b *testing.B) {
 // BenchmarkIntake times changes of 100 bytes from 16 stores, through sockets and the frontier.
 func BenchmarkIntake(b *testing.B) {
 	const stores, regions, burst = 16, 100_000, 2000
-	c, taken := newTestCluster(b, stores, regions), 0
-	r := New(Config{Cluster: c, Routes: newTestRoutes(b, c), Logger: slog.New(slog.DiscardHandler), OnChanges: func(encoded []byte) {
-		for change := new(region.Change); len(encoded) > 0; taken++ {
+	c, taken := newTestCluster(b, stores, regions), new(atomic.Int64)
+	r := New(Config{Cluster: c, Routes: newTestRoutes(b, c), Logger: slog.New(slog.DiscardHandler), Output: frontier.Output{Changes: func(encoded []byte) {
+		for change := new(region.Change); len(encoded) > 0; taken.Add(1) {
 			encoded = encoded[feedwire.ReadChange(encoded, change):]
 		}
-	}})
+	}}})
 	r.Start(region.Range{}, 1)
 	go func() { _ = r.Run(b.Context()) }()
 	catchUp := func() {
@@ -166,8 +167,8 @@ func BenchmarkIntake(b *testing.B) {
 		writers.Wait()
 		catchUp()
 	}
-	require.Equal(b, b.N*stores*burst, taken)
-	b.ReportMetric(float64(taken)/b.Elapsed().Seconds(), "changes/s")
+	require.EqualValues(b, b.N*stores*burst, taken.Load())
+	b.ReportMetric(float64(taken.Load())/b.Elapsed().Seconds(), "changes/s")
 }
 
 func heapBytes() uint64 {

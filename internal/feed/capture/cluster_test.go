@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -260,7 +261,7 @@ func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *runni
 		r.expired = append(r.expired, keys.Clone())
 	}
 	logger := slog.New(slog.NewTextHandler(&r.lost, nil))
-	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, OnExpired: onExpired, OnChanges: func(encoded []byte) {
+	r.Capture = New(Config{Cluster: cluster, Routes: newTestRoutes(tb, cluster), Logger: logger, Output: frontier.Output{Expired: onExpired, Changes: func(encoded []byte) {
 		changes, _ := feedwire.ReadChanges(nil, encoded)
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -269,7 +270,7 @@ func startCapture(tb testing.TB, cluster Cluster, after region.Timestamp) *runni
 				seen[changes[i].Timestamp], r.firsts = true, append(r.firsts, cloned(&changes[i]))
 			}
 		}
-	}})
+	}}})
 	r.Start(region.Range{}, after)
 	var stopped sync.WaitGroup
 	stopped.Go(func() { r.ended <- r.Run(tb.Context()) })

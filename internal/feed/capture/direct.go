@@ -32,6 +32,8 @@ const (
 	maxIdleConns = 4
 	// listTimeout bounds the wait for a store's new address.
 	listTimeout = time.Second
+	// slowestDial is the longest that a store is left alone after a dial has failed.
+	slowestDial = time.Second
 )
 
 // Direct is the Routes that connect straight to each store. It must be closed.
@@ -45,20 +47,20 @@ type Direct struct {
 	mu          sync.Mutex
 	stores      map[uint64]*address
 	lastListing uint64
+	listedAt    time.Time
 	closed      bool
 }
 
-// address is where a store was last listed, and the idle connections to it.
+// address is how a store was last listed, and the idle connections to it.
 type address struct {
-	host string
+	store client.Store
 	// listed ends, and all calls with it, when the store has a new process. The last one may live on.
 	listed context.Context
 	unlist context.CancelFunc
-	// doubtful says that a connection has failed since.
-	doubtful bool
-	// unowned says that its process could not be fenced, so that another might write beside it.
-	unowned bool
-	idle    []*storeConn
+	// failure is why the last dial failed, unless it is nil. Dials have failed since downSince, and the next is not before retryAt.
+	failure            error
+	downSince, retryAt time.Time
+	idle               []*storeConn
 }
 
 // storeConn is a connection whose reads fail when the store is silent.
@@ -180,11 +182,13 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, silence)
+	dialling, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	conn, err := d.connect(ctx, at.host, store)
+	conn, err := d.connect(dialling, at.store.Address, store)
+	if ctx.Err() == nil {
+		d.dialled(at, err)
+	}
 	if err != nil {
-		d.doubt(store)
 		return nil, err
 	}
 	// As in exchange, a failure shows in the first read.
@@ -194,22 +198,23 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	return c, nil
 }
 
-// find returns a store's address. It asks the metadata service if the last one has failed, and
-// makes do with that one if there is no answer.
+// find returns a store's address, if it may be dialled. The roster lists the stores when any changes, so
+// this seldom needs to, and makes do with the last address if there is no answer.
 func (d *Direct) find(ctx context.Context, store uint64) (address, error) {
 	var err error
-	if d.lookUp(store).doubtful {
+	if at, stale := d.lookUp(store); at.listed == nil || at.failure != nil && stale {
 		_, err, _ = d.listing.Do("", func() (any, error) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
 			defer cancel()
 			return d.Stores(ctx)
 		})
 	}
-	at := d.lookUp(store)
-	switch {
-	case at.unowned:
+	switch at, _ := d.lookUp(store); {
+	case at.store.Unowned:
 		return at, refusal.Unavailable.Because("store %d could not be fenced: its process must register it with a session, and take timestamps with that", store)
-	case at.host != "":
+	case at.failure != nil && time.Until(at.retryAt) > 0:
+		return at, at.failure
+	case at.listed != nil:
 		return at, nil
 	case err != nil:
 		return at, refusal.Unavailable.If(err)
@@ -218,13 +223,13 @@ func (d *Direct) find(ctx context.Context, store uint64) (address, error) {
 	}
 }
 
-func (d *Direct) lookUp(store uint64) address {
+func (d *Direct) lookUp(store uint64) (at address, stale bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if a := d.stores[store]; a != nil {
-		return *a
+		at = *a
 	}
-	return address{doubtful: true}
+	return at, time.Since(d.listedAt) > relistInterval
 }
 
 // Stores implements Routes.
@@ -236,50 +241,47 @@ func (d *Direct) Stores(ctx context.Context) ([]client.Store, error) {
 	if err != nil || number < d.lastListing {
 		return stores, err
 	}
-	d.lastListing = number
-	listed := make(map[uint64]bool, len(stores))
+	before := d.stores
+	d.stores, d.lastListing, d.listedAt = make(map[uint64]*address, len(stores)), number, time.Now()
 	for _, store := range stores {
-		if a := d.stores[store.ID]; a == nil || a.host != store.Address || a.unowned != store.Unowned {
-			d.replace(store.ID, store.Address)
+		a := before[store.ID]
+		if a == nil || !sameProcess(a.store, store) {
+			a = &address{store: store}
+			a.listed, a.unlist = context.WithCancel(context.Background())
 		}
-		d.stores[store.ID].doubtful, d.stores[store.ID].unowned, listed[store.ID] = false, store.Unowned, true
+		d.stores[store.ID] = a
 	}
-	for id, a := range d.stores {
-		if !listed[id] {
+	for id, a := range before {
+		if d.stores[id] != a {
 			a.unlist()
 			a.closeIdle()
-			delete(d.stores, id)
 		}
 	}
 	return stores, nil
 }
 
-// Reconnect implements Routes.
-func (d *Direct) Reconnect(store uint64) {
+// sameProcess reports whether two listings of a store leave no doubt that it has not restarted.
+func sameProcess(a, b client.Store) bool {
+	return a.Address == b.Address && a.Position == b.Position && a.Unowned == b.Unowned
+}
+
+// dialled notes how a dial ended. A store that is down is left alone for a quarter as long as it has been.
+func (d *Direct) dialled(at address, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if a := d.stores[store]; a != nil {
-		d.replace(store, a.host)
+	if a := d.stores[at.store.ID]; a != nil && a.listed == at.listed {
+		if a.failure == nil {
+			a.downSince = time.Now()
+		}
+		a.failure, a.retryAt = err, time.Now().Add(min(firstRetry+time.Since(a.downSince)/4, slowestDial))
 	}
 }
 
-// replace ends a store's connections, and gives it a doubtful address. The caller holds mu.
-func (d *Direct) replace(store uint64, host string) {
-	old := d.stores[store]
-	if old != nil {
-		old.unlist()
-		old.closeIdle()
-	}
-	listed, unlist := context.WithCancel(context.Background())
-	d.stores[store] = &address{host: host, listed: listed, unlist: unlist, doubtful: true, unowned: old != nil && old.unowned}
-}
-
-// doubt drops what may have gone stale when a connection failed.
+// doubt drops the connections that may have gone stale with one that failed.
 func (d *Direct) doubt(store uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if a := d.stores[store]; a != nil {
-		a.doubtful = true
 		a.closeIdle()
 	}
 }

@@ -4,42 +4,47 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
-const firstRetry, slowestRetry = 20 * time.Millisecond, 500 * time.Millisecond
+// A store that has no keys here is tried as seldom as unneededRetry, or when the map gives it some.
+const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
 
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
 	store   uint64
-	// address, unowned and end belong to the roster.
-	address string
-	unowned bool
-	end     context.CancelFunc
+	// listed and end belong to the roster.
+	listed client.Store
+	end    context.CancelFunc
 	// alive is signalled when the map shows that the store has reported.
 	alive wake.Signal
+	// wakes counts those that each lane has yet to answer. A goroutine serves it while there are any.
+	wakes [frontier.Lanes]atomic.Int32
 
-	// The capture's lock guards the rest. askScan is nil between paths, and due says that a chore will call it.
-	stream  *frontier.Stream
-	askScan func()
-	due     bool
+	// mu guards the rest, and is released by unlock. path is nil between two.
+	mu     sync.Mutex
+	stream *frontier.Stream
+	path   *path
+	mail   mailbox
 }
 
 // path is one call of Routes.Follow.
 type path struct {
-	*link
+	ctx   context.Context
 	end   context.CancelFunc
 	scans sync.WaitGroup
 	// complaint limits the log to one failed scan.
 	complaint sync.Once
-	// The capture's lock guards heard and refused. After a batch is refused, the rest are dropped.
+	// After a batch is refused, the rest are dropped.
 	heard   bool
 	refused error
 }
@@ -50,18 +55,26 @@ func newBackoff() *backoff.ExponentialBackOff {
 
 func (l *link) run(ctx context.Context) {
 	c := l.capture
-	c.lock()
-	l.stream = c.frontier.Follow(l.store, l.wake)
-	c.unlock()
+	l.mu.Lock()
+	l.stream = c.Follow(l.store, l.wake)
+	l.unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.unlock()
+		l.stream.Close()
+	}()
 	retry, complained := newBackoff(), false
 	for {
 		began := time.Now()
-		heard, err := l.follow(ctx)
+		heard, needed, err := l.follow(ctx)
 		if ctx.Err() != nil {
 			return
 		}
 		if heard && time.Since(began) > slowestRetry {
 			retry, complained = newBackoff(), false
+		}
+		if retry.MaxInterval = slowestRetry; !needed {
+			retry.MaxInterval = unneededRetry
 		}
 		if !complained {
 			c.config.Logger.Info("lost a store, and will keep trying", "store", l.store, "cause", err)
@@ -73,90 +86,95 @@ func (l *link) run(ctx context.Context) {
 }
 
 // follow applies the store's events, from where the stream stands, until their path fails.
-func (l *link) follow(ctx context.Context) (heard bool, err error) {
-	c := l.capture
-	ctx, cancel := context.WithCancel(ctx)
-	p := &path{link: l, end: cancel}
+func (l *link) follow(ctx context.Context) (heard, needed bool, err error) {
+	p := new(path)
+	p.ctx, p.end = context.WithCancel(ctx)
 	defer p.scans.Wait()
-	defer cancel()
+	defer p.end()
 
-	c.lock()
-	from, version := l.stream.Cursor(), c.frontier.Version()
-	l.askScan = func() { p.startScan(ctx) }
-	c.unlock()
-	c.announce(version)
-	err = c.config.Routes.Follow(ctx, l.store, from, func(batch *storewire.Batch) error {
-		c.receive(p, batch)
+	l.mu.Lock()
+	from := l.stream.Cursor()
+	l.path = p
+	l.unlock()
+	l.capture.announce()
+	err = l.capture.config.Routes.Follow(p.ctx, l.store, from, func(batch *storewire.Batch) error {
+		l.receive(batch)
 		return nil
 	})
 
-	c.lock()
-	defer c.unlock()
-	l.askScan = nil
+	l.mu.Lock()
+	defer l.unlock()
+	l.applyMail()
+	l.path = nil
 	l.stream.Disconnect()
-	return p.heard, cmp.Or(p.refused, err)
+	return p.heard, l.stream.Needed(), cmp.Or(p.refused, err)
 }
 
-// wake is called when the stream may have a scan to make.
-func (l *link) wake() {
-	if l.due {
-		return
-	}
-	l.due = true
-	l.capture.inbox.addChore(func() {
-		if l.due = false; l.askScan != nil {
-			l.askScan()
+func (l *link) apply(batch *storewire.Batch) {
+	if p := l.path; p.refused == nil {
+		if p.heard, p.refused = true, l.stream.Apply(batch); p.refused != nil {
+			p.end()
 		}
-	})
+	}
 }
 
-func (p *path) apply(batch *storewire.Batch) {
-	if p.refused != nil {
+// wake has a lane served. Its goroutine waits for a turn before it takes the lock, so live events never do.
+func (l *link) wake(lane frontier.Lane) {
+	if wakes := &l.wakes[lane]; wakes.Add(1) == 1 {
+		go func() {
+			for left := true; left; {
+				l.capture.turns[lane] <- struct{}{}
+				l.mu.Lock()
+				answered := wakes.Load()
+				l.serve(lane)
+				l.unlock()
+				<-l.capture.turns[lane]
+				left = wakes.Add(-answered) > 0
+			}
+		}()
+	}
+}
+
+// serve takes one step in a lane.
+func (l *link) serve(lane frontier.Lane) {
+	if l.applyMail(); l.stream.ApplyAnswer(lane) {
 		return
 	}
-	if p.heard, p.refused = true, p.stream.Apply(batch); p.refused != nil {
-		p.end()
+	if scan, p := l.stream.NextScan(lane), l.path; scan != nil {
+		p.scans.Go(func() { l.scan(p, scan) })
 	}
 }
 
-func (p *path) startScan(ctx context.Context) {
-	scan, version := p.stream.NextScan(), p.capture.frontier.Version()
-	if scan != nil {
-		p.scans.Go(func() {
-			p.capture.announce(version)
-			p.scan(ctx, scan)
-		})
-	}
-}
-
-func (p *path) scan(ctx context.Context, scan *frontier.Scan) {
-	c := p.capture
-	answer, err := ask(ctx, c.config.Routes, c.retention, p.store, &scan.Scan)
+func (l *link) scan(p *path, scan *frontier.Scan) {
+	c := l.capture
+	c.announce()
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan)
 	complain := func(cause any) {
-		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", p.store, "cause", cause) })
+		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", l.store, "cause", cause) })
 	}
 	switch {
-	case err != nil && pause(ctx, slowestRetry/5, nil):
+	case err != nil && pause(p.ctx, slowestRetry/5, nil):
 		complain(err)
 	case err == nil && answer.Failure != "":
 		complain(answer.Failure)
 	}
-	if err != nil {
-		c.inbox.addChore(func() { p.stream.Fail(scan) })
-	} else {
-		c.inbox.addChore(func() { p.stream.Answer(scan, answer) })
-	}
+	l.mu.Lock()
+	defer l.unlock()
+	l.stream.Answer(scan, answer)
 }
 
-// ask makes one scan.
+// ask makes one scan. With an error, the answer is nil.
 func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan) (*storewire.Answer, error) {
 	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request))
+	answer := new(storewire.Answer)
+	if err == nil {
+		err = answer.Decode(body, request)
+	}
+	if err == nil {
+		err = kept.check(ctx, request, answer)
+	}
 	if err != nil {
 		return nil, err
 	}
-	answer := new(storewire.Answer)
-	if err := answer.Decode(body, request); err != nil {
-		return nil, err
-	}
-	return answer, kept.check(ctx, request, answer)
+	return answer, nil
 }

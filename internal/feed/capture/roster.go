@@ -38,7 +38,6 @@ func (c *Capture) Run(ctx context.Context) error {
 	f := &roster{capture: c, group: group, relist: wake.NewSignal(), links: map[uint64]*link{}}
 	group.Go(func() error { return f.listStores(ctx) })
 	group.Go(func() error { return f.watchMap(ctx) })
-	group.Go(func() error { return c.doScanWork(ctx) })
 	return group.Wait()
 }
 
@@ -66,9 +65,6 @@ func (f *roster) watchMap(ctx context.Context) error {
 func (f *roster) learn(update client.MapUpdate) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, store := range update.Stores {
-		f.capture.config.Routes.Reconnect(store.ID)
-	}
 	if update.Clear || len(update.Stores) > 0 {
 		f.relist.Raise()
 	}
@@ -82,7 +78,7 @@ func (f *roster) learn(update client.MapUpdate) {
 	}
 }
 
-// link starts a link to each new store, cuts short the backoff of any whose store has a new address or owner, and
+// link starts a link to each new store, cuts short the backoff of any whose store has a new process, and
 // ends those to stores that have been removed.
 func (f *roster) link(ctx context.Context, stores []client.Store) {
 	f.mu.Lock()
@@ -94,10 +90,10 @@ func (f *roster) link(ctx context.Context, stores []client.Store) {
 			ctx, end := context.WithCancel(ctx)
 			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), end: end}
 			f.group.Go(func() error { l.run(ctx); return nil })
-		} else if l.address != store.Address || l.unowned != store.Unowned {
+		} else if !sameProcess(l.listed, store) {
 			l.alive.Raise()
 		}
-		l.address, l.unowned, listed[store.ID] = store.Address, store.Unowned, l
+		l.listed, listed[store.ID] = store, l
 	}
 	for id, l := range f.links {
 		if listed[id] == nil {

@@ -1,257 +1,186 @@
 package frontier
 
 import (
-	"encoding/binary"
+	"bytes"
+	"slices"
 	"sort"
 
 	"quarry.example/quarry/internal/feed/feedwire"
-	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
-// attaching is the work of applying some parts of an answer. The stream is at or past the answer's position.
+// attaching is the work of applying an answer. The stream is at or past its position.
 type attaching struct {
 	*Stream
 	scan *Scan
-	// behind takes the keys whose live events were not all kept. They stand as the answer has them.
-	behind *source
-	// holdsLeft is how many more of the frontier's holds the answer may visit.
-	holdsLeft int
+	// to is the stream's source, unless some live events were not kept. Then the keys stand as the answer has them.
+	to *source
+	// later are the live events since the answer's position, by key.
+	later []storewire.Event
+	// found is where the keys in hand stand.
+	found []standing
 }
 
-// applyAnswer applies what is left of an answer, and ends its scan.
-func (s *Stream) applyAnswer(scan *Scan) {
-	answer := scan.answer
-	s.finish(scan)
+// ApplyAnswer applies one of a lane's answers whose position the stream has reached, and reports whether there was one.
+func (s *Stream) ApplyAnswer(lane Lane) bool {
+	f := s.frontier
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	i := slices.IndexFunc(s.scans, func(scan *Scan) bool { return scan.lane == lane && s.ready(scan) })
+	if i < 0 {
+		return false
+	}
+	scan, answer := s.scans[i], s.scans[i].answer
+	if scan.version < f.stoppedIn {
+		s.fail(scan)
+		return true
+	}
+	s.tick(answer.Tick)
+	a := attaching{Stream: s, scan: scan, to: s.source}
+	if scan.lostThrough > answer.Position {
+		a.to = f.sources.add(s.store, CatchingUp, answer.Tick, nil)
+		defer a.to.retire()
+	} else {
+		s.filter = max(s.filter, scan.version)
+		var event storewire.Event
+		for position := range s.keptEvents(&event) {
+			if position > answer.Position {
+				a.later = append(a.later, event)
+			}
+		}
+		slices.SortStableFunc(a.later, func(a, b storewire.Event) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	for i := range answer.Parts {
+		part := &answer.Parts[i]
+		if scan.void.isEmpty() {
+			a.applyPart(part, part.Keys)
+			continue
+		}
+		for keys, n := range scan.void.needs.Pieces(part.Keys) {
+			if n == none {
+				a.applyPart(part, keys)
+			}
+		}
+	}
 	s.busy = answer.Full
-	if answer.Covered < len(scan.Ranges) {
-		s.wantFrom(scan, answer.Covered, answer.Next)
-	}
-	s.applyParts(scan, answer.Parts)
+	s.finish(scan, answer.Covered, answer.Next)
+	return true
 }
 
-func (s *Stream) applyParts(scan *Scan, parts []storewire.Part) {
-	a := attaching{Stream: s, scan: scan, holdsLeft: stepPieces}
-	for len(parts) > 0 {
-		asked := parts[0].Asked
-		n := sort.Search(len(parts), func(i int) bool { return parts[i].Asked > asked })
-		a.applyRange(asked, parts[:n])
-		parts = parts[n:]
-	}
-}
-
-// applyRange applies the parts of one range asked for: first their history, then the live events
-// since it was read, and then they change source.
-func (a *attaching) applyRange(asked int, parts []storewire.Part) {
-	complete := parts[:0]
-	for _, part := range parts {
-		switch {
-		case a.scan.Ranges[asked].Purpose == storewire.List, part.Outcome == storewire.Released:
-			a.eachValid(part.Keys, func(keys region.Range) { a.want(keys, owned) })
-		case part.Outcome == storewire.Partial:
-			a.raise(&part)
-		case part.Outcome == storewire.Expired:
-			a.eachValid(part.Keys, func(keys region.Range) { a.expire(keys, a.scan.Ranges[asked].After) })
-		case part.Outcome == storewire.Slow:
-			a.eachValid(part.Keys, func(keys region.Range) { a.want(keys, slow) })
-		case part.Outcome != storewire.Complete:
-			a.postpone(part.Keys)
-		default:
-			a.clip(&part)
-			a.replay(&part)
-			complete = append(complete, part)
-		}
-	}
-	if len(complete) == 0 {
-		return
-	}
-	answer, r := a.scan.answer, &a.scan.ranges[asked]
-	if max(r.droppedThrough, a.scan.filteredThrough) > answer.Position {
-		if a.behind == nil {
-			a.behind = a.frontier.addSource(a.store, CatchingUp, answer.Tick)
-		}
-		a.attach(complete, nil, a.behind)
-		for _, part := range complete {
-			a.eachValid(part.Keys, func(keys region.Range) { a.want(keys, owned) })
-		}
-		return
-	}
-	a.filter = max(a.filter, a.scan.version)
-	a.attach(complete, a.replayKept(r.kept, complete), a.source)
-}
-
-// eachValid visits those of keys that have neither left nor been stopped since the scan was asked for.
-func (a *attaching) eachValid(keys region.Range, visit func(region.Range)) {
-	if a.scan.void.isEmpty() {
-		visit(keys)
-		return
-	}
-	for part, n := range a.scan.void.needs.Pieces(keys) {
-		if n == none {
-			visit(part)
+func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
+	switch asked := &a.scan.Ranges[part.Asked]; {
+	case asked.Purpose == storewire.List:
+		a.offer(keys)
+	case part.Outcome == storewire.Released:
+		a.want(a.scan.lane, keys, owned)
+	case part.Outcome == storewire.Slow:
+		a.wantOnlyIn(Slow, keys, owned)
+	case part.Outcome > storewire.Partial && part.Outcome != storewire.Expired:
+		a.source.postpone(keys)
+	default:
+		for z, keys := range a.frontier.zonesIn(keys) {
+			a.found = z.standings(a.found, keys, never, stepPieces)
+			switch part.Outcome {
+			case storewire.Expired:
+				a.expire(z, keys, asked.After)
+			case storewire.Partial:
+				a.raise(z, part)
+			default:
+				a.attach(z, keys, part)
+			}
 		}
 	}
 }
 
 // outranked reports whether a piece is attached to a live store that has ticked later than this one.
 // Then this one may have been deposed, and must not disturb the keys.
-func (s *Stream) outranked(p piece) bool {
-	other := s.frontier.sources.at(p.source)
-	return other.state == Ticking && other.tick > s.source.tick
-}
-
-func (s *Stream) takes(p piece) bool {
-	return p.source != stopped && p.source != s.source.slot && !s.outranked(p)
+func (s *Stream) outranked(other *source) bool {
+	return other.cause() == Ticking && other.tick.get() > s.source.tick.get()
 }
 
 // mayTake reports whether the store should have a piece of keys that it owns. If not yet, it defers keys.
 func (s *Stream) mayTake(p piece, keys region.Range) bool {
-	if s.outranked(p) {
-		s.postpone(keys)
+	if other := s.frontier.sources.at(p.source); s.outranked(other) {
+		s.source.postpone(keys)
+		s.source.await(other)
+		return false
 	}
-	return s.takes(p)
+	return p.source != stopped && p.source != s.source.slot
 }
 
-// takesKey reports whether the answer takes a key.
-func (a *attaching) takesKey(key []byte) bool {
-	return a.takes(a.frontier.pieces.At(key)) && !a.scan.void.has(key)
+// attach gives the stream those of a zone's keys that it may take: first their history, then the live
+// events since it was read, and then they change source, with its holds in place of the old one's.
+func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
+	// A large transaction is taken a part at a time.
+	if rest, some := after(keys, a.found[len(a.found)-1].keys); some {
+		a.want(a.scan.lane, rest, owned)
+	}
+	for _, t := range a.found {
+		if !a.mayTake(t.piece, keys) {
+			continue
+		}
+		a.replay(part, t.keys, t.stood)
+		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
+		// would repeat one that was resolved.
+		a.frontier.sources.at(t.source).postpone(keys)
+		a.to.highestFloor.raise(t.stood)
+		z.pieces.Set(t.keys, piece{a.to.slot, t.stood})
+		a.replaceHolds(z, t.keys, part.Holds)
+		first := sort.Search(len(a.later), func(i int) bool { return bytes.Compare(a.later[i].Key, t.keys.Start) >= 0 })
+		for i := first; i < len(a.later) && t.keys.EndsAfter(a.later[i].Key); i++ {
+			if event := &a.later[i]; event.Kind != storewire.Commit {
+				z.applyHold(event)
+			} else if event.Timestamp > t.stood {
+				a.deliver(event.Encoded)
+			}
+		}
+	}
+	if a.flush(); a.to != a.source {
+		a.want(a.scan.lane, keys, owned)
+	}
 }
 
-// clip shortens a part whose keys have too many holds.
-func (a *attaching) clip(part *storewire.Part) {
-	for hold := range a.frontier.holds.In(part.Keys) {
-		if a.holdsLeft--; a.holdsLeft < 0 && hold.Key > string(part.Keys.Start) {
-			a.want(region.Range{Start: []byte(hold.Key), End: part.Keys.End}, owned)
-			part.Keys.End = []byte(hold.Key)
+func (a *attaching) replaceHolds(z *zone, keys region.Range, holds []holdtree.Hold) {
+	if z.holds.Lowest(keys) != never {
+		z.cutHolds(keys)
+	}
+	first := sort.Search(len(holds), func(i int) bool { return holds[i].Key >= string(keys.Start) })
+	for i := first; i < len(holds) && (len(keys.End) == 0 || holds[i].Key < string(keys.End)); i++ {
+		z.touch()
+		z.holds.Set(holds[i])
+	}
+}
+
+// replay delivers a part's changes to keys that are later than after. It uses up those to the keys before too.
+func (a *attaching) replay(part *storewire.Part, keys region.Range, after region.Timestamp) {
+	var change region.Change
+	for len(part.Changes) > 0 {
+		size := feedwire.ReadChange(part.Changes, &change)
+		if !keys.EndsAfter(change.Key) {
 			return
 		}
-	}
-}
-
-// replay delivers a part's changes. They are in key order, so each piece is looked up once.
-func (a *attaching) replay(part *storewire.Part) {
-	var change region.Change
-	rest := part.Changes
-	if len(rest) == 0 {
-		return
-	}
-	for keys, p := range a.frontier.pieces.Pieces(part.Keys) {
-		for len(rest) > 0 {
-			size := feedwire.ReadChange(rest, &change)
-			if !keys.EndsAfter(change.Key) {
-				break
-			}
-			a.deliver(p, &change, rest[:size])
-			rest = rest[size:]
+		if change.Timestamp > after && keys.Contains(change.Key) {
+			a.deliver(part.Changes[:size])
 		}
+		part.Changes = part.Changes[size:]
 	}
-}
-
-// deliver passes on a change to a key of p, unless the key is resolved past it.
-func (a *attaching) deliver(p piece, change *region.Change, encoded []byte) {
-	f := a.frontier
-	unresolved := change.Timestamp > p.floor && (change.Timestamp > f.sources.at(p.source).tick || change.Timestamp > f.holds.LowestAt(change.Key))
-	if unresolved && a.takes(p) && !a.scan.void.has(change.Key) {
-		f.out.Change(encoded)
-	}
-}
-
-// replayKept delivers the commits to parts that followed the answer's position, and returns the
-// holds and unholds.
-func (a *attaching) replayKept(kept []byte, parts []storewire.Part) (holds []storewire.Event) {
-	for len(kept) > 0 {
-		var event storewire.Event
-		position := binary.LittleEndian.Uint64(kept)
-		kept = kept[8+event.Read(kept[8:]):]
-		i := sort.Search(len(parts), func(i int) bool { return parts[i].Keys.EndsAfter(event.Key) })
-		switch {
-		case position <= a.scan.answer.Position || i == len(parts) || !parts[i].Keys.Contains(event.Key):
-		case event.Kind == storewire.Commit:
-			a.deliver(a.frontier.pieces.At(event.Key), &event.Change, event.Encoded)
-		default:
-			holds = append(holds, event)
-		}
-	}
-	return holds
-}
-
-// attach gives the parts' keys a new source, and its holds in place of the old one's.
-func (a *attaching) attach(parts []storewire.Part, later []storewire.Event, to *source) {
-	var holds []storewire.Event
-	note := func(event storewire.Event) {
-		if a.takesKey(event.Key) {
-			holds = append(holds, event)
-		}
-	}
-	for i := range parts {
-		for _, hold := range parts[i].Holds {
-			if key := []byte(hold.Key); parts[i].Keys.Contains(key) {
-				note(storewire.Event{Kind: storewire.Hold, Txn: hold.Txn, Change: region.Change{Key: key, Timestamp: hold.After}})
-			}
-		}
-	}
-	for _, event := range later {
-		note(event)
-	}
-	for i := range parts {
-		a.eachValid(parts[i].Keys, func(keys region.Range) { a.take(keys, to) })
-	}
-	for i := range holds {
-		a.frontier.applyHold(&holds[i])
-	}
-}
-
-// take moves keys to a source. Each key's floor becomes exactly where it stood: any higher would
-// drop a change, and any lower would repeat one that was resolved.
-func (a *attaching) take(keys region.Range, to *source) {
-	f := a.frontier
-	var lastLoser *source
-	move := func(part region.Range, held region.Timestamp) {
-		f.pieces.Update(part, func(p piece) piece {
-			old := f.sources.at(p.source)
-			if old == to || !a.mayTake(p, keys) {
-				return p
-			}
-			if old.stream != nil && old != lastLoser {
-				old.stream.postpone(keys)
-				lastLoser = old
-			}
-			floor := max(p.floor, min(old.tick, held))
-			a.highestFloor = max(a.highestFloor, floor)
-			return piece{source: to.slot, zone: p.zone, floor: floor}
-		})
-	}
-	if f.holds.Lowest(keys) != never {
-		var points []region.Range
-		for hold := range f.holds.In(keys) {
-			points = append(points, keymap.Point([]byte(hold.Key)))
-		}
-		for _, point := range points {
-			if p := f.pieces.At(point.Start); a.takes(p) && p.source != to.slot {
-				held := f.holds.Cut(point)
-				f.touch(f.zones.at(p.zone))
-				move(point, held.Lowest(region.Range{}))
-			}
-		}
-	}
-	move(keys, never)
 }
 
 // raise takes in the earliest changes of one key, which are all that fitted in the answer.
-func (a *attaching) raise(part *storewire.Part) {
-	if a.takesKey(part.Keys.Start) {
-		a.replay(part)
-		a.frontier.raiseFloor(part.Keys, part.Newest())
+func (a *attaching) raise(z *zone, part *storewire.Part) {
+	if at, newest := a.found[0], part.Newest(); a.mayTake(at.piece, at.keys) {
+		a.replay(part, at.keys, at.stood)
+		a.flush()
+		z.raiseFloor(at.keys, newest)
 	}
-	a.want(part.Keys, exact)
+	a.wantOnlyIn(a.scan.lane, part.Keys, exact)
 }
 
-func (f *Frontier) raiseFloor(keys region.Range, floor region.Timestamp) {
-	f.pieces.Update(keys, func(p piece) piece {
-		if s := f.sources.at(p.source).stream; s != nil {
-			s.highestFloor = max(s.highestFloor, floor)
-		}
+func (z *zone) raiseFloor(keys region.Range, floor region.Timestamp) {
+	z.pieces.Update(keys, func(p piece) piece {
+		z.frontier.sources.at(p.source).highestFloor.raise(floor)
 		p.floor = max(p.floor, floor)
 		return p
 	})
@@ -259,19 +188,17 @@ func (f *Frontier) raiseFloor(keys region.Range, floor region.Timestamp) {
 
 // expire skips keys ahead to the store's tick, since it has discarded changes later than after. If
 // some of them stand further on, it first asks again for each from where it stands.
-func (a *attaching) expire(keys region.Range, after region.Timestamp) {
-	f, through, steps := a.frontier, a.scan.answer.Tick, 0
-	for _, at := range f.standings(keys) {
-		if steps++; steps > 1 || at.stood > after || !a.takes(at.piece) {
-			a.want(keys, exact)
-			return
-		}
-	}
-	if through <= after {
-		a.postpone(keys)
+func (a *attaching) expire(z *zone, keys region.Range, after region.Timestamp) {
+	through := a.scan.answer.Tick
+	if at := a.found[0]; len(a.found) > 1 || at.stood > after || !a.mayTake(at.piece, keys) {
+		a.want(a.scan.lane, keys, exact)
 		return
 	}
-	f.out.Expired(keys, through)
-	f.raiseFloor(keys, through)
-	a.want(keys, owned)
+	if through <= after {
+		a.source.postpone(keys)
+		return
+	}
+	a.frontier.out.Expired(keys, through)
+	z.raiseFloor(keys, through)
+	a.want(a.scan.lane, keys, owned)
 }

@@ -29,8 +29,6 @@ type cluster struct {
 	owns   [][]region.Range
 	now    region.Timestamp
 	events []byte
-	// merging leaves answers queued until every store has given one.
-	merging bool
 }
 
 // boundary is 32 bytes long, of which the first 11 say little.
@@ -57,7 +55,7 @@ func (c *cluster) apply(s *Stream, event storewire.Event) {
 // It reports whether there may be more.
 func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 	if scan == nil {
-		return !s.wanted.isEmpty()
+		return !s.settled()
 	}
 	answer := &storewire.Answer{Cursor: s.Cursor(), Covered: len(scan.Ranges)}
 	for i, asked := range scan.Ranges {
@@ -73,10 +71,29 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 			}
 		}
 	}
-	for s.Answer(scan, answer); c.Queued() && !c.merging; {
-		c.ApplyQueued(1000)
+	s.Answer(scan, answer)
+	return s.ApplyAnswer(scan.lane)
+}
+
+// nextScan returns that of the most urgent lane that has one.
+func nextScan(s *Stream) (scan *Scan) {
+	for lane := Urgent; lane < Lanes && scan == nil; lane++ {
+		scan = s.NextScan(lane)
 	}
-	return true
+	return scan
+}
+
+// attach answers a store's scans until it has no more.
+func (c *cluster) attach(s *Stream, owns []region.Range) {
+	for c.answer(s, nextScan(s), owns) && s.source.deferrals.Load() == 0 {
+	}
+}
+
+func (c *cluster) pieces() (count int) {
+	for z := range c.zonesIn(region.Range{}) {
+		count += z.size
+	}
+	return count
 }
 
 func newCluster(tb testing.TB, stores, regions int) *cluster {
@@ -91,23 +108,19 @@ func newCluster(tb testing.TB, stores, regions int) *cluster {
 
 // attachAll starts a new frontier, as after a failover.
 func (c *cluster) attachAll() {
-	c.Frontier, c.stores = New(Output{Change: func([]byte) {}}), nil
+	c.Frontier, c.stores = New(Output{Changes: func([]byte) {}}), nil
 	c.Start(region.Range{}, 1)
 	for store := range c.owns {
-		c.stores = append(c.stores, c.Follow(uint64(store+1), func() {}))
+		c.stores = append(c.stores, c.Follow(uint64(store+1), func(Lane) {}))
 	}
 	c.tick()
-	scans := make([]*Scan, len(c.stores))
-	for c.merging = true; c.merging; {
+	for busy := true; busy; {
+		busy = false
 		for i, s := range c.stores {
-			scans[i] = s.NextScan()
-		}
-		busy := false
-		for i, s := range c.stores {
-			busy = c.answer(s, scans[i], c.owns[i]) || busy
-		}
-		for c.merging = busy; c.Queued(); c.Advance() {
-			c.ApplyQueued(3000)
+			busy = c.answer(s, nextScan(s), c.owns[i]) || busy
+			if i%8 == 0 {
+				c.Advance()
+			}
 		}
 	}
 	c.tick()
@@ -127,15 +140,13 @@ func (c *cluster) tick() {
 		c.apply(s, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + region.Timestamp(c.rng.IntN(1000))}})
 	}
 	c.Advance()
-	c.Publish()
 }
 
 func (c *cluster) move(i, to int) {
 	keys := c.regions(i, i+1)
 	c.apply(c.stores[c.leaders[i]], storewire.Event{Kind: storewire.Leave, Keys: keys})
 	c.apply(c.stores[to], storewire.Event{Kind: storewire.Offer, Keys: keys})
-	for c.answer(c.stores[to], c.stores[to].NextScan(), []region.Range{keys}) {
-	}
+	c.attach(c.stores[to], []region.Range{keys})
 	c.leaders[i] = uint16(to)
 }
 
@@ -163,14 +174,13 @@ func TestNothingIsLeftOfOldBoundariesSourcesOrWatches(t *testing.T) {
 			c.tick()
 		}
 	}
-	for len(c.watches) > 0 {
-		c.Unwatch(c.watches[0])
+	for _, w := range c.watches {
+		c.Unwatch(w)
 	}
 	c.settle()
-	require.Equal(t, 1, c.pieces.Count(region.Range{}))
+	require.Equal(t, 1, c.pieces())
 	require.Len(t, c.ordered, 1)
-	require.Len(t, c.zones.free, len(c.zones.all)-1)
-	require.Less(t, len(c.sources.all), 40)
+	require.Less(t, len(*c.sources.all.Load()), 40)
 }
 
 func TestEachWatchIsTheMinimumOverItsOwnStores(t *testing.T) {
@@ -182,11 +192,11 @@ func TestEachWatchIsTheMinimumOverItsOwnStores(t *testing.T) {
 		watched[c.Watch(c.regions(from, to))] = [2]int{from, to}
 		c.move(c.rng.IntN(len(c.leaders)), c.rng.IntN(len(c.stores)))
 	}
-	c.tick()
+	c.settle()
 	for w, regions := range watched {
 		want := never
 		for _, leader := range c.leaders[regions[0]:regions[1]] {
-			want = min(want, c.stores[leader].source.tick)
+			want = min(want, c.stores[leader].source.tick.get())
 		}
 		require.Equal(t, want, w.Resolved())
 	}
@@ -202,27 +212,25 @@ func TestDeposedStoresThatReturnDisturbNothing(t *testing.T) {
 		for _, keys := range owns {
 			c.apply(c.stores[i], storewire.Event{Kind: storewire.Offer, Keys: keys})
 		}
-		for c.answer(c.stores[i], c.stores[i].NextScan(), owns) {
-		}
+		c.attach(c.stores[i], owns)
 	}
 	c.tick()
-	sources, pieces := len(c.sources.all), c.pieces.Count(region.Range{})
+	sources, pieces := len(*c.sources.all.Load()), c.pieces()
 	for i, s := range returning {
 		// Half of them have lost their place in the stream, and say that they own what they had.
 		if i%2 == 0 {
 			require.NoError(t, s.Apply(&storewire.Batch{Run: 1}))
-			for c.answer(s, s.NextScan(), c.owns[i]) {
-			}
+			c.attach(s, c.owns[i])
 		}
 		for _, keys := range c.owns[i] {
 			c.apply(s, storewire.Event{Kind: storewire.Leave, Keys: keys})
 		}
 		require.GreaterOrEqual(t, c.Advance(), c.now)
 	}
-	require.LessOrEqual(t, len(c.sources.all), sources+deposed/2)
-	require.LessOrEqual(t, c.pieces.Count(region.Range{}), pieces)
+	require.LessOrEqual(t, len(*c.sources.all.Load()), sources+deposed/2)
+	require.LessOrEqual(t, c.pieces(), pieces)
 	for _, s := range slices.Concat(returning, c.stores) {
-		require.True(t, s.wanted.isEmpty() && s.deferred.isEmpty())
+		require.True(t, s.settled() || s.source.deferrals.Load() > fewDeferred)
 	}
 }
 
@@ -233,24 +241,45 @@ func TestDeposedStoresLeaveNoListsForMovesToSearch(t *testing.T) {
 	c.tick()
 	for _, keys := range c.owns[0] {
 		c.apply(heir, storewire.Event{Kind: storewire.Offer, Keys: keys})
-		for c.answer(heir, heir.NextScan(), c.owns[0]) {
-		}
-		require.LessOrEqual(t, deposed.deferred.ranges, fewDeferred)
+		c.attach(heir, c.owns[0])
+		require.LessOrEqual(t, len(deposed.source.deferred), fewDeferred)
 	}
-	require.True(t, deposed.deferred.isEmpty())
 	c.apply(deposed, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
-	require.NotNil(t, deposed.NextScan(), "if it ticks again, it is asked what it owns")
+	require.NotNil(t, nextScan(deposed), "if it ticks again, it is asked what it owns")
 }
 
-func TestAnAttachCostsOtherKeysNoLookup(t *testing.T) {
+func TestALiveChangeCostsNoLookupWhileItsStoreHasNothingToAttach(t *testing.T) {
 	c := newCluster(t, 2, 100)
-	c.Stop(c.regions(50, 100))
-	c.Start(c.regions(50, 100), c.now)
 	s, delivered := c.stores[c.leaders[0]], 0
-	require.NotNil(t, s.NextScan())
-	c.out.Change, c.pieces = func([]byte) { delivered++ }, nil
+	c.out.Changes, c.directory = func([]byte) { delivered++ }, nil
 	c.apply(s, storewire.Event{Kind: storewire.Commit, Change: region.Change{Key: c.boundary(0), Timestamp: never}})
 	require.Equal(t, 1, delivered)
+}
+
+func TestAHealthyRangeThatIsWatchedGoesAheadOfATakeover(t *testing.T) {
+	c := newCluster(t, 3, 30_000)
+	heir, moved, stale := c.stores[1], c.owns[2][5000], c.owns[0][9000]
+	healthy, behind := c.Watch(moved), c.Watch(stale)
+	c.stores = c.stores[1:]
+	for range healthyRounds + 1 {
+		c.tick()
+	}
+	for _, keys := range c.owns[0] {
+		c.apply(heir, storewire.Event{Kind: storewire.Offer, Keys: keys})
+	}
+	c.apply(c.stores[1], storewire.Event{Kind: storewire.Leave, Keys: moved})
+	c.apply(heir, storewire.Event{Kind: storewire.Offer, Keys: moved})
+	urgent := heir.NextScan(Urgent)
+	for heir.NextScan(Backlog) != nil { // These are never answered.
+		require.LessOrEqual(t, len(heir.scans), 1+laneScans)
+	}
+	c.answer(heir, urgent, []region.Range{moved})
+	c.tick()
+	require.GreaterOrEqual(t, healthy.Resolved(), c.now)
+	require.Less(t, behind.Resolved(), c.now)
+	c.answer(heir, heir.NextScan(Watched), c.owns[0])
+	c.tick()
+	require.GreaterOrEqual(t, behind.Resolved(), c.now)
 }
 
 func TestALongAttachAsksForEachRangeOnce(t *testing.T) {
@@ -258,7 +287,7 @@ func TestALongAttachAsksForEachRangeOnce(t *testing.T) {
 	c.Stop(c.regions(9000, 10_000))
 	c.Start(c.regions(9000, 10_000), c.now)
 	s := c.stores[0]
-	for scan := s.NextScan(); scan != nil; scan = s.NextScan() {
+	for scan := nextScan(s); scan != nil; scan = nextScan(s) {
 		require.Equal(t, storewire.Attach, scan.Ranges[0].Purpose)
 		scan.MaxParts = 100
 		c.answer(s, scan, c.owns[0])
@@ -272,12 +301,13 @@ func TestProgressGathersFewMarksWhenManyStoresLag(t *testing.T) {
 	c.stores = c.stores[2:]
 	c.tick()
 	c.tick()
-	progress := Progress{Cutoff: c.now}
-	require.False(t, c.Measure(&progress), "one step should do")
-	require.Less(t, len(progress.marks), 200)
-	for _, mark := range progress.marks {
-		for _, at := range c.standings(mark.Keys) {
-			require.LessOrEqual(t, mark.Resolved, at.stood)
+	marks := c.Progress(region.Range{}, 0, c.now, 1<<20)
+	require.Less(t, len(marks), 200)
+	for _, mark := range marks {
+		for z, keys := range c.zonesIn(mark.Keys) {
+			for _, at := range z.standings(nil, keys, never, 1<<20) {
+				require.LessOrEqual(t, mark.Resolved, at.stood)
+			}
 		}
 		require.Greater(t, mark.Resolved, c.now-3000)
 	}
@@ -289,25 +319,20 @@ func TestARoundVisitsOnlyTheZonesThatChanged(t *testing.T) {
 	c.settle()
 	c.move(500, int(c.leaders[500]+1)%60)
 	require.LessOrEqual(t, len(c.touched), 2)
-	for z := c.firstZone; z != nil; z = z.next {
-		require.LessOrEqual(t, z.pieces, zonePieces)
+	for _, z := range c.ordered {
+		require.LessOrEqual(t, z.size, zonePieces)
 	}
 }
 
 func TestProgressKeepsTheRangesThatLagApart(t *testing.T) {
 	c := newCluster(t, 50, 50_000)
-	dead, last := c.stores[0], c.stores[0].source.tick
+	dead, last := c.stores[0], c.stores[0].source.tick.get()
 	c.stores = c.stores[1:]
 	c.tick()
 	c.tick()
 	dead.Disconnect()
-	progress, steps := Progress{Cutoff: c.now}, 1
-	for c.Measure(&progress) {
-		steps++
-	}
-	require.Greater(t, steps, 5)
 	for limit, mostBehind := range map[int]int{1 << 20: len(c.owns[0]), 1000: 10_000, 1: len(c.leaders)} {
-		marks, behind := progress.Marks(limit), 0
+		marks, behind := c.Progress(region.Range{}, 0, c.now, limit), 0
 		require.LessOrEqual(t, len(marks), limit)
 		for i, leader := range c.leaders {
 			if !marks[0].Keys.Contains(c.boundary(i)) {
@@ -330,7 +355,7 @@ func BenchmarkTick(b *testing.B) {
 			for _, watches := range []int{0, 3000} {
 				b.Run(fmt.Sprint("watches=", watches), func(b *testing.B) {
 					c.watchMany(watches, 20_000)
-					c.tick()
+					c.settle()
 					b.ReportAllocs()
 					for b.Loop() {
 						c.tick()
@@ -344,6 +369,7 @@ func BenchmarkTick(b *testing.B) {
 func BenchmarkEvents(b *testing.B) {
 	c := newCluster(b, 600, 2_000_000)
 	c.watchMany(3000, 20_000)
+	c.settle()
 	b.Run("commit", func(b *testing.B) {
 		for b.Loop() {
 			i := c.rng.IntN(len(c.leaders))
@@ -353,7 +379,8 @@ func BenchmarkEvents(b *testing.B) {
 	b.Run("watch", func(b *testing.B) {
 		for b.Loop() {
 			c.watchMany(1, 20_000)
-			c.Unwatch(c.watches[len(c.watches)-1])
+			c.Unwatch(c.toggled[0])
+			c.admitWatches()
 		}
 	})
 	b.Run("20 moves and a tick", func(b *testing.B) {
@@ -366,22 +393,17 @@ func BenchmarkEvents(b *testing.B) {
 	})
 }
 
-// BenchmarkNarrowWatches times the two halves of a round. Only Advance holds up events.
+// BenchmarkNarrowWatches times a round.
 func BenchmarkNarrowWatches(b *testing.B) {
 	c := newCluster(b, 600, 2_000_000)
 	for _, watches := range []int{20_000, 60_000} {
 		c.watchMany(watches-len(c.watches), 4)
-		c.tick()
-		b.Run(fmt.Sprint("Advance/watches=", watches), func(b *testing.B) {
+		for len(c.toggled) > 0 {
+			c.tick()
+		}
+		b.Run(fmt.Sprint("watches=", watches), func(b *testing.B) {
 			for b.Loop() {
 				c.Advance()
-			}
-		})
-		b.Run(fmt.Sprint("both/watches=", watches), func(b *testing.B) {
-			for b.Loop() {
-				c.changed = true
-				c.Advance()
-				c.Publish()
 			}
 		})
 	}

@@ -3,6 +3,7 @@ package frontier
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
@@ -45,62 +46,36 @@ type Holder struct {
 }
 
 // Holders returns up to limit of the things that hold captured keys back, the furthest behind first.
-func (f *Frontier) Holders(keys region.Range, limit int) []Holder {
-	holders := append(f.lowestHolds(keys, limit), f.lowestSources(keys, limit)...)
-	slices.SortStableFunc(holders, func(a, b Holder) int { return cmp.Compare(a.Resolved, b.Resolved) })
-	return holders[:min(max(limit, 0), len(holders))]
-}
-
-// lowestHolds finds the lowest hold, then the lowest on either side of it, and so on.
-func (f *Frontier) lowestHolds(keys region.Range, limit int) (holders []Holder) {
-	var left []Mark
-	add := func(keys region.Range, some bool) {
-		if lowest := f.holds.Lowest(keys); some && lowest != never {
-			i, _ := slices.BinarySearchFunc(left, lowest, func(m Mark, ts region.Timestamp) int { return cmp.Compare(m.Resolved, ts) })
-			left = slices.Insert(left, i, Mark{keys, lowest})
+func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
+	// Nothing at or past bound can be among them.
+	bound, seen := never, map[*source]bool{f.sources.at(stopped): true}
+	add := func(h Holder) {
+		i := sort.Search(len(holders), func(i int) bool { return holders[i].Resolved > h.Resolved })
+		if holders = slices.Insert(holders, i, h); len(holders) >= limit {
+			holders, bound = holders[:limit], holders[max(limit-1, 0)].Resolved
 		}
 	}
-	for add(keys, true); len(left) > 0 && limit > 0; limit-- {
-		next := left[0]
-		left = left[1:]
-		for hold := range f.holds.Before(next.Keys, next.Resolved+1) {
-			point := keymap.Point([]byte(hold.Key))
-			if s := f.sources.at(f.pieces.At(point.Start).source); hold.After < s.tick {
-				holders = append(holders, Holder{OpenWrite, hold.After, point, s.store, hold.Txn})
+	isNew := func(slot uint32) bool { return !seen[f.sources.at(slot)] && f.sources.at(slot).tick.get() < bound }
+	for z, keys := range f.zonesIn(keys) {
+		lowest := z.holds.Lowest(keys)
+		for hold := range z.holds.Before(keys, bound) {
+			if bound <= lowest {
+				break
 			}
-			add(region.Range{Start: next.Keys.Start, End: point.Start}, hold.Key > string(next.Keys.Start))
-			add(after(next.Keys, point))
-			break
+			point := keymap.Point([]byte(hold.Key))
+			if s := f.sources.at(z.pieces.At(point.Start).source); hold.After < s.tick.get() {
+				add(Holder{OpenWrite, hold.After, point, s.store, hold.Txn})
+			}
 		}
-	}
-	return holders
-}
-
-func (f *Frontier) lowestSources(keys region.Range, limit int) (holders []Holder) {
-	ranked := slices.DeleteFunc(slices.Clone(f.sources.all), func(s *source) bool { return s == nil || s.pieces == 0 || s.slot == stopped })
-	slices.SortStableFunc(ranked, func(a, b *source) int { return cmp.Compare(a.tick, b.tick) })
-	first := f.zoneAt(keys.Start)
-	for _, s := range ranked {
-		if len(holders) >= limit {
-			break
-		}
-		if part, p, found := f.firstPiece(s, first, keys); found {
-			holders = append(holders, Holder{Cause: s.state, Resolved: cmp.Or(s.tick, p.floor), Keys: part.Clone(), Store: s.store})
-		}
-	}
-	return holders
-}
-
-func (f *Frontier) firstPiece(s *source, z *zone, keys region.Range) (region.Range, piece, bool) {
-	for ; z != nil && keys.EndsAfter(z.key); z = z.next {
-		if _, has := slices.BinarySearch(z.sources, s.slot); !has {
+		if !slices.ContainsFunc(z.sources, isNew) {
 			continue
 		}
-		for part, p := range f.pieces.Pieces(keymap.Clip(z.keys(), keys)) {
-			if p.source == s.slot {
-				return part, p, true
+		for part, p := range z.pieces.Pieces(keys) {
+			if s := f.sources.at(p.source); isNew(p.source) {
+				seen[s] = true
+				add(Holder{Cause: s.cause(), Resolved: cmp.Or(s.tick.get(), p.floor), Keys: part.Clone(), Store: s.store})
 			}
 		}
 	}
-	return region.Range{}, piece{}, false
+	return holders
 }

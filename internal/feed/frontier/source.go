@@ -1,7 +1,12 @@
 package frontier
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
 	"quarry.example/quarry/internal/feed/holdtree"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
@@ -11,40 +16,121 @@ const never = holdtree.None
 // store has spoken for yet.
 const stopped, unclaimed = 0, 1
 
-// source speaks for the keys attached to it, and lasts while it has a stream or any keys.
+// fewDeferred is how many ranges are worth naming, rather than asking the store for all it owns.
+const fewDeferred = 256
+
+// rising is a timestamp that any goroutine may read or raise.
+type rising struct{ value atomic.Uint64 }
+
+func (r *rising) get() region.Timestamp { return region.Timestamp(r.value.Load()) }
+
+func (r *rising) raise(to region.Timestamp) {
+	for old := r.value.Load(); old < uint64(to) && !r.value.CompareAndSwap(old, uint64(to)); {
+		old = r.value.Load()
+	}
+}
+
+// source speaks for the keys attached to it. Its tick rises only once the holds before it are in their
+// zones, and the changes before it have been given out.
 type source struct {
 	slot  uint32
 	store uint64
-	// state is Ticking while events arrive.
-	state  Cause
-	tick   region.Timestamp
-	pieces int
-	// stream is nil once the source can no longer advance.
-	stream *Stream
+	// wake is its stream's, and nil if it can never advance.
+	wake func(Lane)
+	// state is a Cause, which is Ticking while events arrive. tickedIn is the round of the last tick.
+	state, tickedIn atomic.Uint32
+	// highestFloor is the highest floor of any piece ever attached.
+	tick, highestFloor rising
+	// zones counts those in which it has pieces. Once it is retired it is given no more.
+	zones   atomic.Int32
+	retired atomic.Bool
+
+	// deferred are keys to want again once the store has ticked, which shows that it still owns what it
+	// has not left. A deposed store cannot tick, and so cannot keep asking for what it has lost. deferrals
+	// counts them. Past fewDeferred they are no longer named, and the store is asked for all it owns.
+	mu        sync.Mutex
+	deferred  []region.Range
+	deferrals atomic.Int32
+	// waiters have deferred keys that this source may be about to leave. They are nudged when it leaves any.
+	waiters []*source
+	nudged  atomic.Bool
 }
 
-func (f *Frontier) addSource(store uint64, state Cause, tick region.Timestamp) *source {
-	s := &source{store: store, state: state, tick: tick}
-	s.slot = f.sources.add(s)
-	return s
+func (s *source) cause() Cause { return Cause(s.state.Load()) }
+
+// postpone defers keys, if the source can advance.
+func (s *source) postpone(keys region.Range) {
+	if s.wake == nil || s.deferrals.Load() > fewDeferred {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.deferred); (n == 0 || !s.deferred[n-1].Equal(keys)) && s.deferrals.Add(1) <= fewDeferred {
+		s.deferred = append(s.deferred, keys.Clone())
+	}
 }
 
-// slots numbers objects densely, so that pieces can name them without pointers.
-type slots[T any] struct {
-	all  []*T // nil where free
+// takeDeferred returns the deferred keys, or says that they are too many.
+func (s *source) takeDeferred() (named []region.Range, all bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	named, s.deferred = s.deferred, nil
+	return named, s.deferrals.Swap(0) > fewDeferred
+}
+
+func (s *source) await(other *source) {
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	if !slices.Contains(other.waiters, s) {
+		other.waiters = append(slices.DeleteFunc(other.waiters, func(w *source) bool { return w.retired.Load() }), s)
+	}
+}
+
+// left notes that the store has given keys up.
+func (s *source) left(keys region.Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.deferrals.Load() <= fewDeferred {
+		s.deferred = slices.DeleteFunc(s.deferred, func(d region.Range) bool { return d.Overlaps(keys) && keymap.Clip(d, keys).Equal(d) })
+		s.deferrals.Store(int32(len(s.deferred)))
+	}
+	for _, waiter := range s.waiters {
+		waiter.nudged.Store(true)
+		waiter.wake(Urgent)
+	}
+	s.waiters = nil
+}
+
+// sources numbers them densely, so that pieces can name them without pointers.
+type sources struct {
+	mu   sync.Mutex
+	all  atomic.Pointer[[]*source] // nil where free
 	free []uint32
 }
 
-func (s *slots[T]) at(slot uint32) *T { return s.all[slot] }
+// at is for a slot that a piece has, in a zone that the caller has locked.
+func (t *sources) at(slot uint32) *source { return (*t.all.Load())[slot] }
 
-func (s *slots[T]) add(item *T) uint32 {
-	if last := len(s.free) - 1; last >= 0 {
-		slot := s.free[last]
-		s.free, s.all[slot] = s.free[:last], item
-		return slot
+// add must not be called with a zone locked.
+func (t *sources) add(store uint64, state Cause, tick region.Timestamp, wake func(Lane)) *source {
+	s := &source{store: store, wake: wake}
+	s.state.Store(uint32(state))
+	s.tick.raise(tick)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if all, last := *t.all.Load(), len(t.free)-1; last >= 0 {
+		s.slot, t.free = t.free[last], t.free[:last]
+		all[s.slot] = s
+	} else {
+		s.slot = uint32(len(all))
+		t.all.Store(new(append(all, s)))
 	}
-	s.all = append(s.all, item)
-	return uint32(len(s.all) - 1)
+	return s
 }
 
-func (s *slots[T]) remove(slot uint32) { s.all[slot], s.free = nil, append(s.free, slot) }
+// retire may be called on nil.
+func (s *source) retire() {
+	if s != nil {
+		s.retired.Store(true)
+	}
+}

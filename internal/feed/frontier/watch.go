@@ -3,43 +3,108 @@ package frontier
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"quarry.example/quarry/region"
 )
 
+// One Advance moves about admitPieces between zones for new and ended watches, each of which counts as watchPieces.
+const admitPieces, watchPieces = 128 << 10, 64
+
 // Watch is the resolved timestamp of one range.
 type Watch struct {
-	// to is nil at the end of the keyspace.
+	keys region.Range
+	// from is nil until Advance has admitted the watch, and to is nil at the end of the keyspace.
 	from, to *zone
-	// index is the watch's place in zoning.watches.
+	// index is the watch's place in watching.watches.
 	index    int
-	resolved atomic.Uint64
+	resolved rising
 }
 
-// Resolved returns the range's timestamp as of the last Publish. Stores have promised it, so it is 0
+// Resolved returns the range's timestamp as of the last Advance. Stores have promised it, so it is 0
 // at first, and stands still while any key is not captured. It never falls. Every captured change to
-// the range at or before it has been delivered, and none will be again, unless its key is stopped
-// and started. Any goroutine may call it.
-func (w *Watch) Resolved() region.Timestamp { return region.Timestamp(w.resolved.Load()) }
+// the range at or before it has been delivered, unless its key is stopped and started.
+func (w *Watch) Resolved() region.Timestamp { return w.resolved.get() }
 
-// Watch starts to track keys, which must be a valid range.
+// watching is what Advance works with.
+type watching struct {
+	// toggled are the watches that have begun or ended since Advance last looked.
+	toggledMu sync.Mutex
+	toggled   []*Watch
+	// round counts the calls of Advance, and spent what this one has used of admitPieces.
+	round   atomic.Uint32
+	spent   int
+	watches []*Watch
+	// By a source's slot: its tick, and how many views have it. ranked has those that are in any, furthest behind first.
+	ticks           []region.Timestamp
+	viewed          []int32
+	ranked, retired []uint32
+	stale           []*zone
+	// ordered has the zones in key order, and ends each watch's first zone and the one after its last,
+	// unless reordered is set.
+	ordered   []*zone
+	ends      [][2]int32
+	reordered bool
+	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
+	minima []region.Timestamp
+}
+
+// view is Advance's copy of what a zone's timestamp follows from. Most zones of narrow watches have few
+// sources, which then lie in the view itself.
+type view struct {
+	held  region.Timestamp
+	slots []uint32
+	few   [6]uint32
+}
+
+// Watch starts to track keys, which must be a valid range. Like Unwatch it leaves the work to Advance.
 func (f *Frontier) Watch(keys region.Range) *Watch {
-	w := &Watch{from: f.cut(keys.Start), index: len(f.watches)}
-	if w.from.watches++; len(keys.End) > 0 {
-		w.to = f.cut(keys.End)
-		w.to.watches++
-	}
-	f.watches, f.reordered = append(f.watches, w), true
+	w := &Watch{keys: keys.Clone()}
+	f.toggle(w)
 	return w
 }
 
 // Unwatch stops tracking a range. It must be called at most once for each Watch.
-func (f *Frontier) Unwatch(w *Watch) {
+func (f *Frontier) Unwatch(w *Watch) { f.toggle(w) }
+
+func (f *Frontier) toggle(w *Watch) {
+	f.toggledMu.Lock()
+	defer f.toggledMu.Unlock()
+	f.toggled = append(f.toggled, w)
+}
+
+func (f *Frontier) admitWatches() {
+	f.toggledMu.Lock()
+	waiting, done := f.toggled, 0
+	f.toggledMu.Unlock()
+	for f.spent = 0; done < len(waiting) && f.spent < admitPieces; done++ {
+		if w := waiting[done]; w.from == nil {
+			f.admit(w)
+		} else {
+			f.dismiss(w)
+		}
+		f.spent, f.reordered = f.spent+watchPieces, true
+	}
+	f.toggledMu.Lock()
+	defer f.toggledMu.Unlock()
+	f.toggled = slices.Delete(f.toggled, 0, done)
+}
+
+func (f *Frontier) admit(w *Watch) {
+	if len(w.keys.End) > 0 {
+		w.to = f.cut(w.keys.End)
+		w.to.watches++
+	}
+	w.from, w.index, w.keys = f.cut(w.keys.Start), len(f.watches), region.Range{}
+	w.from.watches++
+	f.watches = append(f.watches, w)
+}
+
+func (f *Frontier) dismiss(w *Watch) {
 	last := f.watches[len(f.watches)-1]
 	f.watches[w.index], last.index = last, w.index
 	f.watches = slices.Delete(f.watches, len(f.watches)-1, len(f.watches))
-	f.reordered = true
 	for _, end := range []*zone{w.from, w.to} {
 		if end != nil {
 			end.watches--
@@ -48,44 +113,38 @@ func (f *Frontier) Unwatch(w *Watch) {
 	}
 }
 
-// snapshot is what Advance leaves for Publish, and Publish's working space.
-type snapshot struct {
-	// ticks has each source's tick by slot, and ranked the sources that have keys.
-	ticks  []region.Timestamp
-	ranked []uint32
-	// views is by slot, and fresh says that they or the ticks have changed since the last Publish.
-	views []view
-	fresh bool
-	// ordered has the zones' slots in key order, covering how many watches each is in, and ends each
-	// watch's first zone and the one after its last, unless reordered is set.
-	ordered   []uint32
-	covering  []int32
-	ends      [][2]int32
-	reordered bool
-	// minima is a tournament tree: the zones' timestamps, after the minimum of each pair.
-	minima []region.Timestamp
-}
-
-// Advance notes the present state for Publish, and tidies up. Its cost depends on the number of
-// stores and on what has changed. It returns the lowest timestamp promised for any captured key, or
-// 0 if there is no such key.
+// Advance brings every watch up to date, and frees what is no longer needed. It returns the lowest
+// timestamp promised for any captured key, which falls to 0 after a Start, and is 0 if there is no such key.
 func (f *Frontier) Advance() region.Timestamp {
+	f.round.Add(1)
+	f.admitWatches()
 	f.tidy()
-	f.refreshZones()
-	f.fresh, f.changed = f.fresh || f.changed, false
-	lowest := f.holds.Lowest(region.Range{})
-	f.ticks, f.ranked = slices.Grow(f.ticks[:0], len(f.sources.all))[:len(f.sources.all)], f.ranked[:0]
-	for _, s := range f.sources.all {
-		switch {
-		case s == nil:
-		case s.pieces > 0:
-			f.ticks[s.slot], f.ranked = s.tick, append(f.ranked, s.slot)
-			if s.slot != stopped {
-				lowest = min(lowest, f.ticks[s.slot])
-			}
-		case s.stream == nil && s.slot > unclaimed:
-			f.sources.remove(s.slot)
+	f.touchedMu.Lock()
+	touched := f.touched
+	f.touchedMu.Unlock()
+	for _, z := range touched {
+		f.splitIfLarge(z)
+	}
+	f.refresh()
+	if f.reordered {
+		f.reorder()
+	}
+	slices.SortFunc(f.ranked, func(a, b uint32) int { return cmp.Compare(f.ticks[a], f.ticks[b]) })
+	lowest, n := never, len(f.ordered)
+	if i := slices.IndexFunc(f.ranked, func(slot uint32) bool { return slot != stopped }); i >= 0 {
+		lowest = f.ticks[f.ranked[i]]
+	}
+	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
+	for i, z := range f.ordered {
+		if lowest = min(lowest, z.held); z.watched.Load() {
+			f.minima[n+i] = min(z.held, f.lowestTick(z.slots))
 		}
+	}
+	for i := n - 1; i > 0; i-- {
+		f.minima[i] = min(f.minima[2*i], f.minima[2*i+1])
+	}
+	for i, w := range f.watches {
+		w.resolved.raise(f.lowestBetween(int(f.ends[i][0]), int(f.ends[i][1])))
 	}
 	if lowest == never {
 		return 0
@@ -93,73 +152,104 @@ func (f *Frontier) Advance() region.Timestamp {
 	return lowest
 }
 
-// Publish brings every watch up to the last Advance, which must be later than any Watch or Unwatch.
-// It is the one call whose cost grows with watches, and so it may run beside any call but those three.
-func (f *Frontier) Publish() {
-	if f.reordered {
-		f.reorder()
-	} else if !f.fresh {
-		return
-	}
-	f.fresh = false
-	slices.SortFunc(f.ranked, func(a, b uint32) int { return cmp.Compare(f.ticks[a], f.ticks[b]) })
-	n := len(f.ordered)
-	f.minima = slices.Grow(f.minima[:0], 2*n)[:2*n]
-	for i, slot := range f.ordered {
-		if f.covering[i] > 0 {
-			f.minima[n+i] = min(f.views[slot].held, f.lowestTick(f.views[slot].sources()))
+// refresh copies the ticks, and then the zones that have changed. In that order each view has every hold
+// and departure that its ticks came after. No source is added meanwhile.
+func (f *Frontier) refresh() {
+	f.sources.mu.Lock()
+	defer f.sources.mu.Unlock()
+	all := *f.sources.all.Load()
+	f.ticks, f.ranked, f.retired = slices.Grow(f.ticks[:0], len(all))[:len(all)], f.ranked[:0], f.retired[:0]
+	f.viewed = append(f.viewed, make([]int32, len(all)-len(f.viewed))...)
+	for slot, s := range all {
+		if s == nil {
+			continue
+		}
+		if f.ticks[slot] = s.tick.get(); s.retired.Load() && s.zones.Load() == 0 {
+			f.retired = append(f.retired, s.slot)
 		}
 	}
-	for i := n - 1; i > 0; i-- {
-		f.minima[i] = min(f.minima[2*i], f.minima[2*i+1])
+	f.touchedMu.Lock()
+	f.stale, f.touched = f.touched, f.stale[:0]
+	f.touchedMu.Unlock()
+	for _, z := range f.stale {
+		f.refreshView(z)
 	}
-	for i, w := range f.watches {
-		if lowest := f.lowestBetween(int(f.ends[i][0]), int(f.ends[i][1])); lowest > w.Resolved() {
-			w.resolved.Store(uint64(lowest))
+	clear(f.stale)
+	for _, slot := range f.retired {
+		if f.viewed[slot] == 0 {
+			all[slot], f.sources.free = nil, append(f.sources.free, slot)
+		}
+	}
+	for slot, views := range f.viewed {
+		if views > 0 {
+			f.ranked = append(f.ranked, uint32(slot))
 		}
 	}
 }
 
-func (z *zoning) reorder() {
-	z.ordered, z.ends, z.reordered = z.ordered[:0], z.ends[:0], false
-	for at := z.firstZone; at != nil; at = at.next {
-		at.index, z.ordered = len(z.ordered), append(z.ordered, at.slot)
+func (f *Frontier) refreshView(z *zone) {
+	z.mu.Lock()
+	defer z.mu.Unlock()
+	if z.touched, z.held = false, z.holds.Lowest(region.Range{}); z.size > zonePieces {
+		z.touch()
 	}
-	z.covering = append(z.covering[:0], make([]int32, len(z.ordered)+1)...)
-	for _, w := range z.watches {
-		to := len(z.ordered)
+	if slices.Equal(z.slots, z.sources) {
+		return
+	}
+	for _, slot := range z.slots {
+		f.viewed[slot]--
+	}
+	if len(z.sources) <= len(z.few) {
+		z.slots = z.few[:]
+	}
+	z.slots = append(z.slots[:0], z.sources...)
+	for _, slot := range z.slots {
+		f.viewed[slot]++
+	}
+}
+
+func (f *Frontier) reorder() {
+	clear(f.ordered)
+	f.ordered, f.ends, f.reordered = f.ordered[:0], f.ends[:0], false
+	for z := f.directory.At(nil); z != nil; z = z.next {
+		z.index, f.ordered = len(f.ordered), append(f.ordered, z)
+	}
+	covering := make([]int32, len(f.ordered)+1)
+	for _, w := range f.watches {
+		to := len(f.ordered)
 		if w.to != nil {
 			to = w.to.index
 		}
-		z.ends = append(z.ends, [2]int32{int32(w.from.index), int32(to)})
-		z.covering[w.from.index]++
-		z.covering[to]--
+		f.ends = append(f.ends, [2]int32{int32(w.from.index), int32(to)})
+		covering[w.from.index]++
+		covering[to]--
 	}
-	for i := range z.ordered {
-		z.covering[i+1] += z.covering[i]
+	for i, z := range f.ordered {
+		covering[i+1] += covering[i]
+		z.watched.Store(covering[i] > 0)
 	}
 }
 
 // lowestTick returns the least tick of some sources. Regions are scattered, so a zone with many is
 // likely to have one of the few that are furthest behind.
-func (r *snapshot) lowestTick(sources []uint32) region.Timestamp {
-	for _, slot := range r.ranked[:len(sources)/32] {
+func (w *watching) lowestTick(sources []uint32) region.Timestamp {
+	for _, slot := range w.ranked[:len(sources)/32] {
 		if _, has := slices.BinarySearch(sources, slot); has {
-			return r.ticks[slot]
+			return w.ticks[slot]
 		}
 	}
 	lowest := never
 	for _, slot := range sources {
-		lowest = min(lowest, r.ticks[slot])
+		lowest = min(lowest, w.ticks[slot])
 	}
 	return lowest
 }
 
 // lowestBetween returns the minimum over the zones from index from up to, not including, to.
-func (r *snapshot) lowestBetween(from, to int) region.Timestamp {
-	lowest, n := never, len(r.ordered)
+func (w *watching) lowestBetween(from, to int) region.Timestamp {
+	lowest, n := never, len(w.ordered)
 	for from, to = from+n, to+n; from < to; from, to = (from+1)/2, to/2 {
-		lowest = min(lowest, r.minima[from], r.minima[to-1])
+		lowest = min(lowest, w.minima[from], w.minima[to-1])
 	}
 	return lowest
 }

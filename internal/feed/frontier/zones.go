@@ -2,126 +2,181 @@ package frontier
 
 import (
 	"bytes"
+	"iter"
 	"slices"
+	"sync"
+	"sync/atomic"
 
+	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
 )
 
-// zonePieces is the size past which a zone is split, which bounds the cost of a new watch.
-const zonePieces = 4096
+const (
+	// zonePieces is the size past which a zone is split, which bounds each hold of its lock.
+	zonePieces = 4096
+	// tidyPieces is how many pieces one Advance tidies, on average. A move leaves about two to tidy.
+	tidyPieces = 256
+)
 
-// zoning cuts the keyspace at both ends of every watch, and counts each source's pieces between
-// two cuts. A watch's timestamp then follows from the sources' ticks without a look at any piece.
+// zoning cuts the keyspace into zones: at both ends of every watch, and wherever one grows too large.
+// Only Advance changes the cuts.
 type zoning struct {
-	zones     slots[zone]
-	firstZone *zone
-	// zoneSlots says what the pieces do, in a map small enough to stay in the processor's cache.
-	zoneSlots *keymap.Map[uint32]
+	directoryMu sync.RWMutex
+	directory   *keymap.Map[*zone]
 	// touched are the zones whose view is out of date, or that are too large.
-	touched []*zone
-	// changed says that there has been a tick or a new view since the last Advance.
-	changed bool
-	watches []*Watch
-	snapshot
+	touchedMu sync.Mutex
+	touched   []*zone
+	// tidied is the zone at which tidy goes on, once it has the credit.
+	tidied     *zone
+	tidyCredit int
 }
 
-// zone is the keys from one cut to the next.
+// zone is one part of the frontier. It counts each source's pieces, so a watch's timestamp follows from
+// the sources' ticks without a look at any piece.
 type zone struct {
-	slot           uint32
-	key            []byte
-	previous, next *zone
-	// watches is how many begin or end at key.
-	watches int
-	// sources lists in order those that have pieces here, and counts says how many each has.
+	view
+	frontier *Frontier
+	// watched says that a watch covers it.
+	watched atomic.Bool
+
+	mu   sync.Mutex
+	keys region.Range
+	// pieces is nil once the zone has been merged into another.
+	pieces *keymap.Map[piece]
+	holds  holdtree.Tree
+	// sources lists in order those that have pieces here, counts says how many each has, and size how many all have.
 	sources []uint32
 	counts  []int32
-	pieces  int
+	size    int
 	touched bool
-	// index is the zone's place in key order.
-	index int
+
+	// The rest belongs to Advance. watches is how many begin or end where the zone begins, and index is
+	// its place in key order.
+	previous, next *zone
+	watches, index int
 }
 
-// view is what a zone's timestamp follows from. Most zones of narrow watches have few sources, which
-// then lie in the view itself.
-type view struct {
-	held  region.Timestamp
-	count uint32
-	few   [7]uint32
-	many  []uint32
-}
-
-func (v *view) set(sources []uint32, held region.Timestamp) {
-	if v.held, v.count = held, uint32(len(sources)); copy(v.few[:], sources) < len(sources) {
-		v.many = append(v.many[:0], sources...)
+// lockZone returns the zone that has key, locked.
+func (f *Frontier) lockZone(key []byte) *zone {
+	for {
+		f.directoryMu.RLock()
+		z := f.directory.At(key)
+		f.directoryMu.RUnlock()
+		if z.mu.Lock(); z.pieces != nil && z.keys.EndsAfter(key) {
+			return z
+		}
+		z.mu.Unlock()
 	}
 }
 
-func (v *view) sources() []uint32 {
-	if int(v.count) > len(v.few) {
-		return v.many
-	}
-	return v.few[:v.count]
-}
-
-func (z *zone) keys() region.Range {
-	if z.next == nil {
-		return region.Range{Start: z.key}
-	}
-	return region.Range{Start: z.key, End: z.next.key}
-}
-
-func (z *zoning) newZone(key []byte) *zone {
-	made := &zone{key: bytes.Clone(key)}
-	made.slot, z.reordered = z.zones.add(made), true
-	if int(made.slot) == len(z.views) {
-		z.views = append(z.views, view{})
-	}
-	return made
-}
-
-func (z *zoning) touch(changed *zone) {
-	if !changed.touched {
-		changed.touched, z.touched = true, append(z.touched, changed)
+// zonesIn yields in order the zones that overlap keys, each locked and with its share of them.
+func (f *Frontier) zonesIn(keys region.Range) iter.Seq2[*zone, region.Range] {
+	return func(yield func(*zone, region.Range) bool) {
+		for more := true; more; {
+			z := f.lockZone(keys.Start)
+			share := keymap.Clip(keys, z.keys)
+			keys, more = after(keys, share)
+			more = yield(z, share) && more
+			z.mu.Unlock()
+		}
 	}
 }
 
-func (f *Frontier) zoneAt(key []byte) *zone { return f.zones.at(f.zoneSlots.At(key)) }
+// touch is for a caller that has locked the zone, as are its other methods.
+func (z *zone) touch() {
+	if f := z.frontier; !z.touched {
+		f.touchedMu.Lock()
+		defer f.touchedMu.Unlock()
+		z.touched, f.touched = true, append(f.touched, z)
+	}
+}
 
-// count keeps the zones' counts current as pieces come and go.
-func (f *Frontier) count(p piece, delta int) {
-	z := f.zones.at(p.zone)
-	f.sources.at(p.source).pieces += delta
-	if z.pieces += delta; z.pieces > zonePieces {
-		f.touch(z)
+func (z *zone) cutHolds(keys region.Range) holdtree.Tree {
+	z.touch()
+	return z.holds.Cut(keys)
+}
+
+// count keeps the counts current as pieces come and go.
+func (z *zone) count(p piece, delta int) {
+	if z.size += delta; z.size > zonePieces {
+		z.touch()
 	}
-	// Most counting is of the unclaimed source, which sorts first.
-	i, found := 0, len(z.sources) > 0 && z.sources[0] == p.source
-	if !found {
-		i, found = slices.BinarySearch(z.sources, p.source)
-	}
+	i, found := slices.BinarySearch(z.sources, p.source)
 	if !found {
 		z.sources, z.counts = slices.Insert(z.sources, i, p.source), slices.Insert(z.counts, i, 0)
-		f.touch(z)
+		z.frontier.sources.at(p.source).zones.Add(1)
+		z.touch()
 	}
 	if z.counts[i] += int32(delta); z.counts[i] == 0 {
 		z.sources, z.counts = slices.Delete(z.sources, i, i+1), slices.Delete(z.counts, i, i+1)
-		f.touch(z)
+		z.frontier.sources.at(p.source).zones.Add(-1)
+		z.touch()
 	}
+}
+
+// standing is how far some keys have been captured: every change at or before stood has been
+// delivered, or need not be. unheld is where they would stand if they had no holds.
+type standing struct {
+	keys region.Range
+	piece
+	stood, unheld region.Timestamp
+}
+
+// standings cuts keys into stretches that each stand at one timestamp, and puts them in room. It stops
+// soon after limit of them. Holds at or past exactBelow count as being at it, which nearly always spares a
+// search of them for each piece.
+func (z *zone) standings(room []standing, keys region.Range, exactBelow region.Timestamp, limit int) []standing {
+	found, held := room[:0], z.holds.Lowest(keys)
+	for part, p := range z.pieces.Pieces(keys) {
+		tick := z.frontier.sources.at(p.source).tick.get()
+		if free := (standing{part, p, max(p.floor, min(tick, held)), max(p.floor, tick)}); held >= min(tick, exactBelow) {
+			found = append(found, free)
+		} else {
+			found = z.appendAroundHolds(found, free, tick, limit)
+		}
+		if len(found) >= limit {
+			break
+		}
+	}
+	return found
+}
+
+func (z *zone) appendAroundHolds(found []standing, rest standing, tick region.Timestamp, limit int) []standing {
+	rest.stood = rest.unheld
+	for hold := range z.holds.Before(rest.keys, tick) {
+		point := keymap.Point([]byte(hold.Key))
+		switch order := bytes.Compare(rest.keys.Start, point.Start); {
+		case order > 0:
+			continue // another transaction on the same key
+		case order < 0:
+			found = append(found, standing{region.Range{Start: rest.keys.Start, End: point.Start}, rest.piece, rest.unheld, rest.unheld})
+		}
+		found = append(found, standing{point, rest.piece, max(rest.floor, z.holds.Lowest(point)), rest.unheld})
+		if rest.keys.Start = point.End; !rest.keys.EndsAfter(point.End) || len(found) >= limit {
+			return found
+		}
+	}
+	return append(found, rest)
 }
 
 // cut returns the zone that begins at key, which it makes if there is none.
 func (f *Frontier) cut(key []byte) *zone {
-	left := f.zoneAt(key)
-	if bytes.Equal(left.key, key) {
+	left := f.lockZone(key)
+	defer left.mu.Unlock()
+	if bytes.Equal(left.keys.Start, key) {
 		return left
 	}
-	right := f.newZone(key)
-	if right.previous, right.next, left.next = left, left.next, right; right.next != nil {
+	right := &zone{frontier: f, keys: region.Range{Start: bytes.Clone(key), End: left.keys.End}, previous: left, next: left.next}
+	right.mu.Lock()
+	defer right.mu.Unlock()
+	if left.next = right; right.next != nil {
 		right.next.previous = right
 	}
-	f.rezone(right.keys(), right)
-	f.touch(left)
+	right.pieces, right.holds, left.keys.End = left.pieces.Split(key, right.count), left.cutHolds(right.keys), right.keys.Start
+	right.watched.Store(left.watched.Load())
+	f.file(right.keys, right)
+	f.spent += right.size
 	return right
 }
 
@@ -129,38 +184,76 @@ func (f *Frontier) cut(key []byte) *zone {
 // have more than limit pieces.
 func (f *Frontier) mergeIfSmall(right *zone, limit int) {
 	left := right.previous
-	if left == nil || right.watches > 0 || left.pieces+right.pieces > limit {
+	if left == nil || right.watches > 0 {
 		return
 	}
-	f.rezone(right.keys(), left)
-	if left.next = right.next; left.next != nil {
+	left.mu.Lock()
+	defer left.mu.Unlock()
+	right.mu.Lock()
+	defer right.mu.Unlock()
+	if left.size+right.size > limit {
+		return
+	}
+	f.spent += right.size
+	left.pieces.Join(right.pieces)
+	left.holds.Paste(right.keys.Start, right.cutHolds(right.keys))
+	left.touch()
+	if left.keys.End, left.next, right.pieces = right.keys.End, right.next, nil; left.next != nil {
 		left.next.previous = left
 	}
-	f.touch(left)
-	f.zones.remove(right.slot)
+	if f.file(right.keys, left); f.tidied == right {
+		f.tidied = left
+	}
+}
+
+func (f *Frontier) file(keys region.Range, z *zone) {
+	f.directoryMu.Lock()
+	defer f.directoryMu.Unlock()
+	f.directory.Set(keys, z)
 	f.reordered = true
 }
 
-func (f *Frontier) rezone(keys region.Range, into *zone) {
-	f.zoneSlots.Set(keys, into.slot)
-	f.pieces.Update(keys, func(p piece) piece {
-		p.zone = into.slot
-		return p
-	})
+// splitIfLarge halves a zone until no part is too large.
+func (f *Frontier) splitIfLarge(z *zone) {
+	var middle []byte
+	if z.mu.Lock(); z.size > zonePieces {
+		left := z.size / 2
+		for part := range z.pieces.Pieces(z.keys) {
+			if middle, left = part.Start, left-1; left < 0 {
+				break
+			}
+		}
+	}
+	if z.mu.Unlock(); middle != nil {
+		f.splitIfLarge(f.cut(middle))
+		f.splitIfLarge(z)
+	}
 }
 
-// refreshZones splits the zones that have grown too large, and brings every view up to date.
-func (f *Frontier) refreshZones() {
-	for len(f.touched) > 0 {
-		z := f.touched[len(f.touched)-1]
-		f.touched = slices.Delete(f.touched, len(f.touched)-1, len(f.touched))
-		switch z.touched = false; {
-		case f.zones.at(z.slot) != z:
-		case z.pieces > zonePieces:
-			f.cut(f.window(z.keys(), z.pieces/2).End)
-		default:
-			f.views[z.slot].set(z.sources, f.holds.Lowest(z.keys()))
-			f.changed = true
+// tidy clears the floors that their sources have passed, which lets neighbours join. Otherwise
+// every boundary that a region ever had would be kept.
+func (f *Frontier) tidy() {
+	for f.tidyCredit += tidyPieces; f.tidyCredit > 0; {
+		z := f.tidied
+		z.mu.Lock()
+		held, untidy := z.holds.Lowest(z.keys), false
+		passed := func(p piece) bool { return p.floor != 0 && p.floor <= min(held, f.sources.at(p.source).tick.get()) }
+		for _, p := range z.pieces.Pieces(z.keys) {
+			untidy = untidy || passed(p)
 		}
+		if untidy {
+			z.pieces.Update(z.keys, func(p piece) piece {
+				if passed(p) {
+					p.floor = 0
+				}
+				return p
+			})
+		}
+		f.tidyCredit -= z.size + 4
+		z.mu.Unlock()
+		if f.tidied = z.next; z.next == nil {
+			f.tidied, f.tidyCredit = f.directory.At(nil), min(f.tidyCredit, 0)
+		}
+		f.mergeIfSmall(z, zonePieces/4)
 	}
 }

@@ -11,9 +11,6 @@ import (
 	"quarry.example/quarry/internal/wake"
 )
 
-// redialAfter is how long a store's failure answers for it, however many servers ask.
-const redialAfter = 100 * time.Millisecond
-
 var errCaughtUp = errors.New("the follower has joined the live stream")
 
 // hub shares one live stream from each store among the servers that follow it through this relay.
@@ -32,10 +29,9 @@ type hub struct {
 type stream struct {
 	store uint64
 	stop  context.CancelFunc
-	// heard is closed by the first batch, and ended once err and endedAt are set.
+	// heard is closed by the first batch, and ended once err is set.
 	heard, ended chan struct{}
 	err          error
-	endedAt      time.Time
 
 	mu sync.Mutex
 	at storewire.Cursor
@@ -108,7 +104,7 @@ func (h *hub) acquire(store uint64, f *follower) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := h.streams[store]
-	if s == nil || s.hasEnded() && time.Since(s.endedAt) > redialAfter {
+	if s == nil || s.hasEnded() {
 		ctx, stop := context.WithCancel(context.Background())
 		s = &stream{store: store, stop: stop, heard: make(chan struct{}), ended: make(chan struct{}), followers: map[*follower]bool{}}
 		h.streams[store] = s
@@ -130,7 +126,7 @@ func (h *hub) release(s *stream, f *follower) {
 	if delete(s.followers, f); len(s.followers) > 0 {
 		return
 	}
-	if !s.hasEnded() {
+	if h.streams[s.store] == s {
 		delete(h.streams, s.store)
 	}
 	s.stop()
@@ -167,7 +163,6 @@ func (s *stream) run(ctx context.Context, stores Stores) {
 		watchdog.Reset(hedgeAfter)
 		return s.broadcast(batch, &space)
 	})
-	s.endedAt = time.Now()
 	close(s.ended)
 }
 

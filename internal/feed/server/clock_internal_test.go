@@ -21,6 +21,7 @@ import (
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 // logBase is where a bench's log begins, and how far it starts out resolved.
@@ -64,13 +65,13 @@ type stillCapture struct {
 	resolved atomic.Uint64
 }
 
-func (b *bench) NewCapture(func([]byte), func(region.Range, region.Timestamp)) Capture {
+func (b *bench) NewCapture(frontier.Output) Capture {
 	return &b.capture
 }
 
 func (*stillCapture) Newest() region.Timestamp { return logBase }
 
-func (*stillCapture) Start(region.Range, region.Timestamp) []region.Range { return nil }
+func (*stillCapture) Start(region.Range, region.Timestamp) {}
 
 func (c *stillCapture) Follow(region.Range) Watch {
 	return Watch{Resolved: func() region.Timestamp { return region.Timestamp(c.resolved.Load()) }, Close: func() {}}

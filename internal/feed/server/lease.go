@@ -9,7 +9,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/shard"
 )
 
@@ -39,10 +39,10 @@ type lease struct {
 type measurement struct {
 	shard       *region.Range
 	now, cutoff region.Timestamp
-	marks       []capture.Mark
+	marks       []frontier.Mark
 }
 
-// measure is apart from renew, since it waits for the capture's lock, and a busy server must keep its lease.
+// measure is apart from renew, since it visits every zone of the frontier, and a busy server must keep its lease.
 func (s *Server) measure(context.Context) error {
 	v := s.source.view.Load()
 	if held := s.source.shard.Load(); held != nil {
@@ -94,7 +94,7 @@ func (s *Server) renew(ctx context.Context) error {
 // that the server stands by for included.
 func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, measured *measurement, resolved region.Timestamp) {
 	adopted := l.adopted.timestamp
-	behind := resolved <= adopted || slices.ContainsFunc(measured.marks, func(mark capture.Mark) bool { return mark.Resolved <= adopted })
+	behind := resolved <= adopted || slices.ContainsFunc(measured.marks, func(mark frontier.Mark) bool { return mark.Resolved <= adopted })
 	request.CaughtUp = !behind || time.Since(l.adopted.at) > longestCatchUp
 	// Sooner, a range that has yet to be attached could not be told from one that is held.
 	if measured.cutoff > adopted {

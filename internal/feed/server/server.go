@@ -135,7 +135,8 @@ func newServer(config Config) *Server {
 	}
 	s.mesh = relay.New(relay.Config{Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Logger: config.Logger})
 	if config.Stores == nil {
-		config.Stores = newRealStores(capture.Config{Cluster: s.cluster, Routes: routes{s.mesh, s.direct}, Logger: config.Logger})
+		ways := routes{s.mesh, s.direct}
+		config.Stores = realStores{capture.NewReader(s.cluster, ways), capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())

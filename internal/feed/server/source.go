@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/beat"
 	"quarry.example/quarry/server/internal/feed/changelog"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/relay"
 )
 
@@ -94,7 +95,7 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedc
 	}
 	s.repeats.seed = maphash.MakeSeed()
 	s.view.Store(new(view))
-	s.capture = config.Stores.NewCapture(s.append, s.skip)
+	s.capture = config.Stores.NewCapture(frontier.Output{Changes: s.append, Expired: s.skip})
 	return s
 }
 

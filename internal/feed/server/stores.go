@@ -6,12 +6,13 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/relay"
 )
 
 // Stores is where changes come from. Package capture describes each method.
 type Stores interface {
-	NewCapture(onChanges func(encoded []byte), onExpired func(keys region.Range, through region.Timestamp)) Capture
+	NewCapture(out frontier.Output) Capture
 	History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error
 	Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error
 }
@@ -19,12 +20,12 @@ type Stores interface {
 // Capture takes the changes to the keys that are started.
 type Capture interface {
 	Run(ctx context.Context) error
-	Start(keys region.Range, after region.Timestamp) (started []region.Range)
+	Start(keys region.Range, after region.Timestamp)
 	Stop(keys region.Range)
 	Advance() region.Timestamp
 	Newest() region.Timestamp
-	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []capture.Mark
-	Holders(keys region.Range, limit int) []capture.Holder
+	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []frontier.Mark
+	Holders(keys region.Range, limit int) []frontier.Holder
 	Follow(keys region.Range) Watch
 }
 
@@ -42,22 +43,15 @@ type routes struct {
 
 func (r routes) Stores(ctx context.Context) ([]client.Store, error) { return r.direct.Stores(ctx) }
 
-func (r routes) Reconnect(store uint64) { r.direct.Reconnect(store) }
-
 // realStores is the Stores of a running cluster.
 type realStores struct {
 	*capture.Reader
 	config capture.Config
 }
 
-func newRealStores(config capture.Config) realStores {
-	return realStores{capture.NewReader(config.Cluster, config.Routes), config}
-}
-
-func (r realStores) NewCapture(onChanges func([]byte), onExpired func(region.Range, region.Timestamp)) Capture {
-	config := r.config
-	config.OnChanges, config.OnExpired = onChanges, onExpired
-	return realCapture{capture.New(config)}
+func (r realStores) NewCapture(out frontier.Output) Capture {
+	r.config.Output = out
+	return realCapture{capture.New(r.config)}
 }
 
 type realCapture struct{ *capture.Capture }

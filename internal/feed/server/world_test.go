@@ -22,7 +22,6 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
@@ -193,10 +192,10 @@ type fakeWatch struct {
 	resolved atomic.Uint64
 }
 
-func (w *world) NewCapture(onChanges func([]byte), onExpired func(region.Range, region.Timestamp)) server.Capture {
+func (w *world) NewCapture(out frontier.Output) server.Capture {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.newest = &fakeCapture{world: w, onChanges: onChanges, onExpired: onExpired, after: keymap.New[region.Timestamp](0, nil), watches: map[*fakeWatch]struct{}{}}
+	w.newest = &fakeCapture{world: w, onChanges: out.Changes, onExpired: out.Expired, after: keymap.New[region.Timestamp](0, nil), watches: map[*fakeWatch]struct{}{}}
 	w.captures[w.newest] = struct{}{}
 	return w.newest
 }
@@ -215,7 +214,7 @@ func (c *fakeCapture) take(change *region.Change) {
 	}
 }
 
-func (c *fakeCapture) Start(keys region.Range, after region.Timestamp) []region.Range {
+func (c *fakeCapture) Start(keys region.Range, after region.Timestamp) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if after < c.discarded {
@@ -227,7 +226,6 @@ func (c *fakeCapture) Start(keys region.Range, after region.Timestamp) []region.
 	for _, change := range c.between(keys, after, c.now) {
 		c.take(&change)
 	}
-	return []region.Range{keys}
 }
 
 func (c *fakeCapture) Stop(keys region.Range) {
@@ -254,10 +252,10 @@ func (c *fakeCapture) Advance() (lowest region.Timestamp) {
 
 func (c *fakeCapture) Newest() region.Timestamp { return c.last() }
 
-func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) []capture.Mark {
+func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) []frontier.Mark {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return []capture.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
+	return []frontier.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
 }
 
 func (c *fakeCapture) Follow(keys region.Range) server.Watch {
@@ -289,11 +287,11 @@ func (c stoppedClock) FeedDirectory(ctx context.Context) (*quarryv1.ListFeedServ
 	return c.Client.FeedDirectory(ctx)
 }
 
-func (c *fakeCapture) Holders(region.Range, int) (holders []capture.Holder) {
+func (c *fakeCapture) Holders(region.Range, int) (holders []frontier.Holder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for key, ts := range c.open {
-		holders = append(holders, capture.Holder{Cause: frontier.OpenWrite, Resolved: ts - 1, Keys: region.Range{Start: []byte(key)}})
+		holders = append(holders, frontier.Holder{Cause: frontier.OpenWrite, Resolved: ts - 1, Keys: region.Range{Start: []byte(key)}})
 	}
 	return holders
 }

@@ -65,9 +65,9 @@ type answered struct {
 // addFeed returns a feed that captures nothing.
 func (w *world) addFeed() *feed {
 	f := &feed{world: w, links: make([]*link, len(w.nodes)), keys: make([]capturedKey, len(allKeys))}
-	f.frontier = frontier.New(frontier.Output{Change: f.deliver, Expired: f.expire})
+	f.frontier = frontier.New(frontier.Output{Changes: f.deliverAll, Expired: f.expire})
 	for _, n := range w.nodes {
-		f.streams = append(f.streams, f.frontier.Follow(n.id, func() {}))
+		f.streams = append(f.streams, f.frontier.Follow(n.id, func(frontier.Lane) {}))
 	}
 	w.feeds = append(w.feeds, f)
 	return f
@@ -84,9 +84,7 @@ func (f *feed) start(keys region.Range, after region.Timestamp) *feed {
 }
 
 func (f *feed) stop(keys span) {
-	for left, more := keys.keys(), true; more; {
-		left, more = f.frontier.Stop(left)
-	}
+	f.frontier.Stop(keys.keys())
 	clear(f.keys[keys.lo:keys.hi])
 	for i, w := range slices.Backward(f.watches) {
 		if w.lo < keys.hi && keys.lo < w.hi {
@@ -105,10 +103,16 @@ func (f *feed) unwatch(i int) {
 	f.watches = slices.Delete(f.watches, i, i+1)
 }
 
+func (f *feed) deliverAll(encoded []byte) {
+	changes, err := feedwire.ReadChanges(nil, encoded)
+	f.world.must(err)
+	for _, change := range changes {
+		f.deliver(change)
+	}
+}
+
 // deliver checks that a change is true and wanted, is in its key's order, and is not already resolved.
-func (f *feed) deliver(encoded []byte) {
-	var change region.Change
-	feedwire.ReadChange(encoded, &change)
+func (f *feed) deliver(change region.Change) {
 	t, key := f.world.t, slices.Index(allKeys, string(change.Key))
 	truth, k := f.world.committed[key], &f.keys[key]
 	at := slices.IndexFunc(truth, func(c region.Change) bool { return sameChange(&c, &change) })
@@ -143,7 +147,6 @@ func (f *feed) expire(keys region.Range, through region.Timestamp) {
 // advance checks that no watch has passed a change that is undelivered, or may yet be committed.
 func (f *feed) advance() {
 	lowest := f.frontier.Advance()
-	f.frontier.Publish()
 	for key := range f.keys {
 		if !f.keys[key].captured {
 			continue
@@ -169,11 +172,7 @@ func (f *feed) claim(key int, resolved region.Timestamp) {
 
 // progress returns the feed's marks, and checks that they cover just the captured keys.
 func (f *feed) progress(cutoff region.Timestamp, limit int) []frontier.Mark {
-	progress := frontier.Progress{Cutoff: cutoff}
-	for more := true; more; {
-		more = f.frontier.Measure(&progress)
-	}
-	marks, marked := progress.Marks(limit), make([]bool, len(allKeys))
+	marks, marked := f.frontier.Progress(region.Range{}, 0, cutoff, limit), make([]bool, len(allKeys))
 	for _, mark := range marks {
 		for _, key := range keysIn(mark.Keys) {
 			f.claim(key, mark.Resolved)
@@ -220,7 +219,7 @@ func (l *link) drop() {
 
 // refilter has a relay hear which keys the feed captures.
 func (l *link) refilter() {
-	l.filter, l.wanted = l.feed.frontier.Version(), l.feed.frontier.Captured()
+	l.filter, l.wanted = l.feed.frontier.Captured()
 }
 
 func (l *link) wants(key []byte) bool {
@@ -271,8 +270,17 @@ func (l *link) receive(limit int) {
 
 // ask puts the next scan on its way. It reports whether there was one.
 func (l *link) ask() bool {
+	for lane := range frontier.Lanes {
+		if l.askIn(lane) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *link) askIn(lane frontier.Lane) bool {
 	for range 2 { // the first call may only find that some keys are not needed
-		if scan := l.stream.NextScan(); scan != nil {
+		if scan := l.stream.NextScan(lane); scan != nil {
 			l.asked = append(l.asked, scan)
 			return true
 		}
@@ -311,11 +319,18 @@ func (l *link) hear(i int) {
 		return
 	}
 	got := l.answers[i]
-	if l.answers = slices.Delete(l.answers, i, i+1); got.answer == nil {
-		l.stream.Fail(got.scan)
-	} else {
-		l.stream.Answer(got.scan, got.answer)
+	l.answers = slices.Delete(l.answers, i, i+1)
+	l.stream.Answer(got.scan, got.answer)
+}
+
+// applyAnswers has the frontier apply all those that it can.
+func (l *link) applyAnswers() (some bool) {
+	for lane := range frontier.Lanes {
+		for ; l.stream.ApplyAnswer(lane); l.feed.advance() {
+			some = true
+		}
 	}
+	return some
 }
 
 // roundTrip brings the feed up to date with the store's stream, and makes the scans that it then
@@ -345,10 +360,7 @@ func (f *feed) roundTrip(n *node) (busy bool) {
 		l.hear(0)
 		busy = true
 	}
-	for ; f.frontier.Queued(); f.advance() {
-		f.frontier.ApplyQueued(1)
-		busy = true
-	}
+	busy = l.applyAnswers() || busy
 	if l.ended {
 		l.drop()
 	}

@@ -153,9 +153,9 @@ func (s *storm) regionStep() {
 func (s *storm) linkStep() {
 	f, n := pick(s, s.feeds), pick(s, s.nodes)
 	l := f.links[n.id-1]
-	switch step := s.rng.IntN(13); {
-	case step == 12:
-		f.frontier.ApplyQueued(1)
+	switch step := s.rng.IntN(18); {
+	case step >= 14:
+		f.streams[n.id-1].ApplyAnswer(frontier.Lane(s.rng.IntN(int(frontier.Lanes))))
 	case l == nil:
 		s.reroute(f, n)
 	case l.ended && s.oneIn(8):
@@ -164,8 +164,8 @@ func (s *storm) linkStep() {
 		l.flush()
 	case step < 5:
 		l.receive(s.rng.IntN(16))
-	case step < 7:
-		l.ask()
+	case step < 7 || step >= 12:
+		l.askIn(frontier.Lane(s.rng.IntN(int(frontier.Lanes))))
 	case step < 9:
 		l.serve()
 	case step < 11:

@@ -341,7 +341,7 @@ func TestAKeyTooHotToAttachStillMakesProgress(t *testing.T) {
 		l.receive(len(l.batches))
 	}
 	l.hear(0)
-	s.feed.advance()
+	l.applyAnswers()
 	require.Equal(t, promised, s.left.Resolved())
 	require.Equal(t, frontier.CatchingUp, s.feed.frontier.Holders(s.left.keys(), 1)[0].Cause)
 	require.Equal(t, s.step(), s.whole.Resolved())

@@ -1,6 +1,6 @@
 // Package keymap gives every key a value, and stores one boundary wherever the value changes.
-// Millions of boundaries cost the garbage collector little: they lie in flat leaves, and only the
-// leaves are in a tree.
+// Millions of boundaries cost the garbage collector little: they lie in flat leaves, which
+// one sorted slice lists. Adding a leaf moves half of that, so a map of millions is best Split.
 //
 // A Map is not safe for concurrent use. It copies the keys it is given. The keys it returns stay
 // valid for ever and must not be changed. Values should hold no pointers.
@@ -10,42 +10,47 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-
-	"github.com/tidwall/btree"
+	"slices"
 
 	"quarry.example/quarry/region"
 )
 
 // Map cuts the keyspace into pieces, each with one value. Neighbours never have equal values.
 type Map[V comparable] struct {
-	leaves  *btree.BTreeG[filed[V]]
+	leaves  []filed[V]
 	observe func(value V, delta int)
-	// updated is the path of the last update, which the next is often near.
-	updated btree.PathHint
+	// end is where the keys end that Split has left it, or empty.
+	end []byte
 }
 
-// filed is a leaf under its first key. prefix is the start of that key, as numbers that sort as it
-// does, which settles most comparisons without a cache miss.
+// filed is a leaf under the start of its first key, which settles most comparisons without a cache miss.
 type filed[V comparable] struct {
-	prefix [3]uint64
-	first  []byte
+	prefix prefix
 	leaf   *leaf[V]
 }
 
-func fileUnder[V comparable](first []byte, l *leaf[V]) filed[V] {
+// prefix is the start of a key, padded with zeros, as numbers that sort as it does.
+type prefix struct{ high, middle, low uint64 }
+
+func prefixOf(key []byte) prefix {
 	var padded [24]byte
-	copy(padded[:], first)
+	copy(padded[:], key)
 	order := binary.BigEndian
-	return filed[V]{[3]uint64{order.Uint64(padded[:]), order.Uint64(padded[8:]), order.Uint64(padded[16:])}, first, l}
+	return prefix{order.Uint64(padded[:]), order.Uint64(padded[8:]), order.Uint64(padded[16:])}
 }
 
-func (a filed[V]) less(b filed[V]) bool {
-	for i := range a.prefix {
-		if a.prefix[i] != b.prefix[i] {
-			return a.prefix[i] < b.prefix[i]
-		}
+// startsAfter reports whether the leaf's first key is past key, whose prefix is p.
+func (f *filed[V]) startsAfter(p prefix, key []byte) bool {
+	switch {
+	case f.prefix.high != p.high:
+		return f.prefix.high > p.high
+	case f.prefix.middle != p.middle:
+		return f.prefix.middle > p.middle
+	case f.prefix.low != p.low:
+		return f.prefix.low > p.low
+	default:
+		return bytes.Compare(f.leaf.key(0), key) > 0
 	}
-	return bytes.Compare(a.first, b.first) < 0
 }
 
 // New returns a map in which every key has the value initial. If observe is not nil, it is called
@@ -54,10 +59,8 @@ func New[V comparable](initial V, observe func(value V, delta int)) *Map[V] {
 	if observe == nil {
 		observe = func(V, int) {}
 	}
-	m := &Map[V]{leaves: btree.NewBTreeGOptions(filed[V].less, btree.Options{NoLocks: true}), observe: observe}
-	first := new(leaf[V])
-	m.insert(first, 0, nil, initial)
-	m.file(first)
+	m := &Map[V]{leaves: []filed[V]{{leaf: new(leaf[V])}}, observe: observe}
+	m.insert(m.leaves[0].leaf, 0, nil, initial)
 	return m
 }
 
@@ -121,7 +124,7 @@ func (m *Map[V]) Set(keys region.Range, value V) {
 // Update replaces the value of every piece of keys, which must not be empty, with what change
 // returns for it. change must not use the map.
 func (m *Map[V]) Update(keys region.Range, change func(V) V) {
-	at := m.seekNear(keys.Start, &m.updated)
+	at := m.seek(keys.Start)
 	first := at.leaf
 	if !bytes.Equal(at.key(), keys.Start) {
 		at = m.cut(at, keys.Start)
@@ -129,7 +132,7 @@ func (m *Map[V]) Update(keys region.Range, change func(V) V) {
 	for last := false; !last; {
 		next := at.next()
 		last = !next.startsIn(keys)
-		if last && len(keys.End) > 0 && (next.leaf == nil || !bytes.Equal(next.key(), keys.End)) {
+		if last && len(keys.End) > 0 && !bytes.Equal(m.startOf(next), keys.End) {
 			m.cut(at, keys.End)
 		}
 		if before, after := *at.value(), change(*at.value()); after != before {
@@ -145,16 +148,66 @@ func (m *Map[V]) Update(keys region.Range, change func(V) V) {
 	m.splitIfFull(first)
 }
 
-// seek finds the piece that holds key.
-func (m *Map[V]) seek(key []byte) cursor[V] { return m.seekNear(key, nil) }
+// Split moves the keys from key on, which must not be the first, to a new map. From then on each map
+// must be given only its own keys. The pieces that move go from one observer to the other.
+func (m *Map[V]) Split(key []byte, observe func(value V, delta int)) *Map[V] {
+	at := m.seek(key)
+	if !bytes.Equal(at.key(), key) {
+		at = m.cut(at, key)
+	}
+	if at.index > 0 {
+		m.file(at.leaf.split(at.index, 0))
+		at.leaf.entries, at.leaf.heads = slices.Clone(at.leaf.entries), slices.Clone(at.leaf.heads)
+	}
+	i := m.find(key)
+	right, first := &Map[V]{leaves: slices.Clone(m.leaves[i:]), observe: observe, end: m.end}, m.leaves[i].leaf
+	m.leaves, m.end, first.previous.next, first.previous = slices.Clone(m.leaves[:i]), bytes.Clone(key), nil, nil
+	right.handOver(m.observe, observe)
+	return right
+}
 
-func (m *Map[V]) seekNear(key []byte, hint *btree.PathHint) cursor[V] {
-	var found *leaf[V]
-	m.leaves.DescendHint(fileUnder[V](key, nil), func(f filed[V]) bool {
-		found = f.leaf
-		return false
-	}, hint)
+// Join undoes Split. right must not be used again.
+func (m *Map[V]) Join(right *Map[V]) {
+	last, first := m.leaves[len(m.leaves)-1].leaf, right.leaves[0].leaf
+	m.leaves, m.end, last.next, first.previous = append(m.leaves, right.leaves...), right.end, first, last
+	right.handOver(right.observe, m.observe)
+	m.join(cursor[V]{leaf: first})
+}
+
+func (m *Map[V]) handOver(from, to func(value V, delta int)) {
+	for _, f := range m.leaves {
+		for i := range f.leaf.entries {
+			to(f.leaf.entries[i].value, 1)
+			from(f.leaf.entries[i].value, -1)
+		}
+	}
+}
+
+// startOf returns a piece's first key, or the map's end if it is past the last.
+func (m *Map[V]) startOf(at cursor[V]) []byte {
+	if at.leaf == nil {
+		return m.end
+	}
+	return at.key()
+}
+
+// seek finds the piece that holds key.
+func (m *Map[V]) seek(key []byte) cursor[V] {
+	found := m.leaves[m.find(key)].leaf
 	return cursor[V]{found, found.search(key)}
+}
+
+// find returns the index of the leaf that holds key.
+func (m *Map[V]) find(key []byte) int {
+	low, high, p := 0, len(m.leaves), prefixOf(key)
+	for high-low > 1 {
+		if middle := (low + high) / 2; m.leaves[middle].startsAfter(p, key) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return low
 }
 
 // cut splits the piece at key, and returns the right-hand part.
@@ -176,22 +229,25 @@ func (m *Map[V]) join(at cursor[V]) cursor[V] {
 		return at
 	}
 	m.observe(*at.value(), -1)
-	if at.index == 0 {
-		m.leaves.Delete(fileUnder[V](at.key(), nil))
+	if at.index > 0 {
+		at.leaf.remove(at.index)
+		return before
 	}
-	at.leaf.remove(at.index)
-	if at.index == 0 && len(at.leaf.entries) > 0 {
-		m.file(at.leaf)
+	i := m.find(at.key())
+	if at.leaf.remove(0); len(at.leaf.entries) > 0 {
+		m.leaves[i].prefix = prefixOf(at.key())
+	} else {
+		m.leaves = slices.Delete(m.leaves, i, i+1)
 	}
 	return before
 }
 
 func (m *Map[V]) splitIfFull(l *leaf[V]) {
 	if len(l.entries) > leafEntries {
-		m.file(l.split())
+		m.file(l.split(len(l.entries)/2, leafEntries+2))
 	}
 }
 
 func (m *Map[V]) file(l *leaf[V]) {
-	m.leaves.Set(fileUnder(bytes.Clone(l.key(0)), l))
+	m.leaves = slices.Insert(m.leaves, m.find(l.key(0))+1, filed[V]{prefixOf(l.key(0)), l})
 }

@@ -97,3 +97,29 @@ func TestPointHoldsOneKey(t *testing.T) {
 		require.False(t, point.Contains([]byte(key+"\x00")))
 	}
 }
+
+func TestSplitMapsEachKeepTheirOwnKeysAndJoinAgain(t *testing.T) {
+	const keys = 1000
+	rng, truth, counts := rand.New(rand.NewPCG(1, 2)), make([]int, keys), [2]int{}
+	name := func(i int) []byte { return fmt.Appendf(nil, "%04d", i) }
+	whole := New(0, func(_, delta int) { counts[0] += delta })
+	for range 200 {
+		cut := 1 + rng.IntN(keys-1)
+		halves := [2]*Map[int]{whole, whole.Split(name(cut), func(_, delta int) { counts[1] += delta })}
+		for side, bounds := range [2][2]int{{0, cut}, {cut, keys}} {
+			for range 20 {
+				from := bounds[0] + rng.IntN(bounds[1]-bounds[0])
+				to, value := min(from+1+rng.IntN(3), bounds[1]), rng.IntN(3)
+				halves[side].Set(region.Range{Start: name(from), End: name(to)}, value)
+				copy(truth[from:to], []int{value, value, value})
+			}
+		}
+		require.Equal(t, counts[0], whole.Count(region.Range{End: name(cut)}))
+		require.Equal(t, counts[1], halves[1].Count(region.Range{Start: name(cut)}))
+		whole.Join(halves[1])
+		require.Equal(t, [2]int{whole.Count(region.Range{}), 0}, counts)
+		for i, value := range truth {
+			require.Equal(t, value, whole.At(name(i)))
+		}
+	}
+}

@@ -36,16 +36,17 @@ func (l *leaf[V]) key(i int) []byte {
 
 // search returns the last entry that starts at or before key. The first one does.
 func (l *leaf[V]) search(key []byte) int {
-	if !bytes.HasPrefix(key, l.key(0)[:l.shared]) {
-		return len(l.entries) - 1
-	}
-	low, high, head := 0, len(l.entries), headOf(key[l.shared:])
+	low, high, head := 0, len(l.entries), headOf(key[min(l.shared, len(key)):])
 	for high-low > 1 {
 		if middle := (low + high) / 2; l.heads[middle] < head || l.heads[middle] == head && bytes.Compare(l.key(middle), key) <= 0 {
 			low = middle
 		} else {
 			high = middle
 		}
+	}
+	// Checked last, against the key that the caller reads anyway.
+	if !bytes.HasPrefix(key, l.key(low)[:l.shared]) {
+		return len(l.entries) - 1
 	}
 	return low
 }
@@ -99,13 +100,12 @@ func (l *leaf[V]) remove(i int) {
 	}
 }
 
-// split moves the upper half of the entries to a new leaf, and returns it.
-func (l *leaf[V]) split() *leaf[V] {
-	half := len(l.entries) / 2
+// split moves the entries from one on to a new leaf with room for so many, and returns it.
+func (l *leaf[V]) split(from, room int) *leaf[V] {
 	right := &leaf[V]{arena: l.arena, previous: l, next: l.next}
-	right.entries = append(make([]entry[V], 0, leafEntries+2), l.entries[half:]...)
-	right.repack(len(l.arena))
-	l.entries = l.entries[:half]
+	right.entries = append(make([]entry[V], 0, room), l.entries[from:]...)
+	right.repack(right.keyBytes() * cap(right.entries) / len(right.entries))
+	l.entries = l.entries[:from]
 	l.repack(l.keyBytes())
 	l.abbreviate()
 	right.abbreviate()

@@ -1,0 +1,157 @@
+package frontier
+
+import (
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// Lane says who waits for some keys to be attached. Each has its own scans, and waits for no other's.
+type Lane int
+
+// The lanes.
+const (
+	// Urgent keys are watched, and were healthy a moment ago.
+	Urgent Lane = iota
+	// Watched keys were already behind.
+	Watched
+	// Backlog has the keys that nobody watches, and the search for what a store owns.
+	Backlog
+	// Slow keys have held up a scan. Each range has one of its own.
+	Slow
+	// Lanes is how many there are.
+	Lanes
+)
+
+// healthyRounds is for how many calls of Advance after its last tick a store counts as healthy: three ticks' time.
+const healthyRounds = 20
+
+// lane has keys that the store may own and that are not attached. Requests go through them in order, from next.
+type lane struct {
+	wanted rangeSet
+	next   []byte
+	scans  int
+}
+
+// need is what must be asked of a store about some keys.
+type need uint8
+
+const (
+	none need = iota
+	// fresh and survey keys may be the store's. Fresh ones have had no source since they were started,
+	// or only for a moment, so they stay fresh however long they take to attach.
+	fresh
+	survey
+	// owned keys are. offered ones are too, but are read apart from their neighbours, so that a region
+	// that keeps moving spoils no other's scan.
+	owned
+	offered
+	// exact keys are each read from just where they stand.
+	exact
+)
+
+func (s *Stream) want(lane Lane, keys region.Range, n need) {
+	if s.source != nil {
+		s.lanes[lane].wanted.add(keys, n)
+		s.wake(lane)
+	}
+}
+
+// wantOnlyIn is want for keys that are costly to read, which other lanes then do not read too.
+func (s *Stream) wantOnlyIn(lane Lane, keys region.Range, n need) {
+	s.forget(keys)
+	s.want(lane, keys, n)
+}
+
+func (s *Stream) forget(keys region.Range) {
+	for i := range s.lanes {
+		s.lanes[i].wanted.remove(keys)
+	}
+}
+
+// offer only notes keys, since it is on the way of live events.
+func (s *Stream) offer(keys region.Range) {
+	if len(s.offers) == 0 {
+		s.wake(Urgent)
+	}
+	s.offers = wire.AppendRange(s.offers, keys)
+}
+
+func (s *Stream) wantDeferred() {
+	if s.source.deferrals.Load() == 0 {
+		return
+	}
+	named, all := s.source.takeDeferred()
+	if all {
+		s.want(Backlog, region.Range{}, survey)
+	}
+	for _, keys := range named {
+		s.offer(keys)
+	}
+}
+
+// triage gives offers their lanes.
+func (s *Stream) triage() {
+	// If the store that had them was heard late, deferred keys need not wait for a tick.
+	if s.source.nudged.Swap(false) && s.source.deferrals.Load() <= fewDeferred {
+		s.wantDeferred()
+	}
+	d := wire.Decode(s.offers)
+	for s.offers = nil; d.More(); {
+		keys := d.Range()
+		lane := s.frontier.laneOf(keys)
+		for later := lane + 1; later <= Backlog; later++ {
+			s.lanes[later].wanted.remove(keys)
+		}
+		if lane != Lanes {
+			s.want(lane, keys, offered)
+		}
+	}
+}
+
+// laneOf goes by the first piece of each zone. It returns Lanes for keys that are not captured.
+func (f *Frontier) laneOf(keys region.Range) Lane {
+	lane := Lanes
+	for part, began := range f.captured.Pieces(keys) {
+		if !began.captured {
+			continue
+		}
+		for z, keys := range f.zonesIn(part) {
+			if lane = min(lane, Backlog); !z.watched.Load() {
+				continue
+			}
+			had := f.sources.at(z.pieces.At(keys.Start).source)
+			if had.cause() == InTransit || had.cause() == Ticking && f.round.Load()-had.tickedIn.Load() <= healthyRounds {
+				return Urgent
+			}
+			lane = Watched
+		}
+	}
+	return lane
+}
+
+// rangeSet is some keys, each with a need. The zero value is empty.
+type rangeSet struct {
+	needs  *keymap.Map[need]
+	ranges int
+}
+
+func (r *rangeSet) isEmpty() bool { return r.ranges == 0 }
+
+// add raises the keys' need. The set must not be copied afterwards.
+func (r *rangeSet) add(keys region.Range, least need) {
+	if r.needs == nil {
+		r.needs = keymap.New(none, func(n need, delta int) {
+			if n != none {
+				r.ranges += delta
+			}
+		})
+	}
+	r.needs.Update(keys, func(n need) need { return max(n, least) })
+}
+
+func (r *rangeSet) remove(keys region.Range) {
+	if !r.isEmpty() {
+		r.needs.Set(keys, none)
+	}
+}
