@@ -85,7 +85,8 @@ func nextScan(s *Stream) (scan *Scan) {
 
 // attach answers a store's scans until it has no more.
 func (c *cluster) attach(s *Stream, owns []region.Range) {
-	for c.answer(s, nextScan(s), owns) && s.source.deferrals.Load() == 0 {
+	for more := true; more; {
+		more = c.answer(s, nextScan(s), owns) && s.source.deferrals.Load() == 0
 	}
 }
 

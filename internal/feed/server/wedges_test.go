@@ -36,6 +36,13 @@ func (s severable) WholeAfter(ctx context.Context) (region.Timestamp, bool, erro
 	return s.Client.WholeAfter(ctx)
 }
 
+func (s severable) Retention(ctx context.Context) (region.Timestamp, time.Duration, error) {
+	if s.severed.Load() {
+		return 0, 0, errSevered
+	}
+	return s.Client.Retention(ctx)
+}
+
 func (s severable) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
 	if s.severed.Load() {
 		return client.Page{}, errSevered
