@@ -29,6 +29,8 @@ type link struct {
 	alive wake.Signal
 	// wakes counts those that each lane has yet to answer. A goroutine serves it while there are any.
 	wakes [frontier.Lanes]atomic.Int32
+	// costly says that the last batch took longer than worthWaking.
+	costly atomic.Bool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
@@ -108,14 +110,6 @@ func (l *link) follow(ctx context.Context) (heard, needed bool, err error) {
 	l.path = nil
 	l.stream.Disconnect()
 	return p.heard, l.stream.Needed(), cmp.Or(p.refused, err)
-}
-
-func (l *link) apply(batch *storewire.Batch) {
-	if p := l.path; p.refused == nil {
-		if p.heard, p.refused = true, l.stream.Apply(batch); p.refused != nil {
-			p.end()
-		}
-	}
 }
 
 // wake has a lane served. Its goroutine waits for a turn before it takes the lock, so live events never do.

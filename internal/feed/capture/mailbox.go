@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"quarry.example/quarry/internal/feed/storewire"
 )
@@ -11,7 +12,10 @@ import (
 // a batch costs in it, its events apart.
 const mailBytes, batchBytes = 256 << 10, 96
 
-// mailbox has the batches that found their store's stream in use. One goroutine brings those of many
+// worthWaking is ten times what it costs to wake another thread.
+const worthWaking = 100 * time.Microsecond
+
+// mailbox has the batches that wait for their store's stream. One goroutine brings those of many
 // stores, and must wait for none of them, so whoever has the stream applies these before letting go.
 type mailbox struct {
 	mu      sync.Mutex
@@ -25,8 +29,9 @@ func (m *mailbox) size() int {
 	return m.bytes
 }
 
+// receive applies a batch at once if that is quick. Otherwise the store's own goroutine does, beside the others'.
 func (l *link) receive(batch *storewire.Batch) {
-	if l.mu.TryLock() {
+	if !l.costly.Load() && l.mu.TryLock() {
 		l.applyMail()
 		l.apply(batch)
 		l.unlock()
@@ -39,10 +44,19 @@ func (l *link) receive(batch *storewire.Batch) {
 	l.mail.mu.Unlock()
 	if l.mail.size() > mailBytes {
 		l.mu.Lock()
-	} else if !l.mu.TryLock() {
-		return
+		l.unlock()
+	} else if l.mu.TryLock() {
+		go l.unlock()
 	}
-	l.unlock()
+}
+
+func (l *link) apply(batch *storewire.Batch) {
+	if p, began := l.path, time.Now(); p.refused == nil {
+		if p.heard, p.refused = true, l.stream.Apply(batch); p.refused != nil {
+			p.end()
+		}
+		l.costly.Store(time.Since(began) > worthWaking)
+	}
 }
 
 func (l *link) applyMail() {

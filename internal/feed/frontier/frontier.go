@@ -8,8 +8,8 @@
 // only when a scan has replayed its history from where it stood.
 //
 // The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
-// two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so is
-// Advance, and so are Start and Stop. Everything else may be called at any time.
+// two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
+// Start and Stop. Everything else may be called at any time.
 //
 // The package has no goroutine, clock or I/O. The caller gives each Stream its store's batches, serves
 // the lanes for which it is woken, and calls Advance regularly.

@@ -147,7 +147,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		s.flush()
 		s.keep(encoded)
 		z := s.frontier.lockZone(event.Key)
-		if z.pieces.At(event.Key).source == s.source.slot {
+		if z.sources[0] != stopped && s.settled() || z.pieces.At(event.Key).source == s.source.slot {
 			z.applyHold(event)
 		}
 		z.mu.Unlock()

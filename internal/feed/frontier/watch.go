@@ -29,6 +29,7 @@ func (w *Watch) Resolved() region.Timestamp { return w.resolved.get() }
 
 // watching is what Advance works with.
 type watching struct {
+	advancing sync.Mutex
 	// toggled are the watches that have begun or ended since Advance last looked.
 	toggledMu sync.Mutex
 	toggled   []*Watch
@@ -116,6 +117,8 @@ func (f *Frontier) dismiss(w *Watch) {
 // Advance brings every watch up to date, and frees what is no longer needed. It returns the lowest
 // timestamp promised for any captured key, which falls to 0 after a Start, and is 0 if there is no such key.
 func (f *Frontier) Advance() region.Timestamp {
+	f.advancing.Lock()
+	defer f.advancing.Unlock()
 	f.round.Add(1)
 	f.admitWatches()
 	f.tidy()

@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
+	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/replica/replicatest"
 	"quarry.example/quarry/server/internal/sim/keyspace"
 	"quarry.example/quarry/server/internal/sim/workload"
@@ -169,7 +170,7 @@ func (c *cluster) follow() (requireSameWrites func()) {
 	live, last := map[string]bool{}, map[string]region.Timestamp{}
 	direct := capture.NewDirect(c.client, nil)
 	c.t.Cleanup(direct.Close)
-	feed := capture.New(capture.Config{Cluster: c.client, Routes: direct, Logger: c.configs[0].Logger, OnChanges: func(encoded []byte) {
+	feed := capture.New(capture.Config{Cluster: c.client, Routes: direct, Logger: c.configs[0].Logger, Output: frontier.Output{Changes: func(encoded []byte) {
 		changes, _ := feedwire.ReadChanges(nil, encoded)
 		mu.Lock()
 		defer mu.Unlock()
@@ -179,7 +180,7 @@ func (c *cluster) follow() (requireSameWrites func()) {
 			}
 			live[show(&change)], last[string(change.Key)] = true, max(change.Timestamp, last[string(change.Key)])
 		}
-	}})
+	}}})
 	feed.Start(region.Range{}, after)
 	advance := func() region.Timestamp {
 		now := feed.Advance()
