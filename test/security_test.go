@@ -203,7 +203,7 @@ func TestEveryDiallerChecksWhomItReached(t *testing.T) {
 	// The first holds the certificate of store 1, and a gateway may report for any store.
 	notStores := []*wrongServer{c.wrongServer(anywhere, security.Store), c.wrongServer(anywhere, security.Gateway)}
 	for i, s := range notStores {
-		require.NoError(t, c.Client.RegisterStore(ctx, client.Store{ID: uint64(2 + i), Address: s.address}))
+		c.registered(client.Store{ID: uint64(2 + i), Address: s.address})
 	}
 	notPeer := c.wrongServer(anywhere, security.Subscriber)
 	require.NoError(t, c.Client.RegisterFeedServer(ctx, notPeer.address))

@@ -74,7 +74,7 @@ func (f *fixture) commands() (calls []call) {
 		{"stores/50", "stores", `\n1 `, min(f.stores, 50)},
 		{"stores/all", "stores --limit 0", `\n1 `, f.stores},
 		{"rebalance/plan", "rebalance", "The plan is", 1},
-		{"rebalance/drain", "rebalance --drain 1", fmt.Sprintf("The plan is %s moves", thousands(len(slices.Collect(f.keys.LedBy(1))))), 1},
+		{"rebalance/drain", "rebalance --drain 1", fmt.Sprintf("The plan is %s moves", thousands(f.held)), 1},
 		{"put/small", "put k v", "^Committed", 1},
 		{"put/100000", "put k " + strings.Repeat("v", 100_000), "^Committed", 1},
 		{"delete", "delete gone", "^Committed", 1},

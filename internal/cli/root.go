@@ -49,7 +49,9 @@ type commands struct {
 
 	Status     statusCmd     `cmd:"" group:"operate" help:"Show the servers, who leads, and what is wrong."`
 	Member     memberCmd     `cmd:"" group:"operate" help:"Add, remove or replace a replica, or move the leadership."`
-	Rebalance  rebalanceCmd  `cmd:"" group:"operate" help:"Plan the moves that even out the stores or drain one, and carry them out."`
+	Store      storeCmd      `cmd:"" group:"operate" help:"Label, drain or remove a store."`
+	Order      orderCmd      `cmd:"" group:"operate" help:"Tell stores to split, merge or move a region, or list what they have been told."`
+	Rebalance  rebalanceCmd  `cmd:"" group:"operate" help:"Plan the moves that repair, drain and even out the stores, and carry them out."`
 	ResetRange resetRangeCmd `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
 	Backup     backupCmd     `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
 	Restore    restoreCmd    `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`

@@ -3,7 +3,11 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"log/slog"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,6 +44,10 @@ func unevenStores(t *testing.T) (c *client.Client, quarry func(args ...string) (
 	for _, h := range hosts {
 		require.NoError(t, h.ReportAll(t.Context()))
 	}
+	require.Eventually(t, func() bool {
+		stores, err := c.Stores(t.Context())
+		return err == nil && !slices.ContainsFunc(stores, func(s client.Store) bool { return !s.TakesOrders })
+	}, time.Minute, 10*time.Millisecond)
 	return c, func(args ...string) (int, string, string) {
 		var stdout, stderr bytes.Buffer
 		code := Run(t.Context(), append(args, "--endpoints", cluster.Endpoints[0]), &stdout, &stderr)
@@ -67,45 +75,90 @@ func TestPutAndDeleteCommitInOrder(t *testing.T) {
 
 func TestRebalanceEvensOutAndDrains(t *testing.T) {
 	c, quarry := unevenStores(t)
-	reaches := func(good func(total region.StoreTotal, mean float64) bool) func() bool {
-		return func() bool {
-			size, sizeErr := c.Size(t.Context(), region.Range{})
-			totals, _, err := c.StoreTotals(t.Context())
-			for _, total := range totals {
-				if !good(total, float64(size.Bytes)/6) {
-					return false
-				}
-			}
-			return err == nil && sizeErr == nil
-		}
+	succeeds := func(args ...string) string {
+		code, stdout, stderr := quarry(args...)
+		require.Zero(t, code, stderr)
+		return stdout
 	}
-	even := reaches(func(total region.StoreTotal, mean float64) bool {
-		return float64(total.LeaderBytes) >= 0.95*mean && float64(total.LeaderBytes) <= 1.05*mean
-	})
+	all := func(good func(total region.StoreTotal, mean float64) bool) bool {
+		size, sizeErr := c.Size(t.Context(), region.Range{})
+		totals, _, err := c.StoreTotals(t.Context())
+		require.NoError(t, errors.Join(sizeErr, err))
+		return !slices.ContainsFunc(totals, func(total region.StoreTotal) bool { return !good(total, float64(size.Bytes)/6) })
+	}
+	even := func(total region.StoreTotal, mean float64) bool {
+		return math.Abs(float64(total.LeaderBytes)/mean-1) <= 0.05 && math.Abs(float64(total.PeerBytes)/mean/3-1) <= 0.05
+	}
+	apply := []string{"rebalance", "--apply", "--rate", "5000", "--merge-below", "0"}
 
-	code, stdout, stderr := quarry("rebalance")
-	require.Zero(t, code, stderr)
-	require.Contains(t, stdout, "Nothing has been moved")
-	require.False(t, even())
-
-	code, _, stderr = quarry("rebalance", "--apply", "--rate", "5000")
+	require.Contains(t, succeeds("rebalance"), "Nothing has been moved")
+	require.False(t, all(even))
+	code, _, stderr := quarry(apply...)
 	require.Zero(t, code, stderr)
 	require.Contains(t, stderr, "100%")
-	require.Eventually(t, even, time.Minute, time.Millisecond)
+	require.True(t, all(even))
+	require.Contains(t, succeeds(apply...), "There is nothing to move")
 
-	code, _, stderr = quarry("rebalance", "--drain", "2,3", "--apply", "--rate", "5000")
-	require.Zero(t, code, stderr)
-	require.Eventually(t, reaches(func(total region.StoreTotal, _ float64) bool {
-		return (total.Store == 2 || total.Store == 3) == (total.LeaderRegions == 0)
-	}), time.Minute, time.Millisecond)
+	succeeds("store", "drain", "2")
+	succeeds(append(apply, "--drain", "2,3")...)
+	require.True(t, all(func(total region.StoreTotal, _ float64) bool {
+		return (total.Store == 2 || total.Store == 3) == (total.PeerRegions == 0)
+	}))
+	succeeds("store", "remove", "2")
+	succeeds("store", "label", "3", "zone=a", "rack=b,c")
+	require.Regexp(t, `(?s)\n1 .*\n3 .*rack=b,c .*zone=a`, succeeds("stores"))
+	require.NotContains(t, succeeds("stores"), "\n2 ")
+	succeeds("store", "drain", "3")
+	succeeds("store", "drain", "4")
 
-	for cause, args := range map[string][]string{
-		"store 7 is not registered": {"--drain", "7"},
-		"no store is left":          {"--drain", "1,2,3,4,5,6"},
-		"--rate must be above 0":    {"--rate", "0"},
+	for cause, line := range map[string]string{
+		"store 7 is not registered": "rebalance --drain 7",
+		"no store is left":          "rebalance --drain 1,3,4,5,6",
+		"--rate must be above 0":    "rebalance --rate 0",
+		"is not a size":             "rebalance --split-above large",
+		"only 2 other stores":       "store drain 5",
+		"is not down, and holds":    "store remove 4",
+		"has been removed":          "store drain 2",
+		"is not NAME=VALUE":         "store label 1 zone",
 	} {
-		code, _, stderr = quarry(append([]string{"rebalance"}, args...)...)
+		code, _, stderr = quarry(strings.Fields(line)...)
 		require.NotZero(t, code)
 		require.Contains(t, stderr, cause)
 	}
+}
+
+func TestOrdersByHand(t *testing.T) {
+	c, quarry := unevenStores(t)
+	order := func(key string, verb string, args ...any) region.Span {
+		span, err := c.Locate(t.Context(), []byte(key))
+		require.NoError(t, err)
+		code, stdout, stderr := quarry(strings.Fields(fmt.Sprintln(append([]any{"order", verb, span.ID, "--timeout=1m"}, args...)...))...)
+		require.Zero(t, code, stderr)
+		require.Contains(t, stdout, "is done")
+		span, err = c.Locate(t.Context(), []byte(key))
+		require.NoError(t, err)
+		return span
+	}
+	outsider := func(r region.Span) uint64 {
+		return slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6}, func(id uint64) bool { return slices.Contains(r.Peers, id) })[0]
+	}
+	middle := order("key2", "split", "key3", "key2")
+	require.Equal(t, region.Range{Start: []byte("key2"), End: []byte("key3")}, middle.Range)
+	to := outsider(middle)
+	moved := order("key2", "move", middle.Leader, to)
+	require.Equal(t, to, moved.Leader)
+	require.NotContains(t, moved.Peers, middle.Leader)
+	require.Len(t, order("key2", "add-peer", outsider(moved)).Peers, 4)
+	require.Equal(t, outsider(moved), order("key2", "transfer", outsider(moved)).Leader)
+	require.Len(t, order("key2", "remove-peer", to).Peers, 3)
+	right, err := c.Locate(t.Context(), []byte("key3"))
+	require.NoError(t, err)
+	require.Equal(t, right.Range.End, order("key2", "merge", right.ID).Range.End)
+
+	_, stdout, _ := quarry("order", "list", "--ended")
+	require.Equal(t, 6, strings.Count(stdout, "done"), stdout)
+	_, stdout, _ = quarry("rebalance", "--why", fmt.Sprint(right.ID))
+	require.Regexp(t, "stays: nothing is wrong|is in the plan", stdout)
+	_, _, stderr := quarry("order", "cancel", "1")
+	require.Contains(t, stderr, "no pending order 1")
 }

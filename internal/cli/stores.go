@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,11 +49,12 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 	for _, total := range totals {
 		totalOf[total.Store] = total
 	}
-	const header = "STORE\tSTATE\tADDRESS\tLEADS\tLED SIZE\tHOLDS\tHELD SIZE\tHEARD\tLABELS"
+	const header = "STORE\tSTATE\tADDRESS\tLEADS\tLED SIZE\tHOLDS\tHELD SIZE\tFREE\tHEARD\tLABELS"
 	return printRows(env, header, stores, func(s *client.Store) any {
 		t := totalOf[s.ID]
 		return map[string]any{
-			"id": jsonID(s.ID), "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(), "unowned": s.Unowned,
+			"id": jsonID(s.ID), "address": s.Address, "labels": s.Labels, "heard": s.Heard.UTC(), "state": describeState(s),
+			"capacity_bytes": s.Capacity, "available_bytes": s.Available, "takes_orders": s.TakesOrders,
 			"leader_regions": t.LeaderRegions, "leader_bytes": t.LeaderBytes, "leader_keys": t.LeaderKeys,
 			"peer_regions": t.PeerRegions, "peer_bytes": t.PeerBytes,
 		}
@@ -61,15 +63,22 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 		for _, name := range slices.Sorted(maps.Keys(s.Labels)) {
 			labels = append(labels, text(name)+"="+text(s.Labels[name]))
 		}
-		t := totalOf[s.ID]
-		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
-			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), ago(s.Heard), strings.Join(labels, " "))
+		t, free := totalOf[s.ID], "-"
+		if s.Capacity > 0 {
+			free = humanize.IBytes(s.Available)
+		}
+		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, describeState(s), text(s.Address), count(t.LeaderRegions), humanize.IBytes(t.LeaderBytes),
+			count(t.PeerRegions), humanize.IBytes(t.PeerBytes), free, ago(s.Heard), strings.Join(labels, " "))
 	})
 }
 
 func describeState(s *client.Store) string {
-	if s.Unowned {
-		return "unowned"
+	var words []string
+	for word, applies := range map[string]bool{"down": s.Down, "draining": s.Draining, "unowned": s.Unowned} {
+		if applies {
+			words = append(words, word)
+		}
 	}
-	return "up"
+	slices.Sort(words)
+	return cmp.Or(strings.Join(words, ","), "up")
 }

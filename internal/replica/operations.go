@@ -39,7 +39,7 @@ const readBytes = 4 * region.MaxKeyBytes
 func (s *Server) listOperations() []operation {
 	const longest, command = region.MaxMessageBytes, framedserver.LargeBytes
 	maps, feeds, cluster, repair := mapService{Server: s}, feedRegistryService{s}, clusterService{s}, repairService{s}
-	stores := storeService{s}
+	stores := newStoreService(s)
 	return []operation{
 		{method: pb.MapService_Report_FullMethodName, frame: wire.OpReport, maxBytes: longest, writes: true, stream: maps.reportStream},
 		{method: pb.MapService_RegisterStore_FullMethodName, maxBytes: command, writes: true, call: call(maps.RegisterStore)},
@@ -65,6 +65,12 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.GetRetention)},
 
 		{method: pb.StoreService_SetStoreLabels_FullMethodName, maxBytes: command, call: call(stores.SetStoreLabels)},
+		{method: pb.StoreService_ReportStore_FullMethodName, maxBytes: command, writes: true, call: call(stores.ReportStore)},
+		{method: pb.StoreService_DrainStore_FullMethodName, maxBytes: command, call: call(stores.DrainStore)},
+		{method: pb.StoreService_RemoveStore_FullMethodName, maxBytes: command, call: call(stores.RemoveStore)},
+		{method: pb.StoreService_AddOrders_FullMethodName, maxBytes: command, call: call(stores.AddOrders)},
+		{method: pb.StoreService_CancelOrder_FullMethodName, maxBytes: command, call: call(stores.CancelOrder)},
+		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
 
 		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
 

@@ -5,16 +5,82 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/storelife"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
-// storeService holds the operations on registered stores.
-type storeService struct{ *Server }
+const ordersPerPage = 1024
+
+// storeService holds the operations on registered stores and their orders.
+type storeService struct {
+	*Server
+	// checking lets one drain or removal be checked at a time, since each changes whether the next is possible.
+	checking chan struct{}
+}
+
+func newStoreService(s *Server) storeService { return storeService{s, make(chan struct{}, 1)} }
 
 func (s storeService) SetStoreLabels(ctx context.Context, request *quarryv1.SetStoreLabelsRequest) (*quarryv1.SetStoreLabelsResponse, error) {
 	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
 		return nil, err
 	}
 	return writing.WriteMessage(ctx, s.writes, state.SetStoreLabels, request, new(quarryv1.SetStoreLabelsResponse))
+}
+
+func (s storeService) ReportStore(ctx context.Context, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
+	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
+		return nil, err
+	}
+	return writing.WriteMessage(ctx, s.writes, state.ReportStore, request, new(quarryv1.ReportStoreResponse))
+}
+
+func (s storeService) DrainStore(ctx context.Context, request *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error) {
+	s.checking <- struct{}{}
+	defer func() { <-s.checking }()
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if !request.GetCancel() {
+		if err := storelife.CheckDrain(ctx, s.state, request.GetStore()); err != nil {
+			return nil, err
+		}
+	}
+	return writing.WriteMessage(ctx, s.writes, state.DrainStore, request, new(quarryv1.DrainStoreResponse))
+}
+
+func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
+	s.checking <- struct{}{}
+	defer func() { <-s.checking }()
+	if err := s.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	if err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys()); err != nil {
+		return nil, err
+	}
+	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
+}
+
+// catchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.
+func (s storeService) catchUp(ctx context.Context) error {
+	_, err := s.AddOrders(ctx, new(quarryv1.AddOrdersRequest))
+	return err
+}
+
+func (s storeService) AddOrders(ctx context.Context, request *quarryv1.AddOrdersRequest) (*quarryv1.AddOrdersResponse, error) {
+	return writing.WriteMessage(ctx, s.writes, state.AddOrders, request, new(quarryv1.AddOrdersResponse))
+}
+
+func (s storeService) CancelOrder(ctx context.Context, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
+	return writing.WriteMessage(ctx, s.writes, state.CancelOrder, request, new(quarryv1.CancelOrderResponse))
+}
+
+func (s storeService) ListOrders(request *quarryv1.ListOrdersRequest) *quarryv1.ListOrdersResponse {
+	list := s.state.Orders
+	if request.GetEnded() {
+		list = s.state.EndedOrders
+	}
+	page, more := reading.TrimPage(list(request.GetAfter(), ordersPerPage))
+	return &quarryv1.ListOrdersResponse{Orders: page, More: more}
 }

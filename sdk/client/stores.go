@@ -31,12 +31,23 @@ type Store struct {
 	Unowned bool
 	// Position is set in answers. It changes with the store's address, labels or process.
 	Position uint64
+
+	// The rest is set in answers too. A planner empties a store that is Draining. Only a map watch is told of one that is Removed.
+	Draining, Removed bool
+	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
+	Silent time.Duration
+	Down   bool
+	// These are what it last said through RunStore. Capacity is 0 if that is unknown.
+	Capacity, Available uint64
+	TakesOrders         bool
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
-		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(),
+		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
+		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
+		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
 	}
 }
 
@@ -83,6 +94,38 @@ func (c *Client) SetStoreLabels(ctx context.Context, store uint64, labels map[st
 	return err
 }
 
+// DrainStore marks a store as one that a planner is to empty. It is ErrInvalid, with the reason, if that could not finish.
+func (c *Client) DrainStore(ctx context.Context, store uint64) error {
+	return c.drainStore(ctx, &quarryv1.DrainStoreRequest{Store: store})
+}
+
+// CancelDrain lets a store take regions again.
+func (c *Client) CancelDrain(ctx context.Context, store uint64) error {
+	return c.drainStore(ctx, &quarryv1.DrainStoreRequest{Store: store, Cancel: true})
+}
+
+func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreRequest) error {
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.DrainStore, request)
+	return err
+}
+
+// RemoveStore removes for good a store that has been drained, or one that is down and has the last copy of no region.
+// Its ID cannot be used again.
+func (c *Client) RemoveStore(ctx context.Context, store uint64) error {
+	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store})
+}
+
+// GiveUpStore is RemoveStore that accepts the loss of the regions of which the store has the last copy. A
+// planner then makes them anew, empty, and feeds go on.
+func (c *Client) GiveUpStore(ctx context.Context, store uint64) error {
+	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store, GiveUpKeys: true})
+}
+
+func (c *Client) removeStore(ctx context.Context, request *quarryv1.RemoveStoreRequest) error {
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.RemoveStore, request)
+	return err
+}
+
 // anonymousTimestamp is Timestamp for the client's own needs. It claims no store, and is never fenced.
 func (c *Client) anonymousTimestamp(ctx context.Context) (region.Timestamp, error) {
 	if c.timestamps.session.Load() == 0 {
@@ -115,7 +158,7 @@ func (c *Client) confirmStores(ctx context.Context) error {
 	return nil
 }
 
-// Stores returns every registered store, in order of ID.
+// Stores returns every store that is registered and not removed, in order of ID.
 func (c *Client) Stores(ctx context.Context) ([]Store, error) {
 	var stores []Store
 	for request := new(quarryv1.ListStoresRequest); ; request.After = stores[len(stores)-1].ID {

@@ -1,52 +1,235 @@
 package rebalance
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"sync/atomic"
+	"maps"
+	"slices"
+	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 )
 
-// maxUnderWay is the most moves that are carried out at once.
-const maxUnderWay = 64
+const (
+	// round is the time between two looks at the pending orders.
+	round = 200 * time.Millisecond
+	// maxPending leaves some of the cluster's orders to others, and ordersPerCall keeps each log entry short.
+	maxPending, ordersPerCall = 3072, 128
+	// lookAhead is how many moves a round may pass over because their stores are busy.
+	lookAhead = 1 << 15
+)
 
-// Outcome counts the moves of a plan that have been tried.
-type Outcome struct {
-	Moved, MovedBytes uint64
-	// Skipped counts the regions that had split or merged since the plan was made.
-	Skipped uint64
+// Limits slow a plan down.
+type Limits struct {
+	// StoreBytes is the most that one store may be sending or receiving. A larger region goes alone.
+	StoreBytes uint64
+	// PerSecond is the most orders that are added in a second.
+	PerSecond float64
 }
 
-// Apply calls move for each of moves, at most perSecond times a second and several at once. A move
-// that returns client.ErrNotFound is skipped, and any other error ends the work.
-func Apply(ctx context.Context, moves []Move, perSecond float64, move func(context.Context, *Move) error) (Outcome, error) {
-	var moved, movedBytes, skipped atomic.Uint64
-	limiter := rate.NewLimiter(rate.Limit(perSecond), 1)
-	underWay, ctx := errgroup.WithContext(ctx)
-	underWay.SetLimit(maxUnderWay)
-	for i := range moves {
-		if err := limiter.Wait(ctx); err != nil {
-			underWay.Go(func() error { return err })
-			break
-		}
-		underWay.Go(func() error {
-			switch err := move(ctx, &moves[i]); {
-			case errors.Is(err, client.ErrNotFound):
-				skipped.Add(1)
-			case err != nil:
-				return fmt.Errorf("move region %d to store %d: %w", moves[i].Region, moves[i].To, err)
-			default:
-				moved.Add(1)
-				movedBytes.Add(moves[i].Bytes)
-			}
-			return nil
-		})
+// Outcome counts what has become of a plan's moves.
+type Outcome struct {
+	// MovedBytes counts each region once for each peer that it gained.
+	Moved, MovedBytes uint64
+	// Skipped counts the regions that changed before their move ended, and Declined the moves that were refused.
+	Skipped, Declined uint64
+	// Cause is that of the last one refused.
+	Cause string
+	// Left counts those that had not ended when a store came, went or was marked. The next plan allows for that.
+	Left uint64
+}
+
+type applier struct {
+	client *client.Client
+	limits Limits
+	pace   *rate.Limiter
+	queue  []*Move
+	// ours has the bytes that each pending order of this plan copies. ended is the last end that has been seen.
+	ours  map[uint64]uint64
+	ended uint64
+	Outcome
+}
+
+func newApplier(c *client.Client, plan *Plan, limits Limits) *applier {
+	a := &applier{
+		client: c, limits: limits, ours: map[uint64]uint64{},
+		pace: rate.NewLimiter(rate.Limit(limits.PerSecond), int(min(limits.PerSecond*round.Seconds(), maxPending))+1),
 	}
-	err := underWay.Wait()
-	return Outcome{Moved: moved.Load(), MovedBytes: movedBytes.Load(), Skipped: skipped.Load()}, err
+	for i := range plan.Moves {
+		a.queue = append(a.queue, &plan.Moves[i])
+	}
+	return a
+}
+
+// Apply carries a plan out, and calls progress after each round. The orders that it has added go on if it fails.
+func Apply(ctx context.Context, c *client.Client, plan *Plan, limits Limits, progress func(Outcome)) (Outcome, error) {
+	a := newApplier(c, plan, limits)
+	for _, id := range plan.Stuck {
+		if err := c.CancelOrder(ctx, id); err != nil && !errors.Is(err, client.ErrNotFound) {
+			return a.Outcome, err
+		}
+	}
+	for rounds := time.Tick(round); len(a.queue)+len(a.ours) > 0; {
+		stores, err := c.Stores(ctx)
+		if err != nil || !plan.Fits(stores) {
+			a.Left = uint64(len(a.queue) + len(a.ours))
+			return a.Outcome, err
+		}
+		if err := a.step(ctx); err != nil {
+			return a.Outcome, err
+		}
+		progress(a.Outcome)
+		select {
+		case <-rounds:
+		case <-ctx.Done():
+			return a.Outcome, context.Cause(ctx)
+		}
+	}
+	return a.Outcome, nil
+}
+
+// Fits says whether the stores are as they were when the plan was made.
+func (p *Plan) Fits(stores []client.Store) bool {
+	return slices.EqualFunc(p.Stores, stores, func(a Store, b client.Store) bool {
+		return a.ID == b.ID && a.TakesOrders == b.TakesOrders && (a.Down == b.Down || !a.TakesOrders) && a.Draining == b.Draining && maps.Equal(a.Labels, b.Labels)
+	})
+}
+
+func (a *applier) step(ctx context.Context) error {
+	pending, err := a.client.Orders(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.noteEnded(ctx, pending); err != nil {
+		return err
+	}
+	busy := traffic{}
+	for i := range pending {
+		o := &pending[i]
+		for _, s := range o.Steps[o.Index:] {
+			if s.Kind == client.AddPeer {
+				busy.add(o.Store, s.Store, o.Region.Bytes)
+			}
+		}
+	}
+	for moves := range slices.Chunk(a.choose(busy, maxPending-len(pending)), ordersPerCall) {
+		if err := a.order(ctx, moves); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteEnded counts the orders that are no longer pending.
+func (a *applier) noteEnded(ctx context.Context, pending []client.Order) error {
+	ended, err := a.client.EndedOrders(ctx, a.ended)
+	if err != nil {
+		return err
+	}
+	for _, o := range ended {
+		a.ended = o.EndNumber
+		switch bytes, ours := a.ours[o.ID]; {
+		case !ours:
+		case o.Outcome == client.OrderDone:
+			a.Moved, a.MovedBytes = a.Moved+1, a.MovedBytes+bytes
+		case o.Outcome == client.OrderDeclined:
+			a.Declined, a.Cause = a.Declined+1, o.Detail
+		default:
+			a.Skipped++
+		}
+		delete(a.ours, o.ID)
+	}
+	// The cluster keeps only so many that have ended.
+	maps.DeleteFunc(a.ours, func(id, _ uint64) bool {
+		_, found := slices.BinarySearchFunc(pending, id, func(o client.Order, id uint64) int { return cmp.Compare(o.ID, id) })
+		if !found {
+			a.Skipped++
+		}
+		return !found
+	})
+	return nil
+}
+
+// traffic is the bytes that each store is sending or receiving.
+type traffic map[uint64]uint64
+
+func (t traffic) add(from, to, bytes uint64) {
+	t[from] += bytes
+	t[to] += bytes
+}
+
+// choose takes up to most moves off the queue, whose stores have room for them.
+func (a *applier) choose(busy traffic, most int) (chosen []*Move) {
+	most = min(most, int(a.pace.Tokens()))
+	var waiting []*Move
+	for len(a.queue) > 0 && len(chosen) < most && len(waiting) < lookAhead {
+		m := a.queue[0]
+		a.queue = a.queue[1:]
+		full := func(store uint64) bool { return busy[store] > 0 && busy[store]+m.Bytes > a.limits.StoreBytes }
+		if len(m.joining) > 0 && (full(m.sender) || slices.ContainsFunc(m.joining, full)) {
+			waiting = append(waiting, m)
+			continue
+		}
+		for _, store := range m.joining {
+			busy.add(m.sender, store, m.Bytes)
+		}
+		chosen = append(chosen, m)
+	}
+	a.queue = append(waiting, a.queue...)
+	a.pace.AllowN(time.Now(), len(chosen))
+	return chosen
+}
+
+// order adds the orders for moves whose regions are still as the plan saw them.
+func (a *applier) order(ctx context.Context, moves []*Move) error {
+	var queries []region.Query
+	for _, m := range moves {
+		queries = append(queries, region.Query{By: region.ByID, ID: m.Region}, region.Query{By: region.ByID, ID: cmp.Or(m.Other, m.Region)})
+	}
+	spans, err := a.client.Lookup(ctx, queries)
+	if err != nil {
+		return err
+	}
+	var orders []client.Order
+	var ordered []*Move
+	for i, m := range moves {
+		if o := m.order(&spans[2*i].Region, &spans[2*i+1].Region); o.Region.Epoch == m.epoch && len(o.Steps) > 0 {
+			orders, ordered = append(orders, o), append(ordered, m)
+		} else {
+			a.Skipped++
+		}
+	}
+	added, err := a.client.AddOrders(ctx, orders)
+	for i, answer := range added {
+		switch m := ordered[i]; {
+		case answer.Err == nil:
+			a.ours[answer.ID] = m.Bytes * uint64(len(m.joining))
+		case errors.Is(answer.Err, client.ErrOverloaded):
+			a.queue = append(a.queue, m)
+		case errors.Is(answer.Err, client.ErrNotFound), m.Purpose == Merge:
+			a.Skipped++
+		default:
+			a.Declined, a.Cause = a.Declined+1, answer.Err.Error()
+		}
+	}
+	return err
+}
+
+func (m *Move) order(r, other *region.Region) client.Order {
+	o := client.Order{Region: *r}
+	switch m.Purpose {
+	case Recreate:
+		o.Steps = []client.Step{{Kind: client.Recreate, Store: m.Leader}}
+	case Split:
+		o.Steps = []client.Step{{Kind: client.Split}}
+	case Merge:
+		o.Other, o.Steps = *other, append(client.MoveSteps(r, m.Peers, m.Leader), client.Step{Kind: client.Merge})
+	default:
+		o.Steps = client.MoveSteps(r, m.Peers, m.Leader)
+	}
+	return o
 }

@@ -3,94 +3,316 @@ package rebalance
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
-// planner is shown regions one by one, and picks those to move. It keeps only its picks, so its
-// memory does not grow with the map.
+// condition is what the planner may do with a store.
+type condition uint8
+
+const (
+	// working stores take and give up regions.
+	working condition = iota
+	// fixed stores take no orders, and resting ones are down. Both keep what they have.
+	fixed
+	resting
+	// draining and lost stores are to hold nothing.
+	draining
+	lost
+)
+
+// load is a store as the plan so far would leave it.
+type load struct {
+	condition condition
+	// obeys says that orders can be sent to it now.
+	obeys bool
+	// zone numbers its value of the label to spread over. Each store without one has a zone to itself.
+	zone      int32
+	held, led int64
+	// room is what it may hold at most.
+	room int64
+}
+
+func (s *load) leaving() bool { return s.condition >= draining }
+
+// change is a region as the plan so far would leave it.
+type change struct {
+	index   int
+	purpose Purpose
+	peers   []place
+	leader  place
+	other   uint64
+}
+
 type planner struct {
-	options *Options
-	byID    map[uint64]*Store
-	// takers holds the stores that may take regions, the lightest first.
-	takers []*Store
-	mean   float64
-	// allowed is the share of its surplus that a store may have given up by now.
-	allowed float64
-	moves   []Move
-	moved   map[uint64]bool
+	*layout
+	Options
+	loads []load
+	// lightest has the working stores, in order of the bytes that they hold.
+	lightest []place
+	// zones is how many the working stores are in.
+	zones int
+	// holding says that repairs are held back.
+	holding bool
+	changes []change
 	cut     bool
 }
 
-func newPlanner(stores []Store, options *Options) (*planner, error) {
-	p := &planner{options: options, byID: map[uint64]*Store{}, moved: map[uint64]bool{}, allowed: 1}
-	for i := range stores {
-		s := &stores[i]
-		p.byID[s.ID] = s
-		if !s.Silent && !s.Draining {
-			p.takers = append(p.takers, s)
-			p.mean += float64(s.Before)
+func (l *layout) plan(options Options) (*Plan, error) {
+	p := &planner{layout: l, Options: options, loads: make([]load, len(l.ids))}
+	if err := p.judgeStores(); err != nil {
+		return nil, err
+	}
+	plan := &Plan{Regions: uint64(len(l.regions)), layout: l}
+	for i := range l.regions {
+		r := &l.regions[i]
+		p.count(l.peersOf(r), r.leader, int64(r.bytes))
+		plan.Bytes += r.bytes
+	}
+	for i, s := range l.stores {
+		plan.Stores = append(plan.Stores, Store{Store: s, Held: uint64(p.loads[i].held), Led: uint64(p.loads[i].led)})
+		if p.loads[i].room = math.MaxInt64; s.Capacity > 0 {
+			p.loads[i].room = p.loads[i].held + int64(min(s.Available, 1<<62)) - int64(s.Capacity/region.SpareShare)
 		}
 	}
-	if len(p.takers) == 0 {
-		return nil, errors.New("no store is left to take regions: all are silent or being drained")
+	plan.Stuck = p.countOrders()
+	p.Peers = cmp.Or(p.Peers, p.usualPeers())
+	slices.SortFunc(p.lightest, p.compareHeld)
+
+	p.placeAll()
+	if len(p.Drain) == 0 {
+		p.evenBytes()
+		p.evenLeaders()
+		p.reshape()
 	}
-	p.mean /= float64(len(p.takers))
-	slices.SortFunc(p.takers, lighter)
-	return p, nil
+	p.describe(plan)
+	return plan, nil
 }
 
-func lighter(a, b *Store) int {
-	return cmp.Or(cmp.Compare(a.After, b.After), cmp.Compare(a.ID, b.ID))
+// usualPeers returns how many peers most regions have. One that is moving may have one more.
+func (p *planner) usualPeers() int {
+	var byPeers [region.MaxPeers + 1]int
+	for i := range p.regions {
+		if r := &p.regions[i]; r.obstacle != hasOrder {
+			byPeers[r.count]++
+		}
+	}
+	return slices.Index(byPeers[:], slices.Max(byPeers[:]))
 }
 
-// finished reports whether no further region would be picked.
-func (p *planner) finished() bool {
-	slack := p.mean * p.options.Tolerance
-	even := float64(p.takers[0].After) >= p.mean-slack && float64(p.takers[len(p.takers)-1].After) <= p.mean+slack
-	return p.cut || even && len(p.options.Drain) == 0
+func (p *planner) judgeStores() error {
+	obedient, down := 0, 0
+	for _, s := range p.stores {
+		if s.TakesOrders {
+			obedient++
+		}
+		if s.TakesOrders && s.Down {
+			down++
+		}
+	}
+	p.holding = down > 1 && float64(down) > p.MaxLost*float64(obedient)
+	zones, workingZones := map[string]int32{}, map[int32]bool{}
+	for i := range p.loads {
+		s := &p.loads[i]
+		if s.zone, s.condition = int32(i), lost; i >= len(p.stores) {
+			continue
+		}
+		store := &p.stores[i]
+		if zone, labelled := store.Labels[p.Spread]; labelled {
+			s.zone = cmp.Or(zones[zone], int32(i)+1) - 1
+			zones[zone] = s.zone + 1
+		}
+		if s.condition, s.obeys = p.conditionOf(store), store.TakesOrders && !store.Down; s.condition == working {
+			p.lightest, workingZones[s.zone] = append(p.lightest, place(i)), true
+		}
+	}
+	p.zones = len(workingZones)
+	for _, id := range p.Drain {
+		if at, known := p.places[id]; !known || int(at) >= len(p.stores) {
+			return fmt.Errorf("%w: store %d is not registered", client.ErrNotFound, id)
+		}
+	}
+	if len(p.Drain) > 0 && !slices.ContainsFunc(p.loads, func(s load) bool { return !s.leaving() }) {
+		return errors.New("no store is left to take the regions")
+	}
+	return nil
 }
 
-func (p *planner) consider(r *region.Region) {
-	from := p.byID[r.Leader]
-	if from == nil || p.moved[r.ID] || p.finished() {
+func (p *planner) conditionOf(s *client.Store) condition {
+	switch {
+	// One that takes no orders need not report on itself, so its silence says nothing.
+	case s.TakesOrders && s.Down && s.Silent >= p.LostAfter && !p.holding:
+		return lost
+	case s.Draining || slices.Contains(p.Drain, s.ID):
+		return draining
+	case !s.TakesOrders:
+		return fixed
+	case s.Down:
+		return resting
+	default:
+		return working
+	}
+}
+
+func (p *planner) count(peers []place, leader place, bytes int64) {
+	p.loads[leader].led += bytes
+	for _, peer := range peers {
+		p.loads[peer].held += bytes
+	}
+}
+
+// countOrders takes the pending orders as done, and returns those that are stuck.
+func (p *planner) countOrders() (stuck []uint64) {
+	byRegion := map[uint64]*client.Order{}
+	for i := range p.orders {
+		o := &p.orders[i]
+		byRegion[o.Region.ID], byRegion[o.Other.ID] = o, o
+		needsDown := func(s client.Step) bool {
+			at, known := p.places[s.Store]
+			return s.Store != 0 && s.Kind != client.RemovePeer && (!known || !p.loads[at].obeys)
+		}
+		if !o.Cancelled && slices.ContainsFunc(o.Steps[o.Index:], needsDown) {
+			stuck = append(stuck, o.ID)
+		}
+	}
+	for i := 0; i < len(p.regions) && len(byRegion) > 0; i++ {
+		r := &p.regions[i]
+		if o := byRegion[r.id]; o != nil {
+			if r.obstacle = hasOrder; o.Region.ID == r.id && !o.Cancelled {
+				p.countSteps(r, o.Steps[o.Index:])
+			}
+		}
+	}
+	return stuck
+}
+
+func (p *planner) countSteps(r *entry, steps []client.Step) {
+	peers, leader := slices.Clone(p.peersOf(r)), r.leader
+	p.count(peers, leader, -int64(r.bytes))
+	for _, s := range steps {
+		switch at, known := p.places[s.Store]; {
+		case !known:
+		case s.Kind == client.TransferLeader:
+			leader = at
+		case s.Kind == client.RemovePeer:
+			peers = without(peers, at)
+		default:
+			peers = append(without(peers, at), at)
+		}
+	}
+	p.count(peers, leader, int64(r.bytes))
+}
+
+func without(peers []place, peer place) []place {
+	return slices.DeleteFunc(peers, func(other place) bool { return other == peer })
+}
+
+// now returns a region's peers and leader as the plan so far would leave them.
+func (p *planner) now(r *entry) (peers []place, leader place) {
+	if r.change == 0 {
+		return p.peersOf(r), r.leader
+	}
+	return p.changes[r.change-1].peers, p.changes[r.change-1].leader
+}
+
+// set plans that a region gets peers, which are copied, and a leader. It returns nil if the plan is full.
+func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *change {
+	r := &p.regions[index]
+	old, oldLeader := p.now(r)
+	if r.change == 0 {
+		if len(p.changes) == p.MaxMoves {
+			p.cut, r.obstacle = true, planFull
+			return nil
+		}
+		p.changes = append(p.changes, change{index: index, purpose: purpose})
+		r.change = uint32(len(p.changes))
+	}
+	bytes := int64(r.bytes)
+	for _, peer := range old {
+		if !slices.Contains(peers, peer) {
+			p.shift(peer, -bytes)
+		}
+	}
+	for _, peer := range peers {
+		if !slices.Contains(old, peer) {
+			p.shift(peer, bytes)
+		}
+	}
+	p.loads[oldLeader].led -= bytes
+	p.loads[leader].led += bytes
+	c := &p.changes[r.change-1]
+	c.peers, c.leader = append(c.peers[:0], peers...), leader
+	return c
+}
+
+func (p *planner) compareHeld(a, b place) int {
+	if order := cmp.Compare(p.loads[a].held, p.loads[b].held); order != 0 {
+		return order
+	}
+	return cmp.Compare(a, b)
+}
+
+// shift adds to what a store holds, and keeps lightest in order.
+func (p *planner) shift(store place, bytes int64) {
+	if p.loads[store].condition != working {
+		p.loads[store].held += bytes
 		return
 	}
-	// A store that has no copy of the region is preferred, so that the leader's copy goes too.
-	at := slices.IndexFunc(p.takers, func(s *Store) bool { return !slices.Contains(r.Peers, s.ID) })
-	if !from.Draining || at < 0 {
-		at = 0
-	}
-	to := p.takers[at]
-	if !from.Draining && !p.evensOut(from, to, float64(r.Bytes)) {
-		return
-	}
-	p.cut = len(p.moves) == p.options.MaxMoves
-	if p.cut {
-		return
-	}
-	p.moved[r.ID] = true
-	p.moves = append(p.moves, Move{Region: r.ID, Range: r.Range.Clone(), From: from.ID, To: to.ID, Bytes: r.Bytes})
-	p.reweigh(from, from.After-min(r.Bytes, from.After))
-	p.reweigh(to, to.After+r.Bytes)
+	at, _ := slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
+	p.lightest = slices.Delete(p.lightest, at, at+1)
+	p.loads[store].held += bytes
+	at, _ = slices.BinarySearchFunc(p.lightest, store, p.compareHeld)
+	p.lightest = slices.Insert(p.lightest, at, store)
 }
 
-// evensOut reports whether moving so many bytes brings both stores nearer the mean.
-func (p *planner) evensOut(from, to *Store, bytes float64) bool {
-	goal := float64(from.Before) - (float64(from.Before)-p.mean)*p.allowed
-	surplus, deficit := float64(from.After)-max(goal, p.mean), p.mean-float64(to.After)
-	overshoot := p.mean * p.options.Tolerance
-	room := min(surplus, deficit)
-	return len(p.options.Drain) == 0 && !from.Silent && bytes > 0 && bytes < 2*room && bytes <= room+overshoot
+func (p *planner) describe(plan *Plan) {
+	plan.Peers, plan.Cut = p.Peers, p.cut
+	for i := range plan.Stores {
+		plan.Stores[i].HeldAfter, plan.Stores[i].LedAfter = uint64(p.loads[i].held), uint64(p.loads[i].led)
+	}
+	plan.Moves = make([]Move, 0, len(p.changes))
+	ids := make([]uint64, 0, len(p.changes)*p.Peers)
+	for purpose := Recreate; purpose <= Merge; purpose++ {
+		for i := range p.changes {
+			c := &p.changes[i]
+			if c.purpose != purpose {
+				continue
+			}
+			r, first := &p.regions[c.index], len(ids)
+			// Those that join come first.
+			joining := 0
+			for _, peer := range c.peers {
+				if slices.Contains(p.peersOf(r), peer) || purpose == Recreate {
+					ids = append(ids, p.ids[peer])
+				} else {
+					ids, joining = slices.Insert(ids, first, p.ids[peer]), joining+1
+				}
+			}
+			plan.Moves = append(plan.Moves, Move{
+				Purpose: purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
+				epoch: r.epoch, sender: p.ids[r.leader], joining: ids[first : first+joining],
+				From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
+			})
+		}
+	}
+	var blocked [obstacles]Blocked
+	for i := range p.regions {
+		r := &p.regions[i]
+		blocked[r.obstacle] = Blocked{r.obstacle, blocked[r.obstacle].Regions + 1, r.id}
+	}
+	plan.Blocked = slices.DeleteFunc(blocked[1:], func(b Blocked) bool { return b.Regions == 0 })
 }
 
-func (p *planner) reweigh(s *Store, bytes uint64) {
-	at, takes := slices.BinarySearchFunc(p.takers, s, lighter)
-	s.After = bytes
-	if takes {
-		p.takers = slices.Delete(p.takers, at, at+1)
-		at, _ = slices.BinarySearchFunc(p.takers, s, lighter)
-		p.takers = slices.Insert(p.takers, at, s)
+// firstMissing returns the first of peers that others lacks, or else fallback.
+func firstMissing(peers, others []place, fallback place) place {
+	for _, peer := range peers {
+		if !slices.Contains(others, peer) {
+			return peer
+		}
 	}
+	return fallback
 }

@@ -1,142 +1,163 @@
-// Package rebalance plans the moves that even out a range's bytes across stores, or that drain some
-// stores. It uses only the public client, so a real rebalancer could start from it.
+// Package rebalance is the planner. From one scan of the map it works out which regions to repair, move,
+// split and merge, and then carries that out as orders to stores. It uses only the public client.
 //
-// A region's bytes count for the store that leads it. The map changes while a plan is made and
-// carried out, so the caller must expect some of a plan's regions to have split, merged or moved.
+// It keeps nothing of its own, so it may be killed at any moment: an order holds all the steps of one
+// move, and the next plan counts those that are pending as done.
 package rebalance
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
-// parts is how many pieces of equal bytes a range is cut into, so that a store gives up regions
-// from all over it. Taking them from its start would leave the first keys on too few stores.
-const parts = 64
-
 // Options says what a plan is for.
 type Options struct {
 	Range region.Range
-	// Drain lists the stores that are to lead nothing in the range. If it is empty, the plan evens
-	// out the stores instead.
+	// Drain lists stores that are to hold nothing in the range. If there are any, nothing else is planned.
 	Drain []uint64
+	// Peers is how many a region should have. If it is 0, that is as many as most have.
+	Peers int
+	// Spread is the label over whose values each region's peers are spread.
+	Spread string
 	// Tolerance is how far a store may stay from the mean, as a share of it.
 	Tolerance float64
-	// Silence is how long a store that leads regions may be unheard of and still take part.
-	Silence time.Duration
+	// LostAfter is how long a store may be down before its peers are replaced. If more than the share MaxLost
+	// of the stores is down, none is taken for lost, unless it is the only one.
+	LostAfter time.Duration
+	MaxLost   float64
+	// SplitAbove is the size past which a region is split, and MergeBelow that under which two are merged. 0 is never.
+	SplitAbove, MergeBelow uint64
 	// MaxMoves ends the plan.
 	MaxMoves int
 }
 
-// Move is one region that is to get another leader.
+// Purpose is what a move is for. The most urgent comes first.
+type Purpose uint8
+
+// The purposes.
+const (
+	Recreate Purpose = iota + 1
+	Repair
+	Drain
+	Spread
+	EvenBytes
+	EvenLeaders
+	Split
+	Merge
+)
+
+func (p Purpose) String() string {
+	return [...]string{"", "recreate", "repair", "drain", "spread", "even bytes", "even leaders", "split", "merge"}[p]
+}
+
+// Obstacle is why a region is not being moved, or not as far as it should be.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	noObstacle Obstacle = iota
+	hasOrder
+	leaderTakesNoOrders
+	leaderDown
+	peerDown
+	repairsHeld
+	noTaker
+	planFull
+	obstacles
+)
+
+func (o Obstacle) String() string {
+	return [...]string{
+		noObstacle:          "nothing is wrong with it, and no store needs it moved",
+		hasOrder:            "an order for it is pending",
+		leaderTakesNoOrders: "its leader takes no orders",
+		leaderDown:          "its leader is down or removed: another peer must take over, or all its stores be removed",
+		peerDown:            "one of its stores is down, and not yet for long enough to be replaced",
+		repairsHeld:         "so many stores are down that repairs are held back: remove those that are gone for good",
+		noTaker:             "it needs another store, and none is up, takes orders and has room",
+		planFull:            "the plan has its most moves",
+	}[o]
+}
+
+// Move is what is to become of one region.
 type Move struct {
-	Region   uint64
-	Range    region.Range
+	Purpose Purpose
+	// Other is the neighbour in a merge.
+	Region, Other uint64
+	Bytes         uint64
+	// Peers and Leader are those that it is to have.
+	Peers  []uint64
+	Leader uint64
+	// From and To are a store that it leaves and one that it goes to, or else its old and new leaders.
 	From, To uint64
-	Bytes    uint64
+
+	// epoch is the one that the plan saw. Its leader then, sender, copies it to the joining stores.
+	epoch   region.Epoch
+	sender  uint64
+	joining []uint64
 }
 
-// Store is how many of the range's bytes one store leads, before and after the plan.
+// Store is how many of the range's bytes one store holds and leads, before and after the plan.
 type Store struct {
-	ID            uint64
-	Before, After uint64
-	// Silent and Draining stores take no regions.
-	Silent, Draining bool
+	client.Store
+	Held, HeldAfter, Led, LedAfter uint64
 }
 
-// Plan is a list of moves, and what they lead to.
+// Blocked counts the regions that one obstacle holds up.
+type Blocked struct {
+	Obstacle Obstacle
+	Regions  uint64
+	// Example is one of them.
+	Example uint64
+}
+
+// Plan is a list of moves, the most urgent first, and what they lead to.
 type Plan struct {
-	// Size is the range's, when the planning began.
-	Size   region.Size
-	Stores []Store
-	Moves  []Move
+	Bytes, Regions uint64
+	// Peers is how many each region is to have.
+	Peers   int
+	Stores  []Store
+	Moves   []Move
+	Blocked []Blocked
+	// Stuck lists the pending orders that need a store which is down. They should be cancelled.
+	Stuck []uint64
 	// Cut says that the plan ended at MaxMoves.
 	Cut bool
+
+	layout *layout
 }
 
 // Make reads the cluster and returns a plan. It changes nothing.
 func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error) {
-	size, err := c.Size(ctx, options.Range)
+	l, err := readLayout(ctx, c, options.Range)
 	if err != nil {
 		return nil, err
 	}
-	stores, err := weighStores(ctx, c, &options)
-	if err != nil {
-		return nil, err
-	}
-	pieces, _, err := c.Cut(ctx, options.Range, parts)
-	if err != nil {
-		return nil, err
-	}
-	p, err := newPlanner(stores, &options)
-	if err != nil {
-		return nil, err
-	}
-	// Evening out needs a second pass, for what the first one's pacing left.
-	passes, filter := 2, region.Filter{}
-	if len(options.Drain) > 0 {
-		passes = 1
-	}
-	if len(options.Drain) == 1 {
-		filter.Store = options.Drain[0]
-	}
-	for i := 0; i < passes*len(pieces) && !p.finished(); i++ {
-		p.allowed = min(float64(i+1)/float64(len(pieces)), 1)
-		if err := eachRegion(ctx, c, pieces[i%len(pieces)].Range, filter, p.consider); err != nil {
-			return nil, err
-		}
-	}
-	return &Plan{Size: size, Stores: stores, Moves: p.moves, Cut: p.cut}, nil
+	return l.plan(options)
 }
 
-// weighStores finds how much of the range each store leads. The size index knows that for the
-// whole keyspace, and a smaller range is scanned.
-func weighStores(ctx context.Context, c *client.Client, options *Options) ([]Store, error) {
-	registered, listErr := c.Stores(ctx)
-	totals, _, totalsErr := c.StoreTotals(ctx)
-	if err := errors.Join(listErr, totalsErr); err != nil {
-		return nil, err
-	}
-	led, leads := map[uint64]uint64{}, map[uint64]bool{}
-	for _, total := range totals {
-		led[total.Store], leads[total.Store] = total.LeaderBytes, total.LeaderRegions > 0
-	}
-	if !options.Range.Equal(region.Range{}) {
-		clear(led)
-		if err := eachRegion(ctx, c, options.Range, region.Filter{}, func(r *region.Region) { led[r.Leader] += r.Bytes }); err != nil {
-			return nil, err
+// Why returns a region's move, or what keeps it where it is. found is false if the plan's range does not have it.
+func (p *Plan) Why(id uint64) (move *Move, obstacle Obstacle, found bool) {
+	for i := range p.Moves {
+		if p.Moves[i].Region == id || p.Moves[i].Other == id {
+			return &p.Moves[i], noObstacle, true
 		}
 	}
-	for _, id := range options.Drain {
-		if !slices.ContainsFunc(registered, func(s client.Store) bool { return s.ID == id }) {
-			return nil, fmt.Errorf("%w: store %d is not registered", client.ErrNotFound, id)
+	for i := range p.layout.regions {
+		if r := &p.layout.regions[i]; r.id == id {
+			return nil, r.obstacle, true
 		}
 	}
-	stores := make([]Store, len(registered))
-	for i, s := range registered {
-		stores[i] = Store{
-			ID: s.ID, Before: led[s.ID], After: led[s.ID], Draining: slices.Contains(options.Drain, s.ID),
-			// A store that leads nothing has nothing to report.
-			Silent: leads[s.ID] && time.Since(s.Heard) > options.Silence,
-		}
-	}
-	return stores, nil
+	return nil, noObstacle, false
 }
 
-func eachRegion(ctx context.Context, c *client.Client, keys region.Range, filter region.Filter, visit func(*region.Region)) error {
-	for span, err := range c.Scan(ctx, keys, filter) {
-		if err != nil {
-			return err
-		}
-		if !span.IsGap() {
-			visit(&span.Region)
-		}
+// CopiedBytes returns how much the plan copies between stores.
+func (p *Plan) CopiedBytes() (bytes uint64) {
+	for i := range p.Moves {
+		bytes += p.Moves[i].Bytes * uint64(len(p.Moves[i].joining))
 	}
-	return nil
+	return bytes
 }

@@ -25,6 +25,11 @@ const (
 	ResetRange         Kind = 12
 	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
 	SetStoreLabels     Kind = 40 // from here on, again the gRPC messages of the same name
+	ReportStore        Kind = 41
+	DrainStore         Kind = 42
+	RemoveStore        Kind = 43
+	AddOrders          Kind = 44
+	CancelOrder        Kind = 45
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
@@ -47,6 +52,11 @@ var commandTable = map[Kind]struct {
 	Tick:               {Version2, (*Machine).tick},
 	SkipAhead:          {Version2, (*Machine).skipAhead},
 	SetStoreLabels:     {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.setStoreLabels) }},
+	ReportStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
+	DrainStore:         {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.drainStore) }},
+	RemoveStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
+	AddOrders:          {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.addOrders) }},
+	CancelOrder:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.cancelOrder) }},
 }
 
 // KnownAt says whether the log may hold commands of this kind at a cluster version.

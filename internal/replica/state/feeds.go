@@ -227,7 +227,7 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	}
 	// A store knows what it has discarded itself. Unless each also knows what earlier owners did, a gap would not show.
 	doubt := cmp.Or(t.lostPoint, t.restoredAt)
-	if doubt > t.retention && slices.ContainsFunc(m.stores.sorted, func(s *store) bool { return !s.record.GetInheritsExpiry() }) {
+	if doubt > t.retention && slices.ContainsFunc(m.stores.sorted, func(s *store) bool { return !s.record.GetInheritsExpiry() && !s.record.GetRemoved() }) {
 		answer.DoubtfulUntil = uint64(doubt)
 	}
 	return answer

@@ -106,6 +106,8 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	for _, s := range m.stores.sorted {
 		s.boundsKnown = false
 	}
+	// Their guards would hold in the old map, whatever has become of the regions.
+	m.orders = newOrderTable()
 }
 
 func (c *counters) raise(floors Floors, now int64) {

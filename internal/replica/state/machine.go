@@ -37,11 +37,12 @@ type Machine struct {
 	publishedVersion atomic.Uint32
 
 	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
-	commands []command
-	batch    wire.ReportBatch
-	hints    []regiontree.Hint
-	verdicts []region.Verdict
-	breaks   []runBreak
+	commands  []command
+	batch     wire.ReportBatch
+	hints     []regiontree.Hint
+	verdicts  []region.Verdict
+	breaks    []runBreak
+	guardSpan region.Span
 	// replyStart is where the answer to the present command starts in replies.
 	replyStart int
 	results    []Result
@@ -54,6 +55,7 @@ type tables struct {
 	counters
 	stores storeTable
 	feeds  feedTable
+	orders orderTable
 }
 
 // Result is the outcome of one command.
@@ -70,7 +72,7 @@ func New(logger *slog.Logger) *Machine {
 }
 
 func newTables() tables {
-	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable()}
+	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable()}
 }
 
 // Apply runs the entry at position, which may be empty. If explain is set it returns each
@@ -93,7 +95,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	m.enterVersion(version)
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
 	s := step{position: position, version: version, now: now, explain: explain}
-	// Nothing in the tables depends on the map, so they can go first, without the tree's lock. Version 1
+	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
 	// ends the map's rounds by the clock of any entry.
 	if forMap := m.runOnTables(s); forMap || version == Version1 {
 		m.Map.Apply(position, now, func(w *regionmap.Writer) {

@@ -97,7 +97,9 @@ func (m *Machine) check(s step, pieces []region.Report, heard *uint64) error {
 	return nil
 }
 
-func unknownStore(id uint64) error { return fmt.Errorf("store %d is not registered", id) }
+func unknownStore(id uint64) error {
+	return fmt.Errorf("store %d is not registered, or has been removed", id)
+}
 
 func (m *Machine) refuse(s step, c *command, b runBreak) {
 	for i := b.start; i < b.end && s.explain; i++ {

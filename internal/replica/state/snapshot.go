@@ -33,6 +33,8 @@ var sections = map[uint64]struct {
 	31: {Version2, saveSessions, loadSessions},
 	32: {Version2, saveShards, loadShards},
 	40: {Version4, saveOwners, loadOwners},
+	41: {Version4, saveStatuses, loadStatuses},
+	42: {Version4, saveOrders, loadOrders},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.

@@ -76,7 +76,7 @@ func errReplaced(store uint64) error {
 
 // checkSilent says why the session cannot take the store from another process now, if it cannot.
 func (t *sessionTable) checkSilent(s *store, session uint64) error {
-	if slices.Contains(s.sessions, session) || s.leasedUntil <= t.uptime && !slices.ContainsFunc(s.sessions, t.live) {
+	if slices.Contains(s.sessions, session) || s.leasedUntil.Load() <= t.uptime && !slices.ContainsFunc(s.sessions, t.live) {
 		return nil
 	}
 	return refusal.Unavailable.Because("store %d is live at %s, and this process can register it once it has been silent for %d s",
@@ -88,7 +88,7 @@ func (t *storeTable) confirm(at step, record *quarryv1.Store, session uint64) er
 	s := t.byID[record.GetId()]
 	lost, fenced := t.fenced[session]
 	switch {
-	case s == nil || session == 0:
+	case !t.exists(record.GetId()) || session == 0:
 		return refusal.Invalid.Because("only a registered store can be confirmed, and only with its session")
 	case slices.Contains(s.sessions, session):
 	case at.version >= Version4 && fenced:
@@ -181,7 +181,7 @@ func saveSessions(all *tables) []byte {
 		buf = wire.AppendUints(buf, session, t.fenced[session])
 	}
 	for _, s := range t.sorted {
-		buf = wire.AppendUints(wire.AppendUints(buf, uint64(s.leasedUntil), uint64(len(s.sessions))), s.sessions...)
+		buf = wire.AppendUints(wire.AppendUints(buf, uint64(s.leasedUntil.Load()), uint64(len(s.sessions))), s.sessions...)
 	}
 	return buf
 }
@@ -195,7 +195,7 @@ func loadSessions(all *tables, d *wire.Decoder) {
 	})
 	readEach(d, func() { t.fence(d.Uint(), d.Uint()) })
 	for _, s := range t.sorted {
-		s.leasedUntil = int64(d.Uint())
+		s.leasedUntil.Store(int64(d.Uint()))
 		readEach(d, func() { t.setSessions(s, append(s.sessions, d.Uint())) })
 	}
 }

@@ -39,6 +39,9 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 	if err := t.checkRecord(at.version, record); err != nil {
 		return false, err
 	}
+	if s != nil && s.record.GetRemoved() {
+		return false, errRemoved(record.GetId())
+	}
 	moved := s == nil || s.record.GetAddress() != record.GetAddress()
 	// A call that changes only labels may be a tool's, so it fences nobody yet.
 	relabels := !moved && (!maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.relabelled(record.GetLabels()))
@@ -61,16 +64,19 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 		!maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.record.GetInheritsExpiry() != record.GetInheritsExpiry() {
 		t.put(&quarryv1.Store{
 			Id: record.GetId(), Address: record.GetAddress(), Labels: record.GetLabels(), InheritsExpiry: record.GetInheritsExpiry(), Position: at.position,
+			Draining: s != nil && s.record.GetDraining(),
 		})
 	}
 	s = t.byID[record.GetId()]
 	s.heard.Store(at.now)
+	s.status.registered = t.uptime
 	first := len(s.sessions) > 0 && s.sessions[0] == session
 	if !relabels && !first {
 		t.depose(s, len(s.sessions), session)
 	}
 	if !first && (len(s.sessions) == 0 || !relabels) {
 		t.setOwner(s, nil, ownership{unproven: true})
+		s.status.takesOrders = false
 	}
 	t.bind(at.version, s, session, false)
 	if len(s.sessions) > 0 && s.sessions[0] == session {
@@ -98,6 +104,17 @@ func (t *sessionTable) depose(s *store, count int, spared uint64) {
 			t.fence(session, 0)
 		}
 	}
+}
+
+// checkSession refuses a caller that is not a process of the store.
+func (t *sessionTable) checkSession(s *store, session uint64) error {
+	if lost, fenced := t.fenced[session]; fenced {
+		return errReplaced(lost)
+	}
+	if len(s.sessions) > 0 && !slices.Contains(s.sessions, session) {
+		return refusal.Invalid.Because("only the session that registered store %d can report on it", s.record.GetId())
+	}
+	return nil
 }
 
 // prove runs when a session takes a timestamp. It then owns each store that it has registered.

@@ -35,12 +35,13 @@ type store struct {
 	record *quarryv1.Store
 	heard  atomic.Int64
 	// leasedUntil is the uptime until which its last report shows it to be live.
-	leasedUntil int64
+	leasedUntil atomic.Int64
 	// sessions have registered it at its present address, oldest first. Only setOwner changes them.
 	sessions []uint64
 	owner    ownership
 	// boundsKnown says that the counters are past all that the store has used. A restore clears it.
 	boundsKnown bool
+	status      storeStatus
 }
 
 func newStoreTable() storeTable {
@@ -49,23 +50,28 @@ func newStoreTable() storeTable {
 	}}
 }
 
+// exists says whether a store has been registered, and not removed.
+func (t *storeTable) exists(id uint64) bool {
+	return t.byID[id] != nil && !t.byID[id].record.GetRemoved()
+}
+
 func (t *storeTable) find(id uint64) (*store, error) {
-	if s := t.byID[id]; s != nil {
-		return s, nil
+	if t.exists(id) {
+		return t.byID[id], nil
 	}
 	return nil, refusal.NotFound.If(unknownStore(id))
 }
 
-// hear notes that a store has reported, and says whether it is registered.
+// hear notes that a store has reported, and says whether it exists.
 func (t *storeTable) hear(at step, id uint64) bool {
 	s := t.byID[id]
 	if s != nil {
 		s.heard.Store(at.now)
-		if at.version >= Version2 {
-			s.leasedUntil = t.uptime + storeLease
+		if until := t.uptime + storeLease; at.version >= Version2 && s.leasedUntil.Load() != until {
+			s.leasedUntil.Store(until)
 		}
 	}
-	return s != nil
+	return s != nil && !s.record.GetRemoved()
 }
 
 func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
@@ -209,11 +215,14 @@ func (s *store) current() heardStore { return heardStore{s.record, s.heard.Load(
 // describe returns a record of its own, whose labels are shared.
 func (s heardStore) describe() *quarryv1.Store {
 	r := s.record
-	return &quarryv1.Store{Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard, InheritsExpiry: r.GetInheritsExpiry()}
+	return &quarryv1.Store{
+		Id: r.GetId(), Address: r.GetAddress(), Labels: r.GetLabels(), Position: r.GetPosition(), HeardMillis: s.heard,
+		InheritsExpiry: r.GetInheritsExpiry(), Draining: r.GetDraining(), Removed: r.GetRemoved(),
+	}
 }
 
-// Stores returns, in order, up to limit of the stores whose ID is above afterID and whose address
-// or labels changed after the position changedAfter, and whether there are more.
+// Stores returns, in order, up to limit of the stores whose ID is above afterID and whose record
+// changed after the position changedAfter, and whether there are more. At position 0 it leaves out those that have been removed.
 func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarryv1.Store, more bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -222,22 +231,23 @@ func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarr
 	}
 	sorted := m.stores.sorted
 	for _, s := range sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].record.GetId() > afterID }):] {
-		if s.record.GetPosition() <= changedAfter {
+		if s.record.GetPosition() <= changedAfter || s.record.GetRemoved() && changedAfter == 0 {
 			continue
 		}
 		if len(page) == limit {
 			return page, true
 		}
-		record := s.current().describe()
-		record.Unowned = m.Version() >= Version4 && !s.hasOwner()
-		page = append(page, record)
+		page = append(page, m.list(s))
 	}
 	return page, false
 }
 
 // StoreCount returns how many stores are registered.
-func (m *Machine) StoreCount() int {
+func (m *Machine) StoreCount() (count int) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return len(m.stores.sorted)
+	for _, s := range m.stores.sorted {
+		count += int(bit(!s.record.GetRemoved()))
+	}
+	return count
 }

@@ -9,7 +9,6 @@ package simpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	quarryv1 "quarry.example/quarry/api/quarryv1"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -207,101 +206,11 @@ func (x *DeleteResponse) GetCommitTimestamp() uint64 {
 	return 0
 }
 
-type MoveRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The region is moved only if it still has exactly this range; otherwise the answer is NOT_FOUND.
-	Range *quarryv1.KeyRange `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The store that is to lead it.
-	Store         uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MoveRequest) Reset() {
-	*x = MoveRequest{}
-	mi := &file_quarry_v1_simstore_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MoveRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MoveRequest) ProtoMessage() {}
-
-func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simstore_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
-func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simstore_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *MoveRequest) GetRange() *quarryv1.KeyRange {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-func (x *MoveRequest) GetStore() uint64 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
-type MoveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MoveResponse) Reset() {
-	*x = MoveResponse{}
-	mi := &file_quarry_v1_simstore_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MoveResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MoveResponse) ProtoMessage() {}
-
-func (x *MoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_simstore_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MoveResponse.ProtoReflect.Descriptor instead.
-func (*MoveResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_simstore_proto_rawDescGZIP(), []int{5}
-}
-
 var File_quarry_v1_simstore_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_simstore_proto_rawDesc = "" +
 	"\n" +
-	"\x18quarry/v1/simstore.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"4\n" +
+	"\x18quarry/v1/simstore.proto\x12\tquarry.v1\"4\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -311,15 +220,10 @@ const file_quarry_v1_simstore_proto_rawDesc = "" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\";\n" +
 	"\x0eDeleteResponse\x12)\n" +
-	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\"N\n" +
-	"\vMoveRequest\x12)\n" +
-	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
-	"\x05store\x18\x02 \x01(\x04R\x05store\"\x0e\n" +
-	"\fMoveResponse2\xbf\x01\n" +
+	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp2\x86\x01\n" +
 	"\x0fSimStoreService\x124\n" +
 	"\x03Put\x12\x15.quarry.v1.PutRequest\x1a\x16.quarry.v1.PutResponse\x12=\n" +
-	"\x06Delete\x12\x18.quarry.v1.DeleteRequest\x1a\x19.quarry.v1.DeleteResponse\x127\n" +
-	"\x04Move\x12\x16.quarry.v1.MoveRequest\x1a\x17.quarry.v1.MoveResponseB1Z/quarry.example/quarry/server/internal/sim/simpbb\x06proto3"
+	"\x06Delete\x12\x18.quarry.v1.DeleteRequest\x1a\x19.quarry.v1.DeleteResponseB1Z/quarry.example/quarry/server/internal/sim/simpbb\x06proto3"
 
 var (
 	file_quarry_v1_simstore_proto_rawDescOnce sync.Once
@@ -333,29 +237,23 @@ func file_quarry_v1_simstore_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_simstore_proto_rawDescData
 }
 
-var file_quarry_v1_simstore_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_quarry_v1_simstore_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_quarry_v1_simstore_proto_goTypes = []any{
-	(*PutRequest)(nil),        // 0: quarry.v1.PutRequest
-	(*PutResponse)(nil),       // 1: quarry.v1.PutResponse
-	(*DeleteRequest)(nil),     // 2: quarry.v1.DeleteRequest
-	(*DeleteResponse)(nil),    // 3: quarry.v1.DeleteResponse
-	(*MoveRequest)(nil),       // 4: quarry.v1.MoveRequest
-	(*MoveResponse)(nil),      // 5: quarry.v1.MoveResponse
-	(*quarryv1.KeyRange)(nil), // 6: quarry.v1.KeyRange
+	(*PutRequest)(nil),     // 0: quarry.v1.PutRequest
+	(*PutResponse)(nil),    // 1: quarry.v1.PutResponse
+	(*DeleteRequest)(nil),  // 2: quarry.v1.DeleteRequest
+	(*DeleteResponse)(nil), // 3: quarry.v1.DeleteResponse
 }
 var file_quarry_v1_simstore_proto_depIdxs = []int32{
-	6, // 0: quarry.v1.MoveRequest.range:type_name -> quarry.v1.KeyRange
-	0, // 1: quarry.v1.SimStoreService.Put:input_type -> quarry.v1.PutRequest
-	2, // 2: quarry.v1.SimStoreService.Delete:input_type -> quarry.v1.DeleteRequest
-	4, // 3: quarry.v1.SimStoreService.Move:input_type -> quarry.v1.MoveRequest
-	1, // 4: quarry.v1.SimStoreService.Put:output_type -> quarry.v1.PutResponse
-	3, // 5: quarry.v1.SimStoreService.Delete:output_type -> quarry.v1.DeleteResponse
-	5, // 6: quarry.v1.SimStoreService.Move:output_type -> quarry.v1.MoveResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0, // 0: quarry.v1.SimStoreService.Put:input_type -> quarry.v1.PutRequest
+	2, // 1: quarry.v1.SimStoreService.Delete:input_type -> quarry.v1.DeleteRequest
+	1, // 2: quarry.v1.SimStoreService.Put:output_type -> quarry.v1.PutResponse
+	3, // 3: quarry.v1.SimStoreService.Delete:output_type -> quarry.v1.DeleteResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
+	0, // [0:0] is the sub-list for extension type_name
+	0, // [0:0] is the sub-list for extension extendee
+	0, // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_simstore_proto_init() }
@@ -369,7 +267,7 @@ func file_quarry_v1_simstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_simstore_proto_rawDesc), len(file_quarry_v1_simstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	SimStoreService_Put_FullMethodName    = "/quarry.v1.SimStoreService/Put"
 	SimStoreService_Delete_FullMethodName = "/quarry.v1.SimStoreService/Delete"
-	SimStoreService_Move_FullMethodName   = "/quarry.v1.SimStoreService/Move"
 )
 
 // SimStoreServiceClient is the client API for SimStoreService service.
@@ -36,8 +35,6 @@ type SimStoreServiceClient interface {
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*PutResponse, error)
 	// Deletes one key, in the same way.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*DeleteResponse, error)
-	// Hands a region to another store. It answers once that store has saved it.
-	Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error)
 }
 
 type simStoreServiceClient struct {
@@ -68,16 +65,6 @@ func (c *simStoreServiceClient) Delete(ctx context.Context, in *DeleteRequest, o
 	return out, nil
 }
 
-func (c *simStoreServiceClient) Move(ctx context.Context, in *MoveRequest, opts ...grpc.CallOption) (*MoveResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(MoveResponse)
-	err := c.cc.Invoke(ctx, SimStoreService_Move_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // SimStoreServiceServer is the server API for SimStoreService service.
 // All implementations must embed UnimplementedSimStoreServiceServer
 // for forward compatibility.
@@ -90,8 +77,6 @@ type SimStoreServiceServer interface {
 	Put(context.Context, *PutRequest) (*PutResponse, error)
 	// Deletes one key, in the same way.
 	Delete(context.Context, *DeleteRequest) (*DeleteResponse, error)
-	// Hands a region to another store. It answers once that store has saved it.
-	Move(context.Context, *MoveRequest) (*MoveResponse, error)
 	mustEmbedUnimplementedSimStoreServiceServer()
 }
 
@@ -107,9 +92,6 @@ func (UnimplementedSimStoreServiceServer) Put(context.Context, *PutRequest) (*Pu
 }
 func (UnimplementedSimStoreServiceServer) Delete(context.Context, *DeleteRequest) (*DeleteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Delete not implemented")
-}
-func (UnimplementedSimStoreServiceServer) Move(context.Context, *MoveRequest) (*MoveResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Move not implemented")
 }
 func (UnimplementedSimStoreServiceServer) mustEmbedUnimplementedSimStoreServiceServer() {}
 func (UnimplementedSimStoreServiceServer) testEmbeddedByValue()                         {}
@@ -168,24 +150,6 @@ func _SimStoreService_Delete_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _SimStoreService_Move_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(MoveRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(SimStoreServiceServer).Move(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: SimStoreService_Move_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(SimStoreServiceServer).Move(ctx, req.(*MoveRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // SimStoreService_ServiceDesc is the grpc.ServiceDesc for SimStoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,10 +164,6 @@ var SimStoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Delete",
 			Handler:    _SimStoreService_Delete_Handler,
-		},
-		{
-			MethodName: "Move",
-			Handler:    _SimStoreService_Move_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

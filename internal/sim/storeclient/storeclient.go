@@ -1,6 +1,6 @@
 // Package storeclient reaches simulated stores through the map, as a router would.
 //
-// Put, Delete and Move retry until their context ends, so the caller must give it a deadline. A
+// Put and Delete retry until their context ends, so the caller must give it a deadline. A
 // write that is retried may be committed more than once. A Client is safe for concurrent use.
 package storeclient
 
@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
 )
@@ -40,15 +39,6 @@ func (c *Client) Delete(ctx context.Context, key []byte) (committed region.Times
 		return err
 	})
 	return committed, err
-}
-
-// Move has a store lead the region with exactly these keys. If there is none any more, the error is
-// client.ErrNotFound.
-func (c *Client) Move(ctx context.Context, keys region.Range, to uint64) error {
-	return c.callLeader(ctx, keys.Start, func(store simpb.SimStoreServiceClient) error {
-		_, err := store.Move(ctx, &simpb.MoveRequest{Range: wire.RangeToProto(keys), Store: to})
-		return err
-	})
 }
 
 func (c *Client) callLeader(ctx context.Context, key []byte, call func(simpb.SimStoreServiceClient) error) error {

@@ -57,7 +57,7 @@ func (r *receiver) Offer(_ context.Context, request *simpb.OfferRequest) (*simpb
 }
 
 func (r *receiver) objectTo(offer *simpb.SimOffer) string {
-	if to := r.stores.byID[offer.GetStore()]; to == nil || !to.live() {
+	if to := r.stores.byID[offer.GetStore()]; to == nil || !to.live() || to.draining {
 		return fmt.Sprintf("store %d is not running here", offer.GetStore())
 	}
 	if len(offer.GetMergeAt()) > 0 && r.regions.mergeTargetAt(offer.GetMergeAt()) == nil {

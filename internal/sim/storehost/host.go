@@ -23,6 +23,7 @@
 //	mover, receiver             moves, and the two ends of a handover between hosts
 //	faults                      stopped stores, and takeovers of their regions
 //	executor, generator         the workload's tasks
+//	obeyer                      the cluster's orders
 //
 // The runner's one lock guards them all. A part's methods are called with it held, except for gRPC
 // handlers, loops, and those whose comment says otherwise.
@@ -110,7 +111,7 @@ func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecor
 		h.run.spawn(func() { h.history.trimLoop(cfg.Client) })
 	}
 	simpb.RegisterSimStoreServiceServer(cfg.Port.GRPC, storeService{
-		run: h.run, batches: h.batches, regions: h.regions, stamper: h.stamper, mover: mover, storeCount: uint64(cfg.Workload.Cluster.Stores),
+		run: h.run, batches: h.batches, regions: h.regions, stamper: h.stamper,
 	})
 	simpb.RegisterSimHostServiceServer(cfg.Port.GRPC, hostService{receiver: receiver, participant: h.participant, generator: h.generator})
 	h.run.spawn(h.batches.loop)
@@ -119,6 +120,7 @@ func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecor
 			mover.resume(row, handover)
 		}
 	})
+	obeyer{cfg.Client, h.executor}.start()
 	h.run.spawn(func() { cfg.Port.Serve(h.run.ctx) })
 	return nil
 }

@@ -57,9 +57,7 @@ func TestARegionMovesThoughItsOpenWritesDoNotFitInAMessage(t *testing.T) {
 		{"kind": "write", "per_s": 100, "to_s": 0.2, "value_bytes": 1500000, "hold_ms": 1000}]`)
 	c.start()
 	c.until("the writes are open", func() bool { return c.work()[0].Offered*1500000 > region.MaxMessageBytes })
-	stores := storeclient.New(c.client, nil)
-	defer stores.Close()
-	require.NoError(t, stores.Move(c.ctx, region.Range{}, 3-c.configs[0].Keys.Leader(0)))
+	c.moveLeader(nil, 3-c.configs[0].Keys.Leader(0))
 	c.quiesce()
 	writes := c.work()[0]
 	require.Equal(t, writes.Offered, writes.Done)
@@ -238,7 +236,7 @@ func TestUsersWriteAndMove(t *testing.T) {
 	span, err := c.client.Locate(c.ctx, key)
 	require.NoError(t, err)
 	to := span.Leader%9 + 1
-	require.NoError(t, stores.Move(c.ctx, span.Range, to))
+	c.moveLeader(key, to)
 	deleted, err := stores.Delete(c.ctx, key)
 	require.NoError(t, err)
 
@@ -263,8 +261,6 @@ func TestUsersWriteAndMove(t *testing.T) {
 
 	_, err = stores.Put(c.ctx, key, make([]byte, maxPutBytes+1))
 	require.ErrorIs(t, err, client.ErrInvalid)
-	require.ErrorIs(t, stores.Move(c.ctx, span.Range, 10), client.ErrInvalid)
-	require.ErrorIs(t, stores.Move(c.ctx, region.Range{Start: span.Range.Start, End: []byte("key\x00")}, 1), client.ErrNotFound)
 }
 
 func TestAStoreIsFoundAfterAnotherServerTakesItsAddress(t *testing.T) {

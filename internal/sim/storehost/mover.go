@@ -80,8 +80,8 @@ func (m *mover) start(row *table.Row, mv *move) {
 	switch to := m.stores.byID[mv.to.GetStore()]; {
 	case to == nil:
 		m.startHandover(row, mv)
-	case !to.live() || to == m.regions.leaderOf(row):
-		mv.end(moveResult{err: refusal.Unavailable.Because("store %d is stopped, or leads the region already", to.id)})
+	case !to.live() || to.draining || to == m.regions.leaderOf(row):
+		mv.end(moveResult{err: refusal.Unavailable.Because("store %d is stopped or draining, or leads the region already", to.id)})
 	default:
 		m.topology.move(row, to)
 		mv.end(moveResult{})

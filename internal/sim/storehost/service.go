@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/sim/simpb"
 )
@@ -15,12 +14,10 @@ const maxPutBytes = 1 << 20
 // storeService answers the stores' users.
 type storeService struct {
 	simpb.UnimplementedSimStoreServiceServer
-	run        *runner
-	batches    *batchWriter
-	regions    *regionSet
-	stamper    *timestamper
-	mover      *mover
-	storeCount uint64
+	run     *runner
+	batches *batchWriter
+	regions *regionSet
+	stamper *timestamper
 }
 
 func (s storeService) Put(ctx context.Context, request *simpb.PutRequest) (*simpb.PutResponse, error) {
@@ -47,31 +44,6 @@ func (s storeService) commit(ctx context.Context, change region.Change) (_ regio
 		return 0, refusal.From(err)
 	}
 	return w.Timestamp, nil
-}
-
-func (s storeService) Move(ctx context.Context, request *simpb.MoveRequest) (*simpb.MoveResponse, error) {
-	result := make(chan error, 1)
-	keys, to := wire.RangeFromProto(request.GetRange()), request.GetStore()
-	if to == 0 || to > s.storeCount {
-		return nil, refusal.Invalid.Because("there is no simulated store %d: they are numbered from 1 to %d", to, s.storeCount)
-	}
-	finish := func(moved moveResult) { s.batches.afterSave(func() { result <- moved.err }) }
-	s.run.locked(func() {
-		switch row := s.regions.table.Find(keys.Start); {
-		case row == nil || !s.regions.changeable(row):
-			result <- refusal.Unavailable.Because("no live store here leads the region, or it is being handed over")
-		case !s.regions.table.Range(row).Equal(keys):
-			result <- refusal.NotFound.Because("the region has split or merged")
-		case uint64(row.Leader) == to:
-			finish(moveResult{})
-		default:
-			s.mover.start(row, moveTo(to).then(finish))
-		}
-	})
-	if err := s.run.receive(ctx, result); err != nil {
-		return nil, refusal.From(err)
-	}
-	return &simpb.MoveResponse{}, nil
 }
 
 // hostService answers other hosts, with the handlers of three parts.

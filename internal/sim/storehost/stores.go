@@ -32,6 +32,8 @@ type store struct {
 	brakes brakes
 	// outage is nil while the store is live.
 	outage *outage
+	// draining keeps the workload from moving regions to it.
+	draining bool
 }
 
 func (s *store) live() bool { return s.outage == nil }
@@ -108,7 +110,7 @@ func (set *storeSet) isStopped(id uint64) bool {
 func (set *storeSet) randomLive() *store {
 	first := set.rng.IntN(len(set.all))
 	for i := range set.all {
-		if s := set.all[(first+i)%len(set.all)]; s.live() {
+		if s := set.all[(first+i)%len(set.all)]; s.live() && !s.draining {
 			return s
 		}
 	}

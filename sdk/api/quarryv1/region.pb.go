@@ -472,16 +472,27 @@ type Store struct {
 	Labels map[string]string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In answers: when it last registered or reported, in Unix milliseconds.
 	HeardMillis int64 `protobuf:"varint,4,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
-	// In answers: the log position at which its address, labels or process last changed.
+	// In answers: the log position at which its address, labels, state or process last changed.
 	Position uint64 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"`
 	// The store learns, with any keys that arrive, how far their history had been discarded, and refuses
 	// reads from before that. If all stores do, feeds can go on from before a restore.
 	InheritsExpiry bool `protobuf:"varint,6,opt,name=inherits_expiry,json=inheritsExpiry,proto3" json:"inherits_expiry,omitempty"`
 	// In answers: no process has registered it with a session and then taken a timestamp with that. It
 	// could not be fenced, so feed servers take nothing from it.
-	Unowned       bool `protobuf:"varint,7,opt,name=unowned,proto3" json:"unowned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unowned bool `protobuf:"varint,7,opt,name=unowned,proto3" json:"unowned,omitempty"`
+	// The rest is set in answers. A planner empties a store that is draining.
+	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Only a watch is told of a store that has been removed.
+	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
+	// For how long the cluster has served without hearing of it. From 30 s on it is down.
+	SilentMillis int64 `protobuf:"varint,10,opt,name=silent_millis,json=silentMillis,proto3" json:"silent_millis,omitempty"`
+	Down         bool  `protobuf:"varint,11,opt,name=down,proto3" json:"down,omitempty"`
+	// What it last said in ReportStore.
+	CapacityBytes  uint64 `protobuf:"varint,12,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes uint64 `protobuf:"varint,13,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	TakesOrders    bool   `protobuf:"varint,14,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -563,6 +574,55 @@ func (x *Store) GetUnowned() bool {
 	return false
 }
 
+func (x *Store) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Store) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *Store) GetSilentMillis() int64 {
+	if x != nil {
+		return x.SilentMillis
+	}
+	return 0
+}
+
+func (x *Store) GetDown() bool {
+	if x != nil {
+		return x.Down
+	}
+	return false
+}
+
+func (x *Store) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *Store) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *Store) GetTakesOrders() bool {
+	if x != nil {
+		return x.TakesOrders
+	}
+	return false
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +695,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xa4\x02\n" +
+	"\x04kind\"\x86\x04\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -643,7 +703,15 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\fheard_millis\x18\x04 \x01(\x03R\vheardMillis\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12'\n" +
 	"\x0finherits_expiry\x18\x06 \x01(\bR\x0einheritsExpiry\x12\x18\n" +
-	"\aunowned\x18\a \x01(\bR\aunowned\x1a9\n" +
+	"\aunowned\x18\a \x01(\bR\aunowned\x12\x1a\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12\x18\n" +
+	"\aremoved\x18\t \x01(\bR\aremoved\x12#\n" +
+	"\rsilent_millis\x18\n" +
+	" \x01(\x03R\fsilentMillis\x12\x12\n" +
+	"\x04down\x18\v \x01(\bR\x04down\x12%\n" +
+	"\x0ecapacity_bytes\x18\f \x01(\x04R\rcapacityBytes\x12'\n" +
+	"\x0favailable_bytes\x18\r \x01(\x04R\x0eavailableBytes\x12!\n" +
+	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +

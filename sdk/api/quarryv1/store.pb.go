@@ -21,6 +21,131 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OrderStep_Kind int32
+
+const (
+	OrderStep_KIND_UNSPECIFIED OrderStep_Kind = 0
+	// Split at keys, or with none in the middle. Raises the version. It must be the last step.
+	OrderStep_KIND_SPLIT OrderStep_Kind = 1
+	// Merge with the order's other region, which has the same peers and leader. Raises the version. It must be the last step.
+	OrderStep_KIND_MERGE OrderStep_Kind = 2
+	// Make store, which is a peer, the leader. Raises the term.
+	OrderStep_KIND_TRANSFER_LEADER OrderStep_Kind = 3
+	// Make store a peer. Raises conf_ver, once it has the data.
+	OrderStep_KIND_ADD_PEER OrderStep_Kind = 4
+	// Drop the peer store, which is not the leader. Raises conf_ver.
+	OrderStep_KIND_REMOVE_PEER OrderStep_Kind = 5
+	// Goes to store, since all of the region's peers have been removed: lead it anew, empty, at a higher version.
+	OrderStep_KIND_RECREATE OrderStep_Kind = 6
+)
+
+// Enum value maps for OrderStep_Kind.
+var (
+	OrderStep_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_SPLIT",
+		2: "KIND_MERGE",
+		3: "KIND_TRANSFER_LEADER",
+		4: "KIND_ADD_PEER",
+		5: "KIND_REMOVE_PEER",
+		6: "KIND_RECREATE",
+	}
+	OrderStep_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":     0,
+		"KIND_SPLIT":           1,
+		"KIND_MERGE":           2,
+		"KIND_TRANSFER_LEADER": 3,
+		"KIND_ADD_PEER":        4,
+		"KIND_REMOVE_PEER":     5,
+		"KIND_RECREATE":        6,
+	}
+)
+
+func (x OrderStep_Kind) Enum() *OrderStep_Kind {
+	p := new(OrderStep_Kind)
+	*p = x
+	return p
+}
+
+func (x OrderStep_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OrderStep_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_quarry_v1_store_proto_enumTypes[0].Descriptor()
+}
+
+func (OrderStep_Kind) Type() protoreflect.EnumType {
+	return &file_quarry_v1_store_proto_enumTypes[0]
+}
+
+func (x OrderStep_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OrderStep_Kind.Descriptor instead.
+func (OrderStep_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9, 0}
+}
+
+type Order_Outcome int32
+
+const (
+	// It is pending.
+	Order_OUTCOME_UNSPECIFIED Order_Outcome = 0
+	Order_OUTCOME_DONE        Order_Outcome = 1
+	// The region changed in another way.
+	Order_OUTCOME_OUTDATED Order_Outcome = 2
+	// The store declined a step, or the next one had become impossible.
+	Order_OUTCOME_DECLINED  Order_Outcome = 3
+	Order_OUTCOME_CANCELLED Order_Outcome = 4
+)
+
+// Enum value maps for Order_Outcome.
+var (
+	Order_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "OUTCOME_DONE",
+		2: "OUTCOME_OUTDATED",
+		3: "OUTCOME_DECLINED",
+		4: "OUTCOME_CANCELLED",
+	}
+	Order_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"OUTCOME_DONE":        1,
+		"OUTCOME_OUTDATED":    2,
+		"OUTCOME_DECLINED":    3,
+		"OUTCOME_CANCELLED":   4,
+	}
+)
+
+func (x Order_Outcome) Enum() *Order_Outcome {
+	p := new(Order_Outcome)
+	*p = x
+	return p
+}
+
+func (x Order_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Order_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_quarry_v1_store_proto_enumTypes[1].Descriptor()
+}
+
+func (Order_Outcome) Type() protoreflect.EnumType {
+	return &file_quarry_v1_store_proto_enumTypes[1]
+}
+
+func (x Order_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Order_Outcome.Descriptor instead.
+func (Order_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10, 0}
+}
+
 type SetStoreLabelsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -109,20 +234,1043 @@ func (*SetStoreLabelsResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_store_proto_rawDescGZIP(), []int{1}
 }
 
+type ReportStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// The one that it registered with. The call is ABORTED once the store has been replaced or removed.
+	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	// The size of its disk and the room left, or 0 for both if they are unknown.
+	CapacityBytes  uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	AvailableBytes uint64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	TakesOrders    bool   `protobuf:"varint,5,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	// At most 256.
+	Declined      []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportStoreRequest) Reset() {
+	*x = ReportStoreRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportStoreRequest) ProtoMessage() {}
+
+func (x *ReportStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportStoreRequest.ProtoReflect.Descriptor instead.
+func (*ReportStoreRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReportStoreRequest) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *ReportStoreRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReportStoreRequest) GetCapacityBytes() uint64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *ReportStoreRequest) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *ReportStoreRequest) GetTakesOrders() bool {
+	if x != nil {
+		return x.TakesOrders
+	}
+	return false
+}
+
+func (x *ReportStoreRequest) GetDeclined() []*Declined {
+	if x != nil {
+		return x.Declined
+	}
+	return nil
+}
+
+// A store's promise that it has not carried out a step, and never will. It ends the order.
+type Declined struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         uint64                 `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Cause         string                 `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Declined) Reset() {
+	*x = Declined{}
+	mi := &file_quarry_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Declined) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Declined) ProtoMessage() {}
+
+func (x *Declined) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Declined.ProtoReflect.Descriptor instead.
+func (*Declined) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Declined) GetOrder() uint64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *Declined) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Declined) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+type ReportStoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 256 of the store's pending orders. Each is repeated until it is settled.
+	Orders []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	// When to report again. Report sooner after carrying out or declining a step.
+	NextMillis    int64 `protobuf:"varint,2,opt,name=next_millis,json=nextMillis,proto3" json:"next_millis,omitempty"`
+	Draining      bool  `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportStoreResponse) Reset() {
+	*x = ReportStoreResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportStoreResponse) ProtoMessage() {}
+
+func (x *ReportStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportStoreResponse.ProtoReflect.Descriptor instead.
+func (*ReportStoreResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReportStoreResponse) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ReportStoreResponse) GetNextMillis() int64 {
+	if x != nil {
+		return x.NextMillis
+	}
+	return 0
+}
+
+func (x *ReportStoreResponse) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+type DrainStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// End the drain instead.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainStoreRequest) Reset() {
+	*x = DrainStoreRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainStoreRequest) ProtoMessage() {}
+
+func (x *DrainStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainStoreRequest.ProtoReflect.Descriptor instead.
+func (*DrainStoreRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DrainStoreRequest) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *DrainStoreRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DrainStoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainStoreResponse) Reset() {
+	*x = DrainStoreResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainStoreResponse) ProtoMessage() {}
+
+func (x *DrainStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainStoreResponse.ProtoReflect.Descriptor instead.
+func (*DrainStoreResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{6}
+}
+
+type RemoveStoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	// Accept the loss of the regions of which it has the last copy. A planner then makes them anew, empty.
+	GiveUpKeys    bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveStoreRequest) Reset() {
+	*x = RemoveStoreRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveStoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveStoreRequest) ProtoMessage() {}
+
+func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
+func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RemoveStoreRequest) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *RemoveStoreRequest) GetGiveUpKeys() bool {
+	if x != nil {
+		return x.GiveUpKeys
+	}
+	return false
+}
+
+type RemoveStoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveStoreResponse) Reset() {
+	*x = RemoveStoreResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveStoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveStoreResponse) ProtoMessage() {}
+
+func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
+func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+// One change to a region.
+type OrderStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  OrderStep_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=quarry.v1.OrderStep_Kind" json:"kind,omitempty"`
+	Store uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	// Rising, inside the region, and at most 64 KiB in all.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderStep) Reset() {
+	*x = OrderStep{}
+	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderStep) ProtoMessage() {}
+
+func (x *OrderStep) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderStep.ProtoReflect.Descriptor instead.
+func (*OrderStep) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *OrderStep) GetKind() OrderStep_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return OrderStep_KIND_UNSPECIFIED
+}
+
+func (x *OrderStep) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *OrderStep) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Steps for one region, which are given to its leader one at a time.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The guard: the present step may be carried out only at this epoch and term. To add an order, give those and the ID.
+	Region *Region `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	// For a merge, the neighbour, with its guard.
+	Other *Region `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
+	// 1 to 64.
+	Steps []*OrderStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The rest is set in answers.
+	Id uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	// The index of the present step, and the store that is to carry it out.
+	Step  uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`
+	Store uint64 `protobuf:"varint,6,opt,name=store,proto3" json:"store,omitempty"`
+	// Rises whenever the step or its guard changes.
+	Serial uint64 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The store has been told of the present step.
+	Delivered bool `protobuf:"varint,8,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The store should decline the step if it still can.
+	Cancelled   bool          `protobuf:"varint,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	AddedMillis int64         `protobuf:"varint,10,opt,name=added_millis,json=addedMillis,proto3" json:"added_millis,omitempty"`
+	Outcome     Order_Outcome `protobuf:"varint,11,opt,name=outcome,proto3,enum=quarry.v1.Order_Outcome" json:"outcome,omitempty"`
+	// In lists: what it waits for, or why it ended.
+	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Counts the orders that have ended, up to this one.
+	EndNumber     uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_quarry_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Order) GetRegion() *Region {
+	if x != nil {
+		return x.Region
+	}
+	return nil
+}
+
+func (x *Order) GetOther() *Region {
+	if x != nil {
+		return x.Other
+	}
+	return nil
+}
+
+func (x *Order) GetSteps() []*OrderStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Order) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Order) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Order) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *Order) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Order) GetDelivered() bool {
+	if x != nil {
+		return x.Delivered
+	}
+	return false
+}
+
+func (x *Order) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
+func (x *Order) GetAddedMillis() int64 {
+	if x != nil {
+		return x.AddedMillis
+	}
+	return 0
+}
+
+func (x *Order) GetOutcome() Order_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Order_OUTCOME_UNSPECIFIED
+}
+
+func (x *Order) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Order) GetEndNumber() uint64 {
+	if x != nil {
+		return x.EndNumber
+	}
+	return 0
+}
+
+type AddOrdersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024.
+	Orders        []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddOrdersRequest) Reset() {
+	*x = AddOrdersRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddOrdersRequest) ProtoMessage() {}
+
+func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddOrdersRequest.ProtoReflect.Descriptor instead.
+func (*AddOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AddOrdersRequest) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+type AddedOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if it was refused, for cause.
+	Id            uint64         `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Cause         string         `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	Reason        Refusal_Reason `protobuf:"varint,3,opt,name=reason,proto3,enum=quarry.v1.Refusal_Reason" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddedOrder) Reset() {
+	*x = AddedOrder{}
+	mi := &file_quarry_v1_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddedOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddedOrder) ProtoMessage() {}
+
+func (x *AddedOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddedOrder.ProtoReflect.Descriptor instead.
+func (*AddedOrder) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AddedOrder) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AddedOrder) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *AddedOrder) GetReason() Refusal_Reason {
+	if x != nil {
+		return x.Reason
+	}
+	return Refusal_REASON_UNSPECIFIED
+}
+
+type AddOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Added         []*AddedOrder          `protobuf:"bytes,1,rep,name=added,proto3" json:"added,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddOrdersResponse) Reset() {
+	*x = AddOrdersResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddOrdersResponse) ProtoMessage() {}
+
+func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddOrdersResponse.ProtoReflect.Descriptor instead.
+func (*AddOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *AddOrdersResponse) GetAdded() []*AddedOrder {
+	if x != nil {
+		return x.Added
+	}
+	return nil
+}
+
+type CancelOrderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelOrderRequest) Reset() {
+	*x = CancelOrderRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelOrderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelOrderRequest) ProtoMessage() {}
+
+func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
+func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CancelOrderRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type CancelOrderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelOrderResponse) Reset() {
+	*x = CancelOrderResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelOrderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelOrderResponse) ProtoMessage() {}
+
+func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
+func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
+}
+
+type ListOrdersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// List those with a higher ID, or if ended is set, a higher end_number.
+	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Ended         bool   `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersRequest) Reset() {
+	*x = ListOrdersRequest{}
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersRequest) ProtoMessage() {}
+
+func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
+func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListOrdersRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ListOrdersRequest) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
+}
+
+type ListOrdersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Orders        []*Order               `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOrdersResponse) Reset() {
+	*x = ListOrdersResponse{}
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOrdersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOrdersResponse) ProtoMessage() {}
+
+func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
+func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListOrdersResponse) GetOrders() []*Order {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *ListOrdersResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\"\xae\x01\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xae\x01\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x18\n" +
-	"\x16SetStoreLabelsResponse2e\n" +
+	"\x16SetStoreLabelsResponse\"\xe8\x01\n" +
+	"\x12ReportStoreRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x04 \x01(\x04R\x0eavailableBytes\x12!\n" +
+	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12/\n" +
+	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\"N\n" +
+	"\bDeclined\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"|\n" +
+	"\x13ReportStoreResponse\x12(\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
+	"\vnext_millis\x18\x02 \x01(\x03R\n" +
+	"nextMillis\x12\x1a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\"A\n" +
+	"\x11DrainStoreRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
+	"\x12DrainStoreResponse\"L\n" +
+	"\x12RemoveStoreRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
+	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
+	"giveUpKeys\"\x15\n" +
+	"\x13RemoveStoreResponse\"\xf9\x01\n" +
+	"\tOrderStep\x12-\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x19.quarry.v1.OrderStep.KindR\x04kind\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x92\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_SPLIT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"KIND_MERGE\x10\x02\x12\x18\n" +
+	"\x14KIND_TRANSFER_LEADER\x10\x03\x12\x11\n" +
+	"\rKIND_ADD_PEER\x10\x04\x12\x14\n" +
+	"\x10KIND_REMOVE_PEER\x10\x05\x12\x11\n" +
+	"\rKIND_RECREATE\x10\x06\"\x9c\x04\n" +
+	"\x05Order\x12)\n" +
+	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
+	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
+	"\x05steps\x18\x03 \x03(\v2\x14.quarry.v1.OrderStepR\x05steps\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
+	"\x05store\x18\x06 \x01(\x04R\x05store\x12\x16\n" +
+	"\x06serial\x18\a \x01(\x04R\x06serial\x12\x1c\n" +
+	"\tdelivered\x18\b \x01(\bR\tdelivered\x12\x1c\n" +
+	"\tcancelled\x18\t \x01(\bR\tcancelled\x12!\n" +
+	"\fadded_millis\x18\n" +
+	" \x01(\x03R\vaddedMillis\x122\n" +
+	"\aoutcome\x18\v \x01(\x0e2\x18.quarry.v1.Order.OutcomeR\aoutcome\x12\x16\n" +
+	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1d\n" +
+	"\n" +
+	"end_number\x18\r \x01(\x04R\tendNumber\"w\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
+	"\x10OUTCOME_OUTDATED\x10\x02\x12\x14\n" +
+	"\x10OUTCOME_DECLINED\x10\x03\x12\x15\n" +
+	"\x11OUTCOME_CANCELLED\x10\x04\"<\n" +
+	"\x10AddOrdersRequest\x12(\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\"e\n" +
+	"\n" +
+	"AddedOrder\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x121\n" +
+	"\x06reason\x18\x03 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\"@\n" +
+	"\x11AddOrdersResponse\x12+\n" +
+	"\x05added\x18\x01 \x03(\v2\x15.quarry.v1.AddedOrderR\x05added\"$\n" +
+	"\x12CancelOrderRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x15\n" +
+	"\x13CancelOrderResponse\"?\n" +
+	"\x11ListOrdersRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"R\n" +
+	"\x12ListOrdersResponse\x12(\n" +
+	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more2\xad\x04\n" +
 	"\fStoreService\x12U\n" +
-	"\x0eSetStoreLabels\x12 .quarry.v1.SetStoreLabelsRequest\x1a!.quarry.v1.SetStoreLabelsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x0eSetStoreLabels\x12 .quarry.v1.SetStoreLabelsRequest\x1a!.quarry.v1.SetStoreLabelsResponse\x12L\n" +
+	"\vReportStore\x12\x1d.quarry.v1.ReportStoreRequest\x1a\x1e.quarry.v1.ReportStoreResponse\x12I\n" +
+	"\n" +
+	"DrainStore\x12\x1c.quarry.v1.DrainStoreRequest\x1a\x1d.quarry.v1.DrainStoreResponse\x12L\n" +
+	"\vRemoveStore\x12\x1d.quarry.v1.RemoveStoreRequest\x1a\x1e.quarry.v1.RemoveStoreResponse\x12F\n" +
+	"\tAddOrders\x12\x1b.quarry.v1.AddOrdersRequest\x1a\x1c.quarry.v1.AddOrdersResponse\x12L\n" +
+	"\vCancelOrder\x12\x1d.quarry.v1.CancelOrderRequest\x1a\x1e.quarry.v1.CancelOrderResponse\x12I\n" +
+	"\n" +
+	"ListOrders\x12\x1c.quarry.v1.ListOrdersRequest\x1a\x1d.quarry.v1.ListOrdersResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_store_proto_rawDescOnce sync.Once
@@ -136,21 +1284,65 @@ func file_quarry_v1_store_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_store_proto_rawDescData
 }
 
-var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_quarry_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_quarry_v1_store_proto_goTypes = []any{
-	(*SetStoreLabelsRequest)(nil),  // 0: quarry.v1.SetStoreLabelsRequest
-	(*SetStoreLabelsResponse)(nil), // 1: quarry.v1.SetStoreLabelsResponse
-	nil,                            // 2: quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	(OrderStep_Kind)(0),            // 0: quarry.v1.OrderStep.Kind
+	(Order_Outcome)(0),             // 1: quarry.v1.Order.Outcome
+	(*SetStoreLabelsRequest)(nil),  // 2: quarry.v1.SetStoreLabelsRequest
+	(*SetStoreLabelsResponse)(nil), // 3: quarry.v1.SetStoreLabelsResponse
+	(*ReportStoreRequest)(nil),     // 4: quarry.v1.ReportStoreRequest
+	(*Declined)(nil),               // 5: quarry.v1.Declined
+	(*ReportStoreResponse)(nil),    // 6: quarry.v1.ReportStoreResponse
+	(*DrainStoreRequest)(nil),      // 7: quarry.v1.DrainStoreRequest
+	(*DrainStoreResponse)(nil),     // 8: quarry.v1.DrainStoreResponse
+	(*RemoveStoreRequest)(nil),     // 9: quarry.v1.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),    // 10: quarry.v1.RemoveStoreResponse
+	(*OrderStep)(nil),              // 11: quarry.v1.OrderStep
+	(*Order)(nil),                  // 12: quarry.v1.Order
+	(*AddOrdersRequest)(nil),       // 13: quarry.v1.AddOrdersRequest
+	(*AddedOrder)(nil),             // 14: quarry.v1.AddedOrder
+	(*AddOrdersResponse)(nil),      // 15: quarry.v1.AddOrdersResponse
+	(*CancelOrderRequest)(nil),     // 16: quarry.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),    // 17: quarry.v1.CancelOrderResponse
+	(*ListOrdersRequest)(nil),      // 18: quarry.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),     // 19: quarry.v1.ListOrdersResponse
+	nil,                            // 20: quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	(*Region)(nil),                 // 21: quarry.v1.Region
+	(Refusal_Reason)(0),            // 22: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
-	2, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	0, // 1: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	1, // 2: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	20, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	5,  // 1: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
+	12, // 2: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	0,  // 3: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	21, // 4: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	21, // 5: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	11, // 6: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 7: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	12, // 8: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	22, // 9: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	14, // 10: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	12, // 11: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 12: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 13: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	7,  // 14: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	9,  // 15: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	13, // 16: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	16, // 17: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	18, // 18: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 19: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	6,  // 20: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	8,  // 21: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	10, // 22: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	15, // 23: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	17, // 24: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	19, // 25: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -158,18 +1350,20 @@ func file_quarry_v1_store_proto_init() {
 	if File_quarry_v1_store_proto != nil {
 		return
 	}
+	file_quarry_v1_region_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_store_proto_rawDesc), len(file_quarry_v1_store_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      2,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_quarry_v1_store_proto_goTypes,
 		DependencyIndexes: file_quarry_v1_store_proto_depIdxs,
+		EnumInfos:         file_quarry_v1_store_proto_enumTypes,
 		MessageInfos:      file_quarry_v1_store_proto_msgTypes,
 	}.Build()
 	File_quarry_v1_store_proto = out.File

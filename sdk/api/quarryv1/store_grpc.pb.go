@@ -20,16 +20,34 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	StoreService_SetStoreLabels_FullMethodName = "/quarry.v1.StoreService/SetStoreLabels"
+	StoreService_ReportStore_FullMethodName    = "/quarry.v1.StoreService/ReportStore"
+	StoreService_DrainStore_FullMethodName     = "/quarry.v1.StoreService/DrainStore"
+	StoreService_RemoveStore_FullMethodName    = "/quarry.v1.StoreService/RemoveStore"
+	StoreService_AddOrders_FullMethodName      = "/quarry.v1.StoreService/AddOrders"
+	StoreService_CancelOrder_FullMethodName    = "/quarry.v1.StoreService/CancelOrder"
+	StoreService_ListOrders_FullMethodName     = "/quarry.v1.StoreService/ListOrders"
 )
 
 // StoreServiceClient is the client API for StoreService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Registered stores. Calls go to the leader.
+// The life of registered stores, and their orders. All but ListOrders go to the leader.
 type StoreServiceClient interface {
 	// Replaces a store's labels, and nothing else. It is for tools: whoever runs the store is unaffected.
 	SetStoreLabels(ctx context.Context, in *SetStoreLabelsRequest, opts ...grpc.CallOption) (*SetStoreLabelsResponse, error)
+	// Says that a store is alive and how full it is. The answer has its orders. Make one call at a time for a store.
+	ReportStore(ctx context.Context, in *ReportStoreRequest, opts ...grpc.CallOption) (*ReportStoreResponse, error)
+	// Marks a store as one that a planner is to empty, or as up again. A drain that cannot finish is INVALID_ARGUMENT.
+	DrainStore(ctx context.Context, in *DrainStoreRequest, opts ...grpc.CallOption) (*DrainStoreResponse, error)
+	// Removes for good a store that has been drained, or is down.
+	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
+	// Saves orders. Each is accepted or refused by itself. Repeating one that is pending adds nothing.
+	AddOrders(ctx context.Context, in *AddOrdersRequest, opts ...grpc.CallOption) (*AddOrdersResponse, error)
+	// Drops an order's later steps. A step that its store has been told of stays until that store declines it, or the region changes.
+	CancelOrder(ctx context.Context, in *CancelOrderRequest, opts ...grpc.CallOption) (*CancelOrderResponse, error)
+	// Lists one page of the pending orders, or of the last 4,096 that ended.
+	ListOrders(ctx context.Context, in *ListOrdersRequest, opts ...grpc.CallOption) (*ListOrdersResponse, error)
 }
 
 type storeServiceClient struct {
@@ -50,14 +68,86 @@ func (c *storeServiceClient) SetStoreLabels(ctx context.Context, in *SetStoreLab
 	return out, nil
 }
 
+func (c *storeServiceClient) ReportStore(ctx context.Context, in *ReportStoreRequest, opts ...grpc.CallOption) (*ReportStoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportStoreResponse)
+	err := c.cc.Invoke(ctx, StoreService_ReportStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) DrainStore(ctx context.Context, in *DrainStoreRequest, opts ...grpc.CallOption) (*DrainStoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainStoreResponse)
+	err := c.cc.Invoke(ctx, StoreService_DrainStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveStoreResponse)
+	err := c.cc.Invoke(ctx, StoreService_RemoveStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) AddOrders(ctx context.Context, in *AddOrdersRequest, opts ...grpc.CallOption) (*AddOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AddOrdersResponse)
+	err := c.cc.Invoke(ctx, StoreService_AddOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) CancelOrder(ctx context.Context, in *CancelOrderRequest, opts ...grpc.CallOption) (*CancelOrderResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelOrderResponse)
+	err := c.cc.Invoke(ctx, StoreService_CancelOrder_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeServiceClient) ListOrders(ctx context.Context, in *ListOrdersRequest, opts ...grpc.CallOption) (*ListOrdersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListOrdersResponse)
+	err := c.cc.Invoke(ctx, StoreService_ListOrders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServiceServer is the server API for StoreService service.
 // All implementations must embed UnimplementedStoreServiceServer
 // for forward compatibility.
 //
-// Registered stores. Calls go to the leader.
+// The life of registered stores, and their orders. All but ListOrders go to the leader.
 type StoreServiceServer interface {
 	// Replaces a store's labels, and nothing else. It is for tools: whoever runs the store is unaffected.
 	SetStoreLabels(context.Context, *SetStoreLabelsRequest) (*SetStoreLabelsResponse, error)
+	// Says that a store is alive and how full it is. The answer has its orders. Make one call at a time for a store.
+	ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error)
+	// Marks a store as one that a planner is to empty, or as up again. A drain that cannot finish is INVALID_ARGUMENT.
+	DrainStore(context.Context, *DrainStoreRequest) (*DrainStoreResponse, error)
+	// Removes for good a store that has been drained, or is down.
+	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)
+	// Saves orders. Each is accepted or refused by itself. Repeating one that is pending adds nothing.
+	AddOrders(context.Context, *AddOrdersRequest) (*AddOrdersResponse, error)
+	// Drops an order's later steps. A step that its store has been told of stays until that store declines it, or the region changes.
+	CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error)
+	// Lists one page of the pending orders, or of the last 4,096 that ended.
+	ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error)
 	mustEmbedUnimplementedStoreServiceServer()
 }
 
@@ -70,6 +160,24 @@ type UnimplementedStoreServiceServer struct{}
 
 func (UnimplementedStoreServiceServer) SetStoreLabels(context.Context, *SetStoreLabelsRequest) (*SetStoreLabelsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetStoreLabels not implemented")
+}
+func (UnimplementedStoreServiceServer) ReportStore(context.Context, *ReportStoreRequest) (*ReportStoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportStore not implemented")
+}
+func (UnimplementedStoreServiceServer) DrainStore(context.Context, *DrainStoreRequest) (*DrainStoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainStore not implemented")
+}
+func (UnimplementedStoreServiceServer) RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveStore not implemented")
+}
+func (UnimplementedStoreServiceServer) AddOrders(context.Context, *AddOrdersRequest) (*AddOrdersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddOrders not implemented")
+}
+func (UnimplementedStoreServiceServer) CancelOrder(context.Context, *CancelOrderRequest) (*CancelOrderResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelOrder not implemented")
+}
+func (UnimplementedStoreServiceServer) ListOrders(context.Context, *ListOrdersRequest) (*ListOrdersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListOrders not implemented")
 }
 func (UnimplementedStoreServiceServer) mustEmbedUnimplementedStoreServiceServer() {}
 func (UnimplementedStoreServiceServer) testEmbeddedByValue()                      {}
@@ -110,6 +218,114 @@ func _StoreService_SetStoreLabels_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _StoreService_ReportStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).ReportStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_ReportStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).ReportStore(ctx, req.(*ReportStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_DrainStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).DrainStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_DrainStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).DrainStore(ctx, req.(*DrainStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_RemoveStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveStoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).RemoveStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_RemoveStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).RemoveStore(ctx, req.(*RemoveStoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_AddOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).AddOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_AddOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).AddOrders(ctx, req.(*AddOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_CancelOrder_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelOrderRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).CancelOrder(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_CancelOrder_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).CancelOrder(ctx, req.(*CancelOrderRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _StoreService_ListOrders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListOrdersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServiceServer).ListOrders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: StoreService_ListOrders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServiceServer).ListOrders(ctx, req.(*ListOrdersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // StoreService_ServiceDesc is the grpc.ServiceDesc for StoreService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +336,30 @@ var StoreService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetStoreLabels",
 			Handler:    _StoreService_SetStoreLabels_Handler,
+		},
+		{
+			MethodName: "ReportStore",
+			Handler:    _StoreService_ReportStore_Handler,
+		},
+		{
+			MethodName: "DrainStore",
+			Handler:    _StoreService_DrainStore_Handler,
+		},
+		{
+			MethodName: "RemoveStore",
+			Handler:    _StoreService_RemoveStore_Handler,
+		},
+		{
+			MethodName: "AddOrders",
+			Handler:    _StoreService_AddOrders_Handler,
+		},
+		{
+			MethodName: "CancelOrder",
+			Handler:    _StoreService_CancelOrder_Handler,
+		},
+		{
+			MethodName: "ListOrders",
+			Handler:    _StoreService_ListOrders_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

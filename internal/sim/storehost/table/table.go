@@ -16,8 +16,8 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// MaxPeers is how many stores hold a simulated region, if there are that many.
-const MaxPeers = 3
+// MaxPeers is the three stores that hold a simulated region, and one that is replacing another.
+const MaxPeers = 4
 
 const (
 	pageRows = 4096

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"quarry.example/quarry/client"
+)
+
+type storeCmd struct {
+	Label  storeLabelCmd  `cmd:"" help:"Set or delete labels of a store, until it next starts."`
+	Drain  storeDrainCmd  `cmd:"" help:"Mark a store as one that \"quarry rebalance\" is to empty."`
+	Remove storeRemoveCmd `cmd:"" help:"Remove for good a store that has been drained, or is down."`
+}
+
+type storeArgument struct {
+	clusterFlags
+	ID uint64 `arg:"" help:"The store, as \"quarry stores\" numbers it."`
+}
+
+// change makes one change to the store, and says what has become of it.
+func (a *storeArgument) change(ctx context.Context, env *Env, change func(*client.Client, context.Context, uint64) error, result string) error {
+	return a.withClient(env, func(c *client.Client) error {
+		if err := change(c, ctx, a.ID); err != nil {
+			return err
+		}
+		return env.Print(map[string]jsonID{"id": jsonID(a.ID)}, func(w io.Writer) { fmt.Fprintf(w, "Store %d %s.\n", a.ID, result) })
+	})
+}
+
+type storeLabelCmd struct {
+	storeArgument
+	Labels []string `arg:"" sep:"none" help:"NAME=VALUE sets a label, and NAME= deletes it."`
+}
+
+func (cmd *storeLabelCmd) Run(ctx context.Context, env *Env) error {
+	return cmd.change(ctx, env, func(c *client.Client, ctx context.Context, id uint64) error {
+		stores, err := c.Stores(ctx)
+		if err != nil {
+			return err
+		}
+		labels := map[string]string{}
+		if at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == id }); at >= 0 {
+			maps.Copy(labels, stores[at].Labels)
+		}
+		for _, label := range cmd.Labels {
+			name, value, found := strings.Cut(label, "=")
+			if !found {
+				return fmt.Errorf("%q is not NAME=VALUE, or NAME= to delete one", label)
+			}
+			if labels[name] = value; value == "" {
+				delete(labels, name)
+			}
+		}
+		return c.SetStoreLabels(ctx, id, labels)
+	}, "has its new labels")
+}
+
+type storeDrainCmd struct {
+	storeArgument
+	Cancel bool `env:"-" help:"End the drain, so that the store takes regions again."`
+}
+
+func (cmd *storeDrainCmd) Run(ctx context.Context, env *Env) error {
+	if cmd.Cancel {
+		return cmd.change(ctx, env, (*client.Client).CancelDrain, "takes regions again")
+	}
+	return cmd.change(ctx, env, (*client.Client).DrainStore, `is draining. "quarry rebalance --apply" moves its regions, and then "quarry store remove" removes it`)
+}
+
+type storeRemoveCmd struct {
+	storeArgument
+	GiveUpKeys bool `env:"-" help:"Accept the loss of the regions of which it has the last copy."`
+}
+
+func (cmd *storeRemoveCmd) Run(ctx context.Context, env *Env) error {
+	if cmd.GiveUpKeys {
+		return cmd.change(ctx, env, (*client.Client).GiveUpStore, `is removed. "quarry rebalance --apply" makes its lost regions anew, empty, and feeds then go on`)
+	}
+	return cmd.change(ctx, env, (*client.Client).RemoveStore, "is removed. Stop its process and delete its data")
+}

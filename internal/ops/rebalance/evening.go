@@ -1,0 +1,171 @@
+package rebalance
+
+import (
+	"math"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+const (
+	// aim is the share of the tolerance to which a store outside it is brought, so that a little drift starts no more moves.
+	aim = 0.8
+	// patience is how many of a store's regions in a row may find no taker before a pass leaves the store alone.
+	patience = 256
+	// leaderPasses is how many hops a surplus of leadership can make, since it moves only between a region's peers.
+	leaderPasses = 6
+)
+
+// band is where the working stores' bytes should lie.
+type band struct {
+	mean, low, high int64
+	// over and under mark the stores that were outside the tolerance. They are brought to between low and high.
+	over, under []bool
+	of          func(place) int64
+}
+
+func (p *planner) bandOf(of func(place) int64) *band {
+	var sum float64
+	for _, store := range p.lightest {
+		sum += float64(of(store))
+	}
+	mean := sum / float64(max(len(p.lightest), 1))
+	b := &band{
+		mean: int64(mean), low: int64(mean * (1 - aim*p.Tolerance)), high: int64(mean * (1 + aim*p.Tolerance)),
+		over: make([]bool, len(p.loads)), under: make([]bool, len(p.loads)), of: of,
+	}
+	for _, store := range p.lightest {
+		b.over[store], b.under[store] = float64(of(store)) > mean*(1+p.Tolerance), float64(of(store)) < mean*(1-p.Tolerance)
+	}
+	return b
+}
+
+func (b *band) sheds(store place) bool { return b.over[store] && b.of(store) > b.high }
+func (b *band) needs(store place) bool { return b.under[store] && b.of(store) < b.low }
+
+func (p *planner) heldBy(store place) int64 { return p.loads[store].held }
+func (p *planner) ledBy(store place) int64  { return p.loads[store].led }
+
+// evenBytes moves peers. Each move leaves its taker lighter than its giver was, so none is ever undone by another.
+func (p *planner) evenBytes() {
+	b := p.bandOf(p.heldBy)
+	anySheds := func() bool { return slices.ContainsFunc(p.lightest, b.sheds) }
+	anyNeeds := func() bool { return slices.ContainsFunc(p.lightest, b.needs) }
+	// A move that helps both of its stores comes first, so that the fewest bytes move.
+	p.movePeers(func() bool { return anySheds() && anyNeeds() }, b.sheds, func(place) int64 { return b.low })
+	p.movePeers(anySheds, b.sheds, func(place) int64 { return b.mean })
+	p.movePeers(anyNeeds, func(store place) bool { return p.heldBy(store) > b.mean }, func(place) int64 { return b.low })
+	// Zones of unequal size can keep all their stores from the mean. They are still evened out among themselves.
+	apart := func(store place) int64 { return p.heldBy(store) - int64(2*p.Tolerance*float64(b.mean)) }
+	p.movePeers(func() bool { return anySheds() || anyNeeds() }, func(store place) bool { return apart(store) > p.heldBy(p.lightest[0]) }, apart)
+}
+
+// movePeers moves regions from the stores that give to those that hold less than below says, while that is wanted.
+func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below func(giver place) int64) {
+	if !wanted() {
+		return
+	}
+	failures := make([]int, len(p.loads))
+	var space [region.MaxPeers]place
+	p.eachMovable(func(index int, r *entry) bool {
+		peers, leader := p.now(r)
+		giver := place(-1)
+		for _, peer := range peers {
+			if p.loads[peer].condition == working && failures[peer] < patience && gives(peer) && (giver < 0 || p.heldBy(peer) > p.heldBy(giver)) {
+				giver = peer
+			}
+		}
+		if giver < 0 || r.bytes == 0 || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
+			return true
+		}
+		others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
+		taker := p.taker(others, bytes, min(below(giver), p.heldBy(giver)-bytes), p.inZone(others, p.loads[giver].zone))
+		if taker < 0 || p.zonesOf(append(others, taker)) < p.zonesOf(peers) {
+			failures[giver]++
+			return true
+		}
+		if failures[giver] = 0; leader == giver {
+			leader = taker
+		}
+		p.set(index, EvenBytes, append(others, taker), leader)
+		return wanted()
+	})
+}
+
+// evenLeaders hands regions to other peers, which moves no data.
+func (p *planner) evenLeaders() {
+	b := p.bandOf(p.ledBy)
+	wanted := func() bool {
+		return slices.ContainsFunc(p.lightest, func(store place) bool { return b.sheds(store) || b.needs(store) })
+	}
+	for pass, moved := 0, true; pass < leaderPasses && moved && wanted(); pass++ {
+		moved = false
+		p.eachMovable(func(index int, r *entry) bool {
+			peers, leader := p.now(r)
+			to, bytes := leader, int64(r.bytes)
+			for _, peer := range peers {
+				if p.loads[peer].condition == working && p.ledBy(peer) < p.ledBy(to) {
+					to = peer
+				}
+			}
+			// Later passes also make room for those that no direct move has helped.
+			helps := b.sheds(leader) && p.ledBy(to)+bytes <= b.high || b.needs(to) && p.ledBy(leader)-bytes >= b.low ||
+				pass > 1 && p.ledBy(leader) > b.mean && p.ledBy(to) < b.mean && p.ledBy(leader)-p.ledBy(to) > b.high-b.mean
+			if !helps || bytes == 0 || p.ledBy(leader)-p.ledBy(to) <= bytes {
+				return true
+			}
+			p.set(index, EvenLeaders, peers, to)
+			moved = true
+			return wanted()
+		})
+	}
+}
+
+// reshape splits and merges the regions that have no other move.
+func (p *planner) reshape() {
+	held, led := p.bandOf(p.heldBy), p.bandOf(p.ledBy)
+	// A merge must not make a region that is split again, or one too coarse to even out stores with.
+	small := min(p.MergeBelow, uint64(p.Tolerance*float64(led.mean)/4))
+	large := uint64(math.MaxUint64)
+	if p.SplitAbove > 0 {
+		small, large = min(small, p.SplitAbove/4), p.SplitAbove
+	}
+	free := func(r *entry) bool { return r.obstacle == noObstacle && r.change == 0 }
+	for i := 0; i < len(p.regions) && !p.cut; i++ {
+		r := &p.regions[i]
+		switch {
+		case !free(r):
+		case r.bytes > large:
+			p.set(i, Split, p.peersOf(r), r.leader)
+		case i+1 < len(p.regions) && p.regions[i+1].follows && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < small:
+			mover, stays := i, &p.regions[i+1]
+			if r.bytes > stays.bytes {
+				mover, stays = i+1, r
+			}
+			if !p.keepsEven(&p.regions[mover], stays, held, led) {
+				continue
+			}
+			if c := p.set(mover, Merge, p.peersOf(stays), stays.leader); c != nil {
+				c.other = stays.id
+				i++
+			}
+		}
+	}
+}
+
+// keepsEven says whether a region can join its neighbour's stores without making other moves necessary.
+func (p *planner) keepsEven(r, neighbour *entry, held, led *band) bool {
+	bytes, from, to := int64(r.bytes), p.peersOf(r), p.peersOf(neighbour)
+	for _, store := range to {
+		s := &p.loads[store]
+		if !slices.Contains(from, store) && (s.condition != working || bytes > 0 && s.held+bytes > min(held.high, s.room)) {
+			return false
+		}
+	}
+	for _, store := range from {
+		if !slices.Contains(to, store) && bytes > 0 && p.heldBy(store)-bytes < held.low {
+			return false
+		}
+	}
+	return r.leader == neighbour.leader || bytes == 0 || p.ledBy(neighbour.leader)+bytes <= led.high && p.ledBy(r.leader)-bytes >= led.low
+}

@@ -1,0 +1,140 @@
+package rebalance
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// scanParts is how many parts of a range are read at once.
+const scanParts = 8
+
+// layout is where every region of a range lies. It has no keys and no pointers, so that millions are cheap.
+type layout struct {
+	stores []client.Store
+	orders []client.Order
+	// regions is in key order.
+	regions []entry
+	// peers has every region's peers, as indexes of stores.
+	peers []place
+	// places has each store's index. Those past the stores' are for stores that have been removed.
+	places map[uint64]place
+	ids    []uint64
+}
+
+// place is the index of a store.
+type place = int32
+
+// entry is one region.
+type entry struct {
+	id, bytes uint64
+	epoch     region.Epoch
+	// Its peers are count items of the layout's, from first.
+	first  uint32
+	leader place
+	// change is its index among the planner's changes, counted from 1.
+	change   uint32
+	count    uint8
+	obstacle Obstacle
+	// follows says that it starts where the one before it ends.
+	follows bool
+}
+
+func newLayout(stores []client.Store, orders []client.Order) *layout {
+	l := &layout{stores: stores, orders: orders, places: map[uint64]place{}}
+	for _, s := range stores {
+		l.placeOf(s.ID)
+	}
+	return l
+}
+
+func (l *layout) placeOf(store uint64) place {
+	p, known := l.places[store]
+	if !known {
+		p = place(len(l.ids))
+		l.places[store], l.ids = p, append(l.ids, store)
+	}
+	return p
+}
+
+func (l *layout) peersOf(r *entry) []place { return l.peers[r.first : r.first+uint32(r.count)] }
+
+func (l *layout) add(r *region.Region, follows bool) {
+	e := entry{id: r.ID, bytes: r.Bytes, epoch: r.Epoch, first: uint32(len(l.peers)), count: uint8(len(r.Peers)), follows: follows}
+	for _, peer := range r.Peers {
+		if l.peers = append(l.peers, l.placeOf(peer)); peer == r.Leader {
+			e.leader = l.peers[len(l.peers)-1]
+		}
+	}
+	l.regions = append(l.regions, e)
+}
+
+// join appends a layout of the keys that come next.
+func (l *layout) join(next *layout) {
+	places := make([]place, len(next.ids))
+	for i, id := range next.ids {
+		places[i] = l.placeOf(id)
+	}
+	for _, r := range next.regions {
+		r.first, r.leader = r.first+uint32(len(l.peers)), places[r.leader]
+		l.regions = append(l.regions, r)
+	}
+	for _, peer := range next.peers {
+		l.peers = append(l.peers, places[peer])
+	}
+}
+
+// readLayout lists the orders before the regions, so that one which ends meanwhile is not missed in both.
+func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layout, error) {
+	orders, ordersErr := c.Orders(ctx)
+	parts, _, cutErr := c.Cut(ctx, keys, scanParts)
+	if err := errors.Join(ordersErr, cutErr); err != nil {
+		return nil, err
+	}
+	pieces, regions := make([]*layout, len(parts)), 0
+	scans, scanning := errgroup.WithContext(ctx)
+	for i, part := range parts {
+		pieces[i], regions = newLayout(nil, nil), regions+int(part.Regions)
+		scans.Go(func() error { return pieces[i].scan(scanning, c, part, i == 0) })
+	}
+	if err := scans.Wait(); err != nil {
+		return nil, err
+	}
+	// The stores come last, so that a peer which is not among them has been removed, and is not new.
+	stores, err := c.Stores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	l := newLayout(stores, orders)
+	l.regions = slices.Grow(l.regions, regions+regions/100)
+	for _, piece := range pieces {
+		l.join(piece)
+	}
+	return l, nil
+}
+
+// scan leaves a region that starts before the part to the part before, if there is one.
+func (l *layout) scan(ctx context.Context, c *client.Client, part region.Part, first bool) error {
+	l.regions, l.peers = slices.Grow(l.regions, int(part.Regions+part.Regions/100)), slices.Grow(l.peers, int(3*part.Regions))
+	var end []byte
+	if !first {
+		end = slices.Clone(part.Range.Start)
+	}
+	for span, err := range c.Scan(ctx, part.Range, region.Filter{}) {
+		if err != nil {
+			return err
+		}
+		// One that overlaps the last has merged during the scan, and is left to the next plan.
+		if order := bytes.Compare(span.Range.Start, end); !span.IsGap() && order >= 0 {
+			l.add(&span.Region, order == 0)
+			end = append(end[:0], span.Range.End...)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+package rebalance
+
+import (
+	"math"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// stride spreads the moves over the keys: taking them from the start would leave the first keys on too few stores.
+const stride = 61
+
+// eachMovable visits the regions that nothing holds up, from all over the range, until visit returns false or the plan is full.
+func (p *planner) eachMovable(visit func(index int, r *entry) bool) {
+	for offset := range stride {
+		for i := offset; i < len(p.regions); i += stride {
+			if r := &p.regions[i]; r.obstacle == noObstacle && (p.cut || !visit(i, r)) {
+				return
+			}
+		}
+	}
+}
+
+// placeAll gives each region its number of peers, on stores that stay, in as many zones as can be.
+func (p *planner) placeAll() {
+	var misplaced [Spread + 1][]int
+	for i := range p.regions {
+		r := &p.regions[i]
+		if r.obstacle == noObstacle {
+			purpose := p.examine(r)
+			if purpose != 0 && (len(p.Drain) == 0 || slices.ContainsFunc(p.peersOf(r), func(at place) bool { return slices.Contains(p.Drain, p.ids[at]) })) {
+				misplaced[purpose] = append(misplaced[purpose], i)
+			}
+		}
+	}
+	for purpose, indexes := range misplaced {
+		for _, i := range indexes {
+			p.place(i, Purpose(purpose))
+		}
+	}
+}
+
+// examine returns what a region needs most, or 0, and notes what holds it up.
+func (p *planner) examine(r *entry) (need Purpose) {
+	peers := p.peersOf(r)
+	var conditions [lost + 1]int
+	removed := 0
+	for _, peer := range peers {
+		if conditions[p.loads[peer].condition]++; int(peer) >= len(p.stores) {
+			removed++
+		}
+	}
+	switch leader := int(r.leader); {
+	case removed == len(peers):
+		return Recreate
+	case leader < len(p.stores) && !p.stores[leader].TakesOrders:
+		r.obstacle = leaderTakesNoOrders
+	case !p.loads[leader].obeys:
+		r.obstacle = leaderDown
+	case conditions[lost] > 0 || len(peers) != p.Peers:
+		return Repair
+	case conditions[draining] > 0:
+		return Drain
+	case conditions[resting] > 0 && p.holding:
+		r.obstacle = repairsHeld
+	case conditions[resting] > 0:
+		r.obstacle = peerDown
+	case p.zones > 1 && p.mostSurplus(peers, true) >= 0 && p.zonesOf(peers) < p.zones:
+		return Spread
+	}
+	return 0
+}
+
+func (p *planner) inZone(peers []place, zone int32) (count int) {
+	for _, peer := range peers {
+		if p.loads[peer].zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *planner) zonesOf(peers []place) (count int) {
+	for i, peer := range peers {
+		if p.inZone(peers[:i], p.loads[peer].zone) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// mostSurplus returns the peer to drop first: one that is down, or else the fullest in the most crowded zone. With
+// crowded, it is only one that shares its zone, or -1.
+func (p *planner) mostSurplus(peers []place, crowded bool) place {
+	best, bestRank := place(-1), 0
+	for _, peer := range peers {
+		rank := p.inZone(peers, p.loads[peer].zone)
+		if crowded && rank == 1 {
+			continue
+		}
+		if !crowded && p.loads[peer].condition == resting {
+			rank += region.MaxPeers
+		}
+		if rank > bestRank || rank == bestRank && p.loads[peer].held > p.loads[best].held {
+			best, bestRank = peer, rank
+		}
+	}
+	return best
+}
+
+// taker returns the lightest store that can join peers, holds less than below, and has no more than sharing
+// of them in its zone, or -1.
+func (p *planner) taker(peers []place, bytes, below int64, sharing int) place {
+	for _, store := range p.lightest {
+		s := &p.loads[store]
+		if s.held >= below {
+			break
+		}
+		if p.inZone(peers, s.zone) <= sharing && s.held <= s.room-bytes && !slices.Contains(peers, store) {
+			return store
+		}
+	}
+	return -1
+}
+
+// bestTaker is taker in the least crowded zone that has one.
+func (p *planner) bestTaker(peers []place, bytes int64) place {
+	// Where every zone is likely to be taken, a look at each store in vain would be most of the work.
+	least := 0
+	if !slices.ContainsFunc(peers, func(at place) bool { return p.loads[at].condition != working }) && p.zonesOf(peers) == p.zones {
+		least = 1
+	}
+	for sharing := least; sharing <= len(peers); sharing++ {
+		if store := p.taker(peers, bytes, math.MaxInt64, sharing); store >= 0 {
+			return store
+		}
+	}
+	return -1
+}
+
+func (p *planner) place(index int, purpose Purpose) {
+	r := &p.regions[index]
+	var space [2 * region.MaxPeers]place
+	old, bytes, wanted := p.peersOf(r), int64(r.bytes), p.Peers
+	peers := slices.DeleteFunc(append(space[:0], old...), func(at place) bool { return p.loads[at].leaving() })
+	if purpose == Recreate {
+		wanted = 1
+	}
+	for len(peers) > wanted {
+		peers = without(peers, p.mostSurplus(peers, false))
+	}
+	for len(peers) < wanted {
+		store := p.bestTaker(peers, bytes)
+		if store < 0 {
+			r.obstacle = noTaker
+			break
+		}
+		peers = append(peers, store)
+	}
+	// No copy is dropped that has not been replaced. A lost one is the first to go.
+	for _, kept := range []condition{draining, lost} {
+		for _, peer := range old {
+			if len(peers) < wanted && purpose != Recreate && p.loads[peer].condition == kept {
+				peers = append(peers, peer)
+			}
+		}
+	}
+	for r.obstacle == noObstacle && p.zonesOf(peers) < min(p.zones, len(peers)) {
+		store := p.taker(peers, bytes, math.MaxInt64, 0)
+		if store < 0 {
+			r.obstacle = noTaker
+			break
+		}
+		peers = append(without(peers, p.mostSurplus(peers, true)), store)
+	}
+	leader := p.leaderAmong(peers, r.leader)
+	if leader >= 0 && (leader != r.leader || len(peers) != len(old) || firstMissing(peers, old, -1) >= 0) {
+		p.set(index, purpose, peers, leader)
+	} else if leader < 0 {
+		r.obstacle = noTaker
+	}
+}
+
+// leaderAmong keeps the present leader if it stays. Otherwise it returns the working peer that leads least, or -1.
+func (p *planner) leaderAmong(peers []place, present place) place {
+	best := place(-1)
+	if slices.Contains(peers, present) {
+		if best = present; !p.loads[present].leaving() {
+			return present
+		}
+	}
+	for _, peer := range peers {
+		if p.loads[peer].condition == working && (best < 0 || p.loads[best].leaving() || p.loads[peer].led < p.loads[best].led) {
+			best = peer
+		}
+	}
+	return best
+}

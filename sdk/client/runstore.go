@@ -1,0 +1,146 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
+)
+
+// firstFollowUp is how soon a store reports again after a step. The wait then doubles, up to what the leader asks for.
+const firstFollowUp = 20 * time.Millisecond
+
+// StoreConfig is for RunStore.
+type StoreConfig struct {
+	// ID is a store that this client has registered.
+	ID uint64
+	// Capacity, if set, returns the size of the store's disk and the room left. While it fails, the store does not report.
+	Capacity func() (total, available uint64, err error)
+	// OnDraining, if set, is called after each report with whether the store is being drained.
+	OnDraining func(draining bool)
+	// Obey carries out an order's present step, and announces the result. If it is nil the store is given no orders.
+	//
+	// It must compare the guard with the region in the same atomic change that carries out the step, and
+	// return ErrOutdated if they differ. Any other error declines the order, and promises that the step has not
+	// happened and never will. ctx ends if the order is cancelled or has ended. Calls for different orders overlap.
+	Obey func(ctx context.Context, order Order) error
+}
+
+// stepName is one step of an order, under one guard.
+type stepName struct{ order, serial uint64 }
+
+// obedience is a call of Obey. err is set before done is closed.
+type obedience struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	err    error
+}
+
+type storeRun struct {
+	StoreConfig
+	steps   map[stepName]*obedience
+	running sync.WaitGroup
+	// finished is raised when a call of Obey returns.
+	finished wake.Signal
+}
+
+// RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
+// once. It outlasts any outage, and returns when ctx ends or the store has been replaced or removed, which is
+// ErrFenced. It waits for its calls of Obey.
+func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
+	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
+	defer r.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var orders []*quarryv1.Order
+	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
+		if request, ok := r.request(orders); ok {
+			request.Session = c.timestamps.session.Load()
+			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
+			switch {
+			case err == nil:
+				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
+				r.take(ctx, response)
+			case ctx.Err() == nil && !refusal.Retryable(err):
+				return err
+			}
+		}
+		select {
+		case <-time.After(min(pause, period)):
+		case <-r.finished:
+			// The wait lets the announcement arrive first, and other steps share the report.
+			pause = firstFollowUp
+			time.Sleep(pause)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil}
+	if r.Capacity != nil {
+		total, available, err := r.Capacity()
+		if err != nil {
+			return nil, false
+		}
+		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
+	}
+	for _, o := range orders {
+		step := r.steps[stepName{o.GetId(), o.GetSerial()}]
+		select {
+		case <-step.done:
+			// A store whose region is past the guard may have done the step itself, so the region's report decides.
+			if step.err != nil && (o.GetCancelled() || !errors.Is(step.err, ErrOutdated)) {
+				cause := step.err.Error()
+				cause = strings.ToValidUTF8(cause[:min(len(cause), 200)], "")
+				request.Declined = append(request.Declined, &quarryv1.Declined{Order: o.GetId(), Serial: o.GetSerial(), Cause: cause})
+			}
+		default:
+		}
+	}
+	return request, true
+}
+
+// take starts the steps that are new, and stops those that are no longer wanted.
+func (r *storeRun) take(ctx context.Context, response *quarryv1.ReportStoreResponse) {
+	if r.OnDraining != nil {
+		r.OnDraining(response.GetDraining())
+	}
+	listed := map[stepName]bool{}
+	for _, o := range response.GetOrders() {
+		name := stepName{o.GetId(), o.GetSerial()}
+		if listed[name] = true; r.steps[name] == nil {
+			r.steps[name] = r.start(ctx, orderFromProto(o))
+		}
+		if o.GetCancelled() {
+			r.steps[name].cancel()
+		}
+	}
+	for name, step := range r.steps {
+		if !listed[name] {
+			step.cancel()
+			delete(r.steps, name)
+		}
+	}
+}
+
+// start calls Obey even for an order that is cancelled, since only the store knows whether it has done the step before a restart.
+func (r *storeRun) start(ctx context.Context, order Order) *obedience {
+	ctx, cancel := context.WithCancel(ctx)
+	if order.Cancelled {
+		cancel()
+	}
+	step := &obedience{cancel: cancel, done: make(chan struct{})}
+	r.running.Go(func() {
+		step.err = r.Obey(ctx, order)
+		close(step.done)
+		r.finished.Raise()
+	})
+	return step
+}
