@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storenode"
+	"quarry.example/quarry/storetest"
+)
+
+func TestStorageConforms(t *testing.T) {
+	e, err := openEngine(t.TempDir())
+	require.NoError(t, err)
+	storetest.TestStorage(t, e)
+	require.NoError(t, e.close())
+}
+
+type testedNode struct{ *node }
+
+func (n testedNode) Write(ctx context.Context, change region.Change) (region.Timestamp, error) {
+	return n.served.Write(ctx, change)
+}
+
+func (n testedNode) Obey(ctx context.Context, order client.Order) error {
+	return n.served.Obey(ctx, order)
+}
+
+func (n testedNode) Stop() {
+	n.stop(nil)
+	_ = n.wait()
+}
+
+func TestNodeConforms(t *testing.T) {
+	// Outside Quarry's repository, give the path of an installed quarry.
+	quarry := filepath.Join(t.TempDir(), "quarry")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", quarry, "../../cmd/quarry").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	storetest.TestNode(t, storetest.Config{Quarry: quarry, NotLeader: storenode.ErrNotLeader, Start: func(t *testing.T, s storetest.Setting) storetest.Node {
+		n, err := start(context.WithoutCancel(t.Context()), settings{
+			id: s.ID, endpoints: strings.Join(s.Endpoints, ","), dir: s.Dir, listen: s.Address, http: "127.0.0.1:0", first: s.First,
+			discardEvery: 200 * time.Millisecond, aroundWrite: s.Disk,
+		})
+		require.NoError(t, err)
+		return testedNode{n}
+	}})
+}

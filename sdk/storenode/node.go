@@ -1,0 +1,216 @@
+// Package storenode is the part of a storage node that is the same in every one. It keeps the obligations of
+// package storefeed in their order, reports the node's regions, checks the guards of orders and works out their
+// epochs. The node supplies a durable [Engine], and moves data between stores by its own means.
+//
+// It is for a node whose regions change hands only when it releases them. One whose regions can be taken
+// over, as by an election, must confirm them before each tick, and uses client and storefeed directly.
+package storenode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/maphash"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// boundSlack is how far ahead the saved bound on timestamps is put, so that it is rarely written.
+const boundSlack = 10 * time.Second
+
+// Engine is a node's durable data. Its methods are called from several goroutines, and what they change is on
+// disk when they return. An error from one that changes anything stops the node, which recovers from its disk.
+type Engine interface {
+	storefeed.Storage
+	// Save writes changes that share a timestamp, all or none.
+	Save(changes []region.Change) error
+	// Discard may drop the history up to point, except each key's value as of then.
+	Discard(point region.Timestamp) error
+	// Measure returns the size of some keys, and a key near the middle of their bytes, or nil if there is just one.
+	Measure(keys region.Range) (bytes, count uint64, middle []byte, err error)
+	// Load returns the regions that the store leads, and its bounds.
+	Load() ([]region.Region, Bounds, error)
+	// SaveRegions replaces old by next, all or none. Both cover the same keys.
+	SaveRegions(old, next []region.Region) error
+	SaveBounds(Bounds) error
+}
+
+// Bounds are at least the highest timestamp and region ID that the store has used.
+type Bounds struct {
+	Timestamp region.Timestamp
+	RegionID  uint64
+}
+
+// Config sets up a Node.
+type Config struct {
+	Client *client.Client
+	// Store is registered with the bounds filled in. If its Address is empty, that is the one listened on.
+	Store  client.Store
+	Listen storefeed.ListenConfig
+	Engine Engine
+	// Capacity is as for client.StoreConfig.
+	Capacity func() (total, available uint64, err error)
+	// Move carries out the steps that need another store, or new data: AddPeer, TransferLeader and Recreate.
+	// It is as client.StoreConfig's Obey, and ends by calling Reshape, Release or Lead. If it is nil they are declined.
+	Move func(ctx context.Context, n *Node, order client.Order) error
+	// HeartbeatEvery is 10 s, and DiscardEvery a minute, unless set.
+	HeartbeatEvery, DiscardEvery time.Duration
+	// Logger is the default one unless set.
+	Logger *slog.Logger
+}
+
+// Node is one running store. It is safe for concurrent use.
+type Node struct {
+	config   Config
+	life     context.Context
+	stop     context.CancelCauseFunc
+	running  sync.WaitGroup
+	feed     *storefeed.Store
+	reporter *client.Reporter
+	// reporting keeps a report with an old size from getting a later counter.
+	reporting sync.Mutex
+	// answers has, by tag, a channel for each announcement that is waited for.
+	answers      sync.Map
+	tags, writes atomic.Uint64
+
+	// mu guards regions, which is in key order. Each write holds it for reading, so none is open while they change.
+	mu      sync.RWMutex
+	regions []*led
+	// keyLocks keep the writes to one key in order.
+	keyLocks [256]sync.Mutex
+	seed     maphash.Seed
+
+	boundsMu sync.Mutex
+	bounds   Bounds
+}
+
+// Start fences the store's last process, takes up its regions and serves them until ctx ends or the node fails.
+func Start(ctx context.Context, config Config) (*Node, error) {
+	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	n := &Node{config: config, feed: storefeed.New(config.Store.ID, config.Engine), seed: maphash.MakeSeed()}
+	n.life, n.stop = context.WithCancelCause(ctx)
+	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
+	if err := n.start(); err != nil {
+		n.stop(err)
+		return nil, n.Wait()
+	}
+	return n, nil
+}
+
+func (n *Node) start() error {
+	c, engine, store := n.config.Client, n.config.Engine, n.config.Store
+	regions, bounds, err := engine.Load()
+	if err != nil {
+		return err
+	}
+	// Any call tells the client its cluster's ID.
+	if _, _, err := c.Retention(n.life); err != nil {
+		return err
+	}
+	server := storefeed.NewServer(c.ClusterID())
+	address, err := server.Listen(n.life, n.config.Listen)
+	if err != nil {
+		return err
+	}
+	n.bounds, store.Address, store.HighestTimestamp, store.HighestRegionID = bounds, cmp.Or(store.Address, address), bounds.Timestamp, bounds.RegionID
+	if err := c.RegisterStore(n.life, store); err != nil {
+		return err
+	}
+	if _, err := n.Timestamp(n.life); err != nil {
+		return err
+	}
+	if err := n.resume(regions); err != nil {
+		return err
+	}
+	server.Add(n.feed)
+	n.every(storefeed.TickInterval, n.tick)
+	n.every(n.config.HeartbeatEvery, n.heartbeat)
+	n.every(n.config.DiscardEvery, n.discard)
+	n.running.Go(func() {
+		n.stop(c.RunStore(n.life, client.StoreConfig{ID: store.ID, Capacity: n.config.Capacity, Obey: n.Obey}))
+	})
+	return nil
+}
+
+// Wait returns once the node has stopped and no longer changes its engine, with the cause. ErrFenced means that
+// the store has been replaced or removed.
+func (n *Node) Wait() error {
+	<-n.life.Done()
+	n.running.Wait()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.feed.Close()
+	n.reporter.Close()
+	return context.Cause(n.life)
+}
+
+// Done is closed when the node begins to stop.
+func (n *Node) Done() <-chan struct{} { return n.life.Done() }
+
+// fatal stops the node if err is set, and returns it.
+func (n *Node) fatal(err error) error {
+	if err != nil {
+		n.stop(err)
+	}
+	return err
+}
+
+func (n *Node) every(period time.Duration, do func()) {
+	n.running.Go(func() {
+		for ticks := time.Tick(period); ; do() {
+			select {
+			case <-ticks:
+			case <-n.life.Done():
+				return
+			}
+		}
+	})
+}
+
+// Timestamp returns a new timestamp, which the saved bounds cover.
+func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
+	now, err := n.config.Client.Timestamp(ctx)
+	if errors.Is(err, client.ErrFenced) {
+		return 0, n.fatal(err)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return now, n.cover(Bounds{Timestamp: now})
+}
+
+func (n *Node) cover(used Bounds) error {
+	n.boundsMu.Lock()
+	defer n.boundsMu.Unlock()
+	next := Bounds{n.bounds.Timestamp, max(n.bounds.RegionID, used.RegionID)}
+	if used.Timestamp > next.Timestamp {
+		next.Timestamp = region.TimestampAt(used.Timestamp.Time().Add(boundSlack))
+	}
+	if next == n.bounds {
+		return nil
+	}
+	if err := n.fatal(n.config.Engine.SaveBounds(next)); err != nil {
+		return err
+	}
+	n.bounds = next
+	return nil
+}
+
+func (n *Node) tick() {
+	if now, err := n.Timestamp(n.life); err == nil {
+		n.feed.Tick(now)
+	}
+}
+
+func (n *Node) discard() {
+	if point, _, err := n.config.Client.Retention(n.life); err == nil {
+		_ = n.fatal(n.config.Engine.Discard(point))
+	}
+}

@@ -1,0 +1,220 @@
+package storetest
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// Node is a running store.
+type Node interface {
+	// Write commits one change, and returns its timestamp. While the disk works, its only error is NotLeader.
+	Write(ctx context.Context, change region.Change) (region.Timestamp, error)
+	// Obey is the function that the node gave to client.RunStore. The suite calls it with orders that are out of date.
+	Obey(ctx context.Context, order client.Order) error
+	// Stop returns once the node has let go of its data folder and its ports.
+	Stop()
+}
+
+// Setting is what a node is started with.
+type Setting struct {
+	ID        uint64
+	Endpoints []string
+	// Dir is the same at each start of one store.
+	Dir string
+	// Address is a free port on loopback for it to register, and the same at each start too.
+	Address string
+	// First says to make a region of every key, with this store as its only peer, unless the map has regions.
+	First bool
+	// Disk must be called before and after each durable write. It may be slow. If it fails, so has the write.
+	Disk func() error
+}
+
+// Config says how to run the node under test.
+type Config struct {
+	// Quarry is the path of the quarry program.
+	Quarry string
+	// Start runs a node. It should look for history to discard several times a second.
+	Start func(t *testing.T, s Setting) Node
+	// NotLeader is the error of a write that was not made because the store does not lead its key now.
+	NotLeader error
+}
+
+// TestNode runs three nodes on a cluster of their own, under writes, orders and crashes, and checks the map and the feeds.
+func TestNode(t *testing.T, config Config) {
+	s := &suite{T: t, Config: config}
+	s.endpoint, s.restartFeed = startCluster(t, config.Quarry)
+	s.client = connect(t, s.endpoint)
+	for id := range uint64(3) {
+		s.stores = append(s.stores, &store{Setting: Setting{ID: id + 1, Endpoints: []string{s.endpoint}, Dir: t.TempDir(), Address: freeAddress(t), First: id == 0}})
+		s.start(s.stores[id])
+	}
+	t.Cleanup(func() {
+		for _, store := range s.stores {
+			store.process.Load().Stop()
+		}
+	})
+	s.awaitStores()
+	traffic := s.startTraffic()
+	s.reshape()
+	s.crash()
+	traffic.check()
+	s.fence()
+}
+
+type suite struct {
+	*testing.T
+	Config
+	endpoint    string
+	restartFeed func()
+	client      *client.Client
+	stores      []*store
+	// obeyed has the orders of one step that have been carried out.
+	obeyed []client.Order
+}
+
+type store struct {
+	Setting
+	process atomic.Pointer[process]
+}
+
+// process is one run of a store.
+type process struct {
+	Node
+	// failAt, unless it is 0, is the call of disk from which on that fails.
+	calls, failAt atomic.Int64
+	stop          sync.Once
+}
+
+func (p *process) Stop() { p.stop.Do(p.Node.Stop) }
+
+// disk now and then outlasts a tick, which is when mistakes in the order of calls show.
+func (p *process) disk() error {
+	call := p.calls.Add(1)
+	if rand.IntN(100) == 0 {
+		time.Sleep(2 * storefeed.TickInterval)
+	}
+	if at := p.failAt.Load(); at != 0 && call >= at {
+		return errors.New("the suite has failed the disk")
+	}
+	return nil
+}
+
+func (s *suite) start(store *store) {
+	p, setting := new(process), store.Setting
+	setting.Disk = p.disk
+	p.Node = s.Start(s.T, setting)
+	store.process.Store(p)
+}
+
+func (s *suite) awaitStores() {
+	await(s.T, "the stores take orders and the first has a region", func() bool {
+		stores, err := s.client.Stores(s.Context())
+		must(s.T, err)
+		return len(stores) == len(s.stores) && !slices.ContainsFunc(stores, func(s client.Store) bool { return !s.TakesOrders || s.Unowned }) && s.at("").ID != 0
+	})
+}
+
+func (s *suite) at(key string) region.Region {
+	span, err := s.client.Locate(s.Context(), []byte(key))
+	must(s.T, err)
+	return span.Region
+}
+
+func (s *suite) add(order client.Order) (id uint64) {
+	id, err := s.client.AddOrder(s.Context(), order)
+	must(s.T, err)
+	return id
+}
+
+func (s *suite) await(id uint64) client.Order {
+	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	defer cancel()
+	ended, err := s.client.AwaitOrder(ctx, id)
+	must(s.T, err)
+	return ended
+}
+
+// order has steps carried out one by one on the region of a key, so that each one's guard is known.
+func (s *suite) order(key string, other region.Region, steps ...client.Step) {
+	for _, step := range steps {
+		order := client.Order{Region: s.at(key), Other: other, Steps: []client.Step{step}}
+		if ended := s.await(s.add(order)); ended.Outcome != client.OrderDone {
+			s.Fatalf("an order to %s was %s: %s", step.Kind, ended.Outcome, ended.Detail)
+		}
+		s.obeyed = append(s.obeyed, order)
+	}
+}
+
+func (s *suite) move(key string, to uint64) {
+	s.order(key, region.Region{}, client.MoveSteps(new(s.at(key)), []uint64{to}, to)...)
+}
+
+// reshape gives every kind of order, and then each again.
+func (s *suite) reshape() {
+	s.order("", region.Region{}, client.Step{Kind: client.Split}, client.Step{Kind: client.Split, Keys: [][]byte{[]byte("a"), []byte("b")}})
+	s.move(lastKey, 2)
+	s.move(firstKey, 3)
+	s.move(lastKey, 1)
+	s.move(firstKey, 1)
+	s.order("", s.at("a"), client.Step{Kind: client.Merge})
+	s.order(lastKey, s.at(firstKey), client.Step{Kind: client.Merge})
+	s.order(firstKey, region.Region{}, client.Step{Kind: client.Split})
+	s.move(lastKey, 2)
+	for _, order := range s.obeyed {
+		if err := s.stores[order.Region.Leader-1].process.Load().Obey(s.Context(), order); !errors.Is(err, client.ErrOutdated) {
+			s.Fatalf("an order to %s came a second time, and its answer must be ErrOutdated, not %v", order.Step().Kind, err)
+		}
+	}
+}
+
+// crash fails the disk of one end of a move, before and after a write, and restarts it.
+func (s *suite) crash() {
+	for round := range int64(6) {
+		r := s.at(lastKey)
+		to := r.Leader%3 + 1
+		victim := s.stores[[]uint64{r.Leader, to}[round%3/2]-1]
+		id := s.add(client.Order{Region: r, Steps: client.MoveSteps(&r, []uint64{to}, to)})
+		time.Sleep(rand.N(3 * storefeed.TickInterval))
+		p := victim.process.Load()
+		p.failAt.Store(p.calls.Load() + 1 + round%2)
+		// A node that goes on ticking meanwhile must not resolve past a write that may be on its disk.
+		time.Sleep(4 * storefeed.TickInterval)
+		p.Stop()
+		s.start(victim)
+		s.awaitStores()
+		s.await(id)
+		// An order ends at a leader's restart if that may have passed the leadership on, so a handover may still be under way.
+		await(s.T, "the region is where the move was to take it", func() bool {
+			r := s.at(lastKey)
+			steps := client.MoveSteps(&r, []uint64{to}, to)
+			if id, err := s.client.AddOrder(s.Context(), client.Order{Region: r, Steps: steps}); err == nil {
+				s.await(id)
+			}
+			return len(steps) == 0
+		})
+		if victim.ID == r.Leader && s.at(lastKey).Term <= r.Term {
+			s.Fatal("a region's term must rise with each new leader and each restart")
+		}
+	}
+}
+
+// fence takes over a store, whose node must then commit nothing.
+func (s *suite) fence() {
+	victim, successor := s.stores[s.at(lastKey).Leader-1], connect(s.T, s.endpoint)
+	must(s.T, successor.RegisterStore(s.Context(), client.Store{ID: victim.ID, Address: victim.Address}))
+	_, err := successor.Timestamp(s.Context())
+	must(s.T, err)
+	if _, err := victim.process.Load().Write(s.Context(), region.Change{Key: []byte(lastKey)}); err == nil {
+		s.Fatal("a node committed a write after another process had taken over its store (obligation 7)")
+	}
+}
