@@ -25,7 +25,7 @@ func Run(ctx context.Context, c *client.Client, options Options, limits Limits, 
 		took := time.Since(began)
 		if err == nil {
 			told = tellBlocked(logger, plan, told)
-			err = follow(ctx, c, plan, limits, logger.With("planned_in", took.Round(time.Millisecond)), max(planLife*took, shortestPlanLife))
+			err = follow(ctx, c, plan, limits, logger.With("planned_in", took.Round(time.Millisecond)), planLife*took)
 		}
 		if err != nil && ctx.Err() == nil {
 			if !refusal.Retryable(err) {
@@ -50,7 +50,8 @@ func tellBlocked(logger *slog.Logger, plan *Plan, told [obstacles]bool) (present
 
 // follow applies a plan, and returns when it is time for another.
 func follow(ctx context.Context, c *client.Client, plan *Plan, limits Limits, logger *slog.Logger, life time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, life)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, max(life, shortestPlanLife))
 	defer cancel()
 	outcome, err := Apply(ctx, c, plan, limits, func(Outcome) {})
 	if len(plan.Moves) > 0 {
@@ -59,10 +60,11 @@ func follow(ctx context.Context, c *client.Client, plan *Plan, limits Limits, lo
 	if outcome.Declined > 0 {
 		logger.Warn("moves could not be made", "moves", outcome.Declined, "cause", outcome.Cause)
 	}
-	for idle := outcome.Left == 0 && (!plan.Cut || outcome.Moved == 0); idle && err == nil; time.Sleep(2 * round) {
+	// One move can call for another, as a split does, so only an idle planner waits out the shortest life.
+	for fits := outcome.Left == 0; fits && err == nil && (outcome.Moved == 0 || !plan.Cut && time.Since(began) < life); time.Sleep(2 * round) {
 		var stores []client.Store
 		stores, err = c.Stores(ctx)
-		idle = plan.Fits(stores)
+		fits = plan.Fits(stores)
 	}
 	if ctx.Err() != nil {
 		return nil
