@@ -240,3 +240,22 @@ func TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, copied, nodeKeys)
 }
+
+func TestTheSmallExampleStoreStartsTwice(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	output(t, exec.CommandContext(t.Context(), "go", "build", "-o", dir, "../examples/store"))
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	for term := range uint64(2) {
+		store := command(t, dir, "./store", "-endpoints", c.Replicas[0].Addr)
+		input, err := store.StdinPipe()
+		require.NoError(t, err)
+		require.NoError(t, store.Start())
+		require.Eventually(t, func() bool {
+			span, err := c.Client.Locate(t.Context(), nil)
+			return err == nil && span.Term == term+1
+		}, patience, 10*time.Millisecond)
+		require.NoError(t, input.Close())
+		require.NoError(t, store.Wait())
+	}
+}

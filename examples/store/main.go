@@ -3,7 +3,7 @@
 //
 //	go run ./examples/store -endpoints 127.0.0.1:7411 -tls certs/store7
 //
-// Its data is in memory. A real node saves each change, and its region's epoch, before it tells anyone.
+// Its data is in memory, so it starts again empty, and feeds that need what it had get ErrExpired. examples/node is durable.
 package main
 
 import (
@@ -54,7 +54,7 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.cluster.Close()
-	regionID, err := n.cluster.AllocateIDs(ctx, 1)
+	led, err := n.findRegion(ctx)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func run(ctx context.Context) (err error) {
 	if err := n.cluster.RegisterStore(ctx, client.Store{ID: *storeID, Address: address}); err != nil {
 		return err
 	}
-	go n.report(regionID)
+	go n.report(led)
 	go n.tick(ctx)
 
 	lines := bufio.NewScanner(os.Stdin)
@@ -85,8 +85,27 @@ func run(ctx context.Context) (err error) {
 	return lines.Err()
 }
 
+// findRegion returns a new region or, after a restart, this store's old one at a higher term.
+func (n *node) findRegion(ctx context.Context) (led region.Region, err error) {
+	held, err := n.cluster.Locate(ctx, nil)
+	if err != nil {
+		return led, err
+	}
+	if held.IsGap() {
+		led = region.Region{Epoch: region.Epoch{Version: 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
+		led.ID, err = n.cluster.AllocateIDs(ctx, 1)
+		return led, err
+	}
+	if held.Leader != *storeID || !held.Range.Equal(region.Range{}) {
+		return led, errors.New("this store is to hold every key, and the cluster has other regions")
+	}
+	held.Term++
+	n.data.since, err = n.cluster.Timestamp(ctx)
+	return held.Region, err
+}
+
 // report announces the region, and then sends its size every second.
-func (n *node) report(regionID uint64) {
+func (n *node) report(led region.Region) {
 	reporter := n.cluster.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) {
 		for _, answer := range answers {
 			if answer.Err != nil {
@@ -94,9 +113,7 @@ func (n *node) report(regionID uint64) {
 			}
 		}
 	}})
-	report := region.Report{Region: region.Region{
-		ID: regionID, Epoch: region.Epoch{Version: 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID},
-	}}
+	report := region.Report{Region: led}
 	err := reporter.Announce([]region.Report{report}, 0)
 	for ; err == nil; err = reporter.Heartbeat(&report, 0) {
 		time.Sleep(time.Second)

@@ -7,10 +7,14 @@ import (
 	"sync"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
 )
 
 // memory is a storefeed.Storage that keeps every change for ever.
 type memory struct {
+	// since is when the process started, if an earlier one had the store. What came before is gone.
+	since region.Timestamp
+
 	mu      sync.Mutex
 	changes []region.Change // in commit order
 }
@@ -33,6 +37,9 @@ func (m *memory) between(keys region.Range, after, through region.Timestamp) []r
 }
 
 func (m *memory) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	if after < m.since {
+		return storefeed.ErrExpired
+	}
 	for _, change := range m.between(keys, after, through) {
 		if err := yield(change); err != nil {
 			return err
@@ -42,6 +49,9 @@ func (m *memory) History(keys region.Range, after, through region.Timestamp, yie
 }
 
 func (m *memory) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
+	if at < m.since {
+		return storefeed.ErrExpired
+	}
 	changes := m.between(keys, 0, at)
 	for i, change := range changes {
 		if overwritten := i+1 < len(changes) && bytes.Equal(changes[i+1].Key, change.Key); overwritten || change.Deleted {
