@@ -35,6 +35,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [operating.md](operating.md) | Metrics, the dashboard and backups that cost heartbeats nothing |
 | [health.md](health.md) | One verdict for status, dashboard and metrics; renewing certificates |
 | [authorisation.md](authorisation.md) | Knowing who calls and who answers, without failing open |
+| [placement.md](placement.md) | Orders in the log, one planner, and the kit for storage nodes |
 | [modules.md](modules.md) | A module of their own for the public packages |
 | [release.md](release.md) | A release that `go install` takes |
 

@@ -1,0 +1,48 @@
+# Orders, the planner and the kit
+
+With three real nodes on Pebble the map and the feeds were right at once, but nothing could tell a node to do anything. The rebalancer drove only
+simulated stores, moved only leaders, and sent a third of the data to a store that had been drained and killed. Options were weighed by argument, and
+only the chosen ones were built.
+
+## Delivering orders
+
+| Option | Verdict |
+|---|---|
+| In the answers to heartbeats, as PD does | No packet more, but a look-up for every message, a new field in the frames, the gateways and both reporters, and a store that leads nothing gets no answers |
+| A watch for each store | The quickest, but nothing in the log would say whether a store had heard, so no cancellation could ever end |
+| **In the answer to the store's report on itself** | Chosen. That call is needed anyway, for stores that lead nothing. It goes through the log, so delivery is recorded, and a fenced process gets nothing |
+
+The price is a wait of up to one period for a step that goes to another store than the last. The leader sets the period so that all stores together make 100 calls a second, or 500
+while there are orders, up to 1,000 stores. Past that they report every 10 s.
+
+Orders are compared with the map when their store reports and at each tick, and not when a region's report is applied. That keeps them off the heartbeats' path, and covers
+evictions and resets with no code. A tick with all 4,096 pending takes 2.5 ms.
+
+## A move is one order
+
+If the planner gave each step, one that died after adding a peer would have to guess which to remove, and a wrong guess copies the region again. So an order lists its
+steps, and the replicas arm the next when the map shows the last. A new term alone re-arms a step, since one that raises the epoch cannot have happened. A transfer raises only the
+term, so it might have, and it ends as outdated.
+
+Adding every new peer before removing any was a wrong guess: bringing a region to its neighbour's stores took six peers. The steps now alternate.
+
+## The planner
+
+It scans the map into an array with no keys or pointers, and plans on that. The size index could give the stores' totals without a scan, but not which regions lack a
+peer or share a zone.
+
+Filling new stores to the mean would move 5.3% more than is needed to bring them within 5%, and stopping at the edge would start again at the first drift. They are brought to four fifths of the
+tolerance. Moves that take from a store above the band to one below it come first.
+
+Three zones with three peers pin each zone's total, so the stores of a small zone can never reach the mean. A last pass evens out any two stores that are further
+apart than the band is wide.
+
+The number of peers is, by default, what most regions have. Regions with an order are left out of that count, or a small cluster with everything on the move would settle on one more.
+
+## The kit
+
+What every node would rewrite is the order of calls: register, take a timestamp, adopt; begin, stamp, save, commit; check the guard, save, announce. `storenode` has that. It
+leaves out moving data, which is the node's own business, and takeovers, which need the node's consensus.
+
+The suite sees a node from outside, and a mistake in the order of calls opens a window of microseconds. So the node passes each disk write through the suite, which stalls one in a hundred for two
+ticks, and fails some after they have happened. It restarts its feed server before it reads the history again, or that would come from the server's own log, and not from the stores.
