@@ -15,7 +15,7 @@ import (
 type attaching struct {
 	*Stream
 	scan *Scan
-	// to is the stream's source, unless some live events were not kept. Then the keys stand as the answer has them.
+	// to is the stream's source, unless the keys have left or some live events were not kept. Then they stand as the answer has them.
 	to *source
 	// later are the live events since the answer's position, by key.
 	later []storewire.Event
@@ -52,6 +52,12 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		}
 		slices.SortStableFunc(a.later, func(a, b storewire.Event) int { return bytes.Compare(a.Key, b.Key) })
 	}
+	// Keys that have left again still get as far as the answer, or a region that keeps moving never would.
+	left := attaching{Stream: s, scan: scan}
+	if !scan.void.isEmpty() {
+		left.to = f.sources.add(s.store, InTransit, answer.Tick, nil)
+		defer left.to.retire()
+	}
 	for i := range answer.Parts {
 		part := &answer.Parts[i]
 		if scan.void.isEmpty() {
@@ -61,6 +67,8 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 		for keys, n := range scan.void.needs.Pieces(part.Keys) {
 			if n == none {
 				a.applyPart(part, keys)
+			} else if part.Outcome == storewire.Complete {
+				left.applyPart(part, keys)
 			}
 		}
 	}
@@ -118,13 +126,14 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		a.want(a.scan.lane, rest, owned)
 	}
 	for _, t := range a.found {
-		if !a.mayTake(t.piece, keys) {
+		had := a.frontier.sources.at(t.source)
+		if a.to.cause() == InTransit && (had.cause() == Ticking || had.tick.get() >= a.to.tick.get()) || !a.mayTake(t.piece, keys) {
 			continue
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
 		// would repeat one that was resolved.
-		a.frontier.sources.at(t.source).postpone(keys)
+		had.postpone(keys)
 		a.to.highestFloor.raise(t.stood)
 		z.pieces.Set(t.keys, piece{a.to.slot, t.stood})
 		a.replaceHolds(z, t.keys, part.Holds)
@@ -137,7 +146,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			}
 		}
 	}
-	if a.flush(); a.to != a.source {
+	if a.flush(); a.to.cause() == CatchingUp {
 		a.want(a.scan.lane, keys, owned)
 	}
 }

@@ -391,3 +391,25 @@ func TestSilentStoreHoldsOnlyItsOwnRanges(t *testing.T) {
 	s.feed.links[0].drop()
 	s.requireHolder(frontier.Disconnected, s.a)
 }
+
+func TestARegionThatMovesOnBeforeEachAnswerArrivesStillAdvances(t *testing.T) {
+	s := newScene(t)
+	moving := s.regionOf(leftKey)
+	s.move(moving, s.b)
+	s.feed.sync(s.a)
+	for hop := range 10 {
+		written, now := s.put(leftKey), s.tick()
+		l := s.feed.links[moving.owner.id-1]
+		l.flush()
+		l.receive(len(l.batches))
+		require.True(t, l.ask())
+		l.serve()
+		s.move(moving, []*node{s.c, s.b}[hop%2])
+		l.flush()
+		l.receive(len(l.batches))
+		l.hear(0)
+		l.applyAnswers()
+		require.Equal(t, written, s.feed.keys[leftKey].delivered)
+		require.Equal(t, now, s.left.Resolved())
+	}
+}
