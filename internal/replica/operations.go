@@ -62,7 +62,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
 		{method: pb.FeedRegistryService_ListFeedServers_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListFeedServers)},
 		{method: pb.FeedRegistryService_ListSubscriptions_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.ListSubscriptions)},
-		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.List(feeds.GetRetention)},
+		{method: pb.FeedRegistryService_GetRetention_FullMethodName, maxBytes: readBytes, read: reading.Small(reading.List(feeds.GetRetention))},
 
 		{method: pb.StoreService_SetStoreLabels_FullMethodName, maxBytes: command, call: call(stores.SetStoreLabels)},
 		{method: pb.StoreService_ReportStore_FullMethodName, maxBytes: command, writes: true, call: call(stores.ReportStore)},

@@ -32,6 +32,15 @@ func List[T any, Request Message[T], Response proto.Message](answer func(Request
 	}
 }
 
+// Small marks a read whose answer is a few numbers, so that it waits behind no watch or listing.
+func Small(open Open) Open {
+	return func(codec Codec, body []byte) (Read, error) {
+		read, err := open(codec, body)
+		read.job.Large = false
+		return read, err
+	}
+}
+
 // TrimPage ends a page of a list once it has pageBytes.
 func TrimPage[T proto.Message](page []T, more bool) ([]T, bool) {
 	size := 0
