@@ -4,18 +4,14 @@ package test
 
 import (
 	"bufio"
-	"context"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
-	"quarry.example/quarry/server/internal/sim"
 )
 
 func TestThirdPartyBrowser(t *testing.T) {
@@ -70,54 +66,15 @@ func TestThirdPartyBrowserOnAFailingCluster(t *testing.T) {
 	}
 }
 
+func TestThirdPartyBrowserOnAReplicaThatIsCutOff(t *testing.T) {
+	c, setCut := startCuttableCluster(t)
+	setCut(true, peerLink{3, 1}, peerLink{3, 2}, peerLink{1, 3}, peerLink{2, 3})
+	output(t, browser(c, "cutoff.js", c.Replicas[0].Addr, c.Replicas[2].Addr, "http://"+c.Replicas[2].HTTPAddr))
+}
+
 // browser returns the command that runs a script of test/browser on the leader's dashboard.
 func browser(c *cluster, script string, args ...string) *exec.Cmd {
 	chromium, err := exec.LookPath("chromium")
 	require.NoError(c.t, err)
 	return command(c.t, "browser", "node", append([]string{script, chromium, "http://" + c.leader().HTTPAddr}, args...)...)
-}
-
-// startWithSimulatedStores starts two feed servers, and stores that send 300 heartbeats a second.
-func startWithSimulatedStores(t *testing.T) *cluster {
-	dir := t.TempDir()
-	c := startCluster(t, localcluster.Config{Dir: dir})
-	for range 2 {
-		_, err := c.StartFeed()
-		require.NoError(t, err)
-	}
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "stores.json"), []byte(`{"Stores": 3, "Hosts": 1, "Regions": 3000}`), 0o600))
-	ctx, cancel := context.WithCancel(t.Context())
-	ready, ended := make(chan struct{}), make(chan error, 1)
-	go func() { ended <- sim.Demo(ctx, c.Cluster, sim.DemoConfig{Dir: dir}, func() { close(ready) }, nil) }()
-	select {
-	case <-ready:
-	case err := <-ended:
-		require.FailNow(t, "the stores did not start", "%v", err)
-	}
-	t.Cleanup(func() {
-		cancel()
-		require.NoError(t, <-ended)
-	})
-	return c
-}
-
-// inject acts on the processes that have the target as their role or as one of their addresses.
-func (c *cluster) inject(action, target string) {
-	for _, p := range c.Processes() {
-		if target != p.Role && target != p.Addr && target != p.HTTPAddr {
-			continue
-		}
-		switch action {
-		case "kill":
-			p.Kill()
-		case "start":
-			require.NoError(c.t, p.Start())
-		case "pause":
-			p.Pause()
-		case "resume":
-			p.Resume()
-		default:
-			require.FailNow(c.t, "unknown action", action)
-		}
-	}
 }

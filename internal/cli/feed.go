@@ -3,9 +3,11 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"runtime/debug"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -16,6 +18,9 @@ import (
 	"quarry.example/quarry/server/internal/feed/server"
 	"quarry.example/quarry/server/internal/ops/admin"
 )
+
+// leaveTimeout is how long a feed server that stops tries to take itself off the list.
+const leaveTimeout = time.Second
 
 type feedCmd struct {
 	clusterFlags
@@ -54,7 +59,15 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		return cmd.serve(ctx, env, feed, admin.ListenFeed)
+		if err := cmd.serve(ctx, env, feed, admin.ListenFeed); err != nil {
+			return err
+		}
+		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
+		defer cancel()
+		if err := c.DismissFeedServer(leaving, feed.Address()); err != nil && !errors.Is(err, client.ErrNotFound) {
+			env.Logger.Warn("could not tell the replicas of this stop, so they may report this server as missing", "error", err)
+		}
+		return nil
 	})
 }
 

@@ -21,6 +21,7 @@ type memberCmd struct {
 	Add          memberAddCmd          `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
 	Remove       memberRemoveCmd       `cmd:"" help:"Remove a replica for good."`
 	Replace      memberReplaceCmd      `cmd:"" help:"Add a replica at a new address, then remove an old one."`
+	Move         memberMoveCmd         `cmd:"" help:"Record that a replica, with its data folder, now runs at another address."`
 	Transfer     memberTransferCmd     `cmd:"" help:"Hand the leadership to another replica."`
 	ForceRecover memberForceRecoverCmd `cmd:"" help:"Tell a replica to trust a disk that it cannot prove current."`
 }
@@ -65,10 +66,7 @@ func (cmd *memberAddCmd) add(ctx context.Context, env *Env, c *client.Client) (u
 	if err := consensus.CheckAddress(cmd.Address); err != nil {
 		return 0, err
 	}
-	starting, started := context.WithTimeoutCause(ctx, cmd.Timeout, errors.New(`no replica answers there: start "quarry meta" first`))
-	defer started()
-	_, err := survey.Until(starting, c, []string{cmd.Address}, func(found survey.Replicas) bool { return found.Newest() != nil })
-	if err != nil {
+	if err := awaitStart(ctx, c, cmd.Address, cmd.Timeout); err != nil {
 		return 0, err
 	}
 	id, err := c.AddMember(ctx, cmd.Address, cmd.Learner)
@@ -129,6 +127,43 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 		}
 		return done(env, id, fmt.Sprintf("has replaced member %d. Stop the old process and delete its data folder", cmd.ID))
 	})
+}
+
+type memberMoveCmd struct {
+	clusterFlags
+	ID      uint64 `arg:"" help:"The member, as \"quarry status\" numbers it."`
+	Address string `arg:"" help:"HOST:PORT at which it has been started."`
+}
+
+func (cmd *memberMoveCmd) Run(ctx context.Context, env *Env) error {
+	if err := consensus.CheckAddress(cmd.Address); err != nil {
+		return err
+	}
+	return cmd.withClient(env, func(c *client.Client) error {
+		if err := awaitStart(ctx, c, cmd.Address, cmd.Timeout); err != nil {
+			return err
+		}
+		if err := c.MoveMember(ctx, cmd.ID, cmd.Address); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeoutCause(ctx, catchUpTimeout, errors.New("it has its new address, but does not serve yet"))
+		defer cancel()
+		if _, err := survey.Until(ctx, c, []string{cmd.Address}, func(replicas survey.Replicas) bool {
+			member, _ := replicas.Member(cmd.ID)
+			return member.Status.GetServing()
+		}); err != nil {
+			return err
+		}
+		return done(env, cmd.ID, "serves at "+cmd.Address+". Put that in everyone's endpoints")
+	})
+}
+
+// awaitStart waits for a replica that may have been started just now.
+func awaitStart(ctx context.Context, c *client.Client, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errors.New(`no replica answers there: start "quarry meta" first`))
+	defer cancel()
+	_, err := survey.Until(ctx, c, []string{address}, func(found survey.Replicas) bool { return found.Newest() != nil })
+	return err
 }
 
 type memberTransferCmd struct {

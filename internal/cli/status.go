@@ -35,6 +35,8 @@ type statusResult struct {
 	// Problems is empty if the cluster is Healthy. ReplicasReady is what --wait waits for.
 	Problems      []health.Problem `json:"problems"`
 	ReplicasReady bool             `json:"replicas_ready"`
+	// DrainingStores are among Stores.
+	DrainingStores uint64 `json:"draining_stores"`
 	// Version is the cluster version in force.
 	Version uint32 `json:"cluster_version"`
 	// Gateways are those that can reach the leader.
@@ -114,6 +116,11 @@ func newStatusResult(seen health.Observation) *statusResult {
 	}
 	result.NetworkWaitMS = float64(leader.Status.GetNetworkWaitMicros()) / 1000
 	result.NeedsGateways = result.NetworkWaitMS >= longestNetworkWaitMS
+	for _, store := range seen.Stores {
+		if store.Draining {
+			result.DrainingStores++
+		}
+	}
 	for _, r := range replicas {
 		var newestVersion uint32
 		if r.Status != nil {
@@ -134,7 +141,11 @@ func newStatusResult(seen health.Observation) *statusResult {
 
 func (s *statusResult) write(w io.Writer) {
 	if s.ClusterID != 0 {
-		fmt.Fprintf(w, "Cluster %d, version %d: %s, %s, %s\n\n", s.ClusterID, s.Version, plural(s.Regions, "region"), plural(s.Gaps, "gap"), plural(s.Stores, "store"))
+		stores := plural(s.Stores, "store")
+		if s.DrainingStores > 0 {
+			stores += fmt.Sprintf(" (%s draining)", count(s.DrainingStores))
+		}
+		fmt.Fprintf(w, "Cluster %d, version %d: %s, %s, %s\n\n", s.ClusterID, s.Version, plural(s.Regions, "region"), plural(s.Gaps, "gap"), stores)
 	}
 	s.writeReplicas(w)
 	if len(s.Feeds) > 0 {

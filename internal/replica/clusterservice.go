@@ -52,6 +52,10 @@ func (s clusterService) AddMember(ctx context.Context, request *quarryv1.AddMemb
 	return &quarryv1.AddMemberResponse{Id: id}, consensus.Refusal(err)
 }
 
+func (s clusterService) MoveMember(ctx context.Context, request *quarryv1.MoveMemberRequest) (*quarryv1.MoveMemberResponse, error) {
+	return &quarryv1.MoveMemberResponse{}, consensus.Refusal(s.node.MoveMember(ctx, request.GetId(), request.GetAddress()))
+}
+
 func (s clusterService) RemoveMember(ctx context.Context, request *quarryv1.RemoveMemberRequest) (*quarryv1.RemoveMemberResponse, error) {
 	return &quarryv1.RemoveMemberResponse{}, consensus.Refusal(s.node.RemoveMember(ctx, request.GetId()))
 }

@@ -25,6 +25,10 @@ func (s feedRegistryService) RegisterFeedServer(ctx context.Context, request *qu
 	return writing.WriteMessage(ctx, s.writes, state.RegisterFeedServer, request, new(quarryv1.RegisterFeedServerResponse))
 }
 
+func (s feedRegistryService) DismissFeedServer(ctx context.Context, request *quarryv1.DismissFeedServerRequest) (*quarryv1.DismissFeedServerResponse, error) {
+	return writing.WriteMessage(ctx, s.writes, state.DismissFeedServer, request, new(quarryv1.DismissFeedServerResponse))
+}
+
 func (s feedRegistryService) RenewFeedLease(ctx context.Context, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
 	if err := hostport.CheckAdvertised(request.GetAddress()); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
@@ -51,11 +53,20 @@ func (s *Server) registerGRPC() {
 				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: wake.NewSignal()}
 				x.caller = s.newCaller(over, port.ClientOf(ctx))
 				defer x.writeOff()
-				return x.serve(ctx, op, x)
+				return s.namingLeader(x.serve(ctx, op, x))
 			}
 		}
 		s.port.GRPC.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, Streams: methods, Metadata: service.Metadata}, nil)
 	}
+}
+
+// namingLeader adds the leader's address to a refusal, if trying there may help.
+func (s *Server) namingLeader(err error) error {
+	_, address, leads := s.node.Leader()
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.Unavailable && !leads {
+		return &refusal.Error{Reason: refused.Reason, Cause: refused.Cause, Leader: address}
+	}
+	return err
 }
 
 // grpcExchange is a gRPC call. It is also the pool of its answers' buffers, which is how gRPC says

@@ -57,6 +57,7 @@ func (s *Server) listOperations() []operation {
 
 		{method: pb.FeedRegistryService_RegisterFeedServer_FullMethodName, maxBytes: command, writes: true, call: call(feeds.RegisterFeedServer)},
 		{method: pb.FeedRegistryService_RenewFeedLease_FullMethodName, maxBytes: longest, writes: true, call: call(feeds.RenewFeedLease)},
+		{method: pb.FeedRegistryService_DismissFeedServer_FullMethodName, maxBytes: command, call: call(feeds.DismissFeedServer)},
 		{method: pb.FeedRegistryService_SaveSubscription_FullMethodName, maxBytes: command, call: call(feeds.SaveSubscription)},
 		{method: pb.FeedRegistryService_DropSubscription_FullMethodName, maxBytes: command, call: call(feeds.DropSubscription)},
 		{method: pb.FeedRegistryService_SetRetention_FullMethodName, maxBytes: command, call: call(feeds.SetRetention)},
@@ -77,6 +78,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.ClusterService_Status_FullMethodName, frame: wire.OpStatus, maxBytes: readBytes, call: call(cluster.Status)},
 		{method: pb.ClusterService_Init_FullMethodName, maxBytes: command, call: call(cluster.Init)},
 		{method: pb.ClusterService_AddMember_FullMethodName, maxBytes: command, call: call(cluster.AddMember)},
+		{method: pb.ClusterService_MoveMember_FullMethodName, maxBytes: command, call: call(cluster.MoveMember)},
 		{method: pb.ClusterService_RemoveMember_FullMethodName, maxBytes: command, call: call(cluster.RemoveMember)},
 		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: call(cluster.TransferLeader)},
 		{method: pb.ClusterService_ForceRecover_FullMethodName, maxBytes: command, call: call(cluster.ForceRecover)},

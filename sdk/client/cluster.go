@@ -66,6 +66,12 @@ func (c *Client) AddMember(ctx context.Context, address string, learner bool) (i
 	return response.GetId(), err
 }
 
+// MoveMember records that a replica, with its data folder, now runs at address.
+func (c *Client) MoveMember(ctx context.Context, id uint64, address string) error {
+	_, err := onLeader(ctx, c, clusterClient.MoveMember, &quarryv1.MoveMemberRequest{Id: id, Address: address})
+	return err
+}
+
 // RemoveMember removes a replica for good.
 func (c *Client) RemoveMember(ctx context.Context, id uint64) error {
 	_, err := onLeader(ctx, c, clusterClient.RemoveMember, &quarryv1.RemoveMemberRequest{Id: id})

@@ -21,6 +21,13 @@ func (c *Client) RegisterFeedServer(ctx context.Context, address string) error {
 	return err
 }
 
+// DismissFeedServer forgets a feed server that is listed or missing, or returns ErrNotFound.
+func (c *Client) DismissFeedServer(ctx context.Context, address string) error {
+	request := &quarryv1.DismissFeedServerRequest{Address: address}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.DismissFeedServer, request)
+	return err
+}
+
 // FeedServers returns the addresses of the listed feed servers, in order.
 func (c *Client) FeedServers(ctx context.Context) ([]string, error) {
 	response, err := c.FeedDirectory(ctx)

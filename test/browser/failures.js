@@ -109,9 +109,10 @@ const cases = {
     await sees("#health", "degraded");
     await sees("#lag", /^–$/);
     await screenshot(name);
-    // Their registrations expire.
-    await sees("#feeds", "No feed server is listed");
-    await sees("#health", "no feed server");
+    // Their registrations expire after 30 s.
+    await sees("#feeds tr:nth-child(2)", "missing");
+    await sees("#problems", "quarry dismiss 127.0.0.1:");
+    await sees("#health", "degraded");
     await screenshot(`${name}, later`);
     await inject("resume", "feed");
     await seesHealthy();

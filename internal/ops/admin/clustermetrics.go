@@ -43,7 +43,8 @@ func measureHealth(m *meter, seen health.Observation) {
 		m.labelled("problems", "part", string(part), found, `What "quarry status" finds wrong, by where the cause lies.`)
 	}
 	if seen.StoresErr == nil {
-		m.gauge("silent_stores", countFunc(seen.Stores, health.Store.Silent), "Stores that should have reported in the last 30 s, and have not.")
+		m.gauge("silent_stores", countFunc(seen.Stores, health.Store.Overdue), "Stores that should have reported in the last 30 s, and have not.")
+		m.gauge("draining_stores", countFunc(seen.Stores, func(s health.Store) bool { return s.Draining }), "Stores that a planner is to empty.")
 	}
 	if seen.FeedsErr == nil {
 		m.gauge("feed_servers", float64(len(seen.Feeds)), "Feed servers heard from in the last 30 s.")

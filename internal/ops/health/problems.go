@@ -78,7 +78,7 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 			problems = append(problems, Replicas.problem("Replica %s is %s.", r.Address, r.State()))
 		case !r.Status.GetIndexReady():
 			problems = append(problems, Replicas.problem("Replica %s is building its size index.", r.Address))
-		case r.Status.GetStuck() || r.Status.GetBehind():
+		case r.Status.GetStuck():
 			problems = append(problems, Replicas.problem("Replica %s is slow to answer reads.", r.Address))
 		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status != nil }):
 			// A voter that nobody reaches has a line of its own.
@@ -88,8 +88,10 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 	return problems
 }
 
-// Silent reports whether the store should have been heard from by now.
-func (s Store) Silent() bool { return s.Leads && s.Silence > maxStoreSilence }
+// Overdue reports whether the store should have been heard from by now. One that takes orders reports even with no region.
+func (s Store) Overdue() bool {
+	return s.Leads && s.Silence > maxStoreSilence || s.TakesOrders && s.Down
+}
 
 func storeProblems(stores []Store, regions uint64) []Problem {
 	leading := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Leads })
@@ -99,7 +101,7 @@ func storeProblems(stores []Store, regions uint64) []Problem {
 			return []Problem{Stores.problem("No store has reported for %v.", shortest.Truncate(time.Second))}
 		}
 	}
-	silent := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Silent() })
+	silent := slices.DeleteFunc(slices.Clone(stores), func(s Store) bool { return !s.Overdue() })
 	if len(silent) == 0 {
 		return nil
 	}

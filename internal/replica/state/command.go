@@ -30,6 +30,7 @@ const (
 	RemoveStore        Kind = 43
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
+	DismissFeedServer  Kind = 50
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
@@ -57,6 +58,7 @@ var commandTable = map[Kind]struct {
 	RemoveStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
 	AddOrders:          {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.addOrders) }},
 	CancelOrder:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.cancelOrder) }},
+	DismissFeedServer:  {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.dismissServer) }},
 }
 
 // KnownAt says whether the log may hold commands of this kind at a cluster version.

@@ -45,12 +45,15 @@ type feedTable struct {
 	restoredAt region.Timestamp
 	// lostPoint, if set, is an administrator's word that the point had not passed it. It is from version 4 on.
 	lostPoint region.Timestamp
+	// missing are the feed servers that fell silent without stopping cleanly. It is from version 4 on.
+	missing map[string]*quarryv1.FeedServer
 }
 
 func newFeedTable() feedTable {
 	return feedTable{
 		servers: map[string]*quarryv1.FeedServer{}, subscriptions: new(btree.Map[string, *quarryv1.Subscription]), window: defaultWindow,
 		serversRenewed: map[string]int64{}, leases: map[string]subscriptionLease{}, shards: newShardTable(),
+		missing: map[string]*quarryv1.FeedServer{},
 	}
 }
 
@@ -80,6 +83,7 @@ func (t *feedTable) tick(s step, newest region.Timestamp) {
 	t.swept = s.now
 	for address := range t.servers {
 		if t.uptime-t.serversRenewed[address] >= feedServerLife {
+			t.noteMissing(s.version, t.servers[address])
 			delete(t.servers, address)
 			delete(t.serversRenewed, address)
 		}
@@ -115,6 +119,7 @@ func (t *feedTable) registerServer(s step, request *quarryv1.RegisterFeedServerR
 		return nil, refusal.Invalid.Because("the cluster already has its limit of %d feed servers", maxFeedServers)
 	}
 	t.servers[address] = &quarryv1.FeedServer{Address: address, HeardMillis: s.now}
+	delete(t.missing, address)
 	if s.version >= Version2 {
 		t.serversRenewed[address] = t.uptime
 	}

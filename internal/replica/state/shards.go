@@ -164,6 +164,7 @@ func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
 	}
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	directory.Missing = m.feeds.missingServers()
 	t := &m.feeds.shards
 	for i, server := range directory.GetServers() {
 		lease, leased := t.leases[server.GetAddress()]

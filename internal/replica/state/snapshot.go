@@ -35,6 +35,7 @@ var sections = map[uint64]struct {
 	40: {Version4, saveOwners, loadOwners},
 	41: {Version4, saveStatuses, loadStatuses},
 	42: {Version4, saveOrders, loadOrders},
+	50: {Version4, saveMissingServers, loadMissingServers},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.

@@ -790,6 +790,94 @@ func (x *AddMemberResponse) GetId() uint64 {
 	return 0
 }
 
+type MoveMemberRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveMemberRequest) Reset() {
+	*x = MoveMemberRequest{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveMemberRequest) ProtoMessage() {}
+
+func (x *MoveMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveMemberRequest.ProtoReflect.Descriptor instead.
+func (*MoveMemberRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MoveMemberRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *MoveMemberRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type MoveMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveMemberResponse) Reset() {
+	*x = MoveMemberResponse{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveMemberResponse) ProtoMessage() {}
+
+func (x *MoveMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveMemberResponse.ProtoReflect.Descriptor instead.
+func (*MoveMemberResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
 type RemoveMemberRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -799,7 +887,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +899,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[9]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +912,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoveMemberRequest) GetId() uint64 {
@@ -842,7 +930,7 @@ type RemoveMemberResponse struct {
 
 func (x *RemoveMemberResponse) Reset() {
 	*x = RemoveMemberResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +942,7 @@ func (x *RemoveMemberResponse) String() string {
 func (*RemoveMemberResponse) ProtoMessage() {}
 
 func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[10]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +955,7 @@ func (x *RemoveMemberResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberResponse.ProtoReflect.Descriptor instead.
 func (*RemoveMemberResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 type TransferLeaderRequest struct {
@@ -880,7 +968,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +980,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[11]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +993,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferLeaderRequest) GetId() uint64 {
@@ -923,7 +1011,7 @@ type TransferLeaderResponse struct {
 
 func (x *TransferLeaderResponse) Reset() {
 	*x = TransferLeaderResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1023,7 @@ func (x *TransferLeaderResponse) String() string {
 func (*TransferLeaderResponse) ProtoMessage() {}
 
 func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[12]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1036,7 @@ func (x *TransferLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type ForceRecoverRequest struct {
@@ -959,7 +1047,7 @@ type ForceRecoverRequest struct {
 
 func (x *ForceRecoverRequest) Reset() {
 	*x = ForceRecoverRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1059,7 @@ func (x *ForceRecoverRequest) String() string {
 func (*ForceRecoverRequest) ProtoMessage() {}
 
 func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[13]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1072,7 @@ func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type ForceRecoverResponse struct {
@@ -995,7 +1083,7 @@ type ForceRecoverResponse struct {
 
 func (x *ForceRecoverResponse) Reset() {
 	*x = ForceRecoverResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1095,7 @@ func (x *ForceRecoverResponse) String() string {
 func (*ForceRecoverResponse) ProtoMessage() {}
 
 func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[14]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1108,7 @@ func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
 func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type BackupRequest struct {
@@ -1034,7 +1122,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1134,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1147,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupRequest) GetClockMillis() int64 {
@@ -1079,7 +1167,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1179,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1192,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1183,7 +1271,11 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\"#\n" +
 	"\x11AddMemberResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"%\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"=\n" +
+	"\x11MoveMemberRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x14\n" +
+	"\x12MoveMemberResponse\"%\n" +
 	"\x13RemoveMemberRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x16\n" +
 	"\x14RemoveMemberResponse\"'\n" +
@@ -1195,11 +1287,13 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\rBackupRequest\x12!\n" +
 	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\x8a\x04\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xd5\x04\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
-	"\tAddMember\x12\x1b.quarry.v1.AddMemberRequest\x1a\x1c.quarry.v1.AddMemberResponse\x12O\n" +
+	"\tAddMember\x12\x1b.quarry.v1.AddMemberRequest\x1a\x1c.quarry.v1.AddMemberResponse\x12I\n" +
+	"\n" +
+	"MoveMember\x12\x1c.quarry.v1.MoveMemberRequest\x1a\x1d.quarry.v1.MoveMemberResponse\x12O\n" +
 	"\fRemoveMember\x12\x1e.quarry.v1.RemoveMemberRequest\x1a\x1f.quarry.v1.RemoveMemberResponse\x12U\n" +
 	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12O\n" +
 	"\fForceRecover\x12\x1e.quarry.v1.ForceRecoverRequest\x1a\x1f.quarry.v1.ForceRecoverResponse\x12?\n" +
@@ -1217,7 +1311,7 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
@@ -1228,14 +1322,16 @@ var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*InitResponse)(nil),           // 6: quarry.v1.InitResponse
 	(*AddMemberRequest)(nil),       // 7: quarry.v1.AddMemberRequest
 	(*AddMemberResponse)(nil),      // 8: quarry.v1.AddMemberResponse
-	(*RemoveMemberRequest)(nil),    // 9: quarry.v1.RemoveMemberRequest
-	(*RemoveMemberResponse)(nil),   // 10: quarry.v1.RemoveMemberResponse
-	(*TransferLeaderRequest)(nil),  // 11: quarry.v1.TransferLeaderRequest
-	(*TransferLeaderResponse)(nil), // 12: quarry.v1.TransferLeaderResponse
-	(*ForceRecoverRequest)(nil),    // 13: quarry.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),   // 14: quarry.v1.ForceRecoverResponse
-	(*BackupRequest)(nil),          // 15: quarry.v1.BackupRequest
-	(*BackupResponse)(nil),         // 16: quarry.v1.BackupResponse
+	(*MoveMemberRequest)(nil),      // 9: quarry.v1.MoveMemberRequest
+	(*MoveMemberResponse)(nil),     // 10: quarry.v1.MoveMemberResponse
+	(*RemoveMemberRequest)(nil),    // 11: quarry.v1.RemoveMemberRequest
+	(*RemoveMemberResponse)(nil),   // 12: quarry.v1.RemoveMemberResponse
+	(*TransferLeaderRequest)(nil),  // 13: quarry.v1.TransferLeaderRequest
+	(*TransferLeaderResponse)(nil), // 14: quarry.v1.TransferLeaderResponse
+	(*ForceRecoverRequest)(nil),    // 15: quarry.v1.ForceRecoverRequest
+	(*ForceRecoverResponse)(nil),   // 16: quarry.v1.ForceRecoverResponse
+	(*BackupRequest)(nil),          // 17: quarry.v1.BackupRequest
+	(*BackupResponse)(nil),         // 18: quarry.v1.BackupResponse
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
@@ -1244,19 +1340,21 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	3,  // 3: quarry.v1.ClusterService.Status:input_type -> quarry.v1.StatusRequest
 	5,  // 4: quarry.v1.ClusterService.Init:input_type -> quarry.v1.InitRequest
 	7,  // 5: quarry.v1.ClusterService.AddMember:input_type -> quarry.v1.AddMemberRequest
-	9,  // 6: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
-	11, // 7: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	13, // 8: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
-	15, // 9: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	4,  // 10: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	6,  // 11: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	8,  // 12: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	10, // 13: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	12, // 14: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	14, // 15: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
-	16, // 16: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	10, // [10:17] is the sub-list for method output_type
-	3,  // [3:10] is the sub-list for method input_type
+	9,  // 6: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
+	11, // 7: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
+	13, // 8: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
+	15, // 9: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
+	17, // 10: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	4,  // 11: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	6,  // 12: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	8,  // 13: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	10, // 14: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	12, // 15: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	14, // 16: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	16, // 17: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
+	18, // 18: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	11, // [11:19] is the sub-list for method output_type
+	3,  // [3:11] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1273,7 +1371,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

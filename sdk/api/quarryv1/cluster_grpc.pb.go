@@ -22,6 +22,7 @@ const (
 	ClusterService_Status_FullMethodName         = "/quarry.v1.ClusterService/Status"
 	ClusterService_Init_FullMethodName           = "/quarry.v1.ClusterService/Init"
 	ClusterService_AddMember_FullMethodName      = "/quarry.v1.ClusterService/AddMember"
+	ClusterService_MoveMember_FullMethodName     = "/quarry.v1.ClusterService/MoveMember"
 	ClusterService_RemoveMember_FullMethodName   = "/quarry.v1.ClusterService/RemoveMember"
 	ClusterService_TransferLeader_FullMethodName = "/quarry.v1.ClusterService/TransferLeader"
 	ClusterService_ForceRecover_FullMethodName   = "/quarry.v1.ClusterService/ForceRecover"
@@ -37,10 +38,12 @@ type ClusterServiceClient interface {
 	// Describes the replica that is asked. It always answers, with or without a majority, after
 	// trying a read for half a second at most.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*StatusResponse, error)
-	// Founds a cluster on replicas whose disks are empty. Call it on one of them, once.
+	// Founds a cluster on replicas whose disks are empty. Call it on one of them. Repeating it is harmless.
 	Init(ctx context.Context, in *InitRequest, opts ...grpc.CallOption) (*InitResponse, error)
 	// Adds a replica whose disk is empty. It gets a vote once it has caught up. Call the leader.
 	AddMember(ctx context.Context, in *AddMemberRequest, opts ...grpc.CallOption) (*AddMemberResponse, error)
+	// Records that a replica, with its data folder, now runs at another address. Call the leader.
+	MoveMember(ctx context.Context, in *MoveMemberRequest, opts ...grpc.CallOption) (*MoveMemberResponse, error)
 	// Removes a replica for good. Call the leader.
 	RemoveMember(ctx context.Context, in *RemoveMemberRequest, opts ...grpc.CallOption) (*RemoveMemberResponse, error)
 	// Hands leadership to another replica. Call the leader.
@@ -84,6 +87,16 @@ func (c *clusterServiceClient) AddMember(ctx context.Context, in *AddMemberReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AddMemberResponse)
 	err := c.cc.Invoke(ctx, ClusterService_AddMember_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterServiceClient) MoveMember(ctx context.Context, in *MoveMemberRequest, opts ...grpc.CallOption) (*MoveMemberResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MoveMemberResponse)
+	err := c.cc.Invoke(ctx, ClusterService_MoveMember_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -148,10 +161,12 @@ type ClusterServiceServer interface {
 	// Describes the replica that is asked. It always answers, with or without a majority, after
 	// trying a read for half a second at most.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
-	// Founds a cluster on replicas whose disks are empty. Call it on one of them, once.
+	// Founds a cluster on replicas whose disks are empty. Call it on one of them. Repeating it is harmless.
 	Init(context.Context, *InitRequest) (*InitResponse, error)
 	// Adds a replica whose disk is empty. It gets a vote once it has caught up. Call the leader.
 	AddMember(context.Context, *AddMemberRequest) (*AddMemberResponse, error)
+	// Records that a replica, with its data folder, now runs at another address. Call the leader.
+	MoveMember(context.Context, *MoveMemberRequest) (*MoveMemberResponse, error)
 	// Removes a replica for good. Call the leader.
 	RemoveMember(context.Context, *RemoveMemberRequest) (*RemoveMemberResponse, error)
 	// Hands leadership to another replica. Call the leader.
@@ -179,6 +194,9 @@ func (UnimplementedClusterServiceServer) Init(context.Context, *InitRequest) (*I
 }
 func (UnimplementedClusterServiceServer) AddMember(context.Context, *AddMemberRequest) (*AddMemberResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddMember not implemented")
+}
+func (UnimplementedClusterServiceServer) MoveMember(context.Context, *MoveMemberRequest) (*MoveMemberResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MoveMember not implemented")
 }
 func (UnimplementedClusterServiceServer) RemoveMember(context.Context, *RemoveMemberRequest) (*RemoveMemberResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveMember not implemented")
@@ -267,6 +285,24 @@ func _ClusterService_AddMember_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_MoveMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MoveMemberRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).MoveMember(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_MoveMember_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).MoveMember(ctx, req.(*MoveMemberRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_RemoveMember_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveMemberRequest)
 	if err := dec(in); err != nil {
@@ -350,6 +386,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddMember",
 			Handler:    _ClusterService_AddMember_Handler,
+		},
+		{
+			MethodName: "MoveMember",
+			Handler:    _ClusterService_MoveMember_Handler,
 		},
 		{
 			MethodName: "RemoveMember",

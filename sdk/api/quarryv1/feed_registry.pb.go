@@ -637,6 +637,86 @@ func (*RegisterFeedServerResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{9}
 }
 
+type DismissFeedServerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissFeedServerRequest) Reset() {
+	*x = DismissFeedServerRequest{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissFeedServerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissFeedServerRequest) ProtoMessage() {}
+
+func (x *DismissFeedServerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissFeedServerRequest.ProtoReflect.Descriptor instead.
+func (*DismissFeedServerRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DismissFeedServerRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type DismissFeedServerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissFeedServerResponse) Reset() {
+	*x = DismissFeedServerResponse{}
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissFeedServerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissFeedServerResponse) ProtoMessage() {}
+
+func (x *DismissFeedServerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissFeedServerResponse.ProtoReflect.Descriptor instead.
+func (*DismissFeedServerResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{11}
+}
+
 type ListFeedServersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -645,7 +725,7 @@ type ListFeedServersRequest struct {
 
 func (x *ListFeedServersRequest) Reset() {
 	*x = ListFeedServersRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +737,7 @@ func (x *ListFeedServersRequest) String() string {
 func (*ListFeedServersRequest) ProtoMessage() {}
 
 func (x *ListFeedServersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[10]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +750,7 @@ func (x *ListFeedServersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedServersRequest.ProtoReflect.Descriptor instead.
 func (*ListFeedServersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{12}
 }
 
 type ListFeedServersResponse struct {
@@ -689,7 +769,7 @@ type ListFeedServersResponse struct {
 
 func (x *ListFeedServersResponse) Reset() {
 	*x = ListFeedServersResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +781,7 @@ func (x *ListFeedServersResponse) String() string {
 func (*ListFeedServersResponse) ProtoMessage() {}
 
 func (x *ListFeedServersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[11]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +794,7 @@ func (x *ListFeedServersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFeedServersResponse.ProtoReflect.Descriptor instead.
 func (*ListFeedServersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListFeedServersResponse) GetServers() []*FeedServer {
@@ -776,7 +856,7 @@ type Subscription struct {
 
 func (x *Subscription) Reset() {
 	*x = Subscription{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +868,7 @@ func (x *Subscription) String() string {
 func (*Subscription) ProtoMessage() {}
 
 func (x *Subscription) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[12]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +881,7 @@ func (x *Subscription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
 func (*Subscription) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Subscription) GetName() string {
@@ -877,7 +957,7 @@ type SaveSubscriptionRequest struct {
 
 func (x *SaveSubscriptionRequest) Reset() {
 	*x = SaveSubscriptionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +969,7 @@ func (x *SaveSubscriptionRequest) String() string {
 func (*SaveSubscriptionRequest) ProtoMessage() {}
 
 func (x *SaveSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[13]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +982,7 @@ func (x *SaveSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*SaveSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SaveSubscriptionRequest) GetSubscription() *Subscription {
@@ -950,7 +1030,7 @@ type SaveSubscriptionResponse struct {
 
 func (x *SaveSubscriptionResponse) Reset() {
 	*x = SaveSubscriptionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1042,7 @@ func (x *SaveSubscriptionResponse) String() string {
 func (*SaveSubscriptionResponse) ProtoMessage() {}
 
 func (x *SaveSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[14]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1055,7 @@ func (x *SaveSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*SaveSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SaveSubscriptionResponse) GetSubscription() *Subscription {
@@ -997,7 +1077,7 @@ type ListSubscriptionsRequest struct {
 
 func (x *ListSubscriptionsRequest) Reset() {
 	*x = ListSubscriptionsRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1089,7 @@ func (x *ListSubscriptionsRequest) String() string {
 func (*ListSubscriptionsRequest) ProtoMessage() {}
 
 func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[15]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1102,7 @@ func (x *ListSubscriptionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSubscriptionsRequest) GetAfter() string {
@@ -1049,7 +1129,7 @@ type ListSubscriptionsResponse struct {
 
 func (x *ListSubscriptionsResponse) Reset() {
 	*x = ListSubscriptionsResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1141,7 @@ func (x *ListSubscriptionsResponse) String() string {
 func (*ListSubscriptionsResponse) ProtoMessage() {}
 
 func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[16]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1154,7 @@ func (x *ListSubscriptionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscriptionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscriptionsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSubscriptionsResponse) GetSubscriptions() []*Subscription {
@@ -1100,7 +1180,7 @@ type DropSubscriptionRequest struct {
 
 func (x *DropSubscriptionRequest) Reset() {
 	*x = DropSubscriptionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1192,7 @@ func (x *DropSubscriptionRequest) String() string {
 func (*DropSubscriptionRequest) ProtoMessage() {}
 
 func (x *DropSubscriptionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[17]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1205,7 @@ func (x *DropSubscriptionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSubscriptionRequest.ProtoReflect.Descriptor instead.
 func (*DropSubscriptionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropSubscriptionRequest) GetName() string {
@@ -1143,7 +1223,7 @@ type DropSubscriptionResponse struct {
 
 func (x *DropSubscriptionResponse) Reset() {
 	*x = DropSubscriptionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1235,7 @@ func (x *DropSubscriptionResponse) String() string {
 func (*DropSubscriptionResponse) ProtoMessage() {}
 
 func (x *DropSubscriptionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[18]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1248,7 @@ func (x *DropSubscriptionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSubscriptionResponse.ProtoReflect.Descriptor instead.
 func (*DropSubscriptionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{20}
 }
 
 type GetRetentionRequest struct {
@@ -1179,7 +1259,7 @@ type GetRetentionRequest struct {
 
 func (x *GetRetentionRequest) Reset() {
 	*x = GetRetentionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1271,7 @@ func (x *GetRetentionRequest) String() string {
 func (*GetRetentionRequest) ProtoMessage() {}
 
 func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[19]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1284,7 @@ func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{21}
 }
 
 type GetRetentionResponse struct {
@@ -1226,7 +1306,7 @@ type GetRetentionResponse struct {
 
 func (x *GetRetentionResponse) Reset() {
 	*x = GetRetentionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1318,7 @@ func (x *GetRetentionResponse) String() string {
 func (*GetRetentionResponse) ProtoMessage() {}
 
 func (x *GetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[20]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1331,7 @@ func (x *GetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*GetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRetentionResponse) GetPoint() uint64 {
@@ -1304,7 +1384,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1396,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[21]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1409,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetRetentionRequest) GetWindowMillis() int64 {
@@ -1361,7 +1441,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1453,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_feed_registry_proto_msgTypes[22]
+	mi := &file_quarry_v1_feed_registry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1466,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_feed_registry_proto_rawDescGZIP(), []int{24}
 }
 
 var File_quarry_v1_feed_registry_proto protoreflect.FileDescriptor
@@ -1440,7 +1520,10 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\bgiven_up\x18\x03 \x01(\x04R\agivenUp\"5\n" +
 	"\x19RegisterFeedServerRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1c\n" +
-	"\x1aRegisterFeedServerResponse\"\x18\n" +
+	"\x1aRegisterFeedServerResponse\"4\n" +
+	"\x18DismissFeedServerRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x1b\n" +
+	"\x19DismissFeedServerResponse\"\x18\n" +
 	"\x16ListFeedServersRequest\"\xc4\x01\n" +
 	"\x17ListFeedServersResponse\x12/\n" +
 	"\aservers\x18\x01 \x03(\v2\x15.quarry.v1.FeedServerR\aservers\x12-\n" +
@@ -1491,10 +1574,11 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\n" +
 	"lost_point\x18\x03 \x01(\x04R\tlostPointB\x12\n" +
 	"\x10_max_wait_millis\"\x16\n" +
-	"\x14SetRetentionResponse2\xe5\x05\n" +
+	"\x14SetRetentionResponse2\xc5\x06\n" +
 	"\x13FeedRegistryService\x12a\n" +
 	"\x12RegisterFeedServer\x12$.quarry.v1.RegisterFeedServerRequest\x1a%.quarry.v1.RegisterFeedServerResponse\x12U\n" +
-	"\x0eRenewFeedLease\x12 .quarry.v1.RenewFeedLeaseRequest\x1a!.quarry.v1.RenewFeedLeaseResponse\x12X\n" +
+	"\x0eRenewFeedLease\x12 .quarry.v1.RenewFeedLeaseRequest\x1a!.quarry.v1.RenewFeedLeaseResponse\x12^\n" +
+	"\x11DismissFeedServer\x12#.quarry.v1.DismissFeedServerRequest\x1a$.quarry.v1.DismissFeedServerResponse\x12X\n" +
 	"\x0fListFeedServers\x12!.quarry.v1.ListFeedServersRequest\x1a\".quarry.v1.ListFeedServersResponse\x12[\n" +
 	"\x10SaveSubscription\x12\".quarry.v1.SaveSubscriptionRequest\x1a#.quarry.v1.SaveSubscriptionResponse\x12^\n" +
 	"\x11ListSubscriptions\x12#.quarry.v1.ListSubscriptionsRequest\x1a$.quarry.v1.ListSubscriptionsResponse\x12[\n" +
@@ -1514,7 +1598,7 @@ func file_quarry_v1_feed_registry_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_feed_registry_proto_rawDescData
 }
 
-var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_quarry_v1_feed_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*FeedServer)(nil),                 // 0: quarry.v1.FeedServer
 	(*FeedShard)(nil),                  // 1: quarry.v1.FeedShard
@@ -1526,26 +1610,28 @@ var file_quarry_v1_feed_registry_proto_goTypes = []any{
 	(*RenewFeedLeaseResponse)(nil),     // 7: quarry.v1.RenewFeedLeaseResponse
 	(*RegisterFeedServerRequest)(nil),  // 8: quarry.v1.RegisterFeedServerRequest
 	(*RegisterFeedServerResponse)(nil), // 9: quarry.v1.RegisterFeedServerResponse
-	(*ListFeedServersRequest)(nil),     // 10: quarry.v1.ListFeedServersRequest
-	(*ListFeedServersResponse)(nil),    // 11: quarry.v1.ListFeedServersResponse
-	(*Subscription)(nil),               // 12: quarry.v1.Subscription
-	(*SaveSubscriptionRequest)(nil),    // 13: quarry.v1.SaveSubscriptionRequest
-	(*SaveSubscriptionResponse)(nil),   // 14: quarry.v1.SaveSubscriptionResponse
-	(*ListSubscriptionsRequest)(nil),   // 15: quarry.v1.ListSubscriptionsRequest
-	(*ListSubscriptionsResponse)(nil),  // 16: quarry.v1.ListSubscriptionsResponse
-	(*DropSubscriptionRequest)(nil),    // 17: quarry.v1.DropSubscriptionRequest
-	(*DropSubscriptionResponse)(nil),   // 18: quarry.v1.DropSubscriptionResponse
-	(*GetRetentionRequest)(nil),        // 19: quarry.v1.GetRetentionRequest
-	(*GetRetentionResponse)(nil),       // 20: quarry.v1.GetRetentionResponse
-	(*SetRetentionRequest)(nil),        // 21: quarry.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),       // 22: quarry.v1.SetRetentionResponse
-	(*KeyRange)(nil),                   // 23: quarry.v1.KeyRange
+	(*DismissFeedServerRequest)(nil),   // 10: quarry.v1.DismissFeedServerRequest
+	(*DismissFeedServerResponse)(nil),  // 11: quarry.v1.DismissFeedServerResponse
+	(*ListFeedServersRequest)(nil),     // 12: quarry.v1.ListFeedServersRequest
+	(*ListFeedServersResponse)(nil),    // 13: quarry.v1.ListFeedServersResponse
+	(*Subscription)(nil),               // 14: quarry.v1.Subscription
+	(*SaveSubscriptionRequest)(nil),    // 15: quarry.v1.SaveSubscriptionRequest
+	(*SaveSubscriptionResponse)(nil),   // 16: quarry.v1.SaveSubscriptionResponse
+	(*ListSubscriptionsRequest)(nil),   // 17: quarry.v1.ListSubscriptionsRequest
+	(*ListSubscriptionsResponse)(nil),  // 18: quarry.v1.ListSubscriptionsResponse
+	(*DropSubscriptionRequest)(nil),    // 19: quarry.v1.DropSubscriptionRequest
+	(*DropSubscriptionResponse)(nil),   // 20: quarry.v1.DropSubscriptionResponse
+	(*GetRetentionRequest)(nil),        // 21: quarry.v1.GetRetentionRequest
+	(*GetRetentionResponse)(nil),       // 22: quarry.v1.GetRetentionResponse
+	(*SetRetentionRequest)(nil),        // 23: quarry.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),       // 24: quarry.v1.SetRetentionResponse
+	(*KeyRange)(nil),                   // 25: quarry.v1.KeyRange
 }
 var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
-	23, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
+	25, // 0: quarry.v1.FeedShard.range:type_name -> quarry.v1.KeyRange
 	2,  // 1: quarry.v1.FeedShard.progress:type_name -> quarry.v1.CaptureProgress
 	3,  // 2: quarry.v1.CaptureProgress.lagging:type_name -> quarry.v1.LaggingRange
-	23, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
+	25, // 3: quarry.v1.LaggingRange.range:type_name -> quarry.v1.KeyRange
 	1,  // 4: quarry.v1.FeedShards.shards:type_name -> quarry.v1.FeedShard
 	2,  // 5: quarry.v1.RenewFeedLeaseRequest.progress:type_name -> quarry.v1.CaptureProgress
 	5,  // 6: quarry.v1.RenewFeedLeaseRequest.writes:type_name -> quarry.v1.KeyLoad
@@ -1554,28 +1640,30 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	0,  // 9: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
 	4,  // 10: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
 	0,  // 11: quarry.v1.ListFeedServersResponse.missing:type_name -> quarry.v1.FeedServer
-	23, // 12: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
-	12, // 13: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
-	12, // 14: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
-	12, // 15: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
+	25, // 12: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
+	14, // 13: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
+	14, // 14: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
+	14, // 15: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
 	8,  // 16: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
 	6,  // 17: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
-	10, // 18: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	13, // 19: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	15, // 20: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	17, // 21: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	19, // 22: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	21, // 23: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	9,  // 24: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 25: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 26: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	14, // 27: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	16, // 28: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	18, // 29: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	20, // 30: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	22, // 31: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
+	10, // 18: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
+	12, // 19: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	15, // 20: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	17, // 21: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	19, // 22: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	21, // 23: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	23, // 24: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	9,  // 25: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 26: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 27: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
+	13, // 28: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	16, // 29: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	18, // 30: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	20, // 31: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	22, // 32: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	24, // 33: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	25, // [25:34] is the sub-list for method output_type
+	16, // [16:25] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1587,14 +1675,14 @@ func file_quarry_v1_feed_registry_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
-	file_quarry_v1_feed_registry_proto_msgTypes[21].OneofWrappers = []any{}
+	file_quarry_v1_feed_registry_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_feed_registry_proto_rawDesc), len(file_quarry_v1_feed_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

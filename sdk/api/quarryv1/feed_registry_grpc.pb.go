@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	FeedRegistryService_RegisterFeedServer_FullMethodName = "/quarry.v1.FeedRegistryService/RegisterFeedServer"
 	FeedRegistryService_RenewFeedLease_FullMethodName     = "/quarry.v1.FeedRegistryService/RenewFeedLease"
+	FeedRegistryService_DismissFeedServer_FullMethodName  = "/quarry.v1.FeedRegistryService/DismissFeedServer"
 	FeedRegistryService_ListFeedServers_FullMethodName    = "/quarry.v1.FeedRegistryService/ListFeedServers"
 	FeedRegistryService_SaveSubscription_FullMethodName   = "/quarry.v1.FeedRegistryService/SaveSubscription"
 	FeedRegistryService_ListSubscriptions_FullMethodName  = "/quarry.v1.FeedRegistryService/ListSubscriptions"
@@ -41,6 +42,8 @@ type FeedRegistryServiceClient interface {
 	RegisterFeedServer(ctx context.Context, in *RegisterFeedServerRequest, opts ...grpc.CallOption) (*RegisterFeedServerResponse, error)
 	// Renews a feed server's lease for 3 seconds, saves its progress, and tells it which shard it holds.
 	RenewFeedLease(ctx context.Context, in *RenewFeedLeaseRequest, opts ...grpc.CallOption) (*RenewFeedLeaseResponse, error)
+	// Forgets a feed server, listed or missing. One that stops cleanly calls it for itself.
+	DismissFeedServer(ctx context.Context, in *DismissFeedServerRequest, opts ...grpc.CallOption) (*DismissFeedServerResponse, error)
 	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(ctx context.Context, in *ListFeedServersRequest, opts ...grpc.CallOption) (*ListFeedServersResponse, error)
 	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers a checkpoint.
@@ -78,6 +81,16 @@ func (c *feedRegistryServiceClient) RenewFeedLease(ctx context.Context, in *Rene
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RenewFeedLeaseResponse)
 	err := c.cc.Invoke(ctx, FeedRegistryService_RenewFeedLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *feedRegistryServiceClient) DismissFeedServer(ctx context.Context, in *DismissFeedServerRequest, opts ...grpc.CallOption) (*DismissFeedServerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DismissFeedServerResponse)
+	err := c.cc.Invoke(ctx, FeedRegistryService_DismissFeedServer_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -156,6 +169,8 @@ type FeedRegistryServiceServer interface {
 	RegisterFeedServer(context.Context, *RegisterFeedServerRequest) (*RegisterFeedServerResponse, error)
 	// Renews a feed server's lease for 3 seconds, saves its progress, and tells it which shard it holds.
 	RenewFeedLease(context.Context, *RenewFeedLeaseRequest) (*RenewFeedLeaseResponse, error)
+	// Forgets a feed server, listed or missing. One that stops cleanly calls it for itself.
+	DismissFeedServer(context.Context, *DismissFeedServerRequest) (*DismissFeedServerResponse, error)
 	// Lists the feed servers, in order of address, and their shards.
 	ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error)
 	// Creates a named subscription, or raises its checkpoint and renews it. Only a restore lowers a checkpoint.
@@ -184,6 +199,9 @@ func (UnimplementedFeedRegistryServiceServer) RegisterFeedServer(context.Context
 }
 func (UnimplementedFeedRegistryServiceServer) RenewFeedLease(context.Context, *RenewFeedLeaseRequest) (*RenewFeedLeaseResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewFeedLease not implemented")
+}
+func (UnimplementedFeedRegistryServiceServer) DismissFeedServer(context.Context, *DismissFeedServerRequest) (*DismissFeedServerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DismissFeedServer not implemented")
 }
 func (UnimplementedFeedRegistryServiceServer) ListFeedServers(context.Context, *ListFeedServersRequest) (*ListFeedServersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListFeedServers not implemented")
@@ -256,6 +274,24 @@ func _FeedRegistryService_RenewFeedLease_Handler(srv interface{}, ctx context.Co
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(FeedRegistryServiceServer).RenewFeedLease(ctx, req.(*RenewFeedLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FeedRegistryService_DismissFeedServer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DismissFeedServerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FeedRegistryServiceServer).DismissFeedServer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FeedRegistryService_DismissFeedServer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FeedRegistryServiceServer).DismissFeedServer(ctx, req.(*DismissFeedServerRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -382,6 +418,10 @@ var FeedRegistryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RenewFeedLease",
 			Handler:    _FeedRegistryService_RenewFeedLease_Handler,
+		},
+		{
+			MethodName: "DismissFeedServer",
+			Handler:    _FeedRegistryService_DismissFeedServer_Handler,
 		},
 		{
 			MethodName: "ListFeedServers",

@@ -28,7 +28,7 @@ const (
 	// The request can never succeed as it is. INVALID_ARGUMENT.
 	Refusal_REASON_INVALID Refusal_Reason = 1
 	// This replica does not lead, or cannot reach a majority. A write may or may not have been
-	// saved. Retry, on the leader if the message names one. UNAVAILABLE.
+	// saved. Retry, at leader_address if that is set. UNAVAILABLE.
 	Refusal_REASON_UNAVAILABLE Refusal_Reason = 2
 	// This replica is recovering, or building its size index. Retry on any replica. UNAVAILABLE.
 	Refusal_REASON_NOT_READY Refusal_Reason = 3
@@ -625,8 +625,10 @@ func (x *Store) GetTakesOrders() bool {
 
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=quarry.v1.Refusal_Reason" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason Refusal_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=quarry.v1.Refusal_Reason" json:"reason,omitempty"`
+	// With REASON_UNAVAILABLE, from a replica that knows of another that leads: its host:port.
+	LeaderAddress string `protobuf:"bytes,2,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *Refusal) GetReason() Refusal_Reason {
 		return x.Reason
 	}
 	return Refusal_REASON_UNSPECIFIED
+}
+
+func (x *Refusal) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
 }
 
 var File_quarry_v1_region_proto protoreflect.FileDescriptor
@@ -714,9 +723,10 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x02\n" +
 	"\aRefusal\x121\n" +
-	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\"\xe3\x01\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\x12%\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\xe3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x16\n" +

@@ -64,6 +64,8 @@ func (r Reason) If(err error) error {
 type Error struct {
 	Reason Reason
 	Cause  string
+	// Leader is the address of the replica that leads, for a gRPC caller that asked another.
+	Leader string
 }
 
 func (e *Error) Error() string { return e.Reason.Error() + ": " + e.Cause }
@@ -74,7 +76,7 @@ func (e *Error) Unwrap() error { return e.Reason }
 // GRPCStatus lets a gRPC handler return the refusal as it is.
 func (e *Error) GRPCStatus() *status.Status {
 	plain := status.New(reasons[e.Reason].code, e.Cause)
-	detailed, err := plain.WithDetails(&quarryv1.Refusal{Reason: quarryv1.Refusal_Reason(e.Reason)})
+	detailed, err := plain.WithDetails(&quarryv1.Refusal{Reason: quarryv1.Refusal_Reason(e.Reason), LeaderAddress: e.Leader})
 	if err != nil {
 		return plain
 	}
@@ -90,7 +92,7 @@ func From(err error) *Error {
 	st := status.Convert(err)
 	for _, detail := range st.Details() {
 		if d, ok := detail.(*quarryv1.Refusal); ok {
-			return &Error{Reason: Reason(d.GetReason()), Cause: st.Message()}
+			return &Error{Reason: Reason(d.GetReason()), Cause: st.Message(), Leader: d.GetLeaderAddress()}
 		}
 	}
 	for _, reason := range []Reason{Invalid, Overloaded, Denied, NotFound, Expired} {

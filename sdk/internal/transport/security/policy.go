@@ -54,6 +54,7 @@ var policy = map[string][]Role{
 
 	"/quarry.v1.FeedRegistryService/RegisterFeedServer": {Feed},
 	"/quarry.v1.FeedRegistryService/RenewFeedLease":     {Feed},
+	"/quarry.v1.FeedRegistryService/DismissFeedServer":  {Feed},
 	"/quarry.v1.FeedRegistryService/ListFeedServers":    Roles,
 	"/quarry.v1.FeedRegistryService/SaveSubscription":   {Subscriber, Feed},
 	"/quarry.v1.FeedRegistryService/ListSubscriptions":  Roles,
