@@ -1,9 +1,7 @@
 package routers
 
 import (
-	"context"
 	"errors"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -15,10 +13,6 @@ import (
 )
 
 const (
-	// driverRate is the most keys a second for one goroutine, so that it is rarely busy when a call falls due.
-	driverRate = 16_000
-	// shortestSleep saves wake-ups at high rates. It is counted in the latencies and the lateness.
-	shortestSleep = 300 * time.Microsecond
 	// failurePause keeps a back-to-back client from spinning on refusals.
 	failurePause = 10 * time.Millisecond
 	// maxOpenScans is the most scans that one driver has running. Any more fail at once.
@@ -27,7 +21,7 @@ const (
 
 var errTooManyScans = errors.New("too many scans are still running")
 
-// driver is a goroutine that issues calls on some of an entry's routers.
+// driver issues the calls of an entry's routers, or of one of them if they call back to back.
 type driver struct {
 	*Group
 	entry   *entry
@@ -41,13 +35,12 @@ type driver struct {
 	scans   chan struct{}
 }
 
-func (g *Group) startDrivers(e *entry) error {
+func (g *Group) startDrivers(e *entry) {
 	start := g.schedule.Load.From
 	period := measure.Period{From: start + e.From.Duration(), To: start + min(e.Until(g.Workload.Duration), measure.Never-start)}
 	perRouter, drivers := e.PerSecond/float64(e.Clients), len(e.routers)
 	if e.PerSecond != workload.BackToBack {
-		keys := perRouter * float64(len(e.routers)) * math.Sqrt(float64(e.Batch.IntAt(0.5)))
-		drivers = min(drivers, int(math.Ceil(keys/driverRate)))
+		drivers = 1
 	}
 	for i := range drivers {
 		d := &driver{
@@ -57,46 +50,50 @@ func (g *Group) startDrivers(e *entry) error {
 		// Drivers take turns along a sweep, so that together they go region after region.
 		d.sweep.stride = max(e.Clients/len(d.routers), 1)
 		d.sweep.skip = (i*e.share.Of + e.share.Index) % d.sweep.stride
-		timer, err := alarm.New()
-		if err != nil {
-			return err
-		}
-		context.AfterFunc(g.ctx, timer.Close)
 		if e.PerSecond == workload.BackToBack {
-			g.running.Go(func() { d.runBackToBack(timer) })
+			g.running.Go(d.runBackToBack)
 		} else {
-			g.running.Go(func() { d.runOpenLoop(timer, perRouter*float64(len(d.routers))) })
+			d.startOpenLoop(perRouter * float64(len(d.routers)))
 		}
 	}
-	return nil
 }
 
-func (d *driver) runOpenLoop(timer *alarm.Alarm, perSecond float64) {
-	var woke time.Duration
+func (d *driver) startOpenLoop(perSecond float64) {
 	ended := func(error) { d.running.Done() }
-	for due := d.period.From + workload.PoissonGap(d.rng, perSecond); due < d.period.To && d.ctx.Err() == nil; {
-		if due > d.Clock.Now() {
-			if !timer.WaitUntil(d.Clock.Local(max(due, woke+shortestSleep))) {
-				return
-			}
-			woke = d.Clock.Now()
+	due := d.period.From + workload.PoissonGap(d.rng, perSecond)
+	d.running.Add(1)
+	alarm.Pulse(d.ctx, func(now time.Time) time.Time {
+		if due < d.period.To && due <= d.Clock.Of(now) {
+			d.running.Add(1)
+			d.issue(d.routers[d.rng.IntN(len(d.routers))], due, ended)
+			due += workload.PoissonGap(d.rng, perSecond)
 		}
-		d.running.Add(1)
-		d.issue(d.routers[d.rng.IntN(len(d.routers))], due, ended)
-		due += workload.PoissonGap(d.rng, perSecond)
-	}
+		if due >= d.period.To {
+			return time.Time{}
+		}
+		return d.Clock.Local(due)
+	}, d.running.Done)
 }
 
-func (d *driver) runBackToBack(timer *alarm.Alarm) {
+func (d *driver) runBackToBack() {
 	outcome := make(chan error, 1)
 	ended := func(err error) { outcome <- err }
-	for more := d.period.From < d.period.To && timer.WaitUntil(d.Clock.Local(d.period.From)); more; {
+	for more := d.period.From < d.period.To && d.sleep(d.period.From-d.Clock.Now()); more; {
 		d.issue(d.routers[0], d.Clock.Now(), ended)
-		if <-outcome != nil && !timer.WaitUntil(time.Now().Add(failurePause)) {
+		if <-outcome != nil && !d.sleep(failurePause) {
 			return
 		}
 		more = d.Clock.Now() < d.period.To && d.ctx.Err() == nil
 	}
+}
+
+// sleep reports whether the group is still running afterwards.
+func (d *driver) sleep(length time.Duration) bool {
+	select {
+	case <-time.After(length):
+	case <-d.ctx.Done():
+	}
+	return d.ctx.Err() == nil
 }
 
 // issue starts one call, and calls ended when it is over.

@@ -118,14 +118,11 @@ func (r *router) connect(ctx context.Context) (err error) {
 }
 
 // Start begins the load.
-func (g *Group) Start(schedule *measure.Schedule) error {
+func (g *Group) Start(schedule *measure.Schedule) {
 	g.schedule = schedule
 	for _, e := range g.entries {
-		if err := g.startDrivers(e); err != nil {
-			return err
-		}
+		g.startDrivers(e)
 	}
-	return nil
 }
 
 // Wait returns once the load is over and every call has ended. Those that take too long fail.

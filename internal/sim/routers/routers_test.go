@@ -51,7 +51,7 @@ func run(t *testing.T, entry string, spoil func(*region.Report) (keep bool), new
 	group, err := routers.Connect(t.Context(), routers.Config{Workload: w, Keys: keys, Clock: clock, Client: client.Config{Endpoints: cluster.Endpoints}, Paced: all, Eager: all})
 	require.NoError(t, err)
 	defer group.Close()
-	require.NoError(t, group.Start(measure.NewSchedule(w, clock.Now())))
+	group.Start(measure.NewSchedule(w, clock.Now()))
 	group.Wait()
 	return group, briefing
 }

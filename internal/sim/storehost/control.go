@@ -23,7 +23,7 @@ func (h *Host) Start(zero time.Time) {
 	h.run.locked(func() {
 		h.clock.start(zero)
 		h.skipToNow()
-		h.run.spawn(h.eventLoop)
+		h.startEventLoop()
 		h.generator.startCounting()
 	})
 }

@@ -2,31 +2,24 @@ package storehost
 
 import (
 	"time"
+
+	"quarry.example/quarry/server/internal/sim/alarm"
 )
 
 const (
-	// shortestSleep bounds the wake-ups of a host whose heartbeats all fall due at different times.
-	shortestSleep = 200 * time.Microsecond
 	// longestSleep is how soon the event loop notices what other goroutines have scheduled.
 	longestSleep = 4 * time.Millisecond
 	// itemsPerStep is the most items of one kind that one step of the event loop handles.
 	itemsPerStep = 256
 )
 
-// eventLoop does all that happens at a set time: heartbeats, tasks, commits and timers.
-func (h *Host) eventLoop() {
-	for h.run.ctx.Err() == nil {
-		began := time.Now()
-		h.run.lockWithPriority()
-		next := h.step(time.Now())
-		h.run.mu.Unlock()
-		if !next.After(began) {
-			continue
-		}
-		if !h.alarm.WaitUntil(began.Add(max(next.Sub(began), shortestSleep))) {
-			return
-		}
-	}
+// startEventLoop begins all that happens at a set time: heartbeats, tasks, commits and timers.
+func (h *Host) startEventLoop() {
+	h.run.goroutines.Add(1)
+	alarm.Pulse(h.run.ctx, func(now time.Time) (next time.Time) {
+		h.run.lockedInTurn(func() { next = h.step(now) })
+		return next
+	}, h.run.goroutines.Done)
 }
 
 // step does some of what is due, heartbeats first, and returns when more will be.

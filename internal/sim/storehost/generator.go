@@ -97,7 +97,7 @@ func (g *generator) generate(now, limit time.Time) time.Time {
 		switch wake := g.clock.zero.Add(max(s.next, elapsed+minGenerateInterval)); {
 		case s.next >= s.until:
 		case s.next <= elapsed:
-			limit = time.Time{}
+			limit = g.clock.zero
 		case wake.Before(limit):
 			limit = wake
 		}

@@ -38,7 +38,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/internal/wake"
-	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/simpb"
 	"quarry.example/quarry/server/internal/sim/storeclient"
 	"quarry.example/quarry/server/internal/sim/storehost/disk"
@@ -51,7 +50,6 @@ import (
 type Host struct {
 	run       *runner
 	clock     *clock
-	alarm     *alarm.Alarm
 	disk      *disk.Disk
 	peers     *peers
 	batches   *batchWriter
@@ -85,13 +83,8 @@ func Open(ctx context.Context, cfg Config) (*Host, error) {
 	return h, nil
 }
 
-func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecord) (err error) {
+func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecord) error {
 	feeds, mover, receiver := h.assemble(ctx, cfg, record)
-	h.alarm, err = alarm.New()
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(h.run.ctx, h.alarm.Close)
 	if err := h.stores.register(ctx, cfg.Client, cfg.Address, cfg.Index); err != nil {
 		return err
 	}

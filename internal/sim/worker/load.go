@@ -58,10 +58,10 @@ func (l *Load) Start(zero time.Duration, _ *None) error {
 	if l.assigned.Subscribers.Of+l.assigned.Bystanders.Of > 0 {
 		l.subscribers = subscribers.Start(l.ctx, l.subscribersConfig(zero))
 	}
-	if l.routers == nil {
-		return nil
+	if l.routers != nil {
+		l.routers.Start(l.schedule)
 	}
-	return l.routers.Start(l.schedule)
+	return nil
 }
 
 // Sync checks the answers that the news allows, and returns what is new.
