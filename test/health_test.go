@@ -50,7 +50,7 @@ func TestAFeedServerIsMissedUnlessItStoppedCleanly(t *testing.T) {
 	require.NotContains(t, c.quarry("status"), stopped.Addr)
 	returning.Kill()
 	gone.Kill()
-	c.awaitVerdict("`quarry dismiss " + returning.Addr + "`")
+	c.awaitVerdict("`quarry dismiss " + returning.Addr)
 
 	// A backup makes a snapshot, from which the replicas then start.
 	c.quarry("backup", t.TempDir()+"/backup")
@@ -59,7 +59,7 @@ func TestAFeedServerIsMissedUnlessItStoppedCleanly(t *testing.T) {
 		require.NoError(t, p.Start())
 		c.waitHealthy()
 	}
-	c.awaitVerdict("`quarry dismiss " + gone.Addr + "`")
+	c.awaitVerdict("`quarry dismiss " + gone.Addr)
 	require.NoError(t, returning.Start())
 	c.quarry("dismiss", gone.Addr)
 	fails(t, "no feed server", c.aimed("dismiss", gone.Addr)...)

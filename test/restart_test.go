@@ -1,11 +1,14 @@
 package test
 
 import (
+	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/ops/survey"
 )
 
 func TestOneReplicaIsLostAndTheOthersRestartCleanly(t *testing.T) {
@@ -40,4 +43,35 @@ func TestInitCanBeRepeated(t *testing.T) {
 	require.Contains(t, succeeds(t, append([]string{"init"}, c.Endpoints()...)...), "already")
 	fails(t, "already initialised", "init", c.Replicas[0].Addr, c.Replicas[1].Addr)
 	require.Equal(t, id, c.waitHealthy().Newest().GetClusterId())
+}
+
+func TestTheAdviceOfAStuckReplicaCanBePasted(t *testing.T) {
+	c := startCluster(t, localcluster.Config{TLS: true})
+	c.Replicas[2].Kill()
+	c.Replicas[1].Kill()
+	require.NoError(t, c.Replicas[1].Start())
+	var advice []string
+	require.Eventually(t, func() bool {
+		_, table, _ := run(t, c.aimed("status")...)
+		advice = regexp.MustCompile("`(quarry member force-recover .*?)`").FindStringSubmatch(table)
+		return advice != nil
+	}, patience, 10*time.Millisecond)
+	output(t, command(t, "", "sh", "-c", advice[1]))
+	_, err := c.Client.Timestamp(t.Context())
+	require.NoError(t, err)
+}
+
+func TestAStartThatFailsKeepsTheSeal(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	c.Replicas[2].Kill()
+	p, taken := c.Replicas[1], c.Replicas[0]
+	p.Stop()
+	for _, slip := range [][]string{{"--listen", taken.Addr}, {"--listen", p.Addr, "--http", taken.HTTPAddr}} {
+		printed, err := command(t, "", "quarry", append([]string{"meta", "--data", p.DataDir}, slip...)...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(printed), "in use")
+	}
+	require.NoError(t, p.Start())
+	_, err := c.WaitUntil(func(replicas survey.Replicas) bool { member, _ := replicas.Member(2); return member.Status.GetServing() })
+	require.NoError(t, err)
 }

@@ -78,6 +78,9 @@ func (cmd *statusCmd) Run(ctx context.Context, env *Env) error {
 		replicas, _ := survey.Until(waiting, c, cmd.Endpoints, survey.Replicas.Healthy) // The table says what is wrong.
 		observer := health.Observer{Client: c, TLS: env.TLS, Replicas: func(context.Context) survey.Replicas { return replicas }}
 		result := newStatusResult(observer.Observe(ctx))
+		for i, problem := range result.Problems {
+			result.Problems[i].Text = cmd.aimAdvice(env, problem.Text)
+		}
 		switch err := env.Print(result, result.write); {
 		case err != nil:
 			return err

@@ -72,7 +72,8 @@ func (m sealModel) subsets(n int, f func(set)) {
 }
 
 func (s set) members(yield func(int) bool) {
-	for ; s != 0 && yield(bits.TrailingZeros8(uint8(s))); s &= s - 1 {
+	for s != 0 && yield(bits.TrailingZeros8(uint8(s))) {
+		s &= s - 1
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"quarry.example/quarry/server/internal/ops/survey"
 )
 
+// usualLag is more than a feed has that only waits for the next tick, which is not worth naming.
+const usualLag = time.Second
+
 // Overview serves what the page shows of the other servers, which a browser may not ask by itself.
 func Overview(observe func(context.Context) health.Observation) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -112,10 +115,11 @@ func newFeedRow(feed survey.Feed) feedRow {
 	}
 	status := feed.Lag.GetStatus()
 	row := feedRow{Address: feed.Address, Subscribers: new(status.GetSubscribers()), HeldBy: "nothing"}
-	if lag, known := feed.Behind(); known {
+	lag, known := feed.Behind()
+	if known {
 		row.LagMillis = new(lag.Milliseconds())
 	}
-	if holders := feed.Lag.GetHolders(); len(holders) > 0 {
+	if holders := feed.Lag.GetHolders(); len(holders) > 0 && (!known || lag > usualLag) {
 		row.HeldBy, row.HeldAt = holders[0].GetCause(), asJSON(holders[0].GetRange())
 		if store := holders[0].GetStore(); store != 0 {
 			row.HeldBy = fmt.Sprintf("store %d: %s", store, row.HeldBy)

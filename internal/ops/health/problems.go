@@ -68,10 +68,13 @@ func (seen Observation) Problems() []Problem {
 }
 
 func replicaProblems(replicas survey.Replicas) (problems []Problem) {
-	_, led := replicas.Leader()
+	leader, led := replicas.Leader()
 	for _, r := range replicas {
 		switch {
 		case led && r.ID == 0: // It was only among the endpoints.
+		case r.FoundAt != "" && !r.Status.GetServing() && slices.Contains(leader.Status.GetUnreachable(), r.ID):
+			problems = append(problems, Replicas.problem("Member %d answers at %s, but the others look for it at %s. If it has moved, run `quarry member move %[1]d %[2]s`.",
+				r.ID, r.FoundAt, r.Address))
 		case !r.Status.GetServing() && r.Trouble() != "":
 			problems = append(problems, Replicas.problem("Replica %s is %s: %s.", r.Address, r.State(), r.Trouble()))
 		case !r.Status.GetServing():
@@ -80,8 +83,8 @@ func replicaProblems(replicas survey.Replicas) (problems []Problem) {
 			problems = append(problems, Replicas.problem("Replica %s is building its size index.", r.Address))
 		case r.Status.GetStuck():
 			problems = append(problems, Replicas.problem("Replica %s is slow to answer reads.", r.Address))
-		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status != nil }):
-			// A voter that nobody reaches has a line of its own.
+		case slices.ContainsFunc(r.Status.GetUnreachable(), func(id uint64) bool { voter, _ := replicas.Member(id); return voter.Status.GetServing() }):
+			// A voter that does not serve has a line of its own.
 			problems = append(problems, Replicas.problem("Replica %s serves, but %s.", r.Address, r.Trouble()))
 		}
 	}

@@ -45,7 +45,10 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 			"is unreachable":          func(o *Observation) { o.Replicas[1].Status, o.Replicas[0].Status.Unreachable = nil, []uint64{2} },
 			"building its size index": func(o *Observation) { o.Replicas[1].Status.IndexReady = false },
 			"slow to answer":          func(o *Observation) { o.Replicas[1].Status.Stuck = true },
-			"serves, but":             func(o *Observation) { o.Replicas[1].Status.Unreachable = []uint64{3} },
+			"`quarry member move 2 new:1`": func(o *Observation) {
+				o.Replicas[1].FoundAt, o.Replicas[1].Status.Serving, o.Replicas[0].Status.Unreachable = "new:1", false, []uint64{2}
+			},
+			"serves, but": func(o *Observation) { o.Replicas[1].Status.Unreachable = []uint64{3} },
 		},
 		Map: {"has a gap": func(o *Observation) { o.Replicas[0].Status.Gaps = 1 }},
 		Stores: {

@@ -30,6 +30,8 @@ type Replica struct {
 	ID      uint64
 	Address string
 	Learner bool
+	// FoundAt is the endpoint at which a member answered, if that is not its Address.
+	FoundAt string
 	// Status is nil if the replica did not answer, and Err then says why.
 	Status *quarryv1.StatusResponse
 	Err    error
@@ -103,6 +105,9 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner()}
 		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || r.Status.GetId() == replica.ID }); i >= 0 {
 			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
+			if asked[i].Address != replica.Address {
+				replica.FoundAt = asked[i].Address
+			}
 			asked = slices.Delete(asked, i, i+1)
 		}
 		found = append(found, replica)
