@@ -137,7 +137,10 @@ func (c *scan) plan() {
 			part := &c.planned[len(c.planned)-1]
 			keyBytes += len(keys.Start) + len(keys.End)
 			if asked.Purpose >= storewire.History && s.resolved(keys) < c.request.Through {
-				part.Outcome = storewire.Unresolved
+				if s.narrowToHold(part, c.request.Through); !bytes.Equal(part.Keys.End, keys.End) {
+					c.stopAt(i, part.Keys.End)
+					return
+				}
 			}
 			if asked.Purpose != storewire.Attach {
 				continue
@@ -152,6 +155,22 @@ func (c *scan) plan() {
 				part.Holds, holds, keyBytes = append(part.Holds, hold), holds+1, keyBytes+len(hold.Key)
 			}
 		}
+	}
+}
+
+// narrowToHold is for a part that is not resolved through a timestamp. If an open write is why, the part
+// becomes the keys before that, or else its key alone, so that a reader need not wait for the others.
+func (s *Store) narrowToHold(part *storewire.Part, through region.Timestamp) {
+	if part.Outcome = storewire.Unresolved; s.tick < through {
+		return
+	}
+	for hold := range s.held.Before(part.Keys, through) {
+		if part.Keys.End = []byte(hold.Key); hold.Key == string(part.Keys.Start) {
+			part.Keys = keymap.Point(part.Keys.Start)
+		} else {
+			part.Outcome = storewire.Complete
+		}
+		return
 	}
 }
 

@@ -2,10 +2,11 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -23,188 +24,239 @@ const (
 	recheckEvery = 200 * time.Millisecond
 )
 
-var errCutShort = errors.New("the fetch has ended early")
+var errNoRoom = errors.New("the reader's memory is short")
 
-// fetch asks every store of the next regions at once, and takes the answers in key order.
+// fetch reads some regions from all their stores side by side, and takes the answers in key order. It reads
+// ahead only while it waits for a store, so little is wasted on a subscriber that stalls.
 type fetch struct {
 	*reading
 	stretches []stretch
-	visits    map[uint64]*visit
-	// reserved is the fetch's share of the reader's memory.
-	reserved               atomic.Int64
-	readRegions, readBytes int
+	// idle are the visits that may have more to ask, and answered brings back the others.
+	idle     []*visit
+	answered chan *visit
+	asking   sync.WaitGroup
+	// held is the fetch's share of the reader's memory.
+	held int
 }
 
-// visit is one store's scan.
+// visit is what is read from one store.
 type visit struct {
-	store    uint64
+	store uint64
+	// request has the ranges yet to be asked for, and parts what has come and is yet to be taken.
 	request  storewire.Scan
 	keyBytes int
-	// done is closed once answer or err is set.
-	done   chan struct{}
-	answer *storewire.Answer
-	err    error
+	parts    []storewire.Part
+	failure  string
+	// err says why no more will come.
+	err error
+	// A scan that is under way holds reserved bytes, and ends with answer or scanErr.
+	reserved int
+	answer   *storewire.Answer
+	scanErr  error
 }
 
-// stretch is one range of a visit's request.
+// stretch is some keys of one store.
 type stretch struct {
 	*visit
-	index, regions int
+	keys region.Range
 }
 
-func (r *fetch) run(ctx context.Context, regions, size int) error {
-	defer func() { r.memory.Release(r.reserved.Load()) }()
+func (r *fetch) run(ctx context.Context, regions int) error {
 	if regions > 1 && r.reserve(regions*regionBytes) {
-		r.reserved.Add(int64(regions * regionBytes))
+		r.held = regions * regionBytes
 	} else {
 		regions = 1
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		for r.asking.Wait(); len(r.answered) > 0; {
+			r.held += (<-r.answered).reserved
+		}
+		r.memory.Release(int64(r.held))
+	}()
 	spans, err := r.locate(ctx, regions)
 	if r.plan(spans); len(r.stretches) == 0 {
 		return errors.Join(err, errMissed)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	defer cancel()
-	for _, v := range r.visits {
-		v.request.MaxBytes = max(size/len(r.visits), leastBytes)
-		asking.Go(func() {
-			defer close(v.done)
-			v.err = r.call(ctx, v)
-		})
-	}
 	for _, next := range r.stretches {
-		if err := r.await(ctx, next.visit); err != nil {
-			return err
-		}
-		if err := r.take(next); err != nil {
-			return err
+		for !r.done && next.keys.Contains(r.left.Keys.Start) {
+			if err := r.await(ctx, next.visit); err != nil {
+				return err
+			}
+			if err := r.take(next); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// plan shares out the spans, up to the first gap.
+// plan shares out the spans.
 func (r *fetch) plan(spans []region.Span) {
-	r.visits = map[uint64]*visit{}
-	left, asked := r.left.Keys, r.left
-	for i := range spans {
-		span := &spans[i]
-		if span.IsGap() || !span.Range.Contains(left.Start) {
-			return
-		}
-		v := r.visits[span.Leader]
+	visits, left, asked := map[uint64]*visit{}, r.left.Keys, r.left
+	for i := 0; i < len(spans) && spans[i].Range.Contains(left.Start) && left.EndsAfter(left.Start); i++ {
+		v := visits[spans[i].Leader]
 		if v == nil {
-			v = &visit{store: span.Leader, request: storewire.Scan{Through: r.through}, done: make(chan struct{})}
-			r.visits[span.Leader] = v
+			v = &visit{store: spans[i].Leader, request: storewire.Scan{Through: r.through}}
+			if visits[v.store], r.idle = v, append(r.idle, v); spans[i].IsGap() || r.lost[v.store] {
+				v.err = errMissed
+			}
 		}
 		n, last := len(v.request.Ranges), len(r.stretches)-1
-		if n == storewire.MaxRanges || v.keyBytes > storewire.MaxKeyBytes {
-			return
+		if n == storewire.MaxRanges-1 || v.keyBytes > storewire.MaxKeyBytes {
+			break
 		}
-		if asked.Keys = keymap.Clip(left, span.Range); r.resumeAfter != 0 {
-			asked.Keys, asked.After = keymap.Point(left.Start), r.resumeAfter
-		}
-		if n > 0 && r.stretches[last].visit == v {
-			v.request.Ranges[n-1].Keys.End = asked.Keys.End
-			r.stretches[last].regions++
+		if asked.Keys = keymap.Clip(left, spans[i].Range); n > 0 && r.stretches[last].visit == v {
+			v.request.Ranges[n-1].Keys.End, r.stretches[last].keys.End = asked.Keys.End, asked.Keys.End
 		} else {
-			r.stretches, v.request.Ranges = append(r.stretches, stretch{v, n, 1}), append(v.request.Ranges, asked)
+			r.stretches, v.request.Ranges = append(r.stretches, stretch{v, asked.Keys}), append(v.request.Ranges, asked)
 		}
-		v.keyBytes += len(asked.Keys.Start) + len(asked.Keys.End)
-		if left.Start = asked.Keys.End; r.resumeAfter != 0 || bytes.Equal(left.Start, left.End) {
-			return
+		left.Start, v.keyBytes = asked.Keys.End, v.keyBytes+len(asked.Keys.Start)+len(asked.Keys.End)
+		if len(left.Start) == 0 {
+			break
 		}
+	}
+	for _, v := range r.idle {
+		v.request.MaxBytes = max(firstFetchBytes/len(visits), leastBytes)
+	}
+	if r.answered = make(chan *visit, len(visits)); len(visits) > 0 && r.resumeAfter != 0 {
+		r.idle[0].resume(r.resumeAfter)
 	}
 }
 
-// call makes a visit's scan, within the store's budget and the reader's memory.
-func (r *fetch) call(ctx context.Context, v *visit) (err error) {
+// resume has the first key that is left read from after a timestamp.
+func (v *visit) resume(after region.Timestamp) {
+	first := &v.request.Ranges[0]
+	begun := storewire.Asked{Keys: keymap.Point(first.Keys.Start), Purpose: first.Purpose, After: after}
+	if first.Keys.Start = begun.Keys.End; first.Keys.EndsAfter(begun.Keys.End) {
+		v.request.Ranges = slices.Insert(v.request.Ranges, 0, begun)
+	} else {
+		*first = begun
+	}
+}
+
+// await waits for the store that has the next keys, for as long as it has them, and reads on from all the
+// others meanwhile. If other reads are short of memory, the fetch gives up what it has read ahead.
+func (r *fetch) await(ctx context.Context, head *visit) error {
+	if len(head.parts) > 0 {
+		return nil
+	}
+	shortages, wait := r.shortages.Load(), recheckEvery
+	for recheck := time.After(wait); len(head.parts) == 0 && head.err == nil; {
+		r.idle = slices.DeleteFunc(r.idle, func(v *visit) bool { return v.err != nil || r.start(ctx, v, v == head) })
+		select {
+		case v := <-r.answered:
+			r.receive(v)
+		case <-recheck:
+			if len(r.stretches) > 1 && r.held > 0 && r.shortages.Load() != shortages {
+				return errNoRoom
+			}
+			asking, cancel := context.WithTimeout(ctx, wait)
+			spans, _ := r.locate(asking, 1)
+			if cancel(); len(spans) > 0 && spans[0].Leader != head.store {
+				return errMissed
+			}
+			wait = min(2*wait, 5*recheckEvery)
+			recheck = time.After(wait)
+		}
+	}
+	return ctx.Err()
+}
+
+// start makes a visit's next scan if there is memory for it. The head needs none, for leastBytes.
+func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
+	if !head {
+		v.request.MaxBytes = min(v.request.MaxBytes, max(maxFetchBytes/cap(r.answered), leastBytes))
+	}
+	switch v.reserved = v.request.MaxBytes; {
+	case head && !r.reserve(v.reserved):
+		v.reserved, v.request.MaxBytes = 0, leastBytes
+	case !head && (r.held > readerBytes/2 || !r.memory.TryAcquire(int64(v.reserved))):
+		return false
+	}
+	alone := cap(r.answered) == 1 && r.held == 0
+	r.asking.Go(func() {
+		v.answer, v.scanErr = r.call(ctx, v, alone)
+		r.answered <- v
+	})
+	return true
+}
+
+// call makes a scan within the store's budget, and leaves reserved what the answer holds.
+func (r *fetch) call(ctx context.Context, v *visit, alone bool) (*storewire.Answer, error) {
 	found, _ := r.slots.LoadOrStore(v.store, semaphore.NewWeighted(storeScans))
 	slots := found.(*semaphore.Weighted)
 	if err := slots.Acquire(ctx, 1); err != nil {
-		return err
+		return nil, err
 	}
 	defer slots.Release(1)
-	first, reserved := v == r.stretches[0].visit, v.request.MaxBytes
-	if !r.reserve(reserved) {
-		if reserved, v.request.MaxBytes = 0, leastBytes; !first {
-			return errCutShort
-		}
-	}
 	answer, err := ask(ctx, r.routes, r.retention, v.store, &v.request)
 	used := 0
 	for i := 0; err == nil && i < len(answer.Parts); i++ {
 		used += len(answer.Parts[i].Changes)
 	}
 	switch {
-	case used <= reserved:
-		r.memory.Release(int64(reserved - used))
-	case reserved == 0 && used <= 2*leastBytes:
+	case used <= v.reserved:
+		r.memory.Release(int64(v.reserved - used))
+	case v.reserved == 0 && used <= 2*leastBytes:
 		used = 0
-	case r.reserve(used - reserved):
+	case r.reserve(used - v.reserved):
+	// One change is larger than was asked for. Only a fetch that holds nothing else may wait for room.
+	case !alone:
+		return nil, errNoRoom
 	default:
-		// One change is larger than was asked for. Only a fetch that holds nothing else may wait for room.
-		if r.memory.Release(int64(reserved)); len(r.visits) > 1 || r.reserved.Load() > 0 {
-			return errMissed
-		}
-		if err := r.memory.Acquire(ctx, int64(used)); err != nil {
-			return err
+		r.memory.Release(int64(v.reserved))
+		if v.reserved = 0; r.memory.Acquire(ctx, int64(used)) != nil {
+			return nil, ctx.Err()
 		}
 	}
-	r.reserved.Add(int64(used))
-	v.answer = answer
-	return err
+	v.reserved = used
+	return answer, err
 }
 
-// await waits for the store that has the next keys, for as long as it has them. If others are short
-// of memory meanwhile, the fetch gives up what it has read ahead.
-func (r *fetch) await(ctx context.Context, v *visit) error {
-	select {
-	case <-v.done:
-		return v.err
-	default:
+// receive takes in the end of a scan.
+func (r *fetch) receive(v *visit) {
+	answer := v.answer
+	if r.held, v.answer, v.err = r.held+v.reserved, nil, v.scanErr; v.err != nil {
+		return
 	}
-	for shortages, wait := r.shortages.Load(), recheckEvery; ; wait = min(2*wait, 5*recheckEvery) {
-		select {
-		case <-v.done:
-			return v.err
-		case <-time.After(wait):
-		}
-		if len(r.stretches) > 1 && r.reserved.Load() > 0 && r.shortages.Load() != shortages {
-			return errMissed
-		}
-		asking, cancel := context.WithTimeout(ctx, wait)
-		spans, _ := r.locate(asking, 1)
-		if cancel(); len(spans) > 0 && spans[0].Leader != v.store {
-			return errMissed
-		}
+	v.parts, v.failure = append(v.parts, answer.Parts...), cmp.Or(answer.Failure, v.failure)
+	if v.request.Ranges = v.request.Ranges[answer.Covered:]; len(v.request.Ranges) == 0 {
+		v.err = errMissed
+		return
+	}
+	v.request.Ranges[0].Keys.Start, r.idle = answer.Next, append(r.idle, v)
+	if n := len(answer.Parts); n > 0 && answer.Parts[n-1].Outcome == storewire.Partial {
+		v.resume(answer.Parts[n-1].Newest())
+	} else if n > 0 && answer.Full && bytes.Equal(answer.Parts[n-1].Keys.Start, answer.Next) {
+		v.err = errMissed // A part of one key has failed.
+	}
+	if answer.Full {
+		v.request.MaxBytes = min(v.request.MaxBytes*fetchGrowth, maxFetchBytes)
 	}
 }
 
-// take passes on what a store said of a stretch, and fails unless that is all of it.
+// take passes on what a store has said of the next keys.
 func (r *fetch) take(s stretch) error {
-	answer := s.answer
-	for len(answer.Parts) > 0 && answer.Parts[0].Asked == s.index && bytes.Equal(answer.Parts[0].Keys.Start, r.left.Keys.Start) {
-		part := &answer.Parts[0]
-		if answer.Parts = answer.Parts[1:]; part.Outcome == storewire.Expired {
-			return &refusal.Error{Reason: refusal.Expired, Cause: answer.Failure}
+	if len(s.parts) == 0 || !bytes.Equal(s.parts[0].Keys.Start, r.left.Keys.Start) {
+		if len(s.parts) > 0 && s.keys.Contains(s.parts[0].Keys.Start) {
+			s.keys.End = s.parts[0].Keys.Start
+		} else if r.skip != nil && s.scanErr != nil && !errors.Is(s.err, errNoRoom) {
+			r.lost[s.store] = true
 		}
-		if part.Outcome > storewire.Partial {
-			return errMissed
-		}
-		r.readBytes += len(part.Changes)
-		if err := r.pass(part); err != nil {
-			return err
-		}
-		if bytes.Equal(part.Keys.End, s.request.Ranges[s.index].Keys.End) {
-			r.readRegions += s.regions
-			return nil
-		}
+		return r.miss(s.keys.End, cmp.Or(s.err, errMissed))
 	}
-	if answer.Covered == s.index && bytes.Equal(answer.Next, r.left.Keys.Start) {
-		return errCutShort
+	part := s.parts[0]
+	s.parts[0], s.parts = storewire.Part{}, s.parts[1:]
+	switch {
+	case part.Outcome == storewire.Expired:
+		return &refusal.Error{Reason: refusal.Expired, Cause: s.failure}
+	case part.Outcome > storewire.Partial:
+		return r.miss(part.Keys.End, errMissed)
 	}
-	return errMissed
+	freed := min(len(part.Changes), r.held)
+	defer r.memory.Release(int64(freed))
+	r.held -= freed
+	return r.pass(&part)
 }

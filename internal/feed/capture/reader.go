@@ -21,9 +21,11 @@ const (
 	readerBytes, leastBytes = 64 << 20, 4 << 10
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
-	// A read goes in fetches. They grow, in regions while those have few changes, and otherwise in bytes.
-	fetchGrowth, maxFetchRegions   = 16, 16384
-	firstFetchBytes, maxFetchBytes = 32 << 10, storewire.MaxChangeBytes
+	// A read goes in fetches, which grow in regions, as each store's scans do in bytes.
+	fetchGrowth, firstFetchRegions, maxFetchRegions = 16, 256, 16384
+	firstFetchBytes, maxFetchBytes                  = 32 << 10, storewire.MaxChangeBytes
+	// maxSkips is how many ranges HistorySoFar leaves out, before it leaves out all the rest.
+	maxSkips = 4096
 )
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
@@ -55,6 +57,12 @@ func (r *Reader) History(ctx context.Context, keys region.Range, after, through 
 	return (&reading{Reader: r, left: storewire.Asked{Keys: keys, Purpose: storewire.History, After: after}, through: through, yield: yield}).run(ctx)
 }
 
+// HistorySoFar is History that waits for no open write or failed store. It passes their keys to skip instead.
+func (r *Reader) HistorySoFar(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error, skip func(region.Range)) error {
+	left := storewire.Asked{Keys: keys, Purpose: storewire.History, After: after}
+	return (&reading{Reader: r, left: left, through: through, yield: yield, skip: skip, lost: map[uint64]bool{}}).run(ctx)
+}
+
 // Contents yields, in key order, the put that each key of keys held at a timestamp. It is
 // otherwise like History.
 func (r *Reader) Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error {
@@ -70,6 +78,10 @@ type reading struct {
 	done                 bool
 	yield                func(*region.Change) error
 	yieldErr             error
+	// progress counts the parts passed. skip, if set, has been called skips times, and for all of the lost stores.
+	progress, skips int
+	skip            func(region.Range)
+	lost            map[uint64]bool
 }
 
 func (rd *reading) run(ctx context.Context) error {
@@ -77,10 +89,10 @@ func (rd *reading) run(ctx context.Context) error {
 		return refusal.Invalid.If(keys.Validate())
 	}
 	retry := newBackoff()
-	for regions, size := 1, firstFetchBytes; !rd.done; {
-		r := &fetch{reading: rd}
-		err := r.run(ctx, regions, size)
-		if r.readRegions+r.readBytes > 0 {
+	for regions := firstFetchRegions; !rd.done; {
+		before := rd.progress
+		err := (&fetch{reading: rd}).run(ctx, regions)
+		if rd.progress > before {
 			retry.Reset()
 		}
 		switch {
@@ -88,15 +100,14 @@ func (rd *reading) run(ctx context.Context) error {
 			return rd.yieldErr
 		case errors.Is(err, refusal.Expired), errors.Is(err, refusal.Denied):
 			return err
-		case errors.Is(err, errCutShort):
-			regions, size = max(r.readRegions, 1), min(size*fetchGrowth, maxFetchBytes)
 		case err == nil:
-			regions = min(regions*fetchGrowth, maxFetchRegions, max(regions*(maxFetchBytes/2)/(r.readBytes+1), 1))
-			size = min(max(size, 2*fetchGrowth*r.readBytes), maxFetchBytes)
+			regions = min(max(regions*fetchGrowth, firstFetchRegions), maxFetchRegions)
 		case !pause(ctx, retry.NextBackOff(), nil):
 			return ctx.Err()
+		case rd.progress > before && !errors.Is(err, errNoRoom):
+			regions = firstFetchRegions
 		default:
-			regions, size = 1, firstFetchBytes
+			regions = 1
 		}
 	}
 	return nil
@@ -129,12 +140,28 @@ func (rd *reading) pass(part *storewire.Part) error {
 			return rd.yieldErr
 		}
 	}
-	if part.Outcome == storewire.Partial {
+	if rd.progress++; part.Outcome == storewire.Partial {
 		rd.resumeAfter = part.Newest()
-		return errCutShort
+	} else {
+		rd.moveTo(part.Keys.End)
 	}
-	rd.left.Keys.Start, rd.resumeAfter = bytes.Clone(part.Keys.End), 0
-	rd.done = bytes.Equal(part.Keys.End, rd.left.Keys.End)
+	return nil
+}
+
+func (rd *reading) moveTo(key []byte) {
+	rd.left.Keys.Start, rd.resumeAfter, rd.done = bytes.Clone(key), 0, bytes.Equal(key, rd.left.Keys.End)
+}
+
+// miss is for the next keys, up to end, when they cannot be read now. It returns why, unless they may be skipped.
+func (rd *reading) miss(end []byte, why error) error {
+	if rd.skip == nil || errors.Is(why, errNoRoom) {
+		return why
+	}
+	if rd.skips++; rd.skips == maxSkips {
+		end = rd.left.Keys.End
+	}
+	rd.skip(region.Range{Start: rd.left.Keys.Start, End: end}.Clone())
+	rd.moveTo(end)
 	return nil
 }
 

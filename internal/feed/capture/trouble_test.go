@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -204,5 +205,45 @@ func TestALargeTransactionMovesInBoundedPieces(t *testing.T) {
 		}
 		require.Empty(t, r.through(c.tick()))
 		require.Zero(t, r.lost.Load())
+	})
+}
+
+func TestTheStoresOfAWideRangeAreReadSideBySide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stores, each = 16, 100
+		c := newCluster(t, stores, stores, true)
+		for i := range c.leaders {
+			c.leaders[i] = uint16(i)
+		}
+		c.start()
+		for i := range stores * each {
+			c.open(i%stores, make([]byte, 10_000))()
+		}
+		c.onYield = func(region.Change) { time.Sleep(100 * time.Millisecond) }
+		began, now := time.Now(), c.tick()
+		var got []region.Change
+		require.NoError(t, newTestReader(t, c).History(t.Context(), region.Range{}, 0, now, collect(&got)))
+		require.Equal(t, c.history, got)
+		require.Less(t, time.Since(began), 12*time.Second, "each store takes 10 s of this fake clock")
+	})
+}
+
+func TestHistorySoFarLeavesOutOnlyWhatIsHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 30, true)
+		for i := range 30 {
+			c.put(i, "history")
+		}
+		c.dead = uint64(c.leaders[0]) + 1
+		open := c.otherStores(0)
+		c.open(open, nil)
+		var got []region.Change
+		var skipped []region.Range
+		require.NoError(t, newTestReader(t, c).HistorySoFar(t.Context(), region.Range{}, 0, c.tick(), collect(&got), func(keys region.Range) { skipped = append(skipped, keys) }))
+		for i, change := range c.history {
+			held := i == open || c.leaders[i] == c.leaders[0]
+			require.Equal(t, held, slices.ContainsFunc(skipped, func(keys region.Range) bool { return keys.Contains(change.Key) }))
+			require.Equal(t, !held, slices.ContainsFunc(got, func(g region.Change) bool { return g.Timestamp == change.Timestamp }))
+		}
 	})
 }

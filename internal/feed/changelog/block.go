@@ -71,6 +71,8 @@ type Batch struct {
 	Large []byte
 	// Pin is asked before Large is set, since its holder keeps the whole block in memory.
 	Pin func(block *Block, change []byte) bool
+	// Withhold, if set, says which keys to leave out.
+	Withhold func(key []byte) bool
 }
 
 // Size returns the encoded length of the batch's changes.
@@ -113,13 +115,14 @@ func (b *Block) read(out *Batch, w Window, from int) (next int, done bool) {
 	if len(w.Keys.End) > 0 {
 		end = b.seek(next, w.Keys.End)
 	}
-	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) {
+	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) && out.Withhold == nil {
 		next += b.copyOut(out, next, end)
 		return next, next == end
 	}
 	for ; next < end; next++ {
-		open := next >= len(b.gates) || b.gates[next] <= w.After
-		if ts := b.change(next).Timestamp; open && ts > w.After && ts <= w.Through && b.copyOut(out, next, next+1) == 0 {
+		c := b.change(next)
+		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && (next >= len(b.gates) || b.gates[next] <= w.After)
+		if wanted && (out.Withhold == nil || !out.Withhold(c.Key)) && b.copyOut(out, next, next+1) == 0 {
 			break
 		}
 	}

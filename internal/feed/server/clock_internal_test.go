@@ -30,6 +30,7 @@ const logBase = 1 << 40
 // bench is a server with no source and no sockets, on a test's own clock.
 type bench struct {
 	*Server
+	Stores
 	capture stillCapture
 	ctx     context.Context
 	serving sync.WaitGroup

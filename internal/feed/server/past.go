@@ -36,21 +36,21 @@ func newPast(stores Stores, memory *memory) *past {
 }
 
 // query asks for the changes in a window that follow a position. For contents, it asks for each live
-// key's last change as of Through.
+// key's last change as of Through. With soFar, it leaves out the keys that are not resolved that far.
 type query struct {
 	changelog.Window
-	from     changelog.Position
-	contents bool
+	from            changelog.Position
+	contents, soFar bool
 }
 
 type pageKey struct {
 	from, end                 string
 	fromAfter, after, through region.Timestamp
-	contents                  bool
+	contents, soFar           bool
 }
 
 func (q *query) key() pageKey {
-	return pageKey{string(q.from.Key), string(q.Keys.End), q.from.After, q.After, q.Through, q.contents}
+	return pageKey{string(q.from.Key), string(q.Keys.End), q.from.After, q.After, q.Through, q.contents, q.soFar}
 }
 
 // page is the beginning of a query's answer.
@@ -68,6 +68,8 @@ type page struct {
 	block   atomic.Pointer[changelog.Block]
 	holding *holding
 	next    changelog.Position
+	// skipped are the keys left out before the last change, or before the end if this page is the last.
+	skipped []region.Range
 	last    bool
 	err     error
 }

@@ -42,6 +42,8 @@ type scan struct {
 	changes  []byte
 	reserved *holding
 	limit    int
+	// skipped are the keys left out since the last change.
+	skipped []region.Range
 }
 
 func (s *scan) run(ctx context.Context) {
@@ -64,6 +66,7 @@ func (s *scan) run(ctx context.Context) {
 		s.page = nil
 		return
 	}
+	s.page.skipped = append(s.page.skipped, s.skipped...)
 	if s.page.last, s.page.err = true, err; err == nil && s.reserved == nil {
 		s.reserved = s.past.memory.pages.reserve(pageOverhead)
 	}
@@ -77,10 +80,16 @@ func (s *scan) read(ctx context.Context) error {
 	s.mu.Unlock()
 	stores, keys := s.past.stores, region.Range{Start: bytes.Clone(q.from.Key), End: q.Keys.End}
 	add := func(c *region.Change) error { return s.add(ctx, c) }
+	history := stores.History
+	if s.skipped = nil; q.soFar {
+		history = func(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error {
+			return stores.HistorySoFar(ctx, keys, after, through, yield, func(keys region.Range) { s.skipped = append(s.skipped, keys) })
+		}
+	}
 	if q.from.After != 0 {
 		begun := keymap.Point(q.from.Key)
 		if keys.Start = begun.End; !q.contents && q.from.After < q.Through {
-			if err := stores.History(ctx, begun, max(q.from.After, q.After), q.Through, add); err != nil {
+			if err := history(ctx, begun, max(q.from.After, q.After), q.Through, add); err != nil {
 				return err
 			}
 		}
@@ -91,7 +100,7 @@ func (s *scan) read(ctx context.Context) error {
 	case q.contents:
 		return stores.Contents(ctx, keys, q.Through, add)
 	default:
-		return stores.History(ctx, keys, q.After, q.Through, add)
+		return history(ctx, keys, q.After, q.Through, add)
 	}
 }
 
@@ -116,6 +125,7 @@ func (s *scan) add(ctx context.Context, c *region.Change) error {
 		}
 		s.beginPage(reserved)
 	}
+	s.page.skipped, s.skipped = append(s.page.skipped, s.skipped...), nil
 	s.changes = feedwire.AppendChange(s.changes, c)
 	s.query.from = changelog.Position{Key: append(s.query.from.Key[:0], c.Key...), After: c.Timestamp}
 	return nil

@@ -42,6 +42,12 @@ type session struct {
 	reach region.Timestamp
 	given int
 
+	// ahead is nil unless the session is held behind the log.
+	ahead *ahead
+	// waitingSince is when it began, or asked for its page. stuckAt is what was available when it gave one up.
+	waitingSince time.Time
+	stuckAt      region.Timestamp
+
 	// late says that what comes next has been in the log for over lateAfter.
 	late bool
 	// phase is for Lag.
@@ -57,7 +63,7 @@ var (
 )
 
 func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func()) *session {
-	n := &session{server: s, span: s.source.acquire(keys, after), floor: after, wake: wake, reach: longestReach}
+	n := &session{server: s, span: s.source.acquire(keys, after), floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)
@@ -66,6 +72,7 @@ func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func
 
 func (s *session) close() {
 	s.cursor.Close()
+	s.dropAhead()
 	s.releaseScan()
 	s.server.source.release(s.span)
 	if s.page != nil {
@@ -109,6 +116,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
 			s.releaseScan()
+			s.dropAhead()
 			s.floor = max(s.floor, min(available, progress.Through))
 			if s.phase.Store(&phaseLive); progress.More {
 				s.phase.Store(&phaseBehind)
@@ -119,8 +127,8 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			return false, errFull
 		}
 		// The stores' history is whole only as far as the range is resolved.
-		if s.phase.Store(&phaseHistory); available <= s.floor {
-			return false, nil
+		if s.phase.Store(&phaseHistory); available <= max(s.floor, s.stuckAt) {
+			return s.readAhead(out, progress.Base), nil
 		}
 		s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 	}
@@ -156,10 +164,15 @@ func (s *session) reachEnd() region.Timestamp { return s.floor | (s.reach - 1) +
 func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	q, past := s.query, s.server.past
 	if s.page == nil {
-		s.page = past.request(*q, s)
+		s.page, s.waitingSince = past.request(*q, s), time.Now()
 	}
 	p := s.page
 	if !p.ready.Load() {
+		// The store that holds the range may be down, and then gives no history either.
+		if !q.contents && !q.soFar && time.Since(s.waitingSince) > 2*laggingAfter && s.available() < s.server.source.view.Load().cutoff {
+			past.leave(p, s)
+			s.query, s.page, s.stuckAt = nil, nil, s.available()
+		}
 		return false, nil
 	}
 	block := p.block.Load()
@@ -173,6 +186,9 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	if block == nil {
 		s.page = nil
 		return true, nil
+	}
+	for _, keys := range p.skipped {
+		s.ahead.withheld.Set(keys, true)
 	}
 	if p.holding != nil {
 		past.memory.pages.touch(p.holding)
@@ -194,11 +210,13 @@ func (s *session) nextPage() {
 	q, p, windowBytes := s.query, s.page, s.server.past.windowBytes
 	s.page, q.from = nil, p.next
 	switch {
+	case p.last && q.soFar:
+		s.query = nil
 	case p.last:
 		if s.floor, s.query = q.Through, nil; s.given < windowBytes/4 && s.reach < longestReach {
 			s.reach *= 2
 		}
-	case !q.contents && s.given >= windowBytes:
+	case !q.contents && !q.soFar && s.given >= windowBytes:
 		// What has been given of the later half is given again in the next window.
 		for s.given = windowBytes / 4; s.reach > grain && (s.reachEnd() >= q.Through || s.reach >= q.Through-s.floor); {
 			s.reach /= 2

@@ -14,6 +14,7 @@ import (
 type Stores interface {
 	NewCapture(out frontier.Output) Capture
 	History(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error) error
+	HistorySoFar(ctx context.Context, keys region.Range, after, through region.Timestamp, yield func(*region.Change) error, skip func(region.Range)) error
 	Contents(ctx context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error
 }
 

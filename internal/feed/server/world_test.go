@@ -163,6 +163,11 @@ func (w *world) History(_ context.Context, keys region.Range, after, through reg
 	return nil
 }
 
+func (w *world) HistorySoFar(ctx context.Context, keys region.Range, _, _ region.Timestamp, _ func(*region.Change) error, skip func(region.Range)) error {
+	skip(keys)
+	return ctx.Err()
+}
+
 func (w *world) Contents(_ context.Context, keys region.Range, at region.Timestamp, yield func(*region.Change) error) error {
 	all := w.truth(keys, 0, at)
 	for i, c := range all {
