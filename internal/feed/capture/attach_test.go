@@ -17,14 +17,15 @@ import (
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/storefeed"
 )
 
 func TestBatchesDoNotQueueForAStreamThatIsInUse(t *testing.T) {
-	const batches = 1000
-	l := &link{stream: New(Config{}).Follow(1, func(frontier.Lane) {}), path: new(path)}
+	const batches = mailBatches
+	l := &link{stream: New(Config{}).Follow(1, func(frontier.Lane) {}), path: new(path), mail: make(chan *storewire.Batch, mailBatches)}
 	l.mu.Lock()
 	for position := range uint64(batches) {
 		l.receive(&storewire.Batch{Run: 1, From: position, To: position + 1})
@@ -143,7 +144,7 @@ func BenchmarkAttachBesideWrites(b *testing.B) {
 			b.Cleanup(running.Wait)
 			running.Go(func() { _ = r.Run(b.Context()) })
 			running.Go(func() {
-				for pause(b.Context(), 750*time.Millisecond, nil) {
+				for wake.Sleep(b.Context(), 750*time.Millisecond) {
 					r.Progress(region.Range{}, 0, region.TimestampAt(time.Now().Add(-2*time.Second)), 1000)
 				}
 			})

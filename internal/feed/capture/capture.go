@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
@@ -87,14 +86,4 @@ func (c *Capture) announce() {
 func (c *Capture) Advance() region.Timestamp {
 	defer c.announce()
 	return c.Frontier.Advance()
-}
-
-// pause waits for d, or for a signal on early. It returns false if ctx ends first.
-func pause(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
-	select {
-	case <-time.After(d):
-	case <-early:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

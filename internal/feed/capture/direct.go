@@ -36,6 +36,8 @@ const (
 	slowestDial = time.Second
 )
 
+var errAnswered = errors.New("the scan has been answered")
+
 // Direct is the Routes that connect straight to each store. It must be closed.
 type Direct struct {
 	cluster Cluster
@@ -65,15 +67,9 @@ type address struct {
 
 // storeConn is a connection whose reads fail when the store is silent.
 type storeConn struct {
-	net.Conn
-	listed  context.Context
-	reader  *wire.FrameReader
-	silence time.Duration
-}
-
-func (c *storeConn) Read(buf []byte) (int, error) {
-	_ = c.SetReadDeadline(time.Now().Add(c.silence))
-	return c.Conn.Read(buf)
+	wire.Impatient
+	listed context.Context
+	reader *wire.FrameReader
 }
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
@@ -96,16 +92,12 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 	defer conn.Close()
 	conn.reader.BacklogBytes = 64 << 10
 	var batch storewire.Batch
-	err = conn.exchange(ctx, storewire.AppendFollow(nil, from), func(frame wire.Frame) (bool, error) {
+	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func(frame wire.Frame) error {
 		if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
-			return false, wire.ErrMalformed
+			return wire.ErrMalformed
 		}
-		return false, deliver(&batch)
+		return deliver(&batch)
 	})
-	if ctx.Err() == nil {
-		d.doubt(store)
-	}
-	return err
 }
 
 // Scan implements Routes. Each scan has a connection to itself, so it delays no other, nor any event.
@@ -127,19 +119,18 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence
 				return nil, err
 			}
 		}
-		conn.silence = silence
-		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func(frame wire.Frame) (bool, error) {
-			answer = bytes.Clone(frame.Body)
-			return frame.Op == storewire.OpAnswer, nil
+		conn.Limit = silence
+		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func(frame wire.Frame) error {
+			if answer = bytes.Clone(frame.Body); frame.Op == storewire.OpAnswer {
+				return errAnswered
+			}
+			return nil
 		})
-		if err == nil {
+		if errors.Is(err, errAnswered) {
 			d.keepIdle(store, conn, len(answer))
 			return answer, nil
 		}
 		_ = conn.Close()
-		if ctx.Err() == nil {
-			d.doubt(store)
-		}
 		// An idle connection may have been closed by a store that is well.
 		if fresh || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			return nil, err
@@ -147,8 +138,8 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence
 	}
 }
 
-// exchange sends a request, and passes on frames until take is done. After an error, c is unusable.
-func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire.Frame) (done bool, err error)) (err error) {
+// exchange sends a request, and passes on frames until take fails. Unless that is with errAnswered, c is then unusable.
+func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire.Frame) error) (err error) {
 	hangUp := func() { _ = c.Close() }
 	defer context.AfterFunc(c.listed, hangUp)()
 	detach := context.AfterFunc(ctx, hangUp)
@@ -157,23 +148,15 @@ func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire
 			err = ctx.Err()
 		}
 	}()
-	_ = c.SetWriteDeadline(time.Now().Add(c.silence))
+	_ = c.SetWriteDeadline(time.Now().Add(c.Limit))
 	// A store that refuses closes the connection, so a failed write leaves the read to find the cause.
 	_, _ = c.Write(request)
-	for {
-		frames, err := c.reader.Next()
-		if err != nil {
+	return c.reader.Each(func(frame wire.Frame) error {
+		if err := frame.Err(); err != nil {
 			return err
 		}
-		for _, frame := range frames {
-			if err := frame.Err(); err != nil {
-				return err
-			}
-			if done, err := take(frame); done || err != nil {
-				return err
-			}
-		}
-	}
+		return take(frame)
+	})
 }
 
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.
@@ -193,7 +176,7 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Conn: conn, listed: at.listed, silence: silence}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }
@@ -274,15 +257,6 @@ func (d *Direct) dialled(at address, err error) {
 			a.downSince = time.Now()
 		}
 		a.failure, a.retryAt = err, time.Now().Add(min(firstRetry+time.Since(a.downSince)/4, slowestDial))
-	}
-}
-
-// doubt drops the connections that may have gone stale with one that failed.
-func (d *Direct) doubt(store uint64) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if a := d.stores[store]; a != nil {
-		a.closeIdle()
 	}
 }
 

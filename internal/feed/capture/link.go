@@ -31,12 +31,12 @@ type link struct {
 	wakes [frontier.Lanes]atomic.Int32
 	// costly says that the last batch took longer than worthWaking.
 	costly atomic.Bool
+	mail   chan *storewire.Batch
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
 	stream *frontier.Stream
 	path   *path
-	mail   mailbox
 }
 
 // path is one call of Routes.Follow.
@@ -81,7 +81,7 @@ func (l *link) run(ctx context.Context) {
 		if !complained {
 			c.config.Logger.Info("lost a store, and will keep trying", "store", l.store, "cause", err)
 		}
-		if complained = true; !pause(ctx, firstRetry, nil) || !pause(ctx, retry.NextBackOff(), l.alive) {
+		if complained = true; !wake.Sleep(ctx, firstRetry) || !l.alive.Wait(ctx, retry.NextBackOff()) {
 			return
 		}
 	}
@@ -147,7 +147,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", l.store, "cause", cause) })
 	}
 	switch {
-	case err != nil && pause(p.ctx, slowestRetry/5, nil):
+	case err != nil && wake.Sleep(p.ctx, slowestRetry/5):
 		complain(err)
 	case err == nil && answer.Failure != "":
 		complain(answer.Failure)

@@ -2,34 +2,21 @@ package capture
 
 import (
 	"bytes"
-	"sync"
 	"time"
 
 	"quarry.example/quarry/internal/feed/storewire"
 )
 
-// mailBytes is the backlog of one store at which its sender waits after all, and batchBytes about what
-// a batch costs in it, its events apart.
-const mailBytes, batchBytes = 256 << 10, 96
+// One goroutine brings the batches of many stores, and must wait for none of them. So a batch that finds its
+// stream in use is posted, and whoever has the stream applies the mail before letting go.
+const (
+	// mailBatches is the backlog of one store at which its sender waits after all.
+	mailBatches = 16
+	// worthWaking is ten times what it costs to wake another thread.
+	worthWaking = 100 * time.Microsecond
+)
 
-// worthWaking is ten times what it costs to wake another thread.
-const worthWaking = 100 * time.Microsecond
-
-// mailbox has the batches that wait for their store's stream. One goroutine brings those of many
-// stores, and must wait for none of them, so whoever has the stream applies these before letting go.
-type mailbox struct {
-	mu      sync.Mutex
-	batches []storewire.Batch
-	bytes   int
-}
-
-func (m *mailbox) size() int {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.bytes
-}
-
-// receive applies a batch at once if that is quick. Otherwise the store's own goroutine does, beside the others'.
+// receive applies a batch at once if that is quick. Otherwise another goroutine does, beside other stores'.
 func (l *link) receive(batch *storewire.Batch) {
 	if !l.costly.Load() && l.mu.TryLock() {
 		l.applyMail()
@@ -39,13 +26,7 @@ func (l *link) receive(batch *storewire.Batch) {
 	}
 	posted := *batch
 	posted.Events = bytes.Clone(batch.Events)
-	l.mail.mu.Lock()
-	l.mail.batches, l.mail.bytes = append(l.mail.batches, posted), l.mail.bytes+batchBytes+len(posted.Events)
-	l.mail.mu.Unlock()
-	if l.mail.size() > mailBytes {
-		l.mu.Lock()
-		l.unlock()
-	} else if l.mu.TryLock() {
+	if l.mail <- &posted; l.mu.TryLock() {
 		go l.unlock()
 	}
 }
@@ -60,17 +41,13 @@ func (l *link) apply(batch *storewire.Batch) {
 }
 
 func (l *link) applyMail() {
-	l.mail.mu.Lock()
-	batches := l.mail.batches
-	l.mail.batches, l.mail.bytes = nil, 0
-	l.mail.mu.Unlock()
-	for i := range batches {
-		l.apply(&batches[i])
+	for range len(l.mail) {
+		l.apply(<-l.mail)
 	}
 }
 
 func (l *link) unlock() {
-	for held := true; held; held = l.mail.size() > 0 && l.mu.TryLock() {
+	for held := true; held; held = len(l.mail) > 0 && l.mu.TryLock() {
 		l.applyMail()
 		l.mu.Unlock()
 	}

@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -102,7 +103,7 @@ func (rd *reading) run(ctx context.Context) error {
 			return err
 		case err == nil:
 			regions = min(max(regions*fetchGrowth, firstFetchRegions), maxFetchRegions)
-		case !pause(ctx, retry.NextBackOff(), nil):
+		case !wake.Sleep(ctx, retry.NextBackOff()):
 			return ctx.Err()
 		case rd.progress > before && !errors.Is(err, errNoRoom):
 			regions = firstFetchRegions

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 )
@@ -49,7 +50,7 @@ func (f *roster) listStores(ctx context.Context) error {
 		} else if f.relist.Raise(); ctx.Err() == nil && !refusal.Retryable(err) {
 			return err
 		}
-		if !pause(ctx, relistPause, nil) || !pause(ctx, relistInterval, f.relist) {
+		if !wake.Sleep(ctx, relistPause) || !f.relist.Wait(ctx, relistInterval) {
 			return ctx.Err()
 		}
 	}
@@ -88,7 +89,7 @@ func (f *roster) link(ctx context.Context, stores []client.Store) {
 		l := f.links[store.ID]
 		if l == nil {
 			ctx, end := context.WithCancel(ctx)
-			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), end: end}
+			l = &link{capture: f.capture, store: store.ID, alive: wake.NewSignal(), mail: make(chan *storewire.Batch, mailBatches), end: end}
 			f.group.Go(func() error { l.run(ctx); return nil })
 		} else if !sameProcess(l.listed, store) {
 			l.alive.Raise()

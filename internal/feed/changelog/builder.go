@@ -10,34 +10,23 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Builder gathers changes and makes blocks of them. The zero Builder is empty.
-type Builder struct {
+// builder gathers changes and makes blocks of them. The zero builder is empty.
+type builder struct {
 	data    []byte
 	changes []encoded
 }
 
-// encoded locates one change in a Builder.
+// encoded locates one change in a builder.
 type encoded struct {
 	head                         head
 	timestamp, gate              region.Timestamp
 	start, end, keyStart, keyEnd uint32
 }
 
-// Add copies c into the builder.
-func (b *Builder) Add(c *region.Change) {
-	start := len(b.data)
-	b.data = feedwire.AppendChange(b.data, c)
-	b.index(start, c, 0)
-}
-
-// AddEncoded copies one encoded change, which decodes to c, into the builder.
-func (b *Builder) AddEncoded(data []byte, c *region.Change, gate region.Timestamp) {
+// add copies in one encoded change, which decodes to c.
+func (b *builder) add(data []byte, c *region.Change, gate region.Timestamp) {
 	start := len(b.data)
 	b.data = append(b.data, data...)
-	b.index(start, c, gate)
-}
-
-func (b *Builder) index(start int, c *region.Change, gate region.Timestamp) {
 	keyEnd := len(b.data) - feedwire.BytesAfterKey(c)
 	b.changes = append(b.changes, encoded{
 		head: headOf(c.Key), timestamp: c.Timestamp, gate: gate,
@@ -46,19 +35,9 @@ func (b *Builder) index(start int, c *region.Change, gate region.Timestamp) {
 	})
 }
 
-// Size returns the encoded length of the changes added.
-func (b *Builder) Size() int { return len(b.data) }
-
-// Seal empties the builder into one block.
-func (b *Builder) Seal() *Block {
-	block := b.block(b.changes)
-	b.data, b.changes = spoil.Slice(b.data), spoil.Slice(b.changes)
-	return block
-}
-
-func (e encoded) size() int { return int(e.end - e.start) }
-
-func (b *Builder) block(changes []encoded) *Block {
+// seal empties the builder into one block.
+func (b *builder) seal() *Block {
+	changes := b.changes
 	slices.SortFunc(changes, func(x, y encoded) int {
 		if x.head != y.head {
 			return x.head.compare(y.head)
@@ -68,11 +47,7 @@ func (b *Builder) block(changes []encoded) *Block {
 		}
 		return cmp.Compare(x.start, y.start)
 	})
-	size := 0
-	for _, c := range changes {
-		size += c.size()
-	}
-	block := &Block{data: make([]byte, 0, size), starts: make([]uint32, 1, len(changes)+1), heads: make([]head, 0, len(changes)), oldest: Never}
+	block := &Block{data: make([]byte, 0, len(b.data)), starts: make([]uint32, 1, len(changes)+1), heads: make([]head, 0, len(changes)), oldest: Never}
 	for i, c := range changes {
 		if c.gate != 0 {
 			block.gates = append(append(block.gates, make([]region.Timestamp, i-len(block.gates))...), c.gate)
@@ -81,5 +56,6 @@ func (b *Builder) block(changes []encoded) *Block {
 		block.starts, block.heads = append(block.starts, uint32(len(block.data))), append(block.heads, c.head)
 		block.oldest, block.newest = min(block.oldest, c.timestamp), max(block.newest, c.timestamp)
 	}
+	b.data, b.changes = spoil.Slice(b.data), spoil.Slice(b.changes)
 	return block
 }

@@ -33,7 +33,8 @@ func (l *Log) Open(keys region.Range, after region.Timestamp) *Cursor {
 	defer l.mu.RUnlock()
 	c.started, c.rebased = l.startedAfter(keys), l.rebased
 	c.place(after)
-	l.cursors.add(c)
+	l.cursors.open.Store(c, nil)
+	l.cursors.count.Add(1)
 	return c
 }
 
@@ -51,7 +52,10 @@ func (c *Cursor) place(after region.Timestamp) {
 func (c *Cursor) Require(base region.Timestamp) { c.required = max(c.required, base) }
 
 // Close lets the log forget what only this cursor needed.
-func (c *Cursor) Close() { c.log.cursors.remove(c) }
+func (c *Cursor) Close() {
+	c.log.cursors.open.Delete(c)
+	c.log.cursors.count.Add(-1)
+}
 
 // Progress is where a Read left its cursor.
 type Progress struct {

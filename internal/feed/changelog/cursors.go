@@ -19,16 +19,6 @@ type cursors struct {
 	surveyed, surveyedAt uint64
 }
 
-func (s *cursors) add(c *Cursor) {
-	s.open.Store(c, nil)
-	s.count.Add(1)
-}
-
-func (s *cursors) remove(c *Cursor) {
-	s.open.Delete(c)
-	s.count.Add(-1)
-}
-
 func (s *cursors) placed(number uint64) {
 	for lowest := s.lowestPlaced.Load(); number < lowest && !s.lowestPlaced.CompareAndSwap(lowest, number); {
 		lowest = s.lowestPlaced.Load()

@@ -43,7 +43,7 @@ type Log struct {
 	cursors cursors
 
 	appending sync.Mutex // guards open; taken before mu
-	open      Builder
+	open      builder
 	// openOldest is the oldest timestamp in open. It falls under appending, and is reset under mu.
 	openOldest atomic.Uint64
 
@@ -88,17 +88,7 @@ func (l *Log) Close() {
 	l.disk.close()
 }
 
-// Append copies changes into the log.
-func (l *Log) Append(changes []region.Change) {
-	l.appending.Lock()
-	defer l.appending.Unlock()
-	for i := range changes {
-		l.open.Add(&changes[i])
-		l.added(changes[i].Timestamp)
-	}
-}
-
-// AppendEncoded is Append for a run of changes as package feedwire encodes them. It stops at a
+// AppendEncoded copies in a run of changes as package feedwire encodes them. It stops at a
 // malformed one, and returns how many it took.
 //
 // Only cursors that have come as far as gate are given them. So a source that starts at gate can overtake
@@ -108,33 +98,29 @@ func (l *Log) AppendEncoded(run []byte, gate region.Timestamp) (count int) {
 	defer l.appending.Unlock()
 	var c region.Change
 	for n := feedwire.ReadChange(run, &c); n > 0; n = feedwire.ReadChange(run, &c) {
-		l.open.AddEncoded(run[:n], &c, gate)
-		l.added(c.Timestamp)
+		l.open.add(run[:n], &c, gate)
+		if uint64(c.Timestamp) < l.openOldest.Load() {
+			l.openOldest.Store(uint64(c.Timestamp))
+		}
+		if len(l.open.data) >= blockBytes {
+			l.seal()
+		}
 		run, count = run[n:], count+1
 	}
 	return count
-}
-
-func (l *Log) added(ts region.Timestamp) {
-	if uint64(ts) < l.openOldest.Load() {
-		l.openOldest.Store(uint64(ts))
-	}
-	if l.open.Size() >= blockBytes {
-		l.seal()
-	}
 }
 
 // Seal lets cursors read what has been appended.
 func (l *Log) Seal() {
 	l.appending.Lock()
 	defer l.appending.Unlock()
-	if l.open.Size() > 0 {
+	if len(l.open.data) > 0 {
 		l.seal()
 	}
 }
 
 func (l *Log) seal() {
-	block := l.open.Seal()
+	block := l.open.seal()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	added := entry{block: block, ceiling: block.newest, lowest: block.oldest, sealed: time.Now()}
@@ -252,15 +238,11 @@ type Usage struct {
 func (l *Log) Usage() Usage {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return Usage{Base: l.usageBase(), MemoryBytes: l.memory, DiskBytes: l.diskUsed}
-}
-
-func (l *Log) usageBase() region.Timestamp {
 	base := l.dropped
 	for _, piece := range l.bases.Pieces(region.Range{}) {
 		if piece != Never {
 			base = max(base, piece)
 		}
 	}
-	return base
+	return Usage{Base: base, MemoryBytes: l.memory, DiskBytes: l.diskUsed}
 }

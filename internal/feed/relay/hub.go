@@ -28,10 +28,10 @@ type hub struct {
 // stream is a store's live events.
 type stream struct {
 	store uint64
-	stop  context.CancelFunc
-	// heard is closed by the first batch, and ended once err is set.
-	heard, ended chan struct{}
-	err          error
+	stop  context.CancelCauseFunc
+	// heard is closed by the first batch, and life ends with the store's failure.
+	heard chan struct{}
+	life  context.Context
 
 	mu sync.Mutex
 	at storewire.Cursor
@@ -59,8 +59,8 @@ func (h *hub) follow(ctx context.Context, store uint64, f *follower) error {
 	for next := (<-chan struct{})(s.heard); ; next = f.evicted {
 		select {
 		case <-next:
-		case <-s.ended:
-			return s.err
+		case <-s.life.Done():
+			return context.Cause(s.life)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -104,11 +104,11 @@ func (h *hub) acquire(store uint64, f *follower) *stream {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	s := h.streams[store]
-	if s == nil || s.hasEnded() {
-		ctx, stop := context.WithCancel(context.Background())
-		s = &stream{store: store, stop: stop, heard: make(chan struct{}), ended: make(chan struct{}), followers: map[*follower]bool{}}
+	if s == nil || s.life.Err() != nil {
+		s = &stream{store: store, heard: make(chan struct{}), followers: map[*follower]bool{}}
+		s.life, s.stop = context.WithCancelCause(context.Background())
 		h.streams[store] = s
-		h.running.Go(func() { s.run(ctx, h.stores) })
+		h.running.Go(func() { s.stop(s.run(h.stores)) })
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -129,7 +129,7 @@ func (h *hub) release(s *stream, f *follower) {
 	if h.streams[s.store] == s {
 		delete(h.streams, s.store)
 	}
-	s.stop()
+	s.stop(nil)
 }
 
 // liveStreams returns how many stores this relay is connected to, or connecting.
@@ -137,33 +137,23 @@ func (h *hub) liveStreams() (count int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, s := range h.streams {
-		if !s.hasEnded() {
+		if s.life.Err() == nil {
 			count++
 		}
 	}
 	return count
 }
 
-func (s *stream) hasEnded() bool {
-	select {
-	case <-s.ended:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *stream) run(ctx context.Context, stores Stores) {
+func (s *stream) run(stores Stores) error {
 	var space scratch
 	hear := sync.OnceFunc(func() { close(s.heard) })
 	watchdog := time.AfterFunc(hedgeAfter, s.warn)
 	defer watchdog.Stop()
-	s.err = stores.Follow(ctx, s.store, storewire.Cursor{}, func(batch *storewire.Batch) error {
+	return stores.Follow(s.life, s.store, storewire.Cursor{}, func(batch *storewire.Batch) error {
 		defer hear()
 		watchdog.Reset(hedgeAfter)
 		return s.broadcast(batch, &space)
 	})
-	close(s.ended)
 }
 
 // warn tells the followers that the store is silent. They cannot tell that from a backlog of their own.

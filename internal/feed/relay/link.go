@@ -114,7 +114,7 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 			m.setQuiet(l, false)
 		}
 	}
-	err := readFrames(impatientReader{conn, relaySilence, waiting}, func(frame wire.Frame) error {
+	err := readFrames(&wire.Impatient{Conn: conn, Limit: relaySilence, Waiting: waiting}, func(frame wire.Frame) error {
 		if frame.ID != 0 {
 			return l.receive(frame, &batch)
 		}

@@ -66,7 +66,7 @@ func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_ = readFrames(impatientReader{conn: conn, limit: peerSilence}, func(frame wire.Frame) error {
+	_ = readFrames(&wire.Impatient{Conn: conn, Limit: peerSilence}, func(frame wire.Frame) error {
 		if p.greeted {
 			return p.handle(ctx, frame)
 		}

@@ -2,9 +2,7 @@ package relay
 
 import (
 	"bytes"
-	"net"
 	"sort"
-	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -60,37 +58,9 @@ func (f *filter) wants(key []byte) bool {
 	return at < len(f.ranges) && bytes.Compare(f.ranges[at].Start, key) <= 0
 }
 
-// impatientReader fails a read that waits too long. Time between reads does not count, so a busy
-// reader never blames the other end.
-type impatientReader struct {
-	conn  net.Conn
-	limit time.Duration
-	// waiting, if set, is told as each read begins and ends.
-	waiting func(bool)
-}
-
-func (r impatientReader) Read(p []byte) (int, error) {
-	_ = r.conn.SetReadDeadline(time.Now().Add(r.limit))
-	if r.waiting != nil {
-		r.waiting(true)
-		defer r.waiting(false)
-	}
-	return r.conn.Read(p)
-}
-
 // readFrames passes each frame to handle until that or the connection fails.
-func readFrames(from impatientReader, handle func(wire.Frame) error) error {
+func readFrames(from *wire.Impatient, handle func(wire.Frame) error) error {
 	reader := wire.NewFrameReader(from)
 	reader.BacklogBytes = 256 << 10
-	for {
-		frames, err := reader.Next()
-		if err != nil {
-			return err
-		}
-		for _, frame := range frames {
-			if err := handle(frame); err != nil {
-				return err
-			}
-		}
-	}
+	return reader.Each(handle)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -79,31 +80,22 @@ type verdict struct {
 // readRequests admits subscribers, so that a crowd of new ones takes no time from the rounds. It waits
 // for nothing else, or the others on the connection would run out of credit.
 func (m *mux) readRequests(ctx context.Context, conn net.Conn) error {
-	reader := wire.NewFrameReader(conn)
-	for {
-		frames, err := reader.Next()
-		if err != nil {
-			return err
+	return wire.NewFrameReader(conn).Each(func(frame wire.Frame) (err error) {
+		r := request{id: frame.ID}
+		switch frame.Op {
+		case feedwire.OpSubscribe:
+			return refusal.Invalid.If(m.open(ctx, frame))
+		case feedwire.OpCancel:
+		case feedwire.OpCredit:
+			r.credit, err = feedwire.ReadCredit(frame.Body)
+		default:
+			err = wire.ErrMalformed
 		}
-		for _, frame := range frames {
-			r := request{id: frame.ID}
-			switch frame.Op {
-			case feedwire.OpCancel:
-				m.submit(ctx, r)
-			case feedwire.OpCredit:
-				if r.credit, err = feedwire.ReadCredit(frame.Body); err == nil {
-					m.submit(ctx, r)
-				}
-			case feedwire.OpSubscribe:
-				err = m.open(ctx, frame)
-			default:
-				err = wire.ErrMalformed
-			}
-			if err != nil {
-				return refusal.Invalid.If(err)
-			}
+		if err == nil {
+			m.submit(ctx, r)
 		}
-	}
+		return cmp.Or(refusal.Invalid.If(err), ctx.Err())
+	})
 }
 
 func (m *mux) submit(ctx context.Context, r request) {

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -42,8 +41,4 @@ func settled(directory *quarryv1.ListFeedServersResponse) bool {
 			return s.GetAddress() == held.GetServer() && s.GetCaughtUp()
 		})
 	})
-}
-
-func covers(outer, inner region.Range) bool {
-	return bytes.Compare(outer.Start, inner.Start) <= 0 && (len(outer.End) == 0 || !inner.EndsAfter(outer.End))
 }

@@ -67,7 +67,7 @@ func subscriptionLoad(spans []*span, v *view) (narrow *quarryv1.KeyLoad, all uin
 		for len(shards) > 0 && bytes.Compare(shards[0].GetRange().GetStart(), sp.keys.Start) < 0 {
 			shards = shards[1:]
 		}
-		if len(shards) == 0 || !covers(sp.keys, wire.RangeFromProto(shards[0].GetRange())) {
+		if len(shards) == 0 || len(sp.keys.End) > 0 && wire.RangeFromProto(shards[0].GetRange()).EndsAfter(sp.keys.End) {
 			start := sp.keys.Start[:min(len(sp.keys.Start), shard.MaxBoundaryBytes)]
 			starts = append(starts, slices.Repeat([][]byte{start}, int(users))...)
 		}

@@ -96,8 +96,9 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		sub.told = 1
 	}
 	sub.sentThrough.Store(uint64(after))
-	s.subscribers.Store(sub, nil)
-	s.subscriberCount.Add(sub.weight())
+	if s.subscribers.Store(sub, nil); !sub.peer {
+		s.subscriberCount.Add(1)
+	}
 	if (request.GetContents() || s.log.Base(keys) > after) && !sub.reserveScan() {
 		s.dismiss(sub)
 		return nil, errFull
@@ -134,18 +135,11 @@ func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region
 	return after, nil
 }
 
-// weight leaves peers out of the count of subscribers.
-func (s *subscriber) weight() int64 {
-	if s.peer {
-		return 0
-	}
-	return 1
-}
-
 func (s *Server) dismiss(sub *subscriber) {
 	sub.close()
-	s.subscribers.Delete(sub)
-	s.subscriberCount.Add(-sub.weight())
+	if s.subscribers.Delete(sub); !sub.peer {
+		s.subscriberCount.Add(-1)
+	}
 	s.memory.subscribers.Release(sub.charged)
 }
 

@@ -167,23 +167,17 @@ func (c *conn) run() error {
 	go c.write(socket)
 	reader := wire.NewFrameReader(&silenceLimited{socket: socket})
 	reader.BacklogBytes = readBytes
-	for {
-		frames, err := reader.Next()
-		if err != nil {
-			return err
+	return reader.Each(func(frame wire.Frame) error {
+		switch {
+		case frame.ID != 0:
+			c.deliver(frame)
+			return nil
+		case frame.Op == feedwire.OpKeepAlive:
+			c.heard.Store(true)
+			c.closeIfUnused()
 		}
-		for _, frame := range frames {
-			switch {
-			case frame.ID != 0:
-				c.deliver(frame)
-			case frame.Op == wire.OpRefused:
-				return frame.Err()
-			case frame.Op == feedwire.OpKeepAlive:
-				c.heard.Store(true)
-				c.closeIfUnused()
-			}
-		}
-	}
+		return frame.Err()
+	})
 }
 
 func (c *conn) deliver(frame wire.Frame) {

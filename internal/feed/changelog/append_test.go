@@ -1,0 +1,15 @@
+package changelog
+
+import (
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/region"
+)
+
+// Append is AppendEncoded for changes that are not.
+func (l *Log) Append(changes []region.Change) {
+	var run []byte
+	for i := range changes {
+		run = feedwire.AppendChange(run, &changes[i])
+	}
+	l.AppendEncoded(run, 0)
+}

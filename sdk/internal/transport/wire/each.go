@@ -1,0 +1,37 @@
+package wire
+
+import (
+	"net"
+	"time"
+)
+
+// Each passes every frame to handle, until that or the connection fails. A frame is only lent.
+func (r *FrameReader) Each(handle func(Frame) error) error {
+	for {
+		frames, err := r.Next()
+		for i := 0; i < len(frames) && err == nil; i++ {
+			err = handle(frames[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Impatient is a connection whose reads fail if they wait too long. Time between reads does not count, so
+// a busy reader never blames the other end.
+type Impatient struct {
+	net.Conn
+	Limit time.Duration
+	// Waiting, if set, is told as each read begins and ends.
+	Waiting func(begins bool)
+}
+
+func (c *Impatient) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(c.Limit))
+	if c.Waiting != nil {
+		c.Waiting(true)
+		defer c.Waiting(false)
+	}
+	return c.Conn.Read(p)
+}
