@@ -76,6 +76,9 @@ func (r *fetch) run(ctx context.Context, regions int) error {
 		r.memory.Release(int64(r.held))
 	}()
 	spans, err := r.locate(ctx, regions)
+	spare := max(r.held-len(spans)*regionBytes, 0)
+	r.held -= spare
+	r.memory.Release(int64(spare))
 	if r.plan(spans); len(r.stretches) == 0 {
 		return errors.Join(err, errMissed)
 	}

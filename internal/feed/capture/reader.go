@@ -23,7 +23,7 @@ const (
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
 	// A read goes in fetches, which grow in regions, as each store's scans do in bytes.
-	fetchGrowth, firstFetchRegions, maxFetchRegions = 16, 256, 16384
+	fetchGrowth, firstFetchRegions, maxFetchRegions = 16, 128, 16384
 	firstFetchBytes, maxFetchBytes                  = 32 << 10, storewire.MaxChangeBytes
 	// maxSkips is how many ranges HistorySoFar leaves out, before it leaves out all the rest.
 	maxSkips = 4096

@@ -32,7 +32,7 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 			return withheld
 		}
 		a.cursor.Require(s.span.plan.Load().gate)
-		progress := a.cursor.Read(out, a.base)
+		progress := a.cursor.Read(out, max(a.base, s.floor))
 		if s.late = progress.More && time.Since(progress.Since) > lateAfter; progress.Base == 0 {
 			return progress.More && !progress.Blocked
 		}
@@ -46,7 +46,7 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 		patience = 2 * a.patience
 	}
 	s.ahead = &ahead{cursor: s.server.log.Open(s.span.keys, cutoff), base: cutoff, withheld: keymap.New(false, nil), began: time.Now(), patience: patience}
-	s.query = &query{Window: changelog.Window{Keys: s.span.keys, After: s.floor, Through: cutoff}, from: changelog.Position{Key: s.span.keys.Start}, soFar: true}
+	s.query = &query{Window: changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: cutoff}, from: changelog.Position{Key: s.span.keys.Start}, soFar: true}
 	return true
 }
 

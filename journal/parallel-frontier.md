@@ -1,0 +1,84 @@
+# A frontier in zones that work side by side
+
+The problem: when hundreds of thousands of regions changed stores at once, resolved timestamps stood still for 6 to 13 s, and
+a healthy region that moved waited behind them all. One goroutine did all the attaching, in shifts between live events, and
+each live event searched every pending scan. [attaching.md](attaching.md) has that design; its last commit is bf9db47.
+
+Unless stated, figures are single runs on 8 cores of a shared 32-core virtual machine, with the simulator on the same 8.
+
+## The roofline of attaching
+
+For each range that has no history to replay:
+
+| | Work | Measured |
+|---|---|---|
+| Bytes | An offer, a request and a part, each with two keys of about 32 bytes | About 230 bytes: 230 MB a second for a million |
+| The store | One insertion and one search of its ranges, and one empty `History` | About 4 µs with an empty history in memory, spread over every store |
+| The frontier | A search for where it stands, a search and a change to attach it, and a place in the store's list of wants | About 7 µs |
+
+The frontier's time is nearly all cache and TLB misses. A store's ranges are scattered over 200 MB, and each search misses about
+ten times: zone, list of leaves, leaf, heads, entry, key. At 100 to 300 ns a miss, two cold searches are 2 to 6 µs, which no
+arrangement of locks changes. So one core does 150,000 to 400,000 a second at best, and a million needs most of eight.
+The profile is about at that limit. Only fewer misses would move it: huge pages, or interleaving searches.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Longer shifts for scans | 5.1 s in `takeover-beside-open-writes`, against a limit of 4, and one more rule |
+| Several whole frontiers, each with a goroutine and a range of keys | Every tick, and each store's scans and connections, once for each. Boundaries to place and move. Not built |
+| Zones with a lock each, and each store's stream with one owner at a time | Ships |
+
+The zones were there already, cut at watches' ends and at 4,096 pieces. Each now owns its pieces and its holds, so it splits and merges by handing over
+whole leaves. A tick is an atomic store. `Advance` copies the ticks first and the changed zones second, and in that order a copy has
+every hold and departure that its ticks came after.
+
+Work is in four lanes for each store: watched and healthy, watched, the rest, and slow. Each has its own scans and its own turns on the
+cores. Taking an offer only appends it to a buffer. A live event that needs keeping is appended too, and is searched for only when an answer is
+applied or memory is short.
+
+## What each change gained
+
+`BenchmarkTakeover` in `capture` has 400 stores take over 667,000 of 2 million regions at once, with the stores in the same process.
+
+| | Ranges a second | A new capture of 2 million |
+|---|---|---|
+| bf9db47 | 135,000 | 5.4 s |
+| Now | 575,000, at 12.6 µs of CPU each with the stores' share | 2.0 s |
+
+| Change | Effect |
+|---|---|
+| Zones and lanes alone | `takeover-beside-open-writes` from 12.6 s to 4.4, and `move-beside-takeover` from 8.7 s to between 0.9 and 2.1 |
+| A sorted slice of leaves in place of a B-tree; slices in place of nested iterators | The B-tree was 18% of the attaching. The iterators allocated nine times a range. Removing those took a quarter off the frontier's time |
+| A store whose last batch took over 100 µs is applied on another goroutine | The relay's one reader was saturated by holds, at 5 µs each: 4.8 s became 2.1 |
+| Only the first offer after a tick is sent at once | A write for each offer had been a fifth of a feed server's CPU, and an eighth of a store's |
+| Keys that have left again still advance as far as their answer | A region that moved every 45 ms had never been attached, for 1.4 s on end |
+| Reading the retention point is a small read | See below: `move-beside-takeover` from 1.0 to 1.2 s, to 0.42 |
+
+**The wrong guess.** With lanes in place, an urgent move still took up to a second, and the suspect was Go's scheduler. Timing each
+step showed the store answering in 3 ms. The rest was the reading of the retention point that follows each answer. It counted as a large
+read at the replica, and queued behind the same server's map watch, which was busy with the takeover.
+
+**What the model found.** With lanes, one hot key could be read in three at once, each a third as fast as was needed. Two seeds
+of 4,000 failed to converge. A key that is costly to read now stays in one lane, and 12,000 seeds pass.
+
+## The cases
+
+RESULTS
+
+## Beside it
+
+- **Reconnecting.** A store's entry has the position at which it last changed, so a watch that lists every store again changes nothing.
+- **Stores that are gone** are left alone for a quarter as long as they have been down, up to a second, and cause a listing every 5 s at most.
+- **A wide range's history** began with one region, and threw away all that other stores had answered whenever the first was cut short. Each store
+  now goes on by itself, within the reader's memory, but only while the reader waits, so a subscriber that stalls wastes little. WIDE
+- **A subscriber held behind the log** reads history that leaves out what is held, and then the log without those keys. Splitting it into a
+  session for each stretch of keys would spare the repeats when the hold ends, but a dead store has thousands of stretches.
+
+## Imports beside a held one
+
+A new import used to start where any overlapping one stood, or it could put a key's changes in the log out of order for that one's
+subscribers. Under an open write that was minutes back. Waiting for the held import to pass a mark in the holder's log was the first
+idea, and fails when that import is itself in history or on the standby. Instead each change of such an import carries a *gate*, its
+starting timestamp, and only readers that have come that far see it. Any source is complete after its own start, so the union is in order for each reader.
+In `open-write` the newcomers' worst lag went from 1,179 ms to 196.
