@@ -46,6 +46,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [capture-scans.md](capture-scans.md) | A resumable stream, and one scan for all of the past |
 | [store-safety.md](store-safety.md) | Discarded history after a move, replaced stores, and timestamps after a restore |
 | [attaching.md](attaching.md) | Attaching beside live events, and why a takeover stalled |
+| [parallel-frontier.md](parallel-frontier.md) | The roofline of attaching; zones that work side by side, and lanes by who waits; gated imports |
 | [feed-fanout.md](feed-fanout.md) | Serving thousands of subscribers from one log |
 | [feed-serving.md](feed-serving.md) | Credit in bytes, one memory limit, and history in pages |
 | [feed-pacing.md](feed-pacing.md) | Turns for subscribers that catch up; why the resolved lag stays above 150 ms |

@@ -62,16 +62,13 @@ read at the replica, and queued behind the same server's map watch, which was bu
 **What the model found.** With lanes, one hot key could be read in three at once, each a third as fast as was needed. Two seeds
 of 4,000 failed to converge. A key that is costly to read now stays in one lane, and 12,000 seeds pass.
 
-## The cases
-
-RESULTS
-
 ## Beside it
 
 - **Reconnecting.** A store's entry has the position at which it last changed, so a watch that lists every store again changes nothing.
 - **Stores that are gone** are left alone for a quarter as long as they have been down, up to a second, and cause a listing every 5 s at most.
 - **A wide range's history** began with one region, and threw away all that other stores had answered whenever the first was cut short. Each store
-  now goes on by itself, within the reader's memory, but only while the reader waits, so a subscriber that stalls wastes little. WIDE
+  now goes on by itself, within the reader's memory, but only while the reader waits, so a subscriber that stalls wastes little.
+  In `bench/feeds/wide-return.json`, where each store needs 9 s, that took a return from 29 s to 10.1.
 - **A subscriber held behind the log** reads history that leaves out what is held, and then the log without those keys. Splitting it into a
   session for each stretch of keys would spare the repeats when the hold ends, but a dead store has thousands of stretches.
 
