@@ -36,3 +36,5 @@ func setSlice(thread int, slice time.Duration) {
 		_ = unix.SchedSetAttr(thread, attributes, 0)
 	}
 }
+
+func yieldCore() { _, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) }

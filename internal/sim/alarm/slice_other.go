@@ -4,3 +4,5 @@ package alarm
 
 // shortenSlices does nothing: only Linux lets a thread choose the length of its turns on a core.
 func shortenSlices() {}
+
+func yieldCore() {}

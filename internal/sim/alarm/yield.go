@@ -3,6 +3,7 @@ package alarm
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,15 +18,20 @@ const (
 	mostCores = 2
 )
 
+// yielded is when one of the process's long jobs last yielded, counted from epoch.
+var (
+	epoch   = time.Now()
+	yielded atomic.Int64
+)
+
 // rests is shared by the process's long jobs. Without an alarm they never rest.
 var rests struct {
 	sync.Mutex
 	alarm *Alarm
-	last  time.Time
 }
 
 // Prompt says that the process has times to keep. Its threads ask the kernel to run them as soon as
-// they wake, and on a small machine Yield takes effect.
+// they wake, and on a small machine Yield sleeps.
 func Prompt() (err error) {
 	shortenSlices()
 	rests.Lock()
@@ -36,11 +42,20 @@ func Prompt() (err error) {
 	return err
 }
 
-// Yield is called with the index of each item of a long job, and now and then sleeps for a moment.
+// Yield is called with the index of each item of a long job. Now and then it lets any thread go first that
+// the kernel has put on its core, which would otherwise wait for the next tick. On a small machine it also sleeps for a moment:
 // Go looks for alarms and answers only when a processor has nothing else to run, so runtime.Gosched
 // would not let them in. The caller must hold no lock that timely work needs.
 func Yield(item int) {
 	if item%itemsPerLook == itemsPerLook-1 {
+		yieldIfDue()
+	}
+}
+
+func yieldIfDue() {
+	if now := time.Since(epoch); now-time.Duration(yielded.Load()) >= stint {
+		yielded.Store(int64(now))
+		yieldCore()
 		restIfDue()
 	}
 }
@@ -48,8 +63,8 @@ func Yield(item int) {
 func restIfDue() {
 	rests.Lock()
 	defer rests.Unlock()
-	if rests.alarm != nil && time.Since(rests.last) >= stint {
+	if rests.alarm != nil {
 		rests.alarm.WaitUntil(time.Now().Add(rest))
-		rests.last = time.Now()
+		yielded.Store(int64(time.Since(epoch)))
 	}
 }

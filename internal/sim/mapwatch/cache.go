@@ -9,6 +9,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sim/alarm"
 	"quarry.example/quarry/server/internal/sim/measure"
 	"quarry.example/quarry/server/internal/sim/truth"
 )
@@ -67,6 +68,7 @@ func (c *cache) askAll(ctx context.Context) error {
 	for part := range askers {
 		asking.Go(func() (err error) {
 			for i := part * len(c.keys) / askers; i < (part+1)*len(c.keys)/askers && err == nil; i++ {
+				alarm.Yield(i)
 				answers[i], err = c.routes.Locate(ctx, c.keys[i])
 			}
 			return err

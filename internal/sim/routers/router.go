@@ -126,6 +126,7 @@ func (r *router) scan(keys region.Range, due time.Duration) error {
 		default:
 			stretch.sightings = append(stretch.sightings, truth.Sight(g.Keys, &span.Region))
 		}
+		alarm.Yield(len(stretch.sightings))
 		next = append(next[:0], span.Range.End...)
 		finished = len(next) == 0 || !keys.EndsAfter(next)
 		if len(stretch.sightings)+len(stretch.gaps) == scanStretch {
