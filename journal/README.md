@@ -10,6 +10,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [bounded-applying.md](bounded-applying.md) | Wide reports, mass evictions, takeovers and catching up without a pause |
 | [size-index.md](size-index.md) | Five designs for size queries, and what the separate index buys |
 | [map-snapshots.md](map-snapshots.md) | Snapshots of the map without a pause |
+| [read-lock.md](read-lock.md) | Lookups beside applying: a lock with short turns, against none |
 | [tenfold.md](tenfold.md) | Two million heartbeats a second at 20 million regions |
 
 | Replicas and clients | |

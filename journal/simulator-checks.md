@@ -84,3 +84,13 @@ A load worker dropped replaced regions 30 s after it heard of them. In a mass ta
 11,400 wrong answers that were all right. A longer time only moves the edge. A view now forgets up to the oldest call that waits for its check, or a minute before the news is
 complete, for calls still open. It knows how far it has forgotten, so an answer from before that is called unchecked, which voids the run. Watches had the same fault, and now keep
 a life until each has passed its end.
+
+## Calls that never ended, and a count that was blind
+
+On 600 machines, seven load workers left the final check of feeds unanswered for three minutes. **The cause is inferred, not reproduced:** 30 hosts and 24 workers on one machine
+finished. Every worker read the 600 hosts' journals one after another, in the same order and with no deadline, so 0.3 s for each is three minutes, and one silent
+connection is for ever. A worker now asks 32 at once, in an order of its own, and gives up on one that is silent for 30 s. Every call of the coordinator has a deadline, and names its method when that passes.
+
+A router's unchecked answers were one slice, which grew to hundreds of MB while a host was away, and was copied whole. They are now pages of 4,096.
+
+`acknowledge-in-a-minority` is a planted bug that the count of minority acknowledgements must catch. While answers did not name their replica, the count stayed 0 with that bug in place.

@@ -70,3 +70,37 @@ and it then looks only every 10 ms. The routers' 101 and 371 ms are not explaine
 
 An eighth of `tenfold` on one host (2.5 million regions, as in the full one) had its replicas paused for 22 s. The host peaked at 2.9 GiB, against 3.5 before
 and 1.3 without a pause. Heartbeats were under 20 ms again 4 s after the pause ended (3 s before). The whole of `tenfold` was not run.
+
+## On the clients' event loop
+
+Once the client had one loop for a process, a host still woke a thread of its own every 0.2 ms, and each driver of lookups another every 0.3 ms. Both now run
+as timers of that loop. These are runs of `rated` for 10 s, on 32 cores that did nothing else but whose host took up to a tenth of their time.
+
+| | Store hosts, cores | Load workers | All | p99 lateness, ms |
+|---|---|---|---|---|
+| Threads of their own | 6.9, 8.1, 7.8 | 5.2, 5.5, 5.4 | 19.4, 21.8, 21.2 | 6.3, 3.1, 3.3 |
+| **On the loop** | 5.8, 7.0, 7.3 | 4.6, 5.0, 5.0 | 17.2, 20.2, 20.8 | 8.7, 3.7, 2.4 |
+| And two processors for each worker | 7.1 | 4.9 | 20.7 | 2.5 |
+| And raw system calls in the loop, with four processors; with two | 6.3; 6.2 | 4.4; 4.2 | 19.0; 19.0 | 3.9; 2.5 |
+
+The first run of each row of three lost the most time to the host, which also made its messages fewer. Of a host's profile, about 45% is its sockets,
+15% making reports, 10% the scheduler and under 10% checking.
+
+### What makes it late
+
+A trace of the kernel's scheduler, with cores 57% busy, had half of all wake-ups land on a busy core. One in 56 of those waited over a millisecond.
+These runs of 8 s had raw calls:
+
+| Tried | Stores' p99 lateness, ms | Routers' | |
+|---|---|---|---|
+| Nothing | 5.6, 2.4 | 5.9, 2.2 | The host took a tenth of the first |
+| One processor for subscribers, and two for others | 4.0, 2.3 | 3.5, 2.5 | Deliveries fell behind |
+| Idle priority for subscribers and scans | 2.7, 2.4 | 2.6, 2.6 | |
+| A sweep each 0.25 ms | 2.5 | 2.3 | A core more |
+| Heartbeats held for 5 ms | 2.1 | 2.1 | A core less |
+| A core reserved for each host and each worker of lookups | 2.7, 3.0 | 1.5, 1.2 | Up to 1.3 cores less. A host's ledger then shares its loop's core |
+
+None was kept. **Wrong guess:** that the subscribers' bursts were the cause.
+
+What was kept is that the ledger, the scanner and the route caches yield their core every 0.2 ms. With one host on six cores, and a yield for every 128 items,
+stores were 2.8, 1.8 and 2.4 ms late against 3.0, 2.8 and 2.8, and routers 2.1, 1.3 and 1.5 against 1.9, 1.8 and 1.9. That many yields cost the host a tenth of a core, hence the clock.

@@ -134,3 +134,23 @@ A change that did not touch heartbeats moved the tree's cost for a heartbeat fro
 The profile put it in `maphash`, which takes three calls for one integer; the code was the same, at other addresses. The hash is now two multiplications,
 inlined: 44, 42 and 45 ns, against 49, 47 and 47 before either change. With 1.2 million IDs that were consecutive, shifted by 20 or 43 bits, multiples of 1,000 or random, and 30
 seeds for each, an ID lay 0.66 to 0.67 cells from its place.
+
+## The first load
+
+Setting up `tenfold` took 186 s. A quarter of it, on one replica and six cores of a busy machine, showed three steps in a row: the hosts open in 4 s,
+the applying goroutine takes 5.5 µs a region, and the simulator's watch then reads the whole map at 2.5 µs a region. Nothing waited for the client or for admission.
+
+| Change | Gain by itself |
+|---|---|
+| New regions' places are searched for 32 at a time, in the tree and in the index | `BenchmarkLoad/random` at 4 million regions: 3.6 to 2.4 µs. Setting up the quarter: 64 to 51 s |
+| A host's stores take turns of 64 regions | None: 53 s. Each store's regions were in random order |
+| They take turns, each in key order and by the same share of its regions | 39 and 41 s. This is a change of the simulator, and makes the tree's work easier |
+| The watch reduces one update while it receives the next; IDs and leaves are fetched ahead | Not measured apart |
+
+Each is one run, and the same build varied by a third between hours. What is left is spread thinly: in key order and in the cache, a new region still costs 1.5 µs.
+
+## The largest split
+
+`BenchmarkLargestSplit` takes 28 to 41 ms in the tree for 16,384 pieces, and 4 to 8 ms for 512 pieces with keys of 16 KB. That is 2 µs a piece, of which searching
+is a third and copying an eighth. **Wrong guess:** that rewriting leaves of 32 KiB was the cost. Leaves of 4 KiB were no quicker. The tree alone cannot bring
+such an entry under 20 ms, and every later entry waits for it.

@@ -1,4 +1,4 @@
-// Package alarm wakes a goroutine on time. An idle Go process waits for its timers in whole
+// Package alarm does work on time, and keeps long jobs out of its way. An idle Go process waits for its timers in whole
 // milliseconds, so time.Sleep is up to a millisecond late, and an open-loop load generator would
 // add that to every latency it measures.
 //

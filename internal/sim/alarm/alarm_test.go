@@ -39,22 +39,24 @@ func TestWaitsInARow(t *testing.T) {
 	}
 }
 
-func TestYieldRestsOnlyAfterAStint(t *testing.T) {
+func TestAJobYieldsOnlyAfterAStint(t *testing.T) {
 	a, err := New()
 	require.NoError(t, err)
 	defer a.Close()
 	defer func() { rests.alarm = nil }()
-	rested := func(last time.Time) bool {
-		rests.last = last
+	defer yielded.Store(0)
+	yields := func(ago time.Duration) bool {
+		last := int64(time.Since(epoch) - ago)
+		yielded.Store(last)
 		for i := range itemsPerLook {
 			Yield(i)
 		}
-		return rests.last != last
+		return yielded.Load() != last
 	}
-	require.False(t, rested(time.Now().Add(-stint)), "the process has no times to keep")
-	rests.alarm = a
-	require.True(t, rested(time.Now().Add(-stint)))
-	require.False(t, rested(time.Now().Add(time.Hour)))
+	for _, rests.alarm = range []*Alarm{nil, a} {
+		require.True(t, yields(stint))
+		require.False(t, yields(-time.Hour))
+	}
 }
 
 func BenchmarkLateness(b *testing.B) {
