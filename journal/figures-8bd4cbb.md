@@ -30,7 +30,7 @@ No run lost an acknowledged report or gave a wrong answer.
 | The same with a report that evicts a million regions | 6.0 | 3.9 | | 896 | Passes |
 
 On separate 2-core machines, 1, 2, 4 and 8 feed servers held 15,000, 30,000, 60,000 and 120,000 narrow subscriptions, and
-120,000, 250,000, 500,000 and 1 million writes a second. That was before [warm keys](../docs/feeds.md#feed-servers), with which the last two rates missed
+120,000, 250,000, 500,000 and 1 million writes a second. That was before [warm keys](feed-shards.md), with which the last two rates missed
 their limits in the first seconds. Warm keys are now off at that map's size, and the runs have [not been repeated](feed-scaling.md).
 
 ## Targets
