@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -73,12 +72,15 @@ func printStores(env *Env, stores []client.Store, totals []region.StoreTotal) er
 }
 
 func describeState(s *client.Store) string {
-	var words []string
-	for word, applies := range map[string]bool{"down": s.Down, "draining": s.Draining, "unowned": s.Unowned} {
-		if applies {
-			words = append(words, word)
-		}
+	state := "up"
+	if s.Down {
+		state = "down"
 	}
-	slices.Sort(words)
-	return cmp.Or(strings.Join(words, ","), "up")
+	if s.Draining {
+		state += ",draining"
+	}
+	if s.Unowned {
+		state += ",unowned"
+	}
+	return state
 }

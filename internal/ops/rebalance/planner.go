@@ -225,7 +225,7 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 	old, oldLeader := p.now(r)
 	if r.change == 0 {
 		if len(p.changes) == p.MaxMoves {
-			p.cut, r.obstacle = true, planFull
+			p.cut = true
 			return nil
 		}
 		p.changes = append(p.changes, change{index: index, purpose: purpose})

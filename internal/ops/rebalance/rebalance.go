@@ -147,7 +147,9 @@ func (p *Plan) Why(id uint64) (move *Move, obstacle Obstacle, found bool) {
 		}
 	}
 	for i := range p.layout.regions {
-		if r := &p.layout.regions[i]; r.id == id {
+		if r := &p.layout.regions[i]; r.id == id && r.obstacle == noObstacle && p.Cut {
+			return nil, planFull, true
+		} else if r.id == id {
 			return nil, r.obstacle, true
 		}
 	}

@@ -41,7 +41,7 @@ func Run(ctx context.Context, c *client.Client, options Options, limits Limits, 
 // tellBlocked logs the obstacles that the last plan did not have, and returns those that this one has.
 func tellBlocked(logger *slog.Logger, plan *Plan, told [obstacles]bool) (present [obstacles]bool) {
 	for _, b := range plan.Blocked {
-		if present[b.Obstacle] = true; !told[b.Obstacle] && b.Obstacle != hasOrder && b.Obstacle != planFull {
+		if present[b.Obstacle] = true; !told[b.Obstacle] && b.Obstacle != hasOrder {
 			logger.Warn("regions are held up", "regions", b.Regions, "example", b.Example, "why", b.Obstacle.String())
 		}
 	}
