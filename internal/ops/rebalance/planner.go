@@ -269,6 +269,19 @@ func (p *planner) shift(store place, bytes int64) {
 	p.lightest = slices.Insert(p.lightest, at, store)
 }
 
+// byUrgency groups the changes by purpose. Those planned one after another have the same lightest store, and
+// would wait for each other, so it mixes them.
+func (p *planner) byUrgency() (groups [Merge + 1][]*change) {
+	const apart = 1021
+	for offset := range apart {
+		for i := offset; i < len(p.changes); i += apart {
+			c := &p.changes[i]
+			groups[c.purpose] = append(groups[c.purpose], c)
+		}
+	}
+	return groups
+}
+
 func (p *planner) describe(plan *Plan) {
 	plan.Peers, plan.Cut = p.Peers, p.cut
 	for i := range plan.Stores {
@@ -276,24 +289,20 @@ func (p *planner) describe(plan *Plan) {
 	}
 	plan.Moves = make([]Move, 0, len(p.changes))
 	ids := make([]uint64, 0, len(p.changes)*p.Peers)
-	for purpose := Recreate; purpose <= Merge; purpose++ {
-		for i := range p.changes {
-			c := &p.changes[i]
-			if c.purpose != purpose {
-				continue
-			}
+	for _, changes := range p.byUrgency() {
+		for _, c := range changes {
 			r, first := &p.regions[c.index], len(ids)
 			// Those that join come first.
 			joining := 0
 			for _, peer := range c.peers {
-				if slices.Contains(p.peersOf(r), peer) || purpose == Recreate {
+				if slices.Contains(p.peersOf(r), peer) || c.purpose == Recreate {
 					ids = append(ids, p.ids[peer])
 				} else {
 					ids, joining = slices.Insert(ids, first, p.ids[peer]), joining+1
 				}
 			}
 			plan.Moves = append(plan.Moves, Move{
-				Purpose: purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
+				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
 				epoch: r.epoch, sender: p.ids[r.leader], joining: ids[first : first+joining],
 				From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
 			})
