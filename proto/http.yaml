@@ -24,6 +24,8 @@ http:
       get: /v1/stores
     - selector: quarry.v1.MapService.StoreTotals
       get: /v1/store-totals
+    - selector: quarry.v1.StoreService.ListOrders
+      get: /v1/orders
     - selector: quarry.v1.FeedRegistryService.ListFeedServers
       get: /v1/feed-servers
     - selector: quarry.v1.FeedRegistryService.ListSubscriptions

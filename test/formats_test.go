@@ -1,6 +1,8 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -17,7 +19,7 @@ import (
 )
 
 // Each folder in testdata/formats has a replica's data and a backup, as one version wrote them.
-// They are never rewritten. After a change of format, add one: go test ./test -run Formats -add-format v3
+// They are never rewritten. After a change of format, add one: go test ./test -run Formats -add-format v5
 var addFormat = flag.String("add-format", "", "first write a sample of today's formats under this name")
 
 const formatsDir = "testdata/formats"
@@ -26,7 +28,8 @@ const formatsDir = "testdata/formats"
 var sampleRegions = []region.Region{regionOf(1, "", "b", 1, 100), regionOf(2, "b", "\xff\x00", 2, 200), regionOf(3, "\xff\x01", "", 1, 300)}
 
 const (
-	sampleIDs = 1000
+	sampleIDs    = 1000
+	removedStore = 8
 	// Before each of the sample's regions, its keys belonged to one with an ID that is higher by
 	// departedOffset. That one left the map at departedVersion.
 	departedOffset, departedVersion = 50, 5
@@ -59,11 +62,53 @@ func writeSample(t *testing.T, dir string) {
 		}
 		require.NoError(t, c.Client.DropSubscription(t.Context(), "dropped"))
 		if i == 0 {
+			writePlacement(t, c)
 			c.quarry("backup", filepath.Join(dir, "backup"))
 		}
 	}
 	c.Replicas[0].Kill()
 	require.NoError(t, os.CopyFS(filepath.Join(dir, "data"), os.DirFS(c.Replicas[0].DataDir)))
+}
+
+// writePlacement leaves store 2 draining, a store removed, and an order ended and one pending for the first region.
+func writePlacement(t *testing.T, c *cluster) {
+	c.registered(client.Store{ID: removedStore, Address: "127.0.0.1:8"})
+	require.NoError(t, errors.Join(c.Client.DrainStore(t.Context(), removedStore), c.Client.RemoveStore(t.Context(), removedStore)))
+	running, stop := context.WithCancel(t.Context())
+	defer stop()
+	for _, id := range []uint64{1, 2} {
+		go func() {
+			_ = c.Client.RunStore(running, client.StoreConfig{ID: id, Obey: func(context.Context, client.Order) error { return client.ErrOutdated }})
+		}()
+	}
+	require.Eventually(t, func() bool { return c.Client.DrainStore(t.Context(), 2) == nil }, patience, 10*time.Millisecond)
+	first, err := c.Client.RegionByID(t.Context(), 1)
+	require.NoError(t, err)
+	split := client.Order{Region: first.Region, Steps: []client.Step{{Kind: client.Split, Keys: [][]byte{[]byte("a")}}}}
+	id, err := c.Client.AddOrder(t.Context(), split)
+	require.NoError(t, errors.Join(err, c.Client.CancelOrder(t.Context(), id)))
+	_, err = c.Client.AwaitOrder(t.Context(), id)
+	require.NoError(t, err)
+	_, err = c.Client.AddOrder(t.Context(), split)
+	require.NoError(t, err)
+}
+
+// requirePlacement checks what the samples hold from cluster version 4 on. A restore drops the orders.
+func requirePlacement(t *testing.T, c *client.Client, restored bool) {
+	stores, err := c.Stores(t.Context())
+	require.NoError(t, err)
+	require.True(t, stores[1].Draining)
+	require.ErrorContains(t, c.RegisterStore(t.Context(), client.Store{ID: removedStore, Address: "127.0.0.1:8"}), "has been removed")
+	pending, pendingErr := c.Orders(t.Context())
+	ended, err := c.EndedOrders(t.Context(), 0)
+	require.NoError(t, errors.Join(pendingErr, err))
+	if restored {
+		require.Empty(t, append(pending, ended...))
+		return
+	}
+	require.Len(t, pending, 1)
+	require.Equal(t, "a", string(pending[0].Step().Keys[0]))
+	require.Equal(t, client.OrderCancelled, ended[0].Outcome)
 }
 
 // requireSample starts a replica on the data in dir. It is asked at its new address only, since
@@ -103,8 +148,7 @@ func requireTables(t *testing.T, c *client.Client, regions []region.Region) {
 	stores, err := c.Stores(t.Context())
 	require.NoError(t, err)
 	require.Len(t, stores, 3)
-	stores[2].Heard, stores[2].Unowned = time.Time{}, false
-	require.Equal(t, sampleStore, stores[2])
+	require.Equal(t, sampleStore, client.Store{ID: stores[2].ID, Address: stores[2].Address, Labels: stores[2].Labels})
 
 	subscriptions, err := c.Subscriptions(t.Context())
 	require.NoError(t, err)
@@ -135,6 +179,9 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 			c := requireSample(t, dir, found, want)
 			if !strings.HasPrefix(filepath.Base(sample), "v1") {
 				requireTables(t, c, want)
+			}
+			if filepath.Base(sample) >= "v4" {
+				requirePlacement(t, c, found)
 			}
 		}
 		t.Run(filepath.Base(sample)+"/data", func(t *testing.T) {

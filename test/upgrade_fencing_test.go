@@ -35,3 +35,28 @@ func TestUpgradeFencesStoresThatRegisteredAtVersion1(t *testing.T) {
 		require.NoError(t, takeTimestamp(t, successor))
 	}
 }
+
+func TestUpgradeKeepsOwnersAndFences(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Binary: buildRelease(t, state.Version3), Replicas: 1, Unpinned: true})
+	store := client.Store{ID: 1, Address: "a.invalid:1"}
+	fenced, owner := c.registered(store), c.registered(store)
+	running := make(chan error, 1)
+	go func() {
+		running <- owner.RunStore(t.Context(), client.StoreConfig{ID: store.ID, Capacity: func() (uint64, uint64, error) { return 2, 1, nil }})
+	}()
+
+	current, err := os.Executable()
+	require.NoError(t, err)
+	c.Replicas[0].Stop()
+	c.Replicas[0].SetBinary(current)
+	require.NoError(t, c.Replicas[0].Start())
+	require.Eventually(t, func() bool {
+		stores, err := c.Client.Stores(t.Context())
+		return err == nil && stores[0].Capacity == 2 && !stores[0].Unowned
+	}, patience, 10*time.Millisecond)
+	require.ErrorIs(t, fenced.RegisterStore(t.Context(), client.Store{ID: 2, Address: store.Address}), client.ErrFenced)
+	require.NoError(t, takeTimestamp(t, owner))
+	c.registered(store)
+	require.ErrorIs(t, <-running, client.ErrFenced)
+}

@@ -60,6 +60,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 	return s, errors.Join(
 		routes.RegisterClusterServiceHandlerClient(ctx, s.json, quarryv1.NewClusterServiceClient(s.self)),
 		routes.RegisterMapServiceHandlerClient(ctx, s.json, quarryv1.NewMapServiceClient(s.self)),
+		routes.RegisterStoreServiceHandlerClient(ctx, s.json, quarryv1.NewStoreServiceClient(s.self)),
 		routes.RegisterFeedRegistryServiceHandlerClient(ctx, s.json, quarryv1.NewFeedRegistryServiceClient(s.self)),
 	)
 }

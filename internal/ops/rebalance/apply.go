@@ -57,7 +57,7 @@ type applier struct {
 func newApplier(c *client.Client, plan *Plan, limits Limits) *applier {
 	a := &applier{
 		client: c, limits: limits, ours: map[uint64]uint64{},
-		pace: rate.NewLimiter(rate.Limit(limits.PerSecond), int(min(limits.PerSecond*round.Seconds(), maxPending))+1),
+		pace: rate.NewLimiter(rate.Limit(limits.PerSecond), int(min(limits.PerSecond/2, maxPending))+1),
 	}
 	for i := range plan.Moves {
 		a.queue = append(a.queue, &plan.Moves[i])

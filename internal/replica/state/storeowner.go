@@ -130,7 +130,7 @@ func (t *storeTable) prove(at step, session uint64) error {
 		}
 		owner := ownership{labels: s.owner.labels}
 		if place > 0 {
-			owner.labels = digest(s.record.GetLabels())
+			owner.labels, s.status.takesOrders = digest(s.record.GetLabels()), false
 		}
 		t.depose(s, place, session)
 		t.setOwner(s, s.sessions[place:], owner)

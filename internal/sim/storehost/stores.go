@@ -2,6 +2,7 @@ package storehost
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strconv"
@@ -89,7 +90,10 @@ func (set *storeSet) register(ctx context.Context, cluster *client.Client, addre
 	for _, s := range set.all {
 		registering.Go(func() error {
 			labels := map[string]string{Label: strconv.Itoa(hostIndex)}
-			if err := cluster.RegisterStore(ctx, client.Store{ID: s.id, Address: address, Labels: labels}); err != nil {
+			// The host's client is new, so only a store that has been removed is fenced.
+			if err := cluster.RegisterStore(ctx, client.Store{ID: s.id, Address: address, Labels: labels}); errors.Is(err, client.ErrFenced) {
+				s.draining = true
+			} else if err != nil {
 				return fmt.Errorf("register store %d: %w", s.id, err)
 			}
 			return nil
