@@ -25,6 +25,6 @@ None of these alternatives was built.
   bursts; the sentence shown, "No store has reported for 4s", is then still true.
 - **No feed server.** A frozen feed server leaves the registry after 30 s, and then cannot be told from
   one that was retired. Remembering it would call a cluster degraded for ever. With none listed the page
-  says "serving, with no feed server", which is true in both cases.
+  says "serving, with no feed server", which is true in both cases. [That was later reversed](health.md).
 
 Silence and lag compare the serving replica's clock with the leader's, so 3 s of skew shows as a problem.

@@ -20,6 +20,9 @@ None of the alternatives was built.
 | Silent regions | A metric, from one scan a minute | Part of the verdict: each `status` would read the whole map, and stores choose their own heartbeat period |
 | The last backup | A gauge in memory, and `max_over_time` in the rule | A log command: a backup would then need a leader |
 
+With 2 million regions and 200,000 heartbeats a second, all on four cores, `quarry status` took 0.07 s and a scrape of the leader 0.07 s, or
+0.9 s with the scan. These are single samples.
+
 ## What was wrong on the way
 
 - The rules' windows of a minute never fire at Prometheus's default interval, also a minute, since a rate needs two samples. The tests ran at 15 s.
