@@ -7,29 +7,45 @@ import (
 	"quarry.example/quarry/internal/transport/poll"
 )
 
-// turn is how long a job that is behind goes on before the clients' sockets are read again.
-const turn = 500 * time.Microsecond
+const (
+	// turn is how long a pulse may keep the loop: half of the time between two of its sweeps.
+	turn = 250 * time.Microsecond
+	// longestSleep is how soon the end of a pulse's context is noticed.
+	longestSleep = 50 * time.Millisecond
+)
 
 // Pulse calls step at once, and then at each time that it returns, until it returns the zero time or
 // ctx ends. Then it calls ended. step must not wait.
 //
 // It runs on the goroutine that serves the process's clients, and shares their wake-ups, each of which
-// costs as much as several messages. So a step may be half a millisecond late.
+// costs as much as several messages. So a step may be half a millisecond late. Work that outlasts its
+// turn there goes on beside the loop, until it has caught up.
 func Pulse(ctx context.Context, step func(now time.Time) (next time.Time), ended func()) {
-	// longestSleep is how soon the end of ctx is noticed.
-	const longestSleep = 50 * time.Millisecond
-	var timer *poll.Timer
-	next := time.Now()
-	timer = poll.Main.NewTimer(func() {
-		began := time.Now()
-		for now := began; ctx.Err() == nil && !next.IsZero(); now = time.Now() {
-			if next.After(began) || now.Sub(began) > turn {
-				timer.Set(min(next.Sub(now), longestSleep))
-				return
-			}
-			next = step(now)
+	p := &pulse{ctx: ctx, step: step, ended: ended, next: time.Now()}
+	p.timer = poll.Main.NewTimer(func() { p.run(true) })
+	p.timer.Set(0)
+}
+
+type pulse struct {
+	ctx   context.Context
+	step  func(time.Time) time.Time
+	ended func()
+	timer *poll.Timer
+	next  time.Time
+}
+
+func (p *pulse) run(onLoop bool) {
+	began := time.Now()
+	for now := began; p.ctx.Err() == nil && !p.next.IsZero(); now = time.Now() {
+		switch inTurn := now.Sub(began) < turn; {
+		case p.next.After(now) || inTurn && p.next.After(began):
+			p.timer.Set(min(p.next.Sub(now), longestSleep))
+			return
+		case onLoop && !inTurn:
+			go p.run(false)
+			return
 		}
-		ended()
-	})
-	timer.Set(0)
+		p.next = p.step(now)
+	}
+	p.ended()
 }
