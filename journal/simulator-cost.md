@@ -104,3 +104,9 @@ None was kept. **Wrong guess:** that the subscribers' bursts were the cause.
 
 What was kept is that the ledger, the scanner and the route caches yield their core every 0.2 ms. With one host on six cores, and a yield for every 128 items,
 stores were 2.8, 1.8 and 2.4 ms late against 3.0, 2.8 and 2.8, and routers 2.1, 1.3 and 1.5 against 1.9, 1.8 and 1.9. That many yields cost the host a tenth of a core, hence the clock.
+
+### Hosts that are too busy for one core
+
+My first version kept all timed work on the loop. With a quarter of `tenfold` on six nearly full cores, stores were then 102 and 208 ms late, against 53 and 34 with a thread
+of their own. Work that outlasts 0.25 ms now goes on beside the loop until it has caught up. On those full cores that gave 475 and 11 ms against 84, which shows only the noise.
+With one such host, it gave 2.7, 4.9 and 7.5 ms against 2.8, 3.7 and 7.9. The tables above are from before this change.

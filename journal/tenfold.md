@@ -154,3 +154,9 @@ Each is one run, and the same build varied by a third between hours. What is lef
 `BenchmarkLargestSplit` takes 28 to 41 ms in the tree for 16,384 pieces, and 4 to 8 ms for 512 pieces with keys of 16 KB. That is 2 µs a piece, of which searching
 is a third and copying an eighth. **Wrong guess:** that rewriting leaves of 32 KiB was the cost. Leaves of 4 KiB were no quicker. The tree alone cannot bring
 such an entry under 20 ms, and every later entry waits for it.
+
+## What is serial
+
+At 1.2 million heartbeats a second on a busy machine, the leader's applying goroutine took 410 ns a report: 170 before the lock and 240 in it. Others hold the tree meanwhile:
+the index for 90 ns a report, map watches for 85 and a snapshot for 57. At 2 million a second there are 500 ns for all that cannot overlap, so on a slow machine it falls behind with most
+cores idle. This is read from one profile, and was not cured: preparing the next entry on a second goroutine would take the 170 ns off that path.
