@@ -124,11 +124,14 @@ func dialLink(ctx context.Context, address string, config Config) *link {
 	return l
 }
 
-// send has a request go in the link's next message.
+// send has a request go in the link's next message. A store's round trip causes none, and its answer, which
+// comes at once, does not count as that message's.
 func (l *link) send(r *request, body []byte) {
 	l.mu.Lock()
 	message, err := l.conn.Queue(r.op, body, r)
-	r.message, l.queued = message, message
+	if r.op != wire.OpTrip {
+		r.message, l.queued = message, message
+	}
 	idle := l.awaited == 0
 	l.mu.Unlock()
 	if err != nil {

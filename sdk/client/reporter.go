@@ -21,8 +21,6 @@ const (
 	defaultMaxPending = 1 << 18
 	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full.
 	maxFrames = 8
-	// tripPeriod is how often the leader is told how long its answers take to come.
-	tripPeriod = 5 * time.Second
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.
 	farBehind = time.Second
@@ -73,18 +71,16 @@ type Reporter struct {
 	// releasing says that a goroutine is answering backlog.released.
 	releasing bool
 
-	// delivering also guards the sum and count of the round trips since toldAt.
+	// delivering also guards trips.
 	delivering sync.Mutex
-	trips      time.Duration
-	tripCount  int
-	toldAt     time.Time
+	trips      trips
 }
 
 // NewReporter returns a Reporter, which must be closed. With a negative setting it refuses every report.
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 	config.MaxDelay, config.MaxPending = min(cmp.Or(config.MaxDelay, hold), hold), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
-	r := &Reporter{config: config, client: c, stop: stop, toldAt: time.Now()}
+	r := &Reporter{config: config, client: c, stop: stop, trips: trips{pool: c.pool}}
 	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, window: math.MaxInt, handsBack: true})
 	r.timer = poll.Main.NewTimer(r.expire)
 	// A connection has one store's share of the leader, so a client's further Reporters get their own.
@@ -327,25 +323,10 @@ func (r *Reporter) deliver(f *frame, judge func(index int, a *Answer)) {
 	if len(answers) > 0 && r.config.OnAnswers != nil {
 		r.config.OnAnswers(answers)
 	}
-	r.noteTrip(f)
+	if f.call.answeredOn != nil && len(f.reports) < frameReports {
+		r.trips.note(f.call)
+	}
 	r.delivering.Unlock()
 	f.answers = answers
 	f.recycle()
 }
-
-// noteTrip tells the leader of the mean round trip of short messages, from which it knows whether gateways are needed.
-func (r *Reporter) noteTrip(f *frame) {
-	if f.call.answeredOn == nil || len(f.reports) >= frameReports {
-		return
-	}
-	now := time.Now()
-	r.trips, r.tripCount = r.trips+now.Sub(f.call.sentAt), r.tripCount+1
-	if now.Sub(r.toldAt) >= tripPeriod {
-		f.call.answeredOn.Send(wire.OpTrip, wire.AppendUints(nil, uint64(r.trips.Microseconds())/uint64(r.tripCount)), ignored{})
-		r.trips, r.tripCount, r.toldAt = 0, 0, now
-	}
-}
-
-type ignored struct{}
-
-func (ignored) Answered(*framed.Conn, []byte, error) {}

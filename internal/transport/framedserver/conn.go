@@ -194,8 +194,8 @@ func (c *Conn) Flush() {
 	}
 }
 
-// flushesPerGoroutine take about half a millisecond.
-const flushesPerGoroutine = 96
+// flushesPerGoroutine take about a third of a millisecond, which is several times what starting one costs.
+const flushesPerGoroutine = 40
 
 // FlushAll flushes each of to, on several goroutines if they are many. It does not keep the slice.
 func FlushAll(to []Replier) {

@@ -51,6 +51,9 @@ type State struct {
 	activeUntil, doubtUntil time.Time
 	// reader is the address that the last Step chose for reads.
 	reader string
+	// favourite is the gateway that comes before the others, if any, and candidate takes its place once it has answered.
+	favourite string
+	candidate Way
 }
 
 // path is a Way, and what is known of it.
@@ -136,6 +139,21 @@ func (s *State) Doubt(way Way, now time.Time) {
 		}
 	}
 	s.doubtUntil = now.Add(doubtFor)
+}
+
+// LeaveGateway says that this way's gateway is slow. Another is drawn, and gets the calls once it has answered.
+func (s *State) LeaveGateway(slow Way) {
+	replica := s.find(Way{Address: slow.Address})
+	if replica == nil || len(replica.status.GetGateways()) == 0 {
+		return
+	}
+	for _, p := range s.paths {
+		if p.Gateway != "" && p.Gateway != slow.Gateway {
+			p.close()
+		}
+	}
+	gateways := replica.status.GetGateways()
+	s.candidate = Way{slow.Address, gateways[s.random.IntN(len(gateways))]}
 }
 
 // Answered takes the outcome of an Ask. An error, which may also be that of the way's connection, closes the way.

@@ -146,10 +146,22 @@ func (s *State) choose(gateways bool, now time.Time) View {
 // chooseGateway returns the client's first choice among the replica's gateways that work, if any does,
 // and has the ones before it tried.
 func (s *State) chooseGateway(replica *path, now time.Time) string {
-	ranked := slices.SortedFunc(slices.Values(replica.status.GetGateways()), func(a, b string) int { return cmp.Compare(s.rank(a), s.rank(b)) })
-	for i, gateway := range ranked {
+	try := func(gateway string) *path {
 		p := s.add(Way{replica.Address, gateway})
 		p.ID, p.trial = replica.ID, true
+		return p
+	}
+	if s.candidate.Address == replica.Address {
+		if p := try(s.candidate.Gateway); p.open && p.pinged.IsZero() {
+			s.favourite, s.candidate = p.Gateway, Way{}
+		}
+	}
+	ranked := slices.SortedFunc(slices.Values(replica.status.GetGateways()), func(a, b string) int { return cmp.Compare(s.rank(a), s.rank(b)) })
+	if i := slices.Index(ranked, s.favourite); i > 0 {
+		ranked = slices.Insert(slices.Delete(ranked, i, i+1), 0, s.favourite)
+	}
+	for i, gateway := range ranked {
+		p := try(gateway)
 		switch {
 		case p.failure != nil:
 		// A ping goes all the way, so its silence is the gateway's only if the replica has answered its own.

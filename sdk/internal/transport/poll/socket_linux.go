@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,6 +17,9 @@ import (
 
 // turnBytes ends a lent socket's turn. If it has more, it gets another in the next sweep.
 const turnBytes = 32 << 10
+
+// callBytes is the most that one system call moves, since the runtime cannot interrupt it.
+const callBytes = 256 << 10
 
 // polled is what a Socket has once it has left Go's poller, which would wake a thread for each packet.
 type polled struct {
@@ -51,6 +55,9 @@ func (s *Socket) join(loop *Loop) error {
 	err = raw.Control(func(fd uintptr) { s.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
 	if err = cmp.Or(err, os.NewSyscallError("dup", dupErr)); err != nil {
 		return err
+	}
+	if cc := os.Getenv("X_CC"); cc != "" {
+		_ = unix.SetsockoptString(s.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, cc)
 	}
 	s.canRead, s.canWrite, s.returned = wake.NewSignal(), wake.NewSignal(), make(chan error, 1)
 	s.readable.Store(true)
@@ -109,9 +116,10 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if s.loop.Load() == nil || len(p) == 0 {
 		return s.TCPConn.Read(p)
 	}
+	p = p[:min(len(p), callBytes)]
 	for {
 		if (s.quota > 0 || !s.inTurn) && s.readable.Swap(false) {
-			n, err := s.use(unix.Read, p)
+			n, err := s.use(unix.SYS_RECVFROM, p)
 			// A short read has emptied the socket, so no second call is needed to learn that.
 			if err == nil && (n == len(p) || s.ending.Load()) || errors.Is(err, net.ErrClosed) {
 				s.readable.Store(true)
@@ -131,19 +139,23 @@ func (s *Socket) Read(p []byte) (int, error) {
 	}
 }
 
-func (s *Socket) use(call func(int, []byte) (int, error), p []byte) (int, error) {
+// use receives or sends. That never waits, so the scheduler need not hear of it, and it skips the checks that read and write make for files.
+func (s *Socket) use(call uintptr, p []byte) (int, error) {
 	s.open.RLock()
 	defer s.open.RUnlock()
 	if s.closed {
 		return 0, net.ErrClosed
 	}
-	n, err := call(s.fd, p)
-	return max(n, 0), err
+	n, _, errno := unix.RawSyscall6(call, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // writeSome writes what the kernel has room for.
 func (s *Socket) writeSome(p []byte) (int, error) {
-	n, err := s.use(unix.Write, p)
+	n, err := s.use(unix.SYS_SENDTO, p[:min(len(p), callBytes)])
 	if errors.Is(err, unix.EAGAIN) {
 		return 0, nil
 	}

@@ -43,11 +43,14 @@ const (
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
 	OpGateway              // where clients reach the gateway that sends it, and perhaps a space and more; a protobuf StatusResponse
-	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; empty
+	OpTrip                 // how many microseconds the sender's reports have lately taken to be answered; the same of the median store, or 0
 )
 
 // GatewayPeriod is how often a gateway sends OpGateway to each replica.
 const GatewayPeriod = 50 * time.Millisecond
+
+// TripPeriod is how often a store that reports sends OpTrip.
+const TripPeriod = 2 * time.Second
 
 const (
 	// HeaderBytes is the length of a frame before its body: the length of the body, the ID and the op.
