@@ -20,6 +20,8 @@ type call struct {
 	body []byte
 	// done is called once, and lent the answer. It is nil from then on.
 	done func(body []byte, err error)
+	// waitedFor says that its caller does nothing else meanwhile.
+	waitedFor bool
 
 	lane *lane
 	// number orders the lane's calls.
@@ -72,10 +74,10 @@ func (l *lane) start(ctx context.Context, op wire.Op, body []byte, done func([]b
 func (l *lane) do(ctx context.Context, op wire.Op, body []byte) ([]byte, error) {
 	var answer []byte
 	ended := make(chan error, 1)
-	l.start(ctx, op, body, func(body []byte, err error) {
+	l.add(&call{ctx: ctx, op: op, body: body, waitedFor: true, done: func(body []byte, err error) {
 		answer = bytes.Clone(body)
 		ended <- err
-	})
+	}})
 	select {
 	case err := <-ended:
 		return answer, err

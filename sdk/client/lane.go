@@ -25,6 +25,8 @@ const (
 	longestQueue = time.Second
 	// fullWeight of short reads make a message that would gain nothing from waiting for more.
 	fullWeight = wire.ReadWindow / 2
+	// A caller that waits for its answer is clocked by that already, so fewWaiters of those need not share messages.
+	fewWaiters = 16
 )
 
 var (
@@ -131,6 +133,9 @@ func (l *lane) add(c *call) {
 	default:
 		l.numbered++
 		c.number, l.queue, l.queuedWeight = l.numbered, append(l.queue, c), l.queuedWeight+c.weight()
+		if c.waitedFor && len(l.sent) < fewWaiters {
+			l.last = message{}
+		}
 		l.checkBy(now.Add(topology.StallAfter), now)
 		l.checkBy(c.deadline, now)
 		l.send(now)
