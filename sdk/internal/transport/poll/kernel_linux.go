@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,12 +49,14 @@ func (k *kernel) add(fd int) error {
 	return control(k.sockets, unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP|unix.EPOLLET)
 }
 
-// The calls below fail only for a descriptor that is not open.
+// The calls below fail only for a descriptor that is not open. None waits, and telling the scheduler of
+// them would wake its monitor, which then polls every 20 µs.
 
 func (k *kernel) remove(fd int) { _ = control(k.sockets, unix.EPOLL_CTL_DEL, fd, 0) }
 
 func (k *kernel) setAlarm(wait time.Duration) {
-	_ = unix.TimerfdSettime(k.timer, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(max(wait, 1), time.Hour)))}, nil)
+	alarm := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(max(wait, 1), time.Hour)))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(k.timer), 0, uintptr(unsafe.Pointer(&alarm)), 0, 0, 0)
 }
 
 // wait returns at the alarm or, if it listens, when a socket has news.
@@ -66,17 +69,23 @@ func (k *kernel) wait(listens bool) {
 }
 
 func (k *kernel) hasWoken(uintptr) bool {
-	n, _ := unix.EpollWait(k.outer, k.events[:2], 0)
-	for _, event := range k.events[:max(n, 0)] {
+	events := k.look(k.outer)
+	for _, event := range events {
 		k.listening = k.listening && int(event.Fd) != k.sockets
 	}
-	return n != 0
+	return len(events) > 0
+}
+
+func (k *kernel) look(set int) []unix.EpollEvent {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&k.events)), uintptr(len(k.events)), 0, 0, 0)
+	return k.events[:max(int(n), 0)]
 }
 
 // collect returns the sockets that have had news since the last call.
 func (k *kernel) collect() []unix.EpollEvent {
-	k.collected, _ = unix.EpollWait(k.sockets, k.events[:], 0)
-	return k.events[:max(k.collected, 0)]
+	events := k.look(k.sockets)
+	k.collected = len(events)
+	return events
 }
 
 // overflowed reports whether collect may have left some.
