@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -24,11 +22,10 @@ const (
 	// writes. Past half of it, stores that have over lightBytes there are refused.
 	linkBytes, lightBytes = 16 << 20, 64 << 10
 	requestBytes          = framedserver.WriteOverhead
+	// slowAnswer is how long requests wait for the answer to the link's last message. That may have held
+	// only the reports of a store that must wait its turn, which is no reason for others to.
+	slowAnswer = 8 * time.Millisecond
 )
-
-// slowAnswer is how long requests wait for the answer to the link's last message. That may have held
-// only the reports of a store that must wait its turn, which is no reason for others to.
-var slowAnswer = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("X_SLOW"), "8ms")); return d }()
 
 var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the gateway can carry them")
 

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -18,6 +16,8 @@ import (
 )
 
 const (
+	// hold is how long a heartbeat waits for others to share its message. See journal/sending.md.
+	hold              = 3 * time.Millisecond
 	defaultMaxPending = 1 << 18
 	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full.
 	maxFrames = 8
@@ -25,10 +25,6 @@ const (
 	// refuses nothing would otherwise be left with every report that it fell behind by.
 	farBehind = time.Second
 )
-
-// hold is how long a heartbeat waits for others to share its message. See journal/sending.md.
-var hold = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("X_HOLD"), "3ms")); return d }()
-var maxShort = func() int { d, _ := strconv.Atoi(cmp.Or(os.Getenv("X_SHORT"), "1")); return d }()
 
 // ReporterConfig sets up a Reporter.
 type ReporterConfig struct {
@@ -256,7 +252,7 @@ func (r *Reporter) nextFrame() *frame {
 		}
 	}()
 	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
-	if open := len(r.frames); open >= maxFrames || open >= maxShort && !r.backlog.fillsMessage() || open > 0 && r.lane.troubled.Load() {
+	if open := len(r.frames); open >= maxFrames || open > 0 && (!r.backlog.fillsMessage() || r.lane.troubled.Load()) {
 		return nil
 	}
 	reports := r.backlog.peek()

@@ -2,7 +2,6 @@ package client
 
 import (
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"quarry.example/quarry/internal/transport/framed"
@@ -39,7 +38,7 @@ type toldTrip struct {
 // is excess, so a gateway sheds stores in proportion, and they do not all go at once.
 func (t toldTrip) Answered(from *framed.Conn, body []byte, err error) {
 	d := wire.Decode(body)
-	if median := d.Uint(); os.Getenv("X_STAY") == "" && err == nil && median > 0 && from.Target.Gateway != "" && rand.N(t.micros+1) > median {
+	if median := d.Uint(); err == nil && median > 0 && from.Target.Gateway != "" && rand.N(t.micros+1) > median {
 		t.pool.step(func(time.Time) { t.pool.state.LeaveGateway(wayOf(from.Target)) })
 	}
 }

@@ -164,3 +164,25 @@ func TestAClientStaysWithAFollowerThatIsBehindOnlyNowAndThen(t *testing.T) {
 	w.run(lostAfter+StallAfter, nil)
 	require.NotEqual(t, home, w.orders.Reader.Direct.Address)
 }
+
+func TestASlowGatewayIsLeftOnlyForOneThatHasAnswered(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 24)
+	w.run(time.Second, nil)
+	used := map[string]bool{}
+	for round := range 40 {
+		before := w.orders.Leader.way()
+		w.LeaveGateway(before)
+		candidate := w.servers[w.candidate.Gateway]
+		if round%2 == 0 && w.candidate != before {
+			candidate.health = frozen
+			w.run(time.Second, func() { require.Equal(t, before, w.orders.Leader.way()) })
+			candidate.health = up
+		}
+		want := w.candidate
+		w.run(time.Second, func() { require.NotEmpty(t, w.orders.Leader.Gateway) })
+		require.Equal(t, want, w.orders.Leader.way())
+		require.LessOrEqual(t, len(w.orders.Open), 3+4, "ways that were left are closed")
+		used[want.Gateway] = true
+	}
+	require.Greater(t, len(used), 12)
+}

@@ -1,22 +1,19 @@
 package poll
 
 import (
-	"cmp"
 	"container/heap"
 	"errors"
 	"math"
-	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// cadence is the least time between two sweeps of a loop that has more than one thing to do in each.
-// It is added to a message's wait at most once at each end. See journal/event-loop.md.
-var cadence = func() time.Duration { d, _ := time.ParseDuration(cmp.Or(os.Getenv("X_CADENCE"), "500us")); return d }()
-
 const (
+	// cadence is the least time between two sweeps of a loop that has more than one thing to do in each.
+	// It is added to a message's wait at most once at each end. See journal/event-loop.md.
+	cadence = 500 * time.Microsecond
 	// A goroutine that spends from one to two reliefPeriods on one sweep is relieved by another, so
 	// a callback that waits holds up only its own socket.
 	reliefPeriod = 4 * time.Millisecond

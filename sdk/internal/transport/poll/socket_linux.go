@@ -56,9 +56,6 @@ func (s *Socket) join(loop *Loop) error {
 	if err = cmp.Or(err, os.NewSyscallError("dup", dupErr)); err != nil {
 		return err
 	}
-	if cc := os.Getenv("X_CC"); cc != "" {
-		_ = unix.SetsockoptString(s.fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, cc)
-	}
 	s.canRead, s.canWrite, s.returned = wake.NewSignal(), wake.NewSignal(), make(chan error, 1)
 	s.readable.Store(true)
 	s.loop.Store(loop)

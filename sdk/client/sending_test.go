@@ -1,0 +1,136 @@
+package client_test
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// heldRequest is a request that a replica answers only when the test says so.
+type heldRequest struct {
+	op      wire.Op
+	reports int
+	conn    net.Conn
+	id      uint32
+}
+
+func (r heldRequest) answer(t *testing.T) {
+	body := wire.AppendUints(nil, 7)
+	if r.op == wire.OpSize {
+		body = wire.AppendSize(nil, region.Size{})
+	}
+	_, err := r.conn.Write(wire.AppendFrame(nil, r.id, wire.OpDone, body))
+	require.NoError(t, err)
+}
+
+type heldRequests chan heldRequest
+
+func (held heldRequests) serve(conn net.Conn) {
+	defer conn.Close()
+	status, _ := proto.Marshal(&quarryv1.StatusResponse{Id: 1, Leader: 1, ClusterId: 1, Serving: true})
+	_, err := io.ReadFull(conn, make([]byte, len(wire.Protocol)))
+	for reader := wire.NewFrameReader(conn); err == nil; {
+		var frame wire.Frame
+		frame, err = reader.One()
+		var batch wire.ReportBatch
+		switch frame.Op {
+		case wire.OpStatus:
+			if len(frame.Body) == 0 {
+				_, _ = conn.Write(wire.AppendFrame(nil, frame.ID, wire.OpDone, status))
+			}
+		case wire.OpReport:
+			_ = batch.Decode(frame.Body) // The count would be wrong.
+			fallthrough
+		case wire.OpSize, wire.OpTimestamps:
+			held <- heldRequest{op: frame.Op, reports: len(batch.Reports), conn: conn, id: frame.ID}
+		default:
+		}
+	}
+}
+
+// requireNone allows a request that was wrongly sent some time to arrive, and less than would cause a ping.
+func (held heldRequests) requireNone(t *testing.T) {
+	time.Sleep(20 * time.Millisecond)
+	require.Empty(t, held)
+}
+
+func startHoldingReplica(t *testing.T) (heldRequests, *client.Client) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	held := make(heldRequests, 1000)
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go held.serve(conn)
+		}
+	}()
+	c, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}, Timeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return held, c
+}
+
+func TestReportsThatFallDueWhileAMessageIsUnansweredShareTheNextUnlessTheyFillOne(t *testing.T) {
+	held, c := startHoldingReplica(t)
+	reporter := c.NewReporter(client.ReporterConfig{})
+	var id uint64
+	report := func(count int) {
+		for range count {
+			id++
+			require.NoError(t, reporter.Heartbeat(&region.Report{Region: region.Region{
+				ID: id, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1},
+			}}, id))
+			reporter.Flush()
+		}
+	}
+	report(1)
+	first := <-held
+	require.Equal(t, 1, first.reports)
+	report(wire.WholeBatchReports + 5)
+	full := <-held
+	require.Equal(t, wire.WholeBatchReports, full.reports)
+	first.answer(t)
+	held.requireNone(t)
+	full.answer(t)
+	last := <-held
+	require.Equal(t, 5, last.reports)
+
+	stamped := make(chan region.Timestamp)
+	go func() {
+		timestamp, _ := c.Timestamp(t.Context())
+		stamped <- timestamp
+	}()
+	last.answer(t)
+	asked := <-held
+	require.Equal(t, wire.OpTimestamps, asked.op)
+	require.Equal(t, last.conn, asked.conn, "a store has one connection")
+	asked.answer(t)
+	require.EqualValues(t, 7, <-stamped)
+}
+
+func TestPipelinedReadsWaitForTheLastMessageAndCallersThatWaitDoNot(t *testing.T) {
+	held, c := startHoldingReplica(t)
+	outcomes := askSizes(t, c, 1)
+	(<-held).answer(t)
+	require.NoError(t, <-outcomes)
+
+	askSizes(t, c, 1)
+	first := <-held
+	askSizes(t, c, 10)
+	held.requireNone(t)
+	first.answer(t)
+	for range 10 {
+		<-held
+	}
+	go func() { _, _ = c.Size(t.Context(), region.Range{}) }()
+	require.Equal(t, wire.OpSize, (<-held).op)
+}
