@@ -42,7 +42,6 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	if err != nil {
 		return err
 	}
-	go server.Budget().Collect(ctx)
 	return cmd.serve(ctx, env, server, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
 		return admin.ListenReplica(ctx, config, server)
 	})

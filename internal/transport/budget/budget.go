@@ -42,8 +42,6 @@ type Budget struct {
 	work     func([]*Job) (blocked time.Duration)
 	requests *semaphore.Weighted
 	accepts  *rate.Limiter
-	// accepting is held to keep new connections waiting while there are too many.
-	accepting sync.RWMutex
 
 	mu    sync.Mutex
 	lanes [2]lane

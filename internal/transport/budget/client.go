@@ -69,8 +69,6 @@ func (b *Budget) Join(ctx context.Context) (_ context.Context, leave func()) {
 
 	if crowded {
 		_ = b.accepts.Wait(ctx) // It fails only if the connection is to be closed.
-		b.accepting.RLock()
-		defer b.accepting.RUnlock()
 	}
 	return context.WithValue(ctx, clientKey{}, c), func() {
 		disconnect()

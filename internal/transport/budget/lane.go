@@ -41,17 +41,9 @@ type lane struct {
 	virtualTime time.Duration
 	// light holds the clients with jobs that go first, and heavy the others.
 	light, heavy queues
-	// held keeps the heavy ones waiting.
-	held bool
 }
 
-// clients counts those that may have a turn.
-func (l *lane) clients() int {
-	if l.held {
-		return len(l.light)
-	}
-	return len(l.light) + len(l.heavy)
-}
+func (l *lane) clients() int { return len(l.light) + len(l.heavy) }
 
 func (l *lane) slots() int {
 	return min(max(int(math.Ceil(l.cores)), int(l.cores*l.workersPerCore)), mostWorkers)
@@ -151,7 +143,7 @@ func (r *round) take(l *lane, now time.Time) (weight int) {
 	for weight < turnWeight && l.clients() > 0 {
 		// Light clients' turns are the dearest for each answer, so they must not take all that the others would get.
 		from := &l.heavy
-		if len(l.heavy) == 0 || l.held || len(l.light) > 0 && weight < turnWeight/2 {
+		if len(l.heavy) == 0 || len(l.light) > 0 && weight < turnWeight/2 {
 			from = &l.light
 		}
 		q := heap.Pop(from).(*queue)
