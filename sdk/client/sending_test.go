@@ -81,7 +81,8 @@ func startHoldingReplica(t *testing.T) (heldRequests, *client.Client) {
 
 func TestReportsThatFallDueWhileAMessageIsUnansweredShareTheNextUnlessTheyFillOne(t *testing.T) {
 	held, c := startHoldingReplica(t)
-	reporter := c.NewReporter(client.ReporterConfig{})
+	answered := make(chan struct{}, 10)
+	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) { answered <- struct{}{} }})
 	var id uint64
 	report := func(count int) {
 		for range count {
@@ -92,6 +93,9 @@ func TestReportsThatFallDueWhileAMessageIsUnansweredShareTheNextUnlessTheyFillOn
 			reporter.Flush()
 		}
 	}
+	report(1)
+	(<-held).answer(t)
+	<-answered // Until then one message tests the way.
 	report(1)
 	first := <-held
 	require.Equal(t, 1, first.reports)
