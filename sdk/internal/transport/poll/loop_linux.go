@@ -20,8 +20,13 @@ const (
 	never        = time.Duration(math.MaxInt64)
 )
 
-// Main serves all that is in a hurry, and Background whatever must not delay that. Each starts when it is first used.
-var Main, Background = new(Loop), new(Loop)
+// The process's loops, each of which starts when it is first used.
+var (
+	// Main serves all that is in a hurry.
+	Main = new(Loop)
+	// Background serves whatever must not delay that.
+	Background = new(Loop)
+)
 
 var epoch = time.Now()
 

@@ -7,8 +7,13 @@ import "time"
 // Loop stands for Go's own poller and timers.
 type Loop struct{}
 
-// Main and Background are the process's loops.
-var Main, Background = new(Loop), new(Loop)
+// The process's loops, each of which starts when it is first used.
+var (
+	// Main serves all that is in a hurry.
+	Main = new(Loop)
+	// Background serves whatever must not delay that.
+	Background = new(Loop)
+)
 
 type polled struct{}
 
