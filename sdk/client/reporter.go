@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// hold is how long a heartbeat waits for others to share its message. See journal/sending.md.
-	hold              = 3 * time.Millisecond
+	// longestDelay is how long a heartbeat waits for others to share its message. See journal/sending.md.
+	longestDelay      = 3 * time.Millisecond
 	defaultMaxPending = 1 << 18
 	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full.
 	maxFrames = 8
@@ -30,7 +30,7 @@ const (
 type ReporterConfig struct {
 	// OnAnswers is called with each batch of answers, one call at a time. The slice is only lent.
 	OnAnswers func([]Answer)
-	// MaxDelay is how long a heartbeat is held for others to share its message, unless Flush is
+	// MaxDelay is how long a heartbeat waits for others to share its message, unless Flush is
 	// called. The default, and the most, is 3 ms.
 	MaxDelay time.Duration
 	// MaxPending is the most reports that may be unanswered. The default is 262,144.
@@ -74,7 +74,7 @@ type Reporter struct {
 
 // NewReporter returns a Reporter, which must be closed. With a negative setting it refuses every report.
 func (c *Client) NewReporter(config ReporterConfig) *Reporter {
-	config.MaxDelay, config.MaxPending = min(cmp.Or(config.MaxDelay, hold), hold), cmp.Or(config.MaxPending, defaultMaxPending)
+	config.MaxDelay, config.MaxPending = min(cmp.Or(config.MaxDelay, longestDelay), longestDelay), cmp.Or(config.MaxPending, defaultMaxPending)
 	life, stop := context.WithCancelCause(c.life)
 	r := &Reporter{config: config, client: c, stop: stop, trips: trips{pool: c.pool}}
 	r.lane = c.pool.newLane(life, laneKind{audience: leaderOnly, gateways: true, window: math.MaxInt, handsBack: true})
@@ -85,7 +85,7 @@ func (c *Client) NewReporter(config ReporterConfig) *Reporter {
 }
 
 // rideOnReports sends the allocations that are queued on conn in one message with the heartbeats that
-// are held. If a short message of those is unanswered, they leave when its answer comes.
+// wait. If a short message of those is unanswered, they leave when its answer comes.
 func (c *Client) rideOnReports(conn *framed.Conn) {
 	r := c.reporter.Load()
 	if r != nil {
