@@ -39,6 +39,19 @@ apart than the band is wide.
 
 The number of peers is, by default, what most regions have. Regions with an order are left out of that count, or a small cluster with everything on the move would settle on one more.
 
+### At 2 million regions
+
+Planning alone, on one core, takes 0.08 s for an even map, 0.72 s when 60 stores join 600, and 1.5 s when a zone is lost (`BenchmarkPlan`). The scan is the rest, and it gets only a follower's
+share for large reads. [placement.md](../docs/placement.md#measured) has the one whole run. Three that were cut short came before it, on the same 4 cores:
+
+| Run | Found | Change |
+|---|---|---|
+| The rated heartbeats | Checking a drain scanned the map in holds of 128 spans, took 5.6 s and then timed out | The size index answers it |
+| The same | The cores were full, and a plan took 41 s | The load was cut to a fifth |
+| A fifth | 700 moves a second, with only 535 orders pending. Moves planned in a row share their taker | The plan's moves are mixed: about 1,100 a second, though that run also had even stores and fewer hosts |
+
+Not tried: reading from both followers, and keeping the layout up to date from a map watch, which carries no sizes.
+
 ## The kit
 
 What every node would rewrite is the order of calls: register, take a timestamp, adopt; begin, stamp, save, commit; check the guard, save, announce. `storenode` has that. It

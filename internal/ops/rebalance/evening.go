@@ -75,7 +75,8 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 				giver = peer
 			}
 		}
-		if giver < 0 || r.bytes == 0 || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
+		// A region with a peer too many first drops that, or it would have two too many on the way.
+		if giver < 0 || r.bytes == 0 || int(r.count) > p.Peers || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
 			return true
 		}
 		others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
