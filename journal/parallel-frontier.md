@@ -79,3 +79,7 @@ subscribers. Under an open write that was minutes back. Waiting for the held imp
 idea, and fails when that import is itself in history or on the standby. Instead each change of such an import carries a *gate*, its
 starting timestamp, and only readers that have come that far see it. Any source is complete after its own start, so the union is in order for each reader.
 In `open-write` the newcomers' worst lag went from 1,179 ms to 196.
+
+That argument was wrong, and the independent check found it: one lost change and one out of order, in 25 runs of `TestTroubleElsewhere`. A reader
+that passes a gate *later* has already skipped some of that source's changes. So it could be given a key's second change before the first, or, if its keys
+moved to that source, never the first. Now a reader sees only the gates of its own imports and earlier ones, and goes back in the log when that gate rises.

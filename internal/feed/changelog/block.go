@@ -98,7 +98,7 @@ func (b *Block) ReadFrom(out *Batch, w Window, from Position) (reached Position,
 		c := b.change(i)
 		return cmp.Or(bytes.Compare(c.Key, from.Key), cmp.Compare(c.Timestamp, from.After)) > 0
 	})
-	next, done := b.read(out, w, first)
+	next, done := b.read(out, w, 0, first)
 	if next == first {
 		return from, done
 	}
@@ -107,7 +107,7 @@ func (b *Block) ReadFrom(out *Batch, w Window, from Position) (reached Position,
 }
 
 // read fills out with the changes in w, from index from on. It returns the index to go on from.
-func (b *Block) read(out *Batch, w Window, from int) (next int, done bool) {
+func (b *Block) read(out *Batch, w Window, gate region.Timestamp, from int) (next int, done bool) {
 	if b.newest <= w.After {
 		return from, true
 	}
@@ -121,7 +121,7 @@ func (b *Block) read(out *Batch, w Window, from int) (next int, done bool) {
 	}
 	for ; next < end; next++ {
 		c := b.change(next)
-		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && (next >= len(b.gates) || b.gates[next] <= w.After)
+		wanted := c.Timestamp > w.After && c.Timestamp <= w.Through && (next >= len(b.gates) || b.gates[next] <= gate)
 		if wanted && (out.Withhold == nil || !out.Withhold(c.Key)) && b.copyOut(out, next, next+1) == 0 {
 			break
 		}

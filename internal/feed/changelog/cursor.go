@@ -48,8 +48,17 @@ func (c *Cursor) place(after region.Timestamp) {
 	l.cursors.placed(next)
 }
 
-// Require has the cursor read nothing before it has come as far as base, which its changes are gated by.
-func (c *Cursor) Require(base region.Timestamp) { c.required = max(c.required, base) }
+// Require has the cursor read the changes that are gated by base or earlier, and nothing before it has come as far as base.
+// If that is news, the cursor goes back to after: it may have passed such changes, and they are not appended again.
+func (c *Cursor) Require(base, after region.Timestamp) {
+	if base <= c.required {
+		return
+	}
+	c.log.mu.RLock()
+	defer c.log.mu.RUnlock()
+	c.required = base
+	c.place(after)
+}
 
 // Close lets the log forget what only this cursor needed.
 func (c *Cursor) Close() {
@@ -90,7 +99,7 @@ func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 			break
 		}
 		var done bool
-		if c.index, done = block.read(out, Window{c.keys, after, Never}, c.index); !done {
+		if c.index, done = block.read(out, Window{c.keys, after, Never}, c.required, c.index); !done {
 			break
 		}
 		c.index = 0

@@ -91,7 +91,7 @@ func (l *Log) Close() {
 // AppendEncoded copies in a run of changes as package feedwire encodes them. It stops at a
 // malformed one, and returns how many it took.
 //
-// Only cursors that have come as far as gate are given them. So a source that starts at gate can overtake
+// Only cursors that Require gate, or a later one, are given them. So a source that starts at gate can overtake
 // one that began earlier, and the readers of that one still find each key's changes in order.
 func (l *Log) AppendEncoded(run []byte, gate region.Timestamp) (count int) {
 	l.appending.Lock()

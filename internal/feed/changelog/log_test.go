@@ -280,10 +280,11 @@ func TestEachRangeHasItsOwnBase(t *testing.T) {
 	require.EqualValues(t, 50, log.Base(right))
 }
 
-func TestAGatedChangeIsGivenOnlyToCursorsThatHaveComeAsFar(t *testing.T) {
+func TestAGatedChangeIsGivenOnlyToCursorsThatRequireIt(t *testing.T) {
 	for _, memory := range []int64{1 << 20, 1} {
 		log := New(t.TempDir(), 0, Limits{MemoryBytes: memory, DiskBytes: 1 << 20})
 		early, late := log.Open(region.Range{}, 1), log.Open(region.Range{}, 5)
+		late.Require(5, 5)
 		encoded := func(ts region.Timestamp) []byte {
 			return feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: ts})
 		}

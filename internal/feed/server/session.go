@@ -111,7 +111,7 @@ func (s *session) available() region.Timestamp { return s.span.resolved() }
 func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	available := s.available()
 	if s.query == nil {
-		s.cursor.Require(s.span.plan.Load().gate)
+		s.cursor.Require(s.span.plan.Load().gate, s.floor)
 		progress := s.cursor.Read(out, s.floor)
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
@@ -147,7 +147,7 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 	if s.query != nil {
 		return false
 	}
-	s.cursor.Require(s.span.plan.Load().gate)
+	s.cursor.Require(s.span.plan.Load().gate, s.floor)
 	through, skipped := sweep.Skip(s.cursor, s.floor)
 	s.floor = max(s.floor, min(available, through))
 	return skipped
