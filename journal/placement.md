@@ -58,4 +58,4 @@ What every node would rewrite is the order of calls: register, take a timestamp,
 leaves out moving data, which is the node's own business, and takeovers, which need the node's consensus.
 
 The suite sees a node from outside, and a mistake in the order of calls opens a window of microseconds. So the node passes each disk write through the suite, which stalls one in a hundred for two
-ticks, and fails some after they have happened. It restarts its feed server before it reads the history again, or that would come from the server's own log, and not from the stores.
+ticks, and fails some before or after they have happened. Failing the next call, whichever it was, let a planted write in doubt through, so the node now says which call it makes. It restarts its feed server before it reads the history again, or that would come from the server's own log, and not from the stores.

@@ -36,7 +36,7 @@ type record struct {
 type engine struct {
 	db *pebble.DB
 	// aroundWrite, if set, is called before and after each write. Tests use it to slow the disk and to fail it.
-	aroundWrite func() error
+	aroundWrite func(written bool) error
 
 	// open is held for reading by each read, since feed servers' may outlast the node.
 	open   sync.RWMutex
@@ -122,17 +122,17 @@ func (b *batch) clear(keys region.Range) {
 func (e *engine) write(fill func(*batch)) (err error) {
 	b := &batch{Batch: e.db.NewBatch()}
 	defer b.Close()
-	around := func() {
+	around := func(written bool) {
 		if err == nil && e.aroundWrite != nil {
-			err = e.aroundWrite()
+			err = e.aroundWrite(written)
 		}
 	}
 	fill(b)
 	err = b.err
-	if around(); err == nil {
+	if around(false); err == nil {
 		err = b.Commit(pebble.Sync)
 	}
-	around()
+	around(true)
 	return err
 }
 

@@ -13,6 +13,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -37,7 +38,7 @@ type settings struct {
 	// first makes the region that holds every key, if the map is empty.
 	first        bool
 	discardEvery time.Duration
-	aroundWrite  func() error
+	aroundWrite  func(written bool) error
 }
 
 func main() {
@@ -89,7 +90,7 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 	n.life, n.stop = context.WithCancelCause(ctx)
 	config := client.Config{Endpoints: strings.Split(s.endpoints, ",")}
 	if s.tls != "" {
-		if config.TLS, err = tlsfolder.Load(s.tls); err != nil {
+		if config.TLS, err = tlsfolder.Follow(ctx, s.tls, slog.Default()); err != nil {
 			return nil, err
 		}
 	}

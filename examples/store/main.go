@@ -12,6 +12,7 @@ import (
 	"errors"
 	"flag"
 	"log"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -45,7 +46,7 @@ type node struct {
 func run(ctx context.Context) (err error) {
 	config := client.Config{Endpoints: strings.Split(*endpoints, ",")}
 	if *tlsDir != "" {
-		if config.TLS, err = tlsfolder.Load(*tlsDir); err != nil {
+		if config.TLS, err = tlsfolder.Follow(ctx, *tlsDir, slog.Default()); err != nil {
 			return err
 		}
 	}

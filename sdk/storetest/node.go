@@ -35,8 +35,8 @@ type Setting struct {
 	Address string
 	// First says to make a region of every key, with this store as its only peer, unless the map has regions.
 	First bool
-	// Disk must be called before and after each durable write. It may be slow. If it fails, so has the write.
-	Disk func() error
+	// Disk must be called before each durable write, and with written after it. It may be slow. If it fails, so has the write.
+	Disk func(written bool) error
 }
 
 // Config says how to run the node under test.
@@ -90,20 +90,22 @@ type store struct {
 // process is one run of a store.
 type process struct {
 	Node
-	// failAt, unless it is 0, is the call of disk from which on that fails.
-	calls, failAt atomic.Int64
-	stop          sync.Once
+	// failing, once it is set, is the argument with which disk fails.
+	failing atomic.Pointer[bool]
+	stop    sync.Once
 }
 
 func (p *process) Stop() { p.stop.Do(p.Node.Stop) }
 
 // disk now and then outlasts a tick, which is when mistakes in the order of calls show.
-func (p *process) disk() error {
-	call := p.calls.Add(1)
-	if rand.IntN(100) == 0 {
+func (p *process) disk(written bool) error {
+	failing := p.failing.Load()
+	fails := failing != nil && *failing == written
+	// A disk that fails first hangs, so that every writer is caught by it.
+	if fails || rand.IntN(100) == 0 {
 		time.Sleep(2 * storefeed.TickInterval)
 	}
-	if at := p.failAt.Load(); at != 0 && call >= at {
+	if fails {
 		return errors.New("the suite has failed the disk")
 	}
 	return nil
@@ -177,21 +179,31 @@ func (s *suite) reshape() {
 	}
 }
 
-// crash fails the disk of one end of a move, before and after a write, and restarts it.
+// restart fails a store's disk, before or after it has written, and then starts the store again.
+func (s *suite) restart(victim *store, written bool) {
+	p := victim.process.Load()
+	p.failing.Store(&written)
+	// A node that goes on ticking meanwhile must not resolve past a write that may be on its disk.
+	time.Sleep(6 * storefeed.TickInterval)
+	p.Stop()
+	s.start(victim)
+	s.awaitStores()
+}
+
+// crash restarts a store that takes writes, and then each end of a move.
 func (s *suite) crash() {
-	for round := range int64(6) {
+	for _, written := range []bool{false, true} {
+		s.restart(s.stores[s.at(lastKey).Leader-1], written)
+		// What it finishes of its old writes has time to show.
+		time.Sleep(6 * storefeed.TickInterval)
+	}
+	for round := range 4 {
 		r := s.at(lastKey)
 		to := r.Leader%3 + 1
-		victim := s.stores[[]uint64{r.Leader, to}[round%3/2]-1]
+		victim := s.stores[[]uint64{r.Leader, to}[round/2]-1]
 		id := s.add(client.Order{Region: r, Steps: client.MoveSteps(&r, []uint64{to}, to)})
 		time.Sleep(rand.N(3 * storefeed.TickInterval))
-		p := victim.process.Load()
-		p.failAt.Store(p.calls.Load() + 1 + round%2)
-		// A node that goes on ticking meanwhile must not resolve past a write that may be on its disk.
-		time.Sleep(4 * storefeed.TickInterval)
-		p.Stop()
-		s.start(victim)
-		s.awaitStores()
+		s.restart(victim, round%2 == 1)
 		s.await(id)
 		// An order ends at a leader's restart if that may have passed the leadership on, so a handover may still be under way.
 		await(s.T, "the region is where the move was to take it", func() bool {

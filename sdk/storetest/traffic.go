@@ -76,7 +76,7 @@ func (t *traffic) write(ctx context.Context, key int, deleted bool) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.acknowledged = append(t.acknowledged, change)
-	case ctx.Err() == nil && p.failAt.Load() == 0 && !errors.Is(err, t.NotLeader):
+	case ctx.Err() == nil && p.failing.Load() == nil && !errors.Is(err, t.NotLeader):
 		t.Errorf("a write failed though nothing was wrong (obligations 1 and 3): %v", err)
 		t.stop()
 	}
