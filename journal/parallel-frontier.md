@@ -62,6 +62,31 @@ read at the replica, and queued behind the same server's map watch, which was bu
 **What the model found.** With lanes, one hot key could be read in three at once, each a third as fast as was needed. Two seeds
 of 4,000 failed to converge. A key that is costly to read now stays in one lane, and 12,000 seeds pass.
 
+## The cases
+
+The first three need 12 cores, and had 8, so these runs were void for the simulator's lateness. The last two ran on 32 cores that did nothing else, shortened to 42 and 45 s.
+Those were void too, and missed their limits for heartbeats.
+
+| Case | Limit | bf9db47 | Now |
+|---|---|---|---|
+| `takeover-beside-open-writes` | 4 s | 12.6 | 2.1, 2.0, 2.1 |
+| `move-beside-takeover` | 1 s | 8.7 | 0.49, 0.56, 0.38. Two missed `drain_s`, with 12 and 14 s against 10 |
+| `slow-takeover` | 4.5 s | 8.4 | **6.0, 5.7.** The simulated stores needed about 6 s for takeovers meant to take 3. `converge_s` was 0.43, from 3.0 |
+| `takeover` | 8 s | 9 to 12 | 6.3, 6.3, 6.2, where the last takeover is at 6. Lag was under 250 ms in the second after |
+| `stampede` | 8 s | | **8.8, 9.1, 8.1.** Its leader freezes in the takeover. The suspect is the reading of the retention point, of which one is made at a time |
+
+With 35% of the clients of `fanout` and `firehose`, side by side on 16 cores each, and all void:
+
+| Feed servers | bf9db47 | Now |
+|---|---|---|
+| `fanout`: cores; largest peak in MiB | 2.4, 2.4, 2.4; 517 to 527 | 2.4, 2.5; 473 to 487 |
+| `firehose` | 2.1, 1.9, 1.9; 809 to 878 | 2.1, 1.9, 2.0; 667 to 778 |
+
+**Twenty million regions on eight servers passed 1.5 GiB, and the run was stopped** after five minutes, with 7.8 million loaded. The stores
+own all their regions from the start, but shards are placed by those that the map has been told of, in key order. So the last shard had
+most of the keys, and its servers reached 1.9 GiB. Placing shards by the servers' own counts, or bounding the frontier, was not tried.
+`bench/feeds/mass-takeover.json` still misses its limits on 8 cores: delivery p99 is 1 to 2.2 s, where it was 6.2, against 0.25.
+
 ## Beside it
 
 - **Reconnecting.** A store's entry has the position at which it last changed, so a watch that lists every store again changes nothing.
@@ -77,7 +102,10 @@ of 4,000 failed to converge. A key that is costly to read now stays in one lane,
 A new import used to start where any overlapping one stood, or it could put a key's changes in the log out of order for that one's
 subscribers. Under an open write that was minutes back. Waiting for the held import to pass a mark in the holder's log was the first
 idea, and fails when that import is itself in history or on the standby. Instead each change of such an import carries a *gate*, its
-starting timestamp, and only readers that have come that far see it. Any source is complete after its own start, so the union is in order for each reader.
+starting timestamp, and only readers whose own imports have a gate as late see it. They start past it, and any source is complete
+after its own start, so the union is in order for each reader. At first a reader saw whatever its resolved timestamp had passed. That changes as it
+reads, so it could pass over one change of a key and be given the next, or lose one that the filter of repeats then dropped.
+`TestTroubleElsewhere` found both, in 2 runs of 25.
 In `open-write` the newcomers' worst lag went from 1,179 ms to 196.
 
 That argument was wrong, and the independent check found it: one lost change and one out of order, in 25 runs of `TestTroubleElsewhere`. A reader

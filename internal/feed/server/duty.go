@@ -206,10 +206,10 @@ func (s *source) noteImported(next []region.Range) {
 	}
 	for _, keys := range next {
 		s.spans.Scan(func(sp *span) bool {
-			plan := sp.plan.Load()
-			for _, p := range plan.parts {
-				if p.keys.Overlaps(keys) {
-					s.raiseImported(keymap.Clip(p.keys, keys), max(plan.resolved, p.Resolved()))
+			// What came by a gated import, in this plan or an earlier one, is not in the log for every reader.
+			for _, p := range sp.plan.Load().parts {
+				if p.keys.Overlaps(keys) && p.gate == 0 {
+					s.raiseImported(keymap.Clip(p.keys, keys), p.Resolved())
 				}
 			}
 			return true

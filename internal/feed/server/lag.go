@@ -16,10 +16,6 @@ const (
 
 // FeedStatus implements quarryv1.FeedServiceServer.
 func (s *Server) FeedStatus(context.Context, *quarryv1.FeedStatusRequest) (*quarryv1.FeedStatusResponse, error) {
-	return s.status(), nil
-}
-
-func (s *Server) status() *quarryv1.FeedStatusResponse {
 	usage := s.log.Usage()
 	status := &quarryv1.FeedStatusResponse{
 		Address: s.Address(), ClusterId: s.cluster.ClusterID(), Started: uint64(s.started),
@@ -27,17 +23,18 @@ func (s *Server) status() *quarryv1.FeedStatusResponse {
 		Subscribers: uint32(s.subscriberCount.Load()), SentBytes: s.sentBytes.Load(), HistoryReads: s.past.reads.Load(),
 	}
 	s.source.describe(status)
-	return status
+	return status, nil
 }
 
 // Lag implements quarryv1.FeedServiceServer.
-func (s *Server) Lag(_ context.Context, request *quarryv1.LagRequest) (*quarryv1.LagResponse, error) {
+func (s *Server) Lag(ctx context.Context, request *quarryv1.LagRequest) (*quarryv1.LagResponse, error) {
 	keys := wire.RangeFromProto(request.GetRange())
 	if err := keys.Validate(); err != nil {
 		return nil, refusal.Invalid.If(err)
 	}
 	limit := int(min(cmp.Or(request.GetLimit(), defaultLagLimit), maxLagLimit))
-	response := &quarryv1.LagResponse{Status: s.status(), Subscribers: s.slowest(keys, limit)}
+	status, _ := s.FeedStatus(ctx, nil) // It cannot fail.
+	response := &quarryv1.LagResponse{Status: status, Subscribers: s.slowest(keys, limit)}
 	// A stuck capture would not answer.
 	if response.GetStatus().GetGivingWay() {
 		return response, nil

@@ -90,8 +90,8 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedconn.Pool) *source {
 	s := &source{
 		address: config.Advertise, clusterID: config.Cluster.ClusterID, log: log, mesh: mesh, peers: peers, began: time.Now(),
-		duties: keymap.New(uncaptured, nil), spans: newSpans(), imports: map[[2]string]*importer{},
-		imported: keymap.New[region.Timestamp](0, nil), routing: newLayout(nil),
+		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
+		imported: keymap.New[region.Timestamp](0, nil), imports: map[[2]string]*importer{}, routing: newLayout(nil),
 	}
 	s.repeats.seed = maphash.MakeSeed()
 	s.view.Store(new(view))

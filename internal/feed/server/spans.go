@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/tidwall/btree"
-
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -50,10 +48,8 @@ func (sp *span) resolved() region.Timestamp {
 	return max(plan.resolved, least)
 }
 
-func newSpans() *btree.BTreeG[*span] {
-	return btree.NewBTreeGOptions(func(a, b *span) bool {
-		return cmp.Or(bytes.Compare(a.keys.Start, b.keys.Start), bytes.Compare(a.keys.End, b.keys.End)) < 0
-	}, btree.Options{NoLocks: true})
+func (sp *span) before(other *span) bool {
+	return cmp.Or(bytes.Compare(sp.keys.Start, other.keys.Start), bytes.Compare(sp.keys.End, other.keys.End)) < 0
 }
 
 // acquire has the log filled with keys, from about after if it is not yet. The caller must release the span.

@@ -198,18 +198,14 @@ func (s *Server) slowest(keys region.Range, limit int) []*quarryv1.Subscriber {
 func (s *subscriber) describe() *quarryv1.Subscriber {
 	sent := region.Timestamp(s.sentThrough.Load())
 	available, sightings := max(sent, s.available()), &s.server.source.sightings
-	allowed := sightings.overtaken(available)
+	allowed, state := sightings.overtaken(available), s.phase.Load()
+	if since := s.sender.blockedSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > longestRound {
+		state = &phaseStalled
+	}
 	return &quarryv1.Subscriber{
-		Label: s.label, Address: s.sender.address, Range: wire.RangeToProto(s.span.keys), State: s.state(),
+		Label: s.label, Address: s.sender.address, Range: wire.RangeToProto(s.span.keys), State: *state,
 		Resolved: uint64(sent), Available: uint64(available), UnreadMillis: sightings.overtaken(sent) - allowed,
 	}
-}
-
-func (s *subscriber) state() string {
-	if since := s.sender.blockedSince.Load(); since != 0 && time.Since(time.Unix(0, since)) > longestRound {
-		return phaseStalled
-	}
-	return *s.phase.Load()
 }
 
 // sender is a connection or a gRPC stream.
