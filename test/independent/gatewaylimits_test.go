@@ -18,6 +18,9 @@ import (
 	"quarry.example/quarry/server/internal/cli"
 )
 
+// A connection with connectionCredit bytes of reads unanswered is not read, and each counts as creditPerRead more.
+const connectionCredit, creditPerRead = 128 << 10, 192
+
 // TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants.
 func TestGatewayLimits(t *testing.T) {
 	t.Parallel()
@@ -31,6 +34,7 @@ func TestGatewayLimits(t *testing.T) {
 
 	assert.Equal(t, 16384, g.holds(r, lookup(1), 17000), "unanswered requests")
 	assert.Equal(t, 16<<20/len(lookup(16000)), g.holds(r, lookup(16000), 1100), "unanswered bytes")
+	g.requireCredit(r, lookup(16000))
 
 	// The Go client must send each of these where it will be answered.
 	c.awaitListing(c.members(), c.gateways, true)
@@ -67,20 +71,43 @@ func TestGatewayLimits(t *testing.T) {
 	}
 }
 
+func (g *gateway) sendOnOneConnection(ctx context.Context, r *replica, lookup []byte, count int, answers awaitedFrame) {
+	conn := framed.Dial(ctx, framed.Target{Address: r.address, ID: r.id, ClusterID: g.cluster.id, Gateway: g.Addr}, framed.Options{})
+	for range count {
+		conn.Send(wire.OpLookup, lookup, answers)
+	}
+}
+
+// requireCredit sends more than one connection's credit to a frozen replica. The rest must wait, and be answered too.
+func (g *gateway) requireCredit(r *replica, lookup []byte) {
+	const count = 100
+	c, credit := g.cluster, int64(connectionCredit/(len(lookup)+creditPerRead))
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	before, answers := g.forwarded(), make(awaitedFrame, count)
+	r.Pause()
+	g.sendOnOneConnection(ctx, r, lookup, count, answers)
+	c.await("a connection's credit is forwarded", func() bool { return g.forwarded()-before >= credit })
+	rest(ctx, 50*time.Millisecond)
+	assert.LessOrEqual(c.t, g.forwarded()-before, credit+1, "one connection's unanswered reads")
+	r.Resume()
+	c.await("each lookup is answered", func() bool { return len(answers) == count })
+	for range count {
+		require.NoError(c.t, (<-answers).err)
+	}
+}
+
 // holds sends a lookup many times to a frozen replica, and returns how many were not refused as too many.
 // Each of those must be answered when it thaws.
 func (g *gateway) holds(r *replica, lookup []byte, count int) int {
-	const perConnection = 100
+	perConnection := min(100, connectionCredit/(len(lookup)+creditPerRead))
 	c := g.cluster
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	before, answers := g.forwarded(), make(awaitedFrame, count)
 	r.Pause()
-	for range count / perConnection {
-		conn := framed.Dial(ctx, framed.Target{Address: r.address, ID: r.id, ClusterID: c.id, Gateway: g.Addr}, framed.Options{})
-		for range perConnection {
-			conn.Send(wire.OpLookup, lookup, answers)
-		}
+	for left := count; left > 0; left -= perConnection {
+		g.sendOnOneConnection(ctx, r, lookup, min(left, perConnection), answers)
 	}
 	c.await("each lookup is forwarded or refused", func() bool { return int(g.forwarded()-before)+len(answers) == count })
 	refused := len(answers)
