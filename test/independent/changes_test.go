@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -136,9 +137,23 @@ func (s feed) check(f findings, committed map[change]bool, end region.Timestamp)
 	}
 	for c := range committed {
 		if s.after < c.stamp && c.stamp <= resolved && s.keys.Contains([]byte(c.key)) && !seen[c] {
-			f.add("complete", "%s never got %+v", s.name, c)
+			f.add("complete", "%s never got %+v, between %d and %d; %s", s.name, c, s.after, resolved, s.passing(c.stamp))
 		}
 	}
+}
+
+// passing describes the step by which the feed was resolved past a timestamp.
+func (s feed) passing(stamp region.Timestamp) string {
+	from, changes := s.after, 0
+	for _, d := range s.deliveries {
+		if changes += len(d.changes); d.resolved >= stamp {
+			return fmt.Sprintf("it went from %d to %d with %d changes", from, d.resolved, changes)
+		}
+		if d.resolved > from {
+			from, changes = d.resolved, 0
+		}
+	}
+	return ""
 }
 
 // checkContents checks what came up to the first resolved timestamp, and returns the rest.

@@ -27,8 +27,9 @@ import (
 type replica struct {
 	*localcluster.Process
 	quarryv1.MapServiceClient
-	id    uint64
-	admin quarryv1.ClusterServiceClient
+	id     uint64
+	admin  quarryv1.ClusterServiceClient
+	stores quarryv1.StoreServiceClient
 	// address is the one that it has as a member. Where there are gateways, that is a proxy's.
 	address string
 }
@@ -126,7 +127,10 @@ func (c *cluster) spawnReplica() *replica {
 	})
 	c.network.setAddress(c.lastID, p.Addr)
 	conn := dial(c.t, p.Addr)
-	r := &replica{Process: p, MapServiceClient: quarryv1.NewMapServiceClient(conn), id: c.lastID, admin: quarryv1.NewClusterServiceClient(conn), address: p.Addr}
+	r := &replica{
+		Process: p, MapServiceClient: quarryv1.NewMapServiceClient(conn), id: c.lastID, address: p.Addr,
+		admin: quarryv1.NewClusterServiceClient(conn), stores: quarryv1.NewStoreServiceClient(conn),
+	}
 	if len(c.gateways) > 0 {
 		r.address = c.network.front(c.t, r.id, p.Addr)
 	}

@@ -30,12 +30,16 @@ type mapClients struct {
 	leader atomic.Pointer[replica]
 }
 
-// target is usually the last known leader, but any replica must be safe to write to.
 func (m *mapClients) target(rng *rand.Rand) *replica {
-	if leader := m.leader.Load(); leader != nil && rng.IntN(4) != 0 {
+	return usually(rng, m.leader.Load(), m.members())
+}
+
+// usually picks the last known leader, if any, but every replica must be safe to write to.
+func usually(rng *rand.Rand, leader *replica, members []*replica) *replica {
+	if leader != nil && rng.IntN(4) != 0 {
 		return leader
 	}
-	return oneOf(rng, m.members())
+	return oneOf(rng, members)
 }
 
 func cellRange(lane, from, to int) *quarryv1.KeyRange {

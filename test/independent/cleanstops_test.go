@@ -1,0 +1,131 @@
+package independent
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// TestCleanStops is TestMap with the faults of "Clean stops" in docs/operations.md. What that says goes on by
+// itself must do so. A copy of a disk that was stopped cleanly looks the same, and must undo no write.
+func TestCleanStops(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range clusterSizes() {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			t.Parallel()
+			m := &mapClients{cluster: startCluster(t, replicas, 0)}
+			record := m.record(append(slices.Clone(cleanStopFaults), replicaFault("isolate the leader"), replicaFault("transfer leadership")))
+			record.check().report(t)
+			requireMapCoverage(t, record)
+		})
+	}
+}
+
+var cleanStopFaults = []fault{
+	{"clean restarts beside a dead leader", true, func(c *cluster, m []*replica) { restartBesideDead(c, m[:spare(m)], m[spare(m):]) }},
+	{"clean restarts beside dead followers", false, func(c *cluster, m []*replica) { restartBesideDead(c, m[spare(m)+1:], m[:spare(m)+1]) }},
+	{"all stop cleanly, and one stays away", true, func(c *cluster, m []*replica) {
+		c.rng.Shuffle(len(m), func(i, j int) { m[i], m[j] = m[j], m[i] })
+		for _, r := range m {
+			r.Stop()
+		}
+		// Of three only the first to stop may stay away, and of five any.
+		away := 0
+		if len(m) == 5 {
+			away = c.rng.IntN(len(m))
+		}
+		c.start(slices.Delete(slices.Clone(m), away, away+1)...)
+		c.progress()
+		c.hold()
+		c.start(m...)
+	}},
+	{"sealed copies meet those who were cut off", true, func(c *cluster, m []*replica) {
+		sealedCopiesReturn(c, m, c.isolate(m[spare(m)+1:], m[:spare(m)+1]))
+	}},
+	{"sealed copies meet those who had stopped", true, func(c *cluster, m []*replica) {
+		for _, r := range m[spare(m)+1:] {
+			r.Stop()
+		}
+		sealedCopiesReturn(c, m, func() {})
+	}},
+	{"sealed copies meet those who had crashed", false, func(c *cluster, m []*replica) {
+		c.kill(m[spare(m)+1:]...)
+		sealedCopiesReturn(c, m, func() {})
+	}},
+	{"stops, crashes and sealed copies at random", false, stopsAtRandom},
+}
+
+// restartBesideDead requires service after each clean restart of one of a bare majority.
+func restartBesideDead(c *cluster, dead, living []*replica) {
+	c.kill(dead...)
+	for range 3 {
+		c.progress()
+		r := oneOf(c.rng, living)
+		r.Stop()
+		c.start(r)
+		c.awaitServing(r)
+	}
+	c.progress()
+	c.start(dead...)
+}
+
+func (c *cluster) awaitServing(r *replica) {
+	c.t.Helper()
+	c.await(r.Name+" serves after a clean restart", func() bool { return c.status(r).GetServing() })
+}
+
+// stopAndCopy keeps a copy of a replica's disk as a clean stop leaves it, for rollBack.
+func (c *cluster) stopAndCopy(r *replica) {
+	r.Stop()
+	require.NoError(c.t, os.RemoveAll(r.DataDir+".old"))
+	require.NoError(c.t, os.CopyFS(r.DataDir+".old", os.DirFS(r.DataDir)))
+}
+
+// sealedCopiesReturn has a bare majority restart cleanly and save writes, of which the rest, who are away, hear
+// nothing. All but one of it then go back to the disks of their stops, that one dies, and the rest return.
+func sealedCopiesReturn(c *cluster, m []*replica, mend func()) {
+	witness, copied := m[0], m[1:][:spare(m)]
+	for _, r := range copied {
+		c.progress()
+		c.stopAndCopy(r)
+		c.start(r)
+		c.awaitServing(r)
+	}
+	c.hold()
+	c.progress()
+	c.kill(witness)
+	c.rollBack(copied...)
+	mend()
+	c.start(m[1:]...)
+	rest(c.ctx, 2*time.Second)
+	c.start(witness)
+}
+
+// stopsAtRandom requires no service until all are back. Only one minority ever gets old disks.
+func stopsAtRandom(c *cluster, m []*replica) {
+	few, copied := c.anyMinority(m), map[*replica]bool{}
+	for range 8 * len(m) {
+		switch r, step := oneOf(c.rng, m), c.rng.IntN(8); {
+		case step < 3 && copied[r]:
+			c.rollBack(r)
+			c.start(r)
+			copied[r] = false
+		case step < 3 && slices.Contains(few, r):
+			c.stopAndCopy(r)
+			c.start(r)
+			copied[r] = true
+		case step < 4:
+			r.Stop()
+		case step == 4:
+			c.kill(r)
+		default:
+			c.start(r, oneOf(c.rng, m))
+		}
+		rest(c.ctx, time.Duration(c.rng.IntN(500))*time.Millisecond)
+	}
+	c.start(m...)
+}
