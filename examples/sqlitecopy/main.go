@@ -14,6 +14,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"log/slog"
 	"os"
 	"os/signal"
 	"strings"
@@ -53,7 +54,7 @@ func main() {
 func run(ctx context.Context) (err error) {
 	config := client.Config{Endpoints: strings.Split(*endpoints, ",")}
 	if *tlsDir != "" {
-		if config.TLS, err = tlsfolder.Load(*tlsDir); err != nil {
+		if config.TLS, err = tlsfolder.Follow(ctx, *tlsDir, slog.Default()); err != nil {
 			return err
 		}
 	}
