@@ -163,6 +163,8 @@ func (s *statusResult) write(w io.Writer) {
 			state = "unreachable: " + text(f.Trouble)
 		case f.Behind != nil:
 			state = f.Behind.String() + " behind"
+		case s.Stores == 0:
+			state = "waiting for the first store"
 		}
 		fmt.Fprintf(w, "%s\t%s\n", text(f.Address), state)
 	}

@@ -128,6 +128,8 @@ func (seen Observation) feedProblems(storesAreSilent bool) (problems []Problem) 
 			// No store answers for the keys, which has been said.
 		case feed.Lag.GetStatus().GetGivingWay():
 			problems = append(problems, FeedServers.problem("Feed server %s is stuck or cut off, and gives way to the others.", feed.Address))
+		case !known && len(seen.Stores) == 0:
+			// There is no store to hear from.
 		case !known:
 			problems = append(problems, FeedServers.problem("Feed server %s has not yet heard from every store.", feed.Address))
 		case lag > maxFeedLag:

@@ -76,6 +76,13 @@ func TestEachFailureIsNamedOnceAndBlamedOnItsCause(t *testing.T) {
 	}
 }
 
+func TestAFeedServerIsHealthyBeforeTheFirstStore(t *testing.T) {
+	seen := healthyCluster()
+	seen.Stores = nil
+	seen.Feeds[0].Lag.Status = &quarryv1.FeedStatusResponse{CapturedRanges: 1}
+	require.Empty(t, seen.Problems())
+}
+
 func TestASmallMapMayPauseBetweenHeartbeats(t *testing.T) {
 	require.Empty(t, storeProblems([]Store{leading(7, 10*time.Second)}, 1))
 	require.NotEmpty(t, storeProblems([]Store{leading(7, time.Minute)}, 1))
