@@ -55,3 +55,14 @@ func TestARefusedConnectionIsNotRetriedUnlessAsked(t *testing.T) {
 	require.Equal(t, exitFailure, code)
 	require.NotContains(t, output, "give --timeout")
 }
+
+func TestASimulationRefusesACertificateThatItsProcessesCannotShare(t *testing.T) {
+	t.Chdir(t.TempDir())
+	code, output := run(t, "certs", "admin", "admin")
+	require.Zero(t, code, output)
+	for workload, wanted := range map[string]string{"map": "--hosts 127.0.0.1", "rated": "Leave the subscribers out"} {
+		code, output = run(t, "sim", "run", workload, "--tls", "admin", "--endpoints", "127.0.0.1:1")
+		require.Equal(t, exitFailure, code)
+		require.Contains(t, output, wanted)
+	}
+}

@@ -115,7 +115,7 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 	if err := cmp.Or(err, cmd.check(env, cmd.Fleet)); err != nil {
 		return err
 	}
-	if err := cmd.checkReport(); err != nil {
+	if err := cmp.Or(cmd.checkCertificate(env, w), cmd.checkReport()); err != nil {
 		return err
 	}
 	// A report that cannot be written should be known before the run, and an earlier one must not
@@ -137,6 +137,22 @@ func (cmd *simRunCmd) Run(ctx context.Context, env *Env) error {
 		}
 		return fmt.Errorf("%q did not pass", w.Name)
 	})
+}
+
+// checkCertificate refuses a run whose processes would share a certificate that others turn away.
+func (cmd *simRunCmd) checkCertificate(env *Env, w *workload.Workload) error {
+	if env.TLS == nil || len(cmd.Endpoints) == 0 || cmd.Fleet != "" {
+		return nil
+	}
+	if len(w.Subscribers) > 0 {
+		return errors.New("subscribers: feed servers follow only stores with a store's certificate, and these would share the one in --tls. " +
+			"Leave the subscribers out, or run the stores with --fleet")
+	}
+	if env.TLS.Certificates[0].Leaf.VerifyHostname("127.0.0.1") != nil {
+		return errors.New(`the run's processes reach each other at 127.0.0.1, which the certificate in --tls does not name: ` +
+			`make one with "quarry certs admin FOLDER --hosts 127.0.0.1"`)
+	}
+	return nil
 }
 
 // checkReport refuses to replace any file but an earlier report.
