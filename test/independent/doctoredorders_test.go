@@ -44,7 +44,11 @@ func TestDoctoredOrderHistoriesAreCaught(t *testing.T) {
 		{"one ending", func(r *orderRecord) { r.listings[2].orders[0].Outcome = client.OrderOutdated }},
 		{"minority", func(r *orderRecord) { r.minorities = []minority{{1, 5, 25}} }},
 		{"guard", func(r *orderRecord) { r.requests[0].order.Region.Epoch.Version++ }},
-		{"guard", func(r *orderRecord) { r.deliveries[1].order.Region.Epoch.ConfVer++ }},
+		{"guard", func(r *orderRecord) { r.deliveries[1].order.Region.Epoch.ConfVer-- }},
+		{"guard", func(r *orderRecord) {
+			r.deliveries = append(r.deliveries, r.deliveries[1])
+			r.deliveries[2].order.Region.Epoch.Version++
+		}},
 		{"guard", func(r *orderRecord) { r.requests[0].refused = true }},
 		{"wrong store", func(r *orderRecord) { r.deliveries[0].store++ }},
 		{"serial", func(r *orderRecord) { r.deliveries[1].serial-- }},

@@ -109,9 +109,9 @@ func (r orderRecord) checkSurvival(f findings, ended map[uint64]client.Order) {
 	}
 }
 
-// checkDeliveries requires that each step goes to the region's leader, under the epoch that its order named or its last step left.
+// checkDeliveries requires that each step goes to the region's leader, at one epoch only, and the first at the one that was named.
 func (r orderRecord) checkDeliveries(f findings) {
-	asked, led, left, serials := map[string][]client.Order{}, map[string]uint64{}, map[orderStep]region.Epoch{}, map[[2]uint64]string{}
+	asked, led, epochs, serials := map[string][]client.Order{}, map[string]uint64{}, map[orderStep]region.Epoch{}, map[[2]uint64]string{}
 	guardOf := func(g region.Region) string { return fmt.Sprint(g.ID, g.Epoch, g.Term) }
 	for _, q := range r.requests {
 		if !q.refused {
@@ -119,20 +119,22 @@ func (r orderRecord) checkDeliveries(f findings) {
 		}
 	}
 	for _, e := range r.effects {
-		led[guardOf(e.after)], left[e.orderStep] = e.after.Leader, e.after.Epoch
+		led[guardOf(e.after)] = e.after.Leader
 	}
 	for _, d := range r.deliveries {
 		o := d.order
-		// An election can stand in for a transfer, and leaves the epoch alone.
-		last := o.Index - 1
-		for last >= 0 && o.Steps[last].Kind == client.TransferLeader {
-			last--
-		}
+		// Only orders change peers here. But a later step gets whatever version the region has when the map shows the one before.
+		changes := len(slices.DeleteFunc(slices.Clone(o.Steps[:o.Index]), func(s client.Step) bool { return s.Kind == client.TransferLeader }))
 		named := slices.ContainsFunc(asked[contentOf(o)], func(a client.Order) bool {
-			return (a.ID == 0 || a.ID == o.ID) && a.Other.Epoch == o.Other.Epoch && (last >= 0 || a.Region.Epoch == o.Region.Epoch)
+			first, given := a.Region.Epoch, o.Region.Epoch
+			return (a.ID == 0 || a.ID == o.ID) && a.Other.Epoch == o.Other.Epoch && first.ConfVer+uint64(changes) == given.ConfVer &&
+				(first.Version == given.Version || o.Index > 0 && o.Other.ID == 0 && first.Version < given.Version)
 		})
-		if !named || last >= 0 && left[orderStep{o.ID, last}] != o.Region.Epoch {
+		if !named {
 			f.add("guard", "store %d was given %+v, which nobody ordered at that epoch", d.store, o)
+		}
+		if at, known := epochs[orderStep{o.ID, o.Index}]; known && at != o.Region.Epoch {
+			f.add("guard", "store %d was given %+v, and that step had been given at %v", d.store, o, at)
 		}
 		if led[guardOf(o.Region)] != d.store {
 			f.add("wrong store", "store %d was given %+v", d.store, o)
@@ -141,7 +143,7 @@ func (r orderRecord) checkDeliveries(f findings) {
 		if earlier, known := serials[name]; known && d.serial != 0 && earlier != step {
 			f.add("serial", "order and serial %v stand for both %s and %s", name, earlier, step)
 		}
-		serials[name] = step
+		serials[name], epochs[orderStep{o.ID, o.Index}] = step, o.Region.Epoch
 	}
 }
 
