@@ -72,6 +72,9 @@ func TestAStartThatFailsKeepsTheSeal(t *testing.T) {
 		require.Contains(t, string(printed), "in use")
 	}
 	require.NoError(t, p.Start())
-	_, err := c.WaitUntil(func(replicas survey.Replicas) bool { member, _ := replicas.Member(2); return member.Status.GetServing() })
+	_, err := c.WaitUntil(func(replicas survey.Replicas) bool {
+		member, _ := replicas.Member(2)
+		return member.Status.GetServing()
+	})
 	require.NoError(t, err)
 }
