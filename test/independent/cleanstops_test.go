@@ -56,6 +56,7 @@ var cleanStopFaults = []fault{
 		c.kill(m[spare(m)+1:]...)
 		sealedCopiesReturn(c, m, func() {})
 	}},
+	{"sealed copies meet their witnesses", true, sealedCopiesMeetWitnesses},
 	{"stops, crashes and sealed copies at random", false, stopsAtRandom},
 }
 
@@ -88,21 +89,42 @@ func (c *cluster) stopAndCopy(r *replica) {
 // sealedCopiesReturn has a bare majority restart cleanly and save writes, of which the rest, who are away, hear
 // nothing. All but one of it then go back to the disks of their stops, that one dies, and the rest return.
 func sealedCopiesReturn(c *cluster, m []*replica, mend func()) {
-	witness, copied := m[0], m[1:][:spare(m)]
-	for _, r := range copied {
+	for _, r := range m[1:][:spare(m)] {
 		c.progress()
 		c.stopAndCopy(r)
 		c.start(r)
 		c.awaitServing(r)
 	}
+	forgetAllButOne(c, m, mend)
+}
+
+// sealedCopiesMeetWitnesses leaves only those who will miss the writes to witness the stops. They do see the restarts.
+func sealedCopiesMeetWitnesses(c *cluster, m []*replica) {
+	saving, behind := m[:spare(m)+1], m[spare(m)+1:]
+	for _, r := range saving[1:] {
+		c.cutOneWay([]*replica{r}, saving)
+		c.cutOneWay(saving, []*replica{r})
+		c.stopAndCopy(r)
+		c.network.heal()
+		c.start(r)
+		c.settle()
+	}
+	forgetAllButOne(c, m, c.isolate(behind, saving))
+}
+
+// forgetAllButOne has the first bare majority save writes. Its first then dies, and its others get their copies.
+func forgetAllButOne(c *cluster, m []*replica, mend func()) {
 	c.hold()
 	c.progress()
-	c.kill(witness)
-	c.rollBack(copied...)
+	c.kill(m[0])
+	c.rollBack(m[1:][:spare(m)]...)
 	mend()
+	// What the cut held back of the dead one's messages would bring the others up to date.
+	defer c.network.heal()
+	c.cutOneWay(m[:1], m[1:])
 	c.start(m[1:]...)
 	rest(c.ctx, 2*time.Second)
-	c.start(witness)
+	c.start(m[0])
 }
 
 // stopsAtRandom requires no service until all are back. Only one minority ever gets old disks.
