@@ -1,11 +1,22 @@
 package consensus
 
 import (
+	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+// move follows the leader as a client does, since each replica that starts moves the cluster to a new term.
+func (c cluster) move(t *testing.T, id uint64, address string) (err error) {
+	require.Eventually(t, func() bool {
+		err = c.leader().node.MoveMember(t.Context(), id, address)
+		return !errors.Is(err, ErrNotLeader)
+	}, time.Minute, time.Millisecond)
+	return err
+}
 
 func TestAReplicaMovesWithItsFolder(t *testing.T) {
 	var c cluster
@@ -26,11 +37,11 @@ func TestAReplicaMovesWithItsFolder(t *testing.T) {
 	require.NoError(t, os.CopyFS(moved.config.Dir, os.DirFS(old.config.Dir)))
 	moved.start()
 	old.start().read()
-	require.ErrorContains(t, c.leader().node.MoveMember(t.Context(), id, moved.address), "still runs")
+	require.ErrorContains(t, c.move(t, id, moved.address), "still runs")
 
 	require.NoError(t, old.stop())
 	for range 2 {
-		require.NoError(t, cluster{leader, other}.leader().node.MoveMember(t.Context(), id, moved.address))
+		require.NoError(t, cluster{leader, other}.move(t, id, moved.address))
 	}
 	require.Equal(t, total, moved.read())
 	// The address outlasts a restart, and the replica has its vote there.
