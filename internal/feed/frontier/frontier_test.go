@@ -85,9 +85,13 @@ func nextScan(s *Stream) (scan *Scan) {
 
 // attach answers a store's scans until it has no more.
 func (c *cluster) attach(s *Stream, owns []region.Range) {
-	for more := true; more; {
-		more = c.answer(s, nextScan(s), owns) && s.source.deferrals.Load() == 0
+	for wantsAny(s) {
+		c.answer(s, nextScan(s), owns)
 	}
+}
+
+func wantsAny(s *Stream) bool {
+	return len(s.offers) > 0 || slices.ContainsFunc(s.lanes[:], func(l lane) bool { return !l.wanted.isEmpty() })
 }
 
 func (c *cluster) pieces() (count int) {
@@ -193,19 +197,42 @@ func TestEachWatchIsTheMinimumOverItsOwnStores(t *testing.T) {
 		watched[c.Watch(c.regions(from, to))] = [2]int{from, to}
 		c.move(c.rng.IntN(len(c.leaders)), c.rng.IntN(len(c.stores)))
 	}
-	c.settle()
-	for w, regions := range watched {
-		want := never
-		for _, leader := range c.leaders[regions[0]:regions[1]] {
-			want = min(want, c.stores[leader].source.tick.get())
+	// A round admits only so many watches. Each is exact from the round that admits it, and promises nothing before.
+	requireExactAfterOneTick := func() {
+		c.tick()
+		for w, regions := range watched {
+			want := never
+			for _, leader := range c.leaders[regions[0]:regions[1]] {
+				want = min(want, c.stores[leader].source.tick.get())
+			}
+			if slices.Contains(c.toggled, w) {
+				want = 0
+			}
+			require.Equal(t, want, w.Resolved())
 		}
-		require.Equal(t, want, w.Resolved())
 	}
+	for len(c.toggled) > 0 {
+		requireExactAfterOneTick()
+		require.True(t, len(c.toggled) == 0 || c.spent >= admitPieces, "a watch waits only if its round is spent")
+	}
+	for range 2000 {
+		c.move(c.rng.IntN(len(c.leaders)), c.rng.IntN(len(c.stores)))
+	}
+	for from := 0; from < len(c.leaders); from += 500 {
+		watched[c.Watch(c.regions(from, from+100))] = [2]int{from, from + 100}
+	}
+	requireExactAfterOneTick()
+	require.Empty(t, c.toggled)
 }
 
 func TestDeposedStoresThatReturnDisturbNothing(t *testing.T) {
+	t.Run("few regions each", func(t *testing.T) { testDeposedStoresReturn(t, 30*fewDeferred/4, false) })
+	t.Run("too many to name", func(t *testing.T) { testDeposedStoresReturn(t, 30_000, true) })
+}
+
+func testDeposedStoresReturn(t *testing.T, regions int, surveyed bool) {
 	const deposed = 10
-	c := newCluster(t, 30, 30_000)
+	c := newCluster(t, 30, regions)
 	returning := c.stores[:deposed]
 	c.stores = c.stores[deposed:]
 	c.tick()
@@ -228,10 +255,21 @@ func TestDeposedStoresThatReturnDisturbNothing(t *testing.T) {
 		}
 		require.GreaterOrEqual(t, c.Advance(), c.now)
 	}
+	for _, s := range returning {
+		require.False(t, wantsAny(s), "nothing is asked of a store that has not ticked")
+		c.apply(s, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
+		// What was not named could not be struck off as it left. One scan finds that the store owns nothing.
+		scan := nextScan(s)
+		require.Equal(t, surveyed, scan != nil)
+		c.answer(s, scan, nil)
+		require.Zero(t, s.source.zones.Load())
+	}
+	require.GreaterOrEqual(t, c.Advance(), c.now)
 	require.LessOrEqual(t, len(*c.sources.all.Load()), sources+deposed/2)
 	require.LessOrEqual(t, c.pieces(), pieces)
 	for _, s := range slices.Concat(returning, c.stores) {
-		require.True(t, s.settled() || s.source.deferrals.Load() > fewDeferred)
+		require.True(t, s.settled())
+		require.Empty(t, s.source.deferred)
 	}
 }
 
@@ -245,8 +283,19 @@ func TestDeposedStoresLeaveNoListsForMovesToSearch(t *testing.T) {
 		c.attach(heir, c.owns[0])
 		require.LessOrEqual(t, len(deposed.source.deferred), fewDeferred)
 	}
+	// The first few stay named until it ticks, but nothing looks at them.
+	named := slices.Clone(deposed.source.deferred)
+	for _, keys := range c.owns[0] {
+		c.apply(deposed, storewire.Event{Kind: storewire.Leave, Keys: keys})
+	}
+	require.Equal(t, named, deposed.source.deferred, "the list was searched")
+	require.False(t, wantsAny(deposed))
 	c.apply(deposed, storewire.Event{Kind: storewire.Tick, Change: region.Change{Timestamp: c.now + 1000}})
-	require.NotNil(t, nextScan(deposed), "if it ticks again, it is asked what it owns")
+	require.Empty(t, deposed.source.deferred)
+	scan := nextScan(deposed)
+	require.NotNil(t, scan, "if it ticks again, it is asked what it owns")
+	c.answer(deposed, scan, nil)
+	require.True(t, deposed.settled())
 }
 
 func TestALiveChangeCostsNoLookupWhileItsStoreHasNothingToAttach(t *testing.T) {
