@@ -34,6 +34,26 @@ func TestBatchesDoNotQueueForAStreamThatIsInUse(t *testing.T) {
 	require.EqualValues(t, batches, l.stream.Cursor().Position)
 }
 
+func TestNoScanGoesAheadOfLiveEvents(t *testing.T) {
+	l := &link{path: new(path), mail: make(chan *storewire.Batch, mailBatches)}
+	var replayedAt []uint64
+	c := New(Config{Output: frontier.Output{Changes: func([]byte) { replayedAt = append(replayedAt, l.stream.Cursor().Position) }}})
+	c.Start(region.Range{}, 1)
+	l.stream = c.Follow(1, func(frontier.Lane) {})
+	require.NoError(t, l.stream.Apply(&storewire.Batch{Run: 1}))
+	history := feedwire.AppendChange(nil, &region.Change{Key: []byte("k"), Timestamp: 2})
+	l.stream.Answer(l.stream.NextScan(frontier.Backlog), &storewire.Answer{Cursor: l.stream.Cursor(), Covered: 1, Parts: []storewire.Part{{Changes: history}}})
+
+	// The answer was ready first, and its lane has the stream when the batches come.
+	l.mu.Lock()
+	defer l.unlock()
+	for position := range uint64(mailBatches) {
+		l.receive(&storewire.Batch{Run: 1, From: position, To: position + 1})
+	}
+	l.serve(frontier.Backlog)
+	require.Equal(t, []uint64{mailBatches}, replayedAt)
+}
+
 // oneReader delivers every store's batches in turn, as the link to a relay does.
 type oneReader struct {
 	Routes
