@@ -430,3 +430,82 @@ The checks of gateways were tried in the same way, with the short run except for
 
 A language model that wrote none of the service ran the whole check once on 5e26d07, unchanged, with seed 13004 and `-rounds 1`.
 It passed every test, through 223 faults.
+
+## With orders, clean stops and the parallel frontier
+
+Extended, run and reviewed by a language model that wrote none of the service. The labels below are its own. It wrote the new
+checks from the documents, with the Go client's code for orders in view, and read the replicas' only after the first failure.
+
+| New since bf9db47 | Covered by | Not covered |
+|---|---|---|
+| P13, orders | `TestOrders`, new: every fault of the replicas, and those of clean stops | Recreations; orders in a snapshot; whether *outdated* had a cause; a store's life; the planner |
+| P10, a clean restart beside a dead replica, and copies of sealed disks | `TestCleanStops`, new | A stop during a change of members; `member move`; `force-recover` |
+| The event loop and the rule for sending | Every test, for right answers and progress. `TestGatewayLimits`, for a connection's credit | When a message is sent; leaving a slow gateway |
+| P2 and whole splits, with readers inside an entry | The lanes and the field, unchanged | No run requires that a read fell inside an entry |
+| P7 to P9, with the frontier in zones | The feeds' tests, unchanged | Several zones: the map starts with 60 regions, and a zone takes 4,096 pieces |
+| One rule for fencing stores; starts after a restore; stores' allowances | Nothing here | All. The product's own tests cover them |
+
+P4, the sync in P1, and the latencies and memory in P9 and P11 are still not checked.
+
+### Runs
+
+All have `-rounds 1`, on 4 to 10 cores of a busy machine. Each new seed was chosen beforehand and run once. The repeats were made to find a cause, and then to test its cure.
+
+| Product | Seed | Run | Result |
+|---|---|---|---|
+| 5c058dc | 14001 | The whole check as it was | **`TestTroubleElsewhere` failed: finding 17. `TestGatewayLimits` failed: finding 18.** The rest passed |
+| 5c058dc | 14001 | `TestTroubleElsewhere`, 24 repeats | **One failed: finding 17** |
+| d0ccf13, with tracing | 14001 | The same, 30 repeats | **One failed: finding 17** |
+| c4549ea, with tracing | 14001 | The same, 42 repeats | passed |
+| cbf3476 | 14002 | `TestCleanStops`; `TestOrders` | passed; **failed through a mistake of the check: finding 19** |
+| 8e2c108 | 14001 | `TestTroubleElsewhere`, 90 repeats | passed |
+| bbf5b6d | 14003, 14004 | `TestCleanStops`, 40 faults; `TestOrders`, 124 faults and 6,859 orders | passed |
+| a8cfe0c | 14005 | The whole check, 305 faults | passed |
+| ad5c16a, the same product | 14006 | The whole check, 305 faults | passed |
+
+The short check passed on two cores in 87 s, and its new tests under `-race`.
+
+### Findings
+
+17. **A subscriber lost changes, or got a key's changes out of order (P7)**, in 3 of 55 runs. Each time it had a wide range and was held by a lost store while
+    shards moved. The trace shows the cause of one: a reader passed a change that another import had appended behind a gate. Its own keys moved to that
+    import 1.6 s later, it read history only as far as the gate, and went on in the log from beyond the change. Gates came with ad1afe2, so no release has this.
+    c4549ea fixes it. All 132 repeats since have passed. With no cure, all three failures would fall among the first 55 runs about once in 40 times. **The short check never showed it.**
+    A second path of that kind, when a server lets go of keys, was then found by its author's reading and fixed. f11c86c tests it.
+18. **A gateway no longer reads 100 long lookups from one connection**, so `TestGatewayLimits` waited in vain. The manual now gives that limit, 128 KiB.
+    **The test was changed**: it spreads the same lookups over more connections, keeps both counts, and also requires the new limit.
+19. **Two first drafts of the orders' check asked more than the manual promises**, and were corrected after they failed. Both show something that a user might not expect.
+    An order that is *cancelled* names its present step whether or not that happened. And a move goes on under the new version if its region splits just after a step,
+    where a split just before would have outdated it.
+20. **`RunStore` can decline a step that has happened**, by reading: after a restart, if the order is cancelled and the effect is not yet in the map. The order
+    is then *cancelled* where it would have been *done*. Nothing happens twice, and the check does not tell the two apart.
+
+| Changed in a copy of the product | Short check |
+|---|---|
+| An order survives any change of its region's epoch; one that was delivered is cancelled at once; one is added at a stale epoch | Each caught by `TestOrders` |
+| `believe-a-spent-seal` | **Missed twice**, and then caught by `TestCleanStops`. At first no sealed copy met a witness that had seen its later life. Then the healed cut delivered the dead leader's messages, which brought that witness up to date |
+
+### Tests that their authors changed
+
+Compared by reading, against bf9db47.
+
+| Test | As strict? |
+|---|---|
+| The rebalancer's `TestPlans` and `TestApplySkipsChangedRegionsAndStopsAtAFailure` | **Weaker.** The new planner's tests had no plan for a range, no cut at `--max-moves`, and no failure while applying. They allow 10% more bytes than the least, not 5% |
+| `TestDeposedStoresThatReturnDisturbNothing`, `TestDeposedStoresLeaveNoListsForMovesToSearch` | **Weaker**: a stream with many deferred ranges now passes, where none might be left |
+| `TestAnAttachCostsOtherKeysNoLookup` | **Weaker**: its successor has no attach under way |
+| `TestEachWatchIsTheMinimumOverItsOwnStores` | A little weaker: exact after several ticks, not one |
+| `TestBatchesNeitherQueueForTheFrontierNorWaitBehindScans` | **Weaker**: its successor has no scans |
+| The pacers'; `TestAReplicaKnowsTheSlowestPaceOfItsGateways`; the budget's rounds that wait for a lock | Gone with their designs. Nothing tested how the network's wait, which replaces the pace, is measured |
+| `TestEachRoleMayDoOnlyItsOwnWork`, `TestMovingToANewAuthorityShutsAHolderOut` | Rightly changed: HTTP answers 403 without a certificate, since probes need none. `renewal_test.go` requires that a dropped authority's holder is cut off |
+| The tests of fences; `TestNamedSubscribersAfterARestore`; the consensus simulation; formats and upgrades | Stricter |
+| `TestAnyInterleaving` | Yes. It has more kinds of step, so a seed gives another schedule |
+| The alerts' | Yes, at a scrape of a minute. The alert for gateways is now looked for after 6 minutes, not 2.5 |
+| The dashboard's health, `TestRebalanceEvensOutAndDrains`, the refusals of a move, the socket's order of writes | Moved, and as strict or stricter |
+| `TestAReplicaMovesWithItsFolder`, new since bf9db47, and changed after it failed once | Yes: it asks again only after `ErrNotLeader`, and requires the same outcomes |
+| `TestAGatedChangeIsGivenOnlyToCursorsThatRequireIt`, also new | Rightly changed with finding 17: it had held the wrong rule |
+| The command line's, the browser's, the other feed and gateway tests, the planted patches | Yes |
+
+Their authors then answered all but `TestAnAttachCostsOtherKeysNoLookup`, which is about speed. The frontier's tests again require that deposed stores
+settle, now after one more tick, and that each watch is exact in one round (b463348). `TestNoScanGoesAheadOfLiveEvents` is back (ad5c16a).
+Plans for a range, their limit and applying (2976a18), and the network's wait (a8cfe0c), have new tests, which this review did not read.
