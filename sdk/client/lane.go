@@ -78,7 +78,9 @@ type lane struct {
 	// waited for nothing but room in the window, while others were answered.
 	heardOn               *framed.Conn
 	heardAt, crowdedSince time.Time
-	own                   map[*link]*framed.Conn
+	// redials counts the lane's own connections that have failed since that answer.
+	own     map[*link]*framed.Conn
+	redials int
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
 	timer   *poll.Timer
 	checkAt time.Time
@@ -225,6 +227,9 @@ func (l *lane) connOn(to *link) *framed.Conn {
 		return to.Conn
 	}
 	if conn := l.own[to]; conn == nil || conn.Err() != nil {
+		if conn != nil {
+			l.redials++
+		}
 		if l.own == nil {
 			l.own = map[*link]*framed.Conn{}
 		}
@@ -302,7 +307,7 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 			l.failure = nil
 			l.troubled.Store(false)
 		}
-		l.heardOn, l.heardAt = from, now
+		l.heardOn, l.heardAt, l.redials = from, now, 0
 		done, c.done, c.answeredOn = c.done, nil, from
 	}
 	l.send(now)

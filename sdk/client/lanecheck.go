@@ -72,7 +72,7 @@ func (l *lane) checkStall(now time.Time) {
 		go conn.GiveUp()
 	default:
 		if l.apart {
-			conn.Ping(l.retry.DeadAfter(l.pool.config.Timeout))
+			conn.Ping(topology.DeadAfter(l.pool.config.Timeout, l.redials))
 		}
 		l.await(v)
 	}

@@ -73,7 +73,7 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 	defer cancel()
 	p.waiting()
 	p.answers.Store(false)
-	patience, deadAfter := retry.Patience(p.patience), retry.DeadAfter(c.config.Timeout)
+	patience := retry.Patience(p.patience)
 	go func() {
 		for next := patience; wake.Sleep(trying, next); {
 			next = patience
@@ -86,7 +86,7 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 			if better := c.pool.doubt(wayOf(replica)).choice(who); better.Err == nil && better.Direct.Address != replica.Address {
 				cancel()
 			}
-			c.grpc.ping(c.life, replica.Address, deadAfter)
+			c.grpc.ping(c.life, replica.Address, c.config.Timeout)
 			next = topology.StallAfter / 2
 		}
 	}()

@@ -34,6 +34,8 @@ type grpcConns struct {
 	mu     sync.Mutex
 	conns  map[string]*grpcConn
 	closed bool
+	// givenUp counts the connections in a row whose ping had no answer.
+	givenUp int
 }
 
 type grpcConn struct {
@@ -43,7 +45,7 @@ type grpcConn struct {
 
 // ping closes a replica's connection unless it answers a health check in time, so that the next call makes another.
 // It does not wait, and does nothing while one is unanswered.
-func (p *grpcConns) ping(life context.Context, address string, patience time.Duration) {
+func (p *grpcConns) ping(life context.Context, address string, timeout time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	conn := p.conns[address]
@@ -51,6 +53,7 @@ func (p *grpcConns) ping(life context.Context, address string, patience time.Dur
 		return
 	}
 	conn.pinging = true
+	patience := topology.DeadAfter(timeout, p.givenUp)
 	go func() {
 		ctx, cancel := context.WithTimeout(life, patience)
 		defer cancel()
@@ -58,11 +61,22 @@ func (p *grpcConns) ping(life context.Context, address string, patience time.Dur
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		conn.pinging = false
-		if status.Code(err) == codes.DeadlineExceeded {
+		switch status.Code(err) {
+		case codes.OK:
+			p.givenUp = 0
+		case codes.DeadlineExceeded:
+			p.givenUp++
 			delete(p.conns, address)
 			_ = conn.Close()
+		default:
 		}
 	}()
+}
+
+func (p *grpcConns) answered() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.givenUp = 0
 }
 
 func (p *grpcConns) close() {
@@ -110,6 +124,7 @@ func (c *Client) callAt(ctx context.Context, replica framed.Target, try rpc) err
 	if err := try(ctx, conn); err != nil {
 		return refusal.From(err)
 	}
+	c.grpc.answered()
 	return nil
 }
 

@@ -57,9 +57,11 @@ func TestACallOutlivesAConnectionThatCarriesNothing(t *testing.T) {
 			c, err := client.New(client.Config{Endpoints: []string{address}, OnlyEndpoints: true, Timeout: 10 * time.Second})
 			require.NoError(t, err)
 			defer c.Close()
-			require.NoError(t, call(c))
-			forget()
-			require.NoError(t, call(c))
+			for range 2 { // Giving up one connection must not lengthen the wait for the next.
+				require.NoError(t, call(c))
+				forget()
+				require.NoError(t, call(c))
+			}
 		})
 	}
 }

@@ -65,9 +65,6 @@ func (r *Retry) Moved(calls int) {
 	r.moves, r.unpaid = min(r.moves+1, mostDoublings/2), r.unpaid+calls*successesPerMove
 }
 
-// DeadAfter is the function of that name, for a connection that only this kind of call uses.
-func (r *Retry) DeadAfter(timeout time.Duration) time.Duration { return DeadAfter(timeout, r.failures) }
-
 // Succeeded takes a final answer, which may be a refusal.
 func (r *Retry) Succeeded() {
 	if r.failures /= 2; r.room > 0 {
