@@ -13,9 +13,9 @@ import (
 func TestTheNetworksWaitIsTheMedianTripLessTheTimeSpentHere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := new(Service)
-		period := func(here time.Duration, tripsMillis ...time.Duration) {
+		period := func(here time.Duration, tripsMillis ...int) {
 			for _, trip := range tripsMillis {
-				s.NoteTrip(trip * time.Millisecond)
+				s.NoteTrip(time.Duration(trip) * time.Millisecond)
 				s.latency.observe(here, 100)
 			}
 			time.Sleep(wire.TripPeriod)
