@@ -1,0 +1,30 @@
+# Admission: credit for each connection, and what `crowd` still needs
+
+## Credit in bytes
+
+A framed connection had a channel of reservations for writes, a semaphore for reads, and other numbers in a gateway. Each waited on the connection's goroutine, which
+[a loop](event-loop.md) cannot. It now has credit in bytes for reads and for writes, the same in a replica and a gateway, and is not read while it has used either up.
+The weight travels in the request's ticket, so an answer needs no table. Rounds no longer grow with their wait for the tree, and holds no longer with being overdue.
+
+**One way to admit was not reached.** The intake, the fair queue, slices, and the read budget's virtual time and prices are still there. The alternatives had already been
+measured or argued, and lost: a limit on calls at once [took heartbeats to 53 ms against 19](read-budget.md), and a window for each store [gives a flood more the faster the disk is](fair-writes.md).
+
+## `crowd` misses
+
+Its heartbeats were at 107 ms, and a replica at 1,751 MiB, in a void run of 15 s on 32 cores. On a smaller map the leader allocated about 140 MB a second, with no one
+source over a fifth, and collected every 2.3 s. Each collection took 105 to 180 ms, of which 350 to 515 ms of CPU were assists: every goroutine that allocates
+must first help, and gRPC makes one for each call.
+
+| Remedy | Result |
+|---|---|
+| Start collections early, and serve only light clients during each | Assists fell to between 20 and 90 ms. On ten cores heartbeats were 92 and 167 against 184. On 32 they were 118 against 107, and lookups 561 against 54, in 1,529 MiB. Not kept: `experiments/readbudget/hold-heavy.patch` |
+| A window of 32 KiB for heavy stores, in place of 256 | With only the floods, on ten busy cores: 34.8 and 27.4 against 29.1 and 17.8. Without floods, 9.8. Not kept |
+
+I had guessed that assists were the whole cause. But the median heartbeat is 19 ms in `crowd` while the median lookup is 7, and floods alone raise heartbeats and hardly lookups.
+That points at the log, which floods fill with 20 MB a second, and at the snapshots that follow. It was not confirmed.
+
+## Connections that carry nothing
+
+A connection was given up after 10 s of silence, which was also a call's timeout. It is now given up when a ping on it has had no answer for half of the timeout, on frames and on gRPC.
+A quarter would have redialled a frozen leader twice in 5 s from every client. The time doubles with each connection given up in a row, in case the server is only slow.
+My first version doubled it with any failure, so a new client could still time out. That showed only under the race detector on a full machine.
