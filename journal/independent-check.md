@@ -472,7 +472,7 @@ The short check passed on two cores in 87 s, and its new tests under `-race`.
     import 1.6 s later, it read history only as far as the gate, and went on in the log from beyond the change. Gates came with ad1afe2, so no release has this.
     c4549ea fixes it. All 132 repeats since have passed. With no cure, all three failures would fall among the first 55 runs about once in 40 times. **The short check never showed it.**
     A second path of that kind, when a server lets go of keys, was then found by its author's reading and fixed. f11c86c tests it.
-18. **A gateway no longer reads 100 long lookups from one connection**, so `TestGatewayLimits` waited in vain. The manual now gives that limit, 128 KiB.
+18. **A gateway no longer reads 100 long lookups from one connection**, so `TestGatewayLimits` waited in vain. The manual now gives that limit, 132 KiB.
     **The test was changed**: it spreads the same lookups over more connections, keeps both counts, and also requires the new limit.
 19. **Two first drafts of the orders' check asked more than the manual promises**, and were corrected after they failed. Both show something that a user might not expect.
     An order that is *cancelled* names its present step whether or not that happened. And a move goes on under the new version if its region splits just after a step,
@@ -509,3 +509,28 @@ Compared by reading, against bf9db47.
 Their authors then answered all but `TestAnAttachCostsOtherKeysNoLookup`, which is about speed. The frontier's tests again require that deposed stores
 settle, now after one more tick, and that each watch is exact in one round (b463348). `TestNoScanGoesAheadOfLiveEvents` is back (ad5c16a).
 Plans for a range, their limit and applying (2976a18), and the network's wait (a8cfe0c), have new tests, which this review did not read.
+
+## After the client's last change
+
+Run and reviewed by another language model that wrote none of the service. The labels are its own.
+
+**The whole check passed at fcffae5**: seed 14007, `-rounds 1`, 305 faults in 537 s, run once on 6 cores of a busy machine.
+
+| Changed | As strict? |
+|---|---|
+| `TestDeposedStoresThatReturnDisturbNothing` (b463348) | Stricter than just before. **A little weaker than at bf9db47**: stores settle after one more tick and, with many regions, one scan. It now also requires that nothing is asked of them sooner |
+| `TestDeposedStoresLeaveNoListsForMovesToSearch` (b463348) | The same: a bounded list may stay until the tick, where none might. Leaving must not alter it |
+| `TestEachWatchIsTheMinimumOverItsOwnStores` (b463348) | Each admitted watch is exact in every round, also after more moves. The first 2,000 may take several rounds to be admitted, where they had one |
+| `TestNoScanGoesAheadOfLiveEvents` (ad5c16a, which only adds it) | Yes, for one answer in the backlog's lane |
+| `TestGatewayLimits` | Yes: both counts stand, and a connection's credit is new. It and its README say 128 KiB, the manual and the code 132 KiB. Either holds 8 of its lookups, so it cannot tell them apart |
+| `TestACallOutlivesAConnectionThatCarriesNothing` (fcffae5) | Stricter: two dead connections, each within the same 10 s. **It also passes with the client of the commit before**, so it does not guard that fix |
+| The race step's two groups | The same tests, flags and limits, under less load. Failures like the next one become rarer without being cured |
+
+21. **`TestAWatchLeavesEveryFrozenFollower` failed once** at bbf5b6d, under `-race` at a load of 80 on 22 cores: 7.2 s at freeze 7, against 5 s.
+    It then passed 24 of 24 on a quieter machine. **The cause is not established**, and what follows is from reading alone.
+    - The watch, its patience and the ranking of replicas are as at bf9db47. The new wait for a ping is 10 s with this test's `Timeout` of a minute,
+      so the topology's is unchanged. The new gRPC ping does not block, and closes a connection only after 10 s of silence, which no freeze reached. Neither is a likely cause.
+    - As before, a watch that has moved once waits 1 s, and tries that get no response then wait 1, 2 and 4 s. It moves only if another replica ranks
+      better, which takes an answered ping. So starved processes can pass 5 s with either client.
+    - **One change could have added to it**: pings' answers now pass through one event loop for the whole process (cda67b9), which the parallel
+      tests' clients share, with `TestGoClient`'s flood. Old and new were not compared under that load.
