@@ -534,3 +534,12 @@ Run and reviewed by another language model that wrote none of the service. The l
       better, which takes an answered ping. So starved processes can pass 5 s with either client.
     - **One change could have added to it**: pings' answers now pass through one event loop for the whole process (cda67b9), which the parallel
       tests' clients share, with `TestGoClient`'s flood. Old and new were not compared under that load.
+
+## Two failures under the race detector
+
+At 8eb6113, with a load average of about 50 on 22 cores, two tests failed in the `race` step.
+
+- **`TestANewImportDoesNotStartWhereAnotherIsHeld`** waited a minute for a change, for the second time. The first guess, that it was merely slow, was wrong: the wait began 8 s into the test. Eight copies at once all passed. With the process paused for 1 to 7 s, six of eight failed, each because the feed server gave way (`stuckAfter`) and ended the stream with `UNAVAILABLE`. The test's gRPC reader dropped that error. It now fails at once and names it. That the unpaused failures had this cause is inferred. The test does not resume as a subscriber would, because the fake stores' `HistorySoFar` gives nothing, so it still fails on a machine that stalls for 750 ms.
+- **`TestFloodOfReportsDrainsUnderOneLeader`** lost no report, but its leader handed over because its write to the shared disk was slow, as it should.
+
+The step now runs these packages one at a time. That lightens the machine, and changes nothing in the servers.
