@@ -539,7 +539,9 @@ Run and reviewed by another language model that wrote none of the service. The l
 
 At 8eb6113, with a load average of about 50 on 22 cores, two tests failed in the `race` step.
 
-- **`TestANewImportDoesNotStartWhereAnotherIsHeld`** waited a minute for a change, for the second time. The first guess, that it was merely slow, was wrong: the wait began 8 s into the test. Eight copies at once all passed. With the process paused for 1 to 7 s, six of eight failed, each because the feed server gave way (`stuckAfter`) and ended the stream with `UNAVAILABLE`. The test's gRPC reader dropped that error. It now fails at once and names it. That the unpaused failures had this cause is inferred. The test does not resume as a subscriber would, because the fake stores' `HistorySoFar` gives nothing, so it still fails on a machine that stalls for 750 ms.
+- **`TestANewImportDoesNotStartWhereAnotherIsHeld`** waited a minute for a change, for the second time. The first guess, that it was merely slow, was wrong: the wait began 8 s into the test. Eight copies at once all passed. With the process paused for 1 to 7 s, six of eight failed, each because the feed server gave way (`stuckAfter`) and ended the stream with `UNAVAILABLE`. The test's gRPC reader dropped that error. It now fails at once and names it. The test does not resume as a subscriber would, because the fake stores' `HistorySoFar` gives nothing, so it still fails on a machine that stalls for 750 ms.
 - **`TestFloodOfReportsDrainsUnderOneLeader`** lost no report, but its leader handed over because its write to the shared disk was slow, as it should.
 
 The step now runs these packages one at a time. That lightens the machine, and changes nothing in the servers.
+
+The second guess, that other packages were to blame, was wrong too. On a quiet machine the first test failed again, and named this cause. It shared its process with 45 other parallel tests, and now runs before them. Which of the two conditions for giving way was met, a stuck beat or silent peers, was not established.
