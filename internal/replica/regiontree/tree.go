@@ -108,7 +108,8 @@ const (
 	Rules2
 	Rules3
 	Rules4
-	NewestRules = Rules4
+	Rules5
+	NewestRules = Rules5
 )
 
 // Upgrade turns on the rules of a cluster version, for good. A new tree follows Rules1. It counts as a change.

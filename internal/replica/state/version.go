@@ -18,8 +18,9 @@ const (
 	Version2 Version = 2
 	Version3 Version = 3
 	Version4 Version = 4
+	Version5 Version = 5
 	// Newest is the last version that this binary knows.
-	Newest = Version4
+	Newest = Version5
 )
 
 func (v Version) check() error {
