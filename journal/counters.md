@@ -17,7 +17,7 @@ and a floor is a function of the clock that rises at least twice as fast.
 | | Rate | Usual floor |
 |---|---|---|
 | IDs | 2²⁰ a millisecond, after a burst of 2⁴¹ | 2²¹ for each millisecond since 2020 |
-| Timestamps | Free up to 1 s ahead of the clock; beyond, 2¹² a millisecond after a burst of 2²⁴ | The clock plus 10 s |
+| Timestamps | Free up to 1 s ahead of the clock; beyond, 2¹² a millisecond after a burst of 2²⁴ | The clock plus 70 s: [a store's slack](bugs/LE14.md) is 60 of them |
 | Log positions | None is enforced: an entry a microsecond is out of reach | Microseconds since 2020 |
 
 A restored cluster starts with empty buckets, and so stays under the floor of the next restore,
@@ -53,7 +53,7 @@ In a profile of `BenchmarkContended`, looking for unallocated IDs among the repo
 - **A thousandth of the ID rate.** IDs would stay under 2⁵³ after a restore, which suits JSON readers,
   but the largest documented call would be refused for 87 minutes after one, and not 5 s.
 - **Raising the counter to each reported ID.** One report of 2⁶⁴−1 would use up every ID. The state
-  keeps the reported IDs above the counter as at most 4,096 ranges, and steps over them on arrival.
+  keeps the reported IDs above the counter as ranges, [none of them joined](bugs/MA2.md), and steps over them on arrival.
 
 ## Wrong guesses
 

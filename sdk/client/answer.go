@@ -19,7 +19,8 @@ type Answer struct {
 	Position, Replica uint64
 	// Retried says that an earlier try had no answer, and may have been saved before Position.
 	Retried bool
-	// Held is what the map holds instead of an Outdated report.
+	// Held is what the map holds instead of an Outdated report. It is nil if the answers to the
+	// reports before it in one message came to over 1 MiB: look the region up.
 	Held *region.Span
 	// Err is set for an Outdated report (ErrOutdated) and an Invalid one (ErrInvalid, ErrDenied
 	// or ErrWrongCluster).
@@ -29,8 +30,10 @@ type Answer struct {
 func (a *Answer) except(e *wire.Exception) {
 	switch a.Verdict = e.Verdict; e.Verdict {
 	case region.Outdated:
-		a.Held = new(e.Held.CloneSpan())
-		a.Err = outdatedError{a.Held}
+		held := new(e.Held.CloneSpan())
+		if a.Err = (outdatedError{held}); !e.Abridged() {
+			a.Held = held
+		}
 	case region.Invalid:
 		a.Err = e.Err()
 	default:

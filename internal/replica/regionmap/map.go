@@ -116,6 +116,11 @@ func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 	w.tree.Pieces(pieces, verdicts)
 }
 
+// Amend returns the verdict to answer with, now that later reports of this entry have been applied.
+func (w *Writer) Amend(r *region.Report, verdict region.Verdict) region.Verdict {
+	return w.tree.Amend(r, verdict)
+}
+
 // Explain gives the grounds of a verdict passed during this entry: for an Outdated report a copy
 // of what the map holds against it, and for an Invalid one the cause.
 func (w *Writer) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {

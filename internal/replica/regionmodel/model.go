@@ -53,6 +53,12 @@ func (m *Model) ByID(id uint64) (region.Span, bool) {
 // Apply judges and applies a message, and returns a verdict for each of its reports.
 func (m *Model) Apply(message Message, nowMillis int64) (verdicts []region.Verdict) {
 	before := Model{spans: slices.Clone(m.spans)}
+	if message.Pieces && slices.ContainsFunc(message.Reports, func(r region.Report) bool {
+		alone := Model{spans: before.spans, newest: map[uint64]region.Report{r.ID: m.newest[r.ID]}, reset: m.reset}
+		return alone.Apply(Message{Reports: []region.Report{r}}, nowMillis)[0] == region.Invalid
+	}) {
+		return slices.Repeat([]region.Verdict{region.Invalid}, len(message.Reports))
+	}
 	for _, r := range message.Reports {
 		sizes := m
 		if message.Pieces {
@@ -95,9 +101,10 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			switch {
 			case r.Leader != held.Leader:
 				return region.Invalid
+			case r.Counter == 0:
 			case r.Bytes == held.Bytes && r.Keys == held.Keys:
 				return region.Saved
-			case r.Counter != 0:
+			default:
 				return region.Invalid
 			}
 		}

@@ -114,22 +114,6 @@ func (t *Tree) warmKeys(reports []region.Report, slots []Hint) {
 	t.order.Warm(leaves, reshaping)
 }
 
-// Pieces judges and applies the regions that result from one split or merge, and fills in their
-// verdicts. Each piece stands by itself, since one may already have split again.
-func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
-	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
-		// A piece may evict the region whose size a later piece is to keep.
-		pieces = slices.Clone(pieces)
-		for i := range pieces {
-			if piece := &pieces[i]; piece.Unmeasured {
-				held := t.records.At(t.slotOf(piece.ID))
-				piece.Bytes, piece.Keys, piece.Unmeasured = held.bytes, held.keys, false
-			}
-		}
-	}
-	t.Heartbeats(pieces, verdicts)
-}
-
 func (t *Tree) apply(r *region.Report, own uint32) region.Verdict {
 	ruling := t.judge(r, own)
 	switch {

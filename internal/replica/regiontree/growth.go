@@ -66,9 +66,13 @@ func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 		g.bytes += bit(!below && !above) * stretchPrice
 		g.freedBytes += bit(below && above) * stretchPrice
 	}
-	if g.bytes > 0 && t.accounts.at(r.Leader, t.now)+g.bytes > t.limits.allowance {
+	return t.checkAllowance(r.Leader, g.bytes)
+}
+
+func (t *Tree) checkAllowance(store, bytes uint64) error {
+	if bytes > 0 && !t.admitted && t.accounts.at(store, t.now)+bytes > t.limits.allowance {
 		return fmt.Errorf("store %d has used up its allowance for growing the map: it has made too many regions or gaps, "+
-			"or left too many IDs unused between those that it reports", r.Leader)
+			"or left too many IDs unused between those that it reports", store)
 	}
 	return nil
 }

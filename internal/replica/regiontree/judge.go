@@ -75,6 +75,9 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
 			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
+	case order == 0 && r.Counter == 0 && t.rules >= Rules5 && t.repeats(r, held):
+		// This is all that an idle region sends if its store has no counter.
+		return ruling{verdict: region.Saved, effect: inPlace}
 	case order == 0 && (t.rules == Rules1 || t.repeats(r, held)):
 		return ruling{verdict: region.Saved}
 	case order == 0 && r.Leader != t.leaderOf(held):
@@ -174,7 +177,7 @@ func nameOf(r *region.Report) reportName {
 // Explain gives the grounds of a verdict passed in the current entry: for an Outdated report a
 // copy of the span that the map holds against it, and for an Invalid one the cause. If only the
 // tombstone of a departed ID stands against a report, the span is a gap over the report's range whose
-// floor is the version that the ID must exceed.
+// floor is the version that the ID must exceed. A short report has no range, so it must have passed Amend.
 func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Span, cause error) {
 	if verdict == region.Invalid {
 		return held, t.invalid[nameOf(r)]
@@ -190,4 +193,13 @@ func (t *Tree) Explain(r *region.Report, verdict region.Verdict) (held region.Sp
 		held.Range, held.Epoch.Version = r.Range.Clone(), t.tombstones.lastVersion(r.ID)
 	}
 	return held, nil
+}
+
+// Amend returns the verdict to answer with, once later reports of the entry have been applied. If one of those took
+// the region of a short report that was Outdated, only its keys can tell what holds them now.
+func (t *Tree) Amend(r *region.Report, verdict region.Verdict) region.Verdict {
+	if verdict == region.Outdated && r.Short && t.slotOf(r.ID) == 0 {
+		return region.SendInFull
+	}
+	return verdict
 }

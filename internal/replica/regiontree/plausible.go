@@ -48,10 +48,15 @@ func (t *Tree) checkGrowth(r *region.Report, held *record) error {
 	if confVer := r.Epoch.ConfVer; held.id != 0 && confVer > held.confVer && confVer-held.confVer > region.MaxEpochJump {
 		return fmt.Errorf("conf_ver %d is too far ahead: region %d is at conf_ver %d", confVer, r.ID, held.confVer)
 	}
-	if r.Unmeasured || !isLarge(r.Bytes, r.Keys) || r.Bytes <= held.bytes && r.Keys <= held.keys {
+	return t.checkLoad(r, held, load{})
+}
+
+// checkLoad refuses to let a large region grow on a store that leads too much, with more added.
+func (t *Tree) checkLoad(r *region.Report, held *record, more load) error {
+	if t.admitted || r.Unmeasured || !isLarge(r.Bytes, r.Keys) || r.Bytes <= held.bytes && r.Keys <= held.keys {
 		return nil
 	}
-	if load := t.largeLoads[r.Leader].plus(t.sweeper.lingering[r.Leader]); max(load.bytes, load.keys) > maxLargeLoad {
+	if load := t.largeLoads[r.Leader].plus(t.sweeper.lingering[r.Leader]).plus(more); max(load.bytes, load.keys) > maxLargeLoad {
 		return fmt.Errorf("store %d already leads %d bytes and %d keys in large regions, past the limit of %d",
 			r.Leader, load.bytes, load.keys, uint64(maxLargeLoad))
 	}

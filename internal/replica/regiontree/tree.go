@@ -54,6 +54,9 @@ type Tree struct {
 	// lastMark is at least the mark of every record, while no snapshotter is attached.
 	lastMark snapshotMark
 
+	// admitted says that the reports are pieces which have met the stores' limits together.
+	admitted bool
+
 	// Working space for judging.
 	cursor  keytree.Cursor
 	overlap overlap

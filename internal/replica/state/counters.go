@@ -106,8 +106,8 @@ func checkRoom(last, count uint64) error {
 func saveCounters(t *tables) []byte {
 	ids, timestamps := t.idBucket, t.timestampBucket
 	buf := wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.skippedTerm)
-	for _, r := range t.reported {
-		buf = wire.AppendUints(buf, r.first, r.last)
+	if t.version < Version5 {
+		buf = t.reported.appendTo(buf)
 	}
 	return buf
 }
@@ -116,7 +116,5 @@ func loadCounters(t *tables, d *wire.Decoder) {
 	t.idBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
 	t.timestampBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
 	t.skippedTerm = d.Uint()
-	for d.More() && d.Err() == nil {
-		t.reported = append(t.reported, idRange{d.Uint(), d.Uint()})
-	}
+	loadReportedIDs(t, d)
 }

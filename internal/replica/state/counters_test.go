@@ -99,7 +99,7 @@ func TestEveryRestoreStartsAboveEveryEarlierLife(t *testing.T) {
 			lost := l.Issued()
 			l = refounded(t, backups[rng.IntN(len(backups))], Floors{}, l.now+10)
 			requireAbove(t, l, lost)
-			require.Less(t, l.lastTimestamp.Time().UnixMilli()-l.now, int64(11_000))
+			require.Less(t, l.lastTimestamp.Time().UnixMilli()-l.now, (floorLead + time.Second).Milliseconds())
 		}
 	}
 }
@@ -114,7 +114,8 @@ func TestRestoringTwiceWhenTheCountersAreAhead(t *testing.T) {
 			return Floors{}
 		},
 		"the floor is among reported IDs": func(l *log) Floors {
-			l.reported = reportedIDs{{1 << 50, 1 << 60}, {1<<60 + 5, 1 << 61}}
+			l.reported.firsts.Set(1<<60, 1<<50)
+			l.reported.firsts.Set(1<<61, 1<<60+5)
 			return Floors{}
 		},
 		"the last leader's clock was fast": func(l *log) Floors {
@@ -173,7 +174,7 @@ func TestAStoreRaisesTheCountersButNotOutOfReach(t *testing.T) {
 			Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestRegionId: used.ID, HighestTimestamp: uint64(used.Timestamp),
 		})
 	}
-	used := l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(59*time.Minute))
+	used := l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(59*time.Minute-maxSlack))
 	require.NoError(t, register(used))
 	requireAbove(t, l, used)
 
@@ -219,21 +220,22 @@ func TestScatteredReportedIDsStayCoveredAndLeaveRoom(t *testing.T) {
 		var ids []uint64
 		for i := range uint64(count) {
 			ids = append(ids, next(i))
-			set.add(ids[i])
+			set.addOrJoin(ids[i])
 		}
-		require.LessOrEqual(t, len(set), maxReportedRanges, name)
+		require.LessOrEqual(t, set.firsts.Len(), maxReportedRanges, name)
 		slices.Sort(ids)
+		lasts, firsts := set.firsts.KeyValues()
 		for _, id := range ids {
-			for set[0].last < id {
-				require.Greater(t, set[1].first-set[0].last, uint64(1), name)
-				set = set[1:]
+			for lasts[0] < id {
+				require.Greater(t, firsts[1]-lasts[0], uint64(1), name)
+				lasts, firsts = lasts[1:], firsts[1:]
 			}
-			require.LessOrEqual(t, set[0].first, id, name)
+			require.LessOrEqual(t, firsts[0], id, name)
 		}
 
-		set = nil
+		set = reportedIDs{}
 		for _, id := range ids {
-			set.add(id)
+			set.addOrJoin(id)
 		}
 		for last, call := uint64(0), 0; call < 1000; call++ {
 			last = set.skip(last, region.MaxIDs)

@@ -81,7 +81,7 @@ func (t *feedTable) sweepByClock(now int64) {
 // tick is sweepByClock in uptime. A renewal can come just before a tick, so that one does not count.
 func (t *feedTable) tick(s step, newest region.Timestamp) {
 	t.swept = s.now
-	for address := range t.servers {
+	for _, address := range slices.Sorted(maps.Keys(t.servers)) {
 		if t.uptime-t.serversRenewed[address] >= feedServerLife {
 			t.noteMissing(s.version, t.servers[address])
 			delete(t.servers, address)
@@ -226,7 +226,7 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	t := &m.feeds
-	answer := &quarryv1.GetRetentionResponse{Point: uint64(t.retention), WindowMillis: t.window, MaxWaitMillis: t.shards.maxWait}
+	answer := &quarryv1.GetRetentionResponse{Point: uint64(t.retention), WindowMillis: t.window, MaxWaitMillis: t.shards.maxWait, RestoredFrom: m.ancestors}
 	if t.restoredAt > t.retention {
 		answer.RestoredAt = uint64(t.restoredAt)
 	}

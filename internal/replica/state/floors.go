@@ -12,6 +12,9 @@ import (
 const (
 	// ClockMargin is how far a lost leader's clock is assumed to have been ahead of the one given.
 	ClockMargin = 10 * time.Second
+	// floorLead is how far ahead of the clock the usual time floor is. A store's bound can have moved the lost
+	// cluster's timestamps ahead by its slack.
+	floorLead = ClockMargin + maxSlack
 	// EpochMillis is the start of 2020. A clock before it is wrong.
 	EpochMillis = 1_577_836_800_000
 	// Floors rise this many times as fast as the counters may, so that each cluster founded on them
@@ -44,11 +47,11 @@ func (m *Machine) LastClock() time.Time {
 func (m *Machine) SafeFloors(least Floors, now time.Time) Floors {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.safeFloors(least, now.UnixMilli())
+	return m.safeFloors(least, floorLead, now.UnixMilli())
 }
 
-func (c *counters) safeFloors(least Floors, now int64) Floors {
-	return Floors{c.reported.leave(c.idFloor(least.ID, now)), c.timestampFloor(least.Timestamp, now)}
+func (c *counters) safeFloors(least Floors, lead time.Duration, now int64) Floors {
+	return Floors{c.reported.leave(c.idFloor(least.ID, now)), c.timestampFloor(least.Timestamp, lead, now)}
 }
 
 func (c *counters) idFloor(least uint64, now int64) uint64 {
@@ -64,8 +67,8 @@ func (c *counters) idFloor(least uint64, now int64) uint64 {
 	return max(usual, add(reach, idRate.floorRise(now-c.idBucket.clockOr(EpochMillis, now))))
 }
 
-func (c *counters) timestampFloor(least region.Timestamp, now int64) region.Timestamp {
-	usual := timestampAt(now + ClockMargin.Milliseconds())
+func (c *counters) timestampFloor(least region.Timestamp, lead time.Duration, now int64) region.Timestamp {
+	usual := timestampAt(now + lead.Milliseconds())
 	reach := add(uint64(c.lastTimestamp), timestampRate.burst-c.timestampBucket.used)
 	since := c.timestampBucket.clockOr(anchorFor(c.lastTimestamp, now), now)
 	floor := add(reach, timestampRate.floorRise(now-since))
@@ -123,7 +126,7 @@ func (c *counters) pass(used Floors) {
 func (m *Machine) skipAhead(s step, payload []byte) error {
 	d := wire.Decode(payload)
 	if term := d.Uint(); term > m.skippedTerm {
-		m.raise(m.safeFloors(Floors{}, s.now), s.now)
+		m.raise(m.safeFloors(Floors{}, ClockMargin, s.now), s.now)
 		m.skippedTerm = term
 		if s.version >= Version3 {
 			m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0

@@ -56,6 +56,8 @@ type tables struct {
 	stores storeTable
 	feeds  feedTable
 	orders orderTable
+	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
+	ancestors []uint64
 }
 
 // Result is the outcome of one command.

@@ -17,6 +17,8 @@ type command struct {
 	first, end int
 	// breaks is its part of Machine.breaks.
 	breaks []runBreak
+	// idsLeft says that some IDs above the counter are to be noted if their reports are saved.
+	idsLeft bool
 }
 
 // prepare reads an entry's commands into m.commands and its reports into m.batch, and does all

@@ -2,26 +2,46 @@ package state
 
 import (
 	"slices"
-	"sort"
 
+	"github.com/tidwall/btree"
+
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 )
 
-// maxReportedRanges bounds reportedIDs. Past it, the nearer half of the ranges are joined.
+// maxReportedRanges is how many ranges any report can make. Past it, only a report that is saved adds one, which its
+// store's allowance pays for. Before version 5, the nearer half of the ranges were joined instead.
 const maxReportedRanges = 4096
 
 // reportedIDs covers every ID above the counter that stores have reported without being given it,
-// as sorted ranges that do not touch. The counter steps over them when it gets there, so an absurd
+// as ranges that do not touch. The counter steps over them when it gets there, so an absurd
 // ID costs one ID and not all below it.
-type reportedIDs []idRange
+type reportedIDs struct {
+	// firsts has each range's first ID under its last.
+	firsts btree.Map[uint64, uint64]
+}
 
-type idRange struct{ first, last uint64 }
-
-// noteReportedIDs takes no account of verdicts: a store that names an ID is using it.
-func (m *Machine) noteReportedIDs(reports []region.Report) {
+// noteReportedIDs takes no account of verdicts while there is room: a store that names an ID is using it.
+// It reports whether any are left for noteSavedIDs.
+func (m *Machine) noteReportedIDs(version Version, reports []region.Report) (left bool) {
 	for i := range reports {
-		if r := &reports[i]; r.ID > m.lastID && !r.Short {
+		switch r := &reports[i]; {
+		case r.ID <= m.lastID || r.Short:
+		case version < Version5:
+			m.reported.addOrJoin(r.ID)
+		case m.reported.firsts.Len() < maxReportedRanges:
+			m.reported.add(r.ID)
+		default:
+			left = true
+		}
+	}
+	return left
+}
+
+func (m *Machine) noteSavedIDs(reports []region.Report, verdicts []region.Verdict) {
+	for i := range reports {
+		if r := &reports[i]; r.ID > m.lastID && !r.Short && verdicts[i] == region.Saved {
 			m.reported.add(r.ID)
 		}
 	}
@@ -36,86 +56,119 @@ func (m *Machine) noteIDsInMap() {
 		}
 		r.Scan(region.Range{}, func(span *region.Span) bool {
 			if span.ID > m.lastID {
-				m.reported.add(span.ID)
+				m.reported.addOrJoin(span.ID)
 			}
 			return true
 		})
 		for _, id := range r.DepartedAbove(m.lastID) {
-			m.reported.add(id)
+			m.reported.addOrJoin(id)
 		}
 	})
 }
 
+// from visits in order the ranges that end at id or after, until visit returns false.
+func (s *reportedIDs) from(id uint64, visit func(first, last uint64) bool) {
+	s.firsts.Ascend(id, func(last, first uint64) bool { return visit(first, last) })
+}
+
 // add takes an ID above 0.
 func (s *reportedIDs) add(id uint64) {
-	ranges := *s
-	i := sort.Search(len(ranges), func(i int) bool { return ranges[i].last >= id-1 })
-	switch {
-	case i == len(ranges) || id < ranges[i].first-1:
-		ranges = slices.Insert(ranges, i, idRange{id, id})
-	case i+1 < len(ranges) && id == ranges[i+1].first-1:
-		ranges[i].last = ranges[i+1].last
-		ranges = slices.Delete(ranges, i+1, i+2)
-	default:
-		ranges[i] = idRange{min(ranges[i].first, id), max(ranges[i].last, id)}
-	}
-	*s = ranges
-	if len(ranges) > maxReportedRanges {
-		*s = ranges.joinNearest()
+	from, to, covered := id, id, false
+	s.from(id-1, func(first, last uint64) bool {
+		if first-1 <= id {
+			from, to, covered = min(from, first), max(to, last), first <= id && id <= last
+		}
+		return last < id
+	})
+	if !covered {
+		s.firsts.Delete(id - 1)
+		s.firsts.Set(to, from)
 	}
 }
 
-// joinNearest closes the narrower half of the gaps.
-func (s reportedIDs) joinNearest() reportedIDs {
-	gaps := make([]uint64, len(s)-1)
+// addOrJoin is add before version 5, which closes the narrower half of the gaps when there are too many.
+func (s *reportedIDs) addOrJoin(id uint64) {
+	if s.add(id); s.firsts.Len() <= maxReportedRanges {
+		return
+	}
+	lasts, firsts := s.firsts.KeyValues()
+	gaps := make([]uint64, len(lasts)-1)
 	for i := range gaps {
-		gaps[i] = s[i+1].first - s[i].last
+		gaps[i] = firsts[i+1] - lasts[i]
 	}
-	slices.Sort(gaps)
-	half := len(gaps) / 2
-	median := gaps[half]
+	sorted, half := slices.Sorted(slices.Values(gaps)), len(gaps)/2
+	median := sorted[half]
 	// Of the gaps as wide as the median, only some may close, or evenly spread IDs would leave none.
-	ties := half - slices.Index(gaps, median)
-	joined := s[:1]
-	for _, next := range s[1:] {
-		previous := &joined[len(joined)-1]
-		switch gap := next.first - previous.last; {
-		case gap < median:
-			previous.last = next.last
-		case gap == median && ties > 0:
-			previous.last, ties = next.last, ties-1
-		default:
-			joined = append(joined, next)
+	ties := half - slices.Index(sorted, median)
+	for i, gap := range gaps {
+		if gap == median && ties > 0 {
+			ties--
+		} else if gap >= median {
+			continue
 		}
+		first, _ := s.firsts.Delete(lasts[i])
+		s.firsts.Set(lasts[i+1], first)
 	}
-	return joined
 }
 
-// skip returns the lowest ID from last on that is followed by count unreported ones.
-func (s reportedIDs) skip(last, count uint64) uint64 {
-	for _, r := range s {
-		if r.first > last && r.first-last > count {
-			break
+// skip returns the lowest ID from after on that is followed by count unreported ones.
+func (s *reportedIDs) skip(after, count uint64) uint64 {
+	s.from(after, func(first, last uint64) bool {
+		fits := first > after && first-after > count
+		if !fits {
+			after = last
 		}
-		last = max(last, r.last)
-	}
-	return last
+		return !fits
+	})
+	return after
 }
 
 // leave moves a floor that lies within a range past it, by as many unreported IDs as it was into
 // the range. Skipping alone would take two different floors to the same ID.
-func (s reportedIDs) leave(floor uint64) uint64 {
-	i := sort.Search(len(s), func(i int) bool { return s[i].last >= floor })
-	if i == len(s) || floor < s[i].first {
-		return floor
-	}
-	rest := floor - s[i].first
-	for ; i+1 < len(s) && rest >= s[i+1].first-s[i].last; i++ {
-		rest -= s[i+1].first - s[i].last - 1
-	}
-	return add(s[i].last, rest)
+func (s *reportedIDs) leave(floor uint64) uint64 {
+	end, rest, within := floor, uint64(0), false
+	s.from(floor, func(first, last uint64) bool {
+		switch {
+		case !within && first <= floor:
+			within, rest = true, floor-first
+		case within && rest >= first-end:
+			rest -= first - end - 1
+		default:
+			return false
+		}
+		end = last
+		return true
+	})
+	return add(end, rest)
 }
 
+// forgetUpTo drops ranges that the counter has passed, but no more than one entry has time for.
 func (s *reportedIDs) forgetUpTo(id uint64) {
-	*s = (*s)[sort.Search(len(*s), func(i int) bool { return (*s)[i].last > id }):]
+	for range maxReportedRanges {
+		if last, _, found := s.firsts.Min(); !found || last > id {
+			return
+		}
+		s.firsts.PopMin()
+	}
+}
+
+func (s *reportedIDs) appendTo(buf []byte) []byte {
+	s.from(0, func(first, last uint64) bool {
+		buf = wire.AppendUints(buf, first, last)
+		return true
+	})
+	return buf
+}
+
+// captureReportedIDs is for version 5 on, when the ranges may be too many to encode between two entries.
+func captureReportedIDs(t *tables) func() []byte {
+	ranges := reportedIDs{*t.reported.firsts.Copy()}
+	return func() []byte { return ranges.appendTo(nil) }
+}
+
+func loadReportedIDs(t *tables, d *wire.Decoder) {
+	for d.More() && d.Err() == nil {
+		first := d.Uint()
+		t.reported.firsts.Load(d.Uint(), first)
+	}
 }

@@ -8,10 +8,6 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// explainedBytes is how long an answer may grow before it leaves out the keys of what the map
-// holds. Without that, a batch of short reports could draw an answer of gigabytes.
-const explainedBytes = 1 << 20
-
 // runBreak is reports that interrupt a run of valid heartbeats: the pieces of a split or merge, or
 // what is refused for a cause.
 type runBreak struct {
@@ -33,7 +29,7 @@ func (m *Machine) checkReports(s step, c *command) {
 	}
 	c.breaks = m.breaks[first:]
 	if s.version >= Version2 {
-		m.noteReportedIDs(reports[c.first:c.end])
+		c.idsLeft = m.noteReportedIDs(s.version, reports[c.first:c.end])
 	}
 }
 
@@ -56,6 +52,9 @@ func (m *Machine) applyReports(s step, c *command) (count int, err error) {
 		m.explain(s, c, b.start, b.end)
 	}
 	m.saveHeartbeats(s, c, run, c.end)
+	if c.idsLeft {
+		m.noteSavedIDs(m.batch.Reports[c.first:c.end], m.verdicts[c.first:c.end])
+	}
 	m.reportCount.Add(uint64(c.end - c.first))
 	return c.end - c.first, nil
 }
@@ -114,6 +113,7 @@ func (m *Machine) explain(s step, c *command, start, end int) {
 		if verdict == region.Saved {
 			continue
 		}
+		verdict = s.writer.Amend(&m.batch.Reports[i], verdict)
 		e := wire.Exception{Index: i - c.first, Verdict: verdict}
 		if verdict != region.SendInFull {
 			held, cause := s.writer.Explain(&m.batch.Reports[i], verdict)
@@ -127,9 +127,6 @@ func (m *Machine) explain(s step, c *command, start, end int) {
 }
 
 func (m *Machine) except(e *wire.Exception) {
-	const briefCause = 160
-	if len(m.replies)-m.replyStart > explainedBytes {
-		e.Held.Range, e.Cause = region.Range{}, e.Cause[:min(len(e.Cause), briefCause)]
-	}
+	e.Abridge(len(m.replies) - m.replyStart)
 	m.replies = wire.AppendException(m.replies, e)
 }

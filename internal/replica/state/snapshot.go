@@ -36,12 +36,24 @@ var sections = map[uint64]struct {
 	41: {Version4, saveStatuses, loadStatuses},
 	42: {Version4, saveOrders, loadOrders},
 	50: {Version4, saveMissingServers, loadMissingServers},
+	81: {Version5, saveAncestors, loadAncestors},
+}
+
+// longSections are sections that can be too long to encode between two entries. capture is called there, and what it
+// returns while the snapshot is written.
+var longSections = map[uint64]struct {
+	since   Version
+	capture func(t *tables) func() []byte
+	load    func(t *tables, d *wire.Decoder)
+}{
+	80: {Version5, captureReportedIDs, loadReportedIDs},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.
 type Snapshot struct {
 	version       Version
 	sections      []byte
+	longSections  map[uint64]func() []byte
 	numbers       []uint64
 	stores        []heardStore
 	servers       []*quarryv1.FeedServer
@@ -53,6 +65,7 @@ type Snapshot struct {
 func (m *Machine) Snapshot() *Snapshot {
 	s := &Snapshot{
 		version:       m.version,
+		longSections:  map[uint64]func() []byte{},
 		numbers:       []uint64{m.lastID, uint64(m.lastTimestamp), uint64(m.feeds.retention), uint64(m.feeds.window), uint64(m.feeds.swept)},
 		stores:        make([]heardStore, len(m.stores.sorted)),
 		servers:       slices.Collect(maps.Values(m.feeds.servers)),
@@ -65,6 +78,11 @@ func (m *Machine) Snapshot() *Snapshot {
 	for _, number := range slices.Sorted(maps.Keys(sections)) {
 		if m.version >= sections[number].since {
 			s.sections = wire.AppendBytes(wire.AppendUints(s.sections, number), sections[number].save(&m.tables))
+		}
+	}
+	for number, section := range longSections {
+		if m.version >= section.since {
+			s.longSections[number] = section.capture(&m.tables)
 		}
 	}
 	return s
@@ -86,7 +104,11 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	head, err := w.Write(wire.AppendBytes([]byte{byte(s.version)}, append(body, s.sections...)))
+	body = append(body, s.sections...)
+	for _, number := range slices.Sorted(maps.Keys(s.longSections)) {
+		body = wire.AppendBytes(wire.AppendUints(body, number), s.longSections[number]())
+	}
+	head, err := w.Write(wire.AppendBytes([]byte{byte(s.version)}, body))
 	if err != nil {
 		return int64(head), err
 	}
@@ -149,11 +171,13 @@ func readTables(r *bufio.Reader) (tables, error) {
 	readRecords(&d, func(s *quarryv1.Subscription) { t.feeds.subscriptions.Set(s.GetName(), s) })
 	for d.More() && d.Err() == nil {
 		number, content := d.Uint(), wire.Decode(d.Bytes())
-		section, known := sections[number]
-		if !known {
+		if section, known := sections[number]; known {
+			section.load(&t, &content)
+		} else if section, known := longSections[number]; known {
+			section.load(&t, &content)
+		} else {
 			return t, fmt.Errorf("it has a section %d, which this version of Quarry does not know", number)
 		}
-		section.load(&t, &content)
 		if err := content.Err(); err != nil {
 			return t, err
 		}

@@ -31,7 +31,18 @@ func (m *Machine) forgotten(s *store, used Floors, now int64) (Floors, error) {
 	if err := m.checkUsed(used, later(max(clock, restoredAt), maxStoreLead), now); err != nil || known {
 		return Floors{}, err
 	}
-	return used, nil
+	return used, m.checkBelowNextFloor(used.Timestamp, now)
+}
+
+// checkBelowNextFloor keeps a store's slack from taking timestamps past the floor of the next restore. That takes a bound
+// from a cluster that was itself restored within the last minute. One that is further ahead is not slack.
+func (m *Machine) checkBelowNextFloor(bound region.Timestamp, now int64) error {
+	floor := later(timestampAt(now), floorLead)
+	if m.version < Version5 || bound <= max(floor, m.lastTimestamp) || bound > later(floor, maxSlack) {
+		return nil
+	}
+	return refusal.Unavailable.Because("the store's highest timestamp is further ahead than a restore allows for: it can register in %v",
+		bound.Time().Sub(floor.Time()).Round(time.Second))
 }
 
 // checkUsed refuses what a store says that it has used, if only an operator should move the counters so far.

@@ -52,12 +52,13 @@ func (m *Machine) enterVersion(version Version) {
 // them among those that have left the map.
 func (m *Machine) freeFutureIDs() {
 	used := m.lastID
-	for _, r := range m.reported {
-		if r.first-1 > used {
-			m.Map.MarkUnused(used+1, r.first-1)
+	m.reported.from(0, func(first, last uint64) bool {
+		if first-1 > used {
+			m.Map.MarkUnused(used+1, first-1)
 		}
-		used = max(used, r.last)
-	}
+		used = max(used, last)
+		return true
+	})
 	if used < math.MaxUint64 {
 		m.Map.MarkUnused(used+1, math.MaxUint64)
 	}

@@ -200,7 +200,7 @@ func fillResponse(response *quarryv1.ReportResponse, body []byte, pieces int) er
 	for i := range exceptions {
 		e := &exceptions[i]
 		answer := &quarryv1.ReportAnswer{Verdict: verdicts[e.Verdict], Cause: strings.ToValidUTF8(e.Cause, "")}
-		if e.Verdict == region.Outdated {
+		if e.Verdict == region.Outdated && !e.Abridged() {
 			answer.Held = wire.SpanToProto(&e.Held)
 		}
 		response.Answers[e.Index] = answer

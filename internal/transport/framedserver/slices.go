@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 const (
@@ -16,9 +15,6 @@ const (
 	reportCost, fullReportCost, batchCost = 8, 48, 64
 	// sliceCost ends a slice: about 250 full reports, or 1,400 short heartbeats.
 	sliceCost = 32 << 10
-	// explainedBytes is how long a merged answer may grow before it leaves out what the map holds,
-	// as the answer to a whole batch does.
-	explainedBytes, briefCause = 1 << 20, 160
 )
 
 // Cost estimates what the batch takes of the write path, in bytes of log.
@@ -104,9 +100,7 @@ func (s *slice) add(body []byte) error {
 	for i := range exceptions {
 		e := &exceptions[i]
 		e.Index += s.first
-		if s.bytes+len(encoded) > explainedBytes {
-			e.Held.Range, e.Cause = region.Range{}, e.Cause[:min(len(e.Cause), briefCause)]
-		}
+		e.Abridge(s.bytes + len(encoded))
 		encoded = wire.AppendException(encoded, e)
 	}
 	s.position, s.bytes = max(s.position, position), s.bytes+len(encoded)

@@ -1300,6 +1300,8 @@ type GetRetentionResponse struct {
 	RestoredAt uint64 `protobuf:"varint,4,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// If not 0, a feed must start here or later, since nothing shows that earlier history is whole.
 	DoubtfulUntil uint64 `protobuf:"varint,5,opt,name=doubtful_until,json=doubtfulUntil,proto3" json:"doubtful_until,omitempty"`
+	// The IDs of the clusters that this one descends from by restores, oldest first.
+	RestoredFrom  []uint64 `protobuf:"varint,80,rep,packed,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,13 @@ func (x *GetRetentionResponse) GetDoubtfulUntil() uint64 {
 		return x.DoubtfulUntil
 	}
 	return 0
+}
+
+func (x *GetRetentionResponse) GetRestoredFrom() []uint64 {
+	if x != nil {
+		return x.RestoredFrom
+	}
+	return nil
 }
 
 type SetRetentionRequest struct {
@@ -1560,14 +1569,15 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"\xc1\x01\n" +
+	"\x13GetRetentionRequest\"\xe6\x01\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
 	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
 	"\x0fmax_wait_millis\x18\x03 \x01(\x03R\rmaxWaitMillis\x12\x1f\n" +
 	"\vrestored_at\x18\x04 \x01(\x04R\n" +
 	"restoredAt\x12%\n" +
-	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\"\x9a\x01\n" +
+	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\x12#\n" +
+	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\"\x9a\x01\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
 	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01\x12\x1d\n" +

@@ -377,7 +377,7 @@ func (x *ReportRequest) GetReports() []*Report {
 type ReportAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=quarry.v1.Verdict" json:"verdict,omitempty"`
-	// If outdated: what the map holds instead.
+	// If outdated: what the map holds instead. It is absent once the response has passed 1 MiB: look the region up.
 	Held *Span `protobuf:"bytes,2,opt,name=held,proto3" json:"held,omitempty"`
 	// If invalid: why.
 	Cause         string `protobuf:"bytes,3,opt,name=cause,proto3" json:"cause,omitempty"`

@@ -164,6 +164,21 @@ type Exception struct {
 	Cause string
 }
 
+// noKeys is a range that no span has. It marks one whose keys are left out.
+var noKeys = region.Range{Start: []byte{0}, End: []byte{0}}
+
+// Abridge leaves out the keys of what the map holds, and shortens the cause, once the answer that e is for has grown
+// long. Without that, a batch of short reports could draw an answer of gigabytes.
+func (e *Exception) Abridge(answerBytes int) {
+	const longAnswer, briefCause = 1 << 20, 160
+	if answerBytes > longAnswer {
+		e.Held.Range, e.Cause = noKeys, e.Cause[:min(len(e.Cause), briefCause)]
+	}
+}
+
+// Abridged reports whether Held lacks its keys.
+func (e *Exception) Abridged() bool { return e.Held.Range.Equal(noKeys) }
+
 // deniedPrefix opens the cause of a report that the sender's certificate does not allow.
 const deniedPrefix = "denied: "
 

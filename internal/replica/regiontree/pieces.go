@@ -1,0 +1,96 @@
+package regiontree
+
+import (
+	"math/bits"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// Pieces judges and applies the regions that result from one split or merge, and fills in their
+// verdicts. A piece can be outdated by itself, since it may already have split again. From Rules5 on,
+// one that is invalid makes them all so.
+func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
+		// A piece may evict the region whose size a later piece is to keep.
+		pieces = slices.Clone(pieces)
+		for i := range pieces {
+			if piece := &pieces[i]; piece.Unmeasured {
+				held := t.records.At(t.slotOf(piece.ID))
+				piece.Bytes, piece.Keys, piece.Unmeasured = held.bytes, held.keys, false
+			}
+		}
+	}
+	if t.rules < Rules5 {
+		t.Heartbeats(pieces, verdicts)
+		return
+	}
+	if cause := t.judgeWhole(pieces); cause != nil {
+		for i := range pieces {
+			verdicts[i], t.invalid[nameOf(&pieces[i])] = region.Invalid, cause
+		}
+		return
+	}
+	t.admitted = true
+	t.Heartbeats(pieces, verdicts)
+	t.admitted = false
+}
+
+// judgeWhole says what makes any piece invalid against the map as it is, or all of them together.
+func (t *Tree) judgeWhole(pieces []region.Report) error {
+	var sum piecesSum
+	joined := false
+	for i := range pieces {
+		piece := &pieces[i]
+		own := t.slotOf(piece.ID)
+		ruling := t.judge(piece, own)
+		if ruling.cause != nil {
+			return ruling.cause
+		}
+		if ruling.effect == reshapes {
+			if err := sum.addGrowth(t, piece, joined); err != nil {
+				return err
+			}
+			t.near = t.overlap.slots[len(t.overlap.slots)-1]
+		}
+		if ruling.effect != 0 {
+			if err := sum.addSize(t, piece, t.records.At(own)); err != nil {
+				return err
+			}
+		}
+		joined = ruling.effect == reshapes
+	}
+	return nil
+}
+
+// piecesSum is what the pieces so far would add. It counts against the leader of each.
+type piecesSum struct {
+	size, large load
+	growth      uint64
+}
+
+func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
+	if err := t.checkLoad(piece, held, s.large); err != nil {
+		return err
+	}
+	if isLarge(piece.Bytes, piece.Keys) {
+		s.large = s.large.plus(load{piece.Bytes, piece.Keys})
+	}
+	var bytesCarry, keysCarry uint64
+	s.size.bytes, bytesCarry = bits.Add64(s.size.bytes, piece.Bytes, 0)
+	s.size.keys, keysCarry = bits.Add64(s.size.keys, piece.Keys, 0)
+	all := region.Report{Region: region.Region{Bytes: s.size.bytes, Keys: s.size.keys}}
+	if bytesCarry|keysCarry != 0 || overflows(&all, t.total.Bytes, t.total.Keys) && t.overflowsExactly(&all, 0, false) {
+		return errOverflow
+	}
+	return nil
+}
+
+// addGrowth takes t.growth. joined says that the piece before has paid for the boundary between the two.
+func (s *piecesSum) addGrowth(t *Tree, piece *region.Report, joined bool) error {
+	s.growth += t.growth.bytes
+	if joined && !t.overlap.sameStart {
+		s.growth -= spanPrice + uint64(len(piece.Range.Start))
+	}
+	return t.checkAllowance(piece.Leader, s.growth)
+}

@@ -1,0 +1,57 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/region"
+)
+
+func TestMadeUpIDsCostNoOthers(t *testing.T) {
+	for _, saved := range []bool{false, true} {
+		t.Run(fmt.Sprint("saved=", saved), func(t *testing.T) {
+			t.Parallel()
+			l := newLog(t)
+			next := l.allocate(AllocateIDs, 1) + 1
+			held := report(next-1, "a", "b")
+			held.Epoch.Version = 5
+			send := func(ids ...uint64) {
+				var pieces [][]region.Report
+				for _, id := range ids {
+					r := report(id, "a", "b")
+					if saved {
+						held.Epoch.Version++
+						r.Epoch = held.Epoch
+					}
+					pieces = append(pieces, []region.Report{r})
+				}
+				body, _ := encode(pieces...)
+				require.NoError(t, l.command(Reports, body).Err)
+			}
+			body, _ := encode([]region.Report{held})
+			l.command(Reports, body)
+			send(next)
+			// Each round is spread over the half of the IDs that joining the last one's would have left.
+			for step := uint64(1) << 52; step > 0; step /= 2 {
+				var ids []uint64
+				for i := range uint64(maxReportedRanges) {
+					ids = append(ids, math.MaxUint64-i*step)
+				}
+				send(ids...)
+			}
+			send(next + 2)
+			l.reload()
+
+			require.Equal(t, next+1, l.allocate(AllocateIDs, 1))
+			if saved {
+				require.Equal(t, next+3, l.allocate(AllocateIDs, 1))
+			} else {
+				require.LessOrEqual(t, l.reported.firsts.Len(), maxReportedRanges)
+			}
+			require.Less(t, refounded(t, l.snapshot(), Floors{}, l.now).allocate(AllocateIDs, 1000), uint64(1<<60))
+		})
+	}
+}
