@@ -60,6 +60,7 @@ func TestRestoringABackup(t *testing.T) {
 	require.Greater(t, timestamp, region.TimestampAt(timeFloor))
 	require.Contains(t, restored.quarry("subscription", "list"), "search")
 	require.NotEqual(t, old.Client.ClusterID(), restored.Client.ClusterID())
+	requireRestoredFrom(t, restored, old)
 
 	fails(t, "empty", "restore", backup, "--yes", "--data", old.Replicas[0].DataDir)
 	whole, err := os.ReadFile(backup)
@@ -91,6 +92,13 @@ func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
 	id, timestamp := recovered.issue()
 	require.Greater(t, id, lastID+1000)
 	require.Greater(t, timestamp, lastTimestamp)
+	requireRestoredFrom(t, recovered, old)
+}
+
+func requireRestoredFrom(t *testing.T, restored, old *cluster) {
+	ancestors, err := restored.Client.RestoredFrom(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []uint64{old.Client.ClusterID()}, ancestors)
 }
 
 func TestForcingAStuckReplicaToRecover(t *testing.T) {

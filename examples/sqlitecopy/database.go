@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 
 	_ "modernc.org/sqlite"
 
@@ -21,6 +22,7 @@ CREATE TABLE IF NOT EXISTS pending (timestamp INTEGER, key BLOB, value BLOB NOT 
 CREATE TABLE IF NOT EXISTS progress (writer INTEGER NOT NULL, resolved INTEGER NOT NULL, range_start BLOB, range_end BLOB);
 INSERT INTO progress SELECT 0, 0, NULL, NULL WHERE NOT EXISTS (SELECT * FROM progress);
 CREATE TABLE IF NOT EXISTS origin (cluster INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS family (cluster INTEGER PRIMARY KEY);
 DELETE FROM pending;`
 
 // Beside max, SQLite takes a group's other columns from the row that has the maximum.
@@ -46,14 +48,37 @@ type database struct {
 // origin is what is being copied.
 type origin struct {
 	cluster uint64
-	// restoredAt is not 0 if the cluster has lately been restored, which gave it a new ID.
-	restoredAt region.Timestamp
-	keys       region.Range
+	// restoredAt is not 0 if the cluster has lately been restored, which gave it a new ID. restoredFrom are its earlier ones.
+	restoredAt   region.Timestamp
+	restoredFrom []uint64
+	keys         region.Range
 }
 
-// continues reports whether a copy that came from a cluster can go on from this one.
-func (o origin) continues(cluster uint64, resolved region.Timestamp) bool {
-	return cluster == o.cluster || resolved <= o.restoredAt
+// adopt records where the copy comes from, unless it has got as far as resolved in a cluster that this one does not continue.
+// Two restores of one backup are related by the cluster that they share.
+func (o origin) adopt(ctx context.Context, tx *sql.Tx, resolved region.Timestamp) error {
+	var cluster int64
+	if err := tx.QueryRowContext(ctx, "SELECT coalesce(max(cluster), ?) FROM origin", int64(o.cluster)).Scan(&cluster); err != nil {
+		return err
+	}
+	related := slices.Contains(o.restoredFrom, uint64(cluster))
+	for _, ancestor := range o.restoredFrom {
+		if err := tx.QueryRowContext(ctx, "SELECT ? OR EXISTS (SELECT * FROM family WHERE cluster = ?)", related, int64(ancestor)).Scan(&related); err != nil {
+			return err
+		}
+	}
+	if resolved != 0 && uint64(cluster) != o.cluster && (!related || resolved > o.restoredAt) {
+		return fmt.Errorf("this is a copy from another cluster, %d: use another file, or -reseed to replace it", uint64(cluster))
+	}
+	if _, err := tx.ExecContext(ctx, "DELETE FROM family; DELETE FROM origin; INSERT INTO origin VALUES (?)", int64(o.cluster)); err != nil {
+		return err
+	}
+	for _, ancestor := range o.restoredFrom {
+		if _, err := tx.ExecContext(ctx, "INSERT INTO family VALUES (?)", int64(ancestor)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openDatabase takes a copy over. It waits a minute for a process that is inside a transaction.
@@ -79,14 +104,7 @@ func openDatabase(ctx context.Context, path string, from origin, reseed bool) (*
 		if db.resolved != 0 && !copied.Equal(from.keys) {
 			return errors.New("this is a copy of another range: use another file, or -reseed to replace it")
 		}
-		var cluster int64
-		if err := tx.QueryRowContext(ctx, "SELECT coalesce(max(cluster), ?) FROM origin", int64(from.cluster)).Scan(&cluster); err != nil {
-			return err
-		}
-		if db.resolved != 0 && !from.continues(uint64(cluster), db.resolved) {
-			return fmt.Errorf("this is a copy from another cluster, %d: use another file, or -reseed to replace it", uint64(cluster))
-		}
-		if _, err := tx.ExecContext(ctx, "DELETE FROM origin; INSERT INTO origin VALUES (?)", int64(from.cluster)); err != nil {
+		if err := from.adopt(ctx, tx, db.resolved); err != nil {
 			return err
 		}
 		_, err := tx.ExecContext(ctx, "UPDATE progress SET writer = ?, resolved = ?, range_start = ?, range_end = ?", db.writer, db.resolved, from.keys.Start, from.keys.End)

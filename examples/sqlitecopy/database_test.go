@@ -71,9 +71,14 @@ func TestTheCopyIsExactAtEachResolvedTimestamp(t *testing.T) {
 	require.ErrorContains(t, err, "another range")
 	_, err = openDatabase(t.Context(), path, origin{cluster: 1 << 63}, false)
 	require.ErrorContains(t, err, "another cluster")
-	restored, err := openDatabase(t.Context(), path, origin{cluster: 1 << 63, restoredAt: 1500}, false)
-	require.NoError(t, err)
-	restored.close()
+	_, err = openDatabase(t.Context(), path, origin{cluster: 1 << 63, restoredAt: 1500, restoredFrom: []uint64{7}}, false)
+	require.ErrorContains(t, err, "another cluster", "it was restored from a stranger")
+	// The first cluster's backup is restored twice, and then the second's.
+	for _, lives := range [][]uint64{{1 << 63, 0}, {2, 0}, {3, 0, 1 << 63}} {
+		restored, err := openDatabase(t.Context(), path, origin{cluster: lives[0], restoredAt: 1500, restoredFrom: lives[1:]}, false)
+		require.NoError(t, err)
+		restored.close()
+	}
 	db = open(t, path, true)
 	require.NoError(t, db.write(t.Context(), client.Batch{Changes: []region.Change{{Key: []byte("only"), Timestamp: 1}}, Resolved: 2000}))
 	require.Equal(t, map[string]string{"only": ""}, contents(t, db.sql))

@@ -71,7 +71,11 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, named.Range}, *reseed)
+	restoredFrom, err := cluster.RestoredFrom(ctx)
+	if err != nil {
+		return err
+	}
+	db, err := openDatabase(ctx, *path, origin{cluster.ClusterID(), retention.RestoredAt, restoredFrom, named.Range}, *reseed)
 	if err != nil {
 		return fmt.Errorf("%s: %w", *path, err)
 	}

@@ -28,38 +28,55 @@ func (cmd *backupCmd) Run(ctx context.Context, env *Env) error {
 	if err := checkBackupPath(cmd.File); err != nil {
 		return err
 	}
+	path, err := disk.FollowLinks(cmd.File)
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", cmd.File, err)
+	}
+	if consensus.OwnsFile(path) {
+		return fmt.Errorf("%s is a name that the replica in that folder uses; save the backup elsewhere", path)
+	}
 	earlier, err := cmd.replacedCluster()
 	if err != nil {
 		return err
 	}
-	file, err := renameio.NewPendingFile(cmd.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(cmd.File)))
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", cmd.File, err)
 	}
 	defer func() { _ = file.Cleanup() }()
-	if err := cmd.withClient(env, func(c *client.Client) error { return c.Backup(ctx, file) }); err != nil {
+	var size int64
+	keep := func() (err error) {
+		size, err = cmd.keep(file, earlier)
 		return err
 	}
-	size, err := file.Seek(0, io.SeekCurrent)
-	if err != nil {
+	if err := cmd.withClient(env, func(c *client.Client) error { return c.BackupAndKeep(ctx, file, keep) }); err != nil {
 		return err
-	}
-	cluster, err := consensus.BackupCluster(io.NewSectionReader(file, 0, size))
-	if err != nil {
-		return err
-	}
-	if earlier != 0 && earlier != cluster {
-		return fmt.Errorf("%s is a backup of another cluster (%d, and this is %d): choose another name, or add --overwrite", cmd.File, earlier, cluster)
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	if err := disk.SyncDir(filepath.Dir(cmd.File)); err != nil {
-		return fmt.Errorf("%s may not outlast a loss of power: %w", cmd.File, err)
 	}
 	return env.Print(map[string]any{"file": cmd.File, "bytes": size}, func(w io.Writer) {
 		fmt.Fprintf(w, "Saved %s to %s.\n", humanize.IBytes(uint64(size)), cmd.File)
 	})
+}
+
+// keep puts a whole backup in the place of the earlier cluster's, and returns its size.
+func (cmd *backupCmd) keep(file *renameio.PendingFile, earlier uint64) (int64, error) {
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return 0, err
+	}
+	cluster, err := consensus.BackupCluster(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return 0, err
+	}
+	if earlier != 0 && earlier != cluster {
+		return 0, fmt.Errorf("%s is a backup of another cluster (%d, and this is %d): choose another name, or add --overwrite", cmd.File, earlier, cluster)
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return 0, err
+	}
+	if err := disk.SyncDir(filepath.Dir(file.Name())); err != nil {
+		return 0, fmt.Errorf("%s may not outlast a loss of power: %w", cmd.File, err)
+	}
+	return size, nil
 }
 
 // replacedCluster returns the cluster whose backup the file holds, or 0 if there is nothing to keep.
@@ -88,8 +105,6 @@ func checkBackupPath(path string) error {
 		return errors.New(`a backup is written to a file, not to standard output: name one, or write "./-"`)
 	case strings.HasSuffix(path, "/") || err == nil && !info.Mode().IsRegular():
 		return fmt.Errorf("%s is a folder or a device, and a backup is a file", path)
-	case consensus.OwnsFile(path):
-		return fmt.Errorf("%s is a name that the replica in that folder uses; save the backup elsewhere", path)
 	default:
 		return nil
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"quarry.example/quarry/server/internal/consensus/core"
 	"quarry.example/quarry/server/internal/consensus/disk"
@@ -32,14 +31,8 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) (uint64, error) {
 	}
 	index, err := core.CopySnapshot(n.folder, file, w)
 	n.notify(func() { n.core.Unpin(file, err) })
-	if err == nil {
-		n.lastBackup.Store(time.Now().UnixMilli())
-	}
 	return index, err
 }
-
-// LastBackupMillis is when Backup last succeeded, in Unix milliseconds, or 0.
-func (n *Node) LastBackupMillis() int64 { return n.lastBackup.Load() }
 
 // ReadBackup loads what Backup wrote into a fresh machine, and returns its index.
 func ReadBackup(r io.Reader, machine StateMachine) (uint64, error) {
@@ -48,6 +41,16 @@ func ReadBackup(r io.Reader, machine StateMachine) (uint64, error) {
 
 // BackupCluster reads from the start of a backup which cluster it is of.
 func BackupCluster(r io.Reader) (uint64, error) { return core.SnapshotCluster(r) }
+
+// FolderCluster reads which cluster a stopped replica's data folder is of.
+func FolderCluster(dir string) (uint64, error) {
+	folder, err := disk.LockForReading(dir)
+	if err != nil {
+		return 0, err
+	}
+	cluster, err := core.FolderCluster(folder)
+	return cluster, errors.Join(err, folder.Unlock())
+}
 
 // Salvage loads all that a stopped replica's data folder holds into a fresh
 // machine, and returns the last index. It is for when a majority is lost, and

@@ -48,8 +48,6 @@ type Node struct {
 	links    map[uint64]*link
 	versions versions
 
-	lastBackup atomic.Int64
-
 	view      atomic.Pointer[core.View]
 	gate      atomic.Int32 // the core.Gate
 	waiting   atomic.Bool  // the application may have something to propose

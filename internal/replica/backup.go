@@ -45,6 +45,9 @@ func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error
 		if err == nil {
 			err = out.Flush()
 		}
+		if err == nil && !request.GetWillConfirm() {
+			s.lastBackupMillis.Store(time.Now().UnixMilli())
+		}
 		done <- consensus.Refusal(err)
 	}()
 	select {
@@ -53,6 +56,11 @@ func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error
 	case <-stuck.C:
 		return refusal.Unavailable.Because("the backup was not read for %v", backupPatience)
 	}
+}
+
+func (s clusterService) ConfirmBackup(context.Context, *quarryv1.ConfirmBackupRequest) (*quarryv1.ConfirmBackupResponse, error) {
+	s.lastBackupMillis.Store(time.Now().UnixMilli())
+	return &quarryv1.ConfirmBackupResponse{}, nil
 }
 
 type backupWriter struct {

@@ -83,6 +83,7 @@ func (s *Server) listOperations() []operation {
 		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: call(cluster.TransferLeader)},
 		{method: pb.ClusterService_ForceRecover_FullMethodName, maxBytes: command, call: call(cluster.ForceRecover)},
 		{method: pb.ClusterService_Backup_FullMethodName, maxBytes: readBytes, stream: cluster.backup},
+		{method: pb.ClusterService_ConfirmBackup_FullMethodName, maxBytes: command, call: call(cluster.ConfirmBackup)},
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"log/slog"
@@ -25,8 +26,13 @@ type Floors = state.Floors
 
 // ReadBackup loads a backup.
 func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
-	buffered := bufio.NewReader(backup)
-	rescued, err := rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(buffered, machine) })
+	var start bytes.Buffer
+	cluster, err := consensus.BackupCluster(io.TeeReader(backup, &start))
+	if err != nil {
+		return nil, err
+	}
+	buffered := bufio.NewReader(io.MultiReader(&start, backup))
+	rescued, err := rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.ReadBackup(buffered, machine) })
 	if err != nil {
 		return nil, err
 	}
@@ -42,16 +48,21 @@ func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 
 // ReadSurvivor loads everything in a stopped replica's data folder, committed or not.
 func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
-	return rescue(logger, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
+	cluster, err := consensus.FolderCluster(dir)
+	if err != nil {
+		return nil, err
+	}
+	return rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
 }
 
-func rescue(logger *slog.Logger, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
+func rescue(logger *slog.Logger, cluster uint64, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
 	machine := &offline{state: state.New(logger)}
 	position, err := load(machine)
 	if err != nil {
 		machine.state.Map.Close()
 		return nil, err
 	}
+	machine.state.Descend(cluster)
 	return &Rescued{state: machine.state, position: position}, nil
 }
 

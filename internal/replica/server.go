@@ -58,7 +58,8 @@ type Server struct {
 	gateways gateways
 	planner  shardplan.Planner
 	// mapRegions is at most a second old. Every subscriber asks for it, and must not take the tree's lock.
-	mapRegions atomic.Uint64
+	mapRegions       atomic.Uint64
+	lastBackupMillis atomic.Int64
 
 	// operations go by their gRPC method, and framed by their op.
 	operations map[string]*operation

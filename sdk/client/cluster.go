@@ -2,9 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"io"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -82,34 +79,4 @@ func (c *Client) RemoveMember(ctx context.Context, id uint64) error {
 func (c *Client) TransferLeader(ctx context.Context, id uint64) error {
 	_, err := onLeader(ctx, c, clusterClient.TransferLeader, &quarryv1.TransferLeaderRequest{Id: id})
 	return err
-}
-
-// Backup writes a consistent copy of the replicated state, no older than the call. After an
-// error, what was written is useless.
-func (c *Client) Backup(ctx context.Context, to io.Writer) error {
-	// A first read finds a replica that serves, within the usual time limit.
-	if _, _, err := c.Retention(ctx); err != nil {
-		return err
-	}
-	replica := c.pool.look().Reader
-	if replica.Err != nil {
-		return replica.Err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var writeErr error
-	err := c.callAt(ctx, replica.Direct, func(ctx context.Context, conn *grpc.ClientConn) error {
-		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{ClockMillis: time.Now().UnixMilli()})
-		for err == nil && writeErr == nil {
-			var response *quarryv1.BackupResponse
-			if response, err = stream.Recv(); err == nil {
-				_, writeErr = to.Write(response.GetChunk())
-			}
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	})
-	return errors.Join(err, writeErr)
 }

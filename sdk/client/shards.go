@@ -29,6 +29,12 @@ type RetentionLimits struct {
 	RestoredAt region.Timestamp
 }
 
+// RestoredFrom returns the IDs of the clusters that this one descends from by restores, oldest first.
+func (c *Client) RestoredFrom(ctx context.Context) ([]uint64, error) {
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
+	return response.GetRestoredFrom(), err
+}
+
 // RetentionLimits returns the limits in force.
 func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})

@@ -102,8 +102,8 @@ func removeAll(folder disk.Folder, names []string) error {
 // entries not known to be committed, since they may have been acknowledged. It
 // returns the last index. It writes nothing, and damage is an error.
 func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) {
-	if _, err := blockfile.Check(folder, identityFile, &identity{}); err != nil {
-		return 0, fmt.Errorf("this is not a replica's data folder: %w", err)
+	if _, err := FolderCluster(folder); err != nil {
+		return 0, err
 	}
 	snapshot, _, err := findNewestSnapshot(folder, func(cause error) error { return cause })
 	if err != nil {
@@ -133,4 +133,13 @@ func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) 
 		}
 	}
 	return last, nil
+}
+
+// FolderCluster reads which cluster a data folder is of.
+func FolderCluster(folder disk.Folder) (uint64, error) {
+	var held identity
+	if _, err := blockfile.Check(folder, identityFile, &held); err != nil {
+		return 0, fmt.Errorf("this is not a replica's data folder: %w", err)
+	}
+	return held.Cluster, nil
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -37,9 +38,37 @@ func MakeDir(path string) error {
 
 // WriteFile is os.WriteFile, but whole or not at all, and durable once it returns.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
+	path, err := FollowLinks(path)
+	if err != nil {
+		return err
+	}
 	dir := filepath.Dir(path)
 	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(dir)); err != nil {
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// FollowLinks returns the file that writing to path would reach, which need not exist. Renaming onto a link replaces the link.
+func FollowLinks(path string) (string, error) {
+	file, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return file, err
+	}
+	parent, name := filepath.Split(path)
+	dir, err := filepath.EvalSymlinks(cmp.Or(parent, "."))
+	if err != nil {
+		return "", err
+	}
+	target, err := os.Readlink(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return filepath.Join(dir, name), nil
+	case err != nil:
+		return "", err
+	case filepath.IsAbs(target):
+		return FollowLinks(target)
+	default:
+		return FollowLinks(dir + string(filepath.Separator) + target)
+	}
 }

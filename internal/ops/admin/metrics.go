@@ -84,7 +84,7 @@ func measureReplica(m *meter, s *quarryv1.StatusResponse) {
 	m.gauge("slowest_sync_seconds", slowest.Seconds(), "The slowest sync of the log in the last minute.")
 	m.gauge("cluster_version", float64(s.GetClusterVersion()), "The cluster version in force.")
 	m.gauge("newest_cluster_version", float64(s.GetNewestVersion()), "The last cluster version that this replica's binary knows.")
-	m.gauge("last_backup_timestamp_seconds", float64(s.GetLastBackupMillis())/1000, "When this process last sent a whole backup, or 0.")
+	m.gauge("last_backup_timestamp_seconds", float64(s.GetLastBackupMillis())/1000, "When this process last learned that a backup was taken, or 0.")
 
 	m.gauge("regions", float64(s.GetRegions()), "Regions in the map.")
 	m.gauge("gaps", float64(s.GetGaps()), "Stretches of keys that no region covers.")

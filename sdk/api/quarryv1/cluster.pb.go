@@ -314,7 +314,7 @@ type StatusResponse struct {
 	// after every member has been upgraded raises the one to the other, and there is no way back.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	NewestVersion  uint32 `protobuf:"varint,41,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
-	// When this process last sent a whole backup, in Unix milliseconds, or 0.
+	// When this process last learned that a backup was taken, in Unix milliseconds, or 0.
 	LastBackupMillis int64 `protobuf:"varint,55,opt,name=last_backup_millis,json=lastBackupMillis,proto3" json:"last_backup_millis,omitempty"`
 	// How much of the median store's round trip has lately been spent outside this replica: on the network and in gateways.
 	NetworkWaitMicros uint32 `protobuf:"varint,54,opt,name=network_wait_micros,json=networkWaitMicros,proto3" json:"network_wait_micros,omitempty"`
@@ -1115,7 +1115,9 @@ type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's clock, in Unix milliseconds. It goes into the backup, where it shows a restore how
 	// far the leader's clock was ahead.
-	ClockMillis   int64 `protobuf:"varint,1,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	ClockMillis int64 `protobuf:"varint,1,opt,name=clock_millis,json=clockMillis,proto3" json:"clock_millis,omitempty"`
+	// The backup counts as taken only at ConfirmBackup. Otherwise it counts once it is sent.
+	WillConfirm   bool `protobuf:"varint,2,opt,name=will_confirm,json=willConfirm,proto3" json:"will_confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1159,85 @@ func (x *BackupRequest) GetClockMillis() int64 {
 	return 0
 }
 
+func (x *BackupRequest) GetWillConfirm() bool {
+	if x != nil {
+		return x.WillConfirm
+	}
+	return false
+}
+
+type ConfirmBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmBackupRequest) Reset() {
+	*x = ConfirmBackupRequest{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmBackupRequest) ProtoMessage() {}
+
+func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+type ConfirmBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmBackupResponse) Reset() {
+	*x = ConfirmBackupResponse{}
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmBackupResponse) ProtoMessage() {}
+
+func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
 type BackupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next bytes of the backup file.
@@ -1167,7 +1248,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1260,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1273,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1283,11 +1364,14 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
 	"\x16TransferLeaderResponse\"\x15\n" +
 	"\x13ForceRecoverRequest\"\x16\n" +
-	"\x14ForceRecoverResponse\"2\n" +
+	"\x14ForceRecoverResponse\"U\n" +
 	"\rBackupRequest\x12!\n" +
-	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\"&\n" +
+	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12!\n" +
+	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirm\"\x16\n" +
+	"\x14ConfirmBackupRequest\"\x17\n" +
+	"\x15ConfirmBackupResponse\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xd5\x04\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xa9\x05\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
@@ -1297,7 +1381,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fRemoveMember\x12\x1e.quarry.v1.RemoveMemberRequest\x1a\x1f.quarry.v1.RemoveMemberResponse\x12U\n" +
 	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12O\n" +
 	"\fForceRecover\x12\x1e.quarry.v1.ForceRecoverRequest\x1a\x1f.quarry.v1.ForceRecoverResponse\x12?\n" +
-	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01B$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01\x12R\n" +
+	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_cluster_proto_rawDescOnce sync.Once
@@ -1311,7 +1396,7 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
@@ -1331,7 +1416,9 @@ var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*ForceRecoverRequest)(nil),    // 15: quarry.v1.ForceRecoverRequest
 	(*ForceRecoverResponse)(nil),   // 16: quarry.v1.ForceRecoverResponse
 	(*BackupRequest)(nil),          // 17: quarry.v1.BackupRequest
-	(*BackupResponse)(nil),         // 18: quarry.v1.BackupResponse
+	(*ConfirmBackupRequest)(nil),   // 18: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),  // 19: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),         // 20: quarry.v1.BackupResponse
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
@@ -1345,16 +1432,18 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	13, // 8: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
 	15, // 9: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
 	17, // 10: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	4,  // 11: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	6,  // 12: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	8,  // 13: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	10, // 14: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	12, // 15: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	14, // 16: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	16, // 17: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
-	18, // 18: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	11, // [11:19] is the sub-list for method output_type
-	3,  // [3:11] is the sub-list for method input_type
+	18, // 11: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	4,  // 12: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	6,  // 13: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	8,  // 14: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	10, // 15: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	12, // 16: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	14, // 17: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	16, // 18: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
+	20, // 19: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	19, // 20: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	12, // [12:21] is the sub-list for method output_type
+	3,  // [3:12] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1371,7 +1460,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

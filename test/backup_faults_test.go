@@ -1,0 +1,48 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+func TestABackupGoesWhereALinkPoints(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1})
+	file, link := filepath.Join(t.TempDir(), "map.backup"), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(file, link))
+	var last []byte
+	for range 2 {
+		c.issue()
+		c.quarry("backup", link)
+		saved, err := os.ReadFile(file)
+		require.NoError(t, err)
+		require.NotEqual(t, last, saved)
+		last = saved
+	}
+
+	require.NoError(t, os.Remove(link))
+	identity := filepath.Join(c.Replicas[0].DataDir, "identity")
+	require.NoError(t, os.Symlink(identity, link))
+	keeps(t, identity, func() { fails(t, "save the backup elsewhere", c.aimed("backup", link, "--overwrite")...) })
+}
+
+func TestOnlyABackupThatWasSavedCountsAsTaken(t *testing.T) {
+	t.Parallel()
+	other, c := startCluster(t, localcluster.Config{Replicas: 1}), startCluster(t, localcluster.Config{Replicas: 1})
+	lastBackup := func() int64 {
+		status, err := c.Client.Status(t.Context(), c.Replicas[0].Addr)
+		require.NoError(t, err)
+		return status.GetLastBackupMillis()
+	}
+	file := filepath.Join(t.TempDir(), "map.backup")
+	other.quarry("backup", file)
+	fails(t, "another cluster", c.aimed("backup", file)...)
+	require.Zero(t, lastBackup())
+	c.quarry("backup", file, "--overwrite")
+	require.NotZero(t, lastBackup())
+}
