@@ -1,5 +1,8 @@
 # What the region tree remembers, and what it refuses
 
+From cluster version 5 a split is [judged whole](bugs/MA5.md), a repeat at counter 0 [is heard](bugs/LE5.md), and a higher counter
+no longer lets a second leader into a term: a store serves once it is told *saved*, so two must never be told that in turn.
+
 ## Gaps and departed IDs
 
 For one key the version only rises, so a gap keeps the version that last covered it. That alone

@@ -107,6 +107,8 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			default:
 				return region.Invalid
 			}
+		} else if r.Epoch == held.Epoch && r.Term == held.Term && r.Leader != held.Leader {
+			return region.Outdated
 		}
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated

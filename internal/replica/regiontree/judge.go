@@ -82,6 +82,9 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		return ruling{verdict: region.Saved}
 	case order == 0 && r.Leader != t.leaderOf(held):
 		return invalid(fmt.Errorf("region %d is led by store %d in term %d: a change of leader must raise the term", r.ID, t.leaderOf(held), r.Term))
+	case t.rules >= Rules5 && sameEpoch && r.Term == held.term && r.Leader != t.leaderOf(held):
+		// Whatever their counters, a term has one leader.
+		return outdatedBy(own)
 	case order == 0 && r.Counter != 0:
 		// Saving it would let a late repeat of the other report undo it. A store that leaves its counter
 		// at 0 has asked for no order, so there the last to arrive counts.

@@ -46,3 +46,10 @@ func TestAnIdleRegionWithNoCounterIsHeard(t *testing.T) {
 	s.expect("saved", at(1, "-", 1, short))
 	require.Equal(t, s.now, s.region(1).HeardMillis)
 }
+
+func TestATermHasOneLeaderWhateverTheCounter(t *testing.T) {
+	s := newScene(t)
+	s.expect("saved", at(1, "-", 1, led(1, 4), sized(1, 10)))
+	s.expect("outdated by #1 - v1", at(1, "-", 1, led(2, 4), sized(2, 10)))
+	s.expect("saved", at(1, "-", 1, led(2, 5)))
+}
