@@ -18,7 +18,7 @@ import (
 type rebalanceCmd struct {
 	clusterFlags
 	rangeFlags
-	Peers      uint          `placeholder:"N" help:"How many peers each region should have. Default: as many as most have."`
+	Peers      uint          `placeholder:"N" help:"How many peers each region should have. Default: as many as most have, but none loses one."`
 	Spread     string        `default:"zone" placeholder:"LABEL" help:"Spread each region's peers over the values of this label. Default: zone."`
 	Tolerance  float64       `default:"5" placeholder:"PERCENT" help:"How far a store may stay from the mean. Default: 5."`
 	Silence    time.Duration `default:"5m" positive:"" help:"Replace the peers of a store that has been down for this long."`

@@ -93,7 +93,7 @@ type Order struct {
 func (o *Order) Step() Step { return o.Steps[o.Index] }
 
 // MoveSteps returns the steps that give a region other peers, and one of those as its leader. Each peer is
-// added before the one that it replaces is removed.
+// added before the one that it replaces is removed. Peers go in the order of r.Peers, so put dead ones first.
 func MoveSteps(r *region.Region, peers []uint64, leader uint64) (steps []Step) {
 	var leaving []Step
 	for _, peer := range r.Peers {

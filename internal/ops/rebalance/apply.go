@@ -221,6 +221,9 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 
 func (m *Move) order(r, other *region.Region) client.Order {
 	o := client.Order{Region: *r}
+	// MoveSteps removes peers in their order.
+	r = new(r.Clone())
+	slices.SortStableFunc(r.Peers, func(a, b uint64) int { return cmp.Compare(slices.Index(m.silent, b), slices.Index(m.silent, a)) })
 	switch m.Purpose {
 	case Recreate:
 		o.Steps = []client.Step{{Kind: client.Recreate, Store: m.Leader}}

@@ -143,7 +143,7 @@ func (p *planner) reshape() {
 			if r.bytes > stays.bytes {
 				mover, stays = i+1, r
 			}
-			if !p.keepsEven(&p.regions[mover], stays, held, led) {
+			if stays.count < p.regions[mover].count || !p.keepsEven(&p.regions[mover], stays, held, led) {
 				continue
 			}
 			if c := p.set(mover, Merge, p.peersOf(stays), stays.leader); c != nil {

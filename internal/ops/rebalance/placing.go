@@ -57,7 +57,7 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = leaderTakesNoOrders
 	case !p.loads[leader].obeys:
 		r.obstacle = leaderDown
-	case conditions[lost] > 0 || len(peers) != p.Peers:
+	case conditions[lost] > 0 || len(peers) != p.peersFor(r):
 		return Repair
 	case conditions[draining] > 0:
 		return Drain
@@ -67,6 +67,8 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = peerDown
 	case p.zones > 1 && p.mostSurplus(peers, true) >= 0 && p.zonesOf(peers) < p.zones:
 		return Spread
+	case len(peers) > p.Peers:
+		r.obstacle = morePeers
 	}
 	return 0
 }
@@ -89,8 +91,8 @@ func (p *planner) zonesOf(peers []place) (count int) {
 	return count
 }
 
-// mostSurplus returns the peer to drop first: one that is down, or else the fullest in the most crowded zone. With
-// crowded, it is only one that shares its zone, or -1.
+// mostSurplus returns the peer to drop first: one that is lost, silent or draining, in that order, or else the fullest in
+// the most crowded zone. With crowded, it is only one that shares its zone, or -1.
 func (p *planner) mostSurplus(peers []place, crowded bool) place {
 	best, bestRank := place(-1), 0
 	for _, peer := range peers {
@@ -98,7 +100,13 @@ func (p *planner) mostSurplus(peers []place, crowded bool) place {
 		if crowded && rank == 1 {
 			continue
 		}
-		if !crowded && p.loads[peer].condition == resting {
+		switch s := &p.loads[peer]; {
+		case crowded:
+		case s.condition == lost:
+			rank += 3 * region.MaxPeers
+		case s.silent:
+			rank += 2 * region.MaxPeers
+		case s.condition == draining:
 			rank += region.MaxPeers
 		}
 		if rank > bestRank || rank == bestRank && p.loads[peer].held > p.loads[best].held {
@@ -141,14 +149,16 @@ func (p *planner) bestTaker(peers []place, bytes int64) place {
 func (p *planner) place(index int, purpose Purpose) {
 	r := &p.regions[index]
 	var space [2 * region.MaxPeers]place
-	old, bytes, wanted := p.peersOf(r), int64(r.bytes), p.Peers
-	peers := slices.DeleteFunc(append(space[:0], old...), func(at place) bool { return p.loads[at].leaving() })
+	old, bytes, wanted := p.peersOf(r), int64(r.bytes), p.peersFor(r)
+	peers := append(space[:0], old...)
 	if purpose == Recreate {
 		wanted = 1
 	}
 	for len(peers) > wanted {
 		peers = without(peers, p.mostSurplus(peers, false))
 	}
+	leaving := slices.DeleteFunc(slices.Clone(peers), func(at place) bool { return !p.loads[at].leaving() })
+	peers = slices.DeleteFunc(peers, func(at place) bool { return p.loads[at].leaving() })
 	for len(peers) < wanted {
 		store := p.bestTaker(peers, bytes)
 		if store < 0 {
@@ -159,7 +169,7 @@ func (p *planner) place(index int, purpose Purpose) {
 	}
 	// No copy is dropped that has not been replaced. A lost one is the first to go.
 	for _, kept := range []condition{draining, lost} {
-		for _, peer := range old {
+		for _, peer := range leaving {
 			if len(peers) < wanted && purpose != Recreate && p.loads[peer].condition == kept {
 				peers = append(peers, peer)
 			}

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -17,7 +19,7 @@ type condition uint8
 const (
 	// working stores take and give up regions.
 	working condition = iota
-	// fixed stores take no orders, and resting ones are down. Both keep what they have.
+	// fixed stores take no orders, and resting ones are silent. Both keep what they have.
 	fixed
 	resting
 	// draining and lost stores are to hold nothing.
@@ -30,6 +32,8 @@ type load struct {
 	condition condition
 	// obeys says that orders can be sent to it now.
 	obeys bool
+	// silent says that its copies cannot be counted on.
+	silent bool
 	// zone numbers its value of the label to spread over. Each store without one has a zone to itself.
 	zone      int32
 	held, led int64
@@ -58,6 +62,10 @@ type planner struct {
 	zones int
 	// holding says that repairs are held back.
 	holding bool
+	// inferred says that Peers was not given.
+	inferred bool
+	// byPeers counts the regions by their number of peers.
+	byPeers [region.MaxPeers + 1]int
 	changes []change
 	cut     bool
 }
@@ -80,7 +88,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 		}
 	}
 	plan.Stuck = p.countOrders()
-	p.Peers = cmp.Or(p.Peers, p.usualPeers())
+	p.inferred, p.Peers = p.Peers == 0, cmp.Or(p.Peers, p.usualPeers())
 	slices.SortFunc(p.lightest, p.compareHeld)
 
 	p.placeAll()
@@ -93,15 +101,25 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	return plan, nil
 }
 
-// usualPeers returns how many peers most regions have. One that is moving may have one more.
-func (p *planner) usualPeers() int {
-	var byPeers [region.MaxPeers + 1]int
+// usualPeers returns how many peers most regions have once their orders are done, or the higher of two such numbers.
+func (p *planner) usualPeers() (usual int) {
 	for i := range p.regions {
-		if r := &p.regions[i]; r.obstacle != hasOrder {
-			byPeers[r.count]++
+		p.byPeers[p.regions[i].count]++
+	}
+	for peers, regions := range p.byPeers {
+		if regions > 0 && regions >= p.byPeers[usual] {
+			usual = peers
 		}
 	}
-	return slices.Index(byPeers[:], slices.Max(byPeers[:]))
+	return usual
+}
+
+// peersFor returns how many peers a region is to have. A number that was only inferred never takes one away.
+func (p *planner) peersFor(r *entry) int {
+	if p.inferred {
+		return max(p.Peers, min(int(r.count), region.MaxPeers-1))
+	}
+	return p.Peers
 }
 
 func (p *planner) judgeStores() error {
@@ -118,10 +136,11 @@ func (p *planner) judgeStores() error {
 	zones, workingZones := map[string]int32{}, map[int32]bool{}
 	for i := range p.loads {
 		s := &p.loads[i]
-		if s.zone, s.condition = int32(i), lost; i >= len(p.stores) {
+		if s.zone, s.condition, s.silent = int32(i), lost, true; i >= len(p.stores) {
 			continue
 		}
 		store := &p.stores[i]
+		s.silent = p.isSilent(store)
 		if zone, labelled := store.Labels[p.Spread]; labelled {
 			s.zone = cmp.Or(zones[zone], int32(i)+1) - 1
 			zones[zone] = s.zone + 1
@@ -142,6 +161,11 @@ func (p *planner) judgeStores() error {
 	return nil
 }
 
+// isSilent says whether a store has missed a report, which is long before it is down. Silence is counted in whole seconds.
+func (p *planner) isSilent(s *client.Store) bool {
+	return s.TakesOrders && (s.Down || s.Silent > 2*(wire.StoreReportPeriod(len(p.stores), false)+time.Second))
+}
+
 func (p *planner) conditionOf(s *client.Store) condition {
 	switch {
 	// One that takes no orders need not report on itself, so its silence says nothing.
@@ -151,7 +175,7 @@ func (p *planner) conditionOf(s *client.Store) condition {
 		return draining
 	case !s.TakesOrders:
 		return fixed
-	case s.Down:
+	case p.isSilent(s):
 		return resting
 	default:
 		return working
@@ -205,6 +229,8 @@ func (p *planner) countSteps(r *entry, steps []client.Step) {
 		}
 	}
 	p.count(peers, leader, int64(r.bytes))
+	p.byPeers[r.count]--
+	p.byPeers[min(len(peers), region.MaxPeers)]++
 }
 
 func without(peers []place, peer place) []place {
@@ -304,7 +330,7 @@ func (p *planner) describe(plan *Plan) {
 			plan.Moves = append(plan.Moves, Move{
 				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
 				epoch: r.epoch, sender: p.ids[r.leader], joining: ids[first : first+joining],
-				From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
+				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
 			})
 		}
 	}
@@ -314,6 +340,15 @@ func (p *planner) describe(plan *Plan) {
 		blocked[r.obstacle] = Blocked{r.obstacle, blocked[r.obstacle].Regions + 1, r.id}
 	}
 	plan.Blocked = slices.DeleteFunc(blocked[1:], func(b Blocked) bool { return b.Regions == 0 })
+}
+
+func (p *planner) silentAmong(peers []place) (ids []uint64) {
+	for _, peer := range peers {
+		if p.loads[peer].silent {
+			ids = append(ids, p.ids[peer])
+		}
+	}
+	return ids
 }
 
 // firstMissing returns the first of peers that others lacks, or else fallback.

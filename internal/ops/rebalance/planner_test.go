@@ -179,7 +179,9 @@ func TestPeersAreSpreadTrimmedAndToppedUp(t *testing.T) {
 	}
 	w.regions[0].Peers, w.regions[0].Leader = []uint64{1, 2, 3, 4, 5}, 4
 	w.regions[1].Peers, w.regions[1].Leader = []uint64{7}, 7
-	w.settle(usual)
+	options := usual
+	options.Peers = 3
+	w.settle(options)
 	w.requirePlaced(3)
 	w.requireEven()
 }

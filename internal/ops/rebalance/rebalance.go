@@ -18,7 +18,7 @@ type Options struct {
 	Range region.Range
 	// Drain lists stores that are to hold nothing in the range. If there are any, nothing else is planned.
 	Drain []uint64
-	// Peers is how many a region should have. If it is 0, that is as many as most have.
+	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one.
 	Peers int
 	// Spread is the label over whose values each region's peers are spread.
 	Spread string
@@ -65,6 +65,7 @@ const (
 	peerDown
 	repairsHeld
 	noTaker
+	morePeers
 	planFull
 	obstacles
 )
@@ -75,9 +76,10 @@ func (o Obstacle) String() string {
 		hasOrder:            "an order for it is pending",
 		leaderTakesNoOrders: "its leader takes no orders",
 		leaderDown:          "its leader is down or removed: another peer must take over, or all its stores be removed",
-		peerDown:            "one of its stores is down, and not yet for long enough to be replaced",
+		peerDown:            "one of its stores is silent, and not yet for long enough to be replaced",
 		repairsHeld:         "so many stores are down that repairs are held back: remove those that are gone for good",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
+		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
@@ -98,6 +100,8 @@ type Move struct {
 	epoch   region.Epoch
 	sender  uint64
 	joining []uint64
+	// silent are the peers that do not answer, which go first.
+	silent []uint64
 }
 
 // Store is how many of the range's bytes one store holds and leads, before and after the plan.

@@ -6,14 +6,8 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-const (
-	// downAfter is how much uptime a store can be silent for and still be up.
-	downAfter = 30 * tickMillis
-	// All stores together report every reportGap, and five times as often while there are orders, so that the
-	// leader's work does not grow with the cluster. Each stays within the two periods. Times are milliseconds.
-	reportGap                      = 10
-	shortestPeriod, longestSilence = 250, downAfter / 3
-)
+// downAfter is how much uptime a store can be silent for and still be up.
+const downAfter = 30 * tickMillis
 
 // storeStatus is what a store last said of itself.
 type storeStatus struct {
@@ -62,11 +56,7 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	m.stores.hear(at, id)
 	s.status.capacity, s.status.available, s.status.takesOrders = request.GetCapacityBytes(), request.GetAvailableBytes(), request.GetTakesOrders()
 	response := &quarryv1.ReportStoreResponse{Orders: m.deliverOrders(s, request.GetDeclined()), Draining: s.record.GetDraining()}
-	period := int64(len(m.stores.sorted)) * reportGap
-	if m.orders.pending.Len() > 0 {
-		period /= 5
-	}
-	response.NextMillis = min(max(period, shortestPeriod), longestSilence)
+	response.NextMillis = wire.StoreReportPeriod(len(m.stores.sorted), m.orders.pending.Len() > 0).Milliseconds()
 	return response, nil
 }
 
