@@ -110,7 +110,6 @@ func TestThirdPartyTools(t *testing.T) {
 		}
 	}
 
-	const typescript = "../examples/typescript/dist/"
 	require.Contains(t, tool("node", typescript+"router.js", replica.Addr, "hello"), "on store 1 at 127.0.0.1:")
 	until := follow(t, command(t, "", "node", typescript+"subscriber.js", replica.Addr))
 	until("resolved")

@@ -12,4 +12,5 @@ const { kind } = spans[0];
 if (kind.case !== "region") throw new Error("no region holds the key");
 
 const { stores } = await map.listStores({ after: kind.value.leader - 1n, limit: 1 });
+if (stores[0]?.id !== kind.value.leader) throw new Error(`the region's leader, store ${kind.value.leader}, has been removed`);
 console.log(`region ${kind.value.id} on store ${stores[0].id} at ${stores[0].address}`);
