@@ -123,7 +123,7 @@ func listAsTyped(items []any, target reflect.Type) (_ string, err error) {
 func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	written, inFile := s.values[flag.Name]
 	// A flag that has no variable must be typed.
-	if !inFile || mustBeTyped(flag) || len(flag.Envs) == 0 || slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" }) {
+	if !inFile || mustBeTyped(flag) || len(flag.Envs) == 0 || inEnvironment(flag) {
 		return nil, nil
 	}
 	value, err := asTyped(written, flag.Target.Type())
@@ -136,6 +136,38 @@ func (s *settings) resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any,
 		return nil, fmt.Errorf("set in %s: %w", s.path, err)
 	}
 	return value, nil
+}
+
+func inEnvironment(flag *kong.Flag) bool {
+	return slices.ContainsFunc(flag.Envs, func(name string) bool { return os.Getenv(name) != "" })
+}
+
+// source is where a setting comes from. A higher one wins.
+type source int
+
+const (
+	unset source = iota
+	fromFile
+	fromEnvironment
+	fromCommandLine
+)
+
+func sourceOf(ctx *kong.Context, name string) (found source) {
+	for _, flag := range ctx.Flags() {
+		if flag.Name == name && inEnvironment(flag) {
+			found = fromEnvironment
+		}
+	}
+	for _, step := range ctx.Path {
+		switch {
+		case step.Flag == nil || step.Flag.Name != name:
+		case step.Resolved:
+			found = max(found, fromFile)
+		default:
+			return fromCommandLine
+		}
+	}
+	return found
 }
 
 // mustBeTyped is true of a flag that neither the environment nor a file may set, because it can destroy something.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -31,33 +30,6 @@ func (k *Key) Decode(ctx *kong.DecodeContext) error {
 
 // MarshalText writes the key as it would be typed.
 func (k Key) MarshalText() ([]byte, error) { return []byte(keytext.Format(k)), nil }
-
-// rangeFlags are for commands that take a range of keys.
-type rangeFlags struct {
-	From   Key `placeholder:"KEY" xor:"from" help:"First key of the range. Default: the start of the keyspace."`
-	To     Key `placeholder:"KEY" xor:"to" help:"Key at which the range ends, itself left out. Default: the end of the keyspace."`
-	Prefix Key `placeholder:"KEY" xor:"from,to" help:"The range of all keys that start with this."`
-}
-
-func (f *rangeFlags) keyRange() (region.Range, error) {
-	if len(f.Prefix) > 0 {
-		return prefixRange(f.Prefix), nil
-	}
-	keys := region.Range{Start: f.From, End: f.To}
-	if err := keys.Validate(); err != nil {
-		return keys, fmt.Errorf("--from and --to: %w", err)
-	}
-	return keys, nil
-}
-
-func prefixRange(prefix []byte) region.Range {
-	for i, b := range slices.Backward(prefix) {
-		if b != 0xff {
-			return region.Range{Start: prefix, End: append(prefix[:i:i], b+1)}
-		}
-	}
-	return region.Range{Start: prefix}
-}
 
 // usualEndpoints are where "quarry up" puts its replicas if the ports are free.
 const usualEndpoints = "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402"

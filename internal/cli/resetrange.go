@@ -12,14 +12,16 @@ import (
 
 type resetRangeCmd struct {
 	clusterFlags
-	rangeFlags
-	All bool `env:"-" xor:"from,to" help:"Reset every key."`
-	Yes bool `env:"-" help:"Do it. Without this, only say how many regions it would take."`
+	From   Key  `env:"-" placeholder:"KEY" xor:"from" help:"First key of the range. Default: the start of the keyspace."`
+	To     Key  `env:"-" placeholder:"KEY" xor:"to" help:"Key at which the range ends, itself left out. Default: the end of the keyspace."`
+	Prefix Key  `env:"-" placeholder:"KEY" xor:"from,to" help:"The range of all keys that start with this."`
+	All    bool `env:"-" xor:"from,to" help:"Reset every key."`
+	Yes    bool `env:"-" help:"Do it. Without this, only say how many regions it would take."`
 }
 
 func (cmd *resetRangeCmd) Validate() error {
 	if !cmd.All && len(cmd.From)+len(cmd.To)+len(cmd.Prefix) == 0 {
-		return errors.New("give the range with --from and --to, --prefix or --all")
+		return errors.New("give the range with --from and --to, --prefix or --all, on the command line")
 	}
 	return nil
 }
@@ -30,7 +32,7 @@ Their keys have no route until their owners report again, and until then a late 
 can bring back an older epoch. Stop the store that made the wrong report first`
 
 func (cmd *resetRangeCmd) Run(ctx context.Context, env *Env) error {
-	keys, err := cmd.keyRange()
+	keys, err := (&rangeFlags{cmd.From, cmd.To, cmd.Prefix}).keyRange()
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
+	"math"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -19,10 +18,10 @@ type watchCmd struct {
 	clusterFlags
 	rangeFlags
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
-	Until         moment        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
+	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
 	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
 	Consume       bool          `help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
-	Contents      bool          `help:"First print the range as it stands."`
+	Contents      bool          `help:"First print the range as it stands at the start. That is --until if it has passed, unless --after or --name is given."`
 	ResolvedEvery time.Duration `default:"1s" placeholder:"DURATION" help:"Least time between two resolved timestamps. Default: ${default}."`
 	ChangesOnly   bool          `help:"Print no resolved timestamps."`
 	Repeats       bool          `help:"Print a change again if it is delivered again, as after a reconnect."`
@@ -41,7 +40,6 @@ type watchLine struct {
 }
 
 func (cmd *watchCmd) Validate() error {
-	start := cmp.Or(cmd.After, moment(region.TimestampAt(time.Now())))
 	switch {
 	case cmd.Name != nil && *cmd.Name == "":
 		return errors.New("--name is empty")
@@ -49,8 +47,6 @@ func (cmd *watchCmd) Validate() error {
 		return errors.New("--consume needs --name")
 	case cmd.Consume && cmd.ChangesOnly:
 		return errors.New("--consume cannot be used with --changes-only, because the resolved lines carry the receipts")
-	case cmd.Name == nil && cmd.Until != 0 && cmd.Until <= start && !cmd.Contents:
-		return errors.New("--until is not later than --after, which is now unless given; a duration means that long ago")
 	default:
 		return nil
 	}
@@ -70,7 +66,7 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		options.Name, options.ManualCheckpoint, options.Peek = *cmd.Name, true, !cmd.Consume
 	}
 	err = cmd.withClient(env, func(c *client.Client) error {
-		feed, err := c.Subscribe(ctx, options)
+		feed, until, err := cmd.subscribe(ctx, c, options)
 		if err != nil {
 			return err
 		}
@@ -78,7 +74,7 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		if options.Peek {
 			fmt.Fprintln(env.Stderr, "This only looks: it neither moves the checkpoint nor keeps the subscription from expiring. To do so, use --consume and \"quarry subscription confirm\".")
 		}
-		if err = cmd.print(env, feed); ctx.Err() != nil {
+		if err = cmd.print(env, feed, until); ctx.Err() != nil {
 			err = nil
 		}
 		return errors.Join(err, feed.Close())
@@ -89,16 +85,36 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 	return err
 }
 
-func (cmd *watchCmd) print(env *Env, feed *client.Subscription) error {
+// subscribe also returns the timestamp at which to stop.
+func (cmd *watchCmd) subscribe(ctx context.Context, c *client.Client, options client.SubscribeOptions) (*client.Subscription, region.Timestamp, error) {
+	until := region.Timestamp(math.MaxUint64)
+	if cmd.Until.at != 0 {
+		now, err := c.Timestamp(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		if until = cmd.Until.seenFrom(now); cmd.Contents && cmd.Name == nil {
+			options.After = cmp.Or(options.After, min(now, until))
+		}
+	}
+	feed, err := c.Subscribe(ctx, options)
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case until >= feed.After() || cmd.Name != nil && !cmd.Contents:
+		// A subscription that is past --until has nothing left to print.
+		return feed, max(until, feed.After()), nil
+	default:
+		return nil, 0, errors.Join(errEndsBeforeStart, feed.Close())
+	}
+}
+
+var errEndsBeforeStart = errors.New("--until is earlier than the start, which is now unless --after or --name is given; a duration means that long ago")
+
+func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Timestamp) error {
 	out := bufio.NewWriter(env.Stdout)
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
-	until := region.Timestamp(cmd.Until)
-	if until == 0 {
-		until--
-	} else if cmd.Contents || cmd.Name != nil {
-		until = max(until, feed.After())
-	}
 	for {
 		batch, err := feed.Next()
 		if err != nil {
@@ -130,25 +146,4 @@ func changeLine(c region.Change) watchLine {
 		line.Value = new(Key(c.Value))
 	}
 	return line
-}
-
-// moment is a timestamp, typed as one, as a time, or as how long ago.
-type moment region.Timestamp
-
-func (m *moment) UnmarshalText(typed []byte) error {
-	word := strings.TrimSpace(string(typed))
-	if n, err := strconv.ParseUint(word, 10, 64); err == nil {
-		if at := region.Timestamp(n).Time(); n != 0 && (at.Year() < 2000 || at.After(time.Now().AddDate(10, 0, 0))) {
-			return fmt.Errorf("%d as a timestamp is in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", n, at.UTC().Year())
-		}
-		// As an option, timestamp 0 would mean now.
-		*m = moment(max(n, 1))
-	} else if at, err := time.Parse(time.RFC3339, word); err == nil {
-		*m = moment(max(region.TimestampAt(at), 1))
-	} else if before, err := time.ParseDuration(word); err == nil {
-		*m = moment(max(region.TimestampAt(time.Now().Add(-before.Abs())), 1))
-	} else {
-		return fmt.Errorf("%q is not a timestamp, a time such as 2027-01-02T15:04:05Z, or a duration such as 5m", typed)
-	}
-	return nil
 }

@@ -2,12 +2,16 @@ package cli
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 )
 
 func TestFeedCommands(t *testing.T) {
@@ -48,13 +52,23 @@ func TestFeedCommands(t *testing.T) {
 	succeeds("put", "user/2", "0xFF")
 	succeeds("put", "other", "x")
 	succeeds("delete", "user/1")
-	// --until=0s stands for the start of a millisecond, which must be past the last write.
-	last, err := c.Timestamp(t.Context())
-	require.NoError(t, err)
-	require.Eventually(t, func() bool { return time.Since(last.Time()) > time.Millisecond }, time.Minute, time.Millisecond)
 
 	require.ElementsMatch(t, []string{"user/1=<Ada>", "user/1=", "user/2=0xff"}, watch("--prefix=user/", "--after=1m"))
 	require.Equal(t, []string{"other=x", "user/2=0xff"}, watch("--contents"))
+	before, err := c.Timestamp(t.Context())
+	require.NoError(t, err)
+	succeeds("put", "late", "x")
+	past := succeeds("watch", "--contents", fmt.Sprint("--until=", before))
+	require.Contains(t, past, "other")
+	require.NotContains(t, past, "late")
+	fails("earlier than the start", "watch", "--contents", "--after=0s", "--until=5m")
+
+	// This puts timestamps ahead of the clock, as a restore does.
+	ahead := client.Store{ID: 99, Address: "127.0.0.1:1", HighestTimestamp: region.TimestampAt(time.Now().Add(10 * time.Minute))}
+	require.NoError(t, c.RegisterStore(t.Context(), ahead))
+	succeeds("put", "user/3", "ahead")
+	require.Contains(t, watch("--name=audit"), "user/3=ahead")
+
 	require.Contains(t, succeeds("lag", "--prefix=user/"), "RELAYED STORES")
 	require.Contains(t, succeeds("subscription", "list"), "audit")
 	require.Contains(t, succeeds("subscription", "retention", "1h"), "1h0m0s")

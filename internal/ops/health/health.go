@@ -5,6 +5,8 @@ package health
 import (
 	"context"
 	"crypto/tls"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +27,8 @@ type Observation struct {
 	Feeds   []survey.Feed
 	Missing []*quarryv1.FeedServer
 	Stores  []Store
+	// RemovedLeaders are the stores that have been removed, and that the map still gives as leaders.
+	RemovedLeaders []uint64
 	// These say why a list is unknown.
 	FeedsErr, StoresErr error
 }
@@ -57,7 +61,7 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		var seen Observation
 		var asking sync.WaitGroup
 		asking.Go(func() { seen.Feeds, seen.Missing, seen.FeedsErr = o.feeds(ctx) })
-		asking.Go(func() { seen.Stores, seen.StoresErr = o.stores(ctx) })
+		asking.Go(func() { seen.Stores, seen.RemovedLeaders, seen.StoresErr = o.stores(ctx) })
 		seen.Replicas = o.Replicas(ctx)
 		if _, led := seen.Replicas.Leader(); !led {
 			cancel()
@@ -80,23 +84,27 @@ func (o *Observer) feeds(ctx context.Context) ([]survey.Feed, []*quarryv1.FeedSe
 	return survey.Feeds(ctx, addresses, o.TLS, &quarryv1.LagRequest{Limit: 1}), directory.GetMissing(), nil
 }
 
-func (o *Observer) stores(ctx context.Context) ([]Store, error) {
+func (o *Observer) stores(ctx context.Context) (stores []Store, removedLeaders []uint64, err error) {
+	// In this order, a store that has just registered is not taken for one that was removed.
+	totals, _, err := o.Client.StoreTotals(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	asked := time.Now()
 	registered, err := o.Client.Stores(ctx)
 	if err != nil {
-		return nil, err
-	}
-	totals, _, err := o.Client.StoreTotals(ctx)
-	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	leads := map[uint64]bool{}
 	for _, total := range totals {
-		leads[total.Store] = total.LeaderRegions > 0
+		if total.LeaderRegions > 0 {
+			leads[total.Store] = true
+		}
 	}
-	stores := make([]Store, len(registered))
+	stores = make([]Store, len(registered))
 	for i, store := range registered {
 		stores[i] = Store{Store: store, Silence: asked.Sub(store.Heard), Leads: leads[store.ID]}
+		delete(leads, store.ID)
 	}
-	return stores, nil
+	return stores, slices.Sorted(maps.Keys(leads)), nil
 }

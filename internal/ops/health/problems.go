@@ -54,8 +54,12 @@ func (seen Observation) Problems() []Problem {
 	if !led {
 		return slices.Insert(problems, 0, Replicas.problem("No replica leads, so nothing can be saved or read."))
 	}
-	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions() > 0 {
+	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions()+leader.Status.GetStores() > 0 {
 		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them."))
+	}
+	if len(seen.RemovedLeaders) > 0 {
+		problems = append(problems, Map.problem("Store %d has been removed, and no store serves the regions that it led. "+
+			"Another peer must take over, or `quarry rebalance --apply` make them anew.", seen.RemovedLeaders[0]))
 	}
 	if seen.StoresErr != nil {
 		problems = append(problems, Stores.problem("The stores' state is unknown: %v.", seen.StoresErr))

@@ -87,3 +87,24 @@ func TestASmallMapMayPauseBetweenHeartbeats(t *testing.T) {
 	require.Empty(t, storeProblems([]Store{leading(7, 10*time.Second)}, 1))
 	require.NotEmpty(t, storeProblems([]Store{leading(7, time.Minute)}, 1))
 }
+
+func TestKeysThatNoStoreServesAreAProblem(t *testing.T) {
+	seen := healthyCluster()
+	seen.RemovedLeaders = []uint64{9}
+	require.Contains(t, seen.Problems()[0].Text, "Store 9 has been removed")
+
+	seen = healthyCluster()
+	leader := seen.Replicas[0].Status
+	leader.Regions, leader.Gaps = 0, 1
+	require.Empty(t, seen.Problems(), "a new cluster has nobody to serve its keys")
+	leader.Stores = 1
+	require.Len(t, seen.Problems(), 1)
+}
+
+func TestWaitingForReplicasAgreesWithTheVerdictOnThem(t *testing.T) {
+	seen := healthyCluster()
+	require.True(t, seen.Replicas.Healthy())
+	seen.Replicas[1].Status.Stuck = true
+	require.NotEmpty(t, seen.Problems())
+	require.False(t, seen.Replicas.Healthy())
+}
