@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"quarry.example/quarry/internal/transport/wire"
@@ -20,6 +21,8 @@ const (
 // queued is a report that has no answer yet.
 type queued struct {
 	region.Report
+	// number is its place in the order given.
+	number  uint64
 	tag     uint64
 	piece   int32
 	inGroup bool
@@ -39,6 +42,9 @@ func (q *queued) series() series { return series{id: q.ID, leader: q.Leader, epo
 type backlog struct {
 	// again holds the reports that have to be sent again, which go before the queue.
 	again, queue []queued
+	// numbered counts the reports given, and shuffled says that some have come back since they were last put in order.
+	numbered uint64
+	shuffled bool
 	// superseded holds the reports that a newer one in the queue stands for.
 	superseded      map[series][]queued
 	supersededCount int
@@ -49,6 +55,8 @@ type backlog struct {
 }
 
 func (b *backlog) add(q *queued) {
+	b.numbered++
+	q.number = b.numbered
 	b.queue = append(b.queue, *q)
 	b.added++
 }
@@ -60,6 +68,7 @@ func (b *backlog) fillsMessage() bool { return len(b.queue) >= frameReports || l
 
 // peek returns the reports of the next message, in place.
 func (b *backlog) peek() []queued {
+	b.reorder()
 	from := b.queue
 	if len(b.again) > 0 {
 		from = b.again
@@ -93,13 +102,25 @@ func (b *backlog) take(n int, buffer []queued) []queued {
 	return buffer
 }
 
-// putBack returns reports to the front. If they may have been saved, they say so.
+// putBack returns reports to their places. If they may have been saved, they say so.
 func (b *backlog) putBack(reports []queued, maybeSaved bool) {
 	for _, q := range reports {
 		q.retried = q.retried || maybeSaved
 		b.again = append(b.again, q)
 	}
-	b.added += len(reports)
+	b.added, b.shuffled = b.added+len(reports), true
+}
+
+// reorder restores the order given. Otherwise a report without a size could overtake the last that has one, and outdate it.
+func (b *backlog) reorder() {
+	if !b.shuffled || len(b.again) == 0 {
+		return
+	}
+	byNumber := func(a, b queued) int { return cmp.Compare(a.number, b.number) }
+	// Coalescing moves reports that came back into the queue.
+	older, _ := slices.BinarySearchFunc(b.queue, slices.MaxFunc(b.again, byNumber), byNumber)
+	b.again, b.queue, b.shuffled = append(b.again, b.queue[:older]...), b.queue[older:], false
+	slices.SortFunc(b.again, byNumber)
 }
 
 // coalesce sets aside each lone report that a newer one in the queue makes needless, and returns how
@@ -109,7 +130,7 @@ func (b *backlog) coalesce(pressed bool) int {
 	if b.added <= b.coalesced/2 && (!pressed || b.added <= b.coalesced/16) {
 		return 0
 	}
-	if len(b.again) > 0 {
+	if b.reorder(); len(b.again) > 0 {
 		b.queue, b.again = slices.Concat(b.again, b.queue), nil
 	}
 	type latest struct{ report, measured *region.Report }
@@ -172,7 +193,7 @@ func (b *backlog) settleSuperseded(answers []Answer, answered *queued) (_ []Answ
 		case q.Compare(&answered.Report) >= 0:
 			still = append(still, q)
 		case last.Verdict == region.Invalid:
-			b.again = append(b.again, q)
+			b.again, b.shuffled = append(b.again, q), true
 			revived++
 		default:
 			answers = append(answers, Answer{Tag: q.tag, Verdict: region.Superseded, Position: last.Position, Replica: last.Replica, Retried: true})
