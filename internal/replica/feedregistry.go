@@ -51,6 +51,7 @@ func (s feedRegistryService) SaveSubscription(ctx context.Context, request *quar
 	if request.Caller, err = security.PeerOf(ctx).OwnerName(); err != nil {
 		return nil, err
 	}
+	request.Administrator = security.PeerOf(ctx).AdministratorName()
 	return writing.WriteMessage(ctx, s.writes, state.SaveSubscription, request, new(quarryv1.SaveSubscriptionResponse))
 }
 

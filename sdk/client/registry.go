@@ -56,7 +56,7 @@ type NamedSubscription struct {
 	// the subscription or change its TTL or Owner: anything more is ErrDenied.
 	FencingToken uint64
 	// Owner is the name of the only certificate, besides administrators', that may save it. Only they
-	// can set it. If it is empty, the first to resume the subscription becomes its owner.
+	// can set it. If it is empty, the first to resume the subscription becomes its owner, even an administrator.
 	Owner string
 	// HistoryExpired says that its subscriber has found changes after the checkpoint to be gone. It is
 	// then not renewed, and soon holds nothing back, unless it is resumed from a later timestamp.

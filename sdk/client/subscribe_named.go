@@ -15,6 +15,7 @@ import (
 )
 
 // checkpointEvery is how often a named subscription is saved, unless its TTL calls for more.
+// The replicas give a subscriber that long to learn of a shorter TTL.
 const checkpointEvery = 5 * time.Second
 
 // checkpointer saves how far a named subscription has been consumed, which also renews it.

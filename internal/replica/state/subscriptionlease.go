@@ -19,13 +19,16 @@ type subscriptionLease struct {
 type leaseFlags uint8
 
 const (
-	// leaseHeld lasts from a resume with a token until its release. Only version 2 uses it, and leaseRemade.
+	// leaseHeld lasts from a resume with a token until its release. Versions 3 and 4 do not keep it.
 	leaseHeld leaseFlags = 1 << iota
-	// leaseRemade says that a subscriber of an earlier subscription with this name may still be saving.
+	// leaseRemade says that a subscriber of an earlier subscription with this name may still be saving. Only version 2 uses it.
 	leaseRemade
 	// leaseCreatedByOwner lets the owner shorten the TTL, which comes close to dropping it.
 	leaseCreatedByOwner
 )
+
+// noticeMillis is how long a subscriber may take to learn of a shorter TTL, which it does at its next save.
+const noticeMillis = 5000
 
 // renewLease checks that the caller may turn old, which is nil for a new subscription, into saved,
 // and gives saved its owner and fencing token. The request's caller is empty for an administrator.
@@ -36,10 +39,9 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 	if err != nil {
 		return err
 	}
-	saved.Owner = cmp.Or(owner, old.GetOwner())
-	// A bare renewal does not make its caller the owner.
-	if old == nil || request.GetResumeToken() != 0 || request.GetSubscription().GetCheckpoint() != 0 {
-		saved.Owner = cmp.Or(saved.GetOwner(), caller)
+	saved.Owner = cmp.Or(owner, old.GetOwner(), claimant(s.version, request, old, saved))
+	if s.version >= Version5 && saved.GetOwner() != old.GetOwner() {
+		flags &^= leaseCreatedByOwner
 	}
 	switch {
 	case old == nil:
@@ -57,12 +59,52 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 		saved.FencingToken, err = fence(request, old, saved)
 		if !t.noteProgress(request, old, saved) {
 			renewed = t.leases[name].renewed
+		} else if s.version >= Version5 && flags&leaseHeld != 0 {
+			renewed += t.notice(request, old, saved)
+		}
+		if s.version >= Version5 {
+			flags = flags.after(request)
 		}
 	}
 	if err == nil {
 		t.leases[name] = subscriptionLease{renewed, flags}
 	}
 	return err
+}
+
+// claimant returns whom a save makes the owner of a subscription that has none.
+func claimant(version Version, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
+	resumes := request.GetResumeToken() != 0
+	switch {
+	case old == nil, version < Version5 && (resumes || request.GetSubscription().GetCheckpoint() != 0):
+		return request.GetCaller()
+	case version >= Version5 && (resumes || saved.GetCheckpoint() > old.GetCheckpoint()):
+		return cmp.Or(request.GetCaller(), request.GetAdministrator())
+	default:
+		return ""
+	}
+}
+
+// notice returns the time beyond its TTL that a save leaves a subscription in use, whose subscriber
+// may still keep the pace of a longer one.
+func (t *feedTable) notice(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) int64 {
+	bySubscriber := request.GetSubscription().GetFencingToken() != 0 && request.GetSubscription().GetTtlMillis() == 0
+	if bySubscriber || request.GetResumeToken() != 0 {
+		return 0
+	}
+	return min(max(t.timeLeft(old)-saved.GetTtlMillis(), 0), noticeMillis)
+}
+
+// after returns the flags with leaseHeld as a save leaves it.
+func (f leaseFlags) after(request *quarryv1.SaveSubscriptionRequest) leaseFlags {
+	switch hasToken := request.GetSubscription().GetFencingToken() != 0; {
+	case hasToken && request.GetRelease():
+		return f &^ leaseHeld
+	case hasToken || request.GetResumeToken() != 0:
+		return f | leaseHeld
+	default:
+		return f
+	}
 }
 
 func checkOwner(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription, flags leaseFlags) error {

@@ -12,7 +12,7 @@ import (
 
 // saving is a save of the subscription "s".
 type saving struct {
-	caller, owner             string
+	caller, admin, owner      string
 	checkpoint, token, resume uint64
 	ttl                       time.Duration
 	release, mustExist        bool
@@ -21,7 +21,7 @@ type saving struct {
 func (l *log) save(s saving) error {
 	l.reload()
 	return l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{
-		Caller: s.caller, ResumeToken: s.resume, Release: s.release, MustExist: s.mustExist,
+		Caller: s.caller, Administrator: s.admin, ResumeToken: s.resume, Release: s.release, MustExist: s.mustExist,
 		Subscription: &quarryv1.Subscription{Name: "s", Owner: s.owner, Checkpoint: s.checkpoint, FencingToken: s.token, TtlMillis: s.ttl.Milliseconds()},
 	})
 }
@@ -136,6 +136,70 @@ func TestTheFirstToResumeOwnsAnAdministratorsSubscription(t *testing.T) {
 	require.NoError(t, l.save(saving{caller: "ann", resume: 1}))
 	require.ErrorIs(t, l.save(saving{caller: "ann", token: 1, ttl: time.Second}), refusal.Denied)
 	require.ErrorIs(t, l.save(saving{caller: "bob", resume: 2}), refusal.Denied)
+}
+
+func TestAnAdministratorOwnsWhatItConsumes(t *testing.T) {
+	for name, resumedAt := range map[string]Version{"resumed": Newest, "resumed before the upgrade": Version4} {
+		t.Run(name, func(t *testing.T) {
+			l := newLogAt(t, resumedAt)
+			base := l.allocate(AllocateTimestamps, 100)
+			require.NoError(t, l.save(saving{admin: "root", checkpoint: base}))
+			require.NoError(t, l.save(saving{admin: "root", checkpoint: base, token: l.token(), ttl: time.Hour}))
+			if resumedAt == Newest {
+				require.NoError(t, l.save(saving{caller: "bob", checkpoint: base}))
+			}
+			require.Empty(t, l.subscription("s").GetOwner(), "nobody has consumed it")
+
+			require.NoError(t, l.save(saving{admin: "billing", resume: 1}))
+			if l.version = Newest; resumedAt < Newest {
+				require.Empty(t, l.subscription("s").GetOwner())
+				require.NoError(t, l.save(saving{admin: "billing", token: 1, checkpoint: base + 1}))
+			}
+			require.ErrorIs(t, l.save(saving{caller: "bob", resume: 2}), refusal.Denied)
+			require.NoError(t, l.save(saving{admin: "billing", token: 1, checkpoint: base + 2}))
+			require.NoError(t, l.save(saving{admin: "root", owner: "bob"}))
+			require.NoError(t, l.save(saving{caller: "bob", resume: 2}))
+		})
+	}
+}
+
+func TestANewOwnerCannotShortenTheTTL(t *testing.T) {
+	for version, want := range map[Version]error{Version4: nil, Newest: refusal.Denied} {
+		l := newLogAt(t, version)
+		require.NoError(t, l.save(saving{caller: "ann"}))
+		require.NoError(t, l.save(saving{owner: "ann"}))
+		require.NoError(t, l.save(saving{caller: "ann", ttl: time.Hour}))
+		require.NoError(t, l.save(saving{owner: "bob"}))
+		require.ErrorIs(t, l.save(saving{caller: "bob", ttl: time.Second}), want)
+	}
+}
+
+func TestASubscriberHasTimeToLearnOfAShorterTTL(t *testing.T) {
+	const ttl, notice = 2 * time.Second, noticeMillis * time.Millisecond
+	resume, shorten := saving{resume: 1}, saving{ttl: ttl}
+	for name, c := range map[string]struct {
+		saves []saving
+		lasts time.Duration
+	}{
+		"in use":           {[]saving{resume, shorten}, notice + ttl},
+		"shortened twice":  {[]saving{resume, {ttl: time.Minute}, shorten, {}}, notice + ttl},
+		"with its token":   {[]saving{resume, {token: 1, ttl: ttl}}, notice + ttl},
+		"once it has seen": {[]saving{resume, shorten, {token: 1}}, ttl},
+		"resumed since":    {[]saving{resume, shorten, {resume: 2}}, ttl},
+		"released":         {[]saving{resume, {token: 1, release: true}, shorten}, ttl},
+		"never resumed":    {[]saving{shorten}, ttl},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLog(t)
+			for _, s := range append([]saving{{ttl: time.Hour}}, c.saves...) {
+				require.NoError(t, l.save(s))
+			}
+			l.serve(c.lasts)
+			require.NotNil(t, l.subscription("s"))
+			l.serve(TickPeriod)
+			require.Nil(t, l.subscription("s"))
+		})
+	}
 }
 
 func TestASubscriberOutlastsTheUpgrade(t *testing.T) {

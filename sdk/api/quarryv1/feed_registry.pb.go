@@ -835,7 +835,8 @@ type Subscription struct {
 	// no change when renewing.
 	Checkpoint uint64 `protobuf:"varint,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The subscription is dropped if the cluster serves for this long without a save. At least 1,000.
-	// 0 means a day when creating, and no change when renewing.
+	// 0 means a day when creating, and no change when renewing. A subscriber that has not released it
+	// has 5 seconds more for its next save, in which it learns of a shorter TTL.
 	TtlMillis int64 `protobuf:"varint,4,opt,name=ttl_millis,json=ttlMillis,proto3" json:"ttl_millis,omitempty"`
 	// In answers: when that will be, in Unix milliseconds.
 	ExpiresMillis int64 `protobuf:"varint,5,opt,name=expires_millis,json=expiresMillis,proto3" json:"expires_millis,omitempty"`
@@ -844,7 +845,7 @@ type Subscription struct {
 	// A save with none creates one, or changes its TTL or owner; it never moves a checkpoint.
 	FencingToken uint64 `protobuf:"fixed64,6,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	// With TLS, the common name of the certificate that may save it, besides administrators. Only
-	// they can set it. If it is empty, the first to resume the subscription becomes its owner.
+	// they can set it. If it is empty, the first to resume the subscription becomes its owner, even an administrator.
 	Owner string `protobuf:"bytes,7,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Changes after the checkpoint have been discarded. A subscriber sets this in its last save when its
 	// feed ends with OUT_OF_RANGE. Saves then renew nothing, and after one more retention window the
@@ -950,7 +951,9 @@ type SaveSubscriptionRequest struct {
 	// This is the subscriber's last save.
 	Release bool `protobuf:"varint,4,opt,name=release,proto3" json:"release,omitempty"`
 	// The server overwrites this with the name in the caller's certificate.
-	Caller        string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
+	// And this, if that is an administrator's. caller is then empty.
+	Administrator string `protobuf:"bytes,75,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1019,13 @@ func (x *SaveSubscriptionRequest) GetRelease() bool {
 func (x *SaveSubscriptionRequest) GetCaller() string {
 	if x != nil {
 		return x.Caller
+	}
+	return ""
+}
+
+func (x *SaveSubscriptionRequest) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
 	}
 	return ""
 }
@@ -1541,14 +1551,15 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
-	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xca\x01\n" +
+	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xf0\x01\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
 	"must_exist\x18\x02 \x01(\bR\tmustExist\x12!\n" +
 	"\fresume_token\x18\x03 \x01(\x06R\vresumeToken\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x16\n" +
-	"\x06caller\x18\x05 \x01(\tR\x06caller\"W\n" +
+	"\x06caller\x18\x05 \x01(\tR\x06caller\x12$\n" +
+	"\radministrator\x18K \x01(\tR\radministrator\"W\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\"F\n" +
 	"\x18ListSubscriptionsRequest\x12\x14\n" +
