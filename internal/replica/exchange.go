@@ -64,7 +64,7 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 		if !op.writes {
 			c.Pace(ctx)
 		}
-		err = keepResponse(ctx, op, request, x)
+		err = c.keepResponse(ctx, op, request, x)
 	}
 	free()
 	if err != nil {
@@ -74,8 +74,8 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	return x.Send(buffers.LeastBytes)
 }
 
-func keepResponse(ctx context.Context, op *operation, request []byte, x exchange) error {
-	response, err := op.call(ctx, request)
+func (c *caller) keepResponse(ctx context.Context, op *operation, request []byte, x exchange) error {
+	response, err := c.server.writes.Once(ctx, op.method, op.call, request)
 	if err != nil {
 		return err
 	}

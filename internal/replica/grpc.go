@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/reading"
@@ -53,7 +56,9 @@ func (s *Server) registerGRPC() {
 				x := &grpcExchange{stream: stream, oneRequest: !method.ClientStreams, written: wake.NewSignal()}
 				x.caller = s.newCaller(over, port.ClientOf(ctx))
 				defer x.writeOff()
-				return s.namingLeader(x.serve(ctx, op, x))
+				err := x.serve(ctx, op, x)
+				stream.SetTrailer(metadata.Pairs(wire.PositionTrailer, strconv.FormatUint(s.state.Map.Position(), 10)))
+				return s.namingLeader(err)
 			}
 		}
 		s.port.GRPC.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, Streams: methods, Metadata: service.Metadata}, nil)

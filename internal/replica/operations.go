@@ -77,10 +77,10 @@ func (s *Server) listOperations() []operation {
 
 		{method: pb.ClusterService_Status_FullMethodName, frame: wire.OpStatus, maxBytes: readBytes, call: call(cluster.Status)},
 		{method: pb.ClusterService_Init_FullMethodName, maxBytes: command, call: call(cluster.Init)},
-		{method: pb.ClusterService_AddMember_FullMethodName, maxBytes: command, call: call(cluster.AddMember)},
-		{method: pb.ClusterService_MoveMember_FullMethodName, maxBytes: command, call: call(cluster.MoveMember)},
-		{method: pb.ClusterService_RemoveMember_FullMethodName, maxBytes: command, call: call(cluster.RemoveMember)},
-		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: call(cluster.TransferLeader)},
+		{method: pb.ClusterService_AddMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.AddMember))},
+		{method: pb.ClusterService_MoveMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.MoveMember))},
+		{method: pb.ClusterService_RemoveMember_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.RemoveMember))},
+		{method: pb.ClusterService_TransferLeader_FullMethodName, maxBytes: command, call: s.writes.ChangingMembers(call(cluster.TransferLeader))},
 		{method: pb.ClusterService_ForceRecover_FullMethodName, maxBytes: command, call: call(cluster.ForceRecover)},
 		{method: pb.ClusterService_Backup_FullMethodName, maxBytes: readBytes, stream: cluster.backup},
 	}

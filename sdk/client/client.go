@@ -3,13 +3,15 @@
 //
 // A Client finds the leader for writes, sends reads to a follower, uses the cluster's
 // gateways if it has any, and retries what may succeed later, until the call's context or
-// Config.Timeout ends. It is safe for concurrent use. Callbacks run on a goroutine that the process's
-// clients share, and hold up later answers. They should be brief, and must not wait for another call to this client.
+// Config.Timeout ends. A write takes effect once, however many tries it takes. A Client is safe for concurrent use.
+// Callbacks run on a goroutine that the process's clients share, and hold up later answers. They should be brief, and
+// must not wait for another call to this client.
 package client
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"sync/atomic"
@@ -29,7 +31,7 @@ var (
 	ErrUnavailable error = refusal.Unavailable
 	// ErrNotReady means that the replicas are recovering, or building their size indexes.
 	ErrNotReady error = refusal.NotReady
-	// ErrOverloaded means that a queue, here or on the leader, is full.
+	// ErrOverloaded means that a queue, here or on the leader, is full. Nothing was saved.
 	ErrOverloaded error = refusal.Overloaded
 	// ErrWrongCluster means that an endpoint belongs to another cluster.
 	ErrWrongCluster error = refusal.WrongCluster
@@ -76,6 +78,7 @@ type Client struct {
 	stop   context.CancelCauseFunc
 	pool   *pool
 	grpc   grpcConns
+	writes writeIDs
 
 	lookups, sizes, largeLookups, scans *lane
 	ids, timestamps                     *allocator
@@ -94,7 +97,7 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < time.Millisecond {
 		return nil, refusal.Invalid.Because("no call can finish in a Timeout of %v: give a duration such as 10*time.Second", config.Timeout)
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, writes: writeIDs{client: rand.Text()}}
 	c.life, c.stop = context.WithCancelCause(context.Background())
 	c.pool = newPool(c.life, config)
 	newLane := func(kind laneKind) *lane {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
@@ -47,16 +48,10 @@ func (c *Client) ForceRecover(ctx context.Context, address string) error {
 }
 
 // onLeader makes a call that may take long, so a try has no time limit of its own.
-func onLeader[Request, Response any](
+func onLeader[Request proto.Message, Response any](
 	ctx context.Context, c *Client, call method[clusterClient, Request, Response], request Request,
 ) (response Response, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
-	err = c.persist(ctx, leaderOnly, nil, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
-		response, err = call(quarryv1.NewClusterServiceClient(conn), ctx, request)
-		return err
-	})
-	return response, err
+	return invoke(ctx, c, leaderOnly, nil, quarryv1.NewClusterServiceClient, call, request)
 }
 
 // AddMember adds the empty replica at address. Unless it is a learner, it gets a vote once it has

@@ -131,9 +131,17 @@ func (c *Client) callAt(ctx context.Context, replica framed.Target, try rpc) err
 // method is a unary method of a generated gRPC client S, such as quarryv1.MapServiceClient.Cut.
 type method[S, Request, Response any] func(S, context.Context, Request, ...grpc.CallOption) (Response, error)
 
-// unary makes a quick call that is safe to repeat.
+// unary makes a quick call.
 func unary[S any, Request proto.Message, Response any](
 	ctx context.Context, c *Client, who audience,
+	service func(grpc.ClientConnInterface) S, call method[S, Request, Response], request Request,
+) (Response, error) {
+	return invoke(ctx, c, who, &pulse{patience: topology.StallAfter}, service, call, request)
+}
+
+// invoke retries a unary call. One for the leader is a write, and takes effect once unless it may be repeated.
+func invoke[S any, Request proto.Message, Response any](
+	ctx context.Context, c *Client, who audience, p *pulse,
 	service func(grpc.ClientConnInterface) S, call method[S, Request, Response], request Request,
 ) (response Response, err error) {
 	// gRPC's own refusal would pass for overload, and be retried.
@@ -142,8 +150,20 @@ func unary[S any, Request proto.Message, Response any](
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	err = c.persist(ctx, who, &pulse{patience: topology.StallAfter}, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
-		response, err = call(service(conn), ctx, request)
+	send := func(ctx context.Context, conn *grpc.ClientConn) (trailer metadata.MD, err error) {
+		response, err = call(service(conn), ctx, request, grpc.Trailer(&trailer))
+		return trailer, err
+	}
+	if who == leaderOnly && !mayRepeat(request) {
+		w := &write{ids: &c.writes, id: c.writes.next(), send: send}
+		err = w.explain(c.persist(ctx, who, p, w.try))
+		return response, err
+	}
+	err = c.persist(ctx, who, p, func(ctx context.Context, conn *grpc.ClientConn) error {
+		trailer, err := send(ctx, conn)
+		if err == nil {
+			c.writes.hear(trailer)
+		}
 		return err
 	})
 	return response, err

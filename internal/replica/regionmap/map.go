@@ -169,6 +169,9 @@ func (m *Map) Pass(position uint64) {
 	m.index.Passed()
 }
 
+// Position returns the last position applied. It takes no lock.
+func (m *Map) Position() uint64 { return m.position.Load() }
+
 // Restore replaces the whole map by a snapshot taken at position, and reads nothing past its end.
 // Size queries are refused until the index has been built again, and an open Snapshot fails. On an
 // error the map keeps its regions.

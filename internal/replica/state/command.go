@@ -31,15 +31,19 @@ const (
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
+	Once               Kind = 75 // from Write.Try; that of the command in it
+	Settle             Kind = 76 // an Outcome, or nothing; that outcome
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
-// and appends its reply to Machine.replies. Reports take another path.
+// and appends its reply to Machine.replies. Reports and Once take other paths.
 var commandTable = map[Kind]struct {
 	since Version
 	run   func(m *Machine, s step, payload []byte) error
 }{
 	Reports:            {since: Version1},
+	Once:               {since: Version5},
+	Settle:             {Version5, (*Machine).settleWrite},
 	AllocateIDs:        {Version1, (*Machine).allocateIDs},
 	AllocateTimestamps: {Version1, (*Machine).allocateTimestamps},
 	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.registerStore) }},

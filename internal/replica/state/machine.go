@@ -56,6 +56,7 @@ type tables struct {
 	stores storeTable
 	feeds  feedTable
 	orders orderTable
+	writes pastWrites
 }
 
 // Result is the outcome of one command.
@@ -72,7 +73,7 @@ func New(logger *slog.Logger) *Machine {
 }
 
 func newTables() tables {
-	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable()}
+	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable(), writes: newPastWrites()}
 }
 
 // Apply runs the entry at position, which may be empty. If explain is set it returns each
@@ -133,7 +134,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 		m.mu.Unlock()
 	}
 	for i := range m.commands {
-		switch c := &m.commands[i]; c.kind {
+		switch c := &m.commands[i]; c.effect() {
 		case Reports:
 			m.checkReports(s, c)
 			forMap = true
@@ -151,7 +152,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 func (m *Machine) runOnMap(s step) {
 	s.writer.Upgrade(regiontree.Rules(s.version))
 	for i := range m.commands {
-		if c := &m.commands[i]; c.kind == Reports || c.kind == ResetRange {
+		if c := &m.commands[i]; c.effect() == Reports || c.effect() == ResetRange {
 			m.results[i] = m.run(s, c)
 		}
 	}
@@ -160,10 +161,16 @@ func (m *Machine) runOnMap(s step) {
 // run appends the command's reply to m.replies.
 func (m *Machine) run(s step, c *command) (result Result) {
 	m.replyStart = len(m.replies)
-	if c.kind == Reports {
+	switch c.kind {
+	case Reports:
 		result.Reports, result.Err = m.applyReports(s, c)
-	} else {
+	case Once:
+		result.Err = m.runOnce(s, c.payload)
+	default:
 		result.Err = commandTable[c.kind].run(m, s, c.payload)
+	}
+	if c.kind == Tick {
+		m.writes.expire(m.feeds.uptime)
 	}
 	result.Body = m.replies[m.replyStart:]
 	return result
@@ -185,7 +192,7 @@ func runMessage[Request any, Pointer message[Request], Response proto.Message](
 	}
 	response, err := handle(s, request)
 	if err == nil {
-		m.replies, err = proto.MarshalOptions{}.MarshalAppend(m.replies, response)
+		m.replies, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(m.replies, response)
 	}
 	return err
 }

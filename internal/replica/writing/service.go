@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/poll"
@@ -24,6 +25,8 @@ type Service struct {
 	Intake *framedserver.Intake
 	node   *consensus.Node
 	trips  trips
+	// changes are the changes of members that are under way, by write.
+	changes singleflight.Group
 }
 
 // New returns the Service that applies the log to machine.
@@ -126,7 +129,7 @@ func WriteMessage[Response proto.Message](ctx context.Context, s *Service, kind 
 	if err != nil {
 		return response, refusal.Invalid.If(err)
 	}
-	body, err := s.Write(ctx, kind, payload)
+	body, err := s.writeAnswering(ctx, kind, payload, response)
 	if err != nil {
 		return response, err
 	}

@@ -44,21 +44,25 @@ const (
 	Refusal_REASON_EXPIRED Refusal_Reason = 8
 	// Another process has taken over the caller's subscription or store. ABORTED.
 	Refusal_REASON_FENCED Refusal_Reason = 9
+	// This try was not run, and the cluster cannot say what became of others with its quarry-write-id.
+	// If none can have been saved, try with a new ID. FAILED_PRECONDITION.
+	Refusal_REASON_FORGOTTEN Refusal_Reason = 10
 )
 
 // Enum value maps for Refusal_Reason.
 var (
 	Refusal_Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_INVALID",
-		2: "REASON_UNAVAILABLE",
-		3: "REASON_NOT_READY",
-		4: "REASON_OVERLOADED",
-		5: "REASON_WRONG_CLUSTER",
-		6: "REASON_DENIED",
-		7: "REASON_NOT_FOUND",
-		8: "REASON_EXPIRED",
-		9: "REASON_FENCED",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_INVALID",
+		2:  "REASON_UNAVAILABLE",
+		3:  "REASON_NOT_READY",
+		4:  "REASON_OVERLOADED",
+		5:  "REASON_WRONG_CLUSTER",
+		6:  "REASON_DENIED",
+		7:  "REASON_NOT_FOUND",
+		8:  "REASON_EXPIRED",
+		9:  "REASON_FENCED",
+		10: "REASON_FORGOTTEN",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -71,6 +75,7 @@ var (
 		"REASON_NOT_FOUND":     7,
 		"REASON_EXPIRED":       8,
 		"REASON_FENCED":        9,
+		"REASON_FORGOTTEN":     10,
 	}
 )
 
@@ -723,10 +728,10 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
 	"\aRefusal\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\x12%\n" +
-	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\xe3\x01\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\xf9\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x16\n" +
@@ -737,7 +742,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\rREASON_DENIED\x10\x06\x12\x14\n" +
 	"\x10REASON_NOT_FOUND\x10\a\x12\x12\n" +
 	"\x0eREASON_EXPIRED\x10\b\x12\x11\n" +
-	"\rREASON_FENCED\x10\tB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\rREASON_FENCED\x10\t\x12\x14\n" +
+	"\x10REASON_FORGOTTEN\x10\n" +
+	"B$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_region_proto_rawDescOnce sync.Once

@@ -28,6 +28,7 @@ const (
 	NotFound     = Reason(quarryv1.Refusal_REASON_NOT_FOUND)
 	Expired      = Reason(quarryv1.Refusal_REASON_EXPIRED)
 	Fenced       = Reason(quarryv1.Refusal_REASON_FENCED)
+	Forgotten    = Reason(quarryv1.Refusal_REASON_FORGOTTEN)
 )
 
 var reasons = map[Reason]struct {
@@ -43,6 +44,7 @@ var reasons = map[Reason]struct {
 	NotFound:     {"not found", codes.NotFound},
 	Expired:      {"expired", codes.OutOfRange},
 	Fenced:       {"fenced", codes.Aborted},
+	Forgotten:    {"forgotten", codes.FailedPrecondition},
 }
 
 func (r Reason) Error() string { return reasons[r].words }

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// newWrite names a write that a certificate's holder begins now.
+func (l *log) newWrite(holder string, number int) Write {
+	return NameWrite(holder, "method", wire.WriteID{After: l.position, Client: "client", Write: fmt.Sprint(number)})
+}
+
+// tryAllocating has the write take an ID, which shows each time that it runs.
+func (l *log) tryAllocating(w Write) (id uint64, err error) {
+	result := l.command(Once, w.Try(AllocateIDs, wire.AppendUints(nil, 1)))
+	return new(wire.Decode(result.Body)).Uint(), result.Err
+}
+
+func (l *log) mustAllocate(w Write) uint64 {
+	id, err := l.tryAllocating(w)
+	require.NoError(l, err)
+	return id
+}
+
+func (l *log) requireForgotten(w Write) {
+	before := l.Issued().ID
+	_, err := l.tryAllocating(w)
+	require.ErrorIs(l, err, refusal.Forgotten)
+	require.Equal(l, before, l.Issued().ID)
+}
+
+func TestEachTryGetsTheFirstOutcome(t *testing.T) {
+	l := newLog(t)
+	saved, refused := l.newWrite("ann", 1), l.newWrite("ann", 2)
+	drop, err := proto.Marshal(&quarryv1.DropSubscriptionRequest{Name: "s"})
+	require.NoError(t, err)
+	id := l.mustAllocate(saved)
+	notFound := l.command(Once, refused.Try(DropSubscription, drop)).Err
+	require.ErrorIs(t, notFound, refusal.NotFound)
+	require.NoError(t, l.save(saving{}))
+
+	before := l.snapshot()
+	l.reload()
+	require.Equal(t, before, l.snapshot())
+	require.Equal(t, id, l.mustAllocate(saved))
+	require.Equal(t, id, l.Issued().ID)
+	require.Equal(t, notFound, l.command(Once, refused.Try(DropSubscription, drop)).Err)
+	require.NotNil(t, l.subscription("s"))
+}
+
+func TestARefusalThatMayBeRetriedIsNoOutcome(t *testing.T) {
+	l := newLog(t)
+	w := l.newWrite("ann", 1)
+	require.ErrorIs(t, l.command(Once, w.Try(Settle, nil)).Err, ErrNoOutcome)
+	require.ErrorIs(t, l.command(Once, w.Try(Settle, Outcome(nil, refusal.Overloaded.Because("full")))).Err, refusal.Overloaded)
+	id := l.mustAllocate(w)
+	require.NoError(t, l.command(Once, w.Try(Settle, Outcome(nil, refusal.Invalid.Because("too late")))).Err)
+	require.Equal(t, id, l.mustAllocate(w))
+}
+
+func TestNoCallerGetsAnothersAnswer(t *testing.T) {
+	l := newLog(t)
+	anns, bobs := l.newWrite("ann", 1), l.newWrite("bob", 1)
+	require.NotEqual(t, l.mustAllocate(anns), l.mustAllocate(bobs))
+}
+
+func TestAForgottenWriteDoesNotRunAgain(t *testing.T) {
+	l := newLog(t)
+	w := l.newWrite("ann", 1)
+	id := l.mustAllocate(w)
+	l.serve(pastWriteLife * time.Millisecond)
+	require.Equal(t, id, l.mustAllocate(w))
+	l.serve(TickPeriod)
+	require.Empty(t, l.writes.callers)
+	l.reload()
+	l.requireForgotten(w)
+	l.mustAllocate(l.newWrite("ann", 2))
+	l.requireForgotten(w)
+	l.requireForgotten(NameWrite("ann", "method", wire.WriteID{After: l.position + 100}))
+}
+
+func TestAFloodOfWritesPushesOutOnlyItsOwn(t *testing.T) {
+	for name, flooder := range map[string]func(i int) (holder, client string){
+		"with TLS, whatever it calls itself": func(i int) (string, string) { return "bob", fmt.Sprint(i) },
+		"without":                            func(int) (string, string) { return "", "bob" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLog(t)
+			bobs := func(i int) Write {
+				holder, client := flooder(i)
+				return NameWrite(holder, "method", wire.WriteID{After: l.position, Client: client, Write: fmt.Sprint(i)})
+			}
+			done, begun, first := l.newWrite("", 1), l.newWrite("", 2), bobs(0)
+			id := l.mustAllocate(done)
+			l.mustAllocate(first)
+			long := Outcome([]byte(strings.Repeat("x", 4*maxAnswerBytes/maxPastWrites)), nil)
+			for i := range maxPastWrites {
+				require.NoError(t, l.command(Once, bobs(i+1).Try(Settle, long)).Err)
+				if i == maxPastWrites/2 {
+					l.requireForgotten(first) // Only its answer is gone.
+				}
+			}
+			require.LessOrEqual(t, len(l.writes.byKey), maxPastWrites)
+			require.Less(t, len(l.snapshot()), maxAnswerBytes+32*maxPastWrites)
+			l.reload()
+			l.requireForgotten(first)
+			require.Equal(t, id, l.mustAllocate(done))
+			l.mustAllocate(begun)
+		})
+	}
+}
+
+func TestCallersWithoutNumberStayWithinTheLimit(t *testing.T) {
+	l := newLog(t)
+	first := l.newWrite("ann", 1)
+	l.mustAllocate(first)
+	for i := range maxPastWrites {
+		l.mustAllocate(l.newWrite(fmt.Sprint(i), 1))
+	}
+	require.LessOrEqual(t, len(l.writes.callers), maxPastWrites)
+	l.requireForgotten(first)
+}
