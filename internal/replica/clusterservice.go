@@ -61,6 +61,12 @@ func (s clusterService) RemoveMember(ctx context.Context, request *quarryv1.Remo
 }
 
 func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.TransferLeaderRequest) (*quarryv1.TransferLeaderResponse, error) {
+	if request.GetId() == 0 {
+		// Handing over again could return the leadership to the replica that was to lose it.
+		if moved, err := s.writes.BeganUnderAnotherLeader(ctx); moved || err != nil {
+			return &quarryv1.TransferLeaderResponse{}, err
+		}
+	}
 	return &quarryv1.TransferLeaderResponse{}, consensus.Refusal(s.node.TransferLeadership(ctx, request.GetId()))
 }
 

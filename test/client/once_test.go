@@ -329,3 +329,28 @@ func TestALateResumeFencesNobody(t *testing.T) {
 	_, err = s.RenewSubscription(t.Context(), later)
 	require.NoError(t, err)
 }
+
+func TestPlainGRPCHandsLeadershipOverOnce(t *testing.T) {
+	s := newStore(t, 2)
+	var trailer metadata.MD
+	transfer := func(id string) error {
+		for {
+			conn, err := dial.GRPC(s.cluster.Endpoints[s.cluster.Leader()], nil, security.Replica)
+			require.NoError(t, err)
+			ctx := metadata.AppendToOutgoingContext(t.Context(), "quarry-write-id", id)
+			_, err = quarryv1.NewClusterServiceClient(conn).TransferLeader(ctx, new(quarryv1.TransferLeaderRequest), grpc.Trailer(&trailer))
+			require.NoError(t, conn.Close())
+			if status.Code(err) != codes.Unavailable {
+				return err
+			}
+		}
+	}
+	require.Equal(t, codes.InvalidArgument, status.Code(transfer("mine")))
+	require.Equal(t, codes.FailedPrecondition, status.Code(transfer("0/me/1")))
+	id := trailer.Get("quarry-position")[0] + "/me/1"
+	require.NoError(t, transfer(id))
+	successor := s.cluster.Leader()
+	require.NoError(t, transfer(id))
+	require.Equal(t, successor, s.cluster.Leader())
+	require.NotEmpty(t, trailer.Get("quarry-write-settled"))
+}

@@ -57,6 +57,12 @@ func NameWrite(holder, method string, id wire.WriteID) Write {
 // Key is the same for the tries of one write.
 func (w Write) Key() string { return string(w.key[:]) }
 
+// Note names something that a write's tries tell each other. Its outcome is apart from the write's own.
+func (w Write) Note(name string) Write {
+	w.key = keyOf(w.Key(), name)
+	return w
+}
+
 // Try returns the payload of a Once command.
 func (w Write) Try(kind Kind, payload []byte) []byte {
 	buf := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, uint64(kind), w.after), w.caller[:]), w.key[:])

@@ -1,6 +1,7 @@
 package writing
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"path"
@@ -117,6 +118,17 @@ func (s *Service) ChangingMembers(change Call) Call {
 		response, _ := shared.(proto.Message)
 		return response, err
 	}
+}
+
+// BeganUnderAnotherLeader says whether an earlier try of this call's write asked the same of another replica.
+func (s *Service) BeganUnderAnotherLeader(ctx context.Context) (bool, error) {
+	t := tryOf(ctx)
+	if t == nil {
+		return false, nil
+	}
+	self := wire.AppendUints(nil, s.node.Status().ID)
+	first, err := s.Write(ctx, state.Once, t.Note("leader").Try(state.Settle, state.Outcome(self, nil)))
+	return err == nil && !bytes.Equal(first, self), err
 }
 
 func (s *Service) changeOnce(ctx context.Context, t *try, change Call, request []byte) (proto.Message, error) {
