@@ -31,6 +31,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [gateways.md](gateways.md) | Keeping the replicas' packets from growing with their clients |
 | [client-and-reads.md](client-and-reads.md) | Finding the leader, retrying, serving reads, and timestamps |
 | [client-pool.md](client-pool.md) | One state machine for where calls go, a budget for retries, and the pace that the leader sets |
+| [writes-once.md](writes-once.md) | One outcome for all tries of a write, in bounded memory |
 | [event-loop.md](event-loop.md) | Sweeping sockets in place of waking threads; the roofline, and what is still above it |
 | [sending.md](sending.md) | One message unanswered at every hop, on one machine and on 600; leaving slow gateways |
 | [admission.md](admission.md) | Credit in bytes for each connection; two remedies for `crowd` that failed; dead connections |

@@ -36,7 +36,8 @@ For a shell, `watch` could have run the consumer as a child, or read acknowledge
 pipe. Receipts need neither: they keep the plain pipeline, and work from a file or another machine.
 They cost the consumer a process for each confirmation, once a second by default.
 
-An owner is a certificate's common name, not its key, since a renewal changes the key.
+An owner is a certificate's common name, not its key, since a renewal changes the key. From cluster version 5 that holds
+for an administrator who consumes a subscription too: see [MA14](bugs/MA14.md).
 
 ## Stores
 
