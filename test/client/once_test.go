@@ -221,7 +221,7 @@ func addingALearner(ctx context.Context, s *store, c *client.Client) error {
 	require.NoError(s, err)
 	done := make(chan error)
 	go func() { done <- server.Run(ctx) }()
-	s.Cleanup(func() { <-done })
+	s.Cleanup(func() { require.NoError(s, <-done) })
 	_, err = c.AddMember(ctx, server.Address(), true)
 	return err
 }
