@@ -36,7 +36,7 @@ const (
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
-// and appends its reply to Machine.replies. Reports and Once take other paths.
+// and appends its reply to Machine.replies. Reports take another path, and Once is unwrapped.
 var commandTable = map[Kind]struct {
 	since Version
 	run   func(m *Machine, s step, payload []byte) error

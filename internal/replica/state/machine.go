@@ -136,7 +136,8 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 		m.mu.Unlock()
 	}
 	for i := range m.commands {
-		switch c := &m.commands[i]; c.effect() {
+		m.unwrapTry(s, &m.commands[i])
+		switch c := &m.commands[i]; c.kind {
 		case Reports:
 			m.checkReports(s, c)
 			forMap = true
@@ -154,7 +155,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 func (m *Machine) runOnMap(s step) {
 	s.writer.Upgrade(regiontree.Rules(s.version))
 	for i := range m.commands {
-		if c := &m.commands[i]; c.effect() == Reports || c.effect() == ResetRange {
+		if c := &m.commands[i]; c.kind == Reports || c.kind == ResetRange {
 			m.results[i] = m.run(s, c)
 		}
 	}
@@ -163,11 +164,11 @@ func (m *Machine) runOnMap(s step) {
 // run appends the command's reply to m.replies.
 func (m *Machine) run(s step, c *command) (result Result) {
 	m.replyStart = len(m.replies)
-	switch c.kind {
-	case Reports:
+	switch {
+	case c.kind == Reports:
 		result.Reports, result.Err = m.applyReports(s, c)
-	case Once:
-		result.Err = m.runOnce(s, c.payload)
+	case c.write != nil:
+		result.Err = m.runOnce(s, c)
 	default:
 		result.Err = commandTable[c.kind].run(m, s, c.payload)
 	}

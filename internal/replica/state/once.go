@@ -69,31 +69,43 @@ func (w Write) Try(kind Kind, payload []byte) []byte {
 	return wire.AppendBytes(buf, payload)
 }
 
-// effect returns the kind of command that c runs.
-func (c *command) effect() Kind {
+// unwrapTry turns a Once command into the one that it wraps or, if that must not run, into its answer.
+func (m *Machine) unwrapTry(s step, c *command) {
 	if c.kind != Once {
-		return c.kind
+		return
 	}
-	return Kind(new(wire.Decode(c.payload)).Uint())
+	d := wire.Decode(c.payload)
+	kind, w, payload := Kind(d.Uint()), &Write{after: d.Uint(), caller: readKey(&d), key: readKey(&d)}, d.Bytes()
+	if d.Err() != nil || commandTable[kind].run == nil || !kind.KnownAt(s.version) {
+		c.kind, c.payload = Settle, Outcome(nil, refusal.Invalid.Because("a write wraps no valid command"))
+	} else if outcome := m.writes.insteadOf(w, s.position); outcome != nil {
+		c.kind, c.payload = Settle, outcome
+	} else {
+		c.kind, c.payload, c.write = kind, payload, w
+	}
 }
 
-func (m *Machine) runOnce(s step, try []byte) error {
-	d := wire.Decode(try)
-	kind, w, payload := Kind(d.Uint()), Write{after: d.Uint(), caller: readKey(&d), key: readKey(&d)}, d.Bytes()
-	run := commandTable[kind].run
-	if d.Err() != nil || run == nil || !kind.KnownAt(s.version) {
-		return refusal.Invalid.Because("a write wraps no valid command")
-	}
-	if earlier := m.writes.byKey[w.key]; earlier != nil {
-		return m.answerWith(earlier.outcome, ErrForgotten)
-	}
+// insteadOf returns the outcome to give a try that must not run, or nil.
+func (t *pastWrites) insteadOf(w *Write, position uint64) []byte {
+	switch earlier := t.byKey[w.key]; {
+	case earlier != nil && len(earlier.outcome) > 0:
+		return earlier.outcome
 	// Every try that runs does so past w.after, so what is remembered from there on is all of them.
-	if w.after >= s.position || w.after < m.writes.forgottenOf(w.caller) {
-		return ErrForgotten
+	case earlier != nil || w.after >= position || w.after < t.forgottenOf(w.caller):
+		return Outcome(nil, ErrForgotten)
+	default:
+		return nil
 	}
-	err := run(m, s, payload)
+}
+
+func (m *Machine) runOnce(s step, c *command) error {
+	// Commands for the map run after the entry's others, so another try may have run since this was unwrapped.
+	if outcome := m.writes.insteadOf(c.write, s.position); outcome != nil {
+		return m.settleWrite(s, outcome)
+	}
+	err := commandTable[c.kind].run(m, s, c.payload)
 	if err == nil || !refusal.Retryable(err) {
-		m.writes.add(w.caller, &pastWrite{key: w.key, position: s.position, uptime: m.feeds.uptime, outcome: Outcome(m.replies[m.replyStart:], err)})
+		m.writes.add(c.write.caller, &pastWrite{key: c.write.key, position: s.position, uptime: m.feeds.uptime, outcome: Outcome(m.replies[m.replyStart:], err)})
 		m.writes.trim()
 	}
 	return err
@@ -109,13 +121,9 @@ func Outcome(answer []byte, err error) []byte {
 }
 
 func (m *Machine) settleWrite(_ step, outcome []byte) error {
-	return m.answerWith(outcome, ErrNoOutcome)
-}
-
-func (m *Machine) answerWith(outcome []byte, ifNone error) error {
 	switch {
 	case len(outcome) == 0:
-		return ifNone
+		return ErrNoOutcome
 	case outcome[0] != 0:
 		return refusal.Reason(outcome[0]).Because("%s", outcome[1:])
 	default:

@@ -57,6 +57,20 @@ func TestEachTryGetsTheFirstOutcome(t *testing.T) {
 	require.NotNil(t, l.subscription("s"))
 }
 
+func TestTwoTriesInOneEntryRunOnce(t *testing.T) {
+	l := newLog(t)
+	l.announce(report(1, "a", "b"))
+	reset, err := proto.Marshal(&quarryv1.ResetRangeRequest{Range: &quarryv1.KeyRange{}})
+	require.NoError(t, err)
+	try := l.newWrite("ann", 1).Try(ResetRange, reset)
+	entry := AppendCommand(AppendCommand(nil, Once, try), Once, try)
+	Stamp(entry, l.version, l.now)
+	results, err := l.Apply(l.position+1, entry, true)
+	require.NoError(t, err)
+	require.NoError(t, results[0].Err)
+	require.Equal(t, results[0], results[1])
+}
+
 func TestARefusalThatMayBeRetriedIsNoOutcome(t *testing.T) {
 	l := newLog(t)
 	w := l.newWrite("ann", 1)

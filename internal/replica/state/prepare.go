@@ -12,6 +12,8 @@ import (
 type command struct {
 	kind    Kind
 	payload []byte
+	// write is set once a try of it has been unwrapped into this command.
+	write *Write
 	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
 	malformed  error
 	first, end int
