@@ -6,11 +6,13 @@ import (
 	"bufio"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
@@ -70,6 +72,19 @@ func TestThirdPartyBrowserOnAReplicaThatIsCutOff(t *testing.T) {
 	c, setCut := startCuttableCluster(t)
 	setCut(true, peerLink{3, 1}, peerLink{3, 2}, peerLink{1, 3}, peerLink{2, 3})
 	output(t, browser(c, "cutoff.js", c.Replicas[0].Addr, c.Replicas[2].Addr, "http://"+c.Replicas[2].HTTPAddr))
+}
+
+func TestThirdPartyBrowserShowsWhatTheMapHolds(t *testing.T) {
+	c := startCluster(t, localcluster.Config{})
+	for _, id := range []uint64{2, 4} {
+		c.registered(client.Store{ID: id, Address: "127.0.0.1:1"})
+	}
+	large, small := regionOf(1, "", "m", 1, 1015<<20), regionOf(2, "m", "", 3, 5<<20)
+	large.Peers, small.Peers = []uint64{1, 2}, []uint64{2, 3}
+	announce(t, c.Client, large, small)
+	removed := c.Replicas[slices.IndexFunc(c.Replicas, func(p *localcluster.Process) bool { return p != c.leader() })]
+	c.quarry("member", "remove", fmt.Sprint(c.waitHealthy().IDAt(removed.Addr)))
+	output(t, browser(c, "truth.js", "http://"+removed.HTTPAddr))
 }
 
 // browser returns the command that runs a script of test/browser on the leader's dashboard.

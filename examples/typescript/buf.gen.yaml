@@ -2,6 +2,7 @@ version: v2
 inputs:
   - directory: ../../proto
     paths:
+      - ../../proto/quarry/v1/cluster.proto
       - ../../proto/quarry/v1/feed.proto
       - ../../proto/quarry/v1/feed_registry.proto
       - ../../proto/quarry/v1/map.proto

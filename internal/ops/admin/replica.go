@@ -54,7 +54,7 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 		return nil
 	}))
 	s.handleProbes(func(ctx context.Context) bool { return cluster.self(ctx).Status.GetServing() })
-	s.handle("/overview", security.OpRead, s.limited(dashboard.Overview(cluster.observe)))
+	s.handle("/overview", security.OpRead, s.limited(dashboard.Overview(cluster.observe, cluster.self)))
 	s.handleReset()
 	s.handle("/", security.OpRead, dashboard.Handler())
 	return s, errors.Join(

@@ -19,10 +19,13 @@ import (
 const usualLag = time.Second
 
 // Overview serves what the page shows of the other servers, which a browser may not ask by itself.
-func Overview(observe func(context.Context) health.Observation) http.Handler {
+// self is the replica that serves the page.
+func Overview(observe func(context.Context) health.Observation, self func(context.Context) survey.Replica) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(newOverview(observe(request.Context()))) // It fails only if the page has gone.
+		answer := newOverview(observe(request.Context()))
+		answer.OwnState = self(request.Context()).State()
+		_ = json.NewEncoder(w).Encode(answer) // It fails only if the page has gone.
 	})
 }
 
@@ -30,6 +33,7 @@ func Overview(observe func(context.Context) health.Observation) http.Handler {
 type overview struct {
 	Healthy  bool         `json:"healthy"`
 	Problems []string     `json:"problems"`
+	OwnState string       `json:"ownState"`
 	Leader   *reading     `json:"leader"`
 	Replicas []replicaRow `json:"replicas"`
 	Feeds    []feedRow    `json:"feeds"`

@@ -17,7 +17,7 @@
  * @typedef {{address: string, trouble: string, shard: KeyRange | null, subscribers: number | null, lagMillis: number | null,
  *   heldBy: string, heldAt: KeyRange | null}} Feed
  * @typedef {{address: string, status: Status, ageMillis: number}} Leader
- * @typedef {{healthy: boolean, problems: string[], leader: Leader | null, replicas: Replica[], feeds: Feed[] | null}} Overview
+ * @typedef {{healthy: boolean, problems: string[], ownState: string, leader: Leader | null, replicas: Replica[], feeds: Feed[] | null}} Overview
  */
 
 const timeoutMillis = 3000;
@@ -74,6 +74,12 @@ export async function scan(range, limit, store) {
     next = page.next;
   } while (next && regions.length < limit);
   return { regions, next };
+}
+
+/** @returns {Promise<Store[]>} */
+export async function stores(after = "0") {
+  const page = await call(`v1/stores?after=${after}`);
+  return page.more ? [...page.stores, ...(await stores(page.stores.at(-1).id))] : page.stores;
 }
 
 /**

@@ -14,14 +14,21 @@ let summary = () => [];
 
 export const balance = new Panel("balance", draw, erase);
 
-export const refreshBalance = () => balance.load(api.storeTotals);
+export const refreshBalance = () => balance.load(totalsOfAllStores);
+
+/** A store that holds nothing has no total. */
+async function totalsOfAllStores() {
+  const [stores, totals] = await Promise.all([api.stores(), api.storeTotals()]);
+  const empty = stores.map(({ id }) => ({ store: id, leaderBytes: "0", leaderKeys: "0", leaderRegions: "0", peerBytes: "0", peerRegions: "0" }));
+  return [...new Map([...empty, ...totals].map((total) => [total.store, total])).values()];
+}
 
 /** @param {api.StoreTotal[]} answer */
 function draw(answer) {
-  const totals = answer.sort((a, b) => Number(b.leaderBytes) - Number(a.leaderBytes));
-  const sizes = totals.map((total) => Number(total.leaderBytes));
+  const totals = answer.sort((a, b) => Number(b.peerBytes) - Number(a.peerBytes));
+  const sizes = totals.map((total) => Number(total.peerBytes));
   const all = sizes.reduce((a, b) => a + b, 0);
-  show("bytes", format.bytes(all));
+  show("bytes", format.bytes(totals.reduce((bytes, total) => bytes + Number(total.leaderBytes), 0)));
   show("keys", `${format.count(totals.reduce((keys, total) => keys + Number(total.leaderKeys), 0))} keys`);
 
   const chart = new Chart("balance-chart", { max: Math.max(2, sizes[0] ?? 0), label: format.bytes, base: 1024 });
@@ -32,7 +39,7 @@ function draw(answer) {
   if (all > 0) {
     const mean = all / sizes.length;
     chart.mark(mean, "mean", `mean ${format.bytes(mean)}`);
-    summary = () => ["The largest, ", place.link("store", totals[0].store, `store ${totals[0].store}`), `, leads ${(sizes[0] / mean).toFixed(2)} times the mean. Click a bar to open its store.`];
+    summary = () => ["The largest, ", place.link("store", totals[0].store, `store ${totals[0].store}`), `, holds ${(sizes[0] / mean).toFixed(2)} times the mean. Click a bar to open its store.`];
   }
   describe();
 }
@@ -47,5 +54,5 @@ function erase() {
 
 function describe() {
   const total = chooser.chosen()[0]?.total;
-  show("balance-note", total ? `Store ${total.store} leads ${format.bytes(total.leaderBytes)} in ${format.plural(total.leaderRegions, "region")}.` : summary());
+  show("balance-note", total ? `Store ${total.store} holds ${format.bytes(total.peerBytes)} in ${format.plural(total.peerRegions, "region")}, and leads ${format.bytes(total.leaderBytes)}.` : summary());
 }

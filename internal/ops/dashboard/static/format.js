@@ -6,8 +6,8 @@ export const count = (n) => Math.round(Number(n)).toLocaleString("en-US");
 /** @param {number} n */
 export const compact = (n) => n.toLocaleString("en-US", { notation: "compact", maximumSignificantDigits: 3 });
 
-/** @param {number} n */
-const threeDigits = (n) => n.toLocaleString("en-US", { maximumSignificantDigits: 3 });
+/** @param {number} n It keeps all its digits before the point. */
+const threeDigits = (n) => (n >= 100 ? count(n) : n.toLocaleString("en-US", { maximumSignificantDigits: 3 }));
 
 /** @param {number} ms */
 export const millis = (ms) => (ms < 1000 ? `${threeDigits(ms)} ms` : `${threeDigits(ms / 1000)} s`);

@@ -107,5 +107,7 @@ byId("keyspace-chart").addEventListener("keydown", (event) => event.key === "Esc
 place.watch(["from", "to"], () => {
   for (const id of ["zoom-out", "zoom-reset"]) byId(id).toggleAttribute("disabled", !isZoomed());
   chooser.forget();
+  // The old bars would zoom again, and pass for the new range.
+  keyspace.clear();
   void refreshKeyspace();
 });

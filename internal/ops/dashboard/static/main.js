@@ -1,6 +1,6 @@
 import { balance, refreshBalance } from "./balance.js";
 import { keyspace, refreshKeyspace } from "./keyspace.js";
-import { lookup, refreshLookup } from "./lookup.js";
+import { isAsked, lookup, refreshLookup } from "./lookup.js";
 import { clearOverview, refreshOverview } from "./overview.js";
 import { refreshStore, storePanel } from "./store.js";
 
@@ -17,15 +17,25 @@ async function poll(pauseMillis, refresh, clear) {
   setTimeout(poll, pauseMillis, pauseMillis, refresh, clear);
 }
 
-/** Without a leader the sizes are out of date too, which their own slower polls would find later. */
+let outage = "";
+
+/** Without a leader the sizes are out of date too, and with one they are back. Their own slower polls would find that later. */
 async function refreshCluster() {
-  const outage = await refreshOverview();
-  if (outage) for (const panel of [keyspace, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
-  if (outage) lookup.clear();
+  const before = outage;
+  outage = await refreshOverview();
+  if (outage) {
+    for (const panel of [keyspace, balance, storePanel]) panel.clear(`Unknown: ${outage}.`);
+    lookup.clear(isAsked() ? `Unknown: ${outage}.` : "");
+  } else if (before) {
+    for (const refresh of [refreshKeyspace, refreshBalance, refreshLookup, refreshStore]) void refresh();
+  }
 }
 
+/** @param {() => Promise<void>} refresh */
+const unlessOut = (refresh) => async () => (outage ? undefined : refresh());
+
 void poll(1000, refreshCluster, clearOverview);
-void poll(3000, refreshKeyspace, () => keyspace.clear());
-void poll(3000, refreshBalance, () => balance.clear());
-void poll(3000, refreshLookup, () => lookup.clear());
-void poll(10_000, refreshStore, () => storePanel.clear());
+void poll(3000, unlessOut(refreshKeyspace), () => keyspace.clear());
+void poll(3000, unlessOut(refreshBalance), () => balance.clear());
+void poll(3000, unlessOut(refreshLookup), () => lookup.clear());
+void poll(10_000, unlessOut(refreshStore), () => storePanel.clear());

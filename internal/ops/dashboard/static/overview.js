@@ -16,7 +16,12 @@ export async function refreshOverview() {
     showHealth("this replica is unreachable", "bad", [messageOf(error), "The cluster may be working: try another replica's dashboard."]);
     return "this replica is unreachable";
   }
-  const { healthy, problems, leader, replicas, feeds } = overview;
+  const { healthy, problems, ownState, leader, replicas, feeds } = overview;
+  if (ownState === "removed") {
+    clearOverview();
+    showHealth("this replica has been removed", "bad", ["Try the dashboard of a member."]);
+    return "this replica has been removed";
+  }
   if (!leader) showHealth("no leader", "bad", problems);
   else if (!healthy) showHealth("degraded", "bad", problems);
   else if (feeds?.length === 0) showHealth("healthy, with no feed server", "good", []);
