@@ -20,7 +20,7 @@ function describe({ key, region, gap }) {
     Leader: place.link("store", region.leader, `store ${region.leader}`),
     Peers: region.peers.flatMap((peer) => [", ", place.link("store", peer, peer)]).slice(1),
     Size: `${format.bytes(region.bytes)}, ${format.plural(region.keys, "key")}`,
-    Heard: new Date(Number(region.heardMillis)).toLocaleString(),
+    Heard: region.heardMillis === "0" ? "not since a restore or forced recovery" : new Date(Number(region.heardMillis)).toLocaleString(),
     "Looked up": asked,
   });
 }
