@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 )
 
 // firstFollowUp is how soon a store reports again after a step. The wait then doubles, up to what the leader asks for.
@@ -26,9 +27,18 @@ type StoreConfig struct {
 	// Obey carries out an order's present step, and announces the result. If it is nil the store is given no orders.
 	//
 	// It must compare the guard with the region in the same atomic change that carries out the step, and
-	// return ErrOutdated if they differ. Any other error declines the order, and promises that the step has not
-	// happened and never will. ctx ends if the order is cancelled or has ended. Calls for different orders overlap.
+	// return ErrOutdated if they differ, which leaves it to the region's next report to end the order. Any other
+	// error declines the order, and promises that the step has not happened and never will. ctx ends if the order
+	// is cancelled or has ended. Calls for different orders overlap.
 	Obey func(ctx context.Context, order Order) error
+	// RollCall reports every region that the store leads, waits for the verdicts, and returns the keys of every other
+	// copy that it has: one that is leaving, one whose report was not saved, or a follower's that has no live leader.
+	// Those are not made anew. It is called after a reset, restore or forced recovery and before keys are made
+	// anew, one call at a time, and again if it fails.
+	//
+	// If it is nil, the store is taken to have answered once it has been heard from for 30 s, and to have a copy of
+	// every region that names it as a peer.
+	RollCall func(ctx context.Context) (kept []region.Range, err error)
 }
 
 // stepName is one step of an order, under one guard.
@@ -44,14 +54,15 @@ type obedience struct {
 type storeRun struct {
 	StoreConfig
 	steps   map[stepName]*obedience
+	roll    *rollCall
 	running sync.WaitGroup
-	// finished is raised when a call of Obey returns.
+	// finished is raised when a call of Obey returns, or a roll call has its answer.
 	finished wake.Signal
 }
 
 // RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
 // once. It outlasts any outage, and returns when ctx ends or the store has been replaced or removed, which is
-// ErrFenced. It waits for its calls of Obey.
+// ErrFenced. It waits for its calls of Obey and RollCall.
 func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
 	defer r.running.Wait()
@@ -66,6 +77,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 			case err == nil:
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
+				r.attend(ctx, response.GetRollCall())
 			case ctx.Err() == nil && !refusal.Retryable(err):
 				return err
 			}
@@ -83,7 +95,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result()}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()
 		if err != nil {
@@ -96,7 +108,7 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 		select {
 		case <-step.done:
 			// A store whose region is past the guard may have done the step itself, so the region's report decides.
-			if step.err != nil && (o.GetCancelled() || !errors.Is(step.err, ErrOutdated)) {
+			if step.err != nil && !errors.Is(step.err, ErrOutdated) {
 				cause := step.err.Error()
 				cause = strings.ToValidUTF8(cause[:min(len(cause), 200)], "")
 				request.Declined = append(request.Declined, &quarryv1.Declined{Order: o.GetId(), Serial: o.GetSerial(), Cause: cause})
@@ -123,7 +135,7 @@ func (r *storeRun) take(ctx context.Context, response *quarryv1.ReportStoreRespo
 		}
 	}
 	for name, step := range r.steps {
-		if !listed[name] {
+		if !listed[name] && !response.GetCut() {
 			step.cancel()
 			delete(r.steps, name)
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,8 +33,14 @@ type Store struct {
 	// Position is set in answers. It changes with the store's address, labels or process.
 	Position uint64
 
-	// The rest is set in answers too. A planner empties a store that is Draining. Only a map watch is told of one that is Removed.
+	// The rest is set in answers too. A planner empties a store that is Draining. Only AllStores and a map watch show one that is Removed.
 	Draining, Removed bool
+	// GivenUp says that it was removed with its keys. GiveUpUnconfirmed says that this was before the last reset,
+	// restore or forced recovery, and has not been repeated, so nothing may be done on the strength of it.
+	GivenUp, GiveUpUnconfirmed bool
+	// Awaited says that it has yet to answer the roll call that followed the last of those. Unaccounted says that
+	// it has not said since then that the map shows all that it holds.
+	Awaited, Unaccounted bool
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
@@ -48,6 +55,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
+		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
 	}
 }
 
@@ -109,14 +117,14 @@ func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreReq
 	return err
 }
 
-// RemoveStore removes for good a store that has been drained, or one that is down and has the last copy of no region.
-// Its ID cannot be used again.
+// RemoveStore removes for good a store that has been drained, or one that is down, leads no region and
+// can have the last copy of no key. Its ID cannot be used again.
 func (c *Client) RemoveStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store})
 }
 
-// GiveUpStore is RemoveStore that accepts the loss of the regions of which the store has the last copy. A
-// planner then makes them anew, empty, and feeds go on.
+// GiveUpStore is RemoveStore that accepts the loss of the keys of which the store has the last copy. A
+// planner then makes them anew, empty, and feeds go on. If a reset, restore or forced recovery comes first, repeat it.
 func (c *Client) GiveUpStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store, GiveUpKeys: true})
 }
@@ -160,8 +168,23 @@ func (c *Client) confirmStores(ctx context.Context) error {
 
 // Stores returns every store that is registered and not removed, in order of ID.
 func (c *Client) Stores(ctx context.Context) ([]Store, error) {
-	var stores []Store
-	for request := new(quarryv1.ListStoresRequest); ; request.After = stores[len(stores)-1].ID {
+	return c.listStores(ctx, new(quarryv1.ListStoresRequest))
+}
+
+// AllStores is Stores with those that have been removed. A store that is missing here has not been removed: the
+// cluster has yet to hear of it, as when it is newer than a backup that was restored.
+func (c *Client) AllStores(ctx context.Context) ([]Store, error) {
+	return c.listStores(ctx, &quarryv1.ListStoresRequest{WithRemoved: true})
+}
+
+// MapIsWhole says, of the result of AllStores, that the map has heard all that it will of what a reset, restore
+// or forced recovery made it forget: no store is awaited, and no give-up is unconfirmed.
+func MapIsWhole(stores []Store) bool {
+	return !slices.ContainsFunc(stores, func(s Store) bool { return s.Awaited || s.GiveUpUnconfirmed })
+}
+
+func (c *Client) listStores(ctx context.Context, request *quarryv1.ListStoresRequest) (stores []Store, _ error) {
+	for ; ; request.After = stores[len(stores)-1].ID {
 		page, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
 		if err != nil {
 			return nil, err

@@ -80,12 +80,22 @@ func (r *Region) Clone() Region {
 // last covered its keys, which a report must exceed to fill it.
 type Span struct {
 	Region
-	// HeardMillis is when the region's newest report was saved, in Unix milliseconds.
+	// HeardMillis is when the region's newest report was saved, in Unix milliseconds, or 0 if it is Unconfirmed.
 	HeardMillis int64
 }
 
 // IsGap reports whether no region covers the span.
 func (s *Span) IsGap() bool { return s.ID == 0 }
+
+// Unconfirmed reports whether a span from a lookup or a scan is a region that nobody has reported since
+// a restore or forced recovery. Its keys may have changed hands long ago.
+func (s *Span) Unconfirmed() bool { return s.ID != 0 && s.HeardMillis == 0 }
+
+// MayHide reports whether a store may hold keys of the span without the map showing that. unaccounted
+// is as in the store's record. A gap with a floor is what is left of some store's region.
+func (s *Span) MayHide(unaccounted bool) bool {
+	return s.IsGap() && (unaccounted || s.Epoch.Version > 0) || unaccounted && s.Unconfirmed()
+}
 
 // CloneSpan returns a copy of s that shares no memory with it. Clone copies only its Region.
 func (s *Span) CloneSpan() Span { return Span{Region: s.Clone(), HeardMillis: s.HeardMillis} }

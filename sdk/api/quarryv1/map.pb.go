@@ -1230,7 +1230,9 @@ type ListStoresRequest struct {
 	// List the stores with a higher ID than this.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// 1,024 if 0 or more than that.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List those that have been removed too. A store that is missing even then is one that the cluster has not heard of.
+	WithRemoved   bool `protobuf:"varint,65,opt,name=with_removed,json=withRemoved,proto3" json:"with_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1279,13 @@ func (x *ListStoresRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListStoresRequest) GetWithRemoved() bool {
+	if x != nil {
+		return x.WithRemoved
+	}
+	return false
 }
 
 type ListStoresResponse struct {
@@ -1902,10 +1911,11 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x03(\x04R\aremoved\x12+\n" +
 	"\aregions\x18\x04 \x03(\v2\x11.quarry.v1.RegionR\aregions\x12(\n" +
 	"\x06stores\x18\x05 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x1a\n" +
-	"\brecovery\x18\x06 \x01(\x04R\brecovery\"?\n" +
+	"\brecovery\x18\x06 \x01(\x04R\brecovery\"b\n" +
 	"\x11ListStoresRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"R\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
+	"\fwith_removed\x18A \x01(\bR\vwithRemoved\"R\n" +
 	"\x12ListStoresResponse\x12(\n" +
 	"\x06stores\x18\x01 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"8\n" +

@@ -225,7 +225,8 @@ type Region struct {
 	Peers []uint64 `protobuf:"varint,6,rep,packed,name=peers,proto3" json:"peers,omitempty"`
 	Bytes uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys  uint64   `protobuf:"varint,8,opt,name=keys,proto3" json:"keys,omitempty"`
-	// In answers: when the newest report was saved, in Unix milliseconds.
+	// In answers: when the newest report was saved, in Unix milliseconds. It is 0 if the region is
+	// unconfirmed: no report of it has been saved since a restore or forced recovery.
 	HeardMillis   int64 `protobuf:"varint,9,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -482,7 +483,7 @@ type Store struct {
 	Unowned bool `protobuf:"varint,7,opt,name=unowned,proto3" json:"unowned,omitempty"`
 	// The rest is set in answers. A planner empties a store that is draining.
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Only a watch is told of a store that has been removed.
+	// A store that has been removed is shown only to a watch, and in a list with_removed.
 	Removed bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
 	// For how long the cluster has served without hearing of it. From 30 s on it is down.
 	SilentMillis int64 `protobuf:"varint,10,opt,name=silent_millis,json=silentMillis,proto3" json:"silent_millis,omitempty"`
@@ -491,8 +492,16 @@ type Store struct {
 	CapacityBytes  uint64 `protobuf:"varint,12,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,13,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,14,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It was removed with give_up_keys.
+	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// That was before the last reset, restore or forced recovery, and has not been repeated.
+	GiveUpUnconfirmed bool `protobuf:"varint,66,opt,name=give_up_unconfirmed,json=giveUpUnconfirmed,proto3" json:"give_up_unconfirmed,omitempty"`
+	// It is not removed, and has yet to answer the roll call that followed the last of those.
+	Awaited bool `protobuf:"varint,67,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	// Since the last of those it has not said that the map shows all that it holds.
+	Unaccounted   bool `protobuf:"varint,68,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -623,6 +632,34 @@ func (x *Store) GetTakesOrders() bool {
 	return false
 }
 
+func (x *Store) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
+}
+
+func (x *Store) GetGiveUpUnconfirmed() bool {
+	if x != nil {
+		return x.GiveUpUnconfirmed
+	}
+	return false
+}
+
+func (x *Store) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
+	}
+	return false
+}
+
+func (x *Store) GetUnaccounted() bool {
+	if x != nil {
+		return x.Unaccounted
+	}
+	return false
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -704,7 +741,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\x86\x04\n" +
+	"\x04kind\"\x8d\x05\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -720,7 +757,11 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04down\x18\v \x01(\bR\x04down\x12%\n" +
 	"\x0ecapacity_bytes\x18\f \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\r \x01(\x04R\x0eavailableBytes\x12!\n" +
-	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x1a9\n" +
+	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12\x19\n" +
+	"\bgiven_up\x18A \x01(\bR\agivenUp\x12.\n" +
+	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12\x18\n" +
+	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
+	"\vunaccounted\x18D \x01(\bR\vunaccounted\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x02\n" +

@@ -35,7 +35,7 @@ const (
 	OrderStep_KIND_ADD_PEER OrderStep_Kind = 4
 	// Drop the peer store, which is not the leader. Raises conf_ver.
 	OrderStep_KIND_REMOVE_PEER OrderStep_Kind = 5
-	// Goes to store, since all of the region's peers have been removed: lead it anew, empty, at a higher version.
+	// Goes to store, since the keys have been given up: lead the region anew, empty, at a higher version. It is an order's only step.
 	OrderStep_KIND_RECREATE OrderStep_Kind = 6
 )
 
@@ -85,7 +85,7 @@ func (x OrderStep_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OrderStep_Kind.Descriptor instead.
 func (OrderStep_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9, 0}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Order_Outcome int32
@@ -143,7 +143,7 @@ func (x Order_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Order_Outcome.Descriptor instead.
 func (Order_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10, 0}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type SetStoreLabelsRequest struct {
@@ -244,9 +244,12 @@ type ReportStoreRequest struct {
 	AvailableBytes uint64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,5,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
 	// At most 256.
-	Declined      []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Declined []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
+	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
+	AnswersRollCalls bool            `protobuf:"varint,65,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
+	Answer           *RollCallAnswer `protobuf:"bytes,66,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReportStoreRequest) Reset() {
@@ -321,6 +324,74 @@ func (x *ReportStoreRequest) GetDeclined() []*Declined {
 	return nil
 }
 
+func (x *ReportStoreRequest) GetAnswersRollCalls() bool {
+	if x != nil {
+		return x.AnswersRollCalls
+	}
+	return false
+}
+
+func (x *ReportStoreRequest) GetAnswer() *RollCallAnswer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+// A store's word that, since it was told of a roll call, the map has saved a report of each region that it leads.
+type RollCallAnswer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RollCall uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	// The keys of every other copy that it has. They are not made anew. At most 1,024: join some if there are more.
+	Kept          []*KeyRange `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollCallAnswer) Reset() {
+	*x = RollCallAnswer{}
+	mi := &file_quarry_v1_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollCallAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollCallAnswer) ProtoMessage() {}
+
+func (x *RollCallAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollCallAnswer.ProtoReflect.Descriptor instead.
+func (*RollCallAnswer) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RollCallAnswer) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
+}
+
+func (x *RollCallAnswer) GetKept() []*KeyRange {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // A store's promise that it has not carried out a step, and never will. It ends the order.
 type Declined struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +404,7 @@ type Declined struct {
 
 func (x *Declined) Reset() {
 	*x = Declined{}
-	mi := &file_quarry_v1_store_proto_msgTypes[3]
+	mi := &file_quarry_v1_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +416,7 @@ func (x *Declined) String() string {
 func (*Declined) ProtoMessage() {}
 
 func (x *Declined) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[3]
+	mi := &file_quarry_v1_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +429,7 @@ func (x *Declined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declined.ProtoReflect.Descriptor instead.
 func (*Declined) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Declined) GetOrder() uint64 {
@@ -384,18 +455,22 @@ func (x *Declined) GetCause() string {
 
 type ReportStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first 256 of the store's pending orders. Each is repeated until it is settled.
+	// Up to 256 of the store's pending orders. Each is repeated until it is settled.
 	Orders []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	// When to report again. Report sooner after carrying out or declining a step.
-	NextMillis    int64 `protobuf:"varint,2,opt,name=next_millis,json=nextMillis,proto3" json:"next_millis,omitempty"`
-	Draining      bool  `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	NextMillis int64 `protobuf:"varint,2,opt,name=next_millis,json=nextMillis,proto3" json:"next_millis,omitempty"`
+	Draining   bool  `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// An order that the store has been told of is left out, though it is pending. Otherwise one that is missing has ended.
+	Cut bool `protobuf:"varint,65,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The roll call that the store is to answer, or 0.
+	RollCall      uint64 `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportStoreResponse) Reset() {
 	*x = ReportStoreResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[4]
+	mi := &file_quarry_v1_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +482,7 @@ func (x *ReportStoreResponse) String() string {
 func (*ReportStoreResponse) ProtoMessage() {}
 
 func (x *ReportStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[4]
+	mi := &file_quarry_v1_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +495,7 @@ func (x *ReportStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportStoreResponse.ProtoReflect.Descriptor instead.
 func (*ReportStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportStoreResponse) GetOrders() []*Order {
@@ -444,6 +519,20 @@ func (x *ReportStoreResponse) GetDraining() bool {
 	return false
 }
 
+func (x *ReportStoreResponse) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
+func (x *ReportStoreResponse) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
+}
+
 type DrainStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -455,7 +544,7 @@ type DrainStoreRequest struct {
 
 func (x *DrainStoreRequest) Reset() {
 	*x = DrainStoreRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[5]
+	mi := &file_quarry_v1_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +556,7 @@ func (x *DrainStoreRequest) String() string {
 func (*DrainStoreRequest) ProtoMessage() {}
 
 func (x *DrainStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[5]
+	mi := &file_quarry_v1_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +569,7 @@ func (x *DrainStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStoreRequest.ProtoReflect.Descriptor instead.
 func (*DrainStoreRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainStoreRequest) GetStore() uint64 {
@@ -505,7 +594,7 @@ type DrainStoreResponse struct {
 
 func (x *DrainStoreResponse) Reset() {
 	*x = DrainStoreResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[6]
+	mi := &file_quarry_v1_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +606,7 @@ func (x *DrainStoreResponse) String() string {
 func (*DrainStoreResponse) ProtoMessage() {}
 
 func (x *DrainStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[6]
+	mi := &file_quarry_v1_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,21 +619,24 @@ func (x *DrainStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStoreResponse.ProtoReflect.Descriptor instead.
 func (*DrainStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{7}
 }
 
 type RemoveStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	// Accept the loss of the regions of which it has the last copy. A planner then makes them anew, empty.
-	GiveUpKeys    bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
+	// Accept the loss of the keys of which it has the last copy. A planner then makes them anew, empty. It can be
+	// repeated for a store that has been removed, and must be after a reset, restore or forced recovery.
+	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
+	// Refuse unless the store is down. The leader sets this if its checks rested on that.
+	OnlyIfDown    bool `protobuf:"varint,65,opt,name=only_if_down,json=onlyIfDown,proto3" json:"only_if_down,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[7]
+	mi := &file_quarry_v1_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +648,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[7]
+	mi := &file_quarry_v1_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +661,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RemoveStoreRequest) GetStore() uint64 {
@@ -586,6 +678,13 @@ func (x *RemoveStoreRequest) GetGiveUpKeys() bool {
 	return false
 }
 
+func (x *RemoveStoreRequest) GetOnlyIfDown() bool {
+	if x != nil {
+		return x.OnlyIfDown
+	}
+	return false
+}
+
 type RemoveStoreResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -594,7 +693,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	mi := &file_quarry_v1_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +705,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[8]
+	mi := &file_quarry_v1_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +718,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9}
 }
 
 // One change to a region.
@@ -635,7 +734,7 @@ type OrderStep struct {
 
 func (x *OrderStep) Reset() {
 	*x = OrderStep{}
-	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	mi := &file_quarry_v1_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +746,7 @@ func (x *OrderStep) String() string {
 func (*OrderStep) ProtoMessage() {}
 
 func (x *OrderStep) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[9]
+	mi := &file_quarry_v1_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +759,7 @@ func (x *OrderStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderStep.ProtoReflect.Descriptor instead.
 func (*OrderStep) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OrderStep) GetKind() OrderStep_Kind {
@@ -688,6 +787,7 @@ func (x *OrderStep) GetKeys() [][]byte {
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The guard: the present step may be carried out only at this epoch and term. To add an order, give those and the ID.
+	// To recreate a gap, give its range and no ID.
 	Region *Region `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
 	// For a merge, the neighbour, with its guard.
 	Other *Region `protobuf:"bytes,2,opt,name=other,proto3" json:"other,omitempty"`
@@ -709,14 +809,16 @@ type Order struct {
 	// In lists: what it waits for, or why it ended.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Counts the orders that have ended, up to this one.
-	EndNumber     uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	EndNumber uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
+	// For a recreation of a gap or of an unconfirmed region: what the map must go on holding there. Its ID is 0 for a gap.
+	Replaces      *Region `protobuf:"bytes,65,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_quarry_v1_store_proto_msgTypes[10]
+	mi := &file_quarry_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +830,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[10]
+	mi := &file_quarry_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +843,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Order) GetRegion() *Region {
@@ -835,6 +937,13 @@ func (x *Order) GetEndNumber() uint64 {
 	return 0
 }
 
+func (x *Order) GetReplaces() *Region {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
 type AddOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024.
@@ -845,7 +954,7 @@ type AddOrdersRequest struct {
 
 func (x *AddOrdersRequest) Reset() {
 	*x = AddOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[11]
+	mi := &file_quarry_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +966,7 @@ func (x *AddOrdersRequest) String() string {
 func (*AddOrdersRequest) ProtoMessage() {}
 
 func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[11]
+	mi := &file_quarry_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +979,7 @@ func (x *AddOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersRequest.ProtoReflect.Descriptor instead.
 func (*AddOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AddOrdersRequest) GetOrders() []*Order {
@@ -892,7 +1001,7 @@ type AddedOrder struct {
 
 func (x *AddedOrder) Reset() {
 	*x = AddedOrder{}
-	mi := &file_quarry_v1_store_proto_msgTypes[12]
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1013,7 @@ func (x *AddedOrder) String() string {
 func (*AddedOrder) ProtoMessage() {}
 
 func (x *AddedOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[12]
+	mi := &file_quarry_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1026,7 @@ func (x *AddedOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddedOrder.ProtoReflect.Descriptor instead.
 func (*AddedOrder) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AddedOrder) GetId() uint64 {
@@ -950,7 +1059,7 @@ type AddOrdersResponse struct {
 
 func (x *AddOrdersResponse) Reset() {
 	*x = AddOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1071,7 @@ func (x *AddOrdersResponse) String() string {
 func (*AddOrdersResponse) ProtoMessage() {}
 
 func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[13]
+	mi := &file_quarry_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1084,7 @@ func (x *AddOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddOrdersResponse.ProtoReflect.Descriptor instead.
 func (*AddOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AddOrdersResponse) GetAdded() []*AddedOrder {
@@ -994,7 +1103,7 @@ type CancelOrderRequest struct {
 
 func (x *CancelOrderRequest) Reset() {
 	*x = CancelOrderRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1115,7 @@ func (x *CancelOrderRequest) String() string {
 func (*CancelOrderRequest) ProtoMessage() {}
 
 func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[14]
+	mi := &file_quarry_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1128,7 @@ func (x *CancelOrderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderRequest.ProtoReflect.Descriptor instead.
 func (*CancelOrderRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelOrderRequest) GetId() uint64 {
@@ -1037,7 +1146,7 @@ type CancelOrderResponse struct {
 
 func (x *CancelOrderResponse) Reset() {
 	*x = CancelOrderResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1158,7 @@ func (x *CancelOrderResponse) String() string {
 func (*CancelOrderResponse) ProtoMessage() {}
 
 func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[15]
+	mi := &file_quarry_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1171,7 @@ func (x *CancelOrderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOrderResponse.ProtoReflect.Descriptor instead.
 func (*CancelOrderResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 type ListOrdersRequest struct {
@@ -1076,7 +1185,7 @@ type ListOrdersRequest struct {
 
 func (x *ListOrdersRequest) Reset() {
 	*x = ListOrdersRequest{}
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1197,7 @@ func (x *ListOrdersRequest) String() string {
 func (*ListOrdersRequest) ProtoMessage() {}
 
 func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[16]
+	mi := &file_quarry_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1210,7 @@ func (x *ListOrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersRequest.ProtoReflect.Descriptor instead.
 func (*ListOrdersRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListOrdersRequest) GetAfter() uint64 {
@@ -1128,7 +1237,7 @@ type ListOrdersResponse struct {
 
 func (x *ListOrdersResponse) Reset() {
 	*x = ListOrdersResponse{}
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1249,7 @@ func (x *ListOrdersResponse) String() string {
 func (*ListOrdersResponse) ProtoMessage() {}
 
 func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_store_proto_msgTypes[17]
+	mi := &file_quarry_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1262,7 @@ func (x *ListOrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOrdersResponse.ProtoReflect.Descriptor instead.
 func (*ListOrdersResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListOrdersResponse) GetOrders() []*Order {
@@ -1181,31 +1290,40 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x18\n" +
-	"\x16SetStoreLabelsResponse\"\xe8\x01\n" +
+	"\x16SetStoreLabelsResponse\"\xc9\x02\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x04R\x0eavailableBytes\x12!\n" +
 	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12/\n" +
-	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\"N\n" +
+	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
+	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
+	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\"V\n" +
+	"\x0eRollCallAnswer\x12\x1b\n" +
+	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12'\n" +
+	"\x04kept\x18\x02 \x03(\v2\x13.quarry.v1.KeyRangeR\x04kept\"N\n" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"|\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xab\x01\n" +
 	"\x13ReportStoreResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vnext_millis\x18\x02 \x01(\x03R\n" +
 	"nextMillis\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"A\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x10\n" +
+	"\x03cut\x18A \x01(\bR\x03cut\x12\x1b\n" +
+	"\troll_call\x18B \x01(\x04R\brollCall\"A\n" +
 	"\x11DrainStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
-	"\x12DrainStoreResponse\"L\n" +
+	"\x12DrainStoreResponse\"n\n" +
 	"\x12RemoveStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
-	"giveUpKeys\"\x15\n" +
+	"giveUpKeys\x12 \n" +
+	"\fonly_if_down\x18A \x01(\bR\n" +
+	"onlyIfDown\"\x15\n" +
 	"\x13RemoveStoreResponse\"\xf9\x01\n" +
 	"\tOrderStep\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.quarry.v1.OrderStep.KindR\x04kind\x12\x14\n" +
@@ -1220,7 +1338,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x14KIND_TRANSFER_LEADER\x10\x03\x12\x11\n" +
 	"\rKIND_ADD_PEER\x10\x04\x12\x14\n" +
 	"\x10KIND_REMOVE_PEER\x10\x05\x12\x11\n" +
-	"\rKIND_RECREATE\x10\x06\"\x9c\x04\n" +
+	"\rKIND_RECREATE\x10\x06\"\xcb\x04\n" +
 	"\x05Order\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
 	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
@@ -1236,7 +1354,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\aoutcome\x18\v \x01(\x0e2\x18.quarry.v1.Order.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12\x1d\n" +
 	"\n" +
-	"end_number\x18\r \x01(\x04R\tendNumber\"w\n" +
+	"end_number\x18\r \x01(\x04R\tendNumber\x12-\n" +
+	"\breplaces\x18A \x01(\v2\x11.quarry.v1.RegionR\breplaces\"w\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
@@ -1285,64 +1404,69 @@ func file_quarry_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_quarry_v1_store_proto_goTypes = []any{
 	(OrderStep_Kind)(0),            // 0: quarry.v1.OrderStep.Kind
 	(Order_Outcome)(0),             // 1: quarry.v1.Order.Outcome
 	(*SetStoreLabelsRequest)(nil),  // 2: quarry.v1.SetStoreLabelsRequest
 	(*SetStoreLabelsResponse)(nil), // 3: quarry.v1.SetStoreLabelsResponse
 	(*ReportStoreRequest)(nil),     // 4: quarry.v1.ReportStoreRequest
-	(*Declined)(nil),               // 5: quarry.v1.Declined
-	(*ReportStoreResponse)(nil),    // 6: quarry.v1.ReportStoreResponse
-	(*DrainStoreRequest)(nil),      // 7: quarry.v1.DrainStoreRequest
-	(*DrainStoreResponse)(nil),     // 8: quarry.v1.DrainStoreResponse
-	(*RemoveStoreRequest)(nil),     // 9: quarry.v1.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),    // 10: quarry.v1.RemoveStoreResponse
-	(*OrderStep)(nil),              // 11: quarry.v1.OrderStep
-	(*Order)(nil),                  // 12: quarry.v1.Order
-	(*AddOrdersRequest)(nil),       // 13: quarry.v1.AddOrdersRequest
-	(*AddedOrder)(nil),             // 14: quarry.v1.AddedOrder
-	(*AddOrdersResponse)(nil),      // 15: quarry.v1.AddOrdersResponse
-	(*CancelOrderRequest)(nil),     // 16: quarry.v1.CancelOrderRequest
-	(*CancelOrderResponse)(nil),    // 17: quarry.v1.CancelOrderResponse
-	(*ListOrdersRequest)(nil),      // 18: quarry.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),     // 19: quarry.v1.ListOrdersResponse
-	nil,                            // 20: quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	(*Region)(nil),                 // 21: quarry.v1.Region
-	(Refusal_Reason)(0),            // 22: quarry.v1.Refusal.Reason
+	(*RollCallAnswer)(nil),         // 5: quarry.v1.RollCallAnswer
+	(*Declined)(nil),               // 6: quarry.v1.Declined
+	(*ReportStoreResponse)(nil),    // 7: quarry.v1.ReportStoreResponse
+	(*DrainStoreRequest)(nil),      // 8: quarry.v1.DrainStoreRequest
+	(*DrainStoreResponse)(nil),     // 9: quarry.v1.DrainStoreResponse
+	(*RemoveStoreRequest)(nil),     // 10: quarry.v1.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),    // 11: quarry.v1.RemoveStoreResponse
+	(*OrderStep)(nil),              // 12: quarry.v1.OrderStep
+	(*Order)(nil),                  // 13: quarry.v1.Order
+	(*AddOrdersRequest)(nil),       // 14: quarry.v1.AddOrdersRequest
+	(*AddedOrder)(nil),             // 15: quarry.v1.AddedOrder
+	(*AddOrdersResponse)(nil),      // 16: quarry.v1.AddOrdersResponse
+	(*CancelOrderRequest)(nil),     // 17: quarry.v1.CancelOrderRequest
+	(*CancelOrderResponse)(nil),    // 18: quarry.v1.CancelOrderResponse
+	(*ListOrdersRequest)(nil),      // 19: quarry.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
+	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	(*KeyRange)(nil),               // 22: quarry.v1.KeyRange
+	(*Region)(nil),                 // 23: quarry.v1.Region
+	(Refusal_Reason)(0),            // 24: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
-	20, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	5,  // 1: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
-	12, // 2: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	0,  // 3: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	21, // 4: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	21, // 5: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	11, // 6: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 7: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	12, // 8: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	22, // 9: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	14, // 10: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	12, // 11: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 12: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 13: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	7,  // 14: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	9,  // 15: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	13, // 16: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	16, // 17: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	18, // 18: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 19: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	6,  // 20: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	8,  // 21: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	10, // 22: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	15, // 23: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	17, // 24: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	19, // 25: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	19, // [19:26] is the sub-list for method output_type
-	12, // [12:19] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
+	6,  // 1: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
+	5,  // 2: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
+	22, // 3: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.KeyRange
+	13, // 4: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	0,  // 5: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	23, // 6: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	23, // 7: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 8: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 9: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	23, // 10: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 11: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	24, // 12: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 13: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 14: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 15: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 16: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 17: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 18: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 19: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 20: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 21: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 22: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 23: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 24: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 25: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 26: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 27: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 28: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	22, // [22:29] is the sub-list for method output_type
+	15, // [15:22] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1357,7 +1481,7 @@ func file_quarry_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_store_proto_rawDesc), len(file_quarry_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
