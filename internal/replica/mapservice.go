@@ -35,7 +35,7 @@ func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.Al
 }
 
 func (s mapService) ListStores(request *quarryv1.ListStoresRequest) *quarryv1.ListStoresResponse {
-	stores, more := reading.TrimPage(s.state.Stores(request.GetAfter(), 0, pageLimit(request.GetLimit(), reading.StoresPerPage)))
+	stores, more := reading.TrimPage(s.state.ListStores(request.GetAfter(), request.GetWithRemoved(), pageLimit(request.GetLimit(), reading.StoresPerPage)))
 	return &quarryv1.ListStoresResponse{Stores: stores, More: more}
 }
 

@@ -56,9 +56,11 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys()); err != nil {
+	down, err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys())
+	if err != nil {
 		return nil, err
 	}
+	request.OnlyIfDown = request.GetOnlyIfDown() || down
 	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
 }
 

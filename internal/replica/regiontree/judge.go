@@ -75,6 +75,9 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
 			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
+	case order == 0 && held.heard.millis() == 0 && t.repeats(r, held):
+		// It confirms the region.
+		return ruling{verdict: region.Saved, effect: inPlace}
 	case order == 0 && (t.rules == Rules1 || t.repeats(r, held)):
 		return ruling{verdict: region.Saved}
 	case order == 0 && r.Leader != t.leaderOf(held):

@@ -38,19 +38,27 @@ func (m *Machine) allocateIDs(s step, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	first, err := m.takeIDs(s, count)
+	if err == nil {
+		m.replies = wire.AppendUints(m.replies, first)
+	}
+	return err
+}
+
+func (m *Machine) takeIDs(s step, count uint64) (first uint64, err error) {
 	last := m.reported.skip(m.lastID, count)
 	if err := checkRoom(last, count); err != nil {
-		return err
+		return 0, err
 	}
 	if s.version >= Version2 {
 		m.idBucket.refill(idRate, s.now)
 		if err := m.idBucket.take(idRate, count); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	m.replies, m.lastID = wire.AppendUints(m.replies, last+1), last+count
+	m.lastID = last + count
 	m.reported.forgetUpTo(m.lastID)
-	return nil
+	return last + 1, nil
 }
 
 func (m *Machine) allocateTimestamps(s step, payload []byte) error {

@@ -106,8 +106,7 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	for _, s := range m.stores.sorted {
 		s.boundsKnown = false
 	}
-	// Their guards would hold in the old map, whatever has become of the regions.
-	m.orders = newOrderTable()
+	m.doubt()
 }
 
 func (c *counters) raise(floors Floors, now int64) {

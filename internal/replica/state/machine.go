@@ -56,6 +56,7 @@ type tables struct {
 	stores storeTable
 	feeds  feedTable
 	orders orderTable
+	roll   rollTable
 }
 
 // Result is the outcome of one command.
@@ -138,6 +139,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 			m.checkReports(s, c)
 			forMap = true
 		case ResetRange:
+			m.beforeReset(s, c.payload)
 			forMap = true
 		default:
 			m.mu.Lock()

@@ -112,6 +112,9 @@ func (m *Machine) addOrder(at step, given *quarryv1.Order) (id uint64, err error
 	if t.pending.Len() == maxOrders {
 		return 0, refusal.Overloaded.Because("the cluster already has its limit of %d pending orders", maxOrders)
 	}
+	if at.version >= Version5 && isRecreation(given) {
+		return m.addRecreation(at, given)
+	}
 	o := &quarryv1.Order{Steps: given.GetSteps(), AddedMillis: at.now}
 	if o.Region, err = m.guarded(given.GetRegion()); err != nil {
 		return 0, err
@@ -121,14 +124,18 @@ func (m *Machine) addOrder(at step, given *quarryv1.Order) (id uint64, err error
 			return 0, err
 		}
 	}
-	if err := m.checkOrder(o); err != nil {
+	if err := m.checkOrder(at.version, o); err != nil {
 		return 0, refusal.Invalid.If(err)
 	}
+	return m.startOrder(at, o), nil
+}
+
+func (m *Machine) startOrder(at step, o *quarryv1.Order) (id uint64) {
 	// Positions do not repeat across a restore, so IDs do not either.
-	t.lastID = max(t.lastID+1, at.position)
-	o.Id = t.lastID
+	m.orders.lastID = max(m.orders.lastID+1, at.position)
+	o.Id = m.orders.lastID
 	m.arm(o)
-	return o.GetId(), nil
+	return o.GetId()
 }
 
 // guarded returns what the map holds of a region, if that is at the epoch and term named.
@@ -159,12 +166,26 @@ func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*qu
 	return &quarryv1.CancelOrderResponse{}, nil
 }
 
-// deliverOrders settles a store's orders, and returns the first of those that are left.
-func (m *Machine) deliverOrders(s *store, declined []*quarryv1.Declined) (orders []*quarryv1.Order) {
-	t, id := &m.orders, s.record.GetId()
-	first := func() []uint64 { return slices.Clone(t.byStore[id][:min(len(t.byStore[id]), ordersPerAnswer)]) }
-	for _, order := range first() {
-		o, _ := t.pending.Get(order)
+// ordersInTurn returns a store's orders as they are to be listed, up to the most that an answer has.
+//
+// From version 5 on, those that it has been told of come first, so that an older order which comes to the store displaces none.
+func (m *Machine) ordersInTurn(at step, store uint64) []*quarryv1.Order {
+	var told, others []*quarryv1.Order
+	for _, id := range m.orders.byStore[store] {
+		switch o, _ := m.orders.pending.Get(id); {
+		case at.version < Version5 || o.GetDelivered():
+			told = append(told, o)
+		case len(others) < ordersPerAnswer:
+			others = append(others, o)
+		}
+	}
+	return append(told, others...)[:min(len(told)+len(others), ordersPerAnswer)]
+}
+
+// settleOrdersOf settles the orders that a store is about to be told of, and ends those that it has declined.
+func (m *Machine) settleOrdersOf(at step, id uint64, declined []*quarryv1.Declined) {
+	t := &m.orders
+	for _, o := range m.ordersInTurn(at, id) {
 		m.settle(o)
 	}
 	for _, d := range declined {
@@ -176,20 +197,30 @@ func (m *Machine) deliverOrders(s *store, declined []*quarryv1.Declined) (orders
 			t.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d: %.200s", id, d.GetCause()))
 		}
 	}
-	bytes := 0
-	for _, order := range first() {
+}
+
+// deliverOrders returns the orders that a store is told of, and whether any that it has been told of before is left out.
+func (m *Machine) deliverOrders(at step, s *store) (orders []*quarryv1.Order, cut bool) {
+	t, bytes, told := &m.orders, 0, 0
+	for _, o := range m.ordersInTurn(at, s.record.GetId()) {
 		if !s.status.takesOrders || bytes > answerBytes {
 			break
 		}
-		o, _ := t.pending.Get(order)
 		if !o.GetDelivered() {
+			if at.version >= Version5 && (m.awaitedBy(o) != 0 || !m.stands(o)) {
+				continue
+			}
 			o = proto.CloneOf(o)
 			o.Delivered = true
-			t.pending.Set(order, o)
+			t.pending.Set(o.GetId(), o)
 		}
 		orders, bytes = append(orders, o), bytes+proto.Size(o)
 	}
-	return orders
+	for _, id := range t.byStore[s.record.GetId()] {
+		o, _ := t.pending.Get(id)
+		told += int(bit(o.GetDelivered()))
+	}
+	return orders, told > len(orders)
 }
 
 // Orders returns, in order, up to limit of the pending orders whose ID is above after, and whether there are more.
@@ -213,7 +244,9 @@ func (m *Machine) Orders(after uint64, limit int) (page []*quarryv1.Order, more 
 
 func (m *Machine) waitsFor(o *quarryv1.Order) string {
 	s, target := m.stores.byID[o.GetStore()], m.stores.byID[presentStep(o).GetStore()]
-	switch {
+	switch awaited := m.awaitedBy(o); {
+	case awaited != 0:
+		return fmt.Sprintf("store %d to say what it holds, or to be removed", awaited)
 	case m.stores.isDown(s):
 		return "its store, which is down, to come back or be removed, or for another leader"
 	case !s.status.takesOrders:

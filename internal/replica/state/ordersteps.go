@@ -44,7 +44,7 @@ func (m *Machine) arm(o *quarryv1.Order) {
 }
 
 // checkOrder says why a new order cannot be carried out to its end, if it cannot.
-func (m *Machine) checkOrder(o *quarryv1.Order) error {
+func (m *Machine) checkOrder(version Version, o *quarryv1.Order) error {
 	steps := o.GetSteps()
 	if len(steps) == 0 || len(steps) > maxSteps {
 		return fmt.Errorf("an order has 1 to %d steps, not %d", maxSteps, len(steps))
@@ -53,6 +53,10 @@ func (m *Machine) checkOrder(o *quarryv1.Order) error {
 		return errors.New("an order names another region if, and only if, it ends with a merge")
 	}
 	r := proto.CloneOf(o.GetRegion())
+	if version >= Version5 && isRecreation(o) {
+		// checkLost says which of them may be left.
+		r.Peers = nil
+	}
 	for i, s := range steps {
 		if err := errors.Join(m.checkStep(r, o.GetOther(), s), m.checkObeyed(r, s)); err != nil {
 			return err
@@ -174,7 +178,7 @@ func (m *Machine) settleOrders() {
 // settle compares an order with the map. If its guard no longer holds, it goes on to its next step, or ends.
 func (m *Machine) settle(o *quarryv1.Order) {
 	kind := presentStep(o).GetKind()
-	if m.holds(o.GetRegion()) && (kind != quarryv1.OrderStep_KIND_MERGE || m.holds(o.GetOther())) {
+	if m.stands(o) {
 		if !m.stores.exists(o.GetStore()) {
 			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
 		}
@@ -225,6 +229,14 @@ func (m *Machine) tookEffect(o *quarryv1.Order, now *quarryv1.Region) bool {
 	default:
 		return now.GetLeader() == s.GetStore()
 	}
+}
+
+// stands says whether the map is as the order's present step needs it.
+func (m *Machine) stands(o *quarryv1.Order) bool {
+	if o.GetReplaces() != nil {
+		return m.stillLost(o)
+	}
+	return m.holds(o.GetRegion()) && (presentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE || m.holds(o.GetOther()))
 }
 
 // holds says whether the map has a region at the epoch and term of guard.

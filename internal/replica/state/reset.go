@@ -1,18 +1,39 @@
 package state
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
-func resetRange(s step, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {
+func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
 	if request.GetRange() == nil {
-		return nil, refusal.Invalid.Because("no range is given: to reset every key, give an empty one")
+		return region.Range{}, refusal.Invalid.Because("no range is given: to reset every key, give an empty one")
 	}
 	keys := wire.RangeFromProto(request.GetRange())
-	if err := keys.Validate(); err != nil {
-		return nil, refusal.Invalid.If(err)
+	return keys, refusal.Invalid.If(keys.Validate())
+}
+
+// beforeReset does the tables' part of a reset, which cannot be done under the map's lock.
+func (m *Machine) beforeReset(s step, payload []byte) {
+	request := new(quarryv1.ResetRangeRequest)
+	if s.version < Version5 || proto.Unmarshal(payload, request) != nil {
+		return
+	}
+	if _, err := keysToReset(request); err == nil {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.forget()
+	}
+}
+
+func resetRange(s step, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {
+	keys, err := keysToReset(request)
+	if err != nil {
+		return nil, err
 	}
 	done := s.writer.Reset(keys)
 	return &quarryv1.ResetRangeResponse{Range: wire.RangeToProto(done.Range), Regions: done.Regions, More: done.More}, nil

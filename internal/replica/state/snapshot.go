@@ -36,6 +36,7 @@ var sections = map[uint64]struct {
 	41: {Version4, saveStatuses, loadStatuses},
 	42: {Version4, saveOrders, loadOrders},
 	50: {Version4, saveMissingServers, loadMissingServers},
+	65: {Version5, saveRoll, loadRoll},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.

@@ -36,6 +36,7 @@ func (m *Machine) list(s *store) *quarryv1.Store {
 	if m.Version() >= Version4 {
 		record.Unowned, record.SilentMillis, record.Down = !s.hasOwner(), m.stores.silence(s), m.stores.isDown(s)
 		record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
+		m.roll.describe(s, record)
 	}
 	return record
 }
@@ -59,9 +60,18 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > ordersPerAnswer {
 		return nil, refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", ordersPerAnswer)
 	}
+	if at.version >= Version5 && len(request.GetAnswer().GetKept()) > maxKept {
+		return nil, refusal.Invalid.Because("an answer to a roll call names at most %d ranges", maxKept)
+	}
 	m.stores.hear(at, id)
 	s.status.capacity, s.status.available, s.status.takesOrders = request.GetCapacityBytes(), request.GetAvailableBytes(), request.GetTakesOrders()
-	response := &quarryv1.ReportStoreResponse{Orders: m.deliverOrders(s, request.GetDeclined()), Draining: s.record.GetDraining()}
+	if at.version >= Version5 {
+		s.roll.answers = request.GetAnswersRollCalls()
+		m.takeAnswer(s, request.GetAnswer())
+	}
+	response := &quarryv1.ReportStoreResponse{Draining: s.record.GetDraining(), RollCall: m.roll.due(s)}
+	m.settleOrdersOf(at, id, request.GetDeclined())
+	response.Orders, response.Cut = m.deliverOrders(at, s)
 	period := int64(len(m.stores.sorted)) * reportGap
 	if m.orders.pending.Len() > 0 {
 		period /= 5
@@ -84,23 +94,53 @@ func (m *Machine) drainStore(at step, request *quarryv1.DrainStoreRequest) (*qua
 // removeStore leaves it to the leader to check what the store holds, which takes a scan of the map.
 func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
 	id := request.GetStore()
-	if s := m.stores.byID[id]; s != nil && s.record.GetRemoved() {
-		return &quarryv1.RemoveStoreResponse{}, nil
+	s, givesUp := m.stores.byID[id], request.GetGiveUpKeys() && at.version >= Version5
+	var err error
+	switch {
+	case s == nil:
+		err = m.removeUnknown(at, id, givesUp)
+	case !s.record.GetRemoved():
+		err = m.removeKnown(at, s, request.GetOnlyIfDown() && at.version >= Version5)
 	}
-	s, err := m.stores.find(id)
 	if err != nil {
 		return nil, err
 	}
+	if givesUp {
+		roll := &m.stores.byID[id].roll
+		roll.givenUp, roll.doubted = true, false
+	}
+	return &quarryv1.RemoveStoreResponse{}, nil
+}
+
+func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 	// One that is down may only be cut off, with regions to write to. The process of a drained one may run other stores.
 	if m.stores.isDown(s) {
 		m.stores.depose(s, len(s.sessions), 0)
-	} else if !s.record.GetDraining() {
-		return nil, refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", id, downAfter/1000)
+	} else if !s.record.GetDraining() || onlyIfDown {
+		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
-	return &quarryv1.RemoveStoreResponse{}, nil
+	return nil
+}
+
+// removeUnknown records the end of a store whose registration a restore or forced recovery may have lost. Until then no
+// report can name it as a peer.
+func (m *Machine) removeUnknown(at step, id uint64, givesUp bool) error {
+	switch from := m.roll.missingFrom; {
+	case from == 0 || id == 0:
+		return refusal.NotFound.If(unknownStore(id))
+	case !givesUp:
+		return refusal.NotFound.Because("store %d is not registered: if a restore or recovery has lost it, and it is gone for good, accept the loss of its keys with --give-up-keys", id)
+	case m.stores.uptime < from:
+		return refusal.Invalid.Because("store %d may yet register: it is down %d s after the restore or recovery", id, downAfter/1000)
+	}
+	err := m.stores.checkRoomFor(id)
+	if err == nil {
+		m.stores.put(&quarryv1.Store{Id: id, Position: at.position, Removed: true})
+	}
+	return err
 }
 
 func saveStatuses(all *tables) (buf []byte) {

@@ -42,6 +42,7 @@ type store struct {
 	// boundsKnown says that the counters are past all that the store has used. A restore clears it.
 	boundsKnown bool
 	status      storeStatus
+	roll        attendance
 }
 
 func newStoreTable() storeTable {
@@ -116,7 +117,11 @@ func (t *storeTable) checkRecord(version Version, record *quarryv1.Store) error 
 	if err := validateStore(version, record); err != nil {
 		return err
 	}
-	if t.byID[record.GetId()] == nil && len(t.sorted) == maxStores {
+	return t.checkRoomFor(record.GetId())
+}
+
+func (t *storeTable) checkRoomFor(id uint64) error {
+	if t.byID[id] == nil && len(t.sorted) == maxStores {
 		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
 	}
 	return nil
@@ -224,6 +229,15 @@ func (s heardStore) describe() *quarryv1.Store {
 // Stores returns, in order, up to limit of the stores whose ID is above afterID and whose record
 // changed after the position changedAfter, and whether there are more. At position 0 it leaves out those that have been removed.
 func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarryv1.Store, more bool) {
+	return m.pageOfStores(afterID, changedAfter, changedAfter != 0, limit)
+}
+
+// ListStores is Stores for every record, whenever it changed.
+func (m *Machine) ListStores(afterID uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
+	return m.pageOfStores(afterID, 0, withRemoved, limit)
+}
+
+func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if m.stores.changed <= changedAfter {
@@ -231,7 +245,7 @@ func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarr
 	}
 	sorted := m.stores.sorted
 	for _, s := range sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].record.GetId() > afterID }):] {
-		if s.record.GetPosition() <= changedAfter || s.record.GetRemoved() && changedAfter == 0 {
+		if s.record.GetPosition() <= changedAfter || s.record.GetRemoved() && !withRemoved {
 			continue
 		}
 		if len(page) == limit {

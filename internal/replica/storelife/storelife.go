@@ -40,15 +40,15 @@ func (c cluster) obeys(store uint64) bool {
 	return c.stores[store].GetTakesOrders() && !c.stores[store].GetDown()
 }
 
-// findRegion returns the first of a store's regions that is wanted, without its keys, or else one with ID 0.
-func findRegion(ctx context.Context, m *state.Machine, store uint64, wanted func(*region.Region) bool) (found region.Region, err error) {
+// findSpan returns the first span that is wanted, or nil.
+func findSpan(ctx context.Context, m *state.Machine, wanted func(*region.Span) bool) (found *region.Span, err error) {
 	for next, more := []byte(nil), true; more && ctx.Err() == nil; {
 		m.Map.Read(func(r *regionmap.Reader) {
 			seen := 0
 			more = false
 			r.Scan(region.Range{Start: next}, func(span *region.Span) bool {
-				if slices.Contains(span.Peers, store) && wanted(&span.Region) {
-					found = region.Region{ID: span.ID, Leader: span.Leader}
+				if wanted(span) {
+					found = new(span.CloneSpan())
 					return false
 				}
 				if seen++; seen == spansPerHold && len(span.Range.End) > 0 {
@@ -69,13 +69,13 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 		return err
 	}
 	var takers, room, regions, copies uint64
-	var stuck region.Region
+	var stuck *region.Span
 	allObey := true
 	for store, total := range c.totals {
 		regions, copies, allObey = regions+total.LeaderRegions, copies+total.PeerRegions, allObey && (total.LeaderRegions == 0 || c.obeys(store))
 	}
 	if !allObey {
-		if stuck, err = findRegion(ctx, m, id, func(r *region.Region) bool { return !c.obeys(r.Leader) }); err != nil {
+		if stuck, err = findSpan(ctx, m, func(r *region.Span) bool { return slices.Contains(r.Peers, id) && !c.obeys(r.Leader) }); err != nil {
 			return err
 		}
 	}
@@ -91,7 +91,7 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	}
 	// A region has one peer more while it moves, so the mean is rounded.
 	switch peers := (2*copies + regions - 1) / (2 * regions); {
-	case stuck.ID != 0:
+	case stuck != nil:
 		return refusal.Invalid.Because("store %d cannot be drained: store %d leads its region %d, and is down or takes no orders", id, stuck.Leader, stuck.ID)
 	case takers < peers:
 		return refusal.Invalid.Because("store %d cannot be drained: regions have %d peers, and only %d other stores are up and take orders", id, peers, takers)
@@ -100,32 +100,4 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	default:
 		return nil
 	}
-}
-
-// CheckRemoval says what would be lost with a store, unless that has been accepted.
-func CheckRemoval(ctx context.Context, m *state.Machine, id uint64, giveUpKeys bool) error {
-	// Orders go first: a draining store gets no new ones, so what they bring it shows here or in the map.
-	orders, _ := m.Orders(0, math.MaxInt)
-	arriving := slices.ContainsFunc(orders, func(o *quarryv1.Order) bool {
-		step := o.GetSteps()[o.GetStep()]
-		return step.GetStore() == id && step.GetKind() != quarryv1.OrderStep_KIND_REMOVE_PEER
-	})
-	c, err := survey(ctx, m)
-	switch s, regions := c.stores[id], c.totals[id].PeerRegions; {
-	case err != nil || s == nil:
-		return err
-	case !s.GetDown() && regions > 0:
-		return refusal.Invalid.Because("store %d is not down, and holds %d regions: drain it, and let `quarry rebalance --apply` move them", id, regions)
-	case !s.GetDown() && arriving:
-		return refusal.Invalid.Because("an order is still bringing a region to store %d: `quarry order list` shows it", id)
-	case regions == 0 || giveUpKeys:
-		return nil
-	}
-	last, err := findRegion(ctx, m, id, func(r *region.Region) bool {
-		return !slices.ContainsFunc(r.Peers, func(peer uint64) bool { return peer != id && c.stores[peer] != nil })
-	})
-	if last.ID != 0 {
-		return refusal.Invalid.Because("store %d has the last copy of some regions, such as %d: if it is gone for good, accept the loss of their keys with --give-up-keys", id, last.ID)
-	}
-	return err
 }

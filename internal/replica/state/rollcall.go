@@ -1,0 +1,121 @@
+package state
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// What the map lacks says nothing of what stores hold: a reset, a restore or a forced recovery makes it forget, and a
+// report can be late. So from version 5 on the stores are asked. A store answers a roll call once the map has all that
+// it leads, and names the keys of its other copies. Roll calls take their numbers from the orders' IDs, and an answer
+// to one also answers those before it.
+
+const maxKept = 1024
+
+// rollTable has the numbers of the last roll calls.
+type rollTable struct {
+	// general is the last that was for every store, and forgot the last that followed a reset, restore or forced recovery.
+	general, forgot uint64
+	// missingFrom is the uptime from which a store that the table has lost counts as down, or 0 if it has lost none.
+	missingFrom int64
+}
+
+// attendance is one store's part in roll calls.
+type attendance struct {
+	// called is the last that was for this store and not for all. answered is the last that it answered, and accounted
+	// the last to which it named no other copy.
+	called, answered, accounted uint64
+	// answers says that it does so itself. Otherwise it will have answered attending once it has been heard from for
+	// downAfter since the uptime heardFrom, which is 0 until it is first heard from after the uptime calledAt.
+	answers             bool
+	attending           uint64
+	calledAt, heardFrom int64
+	// givenUp says that it was removed with its keys, and doubted that the map has forgotten something since.
+	givenUp, doubted bool
+}
+
+// doubt is for a state that may be older than what the stores have seen. The caller holds mu.
+func (m *Machine) doubt() {
+	for _, o := range m.orders.pending.Values() {
+		m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored or recovered: the step may have happened")
+	}
+	m.Map.Unconfirm()
+	m.roll.missingFrom = m.stores.uptime + downAfter
+	m.forget()
+}
+
+// forget notes that the map has lost what it knew of some keys. The caller holds mu.
+func (m *Machine) forget() {
+	for _, o := range m.orders.pending.Values() {
+		if isRecreation(o) {
+			m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "a range was reset: the step may have happened")
+		}
+	}
+	m.orders.lastID++
+	m.roll.general, m.roll.forgot = m.orders.lastID, m.orders.lastID
+	for _, s := range m.stores.sorted {
+		s.roll.doubted = s.roll.givenUp
+	}
+}
+
+// due returns the roll call that a store has yet to answer, or 0.
+func (t *rollTable) due(s *store) uint64 {
+	if last := max(t.general, s.roll.called); last > s.roll.answered && !s.record.GetRemoved() {
+		return last
+	}
+	return 0
+}
+
+func (t *rollTable) unaccounted(s *store) bool { return s.roll.accounted < t.forgot }
+
+func (t *rollTable) describe(s *store, record *quarryv1.Store) {
+	record.GivenUp, record.GiveUpUnconfirmed = s.roll.givenUp, s.roll.doubted
+	record.Awaited, record.Unaccounted = s.roll.answered < t.forgot && !s.record.GetRemoved(), t.unaccounted(s)
+}
+
+// takeAnswer ignores an answer, which may be nil, that is not new or that is to a roll call which a recovery has lost.
+func (m *Machine) takeAnswer(s *store, answer *quarryv1.RollCallAnswer) {
+	number := answer.GetRollCall()
+	if number <= s.roll.answered || number > m.roll.due(s) {
+		return
+	}
+	if s.roll.answered = number; len(answer.GetKept()) == 0 {
+		s.roll.accounted = number
+	} else {
+		m.spareKept(s, answer)
+	}
+}
+
+// presumeAnswers runs at each tick, for the stores that give none. Whatever reports for so long has reported each of its regions.
+func (m *Machine) presumeAnswers() {
+	for _, s := range m.stores.sorted {
+		a, due := &s.roll, m.roll.due(s)
+		if a.answers || due == 0 {
+			continue
+		}
+		switch heard := s.leasedUntil.Load() - storeLease; {
+		case a.attending <= a.answered || m.stores.isDown(s):
+			a.attending, a.calledAt, a.heardFrom = due, m.stores.uptime, 0
+		case a.heardFrom == 0 && heard >= a.calledAt:
+			a.heardFrom = heard
+		case a.heardFrom != 0 && heard-a.heardFrom >= downAfter:
+			m.takeAnswer(s, &quarryv1.RollCallAnswer{RollCall: a.attending})
+		}
+	}
+}
+
+func saveRoll(all *tables) []byte {
+	buf := wire.AppendUints(nil, all.roll.general, all.roll.forgot, uint64(all.roll.missingFrom))
+	for _, s := range all.stores.sorted {
+		a := &s.roll
+		buf = wire.AppendUints(buf, a.called, a.answered, a.accounted, bit(a.answers), a.attending, uint64(a.calledAt), uint64(a.heardFrom), bit(a.givenUp), bit(a.doubted))
+	}
+	return buf
+}
+
+func loadRoll(all *tables, d *wire.Decoder) {
+	all.roll = rollTable{d.Uint(), d.Uint(), int64(d.Uint())}
+	for _, s := range all.stores.sorted {
+		s.roll = attendance{d.Uint(), d.Uint(), d.Uint(), d.Uint() != 0, d.Uint(), int64(d.Uint()), int64(d.Uint()), d.Uint() != 0, d.Uint() != 0}
+	}
+}
