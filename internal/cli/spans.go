@@ -36,7 +36,7 @@ func newSpanResult(s *region.Span) spanResult {
 	for _, peer := range s.Peers {
 		result.Peers = append(result.Peers, jsonID(peer))
 	}
-	if !s.IsGap() {
+	if s.HeardMillis != 0 {
 		result.Heard = time.UnixMilli(s.HeardMillis).UTC()
 	}
 	return result
@@ -68,7 +68,11 @@ func printSpans(env *Env, spans []region.Span) error {
 			fmt.Fprintf(w, "gap\t%d\t-\t-\t-\t-\t-\t%s\t%s\n", s.Epoch.Version, start, end)
 			return
 		}
+		heard := ago(time.UnixMilli(s.HeardMillis))
+		if s.Unconfirmed() {
+			heard = "unconfirmed"
+		}
 		fmt.Fprintf(w, "%d\t%d.%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\n", s.ID, s.Epoch.Version, s.Epoch.ConfVer, s.Leader, list(s.Peers),
-			humanize.IBytes(s.Bytes), count(s.Keys), ago(time.UnixMilli(s.HeardMillis)), start, end)
+			humanize.IBytes(s.Bytes), count(s.Keys), heard, start, end)
 	})
 }

@@ -74,7 +74,7 @@ func (cmd *storeDrainCmd) Run(ctx context.Context, env *Env) error {
 
 type storeRemoveCmd struct {
 	storeArgument
-	GiveUpKeys bool `env:"-" help:"Accept the loss of the regions of which it has the last copy."`
+	GiveUpKeys bool `env:"-" help:"Accept the loss of the keys of which it has the last copy. Repeat it if a reset or restore comes before they are made anew."`
 }
 
 func (cmd *storeRemoveCmd) Run(ctx context.Context, env *Env) error {

@@ -82,5 +82,8 @@ func describeState(s *client.Store) string {
 	if s.Unowned {
 		state += ",unowned"
 	}
+	if s.Awaited {
+		state += ",awaited"
+	}
 	return state
 }

@@ -27,8 +27,8 @@ const (
 	AddPeer = StepKind(quarryv1.OrderStep_KIND_ADD_PEER)
 	// RemovePeer drops the peer Store, which is not the leader. It raises conf_ver.
 	RemovePeer = StepKind(quarryv1.OrderStep_KIND_REMOVE_PEER)
-	// Recreate goes to Store, for a region whose peers have all been removed. It is to lead the region anew,
-	// empty, at a higher version, and to refuse reads of its history from before that.
+	// Recreate goes to Store, for keys that have been given up. It is to lead the region anew, empty, at a higher
+	// version, and to refuse reads of its history from before that. To add the order for a gap, give that as the region.
 	Recreate = StepKind(quarryv1.OrderStep_KIND_RECREATE)
 )
 
@@ -77,6 +77,8 @@ type Order struct {
 
 	// The rest is set in answers.
 	ID uint64
+	// Replaces is the unconfirmed region that a Recreate is for, if any. Region then has a new ID and no peers, as it does for a gap.
+	Replaces uint64
 	// Index is that of the present step, and Store is to carry it out.
 	Index     int
 	Store     uint64
@@ -123,6 +125,7 @@ func orderFromProto(o *quarryv1.Order) Order {
 	order := Order{
 		Region: wire.RegionFromProto(o.GetRegion()), Other: wire.RegionFromProto(o.GetOther()), ID: o.GetId(), Index: int(o.GetStep()), Store: o.GetStore(),
 		Added: time.UnixMilli(o.GetAddedMillis()), Cancelled: o.GetCancelled(), Outcome: Outcome(o.GetOutcome()), Detail: o.GetDetail(), EndNumber: o.GetEndNumber(),
+		Replaces: o.GetReplaces().GetId(),
 	}
 	for _, s := range o.GetSteps() {
 		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys()})
@@ -135,6 +138,9 @@ func (o *Order) toProto() *quarryv1.Order {
 		return &quarryv1.Region{Id: r.ID, Epoch: &quarryv1.Epoch{Version: r.Epoch.Version, ConfVer: r.Epoch.ConfVer}, Term: r.Term}
 	}
 	order := &quarryv1.Order{Region: guard(&o.Region)}
+	if o.Region.ID == 0 {
+		order.Region.Range = wire.RangeToProto(o.Region.Range)
+	}
 	if o.Other.ID != 0 {
 		order.Other = guard(&o.Other)
 	}

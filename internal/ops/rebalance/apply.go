@@ -188,7 +188,11 @@ func (a *applier) choose(busy traffic, most int) (chosen []*Move) {
 func (a *applier) order(ctx context.Context, moves []*Move) error {
 	var queries []region.Query
 	for _, m := range moves {
-		queries = append(queries, region.Query{By: region.ByID, ID: m.Region}, region.Query{By: region.ByID, ID: cmp.Or(m.Other, m.Region)})
+		other := m.Query()
+		if m.Other != 0 {
+			other.ID = m.Other
+		}
+		queries = append(queries, m.Query(), other)
 	}
 	spans, err := a.client.Lookup(ctx, queries)
 	if err != nil {
@@ -217,6 +221,14 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 		}
 	}
 	return err
+}
+
+// Query finds the move's region, or its gap.
+func (m *Move) Query() region.Query {
+	if m.Region == 0 {
+		return region.Query{Key: m.Gap.Start}
+	}
+	return region.Query{By: region.ByID, ID: m.Region}
 }
 
 func (m *Move) order(r, other *region.Region) client.Order {

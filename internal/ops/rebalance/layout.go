@@ -17,8 +17,9 @@ const scanParts = 8
 
 // layout is where every region of a range lies. It has no keys and no pointers, so that millions are cheap.
 type layout struct {
-	stores []client.Store
-	orders []client.Order
+	stores, removed []client.Store
+	orders          []client.Order
+	gaps            []region.Span
 	// regions is in key order.
 	regions []entry
 	// peers has every region's peers, as indexes of stores.
@@ -44,12 +45,19 @@ type entry struct {
 	obstacle Obstacle
 	// follows says that it starts where the one before it ends.
 	follows bool
+	// unconfirmed is as for a span.
+	unconfirmed bool
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
-	l := &layout{stores: stores, orders: orders, places: map[uint64]place{}}
+	l := &layout{orders: orders, places: map[uint64]place{}}
 	for _, s := range stores {
-		l.placeOf(s.ID)
+		if s.Removed {
+			l.removed = append(l.removed, s)
+		} else {
+			l.stores = append(l.stores, s)
+			l.placeOf(s.ID)
+		}
 	}
 	return l
 }
@@ -88,6 +96,7 @@ func (l *layout) join(next *layout) {
 	for _, peer := range next.peers {
 		l.peers = append(l.peers, places[peer])
 	}
+	l.gaps = append(l.gaps, next.gaps...)
 }
 
 // readLayout lists the orders before the regions, so that one which ends meanwhile is not missed in both.
@@ -107,7 +116,7 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 		return nil, err
 	}
 	// The stores come last, so that a peer which is not among them has been removed, and is not new.
-	stores, err := c.Stores(ctx)
+	stores, err := c.AllStores(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -131,9 +140,14 @@ func (l *layout) scan(ctx context.Context, c *client.Client, part region.Part, f
 			return err
 		}
 		// One that overlaps the last has merged during the scan, and is left to the next plan.
-		if order := bytes.Compare(span.Range.Start, end); !span.IsGap() && order >= 0 {
+		switch order := bytes.Compare(span.Range.Start, end); {
+		case order < 0:
+		case !span.IsGap():
 			l.add(&span.Region, order == 0)
+			l.regions[len(l.regions)-1].unconfirmed = span.Unconfirmed()
 			end = append(end[:0], span.Range.End...)
+		case len(l.gaps) < maxGaps:
+			l.gaps = append(l.gaps, span.CloneSpan())
 		}
 	}
 	return nil

@@ -35,7 +35,11 @@ func (p *planner) placeAll() {
 	}
 	for purpose, indexes := range misplaced {
 		for _, i := range indexes {
-			p.place(i, Purpose(purpose))
+			if Purpose(purpose) == Recreate {
+				p.recreate(i)
+			} else {
+				p.place(i, Purpose(purpose))
+			}
 		}
 	}
 }
@@ -51,7 +55,11 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		}
 	}
 	switch leader := int(r.leader); {
-	case removed == len(peers):
+	case r.unconfirmed:
+		if r.obstacle = p.whyNotLost(&region.Span{Region: region.Region{ID: r.id}}); r.obstacle == noObstacle {
+			return Recreate
+		}
+	case removed == len(peers) || p.lostWithLeader(r):
 		return Recreate
 	case leader < len(p.stores) && !p.stores[leader].TakesOrders:
 		r.obstacle = leaderTakesNoOrders
@@ -143,9 +151,6 @@ func (p *planner) place(index int, purpose Purpose) {
 	var space [2 * region.MaxPeers]place
 	old, bytes, wanted := p.peersOf(r), int64(r.bytes), p.Peers
 	peers := slices.DeleteFunc(append(space[:0], old...), func(at place) bool { return p.loads[at].leaving() })
-	if purpose == Recreate {
-		wanted = 1
-	}
 	for len(peers) > wanted {
 		peers = without(peers, p.mostSurplus(peers, false))
 	}
@@ -160,7 +165,7 @@ func (p *planner) place(index int, purpose Purpose) {
 	// No copy is dropped that has not been replaced. A lost one is the first to go.
 	for _, kept := range []condition{draining, lost} {
 		for _, peer := range old {
-			if len(peers) < wanted && purpose != Recreate && p.loads[peer].condition == kept {
+			if len(peers) < wanted && p.loads[peer].condition == kept {
 				peers = append(peers, peer)
 			}
 		}

@@ -90,6 +90,9 @@ func (l *layout) plan(options Options) (*Plan, error) {
 		p.reshape()
 	}
 	p.describe(plan)
+	if len(p.Drain) == 0 {
+		p.recreateGaps(plan)
+	}
 	return plan, nil
 }
 
@@ -170,7 +173,7 @@ func (p *planner) countOrders() (stuck []uint64) {
 	byRegion := map[uint64]*client.Order{}
 	for i := range p.orders {
 		o := &p.orders[i]
-		byRegion[o.Region.ID], byRegion[o.Other.ID] = o, o
+		byRegion[o.Region.ID], byRegion[o.Other.ID], byRegion[o.Replaces] = o, o, o
 		needsDown := func(s client.Step) bool {
 			at, known := p.places[s.Store]
 			return s.Store != 0 && s.Kind != client.RemovePeer && (!known || !p.loads[at].obeys)

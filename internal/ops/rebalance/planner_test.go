@@ -55,7 +55,7 @@ func (w *world) join(stores, zones int) {
 func (w *world) zone(store uint64) string { return w.stores[store-1].Labels["zone"] }
 
 func (w *world) layout() *layout {
-	l := newLayout(slices.DeleteFunc(slices.Clone(w.stores), func(s client.Store) bool { return s.Removed }), w.orders)
+	l := newLayout(w.stores, w.orders)
 	for i := range w.regions {
 		l.add(&w.regions[i], true)
 	}

@@ -64,6 +64,8 @@ const (
 	leaderDown
 	peerDown
 	repairsHeld
+	unreported
+	keeperDown
 	noTaker
 	planFull
 	obstacles
@@ -74,9 +76,11 @@ func (o Obstacle) String() string {
 		noObstacle:          "nothing is wrong with it, and no store needs it moved",
 		hasOrder:            "an order for it is pending",
 		leaderTakesNoOrders: "its leader takes no orders",
-		leaderDown:          "its leader is down or removed: another peer must take over, or all its stores be removed",
+		leaderDown:          "its leader is down or removed: another peer must take over, or the leader be given up",
 		peerDown:            "one of its stores is down, and not yet for long enough to be replaced",
 		repairsHeld:         "so many stores are down that repairs are held back: remove those that are gone for good",
+		unreported:          "no store has reported the keys: start the stores that are left, and then give up those that are lost, even if that was done before",
+		keeperDown:          "the keys may be on a store that is down: start it, or give it up",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
 		planFull:            "the plan has its most moves",
 	}[o]
@@ -88,6 +92,8 @@ type Move struct {
 	// Other is the neighbour in a merge.
 	Region, Other uint64
 	Bytes         uint64
+	// Gap is the keys to make anew, if Region is 0.
+	Gap region.Range
 	// Peers and Leader are those that it is to have.
 	Peers  []uint64
 	Leader uint64
@@ -110,7 +116,7 @@ type Store struct {
 type Blocked struct {
 	Obstacle Obstacle
 	Regions  uint64
-	// Example is one of them.
+	// Example is one of them, or 0 if they are gaps.
 	Example uint64
 }
 
