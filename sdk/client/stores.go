@@ -75,12 +75,12 @@ type registrar struct {
 // This client owns the store from the next timestamp that it takes. Whichever had it before is fenced by
 // then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
 // and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
-// ErrUnavailable if the store stays live.
+// ErrUnavailable if the store stays live. With a record that Stores returned, this client's timestamps wait likewise.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	r := &c.timestamps.registrar
 	r.token.CompareAndSwap(0, newToken())
 	response, err := c.register(ctx, &quarryv1.RegisterStoreRequest{
-		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry},
+		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry, Position: store.Position},
 		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
 	})
 	if err != nil {
@@ -145,7 +145,7 @@ func (c *Client) anonymousTimestamp(ctx context.Context) (region.Timestamp, erro
 }
 
 func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	request.Session = c.timestamps.token.Load()
+	request.Session, request.RegisteredBefore = c.timestamps.token.Load(), c.timestamps.session.Load() != 0
 	return unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
 }
 

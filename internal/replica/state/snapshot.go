@@ -37,6 +37,7 @@ var sections = map[uint64]struct {
 	42: {Version4, saveOrders, loadOrders},
 	50: {Version4, saveMissingServers, loadMissingServers},
 	65: {Version5, saveRoll, loadRoll},
+	66: {Version5, saveCopiers, loadCopiers},
 }
 
 // Snapshot is the state at one log position, which can be written while applying goes on.

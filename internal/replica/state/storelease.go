@@ -122,16 +122,17 @@ func (t *sessionTable) bind(version Version, s *store, session uint64, replaces 
 		if version >= Version3 {
 			// The first may be writing, even if it is idle. No other has taken a timestamp yet, nor now can.
 			dropped = 1
-			t.fence(sessions[dropped], s.record.GetId()*bit(version < Version4))
+			t.fence(version, sessions[dropped], s.record.GetId()*bit(version < Version4))
 		}
 		sessions = slices.Delete(sessions, dropped, dropped+1)
 	}
 	t.setSessions(s, append(sessions, session))
 }
 
+// fenceOldest is for the versions before 4.
 func (t *sessionTable) fenceOldest(s *store, count int) {
 	for _, session := range s.sessions[:count] {
-		t.fence(session, s.record.GetId())
+		t.fence(Version3, session, s.record.GetId())
 	}
 	t.setSessions(s, s.sessions[count:])
 }
@@ -158,15 +159,33 @@ func tally(counts map[uint64]int, key uint64, change int) {
 	}
 }
 
-func (t *sessionTable) fence(session, store uint64) {
+func (t *sessionTable) fence(version Version, session, store uint64) {
 	if _, already := t.fenced[session]; already {
 		return
 	}
-	if len(t.fencedOrder) == maxStores {
-		delete(t.fenced, t.fencedOrder[0])
+	for tries := len(t.fencedOrder); tries > 0 && len(t.fencedOrder) >= maxStores; tries-- {
+		oldest := t.fencedOrder[0]
 		t.fencedOrder = t.fencedOrder[1:]
+		// One that a store still lists would pass for its process.
+		if version >= Version5 && t.bound[oldest] > 0 {
+			t.fencedOrder = append(t.fencedOrder, oldest)
+		} else {
+			delete(t.fenced, oldest)
+		}
 	}
+	t.keepFenced(session, store)
+}
+
+func (t *sessionTable) keepFenced(session, store uint64) {
 	t.fenced[session], t.fencedOrder = store, append(t.fencedOrder, session)
+}
+
+// checkRemembered refuses a session that has registered a store, if its fence may have been dropped to make room.
+func (t *sessionTable) checkRemembered(session uint64) error {
+	if len(t.fencedOrder) >= maxStores && t.bound[session] == 0 {
+		return refusal.Fenced.Because("this process owns no store, and may be one that was replaced long ago, so it must stop writing")
+	}
+	return nil
 }
 
 // saveSessions writes uptime, the leases and the fenced sessions, and then each store's lease and sessions.
@@ -193,7 +212,7 @@ func loadSessions(all *tables, d *wire.Decoder) {
 		session := d.Uint()
 		t.leases[session] = int64(d.Uint())
 	})
-	readEach(d, func() { t.fence(d.Uint(), d.Uint()) })
+	readEach(d, func() { t.keepFenced(d.Uint(), d.Uint()) })
 	for _, s := range t.sorted {
 		s.leasedUntil.Store(int64(d.Uint()))
 		readEach(d, func() { t.setSessions(s, append(s.sessions, d.Uint())) })

@@ -115,7 +115,7 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 	// One that is down may only be cut off, with regions to write to. The process of a drained one may run other stores.
 	if m.stores.isDown(s) {
-		m.stores.depose(s, len(s.sessions), 0)
+		m.stores.depose(at.version, s, len(s.sessions), 0)
 	} else if !s.record.GetDraining() || onlyIfDown {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}

@@ -42,9 +42,15 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 	if s != nil && s.record.GetRemoved() {
 		return false, errRemoved(record.GetId())
 	}
+	if _, fenced := t.fenced[session]; !fenced && at.version >= Version5 && request.GetRegisteredBefore() {
+		if err := t.checkRemembered(session); err != nil {
+			return false, err
+		}
+	}
 	moved := s == nil || s.record.GetAddress() != record.GetAddress()
-	// A call that changes only labels may be a tool's, so it fences nobody yet.
-	relabels := !moved && (!maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.relabelled(record.GetLabels()))
+	// A call that changes only labels, or gives a record from a list, may be a tool's, so it fences nobody yet.
+	copied := at.version >= Version5 && session != 0 && record.GetPosition() != 0
+	relabels := !moved && (copied || !maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.relabelled(record.GetLabels()))
 	lost, fenced := t.fenced[session]
 	switch {
 	case relabels && (session == 0 || fenced && lost == 0):
@@ -72,13 +78,17 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 	s.status.registered = t.uptime
 	first := len(s.sessions) > 0 && s.sessions[0] == session
 	if !relabels && !first {
-		t.depose(s, len(s.sessions), session)
+		t.depose(at.version, s, len(s.sessions), session)
 	}
 	if !first && (len(s.sessions) == 0 || !relabels) {
 		t.setOwner(s, nil, ownership{unproven: true})
 		s.status.takesOrders = false
 	}
 	t.bind(at.version, s, session, false)
+	s.copiers = slices.DeleteFunc(s.copiers, func(other uint64) bool { return other == session || !slices.Contains(s.sessions, other) })
+	if copied {
+		s.copiers = append(s.copiers, session)
+	}
 	if len(s.sessions) > 0 && s.sessions[0] == session {
 		s.owner.labels = digest(record.GetLabels())
 	}
@@ -94,14 +104,14 @@ func (s *store) relabelled(labels map[string]string) bool {
 }
 
 // depose fences a store's oldest sessions, but for one. The caller takes them off its list.
-func (t *sessionTable) depose(s *store, count int, spared uint64) {
+func (t *sessionTable) depose(version Version, s *store, count int, spared uint64) {
 	for i, session := range s.sessions[:count] {
 		switch {
 		case session == spared:
 		case i == 0 && !s.owner.unproven:
-			t.fence(session, s.record.GetId())
+			t.fence(version, session, s.record.GetId())
 		default:
-			t.fence(session, 0)
+			t.fence(version, session, 0)
 		}
 	}
 }
@@ -119,8 +129,8 @@ func (t *sessionTable) checkSession(s *store, session uint64) error {
 
 // prove runs when a session takes a timestamp. It then owns each store that it has registered.
 func (t *storeTable) prove(at step, session uint64) error {
-	if len(t.fencedOrder) == maxStores && t.bound[session] == 0 {
-		return refusal.Fenced.Because("this process owns no store, and may be one that was replaced long ago, so it must stop writing")
+	if err := t.checkRemembered(session); err != nil {
+		return err
 	}
 	for i := 0; t.claims[session] > 0; i++ {
 		s := t.sorted[i]
@@ -128,11 +138,14 @@ func (t *storeTable) prove(at step, session uint64) error {
 		if place < 0 || place == 0 && !s.owner.unproven {
 			continue
 		}
+		if place > 0 && slices.Contains(s.copiers, session) && (s.leasedUntil.Load() > t.uptime || t.live(s.sessions[0])) {
+			return refusal.Unavailable.Because("this client has registered store %d, which is live, and a timestamp would stop that: a tool calls SetStoreLabels", s.record.GetId())
+		}
 		owner := ownership{labels: s.owner.labels}
 		if place > 0 {
 			owner.labels, s.status.takesOrders = digest(s.record.GetLabels()), false
 		}
-		t.depose(s, place, session)
+		t.depose(at.version, s, place, session)
 		t.setOwner(s, s.sessions[place:], owner)
 		s.boundsKnown = true
 		t.amend(at, s, func(*quarryv1.Store) {})
@@ -170,6 +183,19 @@ func loadOwners(all *tables, d *wire.Decoder) {
 	for _, s := range all.stores.sorted {
 		all.stores.setOwner(s, s.sessions, ownership{labels: d.Uint(), unproven: d.Uint() != 0})
 		s.boundsKnown = d.Uint() != 0
+	}
+}
+
+func saveCopiers(all *tables) (buf []byte) {
+	for _, s := range all.stores.sorted {
+		buf = wire.AppendUints(wire.AppendUints(buf, uint64(len(s.copiers))), s.copiers...)
+	}
+	return buf
+}
+
+func loadCopiers(all *tables, d *wire.Decoder) {
+	for _, s := range all.stores.sorted {
+		readEach(d, func() { s.copiers = append(s.copiers, d.Uint()) })
 	}
 }
 

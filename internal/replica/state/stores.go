@@ -39,6 +39,8 @@ type store struct {
 	// sessions have registered it at its present address, oldest first. Only setOwner changes them.
 	sessions []uint64
 	owner    ownership
+	// copiers are sessions that registered it with a record from a list, as a tool would.
+	copiers []uint64
 	// boundsKnown says that the counters are past all that the store has used. A restore clears it.
 	boundsKnown bool
 	status      storeStatus

@@ -94,9 +94,11 @@ type RegisterStoreRequest struct {
 	HighestRegionId  uint64 `protobuf:"varint,4,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
 	// Repeats a registration whose session was not kept. It changes no address or label, and is
 	// ABORTED if another process has registered the store since.
-	Confirm       bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Confirm bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// The session has registered a store before, so it may have been fenced, however long ago.
+	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -160,6 +162,13 @@ func (x *RegisterStoreRequest) GetHighestRegionId() uint64 {
 func (x *RegisterStoreRequest) GetConfirm() bool {
 	if x != nil {
 		return x.Confirm
+	}
+	return false
+}
+
+func (x *RegisterStoreRequest) GetRegisteredBefore() bool {
+	if x != nil {
+		return x.RegisteredBefore
 	}
 	return false
 }
@@ -1841,13 +1850,14 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xcb\x01\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xf8\x01\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
 	"\x11highest_timestamp\x18\x03 \x01(\x04R\x10highestTimestamp\x12*\n" +
 	"\x11highest_region_id\x18\x04 \x01(\x04R\x0fhighestRegionId\x12\x18\n" +
-	"\aconfirm\x18\x05 \x01(\bR\aconfirm\":\n" +
+	"\aconfirm\x18\x05 \x01(\bR\aconfirm\x12+\n" +
+	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\":\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\"\x89\x01\n" +
 	"\fRegionReport\x12)\n" +
