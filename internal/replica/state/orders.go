@@ -166,20 +166,19 @@ func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*qu
 	return &quarryv1.CancelOrderResponse{}, nil
 }
 
-// ordersInTurn returns a store's orders as they are to be listed, up to the most that an answer has.
-//
-// From version 5 on, those that it has been told of come first, so that an older order which comes to the store displaces none.
+// ordersInTurn returns the orders that a store may be told of in one answer. From version 5 on, all that it knows of come
+// first, so that an older order which comes to the store displaces none, and those that cannot end hide no others.
 func (m *Machine) ordersInTurn(at step, store uint64) []*quarryv1.Order {
 	var told, others []*quarryv1.Order
 	for _, id := range m.orders.byStore[store] {
 		switch o, _ := m.orders.pending.Get(id); {
-		case at.version < Version5 || o.GetDelivered():
+		case at.version >= Version5 && o.GetDelivered():
 			told = append(told, o)
 		case len(others) < ordersPerAnswer:
 			others = append(others, o)
 		}
 	}
-	return append(told, others...)[:min(len(told)+len(others), ordersPerAnswer)]
+	return append(told, others...)
 }
 
 // settleOrdersOf settles the orders that a store is about to be told of, and ends those that it has declined.

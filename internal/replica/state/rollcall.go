@@ -86,10 +86,15 @@ func (m *Machine) takeAnswer(s *store, answer *quarryv1.RollCallAnswer) {
 	}
 }
 
-// presumeAnswers runs at each tick, for the stores that give none. Whatever reports for so long has reported each of its regions.
-func (m *Machine) presumeAnswers() {
+// tickRoll asks again, now and then, the stores that had other copies, since those go away. It also answers for the stores
+// that give no answers: whatever reports for so long has reported each of its regions.
+func (m *Machine) tickRoll() {
 	for _, s := range m.stores.sorted {
 		a, due := &s.roll, m.roll.due(s)
+		if due == 0 && m.roll.unaccounted(s) && !s.record.GetRemoved() && m.stores.uptime%downAfter == 0 {
+			m.orders.lastID++
+			a.called = m.orders.lastID
+		}
 		if a.answers || due == 0 {
 			continue
 		}

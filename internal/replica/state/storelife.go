@@ -57,8 +57,12 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	if err != nil {
 		return nil, err
 	}
-	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > ordersPerAnswer {
-		return nil, refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", ordersPerAnswer)
+	most := ordersPerAnswer
+	if at.version >= Version5 {
+		most = maxOrders
+	}
+	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > most {
+		return nil, refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", most)
 	}
 	if at.version >= Version5 && len(request.GetAnswer().GetKept()) > maxKept {
 		return nil, refusal.Invalid.Because("an answer to a roll call names at most %d ranges", maxKept)

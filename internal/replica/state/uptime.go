@@ -32,7 +32,7 @@ func (m *Machine) tick(s step, payload []byte) error {
 	m.catchUpTimestamps(s.now)
 	m.feeds.tick(s, m.lastTimestamp)
 	m.stores.tick(m.feeds.uptime)
-	m.presumeAnswers()
+	m.tickRoll()
 	m.settleOrders()
 	return nil
 }

@@ -243,7 +243,7 @@ type ReportStoreRequest struct {
 	CapacityBytes  uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,5,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
-	// At most 256.
+	// At most 4,096, or 256 before cluster version 5.
 	Declined []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
 	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
 	AnswersRollCalls bool            `protobuf:"varint,65,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
@@ -455,7 +455,7 @@ func (x *Declined) GetCause() string {
 
 type ReportStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 256 of the store's pending orders. Each is repeated until it is settled.
+	// The store's pending orders, with up to 256 new ones, in about 1 MiB. Each is repeated until it is settled.
 	Orders []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	// When to report again. Report sooner after carrying out or declining a step.
 	NextMillis int64 `protobuf:"varint,2,opt,name=next_millis,json=nextMillis,proto3" json:"next_millis,omitempty"`
