@@ -11,7 +11,7 @@ import (
 )
 
 // An answer to a roll call stays within these limits, but for its last range.
-const maxKept, maxKeptBytes = 1024, 256 << 10
+const maxKept, maxKeptBytes = 1024, 64 << 10
 
 // rollCall is a call of StoreConfig.RollCall. answer is set, unless that failed, before done is closed.
 type rollCall struct {
