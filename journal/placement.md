@@ -26,6 +26,23 @@ term, so it might have, and it ends as outdated.
 
 Adding every new peer before removing any was a wrong guess: bringing a region to its neighbour's stores took six peers. The steps now alternate.
 
+## Destroying only on a record
+
+Removal and recreation first trusted the map: no region there meant nothing held, and a peer meant a copy. Neither holds after a reset or a restore, nor while a single
+copy moves. These options were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| A give-up records the gaps that it finds, and those are filled | A live store can fill one and leave it again in mid-split, so the record would need trimming on the heartbeats' path |
+| A give-up plants a region of the dead store in each gap | It shuts out an owner that is only slow |
+| Wait some time after a restore | No time is long enough for a store that is down. It remains only for stores that cannot be asked |
+| **Each recreation starts a roll call, and is held back until all have answered** | Chosen. Whoever has the keys reports or names them, which ends the order. Nothing is kept but a few numbers for each store |
+
+A region is unconfirmed while the time of its last report is 0. That needs no bit in the record, the snapshot or the wire, and no comparison of clocks. It takes one pass over the
+map at a restore or forced recovery, and loses those times.
+
+Stores could have declared whether their peers hold data. Counting only the leader needs no declaration, and is right for stores that were built before it.
+
 ## The planner
 
 It scans the map into an array with no keys or pointers, and plans on that. The size index could give the stores' totals without a scan, but not which regions lack a

@@ -65,6 +65,10 @@ take a timestamp, all before it are fenced for good, and feed servers follow onl
 Making every registration a takeover would be simpler still, but tools written for version 3 change labels with that call, and would stop
 healthy stores. They keep working, and new ones have `SetStoreLabels`. Refusing registrations without a session would have stopped stores
 that serve no feed. The list of fenced sessions is bounded, so a store in a crash loop could flush it: once it is full, a session that no store lists is refused too.
+From version 5 on, one that a store still lists is never dropped, and a client says whether it has registered before, so that the same rule covers registrations.
+
+A tool that registers a record from the list of stores gives itself away by the record's position. Its timestamps are refused while the owner is live. Refusing them
+to every newcomer with other labels would have kept a real successor from fencing a live process.
 
 ## Timestamps after a restore
 
