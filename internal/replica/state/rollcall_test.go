@@ -62,7 +62,7 @@ func (l *log) recreateAt(key string) *quarryv1.AddedOrder {
 }
 
 func ledBy(leader uint64, others ...uint64) func(*region.Report) {
-	return func(r *region.Report) { r.Leader, r.Peers = leader, append(others, leader) }
+	return func(r *region.Report) { r.Leader, r.Peers = leader, append([]uint64{leader}, others...) }
 }
 
 // newHalvedLog has the keys before "m" on store 1, and the rest on store 2.

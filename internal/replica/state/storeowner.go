@@ -36,16 +36,8 @@ func (s *store) hasOwner() bool { return len(s.sessions) > 0 && !s.owner.unprove
 func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (process bool, err error) {
 	record, session := request.GetStore(), request.GetSession()
 	s := t.byID[record.GetId()]
-	if err := t.checkRecord(at.version, record); err != nil {
+	if err := t.checkClaim(at, request); err != nil {
 		return false, err
-	}
-	if s != nil && s.record.GetRemoved() {
-		return false, errRemoved(record.GetId())
-	}
-	if _, fenced := t.fenced[session]; !fenced && at.version >= Version5 && request.GetRegisteredBefore() {
-		if err := t.checkRemembered(session); err != nil {
-			return false, err
-		}
 	}
 	moved := s == nil || s.record.GetAddress() != record.GetAddress()
 	// A call that changes only labels, or gives a record from a list, may be a tool's, so it fences nobody yet.
@@ -85,14 +77,33 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 		s.status.takesOrders = false
 	}
 	t.bind(at.version, s, session, false)
-	s.copiers = slices.DeleteFunc(s.copiers, func(other uint64) bool { return other == session || !slices.Contains(s.sessions, other) })
-	if copied {
-		s.copiers = append(s.copiers, session)
-	}
+	s.noteCopier(session, copied)
 	if len(s.sessions) > 0 && s.sessions[0] == session {
 		s.owner.labels = digest(record.GetLabels())
 	}
 	return true, nil
+}
+
+// checkClaim refuses a registration that nobody could make, or that comes from a session whose fence has been dropped.
+func (t *storeTable) checkClaim(at step, request *quarryv1.RegisterStoreRequest) error {
+	record, session := request.GetStore(), request.GetSession()
+	if err := t.checkRecord(at.version, record); err != nil {
+		return err
+	}
+	if s := t.byID[record.GetId()]; s != nil && s.record.GetRemoved() {
+		return errRemoved(record.GetId())
+	}
+	if _, fenced := t.fenced[session]; !fenced && at.version >= Version5 && request.GetRegisteredBefore() {
+		return t.checkRemembered(session)
+	}
+	return nil
+}
+
+func (s *store) noteCopier(session uint64, copied bool) {
+	s.copiers = slices.DeleteFunc(s.copiers, func(other uint64) bool { return other == session || !slices.Contains(s.sessions, other) })
+	if copied {
+		s.copiers = append(s.copiers, session)
+	}
 }
 
 // relabelled says whether labels are not the ones that the store gave itself.
