@@ -57,6 +57,8 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	roll   rollTable
+	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
+	ancestors []uint64
 }
 
 // Result is the outcome of one command.
