@@ -75,8 +75,8 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
 			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
-	case order == 0 && r.Counter == 0 && t.rules >= Rules5 && t.repeats(r, held):
-		// This is all that an idle region sends if its store has no counter.
+	case order == 0 && (r.Counter == 0 && t.rules >= Rules5 || held.heard.millis() == 0) && t.repeats(r, held):
+		// This is all that an idle region sends if its store has no counter. And any report confirms a region.
 		return ruling{verdict: region.Saved, effect: inPlace}
 	case order == 0 && (t.rules == Rules1 || t.repeats(r, held)):
 		return ruling{verdict: region.Saved}

@@ -94,9 +94,11 @@ type RegisterStoreRequest struct {
 	HighestRegionId  uint64 `protobuf:"varint,4,opt,name=highest_region_id,json=highestRegionId,proto3" json:"highest_region_id,omitempty"`
 	// Repeats a registration whose session was not kept. It changes no address or label, and is
 	// ABORTED if another process has registered the store since.
-	Confirm       bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Confirm bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// The session has registered a store before, so it may have been fenced, however long ago.
+	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -160,6 +162,13 @@ func (x *RegisterStoreRequest) GetHighestRegionId() uint64 {
 func (x *RegisterStoreRequest) GetConfirm() bool {
 	if x != nil {
 		return x.Confirm
+	}
+	return false
+}
+
+func (x *RegisterStoreRequest) GetRegisteredBefore() bool {
+	if x != nil {
+		return x.RegisteredBefore
 	}
 	return false
 }
@@ -1230,7 +1239,9 @@ type ListStoresRequest struct {
 	// List the stores with a higher ID than this.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
 	// 1,024 if 0 or more than that.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// List those that have been removed too. A store that is missing even then is one that the cluster has not heard of.
+	WithRemoved   bool `protobuf:"varint,65,opt,name=with_removed,json=withRemoved,proto3" json:"with_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1277,6 +1288,13 @@ func (x *ListStoresRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListStoresRequest) GetWithRemoved() bool {
+	if x != nil {
+		return x.WithRemoved
+	}
+	return false
 }
 
 type ListStoresResponse struct {
@@ -1832,13 +1850,14 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xcb\x01\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xf8\x01\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
 	"\x11highest_timestamp\x18\x03 \x01(\x04R\x10highestTimestamp\x12*\n" +
 	"\x11highest_region_id\x18\x04 \x01(\x04R\x0fhighestRegionId\x12\x18\n" +
-	"\aconfirm\x18\x05 \x01(\bR\aconfirm\":\n" +
+	"\aconfirm\x18\x05 \x01(\bR\aconfirm\x12+\n" +
+	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\":\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\"\x89\x01\n" +
 	"\fRegionReport\x12)\n" +
@@ -1902,10 +1921,11 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aremoved\x18\x03 \x03(\x04R\aremoved\x12+\n" +
 	"\aregions\x18\x04 \x03(\v2\x11.quarry.v1.RegionR\aregions\x12(\n" +
 	"\x06stores\x18\x05 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x1a\n" +
-	"\brecovery\x18\x06 \x01(\x04R\brecovery\"?\n" +
+	"\brecovery\x18\x06 \x01(\x04R\brecovery\"b\n" +
 	"\x11ListStoresRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"R\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
+	"\fwith_removed\x18A \x01(\bR\vwithRemoved\"R\n" +
 	"\x12ListStoresResponse\x12(\n" +
 	"\x06stores\x18\x01 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"8\n" +
