@@ -1,0 +1,136 @@
+// Command known runs the cases of the bugs that are still open, on the programs of this checkout. Run it from the root:
+//
+//	go run ./test/known [ID...]
+//
+// Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
+// the trigger out. Some are races, so a case that passes is only reported. The command fails if a case gives no
+// verdict, or if the README's known issues do not name its bug. When a bug is fixed, delete its case.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+var caseName = regexp.MustCompile(`(?m)^func (Test([A-Z]{2}\d+)_\w+)\(`)
+
+// knownCase is one test, and what became of it.
+type knownCase struct {
+	bug, verdict, output string
+}
+
+// folder has its cases by name.
+type folder map[string]*knownCase
+
+func main() {
+	if err := run(context.Background(), os.Args[1:]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context, wanted []string) error {
+	folders, err := findCases(wanted)
+	if err != nil {
+		return err
+	}
+	readme, err := os.ReadFile("README.md")
+	if err != nil {
+		return err
+	}
+	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	programs, err := os.MkdirTemp("", "known")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(programs)
+	if printed, err := exec.CommandContext(ctx, "go", "build", "-o", programs, "./cmd/quarry", "./examples/node", "./examples/store").CombinedOutput(); err != nil {
+		return fmt.Errorf("%w: %s", err, printed)
+	}
+	var running sync.WaitGroup
+	for dir, cases := range folders {
+		running.Go(func() { cases.run(ctx, dir, programs) })
+	}
+	running.Wait()
+	for _, dir := range slices.Sorted(maps.Keys(folders)) {
+		err = errors.Join(err, folders[dir].judge(issues))
+	}
+	return err
+}
+
+func findCases(wanted []string) (map[string]folder, error) {
+	files, err := filepath.Glob("test/known/*/*_test.go")
+	folders := map[string]folder{}
+	for _, file := range files {
+		source, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range caseName.FindAllStringSubmatch(string(source), -1) {
+			name, bug, dir := found[1], found[2], filepath.Dir(file)
+			if strings.Contains(name, "Control") || len(wanted) > 0 && !slices.Contains(wanted, bug) {
+				continue
+			}
+			if folders[dir] == nil {
+				folders[dir] = folder{}
+			}
+			folders[dir][name] = &knownCase{bug: bug}
+		}
+	}
+	if err == nil && len(folders) == 0 {
+		err = errors.New("there is no such case in test/known")
+	}
+	return folders, err
+}
+
+func (f folder) run(ctx context.Context, dir, programs string) {
+	names := "^(" + strings.Join(slices.Collect(maps.Keys(f)), "|") + ")$"
+	cmd := exec.CommandContext(ctx, "go", "test", "-C", dir, "-tags=known", "-json", "-count=1", "-timeout=30m", "-parallel=50", "-run", names, ".")
+	cmd.Env = append(os.Environ(), "QUARRY_BINS="+programs, "QUARRY_BIN="+filepath.Join(programs, "quarry"))
+	cmd.Stderr = os.Stderr
+	events, _ := cmd.Output() // It is expected to fail, and a case with no verdict shows anything worse.
+	for line := range strings.Lines(string(events)) {
+		var event struct{ Action, Test, Output string }
+		if json.Unmarshal([]byte(line), &event) != nil {
+			continue
+		}
+		name, subtest, _ := strings.Cut(event.Test, "/")
+		switch c := f[name]; {
+		case event.Action == "build-output":
+			fmt.Fprint(os.Stderr, event.Output)
+		case c == nil:
+		case subtest == "" && (event.Action == "pass" || event.Action == "fail"):
+			c.verdict = event.Action
+		default:
+			c.output += event.Output
+		}
+	}
+}
+
+func (f folder) judge(issues string) (err error) {
+	for _, name := range slices.Sorted(maps.Keys(f)) {
+		c := f[name]
+		if !regexp.MustCompile(`\b` + c.bug + `\b`).MatchString(issues) {
+			err = errors.Join(err, fmt.Errorf("the README's known issues do not name %s", c.bug))
+		}
+		switch c.verdict {
+		case "fail":
+			fmt.Println(name, "shows its bug, as expected")
+		case "pass":
+			fmt.Println(name, "did not show its bug this time")
+		default:
+			err = errors.Join(err, fmt.Errorf("%s gave no verdict:\n%s", name, c.output))
+		}
+	}
+	return err
+}
