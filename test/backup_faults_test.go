@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,4 +46,23 @@ func TestOnlyABackupThatWasSavedCountsAsTaken(t *testing.T) {
 	require.Zero(t, lastBackup())
 	c.quarry("backup", file, "--overwrite")
 	require.NotZero(t, lastBackup())
+}
+
+func TestFileDatesAloneDoNotPutTimestampsYearsAhead(t *testing.T) {
+	t.Parallel()
+	old := startCluster(t, localcluster.Config{Replicas: 1})
+	old.issue()
+	survivor := old.Replicas[0]
+	survivor.Stop()
+	files, err := filepath.Glob(filepath.Join(survivor.DataDir, "*"))
+	require.NoError(t, err)
+	for _, file := range files {
+		require.NoError(t, os.Chtimes(file, time.Time{}, time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC)))
+	}
+	dir := t.TempDir()
+	recovering := []string{"recover", survivor.DataDir, "--yes", "--data", firstReplica(dir)}
+	fails(t, "--time-floor", recovering...)
+	succeeds(t, append(recovering, "--time-floor", time.Now().Add(time.Minute).Format(time.RFC3339))...)
+	_, timestamp := startCluster(t, localcluster.Config{Dir: dir, Replicas: 1}).issue()
+	require.Less(t, time.Until(timestamp.Time()), time.Hour)
 }

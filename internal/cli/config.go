@@ -23,6 +23,16 @@ const envPrefix = "QUARRY"
 // configFile is the path of a file of settings, given by flag or in the environment.
 type configFile string
 
+// BeforeReset keeps kong from reading a variable that is empty, or whose flag was typed.
+func (f *globalFlags) BeforeReset(ctx *kong.Context) error {
+	for _, flag := range ctx.Flags() {
+		if sourceOf(ctx, flag.Name) != fromEnvironment {
+			flag.Tag.Envs = nil
+		}
+	}
+	return nil
+}
+
 // BeforeResolve checks the flags that were given, and lets the config file supply the others.
 func (f *globalFlags) BeforeResolve(ctx *kong.Context) error {
 	if err := refuseRepeats(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/dustin/go-humanize"
 )
 
 // decoders replace kong's own where those would take a slip for a value. A flag tagged
@@ -75,6 +76,16 @@ func parseDuration(typed string) (time.Duration, error) {
 		return time.ParseDuration(typed)
 	}
 	return time.ParseDuration(strings.Repeat(parts[1]+"h", 24) + parts[2])
+}
+
+var thousands = regexp.MustCompile(`^\s*[1-9]\d{0,2}(,\d{3})+(\.\d*)?[^\d,]*$`)
+
+// parseBytes takes a comma only between thousands. humanize drops every comma, and would read 1,5 as 15.
+func parseBytes(typed string) (uint64, error) {
+	if strings.Contains(typed, ",") && !thousands.MatchString(typed) {
+		return 0, strconv.ErrSyntax
+	}
+	return humanize.ParseBytes(typed)
 }
 
 var leadingZeros = regexp.MustCompile(`^0[0_]*(\d)`)

@@ -89,9 +89,9 @@ func (d detoured) Stores(ctx context.Context) ([]client.Store, error) {
 type byteSize int64
 
 func (b *byteSize) UnmarshalText(typed []byte) error {
-	n, err := humanize.ParseBytes(string(typed))
+	n, err := parseBytes(string(typed))
 	if err != nil || n < humanize.MiByte || n > math.MaxInt64/4 {
-		return fmt.Errorf("%q is not a size of 1MiB or more, such as 256MiB", typed)
+		return fmt.Errorf("%q is not a size of 1MiB or more, such as 256MiB or 1.5GiB", typed)
 	}
 	*b = byteSize(n)
 	return nil

@@ -39,9 +39,9 @@ type rebalanceCmd struct {
 type anySize uint64
 
 func (b *anySize) UnmarshalText(typed []byte) error {
-	size, err := humanize.ParseBytes(string(typed))
+	size, err := parseBytes(string(typed))
 	if err != nil {
-		return fmt.Errorf("%q is not a size such as 64MiB", typed)
+		return fmt.Errorf("%q is not a size such as 64MiB or 1.5GiB", typed)
 	}
 	*b = anySize(size)
 	return nil

@@ -126,7 +126,11 @@ func (f *seedFlags) check() error {
 
 // seed is given the date of the file that the state was read from.
 func (f *seedFlags) seed(env *Env, rescued *replica.Rescued, fileDate time.Time) error {
-	ahead := rescued.LeaderAhead(fileDate, time.Now())
+	ahead, inDoubt := rescued.LeaderAhead(fileDate, time.Now())
+	if inDoubt && f.TimeFloor.IsZero() {
+		return fmt.Errorf("the files are dated %s, over a day before the old leader's clock says that they were written: "+
+			"if a copy changed their dates, touch them, and otherwise give --time-floor", fileDate.UTC().Format(time.RFC3339))
+	}
 	if ahead > 0 {
 		env.Logger.Warn("the old leader's clock was ahead, so the floors are higher by as much", "ahead", ahead)
 	}

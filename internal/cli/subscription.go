@@ -50,14 +50,7 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
-		// Saving over one that exists could raise its checkpoint past changes that nobody has read.
-		switch _, err := c.Subscription(ctx, cmd.Name); {
-		case err == nil:
-			return fmt.Errorf("the subscription %q exists already", cmd.Name)
-		case !errors.Is(err, client.ErrNotFound):
-			return err
-		}
-		saved, err := c.SaveSubscription(ctx, client.NamedSubscription{
+		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
 			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner,
 		})
 		if err != nil {
@@ -175,11 +168,7 @@ func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) 
 	case cmd.MaxWait != nil && cmd.Window != nil:
 		return c.SetRetentionLimits(ctx, *cmd.Window, *cmd.MaxWait)
 	case cmd.MaxWait != nil:
-		limits, err := c.RetentionLimits(ctx)
-		if err != nil {
-			return err
-		}
-		return c.SetRetentionLimits(ctx, limits.Window, *cmd.MaxWait)
+		return c.SetMaxWait(ctx, *cmd.MaxWait)
 	case cmd.Window != nil:
 		return c.SetRetention(ctx, *cmd.Window)
 	default:

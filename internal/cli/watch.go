@@ -10,6 +10,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
@@ -39,8 +41,10 @@ type watchLine struct {
 	Receipt   *receipt         `json:"receipt,omitempty"`
 }
 
-func (cmd *watchCmd) Validate() error {
+func (cmd *watchCmd) Validate(ctx *kong.Context) error {
 	switch {
+	case cmd.Consume && cmd.After != 0 && sourceOf(ctx, "after") != fromCommandLine:
+		return errors.New("with --consume, --after moves the checkpoint past unread changes, so it can be given only on the command line")
 	case cmd.Name != nil && *cmd.Name == "":
 		return errors.New("--name is empty")
 	case cmd.Consume && cmd.Name == nil:
@@ -74,7 +78,11 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 		if options.Peek {
 			fmt.Fprintln(env.Stderr, "This only looks: it neither moves the checkpoint nor keeps the subscription from expiring. To do so, use --consume and \"quarry subscription confirm\".")
 		}
-		if err = cmd.print(env, feed, until); ctx.Err() != nil {
+		switch err = cmd.print(env, feed, until); {
+		case err == nil || ctx.Err() == nil:
+		case cmd.Until.at != 0:
+			err = errors.New("stopped before --until, so changes may be missing")
+		default:
 			err = nil
 		}
 		return errors.Join(err, feed.Close())

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -13,6 +14,14 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
+
+// interrupter is an output whose first line stops the command.
+type interrupter context.CancelFunc
+
+func (stop interrupter) Write(p []byte) (int, error) {
+	stop()
+	return len(p), nil
+}
 
 func TestFeedCommands(t *testing.T) {
 	c, quarry := unevenStores(t)
@@ -62,6 +71,15 @@ func TestFeedCommands(t *testing.T) {
 	require.Contains(t, past, "other")
 	require.NotContains(t, past, "late")
 	fails("earlier than the start", "watch", "--contents", "--after=0s", "--until=5m")
+
+	var status struct{ Replicas []struct{ Address string } }
+	_, printed, _ := quarry("status", "--json")
+	require.NoError(t, json.Unmarshal([]byte(printed), &status))
+	interrupted, interrupt := context.WithCancel(t.Context())
+	future := "--until=" + time.Now().Add(time.Hour).Format(time.RFC3339)
+	var said strings.Builder
+	require.Equal(t, exitFailure, Run(interrupted, []string{"watch", future, "--endpoints", status.Replicas[0].Address}, interrupter(interrupt), &said))
+	require.Contains(t, said.String(), "stopped before --until")
 
 	// This puts timestamps ahead of the clock, as a restore does.
 	ahead := client.Store{ID: 99, Address: "127.0.0.1:1", HighestTimestamp: region.TimestampAt(time.Now().Add(10 * time.Minute))}

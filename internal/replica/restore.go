@@ -3,6 +3,7 @@ package replica
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -75,18 +76,24 @@ func (r *Rescued) Issued() Floors { return r.state.Issued() }
 // LeaderAhead returns how far the old leader's clock was ahead, where that shows and is more than the
 // floors allow for anyway. It shows against the slowest other clock that saw the state: this machine's,
 // that of the one that took the backup, or the one that dated the file. A copy resets that date and an
-// archive may make one up, so it cannot stand alone, nor contradict the backup by more than a day.
-func (r *Rescued) LeaderAhead(fileDate, now time.Time) time.Duration {
+// archive may make one up, so it cannot contradict the backup by more than a day. inDoubt says that
+// it does so where the backup has no clock of its own to settle the matter.
+func (r *Rescued) LeaderAhead(fileDate, now time.Time) (ahead time.Duration, inDoubt bool) {
 	written, taken := now.UnixMilli(), r.trailer.TakenMillis
-	for _, clock := range []int64{taken, fileDate.UnixMilli()} {
-		if clock > max(state.EpochMillis, taken-24*time.Hour.Milliseconds()) {
-			written = min(written, clock)
+	if taken > state.EpochMillis {
+		written = min(written, taken)
+	}
+	if dated := fileDate.UnixMilli(); dated > state.EpochMillis {
+		if dated > cmp.Or(taken, min(written, r.state.LastClock().UnixMilli()))-24*time.Hour.Milliseconds() {
+			written = min(written, dated)
+		} else {
+			inDoubt = taken == 0
 		}
 	}
-	if ahead := r.state.LastClock().Sub(time.UnixMilli(written)); ahead > state.ClockMargin/2 {
-		return ahead
+	if ahead = r.state.LastClock().Sub(time.UnixMilli(written)); ahead <= state.ClockMargin/2 {
+		ahead = 0
 	}
-	return 0
+	return ahead, inDoubt
 }
 
 // SafeFloors returns floors of at least least, above all that the old cluster, or one restored from

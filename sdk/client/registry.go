@@ -77,6 +77,11 @@ func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (Nam
 	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{})
 }
 
+// CreateSubscription is SaveSubscription for a new one. If the name is taken, that is ErrInvalid, from cluster version 5 on.
+func (c *Client) CreateSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
+	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{MustNotExist: true})
+}
+
 // RenewSubscription is SaveSubscription for one that should exist. If it was dropped or has
 // expired, that is ErrNotFound.
 func (c *Client) RenewSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {

@@ -50,3 +50,10 @@ func (c *Client) SetRetentionLimits(ctx context.Context, window, maxWait time.Du
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
 	return err
 }
+
+// SetMaxWait sets how long retention waits for capture, and leaves the window as it is. It needs cluster version 5.
+func (c *Client) SetMaxWait(ctx context.Context, maxWait time.Duration) error {
+	request := &quarryv1.SetRetentionRequest{MaxWaitMillis: new(maxWait.Milliseconds())}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
+	return err
+}

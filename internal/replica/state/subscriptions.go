@@ -31,6 +31,8 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 	old, _ := t.subscriptions.Get(name)
 	checkpoint := given.GetCheckpoint()
 	switch {
+	case old != nil && s.version >= Version5 && request.GetMustNotExist():
+		return nil, refusal.Invalid.Because("the subscription %q exists already", name)
 	case old != nil && !keys.Equal(wire.RangeFromProto(old.GetRange())):
 		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
 	case old != nil:

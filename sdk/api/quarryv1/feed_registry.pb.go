@@ -954,6 +954,8 @@ type SaveSubscriptionRequest struct {
 	Caller string `protobuf:"bytes,5,opt,name=caller,proto3" json:"caller,omitempty"`
 	// And this, if that is an administrator's. caller is then empty.
 	Administrator string `protobuf:"bytes,75,opt,name=administrator,proto3" json:"administrator,omitempty"`
+	// Refuse if there is a subscription of this name, from cluster version 5.
+	MustNotExist  bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1028,6 +1030,13 @@ func (x *SaveSubscriptionRequest) GetAdministrator() string {
 		return x.Administrator
 	}
 	return ""
+}
+
+func (x *SaveSubscriptionRequest) GetMustNotExist() bool {
+	if x != nil {
+		return x.MustNotExist
+	}
+	return false
 }
 
 type SaveSubscriptionResponse struct {
@@ -1390,7 +1399,7 @@ func (x *GetRetentionResponse) GetRestoredFrom() []uint64 {
 
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least 1,000.
+	// At least 1,000. From cluster version 5, 0 beside max_wait_millis leaves it unchanged.
 	WindowMillis int64 `protobuf:"varint,1,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
 	// Unchanged if absent.
 	MaxWaitMillis *int64 `protobuf:"varint,2,opt,name=max_wait_millis,json=maxWaitMillis,proto3,oneof" json:"max_wait_millis,omitempty"`
@@ -1560,7 +1569,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
-	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xf0\x01\n" +
+	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\x96\x02\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
@@ -1568,7 +1577,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\fresume_token\x18\x03 \x01(\x06R\vresumeToken\x12\x18\n" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x16\n" +
 	"\x06caller\x18\x05 \x01(\tR\x06caller\x12$\n" +
-	"\radministrator\x18K \x01(\tR\radministrator\"W\n" +
+	"\radministrator\x18K \x01(\tR\radministrator\x12$\n" +
+	"\x0emust_not_exist\x18P \x01(\bR\fmustNotExist\"W\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\"F\n" +
 	"\x18ListSubscriptionsRequest\x12\x14\n" +
