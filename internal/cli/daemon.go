@@ -62,10 +62,10 @@ func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen f
 	if f.HTTP != "" {
 		group.Go(func() error {
 			web, err := listen(ctx, admin.Config{Listen: f.HTTP, Server: server.Address(), TLS: env.TLS, Logger: env.Logger})
-			if err != nil {
-				return err
+			if err == nil {
+				web.Serve(ctx)
 			}
-			return web.Serve(ctx)
+			return err
 		})
 	}
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {

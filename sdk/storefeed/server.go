@@ -90,6 +90,9 @@ func (s *Server) ServeConn(ctx context.Context, conn net.Conn) {
 // ServeTLS is ServeConn for a TLS connection inside a wrapper, such as a port multiplexer's. state is
 // that of its finished handshake, which must have verified the caller's certificate.
 func (s *Server) ServeTLS(ctx context.Context, conn net.Conn, state tls.ConnectionState) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	security.OnDistrust(ctx, security.AcceptedUnder(&state), &state, stop)
 	s.serve(ctx, conn, mayCapture(security.Verified(&state)))
 }
 

@@ -16,9 +16,13 @@ import (
 // checkEvery is how often the folder is read while there is no handshake.
 const checkEvery = time.Second
 
-// Follow is Load for a program that runs for long. Given its result, packages client and storefeed
-// make each handshake with what the folder holds by then, and close the connections that they have
-// accepted under an authority that it no longer trusts. Other code sees only the first credentials.
+// Follow is Load for a program that runs for long. Given its result, packages client and storefeed,
+// and any listener, make each handshake with what the folder holds by then. The two packages close
+// their connections, dialled or accepted, once it no longer trusts the authority of the other end.
+// Other code that dials sees only the first credentials.
+//
+// A listener of the program's own gets them through GetConfigForClient, and with them the other
+// settings of the result. So make any changes to the result itself, before it is used, and not to a Clone.
 //
 // Files that cannot be used, or are for another role, are logged and passed over.
 func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, error) {
@@ -30,6 +34,7 @@ func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, 
 	f.adopt(credentials)
 	config := newConfig(credentials)
 	config.Certificates[0].PrivateKey = security.RenewedKey{Signer: credentials.Pair.PrivateKey.(crypto.Signer), Newest: f.newest}
+	config.GetConfigForClient = security.ForOtherListeners(config)
 	go f.watch(ctx)
 	return config, nil
 }

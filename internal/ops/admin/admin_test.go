@@ -23,7 +23,7 @@ func serve(t *testing.T) (url string) {
 	s, err := ListenReplica(t.Context(), Config{Listen: "127.0.0.1:0", Server: cluster.Endpoints[0], Logger: slog.New(slog.DiscardHandler)}, cluster.Servers[0])
 	require.NoError(t, err)
 	var serving sync.WaitGroup
-	serving.Go(func() { require.NoError(t, s.Serve(t.Context())) })
+	serving.Go(func() { s.Serve(t.Context()) })
 	t.Cleanup(serving.Wait)
 	return "http://" + s.listener.Addr().String()
 }

@@ -2,12 +2,9 @@ package admin
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"quarry.example/quarry/region"
@@ -20,25 +17,6 @@ const (
 	// decodeByteCost is about how long a byte of JSON takes to decode.
 	decodeByteCost = 30 * time.Nanosecond
 )
-
-// joinConnections gives each of a server's connections an account in a budget.
-func joinConnections(server *http.Server, join func(context.Context) (context.Context, func())) {
-	var leaves sync.Map
-	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		ctx, leave := join(ctx)
-		leaves.Store(conn, leave)
-		context.AfterFunc(ctx, func() { _ = conn.Close() })
-		return ctx
-	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if state != http.StateClosed && state != http.StateHijacked {
-			return
-		}
-		if leave, ok := leaves.LoadAndDelete(conn); ok {
-			leave.(func())()
-		}
-	}
-}
 
 // sizedBodies has a long body admitted by the budget, and paid for, before it is decoded.
 func sizedBodies(next http.Handler) http.Handler {

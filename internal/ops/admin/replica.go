@@ -22,9 +22,9 @@ func ListenReplica(ctx context.Context, config Config, local *replica.Server) (*
 	if err != nil {
 		return nil, err
 	}
-	s.join = local.Budget().Join
+	s.listener.Join = local.Budget().Join
 	// A scrape has been checked by the time that it asks, and has no request's context.
-	own, leave := s.join(security.WithCaller(ctx, security.Unchecked()))
+	own, leave := local.Budget().Join(security.WithCaller(ctx, security.Unchecked()))
 	budget.ClientOf(own).Exempt()
 	context.AfterFunc(ctx, leave)
 	status := func(ctx context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {

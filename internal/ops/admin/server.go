@@ -7,9 +7,7 @@ package admin
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,16 +22,13 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
 const (
 	// maxRequests is the most JSON requests in progress, watches included. More are refused with 429.
-	maxRequests   = 256
-	maxScrapes    = 8
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
+	maxRequests = 256
+	maxScrapes  = 8
 	// askTimeout is how long a scrape waits for a server's figures.
 	askTimeout = 2 * time.Second
 )
@@ -50,13 +45,11 @@ type Config struct {
 // Server is an open HTTP port.
 type Server struct {
 	config   Config
-	listener net.Listener
+	listener *port.Web
 	self     grpc.ClientConnInterface
-	// join gives each connection its account in a replica's budget.
-	join    func(context.Context) (context.Context, func())
-	routes  *http.ServeMux
-	json    *runtime.ServeMux
-	metrics *prometheus.Registry
+	routes   *http.ServeMux
+	json     *runtime.ServeMux
+	metrics  *prometheus.Registry
 	// running has an element for each JSON request in progress.
 	running chan struct{}
 	// release frees what the routes hold.
@@ -74,13 +67,10 @@ func listenBeside(config Config) (*Server, error) {
 
 // listen calls release if it fails, and otherwise leaves that to Serve.
 func listen(config Config, self grpc.ClientConnInterface, release func()) (*Server, error) {
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := port.ListenWeb(config.Listen, config.TLS)
 	if err != nil {
 		release()
 		return nil, fmt.Errorf("opening the HTTP port: %w", err)
-	}
-	if config.TLS != nil {
-		listener = listenTLS(listener, config.TLS)
 	}
 	s := &Server{
 		config: config, listener: listener, self: self, routes: http.NewServeMux(), json: newJSONRoutes(),
@@ -116,20 +106,7 @@ func (s *Server) limited(next http.Handler) http.Handler {
 }
 
 // Serve answers requests until ctx ends, and then releases the port.
-func (s *Server) Serve(ctx context.Context) error {
+func (s *Server) Serve(ctx context.Context) {
 	defer s.release()
-	server := &http.Server{
-		Handler:           http.MaxBytesHandler(stillTrusted(s.config.TLS, s.routes), region.MaxMessageBytes),
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          log.New(serverLog{slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug).Writer()}, "", 0),
-	}
-	if s.join != nil {
-		joinConnections(server, s.join)
-	}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	s.listener.Serve(ctx, s.routes, s.config.Logger)
 }

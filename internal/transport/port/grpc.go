@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 
-	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
@@ -36,16 +35,8 @@ func guardStream(server any, stream grpc.ServerStream, info *grpc.StreamServerIn
 	return handle(server, stream)
 }
 
-// handoff is the listener from which the gRPC server takes its share of the port's connections.
-type handoff struct {
-	*accept.Listener
-	conns chan net.Conn
-	done  <-chan struct{}
-	pacer *readPacer
-}
-
-// serve lends conn to the gRPC server, until that closes it or the port stops.
-func (h *handoff) serve(ctx context.Context, conn net.Conn) {
+// serveGRPC lends conn to the gRPC server, until that closes it or the port stops.
+func serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pacer *readPacer) {
 	ctx, closed := context.WithCancel(ctx)
 	defer closed()
 	client := budget.ClientOf(ctx)
@@ -53,20 +44,7 @@ func (h *handoff) serve(ctx context.Context, conn net.Conn) {
 		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
 		client.Grow(grpcConnectionBytes)
 	}
-	select {
-	case h.conns <- &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: h.pacer}:
-		<-ctx.Done()
-	case <-ctx.Done():
-	}
-}
-
-func (h *handoff) Accept() (net.Conn, error) {
-	select {
-	case conn := <-h.conns:
-		return conn, nil
-	case <-h.done:
-		return nil, net.ErrClosed
-	}
+	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: pacer})
 }
 
 // lentConn is a connection as gRPC sees it.

@@ -4,7 +4,7 @@
 // services and protocol handlers before calling Serve. A handler owns its connection until it
 // returns, and must return once the connection is closed. gRPC calls are checked against the
 // security policy here; a framed protocol's handler must check its own. GuardHTTP does the same for
-// a server's second port, which speaks HTTP.
+// Web, a server's second port.
 package port
 
 import (
@@ -73,8 +73,8 @@ func (s *Server) Serve(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer s.GRPC.Stop()
-	toGRPC := &handoff{Listener: s.Listener, conns: make(chan net.Conn), done: ctx.Done(), pacer: newReadPacer()}
-	s.Handle(grpcPreface, toGRPC.serve)
+	toGRPC, pacer := newHandoff(ctx, s.Listener), newReadPacer()
+	s.Handle(grpcPreface, func(ctx context.Context, conn net.Conn) { serveGRPC(ctx, conn, toGRPC, pacer) })
 	running.Go(func() { _ = s.GRPC.Serve(toGRPC) })
 	s.Listener.Serve(ctx)
 }

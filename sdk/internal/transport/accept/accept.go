@@ -36,11 +36,14 @@ type Listener struct {
 	Join func(context.Context) (_ context.Context, leave func())
 	// Wrap, if set before Serve, stands between each connection and its TLS.
 	Wrap func(*net.TCPConn) net.Conn
+	// NotTLS, if set before Serve, is the answer to a caller that leaves out the port's TLS.
+	NotTLS string
 
 	socket   net.Listener
 	name     string // the host that Listen was given, unless that was an IP address
 	tls      *tls.Config
 	handlers map[string]Handler
+	all      Handler
 }
 
 // Listen opens address. A nil tlsConfig chooses plain TCP, on which every caller may do everything.
@@ -69,6 +72,9 @@ func (l *Listener) Address() string {
 // Handle gives the connections that open with protocol to handler, each on its own goroutine. A
 // protocol is four bytes, of which the last is by convention a version. Call it before Serve.
 func (l *Listener) Handle(protocol string, handler Handler) { l.handlers[protocol] = handler }
+
+// HandleAll is Handle for a port with one protocol, which its connections do not name.
+func (l *Listener) HandleAll(handler Handler) { l.all = handler }
 
 // Close releases a port that will never Serve.
 func (l *Listener) Close() error { return l.socket.Close() }
@@ -109,15 +115,19 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 	defer closed()
 	conn, caller, err := l.identify(open, raw)
 	if err != nil {
-		LogFailedHandshake(raw.RemoteAddr().String(), err)
+		logFailedHandshake(raw.RemoteAddr().String(), err)
 		return
 	}
-	var protocol [4]byte
-	if _, err := io.ReadFull(conn, protocol[:]); err != nil {
-		return
+	handler := l.all
+	if handler == nil {
+		var protocol [4]byte
+		if _, err := io.ReadFull(conn, protocol[:]); err != nil {
+			return
+		}
+		handler = l.handlers[string(protocol[:])]
 	}
 	_ = raw.SetDeadline(time.Time{})
-	if handler := l.handlers[string(protocol[:])]; handler != nil {
+	if handler != nil {
 		handler(security.WithPeer(ctx, conn, caller), conn)
 	}
 }
@@ -126,9 +136,12 @@ func (l *Listener) identify(open context.Context, raw net.Conn) (net.Conn, secur
 	if l.tls == nil {
 		return raw, security.Unchecked(), nil
 	}
-	secured := tls.Server(raw, security.Current(l.tls))
-	err := secured.Handshake()
-	state := secured.ConnectionState()
-	security.OnDistrust(open, l.tls, &state, func() { _ = raw.Close() })
-	return secured, security.Verified(&state), err
+	secured, err := security.Accept(open, raw, l.tls)
+	if err != nil {
+		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+			_, _ = io.WriteString(raw, l.NotTLS)
+		}
+		return nil, security.Identity{}, err
+	}
+	return secured, security.Verified(new(secured.ConnectionState())), nil
 }

@@ -13,9 +13,9 @@ import (
 // lastLogged is the second in which a failed handshake was last logged.
 var lastLogged atomic.Int64
 
-// LogFailedHandshake writes to the default logger, once a second at most. A caller that only
+// logFailedHandshake writes to the default logger, once a second at most. A caller that only
 // connects and leaves, as a probe does, is no failure.
-func LogFailedHandshake(remote string, err error) {
+func logFailedHandshake(remote string, err error) {
 	if errors.Is(err, io.EOF) || errors.Is(err, net.ErrClosed) || errors.Is(err, syscall.ECONNRESET) {
 		return
 	}

@@ -18,7 +18,23 @@ type renewedCredentials struct {
 }
 
 func (c renewedCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(security.Expect(c.config, c.server)).ClientHandshake(ctx, authority, conn)
+	open, closed := context.WithCancel(context.Background())
+	conn = closeNoted{conn, closed}
+	secured, info, err := credentials.NewTLS(security.Expect(c.config, c.server)).ClientHandshake(ctx, authority, conn)
+	if err == nil {
+		security.OnDistrust(open, c.config, new(info.(credentials.TLSInfo).State), func() { _ = conn.Close() })
+	}
+	return secured, info, err
 }
 
 func (c renewedCredentials) Clone() credentials.TransportCredentials { return c }
+
+type closeNoted struct {
+	net.Conn
+	closed func()
+}
+
+func (c closeNoted) Close() error {
+	c.closed()
+	return c.Conn.Close()
+}

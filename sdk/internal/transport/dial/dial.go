@@ -1,7 +1,8 @@
 // Package dial connects to Quarry's servers, for gRPC or for a framed protocol.
 //
 // The caller names the server that it means to reach, and with TLS no other gets past the
-// handshake. A nil TLS config chooses plain TCP, on which nothing can be checked.
+// handshake. A nil TLS config chooses plain TCP, on which nothing can be checked. A connection is closed
+// once its config no longer trusts the server's authority.
 package dial
 
 import (
@@ -63,19 +64,22 @@ func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server s
 	if err != nil {
 		return nil, err
 	}
-	var conn net.Conn = &poll.Socket{TCPConn: raw.(*net.TCPConn)}
+	open, closed := context.WithCancel(context.Background())
+	socket := &poll.Socket{TCPConn: raw.(*net.TCPConn), OnClose: closed}
+	var conn net.Conn = socket
 	if tlsConfig != nil {
 		config := security.Expect(tlsConfig, server)
 		host, _, _ := net.SplitHostPort(address) // It has been dialled.
 		config.ServerName = cmp.Or(config.ServerName, host)
 		secured := tls.Client(conn, config)
 		conn, err = secured, secured.HandshakeContext(ctx)
+		security.OnDistrust(open, tlsConfig, new(secured.ConnectionState()), func() { _ = socket.Close() })
 	}
 	if err == nil {
 		_, err = io.WriteString(conn, protocol)
 	}
 	if err != nil {
-		_ = raw.Close()
+		_ = socket.Close()
 		return nil, err
 	}
 	return conn, nil

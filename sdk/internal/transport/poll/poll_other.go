@@ -18,6 +18,7 @@ var (
 type polled struct{}
 
 func (*Socket) join(*Loop) error              { return nil }
+func (s *Socket) close() error                { return s.TCPConn.Close() }
 func (*Socket) writeSome([]byte) (int, error) { return 0, nil }
 func (s *Socket) writeAll(p []byte)           { _, _ = s.TCPConn.Write(p) }
 

@@ -20,6 +20,9 @@ var ErrEmpty = os.ErrDeadlineExceeded
 // Socket is a TCP connection, beneath any TLS.
 type Socket struct {
 	*net.TCPConn
+	// OnClose, if set, is called by each Close.
+	OnClose func()
+
 	polled
 	// owe is nil until Adopt.
 	owe func(bytes int)
@@ -39,6 +42,14 @@ func SocketOf(conn net.Conn) *Socket {
 }
 
 func (s *Socket) socket() *Socket { return s }
+
+// Close ends every read and write, and Lend.
+func (s *Socket) Close() error {
+	if s.OnClose != nil {
+		s.OnClose()
+	}
+	return s.close()
+}
 
 // Adopt has loop watch the socket, and ends its deadlines. From then on Write never waits: what the
 // kernel has no room for is kept, and owe is told of those bytes as they come and go. The caller must bound them.

@@ -76,8 +76,7 @@ func (s *Socket) Move(to *Loop) {
 	}
 }
 
-// Close ends every read and write, and Lend.
-func (s *Socket) Close() error {
+func (s *Socket) close() error {
 	s.open.Lock()
 	defer s.open.Unlock()
 	loop := s.loop.Load()

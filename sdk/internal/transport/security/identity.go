@@ -4,7 +4,7 @@
 // Every listener must pass its address to CheckListen. It then establishes each caller's Identity:
 // Verified with TLS, or Unchecked if it was configured without. A handler gets that from PeerOf and
 // calls Identity.May, and Identity.SpeaksFor before it accepts a store's word. A dialler passes its
-// TLS config through Expect.
+// TLS config through Expect, and its connection to OnDistrust.
 package security
 
 import (

@@ -63,29 +63,7 @@ func Current(config *tls.Config) *tls.Config {
 	}
 	config = config.Clone()
 	config.Certificates, config.RootCAs, config.ClientCAs = []tls.Certificate{now.Pair}, now.Pool, now.Pool
+	// A ticket would outlast the credentials that it was issued under.
+	config.SessionTicketsDisabled = true
 	return config
-}
-
-// StillTrusted reports whether config trusts, by now, the authority that a handshake relied on.
-func StillTrusted(config *tls.Config, state *tls.ConnectionState) bool {
-	now := newest(config)
-	return now == nil || len(state.VerifiedChains) == 0 || now.trusts(state.VerifiedChains)
-}
-
-// OnDistrust calls end if the authority that a handshake relied on stops being trusted before ctx ends.
-func OnDistrust(ctx context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
-	now := newest(config)
-	if now == nil || len(state.VerifiedChains) == 0 || ctx.Err() != nil {
-		return
-	}
-	if !now.trusts(state.VerifiedChains) {
-		end()
-		return
-	}
-	either, release := context.WithCancel(now.Replaced)
-	forget := context.AfterFunc(ctx, release)
-	context.AfterFunc(either, func() {
-		forget()
-		OnDistrust(ctx, config, state, end)
-	})
 }

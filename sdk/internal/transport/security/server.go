@@ -33,17 +33,22 @@ func (s StoreID) check(reached Identity) error {
 // Expect returns a copy of config, with its newest credentials, whose handshakes fail with anyone but server. That is before the
 // dialler has sent a request, or its own certificate.
 func Expect(config *tls.Config, server Server) *tls.Config {
-	expecting := Current(config).Clone()
-	expecting.VerifyConnection = func(state tls.ConnectionState) error {
+	// VerifiedChains would be empty for a config that verifies chains in callbacks of its own.
+	return alsoVerifying(config, func(state tls.ConnectionState) error { return server.check(IdentityIn(state.PeerCertificates[0])) })
+}
+
+// alsoVerifying returns a copy of config, with its newest credentials, that calls verify after its own checks.
+func alsoVerifying(config *tls.Config, verify func(tls.ConnectionState) error) *tls.Config {
+	verifying := Current(config).Clone()
+	verifying.VerifyConnection = func(state tls.ConnectionState) error {
 		if config.VerifyConnection != nil {
 			if err := config.VerifyConnection(state); err != nil {
 				return err
 			}
 		}
-		// VerifiedChains would be empty for a config that verifies chains in callbacks of its own.
-		return server.check(IdentityIn(state.PeerCertificates[0]))
+		return verify(state)
 	}
-	return expecting
+	return verifying
 }
 
 // Own returns the identity in a process's own credentials, or the zero Identity for a nil config.

@@ -1,0 +1,77 @@
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"runtime"
+	"sync"
+	"weak"
+)
+
+// OnDistrust calls end if the authority that a handshake relied on stops being trusted before open
+// ends. Every connection is given to it, whether it was dialled or accepted.
+func OnDistrust(open context.Context, config *tls.Config, state *tls.ConnectionState, end func()) {
+	now := newest(config)
+	if now == nil || len(state.VerifiedChains) == 0 || open.Err() != nil {
+		return
+	}
+	if !now.trusts(state.VerifiedChains) {
+		end()
+		return
+	}
+	either, release := context.WithCancel(now.Replaced)
+	forget := context.AfterFunc(open, release)
+	context.AfterFunc(either, func() {
+		forget()
+		OnDistrust(open, config, state, end)
+	})
+}
+
+// Accept makes a server's handshake on raw, which it closes if the caller's authority is dropped
+// before open ends.
+func Accept(open context.Context, raw net.Conn, config *tls.Config) (*tls.Conn, error) {
+	secured := tls.Server(raw, Current(config))
+	if err := secured.HandshakeContext(context.WithValue(context.WithoutCancel(open), isCurrent{}, true)); err != nil {
+		return nil, err
+	}
+	OnDistrust(open, config, new(secured.ConnectionState()), func() { _ = raw.Close() })
+	return secured, nil
+}
+
+// isCurrent is the context key of a handshake that has begun with Current.
+type isCurrent struct{}
+
+// acceptedUnder has the config of each handshake that another's listener made, for as long as its
+// state is in use. Every copy of the state shares its list of chains, which so stands for the handshake.
+var acceptedUnder sync.Map
+
+type handshake = weak.Pointer[[]*x509.Certificate]
+
+// ForOtherListeners returns a GetConfigForClient with which any listener uses config's newest credentials.
+func ForOtherListeners(config *tls.Config) func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	return func(hello *tls.ClientHelloInfo) (current *tls.Config, _ error) {
+		if ctx := hello.Context(); ctx != nil && ctx.Value(isCurrent{}) != nil {
+			return current, nil
+		}
+		return alsoVerifying(config, func(state tls.ConnectionState) error {
+			if len(state.VerifiedChains) > 0 {
+				key := weak.Make(&state.VerifiedChains[0])
+				acceptedUnder.Store(key, config)
+				runtime.AddCleanup(&state.VerifiedChains[0], func(key handshake) { acceptedUnder.Delete(key) }, key)
+			}
+			return nil
+		}), nil
+	}
+}
+
+// AcceptedUnder returns the config that ForOtherListeners used for a handshake, or nil.
+func AcceptedUnder(state *tls.ConnectionState) *tls.Config {
+	if len(state.VerifiedChains) == 0 {
+		return nil
+	}
+	found, _ := acceptedUnder.Load(weak.Make(&state.VerifiedChains[0]))
+	config, _ := found.(*tls.Config)
+	return config
+}
