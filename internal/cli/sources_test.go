@@ -38,8 +38,8 @@ func TestASizeHasCommasOnlyBetweenThousands(t *testing.T) {
 
 func TestCommandsThatRunTogetherLoseNoChange(t *testing.T) {
 	c, quarry := unevenStores(t)
-	for round := range time.Duration(30) {
-		window, wait := time.Hour+round*time.Minute, 2*time.Hour+round*time.Minute
+	for step := time.Minute; step <= 30*time.Minute; step += time.Minute {
+		window, wait := time.Hour+step, 2*time.Hour+step
 		var created atomic.Int32
 		var running sync.WaitGroup
 		running.Go(func() { quarry("subscription", "retention", window.String()) })
