@@ -7,9 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"os/signal"
 	"runtime"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,8 +51,6 @@ func checkAdvertise(listen, advertise string) error {
 // serve runs a server, and its HTTP port if it has one, until either fails or ctx ends.
 func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen func(context.Context, admin.Config) (*admin.Server, error)) error {
 	port.ReserveDescriptors()
-	// Operators send it to have certificates read again, which happens by itself.
-	signal.Ignore(syscall.SIGHUP)
 	slog.SetDefault(env.Logger)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Run(ctx) })

@@ -120,6 +120,14 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		fmt.Fprintf(stderr, "quarry: %v\nSee \"%s --help\".\n", err, commandPath(err))
 		return exitUsage
 	}
+	var log *serverLog
+	if isServer(parsed) {
+		// Operators send SIGHUP to have certificates read again, which happens by itself. SIGPIPE means that the log's reader has gone.
+		signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+		log = newServerLog(stderr)
+		defer log.close()
+		stderr = log
+	}
 	warnOfUnknownVariables(parser.Model, stderr)
 	if !usesTLS(parsed) {
 		cli.TLS = ""
@@ -129,6 +137,11 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	env, err := cli.env(following, stdout, stderr)
 	if err == nil {
 		env.patient = isPatient(parsed)
+		if log != nil {
+			log.reportDrops(func(lines int) {
+				env.Logger.Error("dropped lines of this log, which was not being read", "lines", lines)
+			})
+		}
 		err = parsed.Run(env)
 	}
 	if err != nil {
@@ -139,6 +152,10 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		return exitFailure
 	}
 	return 0
+}
+
+func isServer(parsed *kong.Context) bool {
+	return slices.Contains([]string{"meta", "feed", "gateway"}, parsed.Selected().Path())
 }
 
 // usesTLS is false for the commands that dial nobody, and may be run before the folder exists.
