@@ -91,18 +91,16 @@ func (m *Machine) namedSpan(named *quarryv1.Region) (region.Span, error) {
 // checkLost says why a span's keys do not count as given up, if they do not.
 func (m *Machine) checkLost(span *region.Span) error {
 	const repeat = "once every store that is left has started, run `quarry store remove --give-up-keys` for the one that is lost, even if it has been removed"
-	if span.IsGap() || span.Unconfirmed() {
-		if !slices.ContainsFunc(m.stores.sorted, func(s *store) bool { return s.isGivenUp() && span.MayHide(m.roll.unaccounted(s)) }) {
-			return fmt.Errorf("the map does not know who has those keys, and nothing says that they are lost: %s", repeat)
-		}
-		return nil
+	unplaced := span.IsGap() || span.Unconfirmed()
+	if unplaced && !slices.ContainsFunc(m.stores.sorted, func(s *store) bool { return s.isGivenUp() && span.MayHide(m.roll.unaccounted(s)) }) {
+		return fmt.Errorf("the map does not know who has those keys, and nothing says that they are lost: %s", repeat)
 	}
 	for _, peer := range span.Peers {
 		switch {
 		case !m.stores.exists(peer):
-		case m.stores.exists(span.Leader) || !m.stores.byID[peer].roll.answers:
+		case !m.stores.byID[peer].roll.answers || !unplaced && m.stores.exists(span.Leader):
 			return fmt.Errorf("region %d may have a copy on store %d, and can be made anew once all of its peers, %v, have been removed", span.ID, peer, span.Peers)
-		case !m.stores.byID[span.Leader].isGivenUp():
+		case !unplaced && !m.stores.byID[span.Leader].isGivenUp():
 			return fmt.Errorf("region %d has not been given up with its leader, store %d: %s", span.ID, span.Leader, repeat)
 		}
 	}

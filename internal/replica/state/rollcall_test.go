@@ -165,6 +165,16 @@ func TestARestoreLeavesRegionsAndGiveUpsUnconfirmed(t *testing.T) {
 	require.Contains(t, l.recreateAt("a").GetCause(), "may have a copy on store 1")
 }
 
+func TestAnUnconfirmedRegionStaysWithAPeerThatCannotBeAsked(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	l.refound()
+	l.giveUp()
+	l.ordersFor(1)
+	require.Contains(t, l.recreateAt("a").GetCause(), "may have a copy on store 1")
+	l.attend(1, 0)
+	require.NotZero(t, l.recreateAt("a").GetId())
+}
+
 func TestARegionIsLostWithItsLeaderIfNoOtherPeerHasACopy(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
 	l.announce(report(2, "m", "", ledBy(2, 1), func(r *region.Report) { r.Epoch.ConfVer++ }))

@@ -38,6 +38,7 @@ var sections = map[uint64]struct {
 	50: {Version4, saveMissingServers, loadMissingServers},
 	65: {Version5, saveRoll, loadRoll},
 	66: {Version5, saveCopiers, loadCopiers},
+	67: {Version5, saveTookOrders, loadTookOrders},
 	81: {Version5, saveAncestors, loadAncestors},
 }
 

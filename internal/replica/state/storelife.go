@@ -1,6 +1,8 @@
 package state
 
 import (
+	"fmt"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -15,6 +17,8 @@ type storeStatus struct {
 	takesOrders         bool
 	// registered is the uptime of its last registration.
 	registered int64
+	// tookOrders is takesOrders as of its last report, which a new process does not clear.
+	tookOrders bool
 }
 
 // silence is the uptime since the store last registered or reported.
@@ -30,6 +34,8 @@ func (m *Machine) list(s *store) *quarryv1.Store {
 	if m.Version() >= Version4 {
 		record.Unowned, record.SilentMillis, record.Down = !s.hasOwner(), m.stores.silence(s), m.stores.isDown(s)
 		record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
+		// A process that died before its first report leaves a store whose silence still means that it is lost.
+		record.TakesOrders = record.GetTakesOrders() || record.GetDown() && s.status.tookOrders
 		m.roll.describe(s, record)
 	}
 	return record
@@ -64,7 +70,7 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	m.stores.hear(at, id)
 	s.status.capacity, s.status.available, s.status.takesOrders = request.GetCapacityBytes(), request.GetAvailableBytes(), request.GetTakesOrders()
 	if at.version >= Version5 {
-		s.roll.answers = request.GetAnswersRollCalls()
+		s.status.tookOrders, s.roll.answers = request.GetTakesOrders(), request.GetAnswersRollCalls()
 		m.takeAnswer(s, request.GetAnswer())
 	}
 	response := &quarryv1.ReportStoreResponse{Draining: s.record.GetDraining(), RollCall: m.roll.due(s)}
@@ -82,7 +88,19 @@ func (m *Machine) drainStore(at step, request *quarryv1.DrainStoreRequest) (*qua
 	if s.record.GetDraining() == request.GetCancel() {
 		m.stores.amend(at, s, func(record *quarryv1.Store) { record.Draining = !request.GetCancel() })
 	}
+	if at.version >= Version5 && !request.GetCancel() {
+		m.endArrivals(request.GetStore())
+	}
 	return &quarryv1.DrainStoreResponse{}, nil
+}
+
+// endArrivals ends the orders that are about to bring a region to a draining store. Later steps are checked in their turn.
+func (m *Machine) endArrivals(store uint64) {
+	for _, o := range m.orders.pending.Values() {
+		if s := presentStep(o); !o.GetDelivered() && s.GetStore() == store && (s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER || isRecreation(o)) {
+			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
+		}
+	}
 }
 
 // removeStore leaves it to the leader to check what the store holds, which takes a scan of the map.
@@ -146,6 +164,19 @@ func saveStatuses(all *tables) (buf []byte) {
 
 func loadStatuses(all *tables, d *wire.Decoder) {
 	for _, s := range all.stores.sorted {
-		s.status = storeStatus{d.Uint(), d.Uint(), d.Uint() != 0, int64(d.Uint())}
+		s.status = storeStatus{capacity: d.Uint(), available: d.Uint(), takesOrders: d.Uint() != 0, registered: int64(d.Uint())}
+	}
+}
+
+func saveTookOrders(all *tables) (buf []byte) {
+	for _, s := range all.stores.sorted {
+		buf = wire.AppendUints(buf, bit(s.status.tookOrders))
+	}
+	return buf
+}
+
+func loadTookOrders(all *tables, d *wire.Decoder) {
+	for _, s := range all.stores.sorted {
+		s.status.tookOrders = d.Uint() != 0
 	}
 }

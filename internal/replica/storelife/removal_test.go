@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
-const clock = 1_800_000_000_000
+const clock, regionBytes = 1_800_000_000_000, 100
 
 // replica is a state with the stores 1 to 3, and the keys before "m" on store 1.
 type replica struct {
@@ -57,7 +57,7 @@ func (r *replica) send(kind state.Kind, request proto.Message) []byte {
 func (r *replica) report(id uint64, start, end string, version uint64, peers ...uint64) {
 	var encoder wire.ReportEncoder
 	encoder.Add(&region.Report{Region: region.Region{
-		ID: id, Range: region.Range{Start: []byte(start), End: []byte(end)}, Epoch: region.Epoch{Version: version}, Leader: peers[0], Peers: peers,
+		ID: id, Range: region.Range{Start: []byte(start), End: []byte(end)}, Epoch: region.Epoch{Version: version}, Leader: peers[0], Peers: peers, Bytes: regionBytes,
 	}}, false)
 	r.apply(state.Reports, encoder.Buf)
 }

@@ -61,12 +61,21 @@ func findSpan(ctx context.Context, m *state.Machine, wanted func(*region.Span) b
 	return found, refusal.Unavailable.If(ctx.Err())
 }
 
-// CheckDrain says why a drain could not finish, as things stand.
+// CheckDrain says why a drain could not finish beside those under way, as things stand.
 func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	c, err := survey(ctx, m)
-	held := c.totals[id].PeerBytes
-	if err != nil || c.stores[id] == nil || c.totals[id].PeerRegions == 0 {
+	if err != nil || c.stores[id] == nil {
 		return err
+	}
+	var held, leaving uint64
+	for store, total := range c.totals {
+		if store == id || c.stores[store].GetDraining() {
+			held, leaving = held+min(total.PeerBytes, math.MaxUint64-held), leaving+total.PeerRegions
+		}
+	}
+	// An empty store matters only as a taker.
+	if leaving == 0 || c.totals[id].PeerRegions == 0 && !c.obeys(id) {
+		return nil
 	}
 	var takers, room, regions, copies uint64
 	var stuck *region.Span
@@ -96,7 +105,7 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	case takers < peers:
 		return refusal.Invalid.Because("store %d cannot be drained: regions have %d peers, and only %d other stores are up and take orders", id, peers, takers)
 	case room < held:
-		return refusal.Invalid.Because("store %d cannot be drained: it holds %d bytes, and the other stores have room for %d", id, held, room)
+		return refusal.Invalid.Because("store %d cannot be drained: it and any that are draining hold %d bytes, and the other stores have room for %d", id, held, room)
 	default:
 		return nil
 	}

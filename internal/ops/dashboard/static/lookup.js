@@ -17,7 +17,7 @@ function describe({ region, gap }) {
     Leader: place.link("store", region.leader, `store ${region.leader}`),
     Peers: region.peers.flatMap((peer) => [", ", place.link("store", peer, peer)]).slice(1),
     Size: `${format.bytes(region.bytes)}, ${format.plural(region.keys, "key")}`,
-    Heard: new Date(Number(region.heardMillis)).toLocaleString(),
+    Heard: Number(region.heardMillis) ? new Date(Number(region.heardMillis)).toLocaleString() : "unconfirmed",
   });
 }
 

@@ -1,0 +1,24 @@
+package storelife
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/replica/state"
+)
+
+func TestADrainLeavesRoomForThoseUnderWay(t *testing.T) {
+	r := newReplica(t)
+	r.report(2, "m", "", 1, 2)
+	for id, room := range map[uint64]uint64{1: 0, 2: 0, 3: 2 * regionBytes} {
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: id, TakesOrders: true, CapacityBytes: 2 * regionBytes, AvailableBytes: room})
+	}
+	for id := range uint64(2) {
+		require.NoError(t, CheckDrain(t.Context(), r.Machine, id+1))
+	}
+	r.send(state.DrainStore, &quarryv1.DrainStoreRequest{Store: 1})
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 2), "have room for")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 3), "have room for", "it is empty, but the only taker")
+}
