@@ -233,6 +233,6 @@ func (cmd *memberForceRecoverCmd) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	return env.Print(map[string]string{"address": cmd.Address}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s now trusts its disk.\n", cmd.Address)
+		fmt.Fprintf(w, "%s goes on with the replicas that answered. Any other that returns is refilled; replace those that are gone for good.\n", cmd.Address)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/hostport"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/ops/admin"
 	"quarry.example/quarry/server/internal/replica"
 )
@@ -38,6 +39,14 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	}
 	// With a thousand connections a collection takes tens of milliseconds, and heartbeats have to help.
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	for {
+		if err := cmd.run(ctx, env); !errors.Is(err, consensus.ErrSetAside) {
+			return err
+		}
+	}
+}
+
+func (cmd *metaCmd) run(ctx context.Context, env *Env) error {
 	server, err := replica.Open(replica.Config{Dir: cmd.Data, Listen: cmd.Listen, TLS: env.TLS, PeerVia: cmd.PeerVia, Logger: env.Logger})
 	if err != nil {
 		return err

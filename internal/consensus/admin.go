@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ func (n *Node) Init(ctx context.Context, addresses []string) error {
 	if !founded {
 		// Two runs of the same command pick the same founder, which obeys only one.
 		founder := max(slices.IndexFunc(replies, seeded), 0)
-		c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, To: uint64(founder + 1), Founders: addresses}, foundingTimeout)
+		c, _, err := n.connect(ctx, addresses[founder], hello{Purpose: forFounding, Greeting: core.Greeting{To: uint64(founder + 1)}, Founders: addresses}, foundingTimeout)
 		if err != nil {
 			return fmt.Errorf("found the cluster at %s: %w", addresses[founder], err)
 		}
@@ -174,19 +175,18 @@ func (n *Node) TransferLeadership(ctx context.Context, id uint64) error {
 }
 
 // ForceRecover lets a replica that cannot prove its recovery safe go on with
-// whichever majority it can reach. What only the others held is lost.
+// whichever majority it can reach. What only the others held is lost. It returns once they have a leader.
 func (n *Node) ForceRecover(ctx context.Context) error {
 	if err := n.command(ctx, func(done func(error)) { done(n.core.ForceRecover()) }); err != nil {
 		return err
 	}
 	window, cancel := context.WithTimeout(ctx, core.ForceRecoverTicks*core.TickInterval)
 	defer cancel()
-	if err := n.poll(window, func() bool { return n.Phase() != Recovering }); err == nil {
-		return nil
+	led := func() bool { v := n.view.Load(); return v.Phase != Recovering && v.Leader != 0 }
+	if err := n.poll(window, led); !errors.Is(err, context.DeadlineExceeded) {
+		return err
 	}
-	return cmp.Or(ctx.Err(), core.Refused("fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup"))
+	refusal := errors.New("the replicas that answer have elected no leader yet: see `quarry status`, and repeat this command if it still says so")
+	n.notify(func() { refusal = cmp.Or(n.core.ForceRefusal(), refusal) })
+	return cmp.Or(ctx.Err(), core.Refused("%w", refusal))
 }
-
-// ForcedTerm is above 0 once this process has taken part in a forced recovery,
-// its own or another replica's, and rises with each. It takes no lock.
-func (n *Node) ForcedTerm() uint64 { return n.view.Load().ForcedTerm }

@@ -71,6 +71,9 @@ func (c *counter) Apply(index uint64, data []byte, waiter any) error {
 	return nil
 }
 
+func (*counter) Opening(uint64) []byte { panic("no test here forces a recovery") }
+func (*counter) Opened() uint64        { return 0 }
+
 func (c *counter) Version() int { return c.version }
 
 func (c *counter) Lost(waiter any, err error) {

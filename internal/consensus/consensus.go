@@ -48,6 +48,7 @@ var (
 	ErrStopped            = core.ErrStopped
 	ErrAlreadyInitialised = core.ErrAlreadyInitialised
 	ErrRefused            = core.ErrRefused
+	ErrSetAside           = core.ErrSetAside
 )
 
 // MaxEntryBytes is the most that Application.Next may return.
@@ -66,6 +67,7 @@ type Application interface {
 	// Version returns the cluster version that the log has reached. A replica
 	// that does not know it is refused. It may be called from any goroutine.
 	Version() int
+	core.Opener
 	StateMachine
 }
 

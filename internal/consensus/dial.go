@@ -110,8 +110,7 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 	if l == nil || n.alive.Err() != nil {
 		return hello{}, false
 	}
-	view := n.core.View()
-	h := hello{Purpose: p, Cluster: view.ClusterID, From: view.ID, To: l.id, Membership: n.core.Membership()}
+	h := hello{Purpose: p, Greeting: n.core.Greeting(l.id)}
 	return h, h.To != h.From
 }
 
@@ -178,6 +177,9 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	}
 	if err == nil && h.Purpose == forMessages {
 		err = n.meetVersion(h.To, r.Newest)
+	}
+	if err == nil && len(h.Lineage) > 0 && !r.KnowsLineages {
+		err = core.Refused("replica %d cannot follow a forced recovery: run the newer version of Quarry on it", h.To)
 	}
 	if err != nil {
 		c.close()

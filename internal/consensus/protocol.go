@@ -44,11 +44,10 @@ const (
 )
 
 type hello struct {
-	Version           int
-	Purpose           purpose
-	Cluster, From, To uint64
-	Membership        core.Membership
-	Founders          []string
+	Version int
+	Purpose purpose
+	core.Greeting
+	Founders []string
 	// Newest is the last cluster version that the sender knows, or 0 for the first.
 	Newest int
 	// Term is the sender's, and Index the snapshot's.
@@ -62,6 +61,8 @@ type reply struct {
 	Phase       Phase
 	Seeded      bool
 	Newest      int // as in hello
+	// KnowsLineages is false for a release that would take any lineage's log for its own.
+	KnowsLineages bool
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {

@@ -61,7 +61,7 @@ func (n *Node) handshake(h hello) error {
 	case forFounding:
 		return n.core.Found(h.To, h.Founders)
 	case forMessages, forSnapshot:
-		if err := n.core.Handshake(h.Cluster, h.To, h.Membership); err != nil {
+		if err := n.core.Handshake(h.Greeting); err != nil {
 			return err
 		}
 		if l := n.links[h.From]; l != nil {
@@ -74,7 +74,7 @@ func (n *Node) handshake(h hello) error {
 
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
-	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion}
+	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KnowsLineages: true}
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}
@@ -103,7 +103,7 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 			if err != nil {
 				return err
 			}
-			m.From, m.To = h.From, h.To
+			m.From, m.To, m.Lineage = h.From, h.To, h.Lineage
 			batch = append(batch, m)
 		}
 		if err := n.do(deliver); err != nil {
@@ -136,6 +136,6 @@ func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
 	if err != nil {
 		return err
 	}
-	stopped := n.do(func() { err = n.core.ReceiveSnapshot(h.From, h.Term, file) })
+	stopped := n.do(func() { err = n.core.ReceiveSnapshot(h.From, h.Term, h.Lineage, file) })
 	return cmp.Or(stopped, err)
 }

@@ -12,7 +12,6 @@ const healthCheckPeriod = 100 * time.Millisecond
 // publishHealth keeps the answer to gRPC health checks up to date until ctx ends.
 func (s *Server) publishHealth(ctx context.Context) {
 	for tick := time.Tick(healthCheckPeriod); ; {
-		_ = s.writes.SkipAheadIfForced() // only the leader can, and the next period tries again
 		s.setHealth(s.node.CheckHealth(ctx).Serving)
 		select {
 		case <-tick:

@@ -115,6 +115,7 @@ func (c Config) dialPeer(ctx context.Context, id uint64, address string) (net.Co
 func (s *Server) Address() string { return s.port.Address() }
 
 // Run serves until ctx ends or the replica cannot go on. A leader hands over before it stops.
+// After consensus.ErrSetAside the caller must open and run it again.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.state.Map.Close()
 	var running sync.WaitGroup

@@ -47,6 +47,7 @@ type Config struct {
 	Folder  disk.Folder
 	Host    Host
 	Machine StateMachine
+	Opener  Opener
 	Logger  *slog.Logger
 	// Seed must be random, and new at each start.
 	Seed uint64
@@ -93,6 +94,9 @@ type Core struct {
 	sealer    *sealer
 	recovery  *recovery
 	responder *recoveryResponder
+	opening   *opening
+	forcing   *forcing
+	yielder   *yielder
 
 	readResponder *readResponder
 }
@@ -119,7 +123,7 @@ func newCore(config Config) *Core {
 	c.outbox = &outbox{host: host}
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
-	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, send: c.send}
+	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, dropPeers: host.DropPeers, send: c.send}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
 	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}
@@ -132,9 +136,10 @@ func newCore(config Config) *Core {
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, detector: c.detector, writer: c.writer, transfer: c.transfer,
 	}
+	c.opening = &opening{opener: config.Opener, identity: c.identity, raft: c.raft}
 	c.proposals = &proposals{
 		host: host, machine: config.Machine, depth: uint64(config.PipelineDepth), clock: c.clock, raft: c.raft,
-		timeout: c.timeout, writer: c.writer, transfer: c.transfer,
+		timeout: c.timeout, writer: c.writer, transfer: c.transfer, opening: c.opening,
 	}
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
@@ -159,11 +164,19 @@ func newCore(config Config) *Core {
 	}
 	c.recovery = &recovery{
 		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, guard: c.guard, writer: c.writer, election: c.election, addPeer: host.AddPeer, send: c.send,
+		members: c.members, guard: c.guard, writer: c.writer, election: c.election, opening: c.opening, addPeer: host.AddPeer, send: c.send,
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer, send: c.send,
+	}
+	c.forcing = &forcing{
+		incarnation: c.incarnation, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
+		members: c.members, recovery: c.recovery, send: c.send, enter: c.enterLineage,
+	}
+	c.yielder = &yielder{
+		logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
+		members: c.members, recovery: c.recovery, reads: c.reads, send: c.send, stop: c.Stop,
 	}
 	return c
 }
@@ -174,7 +187,7 @@ func (c *Core) startRaft() error {
 	if err != nil {
 		return err
 	}
-	log := newStorage(stored, c.config.CacheBytes, c.snapshots.describe)
+	log := newStorage(stored, c.identity.Lineage.last().Term, c.config.CacheBytes, c.snapshots.describe)
 	if err := c.raft.start(c.identity.ID, log, c.config.ElectionTicks); err != nil {
 		return err
 	}
@@ -203,6 +216,7 @@ func (c *Core) Do(event func()) (stopped error) {
 	event()
 	for c.raft.started() && c.stopped == nil {
 		c.raft.drainReady()
+		c.opening.advance()
 		c.proposals.advance()
 		c.transfer.advance()
 		c.reads.advance()
@@ -256,6 +270,7 @@ func (c *Core) Tick() {
 	}
 	c.outbox.tick()
 	c.recovery.tick()
+	c.forcing.tick()
 	c.timeout.decay()
 	if c.raft.isLeader() {
 		c.tickLeader()

@@ -11,17 +11,21 @@ import (
 
 // Receive takes a message from another replica of this cluster.
 func (c *Core) Receive(m Message) {
-	c.sealer.observe(m)
+	if !c.raft.started() || m.To != c.identity.ID || c.stopped != nil || c.forcing.receive(m) || c.yielder.receive(m) {
+		return
+	}
+	own := c.inLineage(m.Lineage)
+	if own {
+		c.sealer.observe(m)
+	}
 	switch {
-	case !c.raft.started() || m.To != c.identity.ID:
 	case c.members.newest.Removed(m.From):
 		if m.RecoveryResponse == nil {
 			c.members.gossipTo(m.From)
 		}
+	case !own:
+		c.receiveForeign(m)
 	case m.RecoveryRequest != nil:
-		if m.RecoveryRequest.Force {
-			c.recovery.observeForced(m.RecoveryRequest.Term)
-		}
 		c.responder.respond(m.From, *m.RecoveryRequest)
 	case m.RecoveryResponse != nil:
 		c.members.learn(m.RecoveryResponse.Membership)
@@ -46,7 +50,7 @@ func (c *Core) receiveRaft(m *pb.Message) {
 		deliver = !c.writer.full()
 	case pb.MsgHeartbeat:
 		c.raft.drainReady()
-		// Only after force-recover can a leader count on entries that are gone.
+		// Only if a majority of the disks are old can a leader count on entries that are gone.
 		if m.GetCommit() > c.raft.log.last.Index {
 			c.raft.raiseTerm(m.GetTerm() + 1)
 		}
@@ -69,8 +73,12 @@ func (c *Core) receiveRaft(m *pb.Message) {
 	}
 }
 
-// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term.
-func (c *Core) ReceiveSnapshot(leader, term uint64, file SnapshotFile) error {
+// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term in a lineage.
+func (c *Core) ReceiveSnapshot(leader, term uint64, lineage Lineage, file SnapshotFile) error {
+	if !c.inLineage(lineage) {
+		c.snapshots.remove(file.name)
+		return ErrNotReady
+	}
 	return c.snapshots.receive(leader, term, file, c.receiveRaft)
 }
 
@@ -95,7 +103,7 @@ func (c *Core) Unreachable(id uint64) {
 }
 
 func (c *Core) send(m Message) {
-	m.From = c.identity.ID
+	m.From, m.Lineage = c.identity.ID, c.identity.Lineage
 	if m.To == m.From {
 		c.Receive(m)
 		return
@@ -117,6 +125,9 @@ func (c *Core) routeRead(m *pb.Message) {
 
 func (c *Core) handleRoleChange(wasLeader, hadLeader bool) {
 	c.readResponder.reset()
+	if c.raft.hasLeader() {
+		c.yielder.reset()
+	}
 	if c.guard.fenced {
 		c.detector.observeOwnVote()
 	}

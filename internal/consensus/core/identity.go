@@ -19,6 +19,8 @@ type identity struct {
 	Cluster, ID uint64
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
+	Lineage Lineage `json:",omitempty"`
+	Aside   *aside  `json:",omitempty"`
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.
@@ -42,7 +44,10 @@ func (s *identityStore) load() error {
 		if errors.Is(err, disk.ErrDamaged) {
 			return fmt.Errorf("%w; empty the folder and start again, and the other replicas will refill it", err)
 		}
-		return err
+		if err != nil || s.Aside == nil {
+			return err
+		}
+		return s.setAside(names)
 	}
 	if slices.ContainsFunc(names, isSegment) {
 		return errors.New("it holds a log but no identity file; empty the folder and start again, and the other replicas will refill it")
@@ -55,13 +60,13 @@ func (s *identityStore) load() error {
 	return removeAll(s.folder, slices.DeleteFunc(names, func(name string) bool { return !isSnapshot(name) }))
 }
 
-func saveIdentity(folder disk.Folder, id identity) error {
-	_, err := blockfile.Save(folder, identityFile, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, id, nil) })
+func (id identity) saveAs(folder disk.Folder, name string) error {
+	_, err := blockfile.Save(folder, name, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, id, nil) })
 	return err
 }
 
 func (s *identityStore) save(id identity) error {
-	if err := saveIdentity(s.folder, id); err != nil {
+	if err := id.saveAs(s.folder, identityFile); err != nil {
 		return err
 	}
 	s.identity = id
@@ -71,7 +76,7 @@ func (s *identityStore) save(id identity) error {
 func (s *identityStore) markDamaged(cause error) error {
 	s.logger.Error("the data folder is damaged; dropping what cannot be trusted, to fetch it from the other replicas", "error", cause)
 	s.Damaged = true
-	return saveIdentity(s.folder, s.identity)
+	return s.saveAs(s.folder, identityFile)
 }
 
 func (s *identityStore) clearDamage(done func()) {
@@ -79,25 +84,37 @@ func (s *identityStore) clearDamage(done func()) {
 		done()
 		return
 	}
-	repaired := identity{Cluster: s.Cluster, ID: s.ID}
-	s.host.Run(FileQueue, func() error { return saveIdentity(s.folder, repaired) }, func() {
+	repaired := identity{Cluster: s.Cluster, ID: s.ID, Lineage: s.Lineage}
+	s.host.Run(FileQueue, func() error { return repaired.saveAs(s.folder, identityFile) }, func() {
 		s.identity = repaired
 		done()
 	})
 }
 
-// Handshake checks a new connection, whose dialler belongs to cluster and expects to
-// reach replica id. A replica with an empty folder takes that identity.
-func (c *Core) Handshake(cluster, id uint64, m Membership) error {
+// Greeting is what the dialler of a connection says of itself, and whom it expects to reach.
+type Greeting struct {
+	Cluster, From, To uint64
+	Lineage           Lineage
+	Membership        Membership
+}
+
+// Greeting returns this replica's to another. It may be called outside Do, though not during it.
+func (c *Core) Greeting(to uint64) Greeting {
+	return Greeting{Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Lineage: c.identity.Lineage, Membership: c.members.newest}
+}
+
+// Handshake checks a new connection. A replica with an empty folder becomes the one that is expected.
+func (c *Core) Handshake(g Greeting) error {
+	cluster, id := g.Cluster, g.To
 	switch own := c.identity; {
 	case cluster == 0 || id == 0:
 		return Refused("the handshake names no cluster or no replica")
 	case own.ID == 0 && own.seeded:
 		return Refused("this replica holds restored state, and waits for `quarry init` to found a new cluster on it")
-	case own.ID == 0 && m.Removed(id):
+	case own.ID == 0 && g.Membership.Removed(id):
 		return Refused("this is an empty replica, not the removed replica %d", id)
 	case own.ID == 0:
-		if err := c.join(identity{Cluster: cluster, ID: id}); err != nil {
+		if err := c.join(identity{Cluster: cluster, ID: id, Lineage: g.Lineage}); err != nil {
 			return err
 		}
 	case own.Cluster != cluster:
@@ -105,7 +122,11 @@ func (c *Core) Handshake(cluster, id uint64, m Membership) error {
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
-	c.members.learn(m)
+	if c.inLineage(g.Lineage) {
+		c.members.learn(g.Membership)
+	} else if dialler, ok := g.Membership.Member(g.From); ok {
+		c.members.borrow(dialler)
+	}
 	return nil
 }
 

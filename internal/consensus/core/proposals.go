@@ -34,6 +34,7 @@ type proposals struct {
 	timeout  *electionTimeout
 	writer   *logWriter
 	transfer *leaderTransfer
+	opening  *opening
 
 	held       []proposal // not yet in the log
 	logged     []proposal // in the log, in order
@@ -74,7 +75,7 @@ func (p *proposals) gateForNext() Gate {
 			return Hold
 		}
 		return Refuse
-	case p.transfer.started(), p.writer.full(), p.pipelineFull():
+	case p.transfer.started(), p.writer.full(), p.pipelineFull(), !p.opening.done():
 		return Hold
 	case len(p.raft.log.confChanges) > 0:
 		// Whoever holds an entry after a change of membership then knows that the change is committed.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 const (
@@ -15,8 +17,6 @@ const (
 	attemptTicks = 200
 	// responseTicks is how long a replica that is running may take to respond.
 	responseTicks = 30
-	// ForceRecoverTicks is how long the operator's force-recover stays in effect.
-	ForceRecoverTicks = 500
 )
 
 // recovery keeps a replica whose disk may be an old copy from breaking Raft's promises.
@@ -35,6 +35,7 @@ type recovery struct {
 	guard    *voteGuard
 	writer   *logWriter
 	election *election
+	opening  *opening
 	addPeer  func(Member)
 	send     func(Message)
 
@@ -43,15 +44,13 @@ type recovery struct {
 	fencedAt int
 	// finishing says that the replica has caught up, and at most waits for its disk.
 	finishing bool
-	// forcedUntil ends a force-recover; forcedHere says that the operator gave it to this replica.
-	forcedUntil int
-	forcedHere  bool
-	// forcedTerm is the highest term that a forced recovery has asked this incarnation to save.
-	forcedTerm uint64
 }
 
 func (r *recovery) beginAttempt() {
-	r.attempt = &recoveryAttempt{request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation}, began: r.clock.now, answers: map[uint64]RecoveryResponse{}}
+	r.attempt = &recoveryAttempt{
+		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation},
+		base:    r.identity.Lineage.last().Base, began: r.clock.now, answers: map[uint64]RecoveryResponse{},
+	}
 }
 
 func (r *recovery) tick() {
@@ -79,7 +78,6 @@ func (r *recovery) tick() {
 
 func (r *recovery) broadcast() {
 	request := r.attempt.request
-	request.Force = r.forcedHere && r.forced()
 	voters := map[uint64]Member{}
 	for _, m := range r.attempt.memberships(r.members.newest) {
 		// A learner's addition may never commit, and its ID then goes to another address.
@@ -113,42 +111,48 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 		r.beginAttempt()
 		return
 	}
-	proved := a.obstacle(r.raft.id, r.members.newest) == ""
-	if !proved && (!r.forced() || !a.enoughIfForced(r.raft.id, r.members.newest, r.clock.now)) {
+	if a.obstacle(r.raft.id, r.members.newest) != "" {
 		return
 	}
 	if a.fencing {
-		r.enterRaft(proved)
+		r.finishAttempt()
 		return
 	}
 	a.nextRound(r.random.Uint64(), r.clock.now)
 	r.broadcast()
 }
 
-// enterRaft follows the last round of an attempt.
-func (r *recovery) enterRaft(proved bool) {
-	a, minLog := r.attempt, r.attempt.minLog(r.members.newest)
+// finishAttempt follows the last round of an attempt.
+func (r *recovery) finishAttempt() {
+	a, m := r.attempt, r.members.newest
+	r.enterRaft(a.request.Term, a.highestTerm(), a.minLog(m), a.provedSeals(m))
+}
+
+// startOver fences a founder of a new lineage, whatever stage it had reached in the last.
+func (r *recovery) startOver(fork Fork) {
+	*r.guard, r.finishing = voteGuard{}, false
+	r.enterRaft(fork.Term, fork.Term, fork.Base, nil)
+}
+
+func (r *recovery) enterRaft(fencingTerm, highestTerm uint64, minLog wal.Position, sealed map[uint64]RecoveryResponse) {
 	first := !r.guard.fenced
-	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, a.request.Term, minLog
-	r.attempt, r.fencedAt = nil, r.clock.now
-	r.raft.raiseTerm(a.highestTerm())
+	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, fencingTerm, minLog
+	r.attempt, r.obstacle, r.fencedAt = nil, "", r.clock.now
+	r.raft.raiseTerm(highestTerm)
 	if first {
-		sealed := a.provedSeals(r.members.newest)
 		_, r.guard.proved = sealed[r.raft.id]
 		r.sealer.observeFence(sealed)
 	}
 	r.election.schedule(staggerTicks)
-	if !proved {
-		r.logger.Warn("recovering without proof, as the operator asked: acknowledged reports may have been lost")
-	}
 	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
 	r.maybeFinish()
 }
 
 // maybeFinish ends recovery once an entry from the fencing term or later is
 // committed, applied and on this disk. All that ever committed precedes it.
+// The lineage must be open too.
 func (r *recovery) maybeFinish() {
-	if !r.guard.fenced || r.finishing || r.raft.applied.Term < r.guard.fencingTerm {
+	if !r.guard.fenced || r.finishing || r.raft.applied.Term < r.guard.fencingTerm || !r.opening.done() {
 		return
 	}
 	r.finishing, r.attempt = true, nil
@@ -160,21 +164,10 @@ func (r *recovery) maybeFinish() {
 	})
 }
 
-func (r *recovery) forced() bool { return r.clock.now < r.forcedUntil }
-
-// force is the operator's force-recover.
-func (r *recovery) force() {
-	r.forcedUntil, r.forcedHere = r.clock.now+ForceRecoverTicks, true
-	if !r.finishing {
-		r.beginAttempt()
-	}
+// stuck reports whether the present attempt has had its time, and lacks answers that would prove anything.
+func (r *recovery) stuck() bool {
+	return r.attempt != nil && r.clock.since(r.attempt.began) >= responseTicks && r.attempt.obstacle(r.raft.id, r.members.newest) != ""
 }
 
-// observeForced takes a request that was sent under force-recover. If this replica is
-// recovering it is forced too, but does not pass that on.
-func (r *recovery) observeForced(term uint64) {
-	r.forcedTerm = max(r.forcedTerm, term)
-	if !r.guard.fenced && !r.forced() {
-		r.forcedUntil, r.forcedHere = r.clock.now+ForceRecoverTicks, false
-	}
-}
+// savingIdentity reports whether maybeFinish may yet write the identity file.
+func (r *recovery) savingIdentity() bool { return r.finishing && !r.guard.recovered }

@@ -14,10 +14,15 @@ type RecoveryRequest struct {
 	Nonce uint64
 	// Term is a term to move to, and save, before answering.
 	Term uint64
-	// Force passes the operator's force-recover on to others that recover.
+	// Force comes from an earlier release under force-recover. It gets no answer.
 	Force bool `json:"AcceptRisk"`
 	// Incarnation is the sender's.
 	Incarnation uint64
+
+	// The rest make it a request of another kind, which may cross lineages. Survey asks for a
+	// History, and Challenge for Serves. An Offer gets no answer.
+	Survey, Challenge bool   `json:",omitempty"`
+	Offer             *Offer `json:",omitempty"`
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
@@ -40,6 +45,12 @@ type RecoveryResponse struct {
 	// Membership is committed; Pending are later ones in its log.
 	Membership Membership
 	Pending    []Membership
+
+	// Foreign says that it is of a lineage from which the asker's descends, and counts as an empty disk.
+	Foreign bool `json:",omitempty"`
+	// Serves says that it has completed a linearizable read since the request.
+	Serves  bool     `json:",omitempty"`
+	History *History `json:",omitempty"`
 }
 
 // recoveryAttempt is one try at learning what earlier incarnations of this replica
@@ -53,6 +64,7 @@ type RecoveryResponse struct {
 //     past it, and what one acknowledged can no longer gather a majority.
 type recoveryAttempt struct {
 	request  RecoveryRequest
+	base     wal.Position                // of the lineage
 	fencing  bool                        // this is the last round
 	began    int                         // when this round began
 	previous map[uint64]RecoveryResponse // nil in the first round
@@ -126,7 +138,7 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	sealed := a.provedSeals(committed)
 	current := func(id uint64) bool { _, proved := sealed[id]; return proved || id != self && a.answers[id].Recovered }
 	own, _ := committed.Member(self)
-	force := fmt.Sprintf("`quarry member force-recover %s --accept-data-loss`", own.Address)
+	force := forceCommand(own)
 	for _, m := range a.memberships(committed) {
 		if m.hasMajority(current) {
 			continue
@@ -140,9 +152,14 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 		case len(silent) > 0:
 			return fmt.Sprintf("cannot prove that its disk is up to date without an answer from replicas %v: start them, or "+
 				"if they are gone for good, %s accepts the risk of losing what only they held", silent, force)
+		case !m.hasMajority(func(id uint64) bool { return !a.answers[id].Foreign }):
+			return fmt.Sprintf("a forced recovery was cut short before a majority took part; %s begins it again", force)
 		case m.hasMajority(damaged) && !a.founding(m):
 			return fmt.Sprintf("replicas %v, a majority, have lost data; %s accepts the risk and carries on with what is left", m.voters(damaged), force)
 		}
+	}
+	if a.minLog(committed).Compare(a.base) < 0 {
+		return fmt.Sprintf("a forced recovery was cut short, and no voter that answers holds the log it chose; %s begins it again", force)
 	}
 	// A removal may have been committed with the help of the replica that it removed.
 	if a.minLog(committed).Compare(committed.Entry) < 0 {
@@ -152,19 +169,12 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	return ""
 }
 
+func forceCommand(m Member) string {
+	return fmt.Sprintf("`quarry member force-recover %s --accept-data-loss`", m.Address)
+}
+
 // founding reports whether the empty disks are empty because the cluster is new.
 func (a *recoveryAttempt) founding(m Membership) bool {
 	return len(m.voters(func(id uint64) bool { return a.answers[id].Founding })) > 0 &&
 		len(m.voters(func(id uint64) bool { return !a.answers[id].Founding && a.answers[id].Last.Index != 0 })) == 0
-}
-
-// enoughIfForced is the rule under force-recover: all who can be reached, if a majority.
-func (a *recoveryAttempt) enoughIfForced(self uint64, committed Membership, now int) bool {
-	if !a.answered(self) || !committed.hasMajority(a.answered) {
-		return false
-	}
-	if a.previous == nil {
-		return now-a.began >= responseTicks
-	}
-	return len(a.answers) == len(a.previous)
 }

@@ -44,14 +44,18 @@ func (c *Core) MoveMember(id uint64, address string, done func(error)) {
 func (c *Core) RemoveMember(id uint64, done func(error)) { c.reconfig.remove(id, done) }
 
 // ForceRecover lets recovery go on, for ForceRecoverTicks, with whichever majority
-// can be reached, here and on the other replicas that are recovering.
+// can be reached. If they prove nothing, they enter a new Lineage.
 func (c *Core) ForceRecover() error {
 	if phase := c.phase(); phase != Recovering && phase != CatchingUp {
 		return Refused("this replica is not recovering: it is %s", phase)
 	}
-	c.recovery.force()
+	c.forcing.begin()
 	return nil
 }
+
+// ForceRefusal says why the last ForceRecover has found no way on, if it knows. It may be called
+// outside Do, though not during it.
+func (c *Core) ForceRefusal() error { return c.forcing.refusal }
 
 // BeginRollCall asks which voters could witness a Seal. Without it, Seal names those last heard from.
 func (c *Core) BeginRollCall() {

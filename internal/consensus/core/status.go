@@ -28,8 +28,6 @@ type View struct {
 	Leader        uint64
 	LeaderAddress string
 	Phase         Phase
-	// ForcedTerm is the fencing term of the last forced recovery that this incarnation took part in, or 0.
-	ForcedTerm uint64
 }
 
 // Status describes a replica.
@@ -90,7 +88,7 @@ func (c *Core) readable() error {
 
 // View may be called outside Do, though not during it.
 func (c *Core) View() View {
-	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.raft.leader, Phase: c.phase(), ForcedTerm: c.recovery.forcedTerm}
+	v := View{ClusterID: c.identity.Cluster, ID: c.identity.ID, Leader: c.raft.leader, Phase: c.phase()}
 	if !c.raft.hasLeader() && c.proposals.gateForNext() == Hold {
 		v.Leader = v.ID // it is campaigning for a new term, and still takes proposals
 	}
@@ -132,6 +130,15 @@ func (c *Core) Status() Status {
 }
 
 func (c *Core) reason() string {
+	own, member := c.members.newest.Member(c.raft.id)
+	if other := c.yielder.parted(); other != 0 && member && (c.phase() == Recovering || c.phase() == CatchingUp) {
+		return fmt.Sprintf("a forced recovery has parted it from replica %d: the side that serves refills the other, "+
+			"and if neither does, start every voter that is left; then %s goes on with what they hold", other, forceCommand(own))
+	}
+	return c.reasonInLineage()
+}
+
+func (c *Core) reasonInLineage() string {
 	switch c.phase() {
 	case WaitingForInit:
 		if c.identity.seeded {
@@ -143,6 +150,9 @@ func (c *Core) reason() string {
 	case Recovering:
 		return cmp.Or(c.recovery.obstacle, "it is asking the other replicas what it must catch up to")
 	case CatchingUp:
+		if c.recovery.obstacle != "" && !c.raft.hasLeader() {
+			return c.recovery.obstacle
+		}
 		return fmt.Sprintf("it has applied the log up to %d, and must reach at least %d", c.raft.applied.Index, max(c.guard.minLog.Index+1, c.raft.state.Commit))
 	case Serving:
 	}

@@ -36,9 +36,10 @@ type storage struct {
 // has no way to return one, to Core.Do.
 type readError struct{ error }
 
-func newStorage(from stored, cacheLimit int, snapshot func() (*pb.Snapshot, error)) *storage {
+// newStorage starts no lower than the term of the snapshot, or of the lineage's fork.
+func newStorage(from stored, forkTerm uint64, cacheLimit int, snapshot func() (*pb.Snapshot, error)) *storage {
 	initial := from.State
-	if term := from.snapshot.Term; term > initial.Term {
+	if term := max(from.snapshot.Term, forkTerm); term > initial.Term {
 		initial.Term, initial.Vote = term, raft.None
 	}
 	return &storage{

@@ -23,13 +23,15 @@ var ErrDamaged = errors.New("damaged")
 // ErrNewerFormat marks a file written by a later version of the program.
 var ErrNewerFormat = errors.New("written in a newer format than this version of quarry reads")
 
-// Folder is a directory without subdirectories. It is safe for concurrent use.
+// Folder is a directory whose subdirectories are never read. It is safe for concurrent use.
 type Folder interface {
 	// Create makes an empty file, replacing any of that name.
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
 	Rename(from, to string) error
+	// MoveOut renames a file to a path in a subdirectory, which it makes if need be. The new name is durable.
+	MoveOut(name, path string) error
 	Remove(name string) error
 	// List returns the files' names in order.
 	List() ([]string, error)
@@ -111,6 +113,18 @@ func (d *Dir) open(name string, flags int) (File, error) {
 // Rename implements Folder.
 func (d *Dir) Rename(from, to string) error {
 	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
+}
+
+// MoveOut implements Folder.
+func (d *Dir) MoveOut(name, path string) error {
+	subdirectory := filepath.Join(d.path, filepath.Dir(path))
+	if err := MakeDir(subdirectory); err != nil {
+		return err
+	}
+	if err := d.Rename(name, path); err != nil {
+		return err
+	}
+	return SyncDir(subdirectory)
 }
 
 // Remove implements Folder.

@@ -22,17 +22,22 @@ import (
 // keys is how many one-byte keys the regions are cut from.
 const keys = 16
 
-// oracle is what clients have been told, and what every replica must agree on.
+// told is the highest acknowledged or read so far.
+type told struct {
+	index    uint64
+	versions [keys]uint64
+}
+
+// oracle is what clients have been told, and what every replica of a lineage must agree on.
 type oracle struct {
 	entries   map[uint64]uint64 // index to hash of data
 	answers   map[uint64]uint64 // index to hash of the commands' results
 	states    map[uint64]uint64 // index to hash of the state, where one was taken
 	leaders   map[uint64]uint64 // term to replica
 	addresses map[uint64]uint64 // replica to hash of its address
-	// index, versions and issued are the highest acknowledged or read so far.
-	index    uint64
-	versions [keys]uint64
-	issued   map[state.Kind]uint64
+	// told is by lineage. IDs and timestamps rise across them all.
+	told   map[uint64]*told
+	issued map[state.Kind]uint64
 
 	nextVersion uint64
 	acks, reads int
@@ -44,22 +49,30 @@ type oracle struct {
 func newOracle() oracle {
 	return oracle{
 		entries: map[uint64]uint64{}, states: map[uint64]uint64{}, leaders: map[uint64]uint64{}, addresses: map[uint64]uint64{},
-		answers: map[uint64]uint64{}, issued: map[state.Kind]uint64{},
+		answers: map[uint64]uint64{}, issued: map[state.Kind]uint64{}, told: map[uint64]*told{},
 	}
 }
 
-// agree requires everyone who names a key to give it the same value.
-func (w *world) agree(what string, m map[uint64]uint64, key, value uint64) {
-	if earlier, ok := m[key]; ok && earlier != value {
-		w.fail("replicas disagree on the %s %d", what, key)
+func (o *oracle) toldIn(lineage uint64) *told {
+	if o.told[lineage] == nil {
+		o.told[lineage] = &told{}
 	}
-	m[key] = value
+	return o.told[lineage]
+}
+
+// agree requires everyone of a lineage who names a key to give it the same value.
+func (p *process) agree(what string, m map[uint64]uint64, key, value uint64) {
+	salted := key ^ p.lineage()
+	if earlier, ok := m[salted]; ok && earlier != value {
+		p.fail("replicas disagree on the %s %d", what, key)
+	}
+	m[salted] = value
 }
 
 func (w *world) checkLeadership(p *process) {
 	if p.core.Gate() == core.Accept {
 		s := p.core.Status()
-		w.agree("leader of term", w.oracle.leaders, s.Term, s.ID)
+		p.agree("leader of term", w.oracle.leaders, s.Term, s.ID)
 	}
 }
 
@@ -77,6 +90,7 @@ type request struct {
 	first, last int
 	version     uint64
 	issued      [2]uint64 // what had been handed out when it was sent
+	lineage     uint64
 	entry       []byte
 	answered    bool
 }
@@ -100,14 +114,14 @@ func (a *application) Apply(index uint64, data []byte, waiter any) error {
 		// The service reuses an entry's buffer, which is safe only while the Raft library copies proposals.
 		clear(r.entry)
 	}
-	w.agree("entry at", w.oracle.entries, index, xxhash.Sum64(data))
+	a.process.agree("entry at", w.oracle.entries, index, xxhash.Sum64(data))
 	results, err := a.machine.Apply(index, data, true)
 	w.must(err)
 	answers := xxhash.New()
 	for _, result := range results {
 		fmt.Fprintln(answers, xxhash.Sum64(result.Body), result.Err)
 	}
-	w.agree("answers at", w.oracle.answers, index, answers.Sum64())
+	a.process.agree("answers at", w.oracle.answers, index, answers.Sum64())
 	for range a.process.sweepSteps {
 		a.machine.Map.Step()
 	}
@@ -132,6 +146,15 @@ func (a *application) settle(waiter any) *request {
 	return r
 }
 
+func (a *application) Opening(lineage uint64) []byte {
+	return state.Opening(lineage, a.process.wallClock())
+}
+func (a *application) Opened() uint64 { return a.machine.Recovery() }
+
+func (r *replica) wallClock() int64 {
+	return 1_800_000_000_000 + (r.now + r.clockOffset).Milliseconds()
+}
+
 func (a *application) Snapshot() core.Snapshot { return a.machine.Snapshot() }
 
 func (a *application) Restore(index uint64, r *bufio.Reader) error {
@@ -146,11 +169,11 @@ func keyRange(first, last int) region.Range {
 // write proposes a request to a replica, unless it would have to wait.
 func (w *world) write(r *replica) {
 	p := r.process
-	if p == nil || w.now < p.pausedUntil || p.core.Gate() == core.Hold {
+	if p == nil || p.paused() || p.core.Gate() == core.Hold {
 		return
 	}
 	w.oracle.nextVersion++
-	req := &request{first: w.random.IntN(keys), version: w.oracle.nextVersion}
+	req := &request{first: w.random.IntN(keys), version: w.oracle.nextVersion, lineage: p.lineage()}
 	req.last = min(req.first+w.random.IntN(3), keys-1)
 	store, err := proto.Marshal(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}})
 	w.must(err)
@@ -163,21 +186,21 @@ func (w *world) write(r *replica) {
 	for i, kind := range allocations {
 		entry, req.issued[i] = state.AppendCommand(entry, kind, wire.AppendUints(nil, 1)), w.oracle.issued[kind]
 	}
-	state.Stamp(entry, w.version, 1_800_000_000_000+(w.now+r.clockOffset).Milliseconds())
+	state.Stamp(entry, w.version, r.wallClock())
 	p.app.open++
 	req.entry = entry
 	p.do(func() { p.core.Propose(entry, req) })
 }
 
 func (w *world) acknowledge(r *request, index uint64, results []state.Result) {
-	o := &w.oracle
+	o, told := &w.oracle, w.oracle.toldIn(r.lineage)
 	for _, result := range results {
 		w.must(result.Err)
 	}
 	_, exceptions, err := wire.DecodeVerdicts(results[1].Body, 1)
 	w.must(err)
 	for key := r.first; key <= r.last && len(exceptions) == 0; key++ {
-		o.versions[key] = max(o.versions[key], r.version)
+		told.versions[key] = max(told.versions[key], r.version)
 	}
 	for i, kind := range allocations {
 		got := new(wire.Decode(results[2+i].Body)).Uint()
@@ -186,7 +209,7 @@ func (w *world) acknowledge(r *request, index uint64, results []state.Result) {
 		}
 		o.issued[kind] = max(o.issued[kind], got)
 	}
-	o.index = max(o.index, index)
+	told.index = max(told.index, index)
 	o.acks++
 	o.longestPause, o.lastAck = max(o.longestPause, w.now-o.lastAck), w.now
 }
@@ -204,7 +227,8 @@ func (w *world) read(r *replica) *outcome {
 	if p == nil {
 		return &outcome{done: true, err: core.ErrUnavailable}
 	}
-	index, versions := w.oracle.index, w.oracle.versions
+	lineage, lastID := p.lineage(), w.oracle.issued[state.AllocateIDs]
+	before := *w.oracle.toldIn(lineage)
 	p.whenRunning(func() {
 		p.do(func() {
 			p.core.Read(func(at uint64, err error) {
@@ -212,12 +236,19 @@ func (w *world) read(r *replica) *outcome {
 				if err != nil {
 					return
 				}
-				if at < index || p.app.index < at {
-					w.fail("stale read: %s answers at %d, having applied %d, after %d was acknowledged", r.address, at, p.app.index, index)
+				if p.lineage() != lineage {
+					before = told{}
 				}
-				w.oracle.index = max(w.oracle.index, at)
+				if known := p.app.machine.Issued().ID; known < lastID {
+					w.fail("stale read: %s knows the IDs up to %d, after %d was handed out", r.address, known, lastID)
+				}
+				if at < before.index || p.app.index < at {
+					w.fail("stale read: %s answers at %d, having applied %d, after %d was acknowledged", r.address, at, p.app.index, before.index)
+				}
+				told := w.oracle.toldIn(p.lineage())
+				told.index = max(told.index, at)
 				w.oracle.reads++
-				p.app.checkMap(versions)
+				p.app.checkMap(before.versions)
 			})
 		})
 	})

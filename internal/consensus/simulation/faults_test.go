@@ -16,8 +16,8 @@ import (
 )
 
 var (
-	firstFlag = flag.Uint64("first", 0, "the first seed of TestSeeds")
-	seedsFlag = flag.Uint64("seeds", 60, "how many seeds TestSeeds runs")
+	firstFlag = flag.Uint64("first", 0, "the first seed of each TestSeeds")
+	seedsFlag = flag.Uint64("seeds", 60, "how many seeds each TestSeeds runs")
 	traceFlag = flag.Bool("trace", false, "log every fault, and what the replicas say")
 )
 
@@ -229,9 +229,8 @@ func (s *storm) rage() *world {
 	return s.world
 }
 
-// heal mends a bare majority of recovered replicas if it can, or else all. It
-// returns those that must now make progress.
-func (s *storm) heal() []*replica {
+// mend ends the faults of the network and the machines.
+func (s *storm) mend() {
 	s.trace("HEAL")
 	s.network = network{cut: map[[2]*replica]bool{}}
 	for _, r := range s.replicas {
@@ -239,6 +238,12 @@ func (s *storm) heal() []*replica {
 		r.applyDelay, r.receiveDelay = 0, 0
 		r.disk.FailAfter(0, nil)
 	}
+}
+
+// heal mends a bare majority of recovered replicas if it can, or else all. It
+// returns those that must now make progress.
+func (s *storm) heal() []*replica {
+	s.mend()
 	recovered := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return !r.serving() })
 	if quorum := s.voters/2 + 1; !s.changes && len(recovered) >= quorum && s.chance(0.7) {
 		s.random.Shuffle(len(recovered), func(i, j int) { recovered[i], recovered[j] = recovered[j], recovered[i] })

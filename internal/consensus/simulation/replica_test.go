@@ -58,6 +58,8 @@ type process struct {
 	core        *core.Core
 	app         *application
 	pausedUntil time.Duration
+	frozen      bool
+	onThaw      []func()
 	work        [core.Queues][]job
 	peers       []core.Member
 	// greeted is the process of each peer that has accepted a connection from this one.
@@ -91,7 +93,7 @@ func (r *replica) start() {
 	var err error
 	// Everything is tiny, so that segments, snapshots and the cache turn over.
 	p.core, err = core.Open(core.Config{
-		Folder: r.disk, Host: p, Machine: p.app, Logger: logger, Seed: r.random.Uint64(),
+		Folder: r.disk, Host: p, Machine: p.app, Opener: p.app, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
 	})
@@ -190,6 +192,10 @@ func (p *process) stopped(cause error) {
 	p.lastFailure = cause
 	p.disk.FailAfter(0, nil)
 	switch {
+	case errors.Is(cause, core.ErrSetAside):
+		p.kill()
+		p.damaged = true
+		p.after(p.upTo(20*ms), p.start)
 	case errors.Is(cause, memdisk.ErrPowerLoss):
 		p.losePower()
 	case errors.Is(cause, syscall.ENOSPC), errors.Is(cause, syscall.EIO), p.damaged && errors.Is(cause, disk.ErrDamaged):
@@ -211,7 +217,7 @@ func (r *replica) serving() bool {
 }
 
 func (r *replica) leads() bool {
-	return r.process != nil && r.now >= r.process.pausedUntil && r.process.core.Gate() != core.Refuse
+	return r.process != nil && !r.process.paused() && r.process.core.Gate() != core.Refuse
 }
 
 func (r *replica) pause(d time.Duration) {
@@ -220,10 +226,30 @@ func (r *replica) pause(d time.Duration) {
 	}
 }
 
+func (p *process) paused() bool { return p.frozen || p.now < p.pausedUntil }
+
+// freeze pauses the replica until thaw.
+func (r *replica) freeze() {
+	if r.process != nil {
+		r.process.frozen = true
+	}
+}
+
+func (r *replica) thaw() {
+	if p := r.process; p != nil {
+		for _, f := range p.onThaw {
+			p.later(p.upTo(ms), f)
+		}
+		p.frozen, p.onThaw = false, nil
+	}
+}
+
 // whenRunning runs f now, or after a pause, or never if the process dies first.
 func (p *process) whenRunning(f func()) {
 	switch {
 	case p.process != p:
+	case p.frozen:
+		p.onThaw = append(p.onThaw, f)
 	case p.now < p.pausedUntil:
 		p.after(p.pausedUntil-p.now+p.upTo(ms), func() { p.whenRunning(f) })
 	default:
@@ -273,14 +299,14 @@ func (p *process) greetPeers() {
 // call delivers something to a member that accepts this replica's greeting. A connection
 // carries one greeting, and lasts as long as both processes do.
 func (p *process) call(id uint64, arrive func(*process)) bool {
-	cluster, membership := p.core.View().ClusterID, p.core.Membership()
+	greeting, greeted := p.core.Greeting(id), p.greeted
 	return p.transmit(p.replica, p.addressee(id), func(q *process) {
 		var refused error
-		if p.greeted[id] != q {
-			q.do(func() { refused = q.core.Handshake(cluster, id, membership) })
+		if greeted[id] != q {
+			q.do(func() { refused = q.core.Handshake(greeting) })
 		}
 		if refused == nil && q.process == q {
-			p.greeted[id] = q
+			greeted[id] = q
 			arrive(q)
 		}
 	})
@@ -294,12 +320,19 @@ func (p *process) addressee(id uint64) *replica {
 }
 
 func (p *process) AddPeer(m core.Member) {
-	p.agree("address of replica", p.oracle.addresses, m.ID, xxhash.Sum64String(m.Address))
+	// What it names in Open was checked when it was committed, and without members it names another lineage's.
+	if p.core != nil && p.core.Membership().Version != 0 {
+		p.agree("address of replica", p.oracle.addresses, m.ID, xxhash.Sum64String(m.Address))
+	}
 	if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == m.ID }) {
 		p.peers = append(p.peers, m)
 		p.later(0, func() { p.call(m.ID, func(*process) {}) })
 	}
 }
+
+func (p *process) DropPeers() { p.peers, p.greeted = nil, map[uint64]*process{} }
+
+func (p *process) lineage() uint64 { return p.core.Greeting(0).Lineage.ID() }
 
 func (p *process) Send(m core.Message) {
 	deliver := func() { p.call(m.To, func(q *process) { q.do(func() { q.core.Receive(m) }) }) }
@@ -314,6 +347,7 @@ func (p *process) Send(m core.Message) {
 
 func (p *process) SendSnapshot(m *pb.Message, file string) (cancel func()) {
 	p.sending[m] = true
+	lineage := p.core.Greeting(0).Lineage
 	report := func(err error) {
 		p.later(0, func() {
 			if p.sending[m] {
@@ -346,7 +380,7 @@ func (p *process) SendSnapshot(m *pb.Message, file string) (cancel func()) {
 				q.stopped(err)
 				return
 			}
-			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), saved)) }) })
+			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), lineage, saved)) }) })
 		}
 		p.call(m.GetTo(), receive)
 	})

@@ -452,7 +452,7 @@ func TestTheLastVoterLearnsOfARemovalFromTheOneItRemoved(t *testing.T) {
 		leader.command(func(c *core.Core) { c.RemoveMember(others[0].status().ID, func(error) {}) })
 		w.await("the commit", func() bool { return len(leader.status().Members) == 1 })
 		others[0].command(func(c *core.Core) {
-			require.NoError(t, c.Handshake(c.View().ClusterID, c.View().ID, leader.process.core.Membership()))
+			require.NoError(t, c.Handshake(leader.process.core.Greeting(c.View().ID)))
 		})
 		leader.losePower()
 		leader.start()

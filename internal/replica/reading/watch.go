@@ -71,7 +71,7 @@ func (c *Caller) Watch(ctx context.Context, request *quarryv1.WatchRequest, x St
 		if err != nil {
 			return refused(err)
 		}
-		if w.after > position && w.recovery == s.state.SkippedTerm() && w.after > s.state.Map.Stats().Position {
+		if w.after > position && w.recovery == s.state.Recovery() && w.after > s.state.Map.Stats().Position {
 			return refusal.Invalid.Because("the log has not reached position %d", w.after)
 		}
 		if err := w.follow(ctx, c, x); err != nil {
@@ -131,7 +131,7 @@ func (w *watcher) respond(out []byte) ([]byte, error) {
 // beginRound finds what has changed, and reports whether the watcher must start afresh.
 func (w *watcher) beginRound() (afresh bool) {
 	// Positions from before a forced recovery may have been used again.
-	if recovery := w.state.SkippedTerm(); recovery != w.recovery {
+	if recovery := w.state.Recovery(); recovery != w.recovery {
 		w.after, w.recovery = 0, recovery
 	}
 	round, kept := new(watchRound), false

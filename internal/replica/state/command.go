@@ -23,7 +23,7 @@ const (
 	AssignFeedShards   Kind = 33 // FeedShards, with the generation to replace; nothing
 	Tick               Kind = 30 // the uptime that it follows, as a varint, or nothing; nothing
 	ResetRange         Kind = 12
-	SkipAhead          Kind = 20 // the Raft term of a forced recovery, as a varint; nothing
+	SkipAhead          Kind = 20 // only in logs from before version 5: the Raft term of a forced recovery, as a varint; nothing
 	SetStoreLabels     Kind = 40 // from here on, again the gRPC messages of the same name
 	ReportStore        Kind = 41
 	DrainStore         Kind = 42
@@ -31,6 +31,7 @@ const (
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
+	OpenLineage        Kind = 60 // the lineage's ID, as a varint; nothing
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
@@ -59,6 +60,7 @@ var commandTable = map[Kind]struct {
 	AddOrders:          {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.addOrders) }},
 	CancelOrder:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.cancelOrder) }},
 	DismissFeedServer:  {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.dismissServer) }},
+	OpenLineage:        {Version5, (*Machine).openLineage},
 }
 
 // KnownAt says whether the log may hold commands of this kind at a cluster version.

@@ -29,8 +29,8 @@ type counters struct {
 
 	idBucket, timestampBucket bucket
 	reported                  reportedIDs
-	// skippedTerm is the Raft term of the last forced recovery that the counters have skipped ahead for.
-	skippedTerm uint64
+	// recovery names the last forced recovery, or is 0: by its lineage, or before version 5 by its Raft term.
+	recovery uint64
 }
 
 func (m *Machine) allocateIDs(s step, payload []byte) error {
@@ -105,7 +105,7 @@ func checkRoom(last, count uint64) error {
 // saveCounters encodes what version 2 added to the counters.
 func saveCounters(t *tables) []byte {
 	ids, timestamps := t.idBucket, t.timestampBucket
-	buf := wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.skippedTerm)
+	buf := wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.recovery)
 	for _, r := range t.reported {
 		buf = wire.AppendUints(buf, r.first, r.last)
 	}
@@ -115,7 +115,7 @@ func saveCounters(t *tables) []byte {
 func loadCounters(t *tables, d *wire.Decoder) {
 	t.idBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
 	t.timestampBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
-	t.skippedTerm = d.Uint()
+	t.recovery = d.Uint()
 	for d.More() && d.Err() == nil {
 		t.reported = append(t.reported, idRange{d.Uint(), d.Uint()})
 	}

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"time"
 
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -101,13 +100,19 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	m.enterVersion(Newest)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.raise(floors, now.UnixMilli())
-	m.skippedTerm, m.feeds.restoredAt, m.feeds.lostPoint = 0, m.lastTimestamp, 0
+	m.allowForLoss(floors, now.UnixMilli())
+	m.recovery = 0
+	// Their guards would hold in the old map, whatever has become of the regions.
+	m.orders = newOrderTable()
+}
+
+// allowForLoss is what a restore and a forced recovery both do, since the state may lack what clients were told.
+func (m *Machine) allowForLoss(floors Floors, now int64) {
+	m.raise(floors, now)
+	m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
 	for _, s := range m.stores.sorted {
 		s.boundsKnown = false
 	}
-	// Their guards would hold in the old map, whatever has become of the regions.
-	m.orders = newOrderTable()
 }
 
 func (c *counters) raise(floors Floors, now int64) {
@@ -117,26 +122,6 @@ func (c *counters) raise(floors Floors, now int64) {
 
 func (c *counters) pass(used Floors) {
 	c.lastID, c.lastTimestamp = max(c.lastID, used.ID), max(c.lastTimestamp, used.Timestamp)
-}
-
-// skipAhead moves the counters past whatever a forced recovery may have lost, once for each.
-func (m *Machine) skipAhead(s step, payload []byte) error {
-	d := wire.Decode(payload)
-	if term := d.Uint(); term > m.skippedTerm {
-		m.raise(m.safeFloors(Floors{}, s.now), s.now)
-		m.skippedTerm = term
-		if s.version >= Version3 {
-			m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
-		}
-	}
-	return nil
-}
-
-// SkippedTerm returns the highest term that a SkipAhead command has named.
-func (m *Machine) SkippedTerm() uint64 {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.skippedTerm
 }
 
 // add and scale saturate, since clocks and operators can give any number.

@@ -7,6 +7,7 @@ package writing
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,14 +44,10 @@ func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Repli
 	if len(payload) > framedserver.LargeBytes {
 		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
 	}
-	err := s.mayPropose(kind)
-	if err == nil && (kind == state.AllocateIDs || kind == state.AllocateTimestamps) {
-		err = s.SkipAheadIfForced()
+	if err := s.mayPropose(kind); err != nil {
+		return err
 	}
-	if err == nil {
-		err = s.submit(kind, payload, to, ticket)
-	}
-	return err
+	return s.submit(kind, payload, to, ticket)
 }
 
 // mayPropose says why this replica cannot take a command of this kind now, if it cannot.
@@ -76,16 +73,13 @@ func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.R
 	return s.submitReports(from, payload, to, ticket)
 }
 
-// SkipAheadIfForced queues a SkipAhead command if this replica leads after a forced recovery, which
-// may have lost allocations, and none has been applied since. Repeats do nothing. It is called before
-// each allocation, and must be called periodically too, since only the replicas that took part know of the recovery.
-func (s *Service) SkipAheadIfForced() error {
-	term := s.node.ForcedTerm()
-	if term == 0 || term <= s.state.SkippedTerm() || !state.SkipAhead.KnownAt(s.version()) {
-		return nil
-	}
-	return s.Propose(state.SkipAhead, wire.AppendUints(nil, term), newFuture(), framedserver.Ticket{})
+// Opening returns the entry with which the log goes on after a forced recovery.
+func (s *Service) Opening(lineage uint64) []byte {
+	return state.Opening(lineage, time.Now().UnixMilli())
 }
+
+// Opened names the last such entry that has been applied.
+func (s *Service) Opened() uint64 { return s.state.Recovery() }
 
 // future is a Replier for a caller that waits.
 type future struct {

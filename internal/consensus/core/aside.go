@@ -1,0 +1,38 @@
+package core
+
+import "path"
+
+const asidePrefix = "set-aside-"
+
+// aside is a replica's decision to leave its lineage, which the next start carries out.
+type aside struct {
+	// Folder is the subfolder that takes its history. That may be the only copy of what was lost.
+	Folder    string
+	Successor Lineage
+}
+
+// setAside makes the subfolder a data folder that Salvage can read, and leaves an empty replica
+// of the successor. If it is cut short, the next start does the rest.
+func (s *identityStore) setAside(names []string) error {
+	former, to := s.identity, s.Aside
+	former.Aside = nil
+	const copied = identityFile + "-copy"
+	if err := former.saveAs(s.folder, copied); err != nil {
+		return err
+	}
+	if err := s.folder.MoveOut(copied, path.Join(to.Folder, identityFile)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if !isSnapshot(name) && !isSegment(name) && name != sealFile {
+			continue
+		}
+		if err := s.folder.MoveOut(name, path.Join(to.Folder, name)); err != nil {
+			return err
+		}
+	}
+	if err := s.folder.Sync(); err != nil {
+		return err
+	}
+	return s.save(identity{Cluster: s.Cluster, ID: s.ID, Lineage: to.Successor})
+}

@@ -1,0 +1,39 @@
+package state
+
+import "quarry.example/quarry/internal/transport/wire"
+
+// Opening returns the first entry of the lineage that a forced recovery begins. Like a restore, it
+// raises the cluster version: the consensus node lets no earlier release into a lineage.
+func Opening(lineage uint64, nowMillis int64) []byte {
+	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage))
+	Stamp(entry, Version5, nowMillis)
+	return entry
+}
+
+// openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.
+func (m *Machine) openLineage(s step, payload []byte) error {
+	d := wire.Decode(payload)
+	m.recovery = d.Uint()
+	m.allowForLoss(m.safeFloors(Floors{}, s.now), s.now)
+	return nil
+}
+
+// skipAhead is what stood for openLineage before version 5.
+func (m *Machine) skipAhead(s step, payload []byte) error {
+	d := wire.Decode(payload)
+	if term := d.Uint(); term > m.recovery {
+		m.raise(m.safeFloors(Floors{}, s.now), s.now)
+		m.recovery = term
+		if s.version >= Version3 {
+			m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
+		}
+	}
+	return nil
+}
+
+// Recovery names the last forced recovery that the state has allowed for, or is 0. Names have no order.
+func (m *Machine) Recovery() uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.recovery
+}
