@@ -14,7 +14,11 @@ func Opening(lineage uint64, nowMillis int64) []byte {
 func (m *Machine) openLineage(s step, payload []byte) error {
 	d := wire.Decode(payload)
 	m.recovery = d.Uint()
-	m.allowForLoss(m.safeFloors(Floors{}, s.now), s.now)
+	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now), s.now)
+	// Feed servers and stores may know later layouts and orders by the next numbers. Neither rises as fast as the clock.
+	millis := uint64(max(s.now-EpochMillis, 0))
+	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)
+	m.orders.lastID = max(m.orders.lastID, 1000*millis)
 	return nil
 }
 
@@ -22,7 +26,7 @@ func (m *Machine) openLineage(s step, payload []byte) error {
 func (m *Machine) skipAhead(s step, payload []byte) error {
 	d := wire.Decode(payload)
 	if term := d.Uint(); term > m.recovery {
-		m.raise(m.safeFloors(Floors{}, s.now), s.now)
+		m.raise(m.safeFloors(Floors{}, ClockMargin, s.now), s.now)
 		m.recovery = term
 		if s.version >= Version3 {
 			m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
