@@ -26,8 +26,9 @@ type forcing struct {
 	enter    func(Offer)
 
 	until int
-	// nonce, began and answers are the present round's. offer is what the last one led to, or else refusal.
-	nonce   uint64
+	// nonce lasts for the command, so that on a slow network an answer counts in a later round.
+	nonce uint64
+	// began and answers are the present round's. offer is what the last one led to, or else refusal.
 	began   int
 	answers survey
 	offer   *Offer
@@ -35,16 +36,14 @@ type forcing struct {
 }
 
 func (f *forcing) begin() {
-	f.until, f.offer, f.refusal = f.clock.now+ForceRecoverTicks, nil, nil
+	f.until, f.nonce, f.offer, f.refusal = f.clock.now+ForceRecoverTicks, f.random.Uint64()|1, nil, nil
 	f.beginRound()
 	if !f.recovery.finishing {
 		f.recovery.beginAttempt()
 	}
 }
 
-func (f *forcing) beginRound() {
-	f.nonce, f.began, f.answers = f.random.Uint64()|1, f.clock.now, survey{}
-}
+func (f *forcing) beginRound() { f.began, f.answers = f.clock.now, survey{} }
 
 func (f *forcing) tick() {
 	if f.recovery.finishing {

@@ -1,0 +1,57 @@
+package test
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/server/internal/replica"
+)
+
+// loseWrites has only two replicas save what write does. Then one of them dies, and the other is emptied and forced.
+func (c *cluster) loseWrites(write func()) (absent *localcluster.Process) {
+	c.issue()
+	c.waitHealthy()
+	absent, emptied, survivor := c.Replicas[0], c.Replicas[1], c.Replicas[2]
+	survivor.Kill()
+	write()
+	absent.Kill()
+	emptied.Kill()
+	require.NoError(c.t, emptied.Wipe())
+	require.NoError(c.t, emptied.Start())
+	require.NoError(c.t, survivor.Start())
+	require.Eventually(c.t, func() bool {
+		code, _, _ := run(c.t, "member", "force-recover", emptied.Addr, "--accept-data-loss")
+		return code == 0
+	}, patience, 10*time.Millisecond)
+	return absent
+}
+
+func TestAReplicaThatMissedAForcedRecoverySetsItsLogAsideAndIsRefilled(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Unpinned: true})
+	var lostID uint64
+	absent := c.loseWrites(func() {
+		c.flood()
+		lostID, _ = c.issue()
+	})
+	laterID, _ := c.issue()
+	require.NoError(t, absent.Start())
+	c.waitHealthy()
+	succeeds(t, c.aimed("member", "transfer", "1")...)
+	id, _ := c.issue()
+	require.Greater(t, id, laterID)
+
+	aside, err := filepath.Glob(filepath.Join(absent.DataDir, "set-aside-*"))
+	require.NoError(t, err)
+	require.Len(t, aside, 1)
+	lost, err := replica.ReadSurvivor(aside[0], slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer lost.Close()
+	require.GreaterOrEqual(t, lost.Issued().ID, lostID)
+	require.Less(t, lost.Issued().ID, laterID)
+}
