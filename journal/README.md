@@ -21,6 +21,7 @@ says where its figures were taken. The product's own are in [performance.md](../
 | [consensus-parts.md](consensus-parts.md) | Breaking up the consensus core, and its new names |
 | [elections.md](elections.md) | An election timeout that follows the network |
 | [log-storage.md](log-storage.md) | Where the log lives: segments, Pebble or etcd's WAL |
+| [lineages.md](lineages.md) | What a forced recovery leaves behind, so that nothing more is lost |
 | [recovery.md](recovery.md) | Recovering from an old or empty disk, and the model that checks the rule |
 | [clean-restarts.md](clean-restarts.md) | Proving that a cleanly stopped disk is current, without every voter |
 | [cluster-version.md](cluster-version.md) | Turning new commands and rules on during a rolling upgrade |

@@ -71,7 +71,7 @@ one is believed, and catches them in 20 and 2 seeds of 200.
 - Of three: a witness that dies after the stop. Only one of the two pairs may be allowed, and nobody knows in advance which. Likewise, of three that all
   stopped, only the last two can go on alone.
 - Of five: two dead, and two more stopped at once. Both could be old copies.
-- A forced recovery may bypass a seal's witness. So remove the dead member afterwards, and do not start it beside an old copy.
+- A forced recovery may bypass a seal's witness. It begins a [lineage](lineages.md), in which no earlier seal counts.
 
 ## A new address
 

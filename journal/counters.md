@@ -28,9 +28,7 @@ given twice would repeat numbers. That costs a time floor within the next hour u
 A call must leave a quarter of its own size in the bucket. A loop of large calls then always leaves
 enough for small ones, and no caller need be identified, which a gateway would prevent.
 
-A forced recovery keeps the cluster, so the log must carry its jump. Every replica in the forced
-majority hears the question that accepts the risk, so the next leader knows. It proposes `SkipAhead`
-before any allocation, named by the fence's term so that repeats do nothing.
+A forced recovery keeps the cluster, so the log must carry its jump. That is the opening entry of a [lineage](lineages.md).
 
 ## Measured
 
@@ -67,4 +65,3 @@ In a profile of `BenchmarkContended`, looking for unallocated IDs among the repo
 - A clock that ran over 10 s fast, unless the backup shows it or a store says so: see [store-safety.md](store-safety.md).
 - A higher floor typed at an earlier restore, unless this state descends from that one.
 - What a cluster at version 1 handed out after its backup, since it has no rates.
-- After a forced recovery the log reuses the positions that it lost, and a watch that had seen them is not told.
