@@ -116,6 +116,7 @@ func (m *Machine) allowForLoss(floors Floors, now int64) {
 	for _, s := range m.stores.sorted {
 		s.boundsKnown = false
 	}
+	m.doubt()
 }
 
 func (c *counters) raise(floors Floors, now int64) {

@@ -14,11 +14,11 @@ func Opening(lineage uint64, nowMillis int64) []byte {
 func (m *Machine) openLineage(s step, payload []byte) error {
 	d := wire.Decode(payload)
 	m.recovery = d.Uint()
-	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now), s.now)
-	// Feed servers and stores may know later layouts and orders by the next numbers. Neither rises as fast as the clock.
+	// Feed servers and stores may know later layouts, orders and roll calls by the next numbers. None rises as fast as the clock.
 	millis := uint64(max(s.now-EpochMillis, 0))
 	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)
 	m.orders.lastID = max(m.orders.lastID, 1000*millis)
+	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now), s.now)
 	return nil
 }
 
