@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
 	"quarry.example/quarry/server/internal/replica"
 )
@@ -54,4 +57,40 @@ func TestAReplicaThatMissedAForcedRecoverySetsItsLogAsideAndIsRefilled(t *testin
 	defer lost.Close()
 	require.GreaterOrEqual(t, lost.Issued().ID, lostID)
 	require.Less(t, lost.Issued().ID, laterID)
+}
+
+func TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Unpinned: true})
+	register := func(highest region.Timestamp, id uint64) *client.Client {
+		process := c.newClient(c.Endpoints()...)
+		require.NoError(t, process.RegisterStore(t.Context(), client.Store{ID: id, Address: "store.invalid:7600", HighestTimestamp: highest}))
+		return process
+	}
+	register(0, 1)
+	var running, writing *client.Client
+	var last region.Timestamp
+	c.loseWrites(func() {
+		running, writing = register(0, 1), register(0, 2)
+		register(region.TimestampAt(time.Now().Add(10*time.Minute)), 3)
+		var err error
+		last, err = writing.Timestamp(t.Context())
+		require.NoError(t, err)
+	})
+	next, err := writing.Timestamp(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, next, last)
+
+	reported := wake.NewSignal()
+	ended := make(chan error, 1)
+	go func() {
+		ended <- running.RunStore(t.Context(), client.StoreConfig{ID: 1, OnDraining: func(bool) { reported.Raise() }})
+	}()
+	select {
+	case <-reported:
+	case err := <-ended:
+		require.Fail(t, "RunStore ended", "%v", err)
+	}
+	register(0, 1)
+	require.ErrorIs(t, <-ended, client.ErrFenced)
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -24,10 +26,16 @@ func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) {
 // more than 2^18 a millisecond, the largest calls wait, and may get ErrOverloaded.
 func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Timestamp, err error) {
 	n, err := c.timestamps.await(ctx, count)
-	if err == nil {
-		err = c.confirmStores(ctx)
+	for err != nil {
+		recovered, resume := errors.AsType[recoveredError](err)
+		if !resume {
+			return 0, err
+		}
+		if err = c.resumeStores(ctx, recovered.recovery); err == nil {
+			n, err = c.timestamps.await(ctx, count)
+		}
 	}
-	return region.Timestamp(n), err
+	return region.Timestamp(n), c.confirmStores(ctx)
 }
 
 // allocator asks for numbers on behalf of many callers in one message. A caller never joins a
@@ -38,6 +46,9 @@ type allocator struct {
 	most uint64
 	// registrar's session, once the client has registered a store, goes with each request for timestamps.
 	registrar
+	resumer
+	// highest is the last number that it has been given.
+	highest atomic.Uint64
 
 	mu       sync.Mutex
 	waiting  []*allocation
@@ -55,7 +66,7 @@ func newIDAllocator(l *lane) *allocator {
 }
 
 func newTimestampAllocator(l *lane) *allocator {
-	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps}
+	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps, resumer: resumer{turn: make(chan struct{}, 1), stores: map[uint64]Store{}}}
 }
 
 func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {
@@ -93,7 +104,7 @@ func (a *allocator) sendNext() {
 	}
 	request := wire.AppendUints(nil, total)
 	if session := a.session.Load(); session != 0 {
-		request = wire.AppendUints(request, session)
+		request = wire.AppendUints(request, session, a.recovery.Load())
 	}
 	a.lane.start(a.lane.life, a.op, request, func(body []byte, err error) {
 		d := wire.Decode(body)
@@ -103,6 +114,11 @@ func (a *allocator) sendNext() {
 		}
 		if err == nil {
 			err = refusal.Unavailable.If(d.Err())
+		}
+		if err == nil && next == 0 {
+			err = recoveredError{d.Uint()}
+		} else if err == nil {
+			a.highest.Store(max(a.highest.Load(), next+total-1))
 		}
 		for _, w := range batch {
 			if err == nil {

@@ -72,6 +72,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
 			request.Session = c.timestamps.session.Load()
+			recovery := c.timestamps.recovery.Load()
 			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
 			switch {
 			case err == nil:
@@ -79,7 +80,9 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 				r.take(ctx, response)
 				r.attend(ctx, response.GetRollCall())
 			case ctx.Err() == nil && !refusal.Retryable(err):
-				return err
+				if err := c.unlessRecovered(ctx, err, recovery); err != nil {
+					return err
+				}
 			}
 		}
 		select {

@@ -76,16 +76,16 @@ type registrar struct {
 // then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
 // and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
 // ErrUnavailable if the store stays live. With a record that Stores returned, this client's timestamps wait likewise.
+// After a forced recovery the client repeats the registration by itself.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	r := &c.timestamps.registrar
 	r.token.CompareAndSwap(0, newToken())
-	response, err := c.register(ctx, &quarryv1.RegisterStoreRequest{
-		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry, Position: store.Position},
-		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
-	})
+	recovery := c.timestamps.recovery.Load()
+	response, err := c.register(ctx, registration(store))
 	if err != nil {
 		return err
 	}
+	c.timestamps.remember(store, recovery)
 	r.session.Store(r.token.Load())
 	if response.GetSessionKept() {
 		r.unconfirmed.Delete(store.ID)
@@ -93,6 +93,13 @@ func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 		r.unconfirmed.Store(store.ID, store.Address)
 	}
 	return nil
+}
+
+func registration(store Store) *quarryv1.RegisterStoreRequest {
+	return &quarryv1.RegisterStoreRequest{
+		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry, Position: store.Position},
+		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
+	}
 }
 
 // SetStoreLabels replaces a store's labels until it next registers. Whoever runs the store is unaffected.

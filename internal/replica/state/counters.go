@@ -62,6 +62,12 @@ func (m *Machine) takeIDs(s step, count uint64) (first uint64, err error) {
 }
 
 func (m *Machine) allocateTimestamps(s step, payload []byte) error {
+	if resume, err := m.mustResume(s, payload); err != nil {
+		return err
+	} else if resume {
+		m.replies = wire.AppendUints(m.replies, 0, m.recovery)
+		return nil
+	}
 	answerEnd, err := m.stores.renewSession(s, payload)
 	if err != nil {
 		return err

@@ -104,9 +104,7 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.allowForLoss(floors, now.UnixMilli())
-	m.recovery = 0
-	// Their guards would hold in the old map, whatever has become of the regions.
-	m.orders = newOrderTable()
+	m.recovery, m.incumbents = 0, nil
 }
 
 // allowForLoss is what a restore and a forced recovery both do, since the state may lack what clients were told.

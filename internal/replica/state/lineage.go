@@ -13,7 +13,7 @@ func Opening(lineage uint64, nowMillis int64) []byte {
 // openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.
 func (m *Machine) openLineage(s step, payload []byte) error {
 	d := wire.Decode(payload)
-	m.recovery = d.Uint()
+	m.recovery, m.incumbents = d.Uint(), m.stores.incumbents()
 	// Feed servers and stores may know later layouts, orders and roll calls by the next numbers. None rises as fast as the clock.
 	millis := uint64(max(s.now-EpochMillis, 0))
 	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)

@@ -53,11 +53,12 @@ type Machine struct {
 type tables struct {
 	version Version
 	counters
-	stores storeTable
-	feeds  feedTable
-	orders orderTable
-	writes pastWrites
-	roll   rollTable
+	stores     storeTable
+	feeds      feedTable
+	orders     orderTable
+	writes     pastWrites
+	incumbents incumbents
+	roll       rollTable
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }

@@ -86,6 +86,9 @@ func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) 
 		return response, m.stores.confirm(s, request.GetStore(), request.GetSession())
 	}
 	used := Floors{request.GetHighestRegionId(), region.Timestamp(request.GetHighestTimestamp())}
+	if s.version >= Version5 && request.GetResume() {
+		return response, m.resumeStore(s, request, used)
+	}
 	if s.version >= Version4 {
 		return response, m.claimStore(s, request, used)
 	}

@@ -95,6 +95,9 @@ type RegisterStoreRequest struct {
 	// Repeats a registration whose session was not kept. It changes no address or label, and is
 	// ABORTED if another process has registered the store since.
 	Confirm bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
+	// Repeats a registration, with fresh bounds, after a forced recovery that may have lost it. If it was
+	// kept, only the bounds count. It is ABORTED if another process has taken the store over since the recovery.
+	Resume bool `protobuf:"varint,60,opt,name=resume,proto3" json:"resume,omitempty"`
 	// The session has registered a store before, so it may have been fenced, however long ago.
 	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -162,6 +165,13 @@ func (x *RegisterStoreRequest) GetHighestRegionId() uint64 {
 func (x *RegisterStoreRequest) GetConfirm() bool {
 	if x != nil {
 		return x.Confirm
+	}
+	return false
+}
+
+func (x *RegisterStoreRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
 	}
 	return false
 }
@@ -1850,13 +1860,14 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xf8\x01\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x90\x02\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
 	"\x11highest_timestamp\x18\x03 \x01(\x04R\x10highestTimestamp\x12*\n" +
 	"\x11highest_region_id\x18\x04 \x01(\x04R\x0fhighestRegionId\x12\x18\n" +
-	"\aconfirm\x18\x05 \x01(\bR\aconfirm\x12+\n" +
+	"\aconfirm\x18\x05 \x01(\bR\aconfirm\x12\x16\n" +
+	"\x06resume\x18< \x01(\bR\x06resume\x12+\n" +
 	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\":\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\"\x89\x01\n" +

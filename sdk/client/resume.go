@@ -1,0 +1,78 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+)
+
+// resumer lets a client's stores outlast a forced recovery, which may lose their registrations and
+// the numbers that they were given. The cluster then gives the session no timestamp until it has repeated them.
+type resumer struct {
+	// turn is held to use stores, and to change recovery.
+	turn   chan struct{}
+	stores map[uint64]Store
+	// recovery is the last forced recovery that every store has been resumed in, or 0.
+	recovery atomic.Uint64
+}
+
+// recoveredError answers a request for timestamps with the recovery to resume in.
+type recoveredError struct{ recovery uint64 }
+
+func (recoveredError) Error() string { return "the cluster has been through a forced recovery" }
+
+// remember follows a registration, which began when recovery was the last.
+func (r *resumer) remember(store Store, recovery uint64) {
+	r.turn <- struct{}{}
+	defer func() { <-r.turn }()
+	store.Labels = maps.Clone(store.Labels)
+	r.stores[store.ID] = store
+	if r.recovery.Load() != recovery {
+		r.recovery.Store(0)
+	}
+}
+
+func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
+	r := &c.timestamps.resumer
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return c.timestamps.lane.gaveUp(ctx)
+	}
+	if r.recovery.Load() == recovery {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.stores)) {
+		store := r.stores[id]
+		store.HighestTimestamp = max(store.HighestTimestamp, region.Timestamp(c.timestamps.highest.Load()))
+		store.HighestRegionID = max(store.HighestRegionID, c.ids.highest.Load())
+		request := registration(store)
+		request.Resume = true
+		if _, err := c.register(ctx, request); err != nil {
+			return err
+		}
+	}
+	r.recovery.Store(recovery)
+	return nil
+}
+
+// unlessRecovered returns the refusal of a store's call, which began when recovery was the last, or
+// nil if there has been another since: the call may then succeed if it is repeated.
+func (c *Client) unlessRecovered(ctx context.Context, refused error, recovery uint64) error {
+	if refusal.From(refused).Reason == refusal.Fenced || c.timestamps.session.Load() == 0 {
+		return refused
+	}
+	switch _, err := c.Timestamp(ctx); {
+	case err == nil && c.timestamps.recovery.Load() == recovery:
+		return refused
+	case ctx.Err() != nil || refusal.Retryable(err):
+		return nil
+	default:
+		return err
+	}
+}
