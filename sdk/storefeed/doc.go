@@ -18,7 +18,8 @@
 //     adopted after it, so no tick may come between confirming a range and [Store.Adopt].
 //  4. To move a range, call [Store.Release], send the [Handover] with the range's data and
 //     history, and call Adopt on the new owner once its Storage has them. The old owner keeps the
-//     history until Release has returned. Writes that were open are finished on the new owner.
+//     history until Release has returned. Writes that were open are stamped again, and finished, on the
+//     new owner.
 //  5. After a restart or a takeover, Adopt each range with a Handover of the node's own making.
 //     It must list every write that may still commit with a timestamp taken before.
 //  6. Keep every change after the cluster's retention point, and each key's value as of that point.

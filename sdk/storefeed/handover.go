@@ -72,6 +72,9 @@ func (s *Store) Release(keys region.Range) Handover {
 	promised, open := s.release(keys)
 	handover := Handover{Range: keys.Clone(), Promised: promised}
 	for write := range open.In(region.Range{}) {
+		s.mu.Lock()
+		s.unstamp(write.Txn, write.Key, write.After)
+		s.mu.Unlock()
 		handover.Open = append(handover.Open, OpenWrite{Txn: write.Txn, Key: []byte(write.Key), After: write.After})
 	}
 	slices.SortFunc(handover.Open, func(a, b OpenWrite) int {

@@ -30,9 +30,10 @@ type scan struct {
 	store   *Store
 	request *storewire.Scan
 	// planned is the parts to read, and released marks those that have lost a key since. The store's
-	// lock guards released.
+	// lock guards released, and aborted, which has the stamped writes that have been aborted since.
 	planned  []storewire.Part
 	released []bool
+	aborted  []changeName
 
 	// mu guards the rest. It is not held while Storage works.
 	mu     sync.Mutex
@@ -69,10 +70,11 @@ func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer,
 			break
 		}
 		c.reading = i + 1
-		if c.read(ctx, part); c.ended {
+		whole := c.read(ctx, part)
+		if c.ended {
 			return nil, nil
 		}
-		if c.answer.Full {
+		if !whole {
 			break
 		}
 	}
@@ -174,16 +176,16 @@ func (s *Store) narrowToHold(part *storewire.Part, through region.Timestamp) {
 	}
 }
 
-// read adds a part to the answer, or as much of it as fits.
-func (c *scan) read(ctx context.Context, part storewire.Part) {
+// read adds a part to the answer, or else ends the answer with as much of it as it can give.
+func (c *scan) read(ctx context.Context, part storewire.Part) (whole bool) {
 	asked := c.request.Ranges[part.Asked]
 	if asked.Purpose == storewire.List || part.Outcome != storewire.Complete {
 		c.answer.Parts = append(c.answer.Parts, part)
-		return
+		return true
 	}
 	// key is the last one yielded, and keyFrom where its changes begin.
 	var key []byte
-	from, keyFrom := len(c.changes), len(c.changes)
+	from, keyFrom, count := len(c.changes), len(c.changes), c.count
 	err := c.call(asked, part.Keys, func(change region.Change) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -200,12 +202,18 @@ func (c *scan) read(ctx context.Context, part storewire.Part) {
 		c.changes, c.count = feedwire.AppendChange(c.changes, &change), c.count+1
 		return ctx.Err()
 	})
-	switch {
+	switch end := expiryBorder(part.Keys, err); {
 	case c.ended:
-		return
+		return false
 	case c.answer.Full:
 		c.cut(part, key, c.changes[from:keyFrom], c.changes[keyFrom:])
-		return
+		return false
+	case end != nil:
+		c.changes, c.count = c.changes[:from], count
+		if c.read(ctx, before(part, end)) {
+			c.stopAt(part.Asked, end)
+		}
+		return false
 	case errors.Is(err, ErrExpired):
 		part.Outcome, c.answer.Failure = storewire.Expired, fmt.Sprintf("%.500v", err)
 	case err != nil:
@@ -214,6 +222,26 @@ func (c *scan) read(ctx context.Context, part storewire.Part) {
 		part.Changes = c.changes[from:]
 	}
 	c.answer.Parts = append(c.answer.Parts, part)
+	return true
+}
+
+// expiryBorder returns the first key inside keys at which those that err calls expired start or end, or nil.
+func expiryBorder(keys region.Range, err error) []byte {
+	if expired, some := errors.AsType[ExpiredError](err); some {
+		for _, border := range [][]byte{expired.Keys.Start, expired.Keys.End} {
+			if bytes.Compare(keys.Start, border) < 0 && keys.EndsAfter(border) {
+				return border
+			}
+		}
+	}
+	return nil
+}
+
+// before returns what a part has before key.
+func before(part storewire.Part, key []byte) storewire.Part {
+	part.Keys.End = key
+	part.Holds = slices.DeleteFunc(part.Holds, func(hold holdtree.Hold) bool { return hold.Key >= string(key) })
+	return part
 }
 
 func (c *scan) call(asked storewire.Asked, keys region.Range, yield func(region.Change) error) error {
@@ -225,17 +253,38 @@ func (c *scan) call(asked storewire.Asked, keys region.Range, yield func(region.
 	case storewire.History:
 		return c.store.storage.History(keys, asked.After, c.request.Through, yield)
 	default:
-		return c.store.storage.History(keys, asked.After, math.MaxUint64, yield)
+		return c.store.storage.History(keys, asked.After, math.MaxUint64, c.onlyCommitted(yield))
+	}
+}
+
+// onlyCommitted leaves out the change of an open write, which Storage may show before it is durable, and
+// its key's later ones. Those that commit come in the stream, after the scan's position.
+func (c *scan) onlyCommitted(yield func(region.Change) error) func(region.Change) error {
+	var open *changeName
+	return func(change region.Change) error {
+		if open != nil && open.key == string(change.Key) {
+			return nil
+		}
+		c.store.mu.Lock()
+		_, saving := c.store.saving[changeName{string(change.Key), change.Timestamp}]
+		aborted := slices.Contains(c.aborted, changeName{string(change.Key), change.Timestamp})
+		c.store.mu.Unlock()
+		if saving {
+			open = &changeName{string(change.Key), change.Timestamp}
+		}
+		if saving || aborted {
+			return nil
+		}
+		return yield(change)
 	}
 }
 
 // cut ends the answer at key, given the part's changes before that key and those read of it.
-func (c *scan) cut(part storewire.Part, key, before, partial []byte) {
+func (c *scan) cut(part storewire.Part, key, earlier, partial []byte) {
 	c.stopAt(part.Asked, key)
 	if bytes.Compare(part.Keys.Start, key) < 0 {
-		part.Keys.End, part.Changes = key, before
-		part.Holds = slices.DeleteFunc(part.Holds, func(hold holdtree.Hold) bool { return hold.Key >= string(key) })
-		c.answer.Parts = append(c.answer.Parts, part)
+		part.Changes = earlier
+		c.answer.Parts = append(c.answer.Parts, before(part, key))
 	}
 	if len(partial) > 0 {
 		c.answer.Parts = append(c.answer.Parts, storewire.Part{Asked: part.Asked, Keys: keymap.Point(key), Outcome: storewire.Partial, Changes: partial})

@@ -1,6 +1,8 @@
 package storefeed
 
 import (
+	"fmt"
+
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 )
@@ -8,6 +10,16 @@ import (
 // ErrExpired is what a Storage returns, or wraps, when it has discarded a change that it is asked
 // for.
 const ErrExpired = refusal.Expired
+
+// ExpiredError is ErrExpired for only some of the keys that were asked for, so that the readers of the
+// others lose nothing. Keys is the first stretch of them.
+type ExpiredError struct{ Keys region.Range }
+
+func (e ExpiredError) Error() string {
+	return fmt.Sprintf("the history of the keys from %.64q to %.64q is gone", e.Keys.Start, e.Keys.End)
+}
+
+func (ExpiredError) Unwrap() error { return ErrExpired }
 
 // Storage is a node's committed data. It is called from several goroutines at once, with no lock
 // of the Store held, and while writes go on.
@@ -18,7 +30,8 @@ const ErrExpired = refusal.Expired
 type Storage interface {
 	// History yields the changes to keys that are later than after and no later than through, in
 	// key order and each key's oldest first. It yields all those committed before the call, and
-	// never a change without the ones before it on the same key.
+	// never a change without the ones before it on the same key. It may yield the change of a write
+	// that is stamped and not yet durable, which the Store leaves out.
 	//
 	// A feed server that starts causes a call for each range that the store owns, and most of
 	// them have nothing to yield. That case should be quick.

@@ -47,6 +47,8 @@ type Store struct {
 	// tick passes it, so most writes cost feed servers nothing, and is held from then on.
 	young map[writeName]region.Timestamp
 	held  holdtree.Tree
+	// saving has the transaction of each open write that has been stamped. Storage may show its change already.
+	saving map[changeName]uint64
 	// tick is the latest timestamp promised here, and floor the highest promised here or by an
 	// earlier owner of any range.
 	tick, floor region.Timestamp
@@ -63,11 +65,16 @@ type writeName struct {
 	key string
 }
 
+type changeName struct {
+	key    string
+	commit region.Timestamp
+}
+
 // New returns the feed state of store id, which owns nothing yet. Add it to a Server.
 func New(id uint64, storage Storage) *Store {
 	return &Store{
 		id: id, storage: storage, attachTurns: semaphore.NewWeighted(maxScans), readTurns: semaphore.NewWeighted(maxScans),
-		owned: keymap.New(false, nil), young: map[writeName]region.Timestamp{},
+		owned: keymap.New(false, nil), young: map[writeName]region.Timestamp{}, saving: map[changeName]uint64{},
 		stream: stream{head: storewire.Cursor{Run: rand.Uint64() | 1}, chunks: make([]chunk, 1)},
 	}
 }
@@ -99,14 +106,17 @@ func (s *Store) Begin(txn uint64, key []byte) error {
 func (s *Store) Stamp(txn uint64, key []byte, commit region.Timestamp) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held, err := s.mayCommit(txn, key, commit)
+	after, held, err := s.mayCommit(txn, key, commit)
 	if err != nil {
 		return err
 	}
+	name := string(key)
+	s.unstamp(txn, name, after)
+	s.saving[changeName{name, commit}] = txn
 	if s.stamped = max(s.stamped, commit-1); held {
-		s.hold(holdtree.Hold{Key: string(key), Txn: txn, After: commit - 1})
+		s.hold(holdtree.Hold{Key: name, Txn: txn, After: commit - 1})
 	} else {
-		s.young[writeName{txn, string(key)}] = commit - 1
+		s.young[writeName{txn, name}] = commit - 1
 	}
 	return nil
 }
@@ -118,11 +128,12 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	held, err := s.mayCommit(txn, change.Key, change.Timestamp)
+	after, held, err := s.mayCommit(txn, change.Key, change.Timestamp)
 	if err != nil {
 		return err
 	}
 	s.stream.publish(&storewire.Event{Kind: storewire.Commit, Change: change})
+	s.unstamp(txn, string(change.Key), after)
 	s.forget(txn, change.Key, held)
 	return nil
 }
@@ -131,9 +142,16 @@ func (s *Store) Commit(txn uint64, change region.Change) error {
 func (s *Store) Abort(txn uint64, key []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, held, open := s.find(txn, key); open {
-		s.forget(txn, key, held)
+	after, held, open := s.find(txn, key)
+	if !open {
+		return
 	}
+	if s.unstamp(txn, string(key), after) {
+		for _, c := range s.scans {
+			c.aborted = append(c.aborted, changeName{string(key), after + 1})
+		}
+	}
+	s.forget(txn, key, held)
 }
 
 // Tick promises that no key of the store will be committed at or before now, except by the writes
@@ -195,16 +213,26 @@ func (s *Store) find(txn uint64, key []byte) (after region.Timestamp, held, open
 	return after, open, open
 }
 
-// mayCommit checks that a write is open and may commit at the timestamp, and says whether it is held.
-func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (held bool, err error) {
+// mayCommit checks that a write is open and may commit at the timestamp, and returns what find does.
+func (s *Store) mayCommit(txn uint64, key []byte, commit region.Timestamp) (after region.Timestamp, held bool, err error) {
 	switch after, held, open := s.find(txn, key); {
 	case !open:
-		return false, ErrNotOpen
+		return 0, false, ErrNotOpen
 	case commit <= after:
-		return false, ErrPromised
+		return 0, false, ErrPromised
 	default:
-		return held, nil
+		return after, held, nil
 	}
+}
+
+// unstamp takes a write out of saving, and says whether it was there.
+func (s *Store) unstamp(txn uint64, key string, after region.Timestamp) bool {
+	name := changeName{key, after + 1}
+	owner, stamped := s.saving[name]
+	if stamped = stamped && owner == txn; stamped {
+		delete(s.saving, name)
+	}
+	return stamped
 }
 
 // takeYoung removes some young writes. They come in a fixed order, so that the same calls give the

@@ -1,0 +1,116 @@
+package storefeed
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+// shown is a Storage that shows its changes whether or not they are committed.
+type shown struct {
+	Storage
+	changes []region.Change
+	// lost, if set, has no history. before, if set, is called before each change is yielded.
+	lost   *region.Range
+	before func(region.Change)
+}
+
+func (s *shown) History(keys region.Range, _, _ region.Timestamp, yield func(region.Change) error) error {
+	for _, change := range s.changes {
+		if s.before != nil {
+			s.before(change)
+		}
+		if !keys.Contains(change.Key) {
+			continue
+		}
+		if err := yield(change); err != nil {
+			return err
+		}
+	}
+	if s.lost != nil && s.lost.Overlaps(keys) {
+		return ExpiredError{Keys: *s.lost}
+	}
+	return nil
+}
+
+func changeOf(key string, commit region.Timestamp) region.Change {
+	return region.Change{Key: []byte(key), Timestamp: commit}
+}
+
+func encoded(changes ...region.Change) (all []byte) {
+	for i := range changes {
+		all = feedwire.AppendChange(all, &changes[i])
+	}
+	return all
+}
+
+func attach(t *testing.T, store *Store, keys region.Range) *storewire.Answer {
+	request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: keys, Purpose: storewire.Attach}}, MaxBytes: 1 << 20}
+	answer, err := (&scan{store: store, request: request}).run(t.Context(), func() bool { return false })
+	require.NoError(t, err)
+	return answer
+}
+
+func TestAScanHasNothingOfAnOpenWrite(t *testing.T) {
+	old, open, later, other := changeOf("a", 5), changeOf("a", 7), changeOf("a", 9), changeOf("b", 7)
+	for name, c := range map[string]struct {
+		// then follows the stamping of open, and meanwhile comes before the change at a timestamp is yielded.
+		then      func(*Store)
+		meanwhile map[region.Timestamp]func(*Store)
+		want      []region.Change
+	}{
+		"it is open": {want: []region.Change{old, other}},
+		"another write to its key aborts": {want: []region.Change{old, other}, then: func(s *Store) {
+			require.NoError(t, s.Begin(2, open.Key))
+			s.Abort(2, open.Key)
+		}},
+		"it commits, and so does the next, once it has been read": {want: []region.Change{old, other}, meanwhile: map[region.Timestamp]func(*Store){
+			9: func(s *Store) { require.NoError(t, s.Commit(1, open)) },
+		}},
+		"it aborts during the scan": {want: []region.Change{old, later, other}, meanwhile: map[region.Timestamp]func(*Store){
+			5: func(s *Store) { s.Abort(1, open.Key) },
+		}},
+		"it has committed, and the next has begun": {want: []region.Change{old, open, later, other}, then: func(s *Store) {
+			require.NoError(t, s.Commit(1, open))
+			require.NoError(t, s.Begin(2, open.Key))
+		}},
+		"it was finished elsewhere": {want: []region.Change{old, open, later, other}, then: func(s *Store) {
+			s.Release(region.Range{})
+			require.NoError(t, s.Adopt(Handover{}))
+		}},
+	} {
+		storage := &shown{changes: []region.Change{old, open, later, other}}
+		store := New(1, storage)
+		storage.before = func(change region.Change) {
+			if do := c.meanwhile[change.Timestamp]; do != nil {
+				do(store)
+			}
+		}
+		require.NoError(t, store.Adopt(Handover{}))
+		require.NoError(t, store.Begin(1, open.Key))
+		require.NoError(t, store.Stamp(1, open.Key, open.Timestamp))
+		if c.then != nil {
+			c.then(store)
+		}
+		require.Equal(t, encoded(c.want...), attach(t, store, region.Range{}).Parts[0].Changes, name)
+	}
+}
+
+func TestOnlyTheKeysThatLostTheirHistoryExpire(t *testing.T) {
+	left, right := changeOf("b", 5), changeOf("x", 6)
+	store := New(1, &shown{changes: []region.Change{left, changeOf("n", 4), right}, lost: new(keysOf("m", "p"))})
+	require.NoError(t, store.Adopt(Handover{}))
+	var parts []storewire.Part
+	for answer := (&storewire.Answer{Next: []byte("a")}); answer.Covered == 0; parts = append(parts, answer.Parts...) {
+		answer = attach(t, store, keysOf(string(answer.Next), "z"))
+	}
+	require.Equal(t, []storewire.Part{
+		{Keys: keysOf("a", "m"), Changes: encoded(left)},
+		{Keys: keysOf("m", "p"), Outcome: storewire.Expired},
+		{Keys: keysOf("p", "z"), Changes: encoded(right)},
+	}, parts)
+}
