@@ -16,21 +16,14 @@ import (
 // The first byte of a Pebble key says what it holds.
 const (
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
-	regionPrefix  = 'r' // a region's ID
-	receiptPrefix = 'h' // a region's ID and term: that handover has been taken
+	recordPrefix  = 'k' // a region's first key
+	receiptPrefix = 'h' // a region's ID, term and epoch: that handover has been taken
 	storeKey      = "s"
 	boundsKey     = "b"
 	discardedKey  = "d"
+	// Records were once kept by ID, which a region that arrives can share with one that is leaving.
+	byIDPrefix = 'r'
 )
-
-// record is a region on this store's disk.
-type record struct {
-	region.Region
-	// Since is the timestamp before which its history was gone when it arrived.
-	Since region.Timestamp
-	// Leaving says that it has been released, and its Leader has yet to confirm that it has it.
-	Leaving bool
-}
 
 // engine is a storenode.Engine on Pebble.
 type engine struct {
@@ -44,7 +37,7 @@ type engine struct {
 
 	// mu guards the rest, which mirrors the disk.
 	mu        sync.Mutex
-	records   map[uint64]record
+	records   map[string]record
 	discarded region.Timestamp
 }
 
@@ -53,14 +46,17 @@ func openEngine(dir string) (*engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &engine{db: db, records: map[uint64]record{}}
-	err = e.each([]byte{regionPrefix}, []byte{regionPrefix + 1}, func(_, value []byte) error {
-		var r record
-		err := json.Unmarshal(value, &r)
-		e.records[r.ID] = r
-		return err
+	e := &engine{db: db, records: map[string]record{}}
+	var byID []record
+	err = errors.Join(e.get([]byte(discardedKey), &e.discarded),
+		e.eachRecord(recordPrefix, func(r record) { e.records[string(r.Range.Start)] = r }),
+		e.eachRecord(byIDPrefix, func(r record) { byID = append(byID, r) }))
+	if err != nil || len(byID) == 0 {
+		return e, err
+	}
+	return e, e.replace(nil, byID, func(b *batch) {
+		b.err = errors.Join(b.err, b.DeleteRange([]byte{byIDPrefix}, []byte{byIDPrefix + 1}, nil))
 	})
-	return e, errors.Join(err, e.get([]byte(discardedKey), &e.discarded))
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -136,28 +132,6 @@ func (e *engine) write(fill func(*batch)) (err error) {
 	return err
 }
 
-// replace swaps records, together with whatever else fill writes.
-func (e *engine) replace(old []uint64, next []record, fill func(*batch)) error {
-	err := e.write(func(b *batch) {
-		for _, id := range old {
-			b.err = errors.Join(b.err, b.Delete(numberKey(regionPrefix, id), nil))
-		}
-		for _, r := range next {
-			b.put(numberKey(regionPrefix, r.ID), r)
-		}
-		fill(b)
-	})
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, id := range old {
-		delete(e.records, id)
-	}
-	for _, r := range next {
-		e.records[r.ID] = r
-	}
-	return err
-}
-
 func numberKey(prefix byte, numbers ...uint64) []byte {
 	key := []byte{prefix}
 	for _, n := range numbers {
@@ -189,17 +163,4 @@ func (e *engine) versions(keys region.Range, visit func(region.Change) error) er
 			Value: bytes.Clone(value[1:]), Deleted: value[0] == 0,
 		})
 	})
-}
-
-// overlapping returns the records that touch some keys, and the timestamp after which their history is whole.
-func (e *engine) overlapping(keys region.Range) (found []record, since region.Timestamp) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	since = e.discarded
-	for _, r := range e.records {
-		if r.Range.Overlaps(keys) {
-			found, since = append(found, r), max(since, r.Since)
-		}
-	}
-	return found, since
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -13,16 +14,20 @@ import (
 
 // read checks for expiry afterwards too, since history may be discarded meanwhile.
 func (e *engine) read(keys region.Range, from region.Timestamp, read func() error) error {
-	expired := func() bool {
-		_, since := e.overlapping(keys)
-		return from < since
+	if expired := e.expiry(keys, from); expired != nil {
+		return expired
 	}
-	if !expired() {
-		if err := read(); !expired() {
-			return err
+	err := read()
+	return cmp.Or(e.expiry(keys, from), err)
+}
+
+func (e *engine) expiry(keys region.Range, from region.Timestamp) error {
+	for _, h := range e.horizons(keys) {
+		if from < h.Since {
+			return storefeed.ExpiredError{Keys: h.Keys}
 		}
 	}
-	return storefeed.ErrExpired
+	return nil
 }
 
 func (e *engine) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
@@ -109,27 +114,16 @@ func (e *engine) Measure(keys region.Range) (total, count uint64, middle []byte,
 }
 
 func (e *engine) Load() (led []region.Region, bounds storenode.Bounds, err error) {
-	records, _ := e.overlapping(region.Range{})
-	for _, r := range records {
-		if !r.Leaving {
-			led = append(led, r.Region)
-		}
-	}
 	err = e.get([]byte(boundsKey), &bounds)
-	return led, bounds, err
+	return e.regions(false), bounds, err
 }
 
 func (e *engine) SaveRegions(old, next []region.Region) error {
-	var ids []uint64
 	var records []record
-	for _, r := range old {
-		ids = append(ids, r.ID)
-	}
 	for _, r := range next {
-		_, since := e.overlapping(r.Range)
-		records = append(records, record{Region: r, Since: since})
+		records = append(records, e.recordOf(r))
 	}
-	return e.replace(ids, records, func(*batch) {})
+	return e.replace(old, records, func(*batch) {})
 }
 
 func (e *engine) SaveBounds(bounds storenode.Bounds) error {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net/http"
 	"slices"
 	"time"
@@ -17,13 +16,12 @@ import (
 	"quarry.example/quarry/storenode"
 )
 
-// A region changes stores in three steps, and either node may be killed at any of them.
+// A region changes stores in four steps, and either node may be killed at any of them. Package storenode says when.
 //
 //  1. The leader saves that the region is leaving, and stops serving it.
-//  2. It sends the region with its history, until the other has saved them with a receipt. That one then leads it.
-//  3. It deletes its own copy.
-
-const retryPause = 100 * time.Millisecond
+//  2. It sends the region with its history, until it has a receipt.
+//  3. The other saves them and reports the region. Once the map has saved that, it serves it and gives the receipt.
+//  4. The first deletes its copy once the map shows the move. If the other is removed before, it takes the region back.
 
 // parcel is a region on its way.
 type parcel struct {
@@ -40,119 +38,78 @@ func (n *node) move(ctx context.Context, served *storenode.Node, order client.Or
 		if err != nil {
 			return err
 		}
-		return n.take(ctx, served, parcel{Record: record{Region: storenode.Recreated(order), Since: now}})
+		p := &parcel{Record: record{Region: storenode.Recreated(order), Since: now}}
+		return served.Take(ctx, p.Record.Region, func() error { return n.save(p) })
 	}
 	if step.Kind == client.AddPeer && len(order.Region.Peers) > 1 {
 		return errors.New("this node keeps one copy of a region, and names a second peer only while it moves")
 	}
-	if err := n.call(ctx, step.Store, http.MethodGet, nil); err != nil {
+	if err := n.call(ctx, step.Store, http.MethodGet, &parcel{Record: record{Region: order.Region}}); err != nil {
 		return err
 	}
 	if step.Kind == client.AddPeer {
 		return served.Reshape(ctx, order)
 	}
-	var leaving record
-	err := served.Release(ctx, order, func(next region.Region) error {
-		_, since := n.engine.overlapping(next.Range)
-		leaving = record{Region: next, Since: since, Leaving: true}
+	return served.Release(ctx, order, func(next region.Region) error {
+		leaving := n.engine.recordOf(next)
+		leaving.Leaving = true
 		return n.engine.replace(nil, []record{leaving}, func(*batch) {})
 	})
-	if err == nil {
-		n.send(served, leaving)
-	}
-	return err
 }
 
-// send ends only when the region has arrived, or the node stops.
-func (n *node) send(served *storenode.Node, leaving record) {
-	for complained := false; ; complained = true {
-		err := n.trySend(served, leaving)
-		if err == nil {
-			return
-		}
-		if !complained {
-			log.Printf("region %d has yet to reach store %d: %v", leaving.ID, leaving.Leader, err)
-		}
-		select {
-		case <-time.After(retryPause):
-		case <-served.Done():
-			return
-		}
-	}
-}
+func (n *node) Leaving() ([]region.Region, error) { return n.engine.regions(true), nil }
 
-func (n *node) trySend(served *storenode.Node, leaving record) error {
-	p := parcel{Record: leaving}
-	err := n.engine.versions(leaving.Range, func(c region.Change) error {
+func (n *node) Send(ctx context.Context, r region.Region) error {
+	if err := n.call(ctx, r.Leader, http.MethodGet, nil); err != nil {
+		return err
+	}
+	var p parcel
+	err := n.engine.versions(r.Range, func(c region.Change) error {
 		p.History = append(p.History, c)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	_, p.Record.Since = n.engine.overlapping(leaving.Range)
-	p.Record.Leaving = false
-	if err = n.call(n.life, leaving.Leader, http.MethodPost, &p); errors.Is(err, errRemoved) {
-		return n.takeBack(served, leaving)
-	}
-	if err != nil {
-		return err
-	}
-	return n.forget(leaving)
+	// This comes last, since history may be discarded while it is read.
+	p.Record = n.engine.recordOf(r)
+	return n.call(ctx, r.Leader, http.MethodPost, &p)
 }
 
-func (n *node) forget(left record) error {
-	return n.fatal(n.engine.replace([]uint64{left.ID}, nil, func(b *batch) { b.clear(left.Range) }))
+func (n *node) Forget(r region.Region) error {
+	return n.engine.replace([]region.Region{r}, nil, func(b *batch) { b.clear(r.Range) })
 }
 
-// takeBack is for a region whose next leader has been removed. If the map never heard of it there, this copy leads again.
-func (n *node) takeBack(served *storenode.Node, leaving record) error {
-	held, err := n.cluster.Locate(n.life, leaving.Range.Start)
-	if err != nil {
-		return err
+func (n *node) TakeBack(_, back region.Region, lost region.Timestamp) error {
+	kept := n.engine.recordOf(back)
+	if lost != 0 {
+		kept = record{Region: back, Since: lost}
 	}
-	if held.ID != leaving.ID || held.Epoch.Compare(leaving.Epoch) > 0 || held.Term >= leaving.Term {
-		return n.forget(leaving)
-	}
-	// The other may have taken writes that are lost with it.
-	if leaving.Since, err = served.Timestamp(n.life); err != nil {
-		return err
-	}
-	leaving.Leaving, leaving.Leader, leaving.Term = false, n.id, leaving.Term+1
-	if err := n.fatal(n.engine.replace(nil, []record{leaving}, func(*batch) {})); err != nil {
-		return err
-	}
-	return served.Lead(n.life, leaving.Region)
+	return n.engine.replace(nil, []record{kept}, func(*batch) {})
 }
 
-// take saves a region and leads it, unless it has done so before.
-func (n *node) take(ctx context.Context, served *storenode.Node, p parcel) error {
-	taken, err := n.save(p)
-	if err != nil || taken {
-		return err
-	}
-	return served.Lead(ctx, p.Record.Region)
+func receiptOf(r *region.Region) []byte {
+	return numberKey(receiptPrefix, r.ID, r.Term, r.Epoch.Version, r.Epoch.ConfVer)
 }
 
-func (n *node) save(p parcel) (taken bool, err error) {
-	n.taking.Lock()
-	defer n.taking.Unlock()
-	receipt := numberKey(receiptPrefix, p.Record.ID, p.Record.Term)
-	if err := n.engine.get(receipt, &taken); err != nil || taken {
-		return taken, err
-	}
-	if here, _ := n.engine.overlapping(p.Record.Range); len(here) > 0 {
-		return false, fmt.Errorf("these keys are still here, in region %d", here[0].ID)
-	}
-	return false, n.fatal(n.engine.replace(nil, []record{p.Record}, func(b *batch) {
-		b.put(receipt, true)
+// Taken also finds the receipts of older folders, which have no epoch.
+func (n *node) Taken(r region.Region) (taken bool, err error) {
+	err = errors.Join(n.engine.get(numberKey(receiptPrefix, r.ID, r.Term), &taken), n.engine.get(receiptOf(&r), &taken))
+	return taken, err
+}
+
+func (n *node) take(ctx context.Context, p *parcel) error {
+	return n.served.Take(ctx, p.Record.Region, func() error { return n.save(p) })
+}
+
+func (n *node) save(p *parcel) error {
+	return n.engine.replace(nil, []record{p.Record}, func(b *batch) {
+		b.put(receiptOf(&p.Record.Region), true)
 		for _, c := range p.History {
 			b.putChange(c)
 		}
-	}))
+	})
 }
-
-var errRemoved = errors.New("the store has been removed")
 
 // addressOf returns where a store serves HTTP.
 func (n *node) addressOf(ctx context.Context, store uint64) (string, error) {
@@ -162,12 +119,12 @@ func (n *node) addressOf(ctx context.Context, store uint64) (string, error) {
 	}
 	at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == store })
 	if at < 0 {
-		return "", errRemoved
+		return "", fmt.Errorf("the cluster does not list store %d", store)
 	}
 	return stores[at].Labels[httpLabel], nil
 }
 
-// call sends a parcel to a store, or with none asks whether it runs.
+// call sends a parcel to a store with POST. With GET it asks whether the store runs, and could take the parcel's keys.
 func (n *node) call(ctx context.Context, store uint64, method string, p *parcel) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -1,49 +1,68 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storenode"
 )
 
-// httpLabel is the store's label that says where it serves HTTP.
-const httpLabel = "http"
+const (
+	// httpLabel is the store's label that says where it serves HTTP.
+	httpLabel  = "http"
+	keysPath   = "/keys/"
+	retryPause = 100 * time.Millisecond
+)
 
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /keys/{key...}", n.routed(n.get))
-	mux.HandleFunc("PUT /keys/{key...}", n.routed(n.write))
-	mux.HandleFunc("DELETE /keys/{key...}", n.routed(n.write))
-	mux.HandleFunc(fmt.Sprint("GET /stores/", n.id), func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc(fmt.Sprint("POST /stores/", n.id), func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc(fmt.Sprint("GET /stores/", n.id), fromPeer(func(ctx context.Context, p *parcel) error {
+		if p.Record.ID == 0 {
+			return nil
+		}
+		return n.served.AwaitVacancy(ctx, p.Record.Range)
+	}))
+	mux.HandleFunc(fmt.Sprint("POST /stores/", n.id), fromPeer(n.take))
+	byMethod := map[string]http.HandlerFunc{http.MethodGet: n.routed(n.get), http.MethodHead: n.routed(n.get), http.MethodPut: n.routed(n.write), http.MethodDelete: n.routed(n.write)}
+	// A mux would take "a//b" or ".." for an untidy path, and redirect to another key.
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch serve := byMethod[r.Method]; {
+		case !strings.HasPrefix(r.URL.Path, keysPath):
+			mux.ServeHTTP(w, r)
+		case serve == nil:
+			http.Error(w, "a key takes GET, PUT and DELETE", http.StatusMethodNotAllowed)
+		default:
+			serve(w, r)
+		}
+	})
+}
+
+func fromPeer(serve func(context.Context, *parcel) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
 		var p parcel
 		err := json.NewDecoder(r.Body).Decode(&p)
 		if err == nil {
-			err = (&region.Report{Region: p.Record.Region}).Validate()
-		}
-		if err == nil {
-			err = n.take(r.Context(), n.served, p)
+			err = serve(r.Context(), &p)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
-	})
-	return mux
+	}
 }
 
 // routed redirects a request for a key that another store leads, and waits for a key that is between stores.
 func (n *node) routed(serve func(w http.ResponseWriter, r *http.Request, change region.Change) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		value, err := io.ReadAll(http.MaxBytesReader(w, r.Body, region.MaxValueBytes))
-		change := region.Change{Key: []byte(r.PathValue("key")), Value: value}
+		change := region.Change{Key: []byte(strings.TrimPrefix(r.URL.Path, keysPath)), Value: value}
 		if err := errors.Join(err, region.ValidateKey(change.Key)); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
@@ -64,31 +83,26 @@ func (n *node) routed(serve func(w http.ResponseWriter, r *http.Request, change 
 
 func (n *node) redirect(w http.ResponseWriter, r *http.Request, key []byte) (done bool) {
 	span, err := n.cluster.Locate(r.Context(), key)
-	if err != nil || span.IsGap() || span.Leader == n.id {
+	if err != nil || span.IsGap() || span.Unconfirmed() || span.Leader == n.id {
 		return false
 	}
 	address, err := n.addressOf(r.Context(), span.Leader)
 	if err == nil {
-		http.Redirect(w, r, "http://"+address+"/keys/"+url.PathEscape(string(key)), http.StatusTemporaryRedirect)
+		// Whoever follows the redirect would resolve the keys "." and "..".
+		http.Redirect(w, r, "http://"+address+keysPath+strings.ReplaceAll(url.PathEscape(string(key)), ".", "%2E"), http.StatusTemporaryRedirect)
 	}
 	return err == nil
 }
 
 func (n *node) get(w http.ResponseWriter, r *http.Request, asked region.Change) error {
-	var found *region.Change
-	err := n.served.Read(asked.Key, func() error {
-		return n.engine.Contents(region.Range{Start: asked.Key, End: append(asked.Key, 0)}, math.MaxUint64, func(c region.Change) error {
-			found = &c
-			return nil
-		})
-	})
+	value, found, err := n.served.Get(r.Context(), asked.Key)
 	switch {
 	case err != nil:
-	case found == nil:
+	case !found:
 		http.NotFound(w, r)
 	default:
 		w.Header().Set("Content-Type", "application/octet-stream")
-		_, _ = w.Write(found.Value)
+		_, _ = w.Write(value)
 	}
 	return err
 }

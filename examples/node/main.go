@@ -19,7 +19,6 @@ import (
 	"os"
 	"os/signal"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -35,7 +34,7 @@ import (
 type settings struct {
 	id                                      uint64
 	endpoints, tls, dir, listen, http, zone string
-	// first makes the region that holds every key, if the map is empty.
+	// first makes the region that holds every key, if the folder is new and the map is empty.
 	first        bool
 	discardEvery time.Duration
 	aroundWrite  func(written bool) error
@@ -80,9 +79,6 @@ type node struct {
 	engine  *engine
 	served  *storenode.Node
 	web     http.Server
-	sending sync.WaitGroup
-	// taking lets one region arrive at a time.
-	taking sync.Mutex
 }
 
 func start(ctx context.Context, s settings) (n *node, err error) {
@@ -111,15 +107,13 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 	if err := n.engine.claim(s.id); err != nil {
 		return nil, err
 	}
-	// They are listed now, since orders add more once the node runs.
-	records, _ := n.engine.overlapping(region.Range{})
 
 	labels := map[string]string{httpLabel: n.address}
 	if s.zone != "" {
 		labels["zone"] = s.zone
 	}
 	n.served, err = storenode.Start(n.life, storenode.Config{
-		Client: n.cluster, Engine: n.engine, Move: n.move, HeartbeatEvery: time.Second, DiscardEvery: s.discardEvery,
+		Client: n.cluster, Engine: n.engine, Move: n.move, Courier: n, HeartbeatEvery: time.Second, DiscardEvery: s.discardEvery,
 		Store:  client.Store{ID: s.id, Labels: labels, InheritsExpiry: true},
 		Listen: storefeed.ListenConfig{Address: s.listen, TLS: config.TLS},
 		Capacity: func() (total, available uint64, err error) {
@@ -130,30 +124,37 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, r := range records {
-		if r.Leaving {
-			n.sending.Go(func() { n.send(n.served, r) })
-		}
-	}
 	n.web.Handler, n.web.ReadHeaderTimeout = n.routes(), time.Minute
 	go func() { n.stop(n.web.Serve(listener)) }()
-	if s.first && len(records) == 0 {
+	if s.first {
 		return n, n.makeFirstRegion()
 	}
 	return n, nil
 }
 
+// makeFirstRegion acts only at the folder's first start. Later, an empty map is one that has been reset.
 func (n *node) makeFirstRegion() error {
-	size, err := n.cluster.Size(n.life, region.Range{})
-	if err != nil || size.Regions > 0 {
+	used := false
+	err := n.engine.each([]byte{receiptPrefix}, []byte{receiptPrefix + 1}, func(_, _ []byte) error {
+		used = true
+		return nil
+	})
+	if err != nil || used {
 		return err
+	}
+	size, err := n.cluster.Size(n.life, region.Range{})
+	if err != nil {
+		return err
+	}
+	if size.Regions > 0 {
+		return n.engine.write(func(b *batch) { b.put([]byte{receiptPrefix}, true) })
 	}
 	id, err := n.cluster.AllocateIDs(n.life, 1)
 	if err != nil {
 		return err
 	}
 	first := region.Region{ID: id, Epoch: region.Epoch{Version: 1}, Leader: n.id, Term: 1, Peers: []uint64{n.id}}
-	return n.take(n.life, n.served, parcel{Record: record{Region: first}})
+	return n.take(n.life, &parcel{Record: record{Region: first}})
 }
 
 // claim refuses the data folder of another store.
@@ -165,20 +166,11 @@ func (e *engine) claim(id uint64) error {
 	return e.write(func(b *batch) { b.put([]byte(storeKey), id) })
 }
 
-// fatal stops the node if a write has failed, since only its disk knows what became of that.
-func (n *node) fatal(err error) error {
-	if err != nil {
-		n.stop(err)
-	}
-	return err
-}
-
 // wait returns once the node has stopped, with the cause.
 func (n *node) wait() error {
 	err := n.served.Wait()
 	n.stop(err)
 	n.cluster.Close()
 	_ = n.web.Shutdown(context.WithoutCancel(n.life))
-	n.sending.Wait()
 	return errors.Join(err, n.engine.close())
 }

@@ -14,7 +14,9 @@ import (
 	"log"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -55,15 +57,12 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.cluster.Close()
-	led, err := n.findRegion(ctx)
+	led, again, err := n.findRegion(ctx)
 	if err != nil {
 		return err
 	}
 
 	n.feed = storefeed.New(*storeID, &n.data)
-	if err := n.feed.Adopt(storefeed.Handover{}); err != nil {
-		return err
-	}
 	server := storefeed.NewServer(n.cluster.ClusterID())
 	server.Add(n.feed)
 	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: *listen, TLS: config.TLS})
@@ -73,7 +72,21 @@ func run(ctx context.Context) (err error) {
 	if err := n.cluster.RegisterStore(ctx, client.Store{ID: *storeID, Address: address}); err != nil {
 		return err
 	}
-	go n.report(led)
+	// This fences the last process, whose history is gone.
+	started, err := n.cluster.Timestamp(ctx)
+	if err != nil {
+		return err
+	}
+	if again {
+		n.data.since = started
+	}
+	// The keys are this store's only once the map has saved that.
+	saved := make(chan struct{})
+	go n.report(led, sync.OnceFunc(func() { close(saved) }))
+	<-saved
+	if err := n.feed.Adopt(storefeed.Handover{}); err != nil {
+		return err
+	}
 	go n.tick(ctx)
 
 	lines := bufio.NewScanner(os.Stdin)
@@ -86,31 +99,39 @@ func run(ctx context.Context) (err error) {
 	return lines.Err()
 }
 
-// findRegion returns a new region or, after a restart, this store's old one at a higher term.
-func (n *node) findRegion(ctx context.Context) (led region.Region, err error) {
-	held, err := n.cluster.Locate(ctx, nil)
+// findRegion returns a new region or this store's old one at a higher term, and whether the store has run before.
+func (n *node) findRegion(ctx context.Context) (led region.Region, again bool, err error) {
+	stores, err := n.cluster.Stores(ctx)
 	if err != nil {
-		return led, err
+		return led, false, err
 	}
-	if held.IsGap() {
-		led = region.Region{Epoch: region.Epoch{Version: 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
+	again = slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == *storeID })
+	held, err := n.cluster.Locate(ctx, nil)
+	switch {
+	case err != nil:
+	// After a reset, a gap may be the keys of the stores that have yet to report.
+	case !held.Range.Equal(region.Range{}), !held.IsGap() && held.Leader != *storeID,
+		held.IsGap() && slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && s.Unaccounted }):
+		err = errors.New("this store is to hold every key, and the cluster has other regions")
+	case held.IsGap():
+		led = region.Region{Epoch: region.Epoch{Version: held.Epoch.Version + 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
 		led.ID, err = n.cluster.AllocateIDs(ctx, 1)
-		return led, err
+	default:
+		led = held.Region
+		led.Term++
 	}
-	if held.Leader != *storeID || !held.Range.Equal(region.Range{}) {
-		return led, errors.New("this store is to hold every key, and the cluster has other regions")
-	}
-	held.Term++
-	n.data.since, err = n.cluster.Timestamp(ctx)
-	return held.Region, err
+	return led, again, err
 }
 
 // report announces the region, and then sends its size every second.
-func (n *node) report(led region.Region) {
+func (n *node) report(led region.Region, saved func()) {
 	reporter := n.cluster.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) {
 		for _, answer := range answers {
 			if answer.Err != nil {
 				log.Fatalf("the map refuses this store's region; does the cluster have others? %v", answer.Err)
+			}
+			if answer.Verdict == region.Saved {
+				saved()
 			}
 		}
 	}})

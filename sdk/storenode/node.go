@@ -2,6 +2,9 @@
 // package storefeed in their order, reports the node's regions, checks the guards of orders and works out their
 // epochs. The node supplies a durable [Engine], and moves data between stores by its own means.
 //
+// The map decides who owns keys. A region is served only once the map has saved this store as its leader, and only
+// until the map holds something newer. Its data is deleted only once the map shows that another store has it.
+//
 // It is for a node whose regions change hands only when it releases them. One whose regions can be taken
 // over, as by an election, must confirm them before each tick, and uses client and storefeed directly.
 package storenode
@@ -17,6 +20,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -34,7 +38,8 @@ type Engine interface {
 	Discard(point region.Timestamp) error
 	// Measure returns the size of some keys, and a key near the middle of their bytes, or nil if there is just one.
 	Measure(keys region.Range) (bytes, count uint64, middle []byte, err error)
-	// Load returns the regions that the store leads, and its bounds.
+	// Load returns the regions that the store leads, and its bounds. It is called again once the store's last process
+	// has been fenced. If that one can have the engine open too, none of its changes may take effect from then on.
 	Load() ([]region.Region, Bounds, error)
 	// SaveRegions replaces old by next, all or none. Both cover the same keys.
 	SaveRegions(old, next []region.Region) error
@@ -57,8 +62,10 @@ type Config struct {
 	// Capacity is as for client.StoreConfig.
 	Capacity func() (total, available uint64, err error)
 	// Move carries out the steps that need another store, or new data: AddPeer, TransferLeader and Recreate.
-	// It is as client.StoreConfig's Obey, and ends by calling Reshape, Release or Lead. If it is nil they are declined.
+	// It is as client.StoreConfig's Obey, and ends by calling Reshape, Release or Take. If it is nil they are declined.
 	Move func(ctx context.Context, n *Node, order client.Order) error
+	// Courier is needed by a node that calls Take. With it, the Node sees each region that it releases to its next leader.
+	Courier Courier
 	// HeartbeatEvery is 10 s, and DiscardEvery a minute, unless set.
 	HeartbeatEvery, DiscardEvery time.Duration
 	// Logger is the default one unless set.
@@ -75,15 +82,24 @@ type Node struct {
 	reporter *client.Reporter
 	// reporting keeps a report with an old size from getting a later counter.
 	reporting sync.Mutex
-	// answers has, by tag, a channel for each announcement that is waited for.
-	answers      sync.Map
+	// unanswered has, by tag, each message that waits for its verdicts.
+	unanswered   sync.Map
 	tags, writes atomic.Uint64
+	// overturned has the regions whose verdict has changed, until followVerdicts has acted on that.
+	overturned sync.Map
+	judged     wake.Signal
 
-	// mu guards regions, which is in key order. Each write holds it for reading, so none is open while they change.
+	// arriving is held from before a region is saved until it is in regions.
+	arriving sync.Mutex
+	// deciding is held for reading while the map is asked about a leaving region. No roll call is answered meanwhile.
+	deciding sync.RWMutex
+	// mu guards regions, which is in key order, and leaving. Each write holds it for reading, so none is open while they change.
 	mu      sync.RWMutex
 	regions []*led
-	// keyLocks keep the writes to one key in order.
+	leaving []*region.Region
+	// keyLocks keep the writes to one key in order, and saving has the timestamp of each that may not be durable yet.
 	keyLocks [256]sync.Mutex
+	saving   sync.Map
 	seed     maphash.Seed
 
 	boundsMu sync.Mutex
@@ -91,10 +107,11 @@ type Node struct {
 }
 
 // Start fences the store's last process, takes up its regions and serves them until ctx ends or the node fails.
+// It waits for no verdict, so each region's keys are ErrNotLeader for a moment longer.
 func Start(ctx context.Context, config Config) (*Node, error) {
 	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	n := &Node{config: config, feed: storefeed.New(config.Store.ID, config.Engine), seed: maphash.MakeSeed()}
+	n := &Node{config: config, feed: storefeed.New(config.Store.ID, config.Engine), seed: maphash.MakeSeed(), judged: wake.NewSignal()}
 	n.life, n.stop = context.WithCancelCause(ctx)
 	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
 	if err := n.start(); err != nil {
@@ -106,7 +123,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 func (n *Node) start() error {
 	c, engine, store := n.config.Client, n.config.Engine, n.config.Store
-	regions, bounds, err := engine.Load()
+	_, bounds, err := engine.Load()
 	if err != nil {
 		return err
 	}
@@ -119,22 +136,39 @@ func (n *Node) start() error {
 	if err != nil {
 		return err
 	}
-	n.bounds, store.Address, store.HighestTimestamp, store.HighestRegionID = bounds, cmp.Or(store.Address, address), bounds.Timestamp, bounds.RegionID
+	store.Address, store.HighestTimestamp, store.HighestRegionID = cmp.Or(store.Address, address), bounds.Timestamp, bounds.RegionID
 	if err := c.RegisterStore(n.life, store); err != nil {
 		return err
 	}
-	if _, err := n.Timestamp(n.life); err != nil {
+	// This fences the last process, which could change the engine until now.
+	if _, err := c.Timestamp(n.life); err != nil {
 		return err
 	}
-	if err := n.resume(regions); err != nil {
+	if err := n.resume(); err != nil {
 		return err
 	}
 	server.Add(n.feed)
+	n.running.Go(func() {
+		for {
+			select {
+			case <-n.judged:
+				n.followVerdicts()
+			case <-n.life.Done():
+				return
+			}
+		}
+	})
+	n.running.Go(func() {
+		// Serving waits for the verdicts, so those do not wait for sizes.
+		if n.reportAll(n.led(), false).wait(n.life) == nil {
+			n.heartbeat()
+		}
+	})
 	n.every(storefeed.TickInterval, n.tick)
 	n.every(n.config.HeartbeatEvery, n.heartbeat)
 	n.every(n.config.DiscardEvery, n.discard)
 	n.running.Go(func() {
-		n.stop(c.RunStore(n.life, client.StoreConfig{ID: store.ID, Capacity: n.config.Capacity, Obey: n.Obey}))
+		n.stop(c.RunStore(n.life, client.StoreConfig{ID: store.ID, Capacity: n.config.Capacity, Obey: n.Obey, RollCall: n.rollCall}))
 	})
 	return nil
 }
@@ -143,10 +177,13 @@ func (n *Node) start() error {
 // the store has been replaced or removed.
 func (n *Node) Wait() error {
 	<-n.life.Done()
-	n.running.Wait()
+	// Whoever takes these locks later sees that the node has stopped.
+	n.arriving.Lock()
 	n.mu.Lock()
-	defer n.mu.Unlock()
 	n.feed.Close()
+	n.mu.Unlock()
+	n.arriving.Unlock()
+	n.running.Wait()
 	n.reporter.Close()
 	return context.Cause(n.life)
 }
@@ -176,14 +213,20 @@ func (n *Node) every(period time.Duration, do func()) {
 
 // Timestamp returns a new timestamp, which the saved bounds cover.
 func (n *Node) Timestamp(ctx context.Context) (region.Timestamp, error) {
-	now, err := n.config.Client.Timestamp(ctx)
-	if errors.Is(err, client.ErrFenced) {
-		return 0, n.fatal(err)
-	}
+	now, err := n.unfenced(ctx)
 	if err != nil {
 		return 0, err
 	}
 	return now, n.cover(Bounds{Timestamp: now})
+}
+
+// unfenced returns a new timestamp, which proves that this process still had the store when it was called.
+func (n *Node) unfenced(ctx context.Context) (region.Timestamp, error) {
+	now, err := n.config.Client.Timestamp(ctx)
+	if errors.Is(err, client.ErrFenced) {
+		return 0, n.fatal(err)
+	}
+	return now, err
 }
 
 func (n *Node) cover(used Bounds) error {

@@ -9,16 +9,21 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
+
+// versionLead is how far a region that is made anew starts ahead of the lost one. After a restore, the store that was
+// given up can return and split its copy before the true leader has reported, and must still be outdated then.
+const versionLead = 512
 
 // Obey carries out an order's present step. The node calls it for each order that it is given.
 func (n *Node) Obey(ctx context.Context, order client.Order) error {
 	kind := order.Step().Kind
-	n.mu.RLock()
-	err := n.check(ctx, &order)
-	n.mu.RUnlock()
+	err := n.awaitGuard(ctx, &order)
 	switch {
+	case errors.Is(err, errNoTrace):
+		err = n.explainAbsence(ctx, &order.Region)
 	case err != nil:
 	case kind == client.Split || kind == client.Merge || kind == client.RemovePeer:
 		err = n.Reshape(ctx, order)
@@ -34,17 +39,55 @@ func (n *Node) Obey(ctx context.Context, order client.Order) error {
 	return err
 }
 
+var (
+	errNoTrace  = fmt.Errorf("%w: the store has none of the region's keys", client.ErrOutdated)
+	errUnserved = errors.New("the map has not saved this store as the region's leader")
+)
+
+// awaitGuard is check, but waits for the region's verdict, which an order can overtake.
+func (n *Node) awaitGuard(ctx context.Context, order *client.Order) error {
+	for {
+		n.mu.RLock()
+		err := n.check(ctx, order)
+		n.mu.RUnlock()
+		if !errors.Is(err, errUnserved) {
+			return err
+		}
+		wake.Sleep(ctx, firstPause)
+	}
+}
+
 // check says why a step may not be carried out now. The caller holds mu.
 func (n *Node) check(ctx context.Context, order *client.Order) error {
-	kind, keys := order.Step().Kind, order.Region.Range
-	if kind == client.Recreate {
-		if i := n.search(keys.Start); i < len(n.regions) && n.regions[i].Range.Overlaps(keys) {
-			return client.ErrOutdated
-		}
-	} else if !n.guarded(&order.Region) || kind == client.Merge && !n.guarded(&order.Other) {
+	kind, ended := order.Step().Kind, cmp.Or(ctx.Err(), context.Cause(n.life))
+	here, some := n.copyOf(order.Region.Range)
+	switch {
+	case kind == client.Recreate && !some:
+		return ended
+	case kind == client.Recreate && here.Epoch.Version <= order.Region.Epoch.Version:
+		return errStillHere(&here)
+	case !some:
+		return errNoTrace
+	case kind == client.Recreate, !n.guarded(&order.Region), kind == client.Merge && !n.guarded(&order.Other):
 		return client.ErrOutdated
+	case !n.find(order.Region.Range.Start).served(), kind == client.Merge && !n.find(order.Other.Range.Start).served():
+		return cmp.Or(ended, errUnserved)
+	default:
+		return ended
 	}
-	return cmp.Or(ctx.Err(), context.Cause(n.life))
+}
+
+// explainAbsence declines an order for a region that the store has lost, as with its disk. No report would ever end that.
+func (n *Node) explainAbsence(ctx context.Context, guard *region.Region) error {
+	// Only with a Courier does the Node know of every region that is leaving.
+	if n.config.Courier == nil {
+		return errNoTrace
+	}
+	held, err := n.config.Client.Locate(context.WithoutCancel(ctx), guard.Range.Start)
+	if err != nil || !sameState(&held.Region, guard) {
+		return errNoTrace
+	}
+	return fmt.Errorf("store %d does not have region %d on its disk", n.config.Store.ID, guard.ID)
 }
 
 // Reshape carries out a Split, Merge, AddPeer or RemovePeer under its guard: it saves the regions that result, and announces them.
@@ -69,8 +112,9 @@ func (n *Node) Reshape(ctx context.Context, order client.Order) error {
 		return fmt.Errorf("a step of kind %s reshapes no region", step.Kind)
 	}
 	var installed []*led
-	err := n.change(ctx, &order, func() error { return n.config.Engine.SaveRegions(old, next) }, func() { installed = n.install(next) })
+	err := n.change(ctx, &order, func() error { return n.config.Engine.SaveRegions(old, next) }, func() { installed = n.install(next, true) })
 	if err == nil {
+		// Whoever hears next of the change finds it in the map. Without an answer, heartbeats bring that up to date.
 		n.announce(ctx, installed)
 	}
 	return err
@@ -111,23 +155,10 @@ func (n *Node) split(ctx context.Context, parent region.Region, cuts [][]byte) (
 	return append(pieces, parent), n.cover(Bounds{RegionID: first + uint64(len(cuts)) - 1})
 }
 
-// Release begins a TransferLeader under its guard. It calls save with the region as the next leader is to Lead it, and
-// then stops serving it. save must record that, so that Load leaves the region out. From then on the caller must get the
-// region and its history to that store, across restarts too, and may not decline the order.
-func (n *Node) Release(ctx context.Context, order client.Order, save func(next region.Region) error) error {
-	next := order.Region
-	next.Leader, next.Term = order.Step().Store, next.Term+1
-	return n.change(ctx, &order, func() error { return save(next) }, func() {
-		n.feed.Release(next.Range)
-		at := n.search(next.Range.Start)
-		n.regions = slices.Delete(n.regions, at, at+1)
-	})
-}
-
 // Recreated returns the region that a Recreate order asks for.
 func Recreated(order client.Order) region.Region {
 	r, store := order.Region, order.Step().Store
-	r.Epoch, r.Term = region.Epoch{Version: r.Epoch.Version + 1, ConfVer: r.Epoch.ConfVer + 1}, r.Term+1
+	r.Epoch, r.Term = region.Epoch{Version: r.Epoch.Version + versionLead, ConfVer: r.Epoch.ConfVer + 1}, r.Term+1
 	r.Leader, r.Peers = store, []uint64{store}
 	return r
 }

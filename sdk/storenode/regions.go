@@ -2,29 +2,53 @@ package storenode
 
 import (
 	"bytes"
-	"context"
+	"fmt"
 	"slices"
 	"sort"
 	"sync/atomic"
 
-	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
 
-// led is a region that the store leads. Its Region never changes: a new epoch is a new led.
+// led is a region that the store's disk says it leads. Its Region never changes: a new epoch is a new led.
 type led struct {
 	region.Region
 	counter, bytes, keys atomic.Uint64
 	// measured says that bytes and keys are up to date.
 	measured atomic.Bool
+
+	// known says that the map has saved it at some time, and refused that it did not save its last report. allowed
+	// says that the map has saved it, or the regions that it was made of, and has not called it outdated since.
+	known, refused, allowed atomic.Bool
+	// judged is the counter of the last report to get a verdict.
+	judged atomic.Uint64
+	// unanswered counts its reports that wait for a verdict.
+	unanswered atomic.Int64
+	// gone says that it has been reshaped or released.
+	gone atomic.Bool
+	// inFeed follows allowed. The node's mu guards it.
+	inFeed bool
+}
+
+// served says whether the region takes reads, writes and orders. r may be nil. The caller holds mu.
+func (r *led) served() bool { return r != nil && r.inFeed && r.allowed.Load() }
+
+func sameState(a, b *region.Region) bool {
+	return a.ID == b.ID && a.Epoch == b.Epoch && a.Term == b.Term
+}
+
+func (n *Node) led() []*led {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return slices.Clone(n.regions)
 }
 
 func (n *Node) search(key []byte) int {
 	return sort.Search(len(n.regions), func(i int) bool { return n.regions[i].Range.EndsAfter(key) })
 }
 
-// find returns the region that holds key, or nil. The caller holds mu, as for guarded and install.
+// find returns the region that holds key, or nil. The caller holds mu, as for search, guarded, copyOf and install.
 func (n *Node) find(key []byte) *led {
 	if i := n.search(key); i < len(n.regions) && n.regions[i].Range.Contains(key) {
 		return n.regions[i]
@@ -34,26 +58,52 @@ func (n *Node) find(key []byte) *led {
 
 func (n *Node) guarded(guard *region.Region) bool {
 	r := n.find(guard.Range.Start)
-	return r != nil && r.ID == guard.ID && r.Epoch == guard.Epoch && r.Term == guard.Term
+	return r != nil && sameState(&r.Region, guard)
 }
 
-// install puts neighbours in place of whatever has their keys.
-func (n *Node) install(next []region.Region) (installed []*led) {
-	for _, r := range next {
-		installed = append(installed, &led{Region: r})
+// copyOf returns a region on the store's disk that has some of keys. One that is leaving comes last.
+func (n *Node) copyOf(keys region.Range) (here region.Region, some bool) {
+	if i := n.search(keys.Start); i < len(n.regions) && n.regions[i].Range.Overlaps(keys) {
+		return n.regions[i].Region, true
 	}
+	if i := slices.IndexFunc(n.leaving, func(d *region.Region) bool { return d.Range.Overlaps(keys) }); i >= 0 {
+		return *n.leaving[i], true
+	}
+	return here, false
+}
+
+func errStillHere(here *region.Region) error {
+	return fmt.Errorf("the store still has another copy of these keys, in region %d at version %d", here.ID, here.Epoch.Version)
+}
+
+// install puts neighbours in place of whatever has their keys. They are served at once only if those were.
+func (n *Node) install(next []region.Region, served bool) (installed []*led) {
 	keys := region.Range{Start: next[0].Range.Start, End: next[len(next)-1].Range.End}
-	first := n.search(keys.Start)
+	first, allowed := n.search(keys.Start), served
 	end := first
-	for end < len(n.regions) && n.regions[end].Range.Overlaps(keys) {
-		end++
+	for ; end < len(n.regions) && n.regions[end].Range.Overlaps(keys); end++ {
+		n.regions[end].gone.Store(true)
+		allowed = allowed && n.regions[end].allowed.Load()
+	}
+	for _, r := range next {
+		l := &led{Region: r, inFeed: served}
+		if l.allowed.Store(allowed); allowed != served {
+			n.overturn(l)
+		}
+		installed = append(installed, l)
 	}
 	n.regions = slices.Replace(n.regions, first, end, installed...)
 	return installed
 }
 
-// resume takes up the regions after a restart, each at a higher term. Every write that was open is on disk or gone by now.
-func (n *Node) resume(old []region.Region) error {
+// resume takes up what is on disk after a restart, and each region that it leads at a higher term. Every write
+// that was open is on disk or gone by now.
+func (n *Node) resume() error {
+	old, bounds, err := n.config.Engine.Load()
+	if err != nil {
+		return err
+	}
+	n.bounds = bounds
 	slices.SortFunc(old, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
 	next := slices.Clone(old)
 	for i := range next {
@@ -62,94 +112,44 @@ func (n *Node) resume(old []region.Region) error {
 	if err := n.config.Engine.SaveRegions(old, next); err != nil {
 		return err
 	}
-	for i := range next {
-		if err := n.feed.Adopt(storefeed.Handover{Range: next[i].Range}); err != nil {
-			return err
-		}
-		n.install(next[i : i+1])
-	}
-	n.running.Go(n.heartbeat)
-	return nil
-}
-
-// Lead starts to serve a region that is new or has been handed over, and returns once the map has answered. The
-// engine must have its history, and Load must return it. r is what the last leader's Release returned.
-func (n *Node) Lead(ctx context.Context, r region.Region) error {
-	if err := n.cover(Bounds{RegionID: r.ID}); err != nil {
-		return err
-	}
 	n.mu.Lock()
-	var installed []*led
-	err := n.fatal(n.feed.Adopt(storefeed.Handover{Range: r.Range}))
-	if err == nil {
-		installed = n.install([]region.Region{r})
+	defer n.mu.Unlock()
+	for i := range next {
+		n.install(next[i:i+1], false)
 	}
-	n.mu.Unlock()
+	if n.config.Courier == nil {
+		return nil
+	}
+	leaving, err := n.config.Courier.Leaving()
 	if err != nil {
 		return err
 	}
-	n.announce(ctx, installed)
+	for _, r := range leaving {
+		n.depart(r)
+	}
 	return nil
 }
 
-// report returns a region's next report, and measures it first if it has been written to.
-func (n *Node) report(r *led) region.Report {
-	report := region.Report{Region: r.Region}
-	if !r.measured.Swap(true) {
-		bytes, keys, _, err := n.config.Engine.Measure(r.Range)
-		r.bytes.Store(bytes)
-		r.keys.Store(keys)
-		if report.Unmeasured = err != nil; err != nil {
-			r.measured.Store(false)
-		}
-	}
-	report.Counter, report.Bytes, report.Keys = r.counter.Add(1), r.bytes.Load(), r.keys.Load()
-	return report
+// overturn has followVerdicts look at a region. That takes mu, which the client's callbacks must not wait for.
+func (n *Node) overturn(r *led) {
+	n.overturned.Store(r, nil)
+	n.judged.Raise()
 }
 
-// announce waits for the answer, so that whoever hears next of the change finds it in the map. If there is none,
-// heartbeats bring the map up to date.
-func (n *Node) announce(ctx context.Context, pieces []*led) {
-	n.reporting.Lock()
-	var reports []region.Report
-	for _, r := range pieces {
-		reports = append(reports, n.report(r))
-	}
-	tag, answered := n.tags.Add(1), make(chan struct{})
-	n.answers.Store(tag, answered)
-	defer n.answers.Delete(tag)
-	err := n.reporter.Announce(reports, tag)
-	n.reporting.Unlock()
-	if err == nil {
-		select {
-		case <-answered:
-		case <-ctx.Done():
-		case <-n.life.Done():
+// followVerdicts puts regions into the feed, and takes them out, as the map has said.
+func (n *Node) followVerdicts() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for key := range n.overturned.Range {
+		n.overturned.Delete(key)
+		r := key.(*led)
+		if r.gone.Load() || r.inFeed == r.allowed.Load() {
+			continue
 		}
-	}
-}
-
-func (n *Node) heartbeat() {
-	n.mu.RLock()
-	regions := slices.Clone(n.regions)
-	n.mu.RUnlock()
-	for _, r := range regions {
-		n.reporting.Lock()
-		// One that finds the reporter full is sent next time.
-		_ = n.reporter.Heartbeat(new(n.report(r)), 0)
-		n.reporting.Unlock()
-	}
-	n.reporter.Flush()
-}
-
-func (n *Node) onAnswers(answers []client.Answer) {
-	for _, a := range answers {
-		if answered, waited := n.answers.LoadAndDelete(a.Tag); waited {
-			close(answered.(chan struct{}))
-		}
-		// A heartbeat is also outdated when it crosses a change of its region.
-		if a.Verdict == region.Invalid || a.Verdict == region.Outdated && a.Tag != 0 {
-			n.config.Logger.Warn("the map refused a report", "store", n.config.Store.ID, "cause", a.Err)
+		if r.inFeed = !r.inFeed; r.inFeed {
+			_ = n.fatal(n.feed.Adopt(storefeed.Handover{Range: r.Range}))
+		} else {
+			n.feed.Release(r.Range)
 		}
 	}
 }

@@ -32,11 +32,15 @@ func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit regi
 		}
 		return 0, err
 	}
+	for _, change := range changes {
+		n.saving.Store(string(change.Key), commit)
+	}
 	// A save that fails may have reached the disk, so its writes stay open until the node has stopped.
 	if err := n.fatal(n.config.Engine.Save(changes)); err != nil {
 		return 0, err
 	}
 	for _, change := range changes {
+		n.saving.Delete(string(change.Key))
 		n.find(change.Key).measured.Store(false)
 		err = errors.Join(err, n.feed.Commit(txn, change))
 	}
@@ -77,7 +81,7 @@ func (n *Node) lockKeys(changes []region.Change) (unlock func()) {
 // open begins the writes, and only then takes their timestamp, so that no tick can resolve past them.
 func (n *Node) open(ctx context.Context, txn uint64, changes []region.Change) (region.Timestamp, error) {
 	for _, change := range changes {
-		if n.find(change.Key) == nil {
+		if !n.find(change.Key).served() {
 			return 0, ErrNotLeader
 		}
 		if err := n.feed.Begin(txn, change.Key); err != nil {
@@ -90,14 +94,4 @@ func (n *Node) open(ctx context.Context, txn uint64, changes []region.Change) (r
 		err = n.feed.Stamp(txn, changes[i].Key, commit)
 	}
 	return commit, err
-}
-
-// Read calls read while the store leads key, or returns ErrNotLeader.
-func (n *Node) Read(key []byte, read func() error) error {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	if n.find(key) == nil || n.life.Err() != nil {
-		return ErrNotLeader
-	}
-	return read()
 }

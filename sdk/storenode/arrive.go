@@ -1,0 +1,103 @@
+package storenode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+)
+
+// AwaitVacancy returns once the store could take keys, which is when its own copy of them has left. It fails if the
+// store has one that is not leaving. Ask it before Release, after which nobody serves the keys until they are taken.
+func (n *Node) AwaitVacancy(ctx context.Context, keys region.Range) error {
+	for {
+		n.mu.RLock()
+		here, some := n.copyOf(keys)
+		n.mu.RUnlock()
+		switch {
+		case !some:
+			return nil
+		case here.Leader == n.config.Store.ID || !wake.Sleep(ctx, firstPause) || n.life.Err() != nil:
+			return errStillHere(&here)
+		}
+	}
+}
+
+// Take is for a region that has been handed over, or is new. Unless the Courier has taken it before, it calls save, which must
+// record the region, its history and that it was taken, all or none, so that Load returns it.
+//
+// It returns nil once the map has saved this store as the leader: that is the receipt. If the region is on disk and
+// the map has not saved it, the error is client.ErrOutdated, and the node goes on reporting it.
+func (n *Node) Take(ctx context.Context, r region.Region, save func() error) error {
+	if n.config.Courier == nil {
+		return errors.New("a node needs a Courier to take regions")
+	}
+	err := n.arrive(r, n.config.Courier.Taken, save)
+	if err != nil {
+		return err
+	}
+	if !n.confirm(ctx, &r) {
+		return fmt.Errorf("%w: %w", client.ErrOutdated, errUnserved)
+	}
+	return nil
+}
+
+// Lead is Take for a node with no Courier, which has saved the region by itself. It returns once the map has answered
+// or ctx has ended, and the region is served once the map has saved it.
+func (n *Node) Lead(ctx context.Context, r region.Region) error {
+	err := n.fatal(n.arrive(r, func(region.Region) (bool, error) { return false, nil }, func() error { return nil }))
+	if err == nil {
+		n.confirm(ctx, &r)
+	}
+	return err
+}
+
+func (n *Node) arrive(r region.Region, taken func(region.Region) (bool, error), save func() error) error {
+	if err := (&region.Report{Region: r}).Validate(); err != nil {
+		return err
+	}
+	if r.Leader != n.config.Store.ID {
+		return fmt.Errorf("region %d is for store %d, and this is store %d", r.ID, r.Leader, n.config.Store.ID)
+	}
+	n.arriving.Lock()
+	defer n.arriving.Unlock()
+	if err := context.Cause(n.life); err != nil {
+		return err
+	}
+	if before, err := taken(r); err != nil || before {
+		return err
+	}
+	n.mu.RLock()
+	here, some := n.copyOf(r.Range)
+	n.mu.RUnlock()
+	if some {
+		return errStillHere(&here)
+	}
+	if err := n.cover(Bounds{RegionID: r.ID}); err != nil {
+		return err
+	}
+	if err := n.fatal(save()); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.install([]region.Region{r}, false)
+	return nil
+}
+
+// confirm announces a region that has arrived, and says whether the map has saved it.
+func (n *Node) confirm(ctx context.Context, r *region.Region) bool {
+	n.mu.RLock()
+	l := n.find(r.Range.Start)
+	n.mu.RUnlock()
+	// Only a region that is served can change or leave.
+	if l == nil || l.ID != r.ID || l.Epoch != r.Epoch || l.known.Load() {
+		return true
+	}
+	n.announce(ctx, []*led{l})
+	n.followVerdicts()
+	return l.known.Load()
+}
