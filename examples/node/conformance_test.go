@@ -25,8 +25,23 @@ func TestStorageConforms(t *testing.T) {
 
 type testedNode struct{ *node }
 
+var _ storetest.Inspected = testedNode{}
+
 func (n testedNode) Write(ctx context.Context, change region.Change) (region.Timestamp, error) {
 	return n.served.Write(ctx, change)
+}
+
+func (n testedNode) Read(ctx context.Context, key []byte) ([]byte, error) {
+	value, _, err := n.served.Get(ctx, key)
+	return value, err
+}
+
+func (n testedNode) Keeps(key []byte) (kept bool) {
+	_ = n.engine.versions(region.Range{Start: key, End: append(key, 0)}, func(region.Change) error {
+		kept = true
+		return nil
+	})
+	return kept
 }
 
 func (n testedNode) Obey(ctx context.Context, order client.Order) error {

@@ -23,7 +23,7 @@ func (n *Node) Obey(ctx context.Context, order client.Order) error {
 	err := n.awaitGuard(ctx, &order)
 	switch {
 	case errors.Is(err, errNoTrace):
-		err = n.explainAbsence(ctx, &order.Region)
+		err = n.explainAbsence(&order.Region)
 	case err != nil:
 	case kind == client.Split || kind == client.Merge || kind == client.RemovePeer:
 		err = n.Reshape(ctx, order)
@@ -78,12 +78,12 @@ func (n *Node) check(ctx context.Context, order *client.Order) error {
 }
 
 // explainAbsence declines an order for a region that the store has lost, as with its disk. No report would ever end that.
-func (n *Node) explainAbsence(ctx context.Context, guard *region.Region) error {
+func (n *Node) explainAbsence(guard *region.Region) error {
 	// Only with a Courier does the Node know of every region that is leaving.
 	if n.config.Courier == nil {
 		return errNoTrace
 	}
-	held, err := n.config.Client.Locate(context.WithoutCancel(ctx), guard.Range.Start)
+	held, err := n.config.Client.Locate(n.life, guard.Range.Start)
 	if err != nil || !sameState(&held.Region, guard) {
 		return errNoTrace
 	}

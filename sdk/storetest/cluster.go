@@ -14,35 +14,64 @@ import (
 	"quarry.example/quarry/client"
 )
 
-// startCluster runs a replica and a feed server on loopback, for the length of the test.
-func startCluster(t *testing.T, quarry string) (endpoint string, restartFeed func()) {
-	dir := t.TempDir()
-	command := func(args ...string) *exec.Cmd {
-		cmd := exec.CommandContext(t.Context(), quarry, args...)
-		// These would aim it at a real cluster.
-		cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "QUARRY_") })
-		cmd.Stderr = t.Output()
-		return cmd
-	}
-	serve := func(args ...string) (stop func()) {
-		cmd := command(append(args, "--log-level=warn")...)
-		must(t, cmd.Start())
-		stop = sync.OnceFunc(func() {
-			_ = cmd.Process.Kill()
-			_ = cmd.Wait()
-		})
-		t.Cleanup(stop)
-		return stop
-	}
-	endpoint = freeAddress(t)
-	serve("meta", "--data", filepath.Join(dir, "meta"), "--listen", endpoint)
-	must(t, command("init", endpoint, "--timeout", patience.String()).Run())
-	feed := []string{"feed", "--listen", freeAddress(t), "--endpoints", endpoint, "--data"}
-	stopFeed := serve(append(feed, filepath.Join(dir, "feed"))...)
-	return endpoint, func() {
-		stopFeed()
-		stopFeed = serve(append(feed, t.TempDir())...)
-	}
+// cluster is a replica and a feed server on loopback, for the length of the test.
+type cluster struct {
+	t                             *testing.T
+	quarry, endpoint, feedAddress string
+	stopReplica, stopFeed         func()
+}
+
+func startCluster(t *testing.T, quarry string) *cluster {
+	c := &cluster{t: t, quarry: quarry, endpoint: freeAddress(t), stopFeed: func() {}}
+	c.found(t.TempDir())
+	c.feedAddress = freeAddress(t)
+	c.restartFeed()
+	return c
+}
+
+func (c *cluster) command(args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(c.t.Context(), c.quarry, args...)
+	// These would aim it at a real cluster.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool { return strings.HasPrefix(setting, "QUARRY_") })
+	cmd.Stderr = c.t.Output()
+	return cmd
+}
+
+func (c *cluster) serve(args ...string) (stop func()) {
+	cmd := c.command(append(args, "--log-level=warn")...)
+	must(c.t, cmd.Start())
+	stop = sync.OnceFunc(func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait()
+	})
+	c.t.Cleanup(stop)
+	return stop
+}
+
+func (c *cluster) found(dir string) {
+	c.stopReplica = c.serve("meta", "--data", dir, "--listen", c.endpoint)
+	must(c.t, c.command("init", c.endpoint, "--timeout", patience.String()).Run())
+}
+
+// restartFeed starts a feed server that has only the stores to go by.
+func (c *cluster) restartFeed() {
+	c.stopFeed()
+	c.stopFeed = c.serve("feed", "--listen", c.feedAddress, "--endpoints", c.endpoint, "--data", c.t.TempDir())
+}
+
+func (c *cluster) backUp() (path string) {
+	path = filepath.Join(c.t.TempDir(), "backup")
+	must(c.t, c.command("backup", path, "--endpoints", c.endpoint, "--timeout", patience.String()).Run())
+	return path
+}
+
+// restore replaces the cluster by one with no feed server.
+func (c *cluster) restore(backup string) {
+	c.stopReplica()
+	c.stopFeed()
+	dir := filepath.Join(c.t.TempDir(), "restored")
+	must(c.t, c.command("restore", backup, "--data", dir, "--yes").Run())
+	c.found(dir)
 }
 
 func freeAddress(t *testing.T) string {

@@ -25,6 +25,15 @@ type Node interface {
 	Stop()
 }
 
+// Inspected is a Node that the suite can read. Without these methods, the checks that need them are left out.
+type Inspected interface {
+	Node
+	// Read returns a key's value as a user would get it, or nil if it has none. Its errors are those of Write.
+	Read(ctx context.Context, key []byte) ([]byte, error)
+	// Keeps says whether the node's disk has a value of key, whether or not it serves that.
+	Keeps(key []byte) bool
+}
+
 // Setting is what a node is started with.
 type Setting struct {
 	ID        uint64
@@ -49,35 +58,43 @@ type Config struct {
 	NotLeader error
 }
 
-// TestNode runs three nodes on a cluster of their own, under writes, orders and crashes, and checks the map and the feeds.
+// TestNode runs three nodes on a cluster of their own, twice. "traffic" has writes, orders and crashes, and checks the
+// map and the feeds. "ownership" has a wrong report, an outage, a restore and a fence, and checks who serves and keeps what.
 func TestNode(t *testing.T, config Config) {
-	s := &suite{T: t, Config: config}
-	s.endpoint, s.restartFeed = startCluster(t, config.Quarry)
-	s.client = connect(t, s.endpoint)
-	for id := range uint64(3) {
-		s.stores = append(s.stores, &store{Setting: Setting{ID: id + 1, Endpoints: []string{s.endpoint}, Dir: t.TempDir(), Address: freeAddress(t), First: id == 0}})
-		s.start(s.stores[id])
-	}
-	t.Cleanup(func() {
-		for _, store := range s.stores {
-			store.process.Load().Stop()
-		}
+	t.Run("traffic", func(t *testing.T) {
+		s := newSuite(t, config)
+		s.addStores(3)
+		traffic := s.startTraffic()
+		s.reshape()
+		s.crash()
+		traffic.check()
 	})
+	t.Run("ownership", func(t *testing.T) { newSuite(t, config).ownership() })
+}
+
+func newSuite(t *testing.T, config Config) *suite {
+	s := &suite{T: t, Config: config, cluster: startCluster(t, config.Quarry)}
+	s.client = connect(t, s.endpoint)
+	return s
+}
+
+func (s *suite) addStores(count int) {
+	for range count {
+		id := uint64(len(s.stores) + 1)
+		store := &store{Setting: Setting{ID: id, Endpoints: []string{s.endpoint}, Dir: s.TempDir(), Address: freeAddress(s.T), First: id == 1}}
+		s.stores = append(s.stores, store)
+		s.start(store)
+		s.Cleanup(func() { store.process.Load().Stop() })
+	}
 	s.awaitStores()
-	traffic := s.startTraffic()
-	s.reshape()
-	s.crash()
-	traffic.check()
-	s.fence()
 }
 
 type suite struct {
 	*testing.T
 	Config
-	endpoint    string
-	restartFeed func()
-	client      *client.Client
-	stores      []*store
+	*cluster
+	client *client.Client
+	stores []*store
 	// obeyed has the orders of one step that have been carried out.
 	obeyed []client.Order
 }
@@ -92,13 +109,25 @@ type process struct {
 	Node
 	// failing, once it is set, is the argument with which disk fails.
 	failing atomic.Pointer[bool]
-	stop    sync.Once
+	// stalls has, for each argument of disk, what it waits for.
+	stalls sync.Map
+	stop   sync.Once
+}
+
+// stall has disk wait, before or after each write, until resume is called.
+func (p *process) stall(t *testing.T, written bool) (resume func()) {
+	stalled, resume := context.WithCancel(t.Context())
+	p.stalls.Store(written, stalled)
+	return resume
 }
 
 func (p *process) Stop() { p.stop.Do(p.Node.Stop) }
 
 // disk now and then outlasts a tick, which is when mistakes in the order of calls show.
 func (p *process) disk(written bool) error {
+	if stalled, some := p.stalls.Load(written); some {
+		<-stalled.(context.Context).Done()
+	}
 	failing := p.failing.Load()
 	fails := failing != nil && *failing == written
 	// A disk that fails first hangs, so that every writer is caught by it.
@@ -217,16 +246,5 @@ func (s *suite) crash() {
 		if victim.ID == r.Leader && s.at(lastKey).Term <= r.Term {
 			s.Fatal("a region's term must rise with each new leader and each restart")
 		}
-	}
-}
-
-// fence takes over a store, whose node must then commit nothing.
-func (s *suite) fence() {
-	victim, successor := s.stores[s.at(lastKey).Leader-1], connect(s.T, s.endpoint)
-	must(s.T, successor.RegisterStore(s.Context(), client.Store{ID: victim.ID, Address: victim.Address}))
-	_, err := successor.Timestamp(s.Context())
-	must(s.T, err)
-	if _, err := victim.process.Load().Write(s.Context(), region.Change{Key: []byte(lastKey)}); err == nil {
-		s.Fatal("a node committed a write after another process had taken over its store (obligation 7)")
 	}
 }

@@ -116,7 +116,6 @@ func (t *traffic) check() {
 	case <-time.After(patience):
 		t.Fatal("the live feed never resolved: some keys have no store that ticks for them (obligations 3 and 5)")
 	}
-	// A feed server that starts now has only the stores to go by.
 	t.restartFeed()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()

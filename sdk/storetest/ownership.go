@@ -1,0 +1,211 @@
+package storetest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+const (
+	// moment is how long the suite looks out for something that must not happen.
+	moment = 10 * storefeed.TickInterval
+
+	committed, uncommitted = "committed", "uncommitted"
+)
+
+// ownership has store 1 start with two regions, those of firstKey and lastKey. The backup knows no other store.
+func (s *suite) ownership() {
+	s.addStores(1)
+	if _, inspected := s.node(1).(Inspected); !inspected {
+		s.Log("the node is no storetest.Inspected, so its reads and its disk are not checked")
+	}
+	backup := s.backUp()
+	s.addStores(2)
+	s.order("", region.Region{}, client.Step{Kind: client.Split, Keys: [][]byte{[]byte(lastKey)}})
+	s.commit(1, firstKey)
+	await(s.T, "a feed server has attached keys while a write to them was open", s.openWrite)
+	s.wrongReport()
+	s.outageDuringAMove()
+	s.restoreDuringAMove(backup)
+	s.fence()
+}
+
+func (s *suite) node(id uint64) Node { return s.stores[id-1].process.Load().Node }
+
+func (s *suite) put(id uint64, key, value string) error {
+	_, err := s.node(id).Write(s.Context(), region.Change{Key: []byte(key), Value: []byte(value)})
+	return err
+}
+
+func (s *suite) commit(id uint64, key string) {
+	s.Helper()
+	await(s.T, "the key's leader commits a write", func() bool { return s.put(id, key, committed) == nil })
+}
+
+func (s *suite) awaitRefusal(what string) {
+	s.Helper()
+	await(s.T, what, func() bool { return errors.Is(s.put(1, lastKey, committed), s.NotLeader) })
+}
+
+// mustRefuse requires that store 1 serves no read or write of a key for a moment.
+func (s *suite) mustRefuse(key, why string) {
+	s.Helper()
+	for began := time.Now(); time.Since(began) < moment; time.Sleep(10 * time.Millisecond) {
+		if _, read := s.read(s.Context(), 1, key); read || s.put(1, key, uncommitted) == nil {
+			s.Fatalf("a node served a key %s (obligation 8)", why)
+		}
+	}
+}
+
+func (s *suite) read(ctx context.Context, id uint64, key string) (value string, served bool) {
+	if n, inspected := s.node(id).(Inspected); inspected {
+		value, err := n.Read(ctx, []byte(key))
+		return string(value), err == nil
+	}
+	return "", false
+}
+
+// mustRead requires that a store comes to serve a key's committed value.
+func (s *suite) mustRead(id uint64, key, complaint string) {
+	s.Helper()
+	if _, inspected := s.node(id).(Inspected); !inspected {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), patience)
+	defer cancel()
+	await(s.T, "a read is answered", func() bool {
+		value, served := s.read(ctx, id, key)
+		if served && value != committed {
+			s.Fatalf("%s: %q", complaint, value)
+		}
+		return served
+	})
+}
+
+func (s *suite) mustKeep(why string) {
+	s.Helper()
+	if n, inspected := s.node(1).(Inspected); inspected && !n.Keeps([]byte(lastKey)) {
+		s.Fatalf("a node deleted its copy of a region %s (obligation 9)", why)
+	}
+}
+
+// listen returns the values that a feed of lastKey gives, and how far it resolves. It ends a moment after the first
+// change, or else after a limit.
+func (s *suite) listen(after region.Timestamp, limit time.Duration) (values []string, resolved region.Timestamp) {
+	ctx, cancel := context.WithCancel(s.Context())
+	defer cancel()
+	end := time.AfterFunc(limit, cancel)
+	feed, err := s.client.Subscribe(ctx, client.SubscribeOptions{Range: region.Range{Start: []byte(lastKey)}, After: after})
+	if err != nil {
+		return nil, 0
+	}
+	defer feed.Close()
+	for batch, err := feed.Next(); err == nil; batch, err = feed.Next() {
+		for _, change := range batch.Changes {
+			values = append(values, string(change.Value))
+			end.Reset(moment)
+		}
+		resolved = max(resolved, batch.Resolved)
+	}
+	return values, resolved
+}
+
+// openWrite has an engine show a change whose sync has not ended. It says whether the feed was seen to work meanwhile,
+// which a stalled disk can prevent.
+func (s *suite) openWrite() bool {
+	before := s.now()
+	s.commit(1, lastKey)
+	resume, written := s.stores[0].process.Load().stall(s.T, true), make(chan error, 1)
+	go func() { written <- s.put(1, lastKey, uncommitted) }()
+	time.Sleep(moment)
+	// Should a read wait for the sync, it ends with the wrong value.
+	waited := time.AfterFunc(patience/2, resume)
+	s.mustRead(1, lastKey, "a read waited for a write that was open, or gave its value (obligation 10)")
+	waited.Stop()
+	s.restartFeed()
+	values, _ := s.listen(before, 10*moment)
+	if slices.Contains(values, uncommitted) {
+		s.Fatal("a subscriber was sent the change of a write that was still open (obligation 10)")
+	}
+	resume()
+	must(s.T, <-written)
+	s.commit(1, lastKey)
+	return len(values) > 0
+}
+
+// wrongReport gives a region to another store behind its leader's back, and then has the map forget that.
+func (s *suite) wrongReport() {
+	wrong := s.at(lastKey)
+	id, err := s.client.AllocateIDs(s.Context(), 1)
+	must(s.T, err)
+	wrong.ID, wrong.Epoch.Version, wrong.Leader, wrong.Peers = id, wrong.Epoch.Version+1, 2, []uint64{2}
+	reporter := s.client.NewReporter(client.ReporterConfig{})
+	defer reporter.Close()
+	must(s.T, reporter.Announce([]region.Report{{Region: wrong}}, 0))
+	s.awaitRefusal("a node stops serving a region that the map calls outdated (obligation 8)")
+	s.mustRefuse(lastKey, "that the map gives to another store")
+	await(s.T, "a node stops ticking for a region that the map calls outdated (obligation 8)", func() bool {
+		now := s.now()
+		_, resolved := s.listen(now, 2*moment)
+		return resolved <= now
+	})
+	s.mustKeep("that the map calls outdated")
+	_, _, err = s.client.ResetRange(s.Context(), wrong.Range)
+	must(s.T, err)
+	s.mustRead(1, lastKey, "a region came back after a reset with another value")
+	s.commit(1, lastKey)
+}
+
+// outageDuringAMove stops the replica just before store 3 saves the region of lastKey.
+func (s *suite) outageDuringAMove() {
+	s.order(firstKey, region.Region{}, client.Step{Kind: client.AddPeer, Store: 2})
+	s.order(lastKey, region.Region{}, client.Step{Kind: client.AddPeer, Store: 3})
+	resume := s.stores[2].process.Load().stall(s.T, false)
+	s.add(client.Order{Region: s.at(lastKey), Steps: []client.Step{{Kind: client.TransferLeader, Store: 3}}})
+	s.awaitRefusal("a node releases a region")
+	time.Sleep(moment)
+	s.stopReplica()
+	resume()
+	ctx, cancel := context.WithTimeout(s.Context(), 2*moment)
+	defer cancel()
+	if _, served := s.read(ctx, 1, firstKey); served {
+		s.Fatal("a node answered a read though it could not tell whether it had been fenced (obligation 7)")
+	}
+	<-ctx.Done()
+	s.mustKeep("before the map showed it on another store")
+}
+
+// restoreDuringAMove starts store 1 first, on a map that has not heard of the peers of its regions.
+func (s *suite) restoreDuringAMove(backup string) {
+	for _, store := range s.stores {
+		store.process.Load().Stop()
+	}
+	s.client.Close()
+	s.restore(backup)
+	s.client = connect(s.T, s.endpoint)
+	s.start(s.stores[0])
+	s.mustRefuse(firstKey, "of a region that the map has not saved")
+	s.mustRefuse(lastKey, "that it had released to a store which has not been removed")
+	s.mustKeep("because the map did not list its taker")
+	s.start(s.stores[1])
+	s.start(s.stores[2])
+	s.mustRead(1, firstKey, "a restore changed a value")
+	s.mustRead(3, lastKey, "a restore during a move changed a value")
+	s.commit(3, lastKey)
+}
+
+// fence takes over a store, whose node must then commit nothing.
+func (s *suite) fence() {
+	victim, successor := s.stores[2], connect(s.T, s.endpoint)
+	must(s.T, successor.RegisterStore(s.Context(), client.Store{ID: victim.ID, Address: victim.Address}))
+	_, err := successor.Timestamp(s.Context())
+	must(s.T, err)
+	if _, read := s.read(s.Context(), victim.ID, lastKey); read || s.put(victim.ID, lastKey, uncommitted) == nil {
+		s.Fatal("a node served a key after another process had taken over its store (obligation 7)")
+	}
+}
