@@ -57,8 +57,11 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.cluster.Close()
-	led, again, err := n.findRegion(ctx)
+	stores, err := n.cluster.Stores(ctx)
 	if err != nil {
+		return err
+	}
+	if _, err := n.locate(ctx, stores); err != nil {
 		return err
 	}
 
@@ -72,13 +75,9 @@ func run(ctx context.Context) (err error) {
 	if err := n.cluster.RegisterStore(ctx, client.Store{ID: *storeID, Address: address}); err != nil {
 		return err
 	}
-	// This fences the last process, whose history is gone.
-	started, err := n.cluster.Timestamp(ctx)
+	led, err := n.takeOver(ctx, stores)
 	if err != nil {
 		return err
-	}
-	if again {
-		n.data.since = started
 	}
 	// The keys are this store's only once the map has saved that.
 	saved := make(chan struct{})
@@ -99,28 +98,36 @@ func run(ctx context.Context) (err error) {
 	return lines.Err()
 }
 
-// findRegion returns a new region or this store's old one at a higher term, and whether the store has run before.
-func (n *node) findRegion(ctx context.Context) (led region.Region, again bool, err error) {
-	stores, err := n.cluster.Stores(ctx)
-	if err != nil {
-		return led, false, err
-	}
-	again = slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == *storeID })
+// locate returns this store's region, or the gap that is to become it. After a reset, a gap may be other stores' keys.
+func (n *node) locate(ctx context.Context, stores []client.Store) (region.Span, error) {
 	held, err := n.cluster.Locate(ctx, nil)
-	switch {
-	case err != nil:
-	// After a reset, a gap may be the keys of the stores that have yet to report.
-	case !held.Range.Equal(region.Range{}), !held.IsGap() && held.Leader != *storeID,
-		held.IsGap() && slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && s.Unaccounted }):
+	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && held.MayHide(s.Unaccounted) })
+	if err == nil && (hidden || !held.Range.Equal(region.Range{}) || !held.IsGap() && held.Leader != *storeID) {
 		err = errors.New("this store is to hold every key, and the cluster has other regions")
-	case held.IsGap():
-		led = region.Region{Epoch: region.Epoch{Version: held.Epoch.Version + 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
-		led.ID, err = n.cluster.AllocateIDs(ctx, 1)
-	default:
-		led = held.Region
-		led.Term++
 	}
-	return led, again, err
+	return held, err
+}
+
+// takeOver fences the store's last process, which could write until then. It returns a new region, or the old one at
+// a higher term. stores is the list from before this process registered.
+func (n *node) takeOver(ctx context.Context, stores []client.Store) (led region.Region, err error) {
+	now, err := n.cluster.Timestamp(ctx)
+	if err != nil {
+		return led, err
+	}
+	held, err := n.locate(ctx, stores)
+	if err != nil {
+		return led, err
+	}
+	if !held.IsGap() || slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == *storeID }) {
+		n.data.since = now
+	}
+	if held.Term++; !held.IsGap() {
+		return held.Region, nil
+	}
+	led = region.Region{Epoch: region.Epoch{Version: held.Epoch.Version + 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
+	led.ID, err = n.cluster.AllocateIDs(ctx, 1)
+	return led, err
 }
 
 // report announces the region, and then sends its size every second.
