@@ -1,0 +1,151 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storefeed"
+	"quarry.example/quarry/storenode"
+)
+
+// regionDisk is a storenode.Engine with regions and no data, and a Courier that has none leaving.
+type regionDisk struct {
+	storenode.Engine
+	storenode.Courier
+	mu      sync.Mutex
+	regions []region.Region
+	// loaded, if set, is called after each Load.
+	loaded func()
+}
+
+func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.loaded != nil {
+		defer d.loaded()
+	}
+	return slices.Clone(d.regions), storenode.Bounds{}, nil
+}
+
+func (d *regionDisk) SaveRegions(old, next []region.Region) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.regions = append(slices.DeleteFunc(d.regions, func(r region.Region) bool {
+		return slices.ContainsFunc(old, func(gone region.Region) bool { return gone.ID == r.ID })
+	}), next...)
+	return nil
+}
+
+func (*regionDisk) Save([]region.Change) error                           { return nil }
+func (*regionDisk) SaveBounds(storenode.Bounds) error                    { return nil }
+func (*regionDisk) Discard(region.Timestamp) error                       { return nil }
+func (*regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) { return 0, 0, nil, nil }
+func (*regionDisk) Leaving() ([]region.Region, error)                    { return nil, nil }
+
+// withWholeRegion returns a cluster whose map has one region, on store 1.
+func withWholeRegion(t *testing.T) (*cluster, region.Region) {
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	whole := region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1}}
+	n, stop := c.startStorenode(&regionDisk{regions: []region.Region{whole}})
+	awaitWrite(t, n)
+	require.Eventually(t, func() bool {
+		stores, err := c.Client.Stores(t.Context())
+		return err == nil && stores[0].TakesOrders
+	}, patience, 10*time.Millisecond)
+	stop()
+	whole.Term++
+	return c, whole
+}
+
+func (c *cluster) startStorenode(disk *regionDisk) (_ *storenode.Node, stop func()) {
+	own, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: patience})
+	require.NoError(c.t, err)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	n, err := storenode.Start(ctx, storenode.Config{
+		Client: own, Engine: disk, Courier: disk, Store: client.Store{ID: 1, Address: "store.invalid:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+	})
+	require.NoError(c.t, err)
+	stop = sync.OnceFunc(func() {
+		cancel()
+		_ = n.Wait()
+		own.Close()
+	})
+	c.t.Cleanup(stop)
+	return n, stop
+}
+
+func awaitWrite(t *testing.T, n *storenode.Node) {
+	require.Eventually(t, func() bool {
+		_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
+		return err == nil
+	}, patience, time.Millisecond)
+}
+
+func TestAStorenodeTakesUpWhatItsPredecessorLeftAtTheFence(t *testing.T) {
+	t.Parallel()
+	c, whole := withWholeRegion(t)
+	disk := &regionDisk{regions: []region.Region{whole}}
+	// The predecessor releases the region just after its successor's first look.
+	disk.loaded = func() { disk.regions, disk.loaded = nil, nil }
+	n, stop := c.startStorenode(disk)
+	_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
+	require.ErrorIs(t, err, storenode.ErrNotLeader)
+	stop()
+	require.Empty(t, disk.regions)
+}
+
+func TestAStorenodeThatRestartsAnnouncesASplitWhole(t *testing.T) {
+	t.Parallel()
+	c, whole := withWholeRegion(t)
+	const count = 3000
+	disk, rest := new(regionDisk), whole
+	rest.Epoch.Version++
+	for i := range count - 1 {
+		piece := rest
+		piece.ID, piece.Range.End = uint64(2+i), fmt.Appendf(nil, "k%04d", i)
+		disk.regions, rest.Range.Start = append(disk.regions, piece), piece.Range.End
+	}
+	disk.regions = append(disk.regions, rest)
+
+	var halves atomic.Int64
+	var readers sync.WaitGroup
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for range 4 {
+		readers.Go(func() {
+			for size := (region.Size{}); size.Regions != count && ctx.Err() == nil; {
+				if size, _ = c.Client.Size(ctx, region.Range{}); size.HasGaps {
+					halves.Add(1)
+				}
+			}
+		})
+	}
+	c.startStorenode(disk)
+	readers.Wait()
+	require.NoError(t, ctx.Err())
+	require.Zero(t, halves.Load())
+}
+
+func TestAStorenodeThatHasLostARegionDeclinesItsOrders(t *testing.T) {
+	t.Parallel()
+	c, whole := withWholeRegion(t)
+	id, err := c.Client.AddOrder(t.Context(), client.Order{Region: whole, Steps: []client.Step{{Kind: client.Split}}})
+	require.NoError(t, err)
+	c.startStorenode(new(regionDisk))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	ended, err := c.Client.AwaitOrder(ctx, id)
+	require.NoError(t, err)
+	require.Equal(t, client.OrderDeclined, ended.Outcome)
+	require.Contains(t, ended.Detail, "does not have region 1")
+}
