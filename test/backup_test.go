@@ -36,6 +36,9 @@ func TestRestoringABackup(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "map.backup")
 	old.quarry("backup", backup)
 	saved := wholeMap(t, old.Client)
+	for i := range saved {
+		saved[i].HeardMillis = 0 // A restored region is unconfirmed.
+	}
 	lateID, _ := old.issue()
 	for _, p := range old.Replicas {
 		p.Kill()
@@ -60,6 +63,7 @@ func TestRestoringABackup(t *testing.T) {
 	require.Greater(t, timestamp, region.TimestampAt(timeFloor))
 	require.Contains(t, restored.quarry("subscription", "list"), "search")
 	require.NotEqual(t, old.Client.ClusterID(), restored.Client.ClusterID())
+	requireRestoredFrom(t, restored, old)
 
 	fails(t, "empty", "restore", backup, "--yes", "--data", old.Replicas[0].DataDir)
 	whole, err := os.ReadFile(backup)
@@ -91,6 +95,13 @@ func TestRecoveringAfterAMajorityIsLost(t *testing.T) {
 	id, timestamp := recovered.issue()
 	require.Greater(t, id, lastID+1000)
 	require.Greater(t, timestamp, lastTimestamp)
+	requireRestoredFrom(t, recovered, old)
+}
+
+func requireRestoredFrom(t *testing.T, restored, old *cluster) {
+	ancestors, err := restored.Client.RestoredFrom(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []uint64{old.Client.ClusterID()}, ancestors)
 }
 
 func TestForcingAStuckReplicaToRecover(t *testing.T) {

@@ -93,7 +93,7 @@ func writePlacement(t *testing.T, c *cluster) {
 	require.NoError(t, err)
 }
 
-// requirePlacement checks what the samples hold from cluster version 4 on. A restore drops the orders.
+// requirePlacement checks what the samples hold from cluster version 4 on. A restore ends the orders.
 func requirePlacement(t *testing.T, c *client.Client, restored bool) {
 	stores, err := c.Stores(t.Context())
 	require.NoError(t, err)
@@ -102,13 +102,15 @@ func requirePlacement(t *testing.T, c *client.Client, restored bool) {
 	pending, pendingErr := c.Orders(t.Context())
 	ended, err := c.EndedOrders(t.Context(), 0)
 	require.NoError(t, errors.Join(pendingErr, err))
+	require.Equal(t, client.OrderCancelled, ended[0].Outcome)
 	if restored {
-		require.Empty(t, append(pending, ended...))
+		require.Empty(t, pending)
+		require.Len(t, ended, 2)
+		require.Equal(t, client.OrderOutdated, ended[1].Outcome)
 		return
 	}
 	require.Len(t, pending, 1)
 	require.Equal(t, "a", string(pending[0].Step().Keys[0]))
-	require.Equal(t, client.OrderCancelled, ended[0].Outcome)
 }
 
 // requireSample starts a replica on the data in dir. It is asked at its new address only, since

@@ -18,7 +18,7 @@ type Options struct {
 	Range region.Range
 	// Drain lists stores that are to hold nothing in the range. If there are any, nothing else is planned.
 	Drain []uint64
-	// Peers is how many a region should have. If it is 0, that is as many as most have.
+	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one.
 	Peers int
 	// Spread is the label over whose values each region's peers are spread.
 	Spread string
@@ -67,6 +67,7 @@ const (
 	unreported
 	keeperDown
 	noTaker
+	morePeers
 	planFull
 	obstacles
 )
@@ -77,11 +78,12 @@ func (o Obstacle) String() string {
 		hasOrder:            "an order for it is pending",
 		leaderTakesNoOrders: "its leader takes no orders",
 		leaderDown:          "its leader is down or removed: another peer must take over, or the leader be given up",
-		peerDown:            "one of its stores is down, and not yet for long enough to be replaced",
+		peerDown:            "one of its stores is silent, and not yet for long enough to be replaced",
 		repairsHeld:         "so many stores are down that repairs are held back: remove those that are gone for good",
 		unreported:          "no store has reported the keys: start the stores that are left, and then give up those that are lost, even if that was done before",
 		keeperDown:          "the keys may be on a store that is down: start it, or give it up",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
+		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
@@ -104,6 +106,8 @@ type Move struct {
 	epoch   region.Epoch
 	sender  uint64
 	joining []uint64
+	// silent are the peers that do not answer, which go first.
+	silent []uint64
 }
 
 // Store is how many of the range's bytes one store holds and leads, before and after the plan.
