@@ -74,5 +74,9 @@ Not tried: reading from both followers, and keeping the layout up to date from a
 What every node would rewrite is the order of calls: register, take a timestamp, adopt; begin, stamp, save, commit; check the guard, save, announce. `storenode` has that. It
 leaves out moving data, which is the node's own business, and takeovers, which need the node's consensus.
 
+At first it left out the decisions of a move too, and the example got three of them wrong. Now the map's verdict is the one commit point, and a `Courier` only carries out what the library decides.
+A giver does not report a leaving region in its old state, though that would fill a gap after a reset: the stale report would take the reset's mark, and the taker's later pieces would then be outdated by their tombstones.
+It names the keys in its answer to a roll call instead. Reads take a timestamp and no lease, since a process at the same address is fenced at once.
+
 The suite sees a node from outside, and a mistake in the order of calls opens a window of microseconds. So the node passes each disk write through the suite, which stalls one in a hundred for two
 ticks, and fails some before or after they have happened. Failing the next call, whichever it was, let a planted write in doubt through, so the node now says which call it makes. It restarts its feed server before it reads the history again, or that would come from the server's own log, and not from the stores.

@@ -25,7 +25,12 @@
 //  6. Keep every change after the cluster's retention point, and each key's value as of that point.
 //  7. Register the store before the first Tick, and take timestamps through the client that did. If
 //     that says ErrFenced, another process has the store's ID: Release every key, so that no open
-//     write can be stamped.
+//     write can be stamped. Answer a read only after taking one.
+//  8. Adopt and serve a region only once the map has saved this store as its leader. If the map calls
+//     it outdated as it is now, Release it, but keep its data and go on reporting it.
+//  9. Delete a region that has been handed over only once the map shows that. Take it back only once
+//     the cluster lists its taker as removed, and the map shows that this never led it.
+//  10. Answer a read with the last committed value, though Storage may show an open write's.
 //
 // All methods of a Store are safe for concurrent use, never wait for the network, the disk or
 // Storage, and copy what they keep. They may be called under the node's own locks.
