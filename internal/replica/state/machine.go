@@ -57,6 +57,7 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	roll   rollTable
+	writes pastWrites
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }
@@ -75,7 +76,7 @@ func New(logger *slog.Logger) *Machine {
 }
 
 func newTables() tables {
-	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable()}
+	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable(), writes: newPastWrites()}
 }
 
 // Apply runs the entry at position, which may be empty. If explain is set it returns each
@@ -136,6 +137,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 		m.mu.Unlock()
 	}
 	for i := range m.commands {
+		m.unwrapTry(s, &m.commands[i])
 		switch c := &m.commands[i]; c.kind {
 		case Reports:
 			m.checkReports(s, c)
@@ -164,10 +166,16 @@ func (m *Machine) runOnMap(s step) {
 // run appends the command's reply to m.replies.
 func (m *Machine) run(s step, c *command) (result Result) {
 	m.replyStart = len(m.replies)
-	if c.kind == Reports {
+	switch {
+	case c.kind == Reports:
 		result.Reports, result.Err = m.applyReports(s, c)
-	} else {
+	case c.write != nil:
+		result.Err = m.runOnce(s, c)
+	default:
 		result.Err = commandTable[c.kind].run(m, s, c.payload)
+	}
+	if c.kind == Tick {
+		m.writes.expire(m.feeds.uptime)
 	}
 	result.Body = m.replies[m.replyStart:]
 	return result
@@ -189,7 +197,7 @@ func runMessage[Request any, Pointer message[Request], Response proto.Message](
 	}
 	response, err := handle(s, request)
 	if err == nil {
-		m.replies, err = proto.MarshalOptions{}.MarshalAppend(m.replies, response)
+		m.replies, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(m.replies, response)
 	}
 	return err
 }
