@@ -56,8 +56,8 @@ type tables struct {
 	stores storeTable
 	feeds  feedTable
 	orders orderTable
-	roll   rollTable
 	writes pastWrites
+	roll   rollTable
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }
