@@ -57,6 +57,7 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	writes pastWrites
+	roll   rollTable
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }
@@ -142,6 +143,7 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 			m.checkReports(s, c)
 			forMap = true
 		case ResetRange:
+			m.beforeReset(s, c.payload)
 			forMap = true
 		default:
 			m.mu.Lock()
