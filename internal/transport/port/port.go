@@ -41,13 +41,24 @@ type Server struct {
 	Health *health.Server
 }
 
+// lobby is shared by the process's ports, as its memory and descriptors are.
+var lobby = &accept.Lobby{Bytes: accept.DefaultLobbyBytes, Descriptors: MaxConnections()}
+
+func listen(address string, tlsConfig *tls.Config) (*accept.Listener, error) {
+	listener, err := accept.Listen(address, tlsConfig)
+	if err == nil {
+		listener.Lobby = lobby
+	}
+	return listener, err
+}
+
 // Listen opens address. With a nil tlsConfig, connections are plain TCP.
 func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption) (*Server, error) {
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"h2"}
 	}
-	listener, err := accept.Listen(address, tlsConfig)
+	listener, err := listen(address, tlsConfig)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package port
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -10,16 +11,26 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/accept"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 )
 
 const (
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 2 * time.Minute
+	// A caller with a role may put keys in its URL, in base64 and escaped. One without has only a probe to ask for.
+	maxHeaderBytes, maxProbeBytes = 256 << 10, 16 << 10
+	// headerByteCost is the memory that a byte of a header takes, if the lines are as short as can be.
+	// maxHeaderLines bounds that for a request that has left the lobby.
+	headerByteCost, maxHeaderLines = 24, 256
+
+	headerTimeout  = 10 * time.Second
+	requestTimeout = time.Minute
+	idleTimeout    = 2 * time.Minute
 )
 
 // Web is a server's second port, which speaks HTTP. With TLS it lets in a caller without a
 // certificate, for the probes: every other route must be behind GuardHTTP.
+//
+// A connection is outside the lobby only while the handler has a request of a caller with a role.
 type Web struct {
 	*accept.Listener
 	// lent has the webConn of each connection that net/http holds.
@@ -37,7 +48,7 @@ func ListenWeb(address string, tlsConfig *tls.Config) (*Web, error) {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.ClientAuth = tls.VerifyClientCertIfGiven
 	}
-	listener, err := accept.Listen(address, tlsConfig)
+	listener, err := listen(address, tlsConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -49,25 +60,50 @@ func ListenWeb(address string, tlsConfig *tls.Config) (*Web, error) {
 func (w *Web) Serve(ctx context.Context, handler http.Handler, logger *slog.Logger) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	server := &http.Server{
-		Handler:           http.MaxBytesHandler(handler, region.MaxMessageBytes),
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
-		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ConnContext:       func(_ context.Context, conn net.Conn) context.Context { return w.find(conn).ctx },
-		ConnState:         w.changed,
+	start := func(server *http.Server) *handoff {
+		server.ErrorLog = slog.NewLogLogger(logger.Handler(), slog.LevelDebug)
+		server.ConnContext = func(_ context.Context, conn net.Conn) context.Context { return w.find(conn).ctx }
+		server.ReadHeaderTimeout, server.ConnState = headerTimeout, w.changed
+		to := newHandoff(ctx, w.Listener)
+		running.Go(func() { _ = server.Serve(to) })
+		return to
 	}
-	to := newHandoff(ctx, w.Listener)
-	running.Go(func() { _ = server.Serve(to) })
+	handler = http.MaxBytesHandler(handler, region.MaxMessageBytes)
+	probes := &http.Server{Handler: handler, MaxHeaderBytes: maxProbeBytes, ReadTimeout: headerTimeout, WriteTimeout: headerTimeout}
+	probes.SetKeepAlivesEnabled(false)
+	byRole := map[bool]*handoff{
+		false: start(probes),
+		true:  start(&http.Server{Handler: admitting(handler), MaxHeaderBytes: maxHeaderBytes, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout}),
+	}
 	w.HandleAll(func(ctx context.Context, conn net.Conn) {
+		accept.AccountOf(ctx).Await(headerByteCost)
 		ctx, closed := context.WithCancel(ctx)
 		defer closed()
 		w.lent.Store(conn, &webConn{ctx: ctx, closed: closed})
-		if !to.lend(ctx, conn) {
+		if !byRole[security.PeerOf(ctx).HasRole()].lend(ctx, conn) {
 			w.lent.Delete(conn)
 		}
 	})
 	w.Listener.Serve(ctx)
+}
+
+func admitting(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		lines := 0
+		for _, values := range r.Header {
+			lines += len(values)
+		}
+		if lines > maxHeaderLines {
+			w.Header().Set("Connection", "close")
+			http.Error(w, fmt.Sprintf("invalid: %d header lines are past the limit of %d", lines, maxHeaderLines), http.StatusRequestHeaderFieldsTooLarge)
+			return
+		}
+		account := accept.AccountOf(r.Context())
+		account.Admit()
+		// net/http keeps the request while it waits for what is left of the body.
+		defer account.Recall()
+		next.ServeHTTP(w, r)
+	})
 }
 
 func (w *Web) find(conn net.Conn) *webConn {
@@ -76,6 +112,9 @@ func (w *Web) find(conn net.Conn) *webConn {
 }
 
 func (w *Web) changed(conn net.Conn, state http.ConnState) {
+	if state == http.StateIdle {
+		accept.AccountOf(w.find(conn).ctx).Await(headerByteCost)
+	}
 	if state == http.StateClosed {
 		w.find(conn).closed()
 		w.lent.Delete(conn)

@@ -1,5 +1,6 @@
 // Package accept is the listening end of a TCP port: it makes the TLS handshake, establishes who is
-// calling, and reads the four bytes with which every connection names its protocol.
+// calling, and reads the four bytes with which every connection names its protocol. Until then,
+// and for good if the caller has no role, a Lobby bounds the connection.
 //
 // It knows no protocol itself, so a storage node can listen without a gRPC server.
 package accept
@@ -15,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/security"
 )
 
@@ -34,7 +36,9 @@ type Listener struct {
 	// Join, if set before Serve, is called with each connection in turn as it is accepted. The
 	// connection is closed when the context that it returns ends, and leave is called afterwards.
 	Join func(context.Context) (_ context.Context, leave func())
-	// Wrap, if set before Serve, stands between each connection and its TLS.
+	// Lobby may be replaced before Serve, by one that other ports share.
+	Lobby *Lobby
+	// Wrap, which may be too, stands between each connection and its TLS. Its result must have a poll.Socket.
 	Wrap func(*net.TCPConn) net.Conn
 	// NotTLS, if set before Serve, is the answer to a caller that leaves out the port's TLS.
 	NotTLS string
@@ -56,7 +60,10 @@ func Listen(address string, tlsConfig *tls.Config) (*Listener, error) {
 	if _, err := netip.ParseAddr(name); err == nil {
 		name = ""
 	}
-	return &Listener{socket: socket, name: name, tls: tlsConfig, handlers: map[string]Handler{}}, nil
+	return &Listener{
+		Lobby: &Lobby{Bytes: DefaultLobbyBytes}, Wrap: func(conn *net.TCPConn) net.Conn { return &poll.Socket{TCPConn: conn} },
+		socket: socket, name: name, tls: tlsConfig, handlers: map[string]Handler{},
+	}, nil
 }
 
 // Addr returns where the port listens.
@@ -92,15 +99,16 @@ func (l *Listener) Serve(ctx context.Context) {
 		case err != nil:
 			time.Sleep(acceptPause)
 		default:
-			ctx, leave := ctx, func() {}
+			conn = l.Wrap(conn.(*net.TCPConn))
+			account := l.Lobby.enter(conn)
+			poll.SocketOf(conn).OnRead = account.read
+			ctx, leave := context.WithValue(ctx, accountKey{}, account), func() {}
 			if l.Join != nil {
 				ctx, leave = l.Join(ctx)
 			}
-			if l.Wrap != nil {
-				conn = l.Wrap(conn.(*net.TCPConn))
-			}
 			running.Go(func() {
 				defer leave()
+				defer account.leave()
 				l.route(ctx, conn)
 			})
 		}
@@ -127,6 +135,9 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 		handler = l.handlers[string(protocol[:])]
 	}
 	_ = raw.SetDeadline(time.Time{})
+	if caller.HasRole() {
+		AccountOf(ctx).Admit()
+	}
 	if handler != nil {
 		handler(security.WithPeer(ctx, conn, caller), conn)
 	}

@@ -22,6 +22,8 @@ func (s *Socket) close() error                { return s.TCPConn.Close() }
 func (*Socket) writeSome([]byte) (int, error) { return 0, nil }
 func (s *Socket) writeAll(p []byte)           { _, _ = s.TCPConn.Write(p) }
 
+func (s *Socket) Read(p []byte) (int, error) { return s.readWaiting(p) }
+
 // Move does nothing.
 func (*Socket) Move(*Loop) {}
 

@@ -22,6 +22,8 @@ type Socket struct {
 	*net.TCPConn
 	// OnClose, if set, is called by each Close.
 	OnClose func()
+	// OnRead, if set, is told of each read before Adopt, and may fail it.
+	OnRead func(bytes int) error
 
 	polled
 	// owe is nil until Adopt.
@@ -56,6 +58,17 @@ func (s *Socket) Close() error {
 func (s *Socket) Adopt(loop *Loop, owe func(bytes int)) error {
 	s.owe = owe
 	return s.join(loop)
+}
+
+// readWaiting reads through Go's own poller.
+func (s *Socket) readWaiting(p []byte) (int, error) {
+	n, err := s.TCPConn.Read(p)
+	if n > 0 && s.OnRead != nil {
+		if err := s.OnRead(n); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
 }
 
 func (s *Socket) Write(p []byte) (int, error) {

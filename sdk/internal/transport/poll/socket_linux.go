@@ -110,7 +110,7 @@ func (s *Socket) takeTurn() (err error) {
 
 func (s *Socket) Read(p []byte) (int, error) {
 	if s.loop.Load() == nil || len(p) == 0 {
-		return s.TCPConn.Read(p)
+		return s.readWaiting(p)
 	}
 	p = p[:min(len(p), callBytes)]
 	for {

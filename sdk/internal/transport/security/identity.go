@@ -102,6 +102,9 @@ func IdentityIn(certificate *x509.Certificate) Identity {
 	return Identity{}
 }
 
+// HasRole reports whether there is anything that the holder may do.
+func (id Identity) HasRole() bool { return id.unchecked || id.Role != "" }
+
 // SpeaksFor says why the holder may not act as the given store, if it may not. It is cheap enough
 // to call for every report. A gateway speaks for any, having made this check of its own clients.
 func (id Identity) SpeaksFor(store uint64) error {
