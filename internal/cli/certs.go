@@ -22,7 +22,7 @@ type certsCmd struct {
 	Store  security.Stores `placeholder:"ID" help:"The store that the holder speaks for, or a range such as 1-600."`
 	Days   uint16          `default:"825" help:"Days until the certificate expires."`
 
-	Overwrite bool `env:"-" help:"Replace the folder's certificate even if it is another holder's, or from another authority."`
+	Overwrite bool `env:"-" help:"Replace the folder's certificate even if it is another holder's, is from another authority, or would lose its hosts."`
 }
 
 func (c *certsCmd) Validate() error {
@@ -54,7 +54,7 @@ func absolute(path string) string {
 
 func (c *certsCmd) Run(env *Env) error {
 	holder := security.Identity{Role: c.Role, Stores: c.Store}
-	if err := authority.CheckRenewal(c.Folder, c.CA, holder); err != nil && !c.Overwrite {
+	if err := authority.CheckRenewal(c.Folder, c.CA, holder, c.Hosts); err != nil && !c.Overwrite {
 		return fmt.Errorf("%w; --overwrite replaces it all the same", err)
 	}
 	signer, created, err := authority.Open(c.CA)

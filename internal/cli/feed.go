@@ -59,7 +59,11 @@ func (cmd *feedCmd) Run(ctx context.Context, env *Env) error {
 		if err != nil {
 			return err
 		}
-		if err := cmd.serve(ctx, env, feed, admin.ListenFeed); err != nil {
+		err = cmd.serve(ctx, env, feed, func(ctx context.Context, config admin.Config) (*admin.Server, error) {
+			config.Server = feed.ListenAddress()
+			return admin.ListenFeed(ctx, config)
+		})
+		if err != nil {
 			return err
 		}
 		leaving, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)

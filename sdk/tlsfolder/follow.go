@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto"
 	"crypto/tls"
-	"crypto/x509"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -24,14 +22,15 @@ const checkEvery = time.Second
 // A listener of the program's own gets them through GetConfigForClient, and with them the other
 // settings of the result. So make any changes to the result itself, before it is used, and not to a Clone.
 //
-// Files that cannot be used, or are for another role, are logged and passed over.
+// Files that cannot be used are logged, and passed over until they can. So are those for another role
+// or store, and those that have none of the hosts at which a server or a store was reached.
 func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, error) {
 	found, credentials, err := load(dir)
 	if err != nil {
 		return nil, err
 	}
 	f := &follower{dir: dir, logger: logger, seen: found}
-	f.adopt(credentials)
+	f.adopt(found, credentials)
 	config := newConfig(credentials)
 	config.Certificates[0].PrivateKey = security.RenewedKey{Signer: credentials.Pair.PrivateKey.(crypto.Signer), Newest: f.newest}
 	config.GetConfigForClient = security.ForOtherListeners(config)
@@ -43,31 +42,40 @@ type follower struct {
 	dir    string
 	logger *slog.Logger
 
-	mu      sync.Mutex
-	seen    files
-	current *security.Credentials
-	replace context.CancelFunc
-	// trouble is why what was seen is not in use, until that has been logged.
+	mu sync.Mutex
+	// seen is what the folder last held, and taken what current came from.
+	seen, taken files
+	current     *security.Credentials
+	replace     context.CancelFunc
+	// trouble is why what was seen is not in use. looks counts the times that watch has seen it.
 	trouble error
+	looks   int
 }
 
-func (f *follower) adopt(credentials *security.Credentials) {
+func (f *follower) adopt(found files, credentials *security.Credentials) {
 	credentials.Replaced, f.replace = context.WithCancel(context.Background())
-	f.current = credentials
+	f.taken, f.current = found, credentials
 }
 
 func (f *follower) newest() *security.Credentials {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.look(false)
+	return f.current
+}
+
+// look judges the folder's files if they have changed, or if it is to do so again.
+func (f *follower) look(again bool) {
 	found, err := read(f.dir)
-	if found == f.seen {
-		return f.current
+	if found != f.seen {
+		f.seen, f.looks = found, 0
+	} else if !again {
+		return
 	}
 	if err == nil {
 		err = f.renew(found)
 	}
-	f.seen, f.trouble = found, err
-	return f.current
+	f.trouble = err
 }
 
 func (f *follower) renew(found files) error {
@@ -75,15 +83,15 @@ func (f *follower) renew(found files) error {
 	if err != nil {
 		return err
 	}
-	was, is := security.IdentityIn(f.current.Pair.Leaf), security.IdentityIn(renewed.Pair.Leaf)
-	if is.Role != was.Role {
-		return fmt.Errorf("it holds %s, in place of %s", is, was)
+	// A renewal changes the file of keys before and after the certificate.
+	if found.certificate == f.taken.certificate && found.authorities == f.taken.authorities {
+		return nil
 	}
-	if err := renewed.Verify(x509.ExtKeyUsageAny); err != nil {
+	if err := f.current.CheckSuccessor(renewed); err != nil {
 		return err
 	}
 	defer f.replace()
-	f.adopt(renewed)
+	f.adopt(found, renewed)
 	f.logger.Info("took up new credentials", "folder", f.dir, "expires", renewed.Pair.Leaf.NotAfter, "authorities", len(renewed.Authorities))
 	return nil
 }
@@ -97,13 +105,10 @@ func (f *follower) watch(ctx context.Context) {
 		case <-time.After(checkEvery):
 		}
 		f.mu.Lock()
-		earlier := f.trouble
-		f.mu.Unlock()
-		f.newest()
-		f.mu.Lock()
-		if earlier != nil && f.trouble != nil {
+		// A certificate that was not yet valid may be by now.
+		f.look(f.trouble != nil)
+		if f.looks++; f.looks == 2 && f.trouble != nil {
 			f.logger.Warn("keeping the old credentials, since the folder's new ones cannot be used", "folder", f.dir, "error", f.trouble)
-			f.trouble = nil
 		}
 		f.mu.Unlock()
 	}

@@ -68,6 +68,12 @@ func read(dir string) (files, error) {
 
 func (f files) parse(dir string) (*security.Credentials, error) {
 	pair, err := tls.X509KeyPair([]byte(f.certificate), []byte(f.key))
+	// A renewal that is under way, or was cut short, has several keys.
+	for block, rest := pem.Decode([]byte(f.key)); err != nil && block != nil; block, rest = pem.Decode(rest) {
+		if other, otherErr := tls.X509KeyPair([]byte(f.certificate), pem.EncodeToMemory(block)); otherErr == nil {
+			pair, err = other, nil
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a usable TLS folder: %w", dir, err)
 	}

@@ -148,6 +148,9 @@ func newServer(config Config) *Server {
 // Address returns where subscribers reach the server.
 func (s *Server) Address() string { return s.config.Advertise }
 
+// ListenAddress returns where the server listens.
+func (s *Server) ListenAddress() string { return s.port.Address() }
+
 // Run serves until ctx ends. It waits for a metadata service that is not there yet, and fails only
 // if that refuses it for good.
 func (s *Server) Run(ctx context.Context) error {

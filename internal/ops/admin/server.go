@@ -35,7 +35,7 @@ const (
 
 // Config describes an HTTP port.
 type Config struct {
-	// Listen is the address of the HTTP port, and Server that of the process's gRPC port.
+	// Listen is the address of the HTTP port, and Server that on which the process's gRPC port listens.
 	Listen, Server string
 	// TLS holds the process's own credentials, or is nil.
 	TLS    *tls.Config
@@ -58,7 +58,7 @@ type Server struct {
 
 // listenBeside opens the HTTP port of a server that it reaches by gRPC.
 func listenBeside(config Config) (*Server, error) {
-	self, err := dial.GRPC(config.Server, selfTLS(config.TLS), security.Own(config.TLS).Role)
+	self, err := dial.GRPC(config.Server, config.TLS, security.Itself(security.Own(config.TLS).Role))
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/server/internal/consensus/disk"
 	"quarry.example/quarry/tlsfolder"
 )
 
@@ -43,15 +42,13 @@ type Authority struct {
 // Open loads the authority in dir, creating one if dir holds neither of its files.
 func Open(dir string) (authority *Authority, created bool, err error) {
 	certPath, keyPath := filepath.Join(dir, tlsfolder.AuthorityFile), filepath.Join(dir, authorityKeyFile)
-	created = missing(certPath) && missing(keyPath)
-	if created {
-		template := &x509.Certificate{
-			Subject:  pkix.Name{CommonName: "Quarry CA " + rand.Text()[:8]},
-			NotAfter: time.Now().Add(authorityLife),
-			KeyUsage: x509.KeyUsageCertSign,
-			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
-		}
-		if err := writePair(certPath, keyPath, template, nil); err != nil {
+	// The certificate is written last, so a folder that has one needs no lock.
+	if missing(certPath) {
+		err = locked(dir, func() (err error) {
+			created, err = found(dir, newAuthority)
+			return err
+		})
+		if err != nil {
 			return nil, false, err
 		}
 	}
@@ -60,6 +57,15 @@ func Open(dir string) (authority *Authority, created bool, err error) {
 		return nil, false, fmt.Errorf("cannot sign with the authority in %s: %w", dir, err)
 	}
 	return authority, created, nil
+}
+
+func newAuthority() (certificate, key []byte, err error) {
+	return newPair(&x509.Certificate{
+		Subject:  pkix.Name{CommonName: "Quarry CA " + rand.Text()[:8]},
+		NotAfter: time.Now().Add(authorityLife),
+		KeyUsage: x509.KeyUsageCertSign,
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	}, nil)
 }
 
 func load(certPath, keyPath string) (*Authority, error) {
@@ -126,10 +132,16 @@ func (a *Authority) Issue(dir string, id security.Identity, hosts []string, life
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	if err := writePair(filepath.Join(dir, tlsfolder.CertificateFile), filepath.Join(dir, tlsfolder.KeyFile), template, &a.pair); err != nil {
+	certificate, key, err := newPair(template, &a.pair)
+	if err != nil {
 		return err
 	}
-	return a.writeTrusted(filepath.Join(dir, tlsfolder.AuthorityFile))
+	return locked(dir, func() error {
+		if err := a.writeTrusted(filepath.Join(dir, tlsfolder.AuthorityFile)); err != nil {
+			return err
+		}
+		return replacePair(dir, certificate, key)
+	})
 }
 
 // writeTrusted gives a holder the authority's own ca.crt. A holder that trusts several authorities
@@ -146,7 +158,7 @@ func (a *Authority) writeTrusted(path string) error {
 	default:
 		trusted = append(trusted, a.pair.Leaf.Raw)
 	}
-	return disk.WriteFile(path, encodePEM(certificateBlock, trusted...), 0o644)
+	return writeFile(path, encodePEM(certificateBlock, trusted...), 0o644)
 }
 
 // CountTrusted returns how many root authorities the holder of the TLS folder dir trusts.
@@ -155,11 +167,11 @@ func CountTrusted(dir string) (int, error) {
 	return len(trusted) - len(intermediates(trusted, nil)), err
 }
 
-// writePair makes a key and a certificate for it. Without a signer, the certificate signs itself.
-func writePair(certPath, keyPath string, template *x509.Certificate, signer *tls.Certificate) error {
+// newPair makes a key and a certificate for it, as PEM. Without a signer, the certificate signs itself.
+func newPair(template *x509.Certificate, signer *tls.Certificate) (certificate, keyText []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
@@ -167,21 +179,12 @@ func writePair(certPath, keyPath string, template *x509.Certificate, signer *tls
 	template.NotBefore = time.Now().Add(-backdate)
 	certDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	if err := disk.MakeDir(filepath.Dir(keyPath)); err != nil {
-		return err
-	}
-	if err := disk.WriteFile(keyPath, encodePEM("PRIVATE KEY", keyDER), 0o600); err != nil {
-		return err
-	}
 	// With the intermediate authorities, it also satisfies those who trust only the root.
 	chain := append([][]byte{certDER}, intermediates(signer.Certificate, nil)...)
-	return disk.WriteFile(certPath, encodePEM(certificateBlock, chain...), 0o644)
+	return encodePEM(certificateBlock, chain...), encodePEM("PRIVATE KEY", keyDER), err
 }
 
 func encodePEM(kind string, blocks ...[]byte) (text []byte) {

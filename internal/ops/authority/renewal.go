@@ -6,19 +6,24 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/tlsfolder"
 )
 
 // CheckRenewal says what would be lost, if anything, were the authority in authorityDir to issue
-// id's certificate into dir. It writes nothing.
-func CheckRenewal(dir, authorityDir string, id security.Identity) error {
+// id's certificate for hosts into dir. It writes nothing.
+func CheckRenewal(dir, authorityDir string, id security.Identity, hosts []string) error {
 	if !missing(filepath.Join(dir, authorityKeyFile)) {
 		return nil // Issue refuses it.
 	}
-	if holder := holderOf(dir); !missing(filepath.Join(dir, tlsfolder.KeyFile)) && *holder.URI() != *id.URI() {
+	old := certificateIn(dir)
+	if holder := security.IdentityIn(old); !missing(filepath.Join(dir, tlsfolder.KeyFile)) && *holder.URI() != *id.URI() {
 		return fmt.Errorf("%s holds the key of %s", dir, holder)
+	}
+	if len(hosts) == 0 && security.Serves(old) {
+		return fmt.Errorf("%s holds a certificate for --hosts %s, and one without them cannot be used to listen", dir, strings.Join(security.Hosts(old), ","))
 	}
 	trustedPath := filepath.Join(dir, tlsfolder.AuthorityFile)
 	// A file that cannot be read names no authority.
@@ -33,15 +38,12 @@ func CheckRenewal(dir, authorityDir string, id security.Identity) error {
 	return nil
 }
 
-// holderOf returns the zero Identity for a folder without a certificate of Quarry's.
-func holderOf(dir string) security.Identity {
-	chain, err := readCertificates(filepath.Join(dir, tlsfolder.CertificateFile))
-	if err != nil || len(chain) == 0 {
-		return security.Identity{}
+// certificateIn returns an empty certificate for a folder without one.
+func certificateIn(dir string) *x509.Certificate {
+	if chain, _ := readCertificates(filepath.Join(dir, tlsfolder.CertificateFile)); len(chain) > 0 {
+		if certificate, err := x509.ParseCertificate(chain[0]); err == nil {
+			return certificate
+		}
 	}
-	certificate, err := x509.ParseCertificate(chain[0])
-	if err != nil {
-		return security.Identity{}
-	}
-	return security.IdentityIn(certificate)
+	return new(x509.Certificate)
 }

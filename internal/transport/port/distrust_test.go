@@ -182,3 +182,21 @@ func TestADroppedAuthorityClosesEveryKindOfConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessReachesItselfAfterARenewalWithAnotherName(t *testing.T) {
+	t.Parallel()
+	signer, dir, feed := newAuthority(t), t.TempDir(), security.Identity{Role: security.Feed}
+	require.NoError(t, signer.Issue(dir, feed, []string{"old.example", "kept.example"}, time.Hour))
+	config, err := tlsfolder.Follow(t.Context(), dir, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	server, err := port.Listen("127.0.0.1:0", config)
+	require.NoError(t, err)
+	inBackground(t, server.Serve)
+	self, err := dial.GRPC(server.Address(), config, security.Itself(feed.Role))
+	require.NoError(t, err)
+	defer self.Close()
+
+	require.NoError(t, signer.Issue(dir, feed, []string{"new.example", "kept.example"}, time.Hour))
+	_, err = healthpb.NewHealthClient(self).Check(t.Context(), &healthpb.HealthCheckRequest{})
+	require.NoError(t, err)
+}

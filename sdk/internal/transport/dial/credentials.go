@@ -1,6 +1,7 @@
 package dial
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -20,7 +21,8 @@ type renewedCredentials struct {
 func (c renewedCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	open, closed := context.WithCancel(context.Background())
 	conn = closeNoted{conn, closed}
-	secured, info, err := credentials.NewTLS(security.Expect(c.config, c.server)).ClientHandshake(ctx, authority, conn)
+	config := security.Expect(c.config, c.server)
+	secured, info, err := credentials.NewTLS(config).ClientHandshake(ctx, cmp.Or(config.ServerName, authority), conn)
 	if err == nil {
 		security.OnDistrust(open, c.config, new(info.(credentials.TLSInfo).State), func() { _ = conn.Close() })
 	}

@@ -30,11 +30,23 @@ func (s StoreID) check(reached Identity) error {
 	return fmt.Errorf("the server presents %s, and must be store %d", reached, s)
 }
 
+// Itself is the Server that a process with this role reaches by dialling its own port. The address,
+// such as 0.0.0.0, need not be in its certificate.
+type Itself Role
+
+func (i Itself) check(reached Identity) error { return Role(i).check(reached) }
+
 // Expect returns a copy of config, with its newest credentials, whose handshakes fail with anyone but server. That is before the
 // dialler has sent a request, or its own certificate.
 func Expect(config *tls.Config, server Server) *tls.Config {
 	// VerifiedChains would be empty for a config that verifies chains in callbacks of its own.
-	return alsoVerifying(config, func(state tls.ConnectionState) error { return server.check(IdentityIn(state.PeerCertificates[0])) })
+	expecting := alsoVerifying(config, func(state tls.ConnectionState) error { return server.check(IdentityIn(state.PeerCertificates[0])) })
+	if _, own := server.(Itself); own {
+		if hosts := Hosts(expecting.Certificates[0].Leaf); len(hosts) > 0 {
+			expecting.ServerName = hosts[0]
+		}
+	}
+	return expecting
 }
 
 // alsoVerifying returns a copy of config, with its newest credentials, that calls verify after its own checks.
