@@ -47,6 +47,14 @@ func TestRecoverLeavesTheSurvivorAsItIs(t *testing.T) {
 	require.Len(t, contentsOf(t, empty), 1)
 }
 
+func TestRecoverReadsASurvivorWhoseIdentityIsDamaged(t *testing.T) {
+	_, survivor := sampleCopy(t)
+	require.NoError(t, os.WriteFile(filepath.Join(survivor, "identity"), []byte("damaged"), 0o600))
+	dir := t.TempDir()
+	succeeds(t, "recover", survivor, "--yes", "--data", firstReplica(dir))
+	requireSample(t, dir, true, sampleRegions)
+}
+
 func TestSlipsInABackupsNameAreRefused(t *testing.T) {
 	_, data := sampleCopy(t)
 	for path, cause := range map[string]string{

@@ -141,7 +141,7 @@ func (n *Node) MoveMember(ctx context.Context, id uint64, addr string) error {
 	if _, _, isSelf := n.Leader(); !isSelf {
 		return ErrNotLeader
 	}
-	if n.app.Version() < movesVersion {
+	if max(n.app.Version(), n.AgreedVersion()) < movesVersion {
 		return core.Refused("a member can change its address from cluster version %d on: upgrade every replica first", movesVersion)
 	}
 	moved, err := n.probe(ctx, addr)

@@ -18,6 +18,14 @@ func (c cluster) move(t *testing.T, id uint64, address string) (err error) {
 	return err
 }
 
+func TestAReplicaCanMoveBeforeAnythingIsWritten(t *testing.T) {
+	r := newReplica(t)
+	r.config.NewestVersion = movesVersion
+	c := cluster{r.start()}
+	c.init()
+	require.NoError(t, c.move(t, 1, r.address))
+}
+
 func TestAReplicaMovesWithItsFolder(t *testing.T) {
 	var c cluster
 	for range 3 {

@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"strconv"
 	"sync"
@@ -57,6 +58,9 @@ type Server struct {
 	topology topology
 	gateways gateways
 	planner  shardplan.Planner
+	detours  detours
+	// opened is node, for the connections that it dials while it is being opened.
+	opened atomic.Pointer[consensus.Node]
 	// mapRegions is at most a second old. Every subscriber asks for it, and must not take the tree's lock.
 	mapRegions       atomic.Uint64
 	lastBackupMillis atomic.Int64
@@ -68,18 +72,19 @@ type Server struct {
 
 // Open prepares a replica. With an empty data folder it will wait to be made part of a cluster.
 func Open(config Config) (*Server, error) {
-	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}}
+	s := &Server{state: state.New(config.Logger), operations: map[string]*operation{}, detours: detours{via: maps.Clone(config.PeerVia)}}
 	s.writes = writing.New(s.state)
 	var err error
 	if s.port, err = port.Listen(config.Listen, config.TLS, grpcOptions...); err != nil {
 		s.state.Map.Close()
 		return nil, err
 	}
-	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: config.dialPeer, Logger: config.Logger, NewestVersion: int(state.Newest)}, s.writes)
+	s.node, err = consensus.Open(consensus.Config{Dir: config.Dir, Dial: s.peerDialler(config.TLS), Logger: config.Logger, NewestVersion: int(state.Newest)}, s.writes)
 	if err != nil {
 		s.state.Map.Close()
 		return nil, errors.Join(err, s.port.Close())
 	}
+	s.opened.Store(s.node)
 	s.writes.Bind(s.node)
 	s.reads = reading.New(s.node, s.state)
 	s.topology.describe = func() *quarryv1.StatusResponse { return s.role(s.node.Status()) }
@@ -105,11 +110,12 @@ func Open(config Config) (*Server, error) {
 	return s, nil
 }
 
-func (c Config) dialPeer(ctx context.Context, id uint64, address string) (net.Conn, error) {
-	if via, ok := c.PeerVia[id]; ok {
-		address = via
+func (s *Server) peerDialler(config *tls.Config) func(context.Context, uint64, string) (net.Conn, error) {
+	return func(ctx context.Context, id uint64, address string) (net.Conn, error) {
+		node := s.opened.Load()
+		address = s.detours.address(id, address, node != nil && node.Phase() == consensus.Serving)
+		return dial.Framed(ctx, address, config, security.Replica, peerProtocol)
 	}
-	return dial.Framed(ctx, address, c.TLS, security.Replica, peerProtocol)
 }
 
 // Address returns the host and port that the replica listens on.

@@ -11,18 +11,10 @@ type aside struct {
 	Successor Lineage
 }
 
-// setAside makes the subfolder a data folder that Salvage can read, and leaves an empty replica
+// setAside moves the history to where Salvage can read it, and leaves an empty replica
 // of the successor. If it is cut short, the next start does the rest.
 func (s *identityStore) setAside(names []string) error {
-	former, to := s.identity, s.Aside
-	former.Aside = nil
-	const copied = identityFile + "-copy"
-	if err := former.saveAs(s.folder, copied); err != nil {
-		return err
-	}
-	if err := s.folder.MoveOut(copied, path.Join(to.Folder, identityFile)); err != nil {
-		return err
-	}
+	to := s.Aside
 	for _, name := range names {
 		if !isSnapshot(name) && !isSegment(name) && name != sealFile {
 			continue

@@ -2,7 +2,7 @@ package core
 
 import (
 	"errors"
-	"fmt"
+	"io"
 	"io/fs"
 	"regexp"
 	"slices"
@@ -102,15 +102,12 @@ func removeAll(folder disk.Folder, names []string) error {
 // entries not known to be committed, since they may have been acknowledged. It
 // returns the last index. It writes nothing, and damage is an error.
 func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) {
-	if _, err := FolderCluster(folder); err != nil {
-		return 0, err
-	}
 	snapshot, _, err := findNewestSnapshot(folder, func(cause error) error { return cause })
 	if err != nil {
 		return 0, err
 	}
 	if snapshot.name == "" {
-		return 0, errors.New("the replica never received any state")
+		return 0, errNoState
 	}
 	log, contents, err := wal.OpenReadOnly(folder, snapshot.Position)
 	if err != nil {
@@ -135,11 +132,21 @@ func Salvage(folder disk.Folder, machine StateMachine) (last uint64, err error) 
 	return last, nil
 }
 
-// FolderCluster reads which cluster a data folder is of.
-func FolderCluster(folder disk.Folder) (uint64, error) {
-	var held identity
-	if _, err := blockfile.Check(folder, identityFile, &held); err != nil {
-		return 0, fmt.Errorf("this is not a replica's data folder: %w", err)
+var errNoState = errors.New("this is not a replica's data folder, or the replica never received any state")
+
+// FolderCluster reads which cluster a data folder is of. Like Salvage, it needs no identity file.
+func FolderCluster(folder disk.Folder) (cluster uint64, err error) {
+	names, err := folder.List()
+	if err != nil {
+		return 0, err
 	}
-	return held.Cluster, nil
+	names = slices.DeleteFunc(names, func(name string) bool { return !isSnapshot(name) })
+	if len(names) == 0 {
+		return 0, errNoState
+	}
+	_, err = blockfile.Load(folder, names[len(names)-1], func(r io.Reader) (err error) {
+		cluster, err = SnapshotCluster(r)
+		return err
+	})
+	return cluster, err
 }

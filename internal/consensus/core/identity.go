@@ -11,7 +11,10 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-const identityFile = "identity"
+const (
+	identityFile = "identity"
+	refillAdvice = "if a majority of the other replicas is sound, empty the folder and start again, and they will refill it; otherwise keep it for `quarry recover`"
+)
 
 // identity says whose folder this is. Saving it is what makes the folder a
 // member's.
@@ -42,7 +45,7 @@ func (s *identityStore) load() error {
 	if slices.Contains(names, identityFile) {
 		_, err = blockfile.Check(s.folder, identityFile, &s.identity)
 		if errors.Is(err, disk.ErrDamaged) {
-			return fmt.Errorf("%w; empty the folder and start again, and the other replicas will refill it", err)
+			return fmt.Errorf("%w; %s", err, refillAdvice)
 		}
 		if err != nil || s.Aside == nil {
 			return err
@@ -50,7 +53,7 @@ func (s *identityStore) load() error {
 		return s.setAside(names)
 	}
 	if slices.ContainsFunc(names, isSegment) {
-		return errors.New("it holds a log but no identity file; empty the folder and start again, and the other replicas will refill it")
+		return errors.New("it holds a log but no identity file; " + refillAdvice)
 	}
 	if slices.Contains(names, blockfile.SpareFile) {
 		return fmt.Errorf("it holds a file named %q, which a replica would write over, and no identity file: choose an empty folder", blockfile.SpareFile)
@@ -60,13 +63,13 @@ func (s *identityStore) load() error {
 	return removeAll(s.folder, slices.DeleteFunc(names, func(name string) bool { return !isSnapshot(name) }))
 }
 
-func (id identity) saveAs(folder disk.Folder, name string) error {
-	_, err := blockfile.Save(folder, name, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, id, nil) })
+func saveIdentity(folder disk.Folder, id identity) error {
+	_, err := blockfile.Save(folder, identityFile, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, id, nil) })
 	return err
 }
 
 func (s *identityStore) save(id identity) error {
-	if err := id.saveAs(s.folder, identityFile); err != nil {
+	if err := saveIdentity(s.folder, id); err != nil {
 		return err
 	}
 	s.identity = id
@@ -76,7 +79,7 @@ func (s *identityStore) save(id identity) error {
 func (s *identityStore) markDamaged(cause error) error {
 	s.logger.Error("the data folder is damaged; dropping what cannot be trusted, to fetch it from the other replicas", "error", cause)
 	s.Damaged = true
-	return s.saveAs(s.folder, identityFile)
+	return saveIdentity(s.folder, s.identity)
 }
 
 func (s *identityStore) clearDamage(done func()) {
@@ -85,7 +88,7 @@ func (s *identityStore) clearDamage(done func()) {
 		return
 	}
 	repaired := identity{Cluster: s.Cluster, ID: s.ID, Lineage: s.Lineage}
-	s.host.Run(FileQueue, func() error { return repaired.saveAs(s.folder, identityFile) }, func() {
+	s.host.Run(FileQueue, func() error { return saveIdentity(s.folder, repaired) }, func() {
 		s.identity = repaired
 		done()
 	})

@@ -154,6 +154,9 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 				"if they are gone for good, %s accepts the risk of losing what only they held", silent, force)
 		case !m.hasMajority(func(id uint64) bool { return !a.answers[id].Foreign }):
 			return fmt.Sprintf("a forced recovery was cut short before a majority took part; %s begins it again", force)
+		case a.minLog(m).Index == 0 && len(m.voters(func(id uint64) bool { return a.answers[id].Foreign })) == 0:
+			return "no voter holds any state: stop every replica, and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` " +
+				"on a learner's folder, or with `quarry restore`"
 		case m.hasMajority(damaged) && !a.founding(m):
 			return fmt.Sprintf("replicas %v, a majority, have lost data; %s accepts the risk and carries on with what is left", m.voters(damaged), force)
 		}

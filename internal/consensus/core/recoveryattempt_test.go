@@ -31,6 +31,7 @@ func TestWhichAnswersAreEnough(t *testing.T) {
 		"two recovered of five":       {5, map[uint64]RecoveryResponse{1: restarted, 2: up, 3: up, 4: restarted}, "replicas [5]"},
 		"all restarted":               {3, map[uint64]RecoveryResponse{1: restarted, 2: restarted, 3: empty}, ""},
 		"a majority wiped":            {3, map[uint64]RecoveryResponse{1: restarted, 2: empty, 3: empty}, "replicas [2 3], a majority"},
+		"all wiped":                   {3, map[uint64]RecoveryResponse{1: empty, 2: empty, 3: empty}, "`quarry recover"},
 		"a new cluster":               {3, map[uint64]RecoveryResponse{1: empty, 2: founder, 3: empty}, ""},
 		"a promotion may be in force": {3, map[uint64]RecoveryResponse{1: restarted, 2: growing, 3: up}, "replicas [4]"},
 	} {

@@ -82,7 +82,7 @@ func (s survey) offer(id uint64, known Membership) (*Offer, error) {
 	}
 	sourceID := s.source()
 	if sourceID == 0 {
-		return nil, errors.New("no voter that answers holds any state; found a new cluster from a surviving data folder or a backup")
+		return nil, errors.New("no voter that answers holds any state; `quarry recover` founds a new cluster on a surviving data folder, such as a learner's")
 	}
 	source := s[sourceID]
 	offer := &Offer{Membership: source.Memberships[0], Founders: map[uint64]Standing{}}
