@@ -47,6 +47,14 @@ func (c *cluster) clusterVersion() (version state.Version) {
 	return version
 }
 
+func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Binary: buildRelease(t, state.Newest-1)})
+	c.quarry("subscription", "create", "audit")
+	fails(t, "exists already", c.aimed("subscription", "create", "audit", "--ttl=1s")...)
+	require.Contains(t, c.quarry("subscription", "retention", "--max-wait=6h"), "6h")
+}
+
 func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 	for version, commit := range releases {
 		t.Run("from "+commit, func(t *testing.T) {

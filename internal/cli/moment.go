@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
 	"time"
 
+	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
 
@@ -35,21 +37,34 @@ func (m *moment) UnmarshalText(typed []byte) error {
 type ending struct {
 	at  moment
 	ago *time.Duration
+	// exact says that it was typed as a timestamp.
+	exact bool
 }
 
 func (e *ending) UnmarshalText(typed []byte) error {
-	// A bare 0 is a timestamp.
-	if word := strings.TrimSpace(string(typed)); word != "0" {
-		if ago, err := time.ParseDuration(word); err == nil {
-			e.ago = new(ago.Abs())
-		}
+	word := strings.TrimSpace(string(typed))
+	if _, err := strconv.ParseUint(word, 10, 64); err == nil {
+		e.exact = true
+	} else if ago, err := time.ParseDuration(word); err == nil {
+		e.ago = new(ago.Abs())
 	}
 	return e.at.UnmarshalText(typed)
 }
 
-func (e *ending) seenFrom(now region.Timestamp) region.Timestamp {
-	if e.ago == nil {
-		return region.Timestamp(e.at)
+// seenFrom refuses a past time while timestamps wait for the clock, since writes from then have later ones.
+func (e *ending) seenFrom(ctx context.Context, c *client.Client, now region.Timestamp) (region.Timestamp, error) {
+	end := region.Timestamp(e.at)
+	if e.ago != nil {
+		end = now - min(region.TimestampAt(time.UnixMilli(e.ago.Milliseconds())), now-1)
 	}
-	return now - min(region.TimestampAt(time.UnixMilli(e.ago.Milliseconds())), now-1)
+	if e.exact || end >= now {
+		return end, nil
+	}
+	const pause = 20 * time.Millisecond
+	time.Sleep(pause)
+	next, err := c.Timestamp(ctx)
+	if err == nil && next.Time().Sub(now.Time()) < pause/2 {
+		err = fmt.Errorf("timestamps are ahead of the clock until %s, as after a restore, so --until must be a timestamp or 0s", clock(now))
+	}
+	return end, err
 }

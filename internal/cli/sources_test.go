@@ -15,6 +15,10 @@ func TestOnlyATypedStartMovesACheckpoint(t *testing.T) {
 	var said strings.Builder
 	require.Equal(t, exitUsage, Run(t.Context(), []string{"watch", "--name=audit", "--consume", "--endpoints=127.0.0.1:1"}, &said, &said))
 	require.Contains(t, said.String(), "only on the command line")
+
+	t.Setenv("QUARRY_CONSUME", "true")
+	Run(t.Context(), []string{"watch", "--name=audit", "--after=1s", "--endpoints=127.0.0.1:1"}, &said, &said)
+	require.Contains(t, said.String(), `ignoring the environment variable "QUARRY_CONSUME"`)
 }
 
 func TestATypedFlagBeatsAVariableThatCannotBeRead(t *testing.T) {

@@ -22,7 +22,7 @@ type watchCmd struct {
 	After         moment        `placeholder:"WHEN" help:"Start after this: a timestamp, a time such as 2027-01-02T15:04:05Z, or how long ago, such as 5m. Default: now, or the checkpoint of --name."`
 	Until         ending        `placeholder:"WHEN" help:"Stop once resolved this far, leaving out later changes. Takes what --after does; 0s is now."`
 	Name          *string       `help:"Print a named subscription's changes from its checkpoint. Without --consume this only looks."`
-	Consume       bool          `help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
+	Consume       bool          `env:"-" help:"Take the named subscription over, and add to each resolved line a receipt for \"quarry subscription confirm\"."`
 	Contents      bool          `help:"First print the range as it stands at the start. That is --until if it has passed, unless --after or --name is given."`
 	ResolvedEvery time.Duration `default:"1s" placeholder:"DURATION" help:"Least time between two resolved timestamps. Default: ${default}."`
 	ChangesOnly   bool          `help:"Print no resolved timestamps."`
@@ -101,7 +101,10 @@ func (cmd *watchCmd) subscribe(ctx context.Context, c *client.Client, options cl
 		if err != nil {
 			return nil, 0, err
 		}
-		if until = cmd.Until.seenFrom(now); cmd.Contents && cmd.Name == nil {
+		if until, err = cmd.Until.seenFrom(ctx, c, now); err != nil {
+			return nil, 0, err
+		}
+		if cmd.Contents && cmd.Name == nil {
 			options.After = cmp.Or(options.After, min(now, until))
 		}
 	}

@@ -70,6 +70,7 @@ func TestFeedCommands(t *testing.T) {
 	past := succeeds("watch", "--contents", fmt.Sprint("--until=", before))
 	require.Contains(t, past, "other")
 	require.NotContains(t, past, "late")
+	fails("that long ago", "watch", "--until=5m")
 	fails("earlier than the start", "watch", "--contents", "--after=0s", "--until=5m")
 
 	var status struct{ Replicas []struct{ Address string } }
@@ -86,6 +87,7 @@ func TestFeedCommands(t *testing.T) {
 	require.NoError(t, c.RegisterStore(t.Context(), ahead))
 	succeeds("put", "user/3", "ahead")
 	require.Contains(t, watch("--name=audit"), "user/3=ahead")
+	fails("ahead of the clock", "watch", "--name=audit", "--until=1ms")
 
 	require.Contains(t, succeeds("lag", "--prefix=user/"), "RELAYED STORES")
 	require.Contains(t, succeeds("subscription", "list"), "audit")
@@ -93,6 +95,5 @@ func TestFeedCommands(t *testing.T) {
 	succeeds("subscription", "drop", "audit")
 	fails("no subscription", "watch", "--name=audit")
 	fails("before the retention point", "watch", "--after=0")
-	fails("that long ago", "watch", "--until=5m")
 	fails("is not a timestamp", "watch", "--after=yesterday")
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -77,8 +78,15 @@ func (c *Client) SaveSubscription(ctx context.Context, s NamedSubscription) (Nam
 	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{})
 }
 
-// CreateSubscription is SaveSubscription for a new one. If the name is taken, that is ErrInvalid, from cluster version 5 on.
+// CreateSubscription is SaveSubscription for a new one. If the name is taken, that is ErrInvalid.
 func (c *Client) CreateSubscription(ctx context.Context, s NamedSubscription) (NamedSubscription, error) {
+	// A cluster in mid-upgrade would save over it.
+	switch _, err := c.Subscription(ctx, s.Name); {
+	case err == nil:
+		return NamedSubscription{}, refusal.Invalid.Because("the subscription %q exists already", s.Name)
+	case !errors.Is(err, ErrNotFound):
+		return NamedSubscription{}, err
+	}
 	return c.saveSubscription(ctx, s, &quarryv1.SaveSubscriptionRequest{MustNotExist: true})
 }
 

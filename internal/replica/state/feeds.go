@@ -131,8 +131,8 @@ func (t *feedTable) setRetention(s step, request *quarryv1.SetRetentionRequest) 
 		return &quarryv1.SetRetentionResponse{}, t.setLostPoint(region.Timestamp(request.GetLostPoint()))
 	}
 	window := request.GetWindowMillis()
-	if s.version >= Version5 && request.MaxWaitMillis != nil {
-		window = cmp.Or(window, t.window)
+	if s.version >= Version5 && request.GetKeepWindow() {
+		window = t.window
 	}
 	if window < sweepEvery || window > longestPeriod {
 		return nil, refusal.Invalid.Because("history is kept for between a second and ten years, not %d ms", window)

@@ -70,9 +70,14 @@ func (c *counters) timestampFloor(least region.Timestamp, lead time.Duration, no
 	usual := timestampAt(now + lead.Milliseconds())
 	reach := add(uint64(c.lastTimestamp), timestampRate.burst-c.timestampBucket.used)
 	since := c.timestampBucket.clockOr(anchorFor(c.lastTimestamp, now), now)
+	// A counter that is further ahead than usual can be moved on by a store's slack too.
+	slack := lead - ClockMargin
+	if c.lastTimestamp > timestampAt(since+lead.Milliseconds()+maxLeadMillis) {
+		reach = uint64(later(region.Timestamp(reach), slack))
+	}
 	floor := add(reach, timestampRate.floorRise(now-since))
 	if least > usual {
-		floor = max(floor, add(uint64(least), timestampRate.floorRise(now-max(since, anchorFor(least, now)))))
+		floor = max(floor, add(uint64(later(least, slack)), timestampRate.floorRise(now-max(since, anchorFor(least, now)))))
 	}
 	return max(usual, region.Timestamp(floor))
 }

@@ -31,3 +31,19 @@ func TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRestoreRisesThoughTheBackupIsFarAhead(t *testing.T) {
+	l := newLog(t)
+	l = refounded(t, l.snapshot(), Floors{Timestamp: later(timestampAt(l.now), 30*time.Minute)}, l.now)
+	bound, backup := later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), maxSlack), l.snapshot()
+	l = refounded(t, backup, Floors{}, l.now+1000)
+	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestTimestamp: uint64(bound)}))
+	used := l.allocate(AllocateTimestamps, 1)
+	require.Greater(t, refounded(t, backup, Floors{}, l.now+1000).allocate(AllocateTimestamps, 1), used)
+}
+
+func TestAClusterThatGaveNoTimestampIsRestoredNoFurtherAhead(t *testing.T) {
+	l := newLog(t)
+	l.serve(3 * time.Second)
+	require.Equal(t, later(timestampAt(l.now), floorLead), l.SafeFloors(Floors{}, time.UnixMilli(l.now)).Timestamp)
+}

@@ -30,6 +30,10 @@ func (m *Machine) tick(s step, payload []byte) error {
 		return nil
 	}
 	m.catchUpTimestamps(s.now)
+	if s.version >= Version5 {
+		// A restore counts from the bucket's clock, which no caller may have set.
+		m.timestampBucket.refill(timestampRate, s.now)
+	}
 	m.feeds.tick(s, m.lastTimestamp)
 	m.stores.tick(m.feeds.uptime)
 	m.tickRoll()

@@ -1399,13 +1399,15 @@ func (x *GetRetentionResponse) GetRestoredFrom() []uint64 {
 
 type SetRetentionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At least 1,000. From cluster version 5, 0 beside max_wait_millis leaves it unchanged.
+	// At least 1,000.
 	WindowMillis int64 `protobuf:"varint,1,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`
 	// Unchanged if absent.
 	MaxWaitMillis *int64 `protobuf:"varint,2,opt,name=max_wait_millis,json=maxWaitMillis,proto3,oneof" json:"max_wait_millis,omitempty"`
 	// If not 0, the administrator's word that the cluster lost before the last restore never moved its
 	// retention point past this timestamp. Feeds may then start from it. Nothing else is changed.
-	LostPoint     uint64 `protobuf:"varint,3,opt,name=lost_point,json=lostPoint,proto3" json:"lost_point,omitempty"`
+	LostPoint uint64 `protobuf:"varint,3,opt,name=lost_point,json=lostPoint,proto3" json:"lost_point,omitempty"`
+	// Ignore window_millis, from cluster version 5.
+	KeepWindow    bool `protobuf:"varint,80,opt,name=keep_window,json=keepWindow,proto3" json:"keep_window,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1459,6 +1461,13 @@ func (x *SetRetentionRequest) GetLostPoint() uint64 {
 		return x.LostPoint
 	}
 	return 0
+}
+
+func (x *SetRetentionRequest) GetKeepWindow() bool {
+	if x != nil {
+		return x.KeepWindow
+	}
+	return false
 }
 
 type SetRetentionResponse struct {
@@ -1598,12 +1607,14 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\vrestored_at\x18\x04 \x01(\x04R\n" +
 	"restoredAt\x12%\n" +
 	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\x12#\n" +
-	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\"\x9a\x01\n" +
+	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\"\xbb\x01\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +
 	"\x0fmax_wait_millis\x18\x02 \x01(\x03H\x00R\rmaxWaitMillis\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"lost_point\x18\x03 \x01(\x04R\tlostPointB\x12\n" +
+	"lost_point\x18\x03 \x01(\x04R\tlostPoint\x12\x1f\n" +
+	"\vkeep_window\x18P \x01(\bR\n" +
+	"keepWindowB\x12\n" +
 	"\x10_max_wait_millis\"\x16\n" +
 	"\x14SetRetentionResponse2\xc5\x06\n" +
 	"\x13FeedRegistryService\x12a\n" +

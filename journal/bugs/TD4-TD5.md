@@ -1,0 +1,13 @@
+# TD4, TD5: a store's slack passed the next floor by two more roads
+
+**Found by** a model acting as a tester of the fixes.
+
+**How it showed.** If the backup's timestamps were far ahead of the clock, a second restore went back 50 s. A forced recovery went back 19 s.
+
+**Cause.** LE14's fix added the slack only to the floor that follows the clock, and only for a restore.
+
+**Fix.** A counter that was further ahead than usual, and a typed floor, get the slack too. A lineage opens with the same floors as a restore.
+
+**Test.** `TestASecondRestoreRisesThoughTheBackupIsFarAhead`.
+
+**What failed, and wrong guesses.** Adding the slack to every counter would push timestamps a minute further ahead with each quick restore. What is left: a *third* restore of a backup that is far ahead can start below the second, until the store registers. No floor can cover that, since nothing says how often a backup has been used.
