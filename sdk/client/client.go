@@ -33,7 +33,8 @@ var (
 	ErrNotReady error = refusal.NotReady
 	// ErrOverloaded means that a queue, here or on the leader, is full. Nothing was saved.
 	ErrOverloaded error = refusal.Overloaded
-	// ErrWrongCluster means that an endpoint belongs to another cluster.
+	// ErrWrongCluster means that every replica known belongs to another cluster, or that the endpoints of a
+	// client without a ClusterID led to different clusters when it began.
 	ErrWrongCluster error = refusal.WrongCluster
 	// ErrDenied means that the client's certificate does not allow the call.
 	ErrDenied error = refusal.Denied

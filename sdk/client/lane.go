@@ -234,7 +234,7 @@ func (l *lane) connOn(to *link) *framed.Conn {
 			l.own = map[*link]*framed.Conn{}
 		}
 		maps.DeleteFunc(l.own, func(_ *link, old *framed.Conn) bool { return old.Err() != nil })
-		l.own[to] = framed.Dial(to.life, to.Target, framed.Options{TLS: l.pool.config.TLS})
+		l.own[to] = l.pool.dialApart(to)
 	}
 	return l.own[to]
 }
@@ -297,6 +297,9 @@ func (c *call) Answered(from *framed.Conn, body []byte, err error) {
 	l.mu.Lock()
 	switch {
 	case c.on != from:
+	case errors.Is(err, ErrWrongCluster):
+		l.putBack(c, false)
+		l.failedOn(from, l.pool.unlessStranger(from.Target.Address, err), now)
 	case err != nil && retryable(err):
 		l.putBack(c, !errors.Is(err, ErrOverloaded))
 		l.failedOn(from, err, now)

@@ -41,7 +41,7 @@ func (c *Client) persist(ctx context.Context, who audience, p *pulse, try rpc) e
 		if err == nil && retry.Pause(way, time.Now()) > 0 {
 			err = cause
 		} else if err == nil {
-			err = c.tryOnce(ctx, who, choice.Direct, p, &retry, try)
+			err = c.pool.unlessStranger(way.Address, c.tryOnce(ctx, who, choice.Direct, p, &retry, try))
 		}
 		switch {
 		case c.life.Err() != nil && err != nil:

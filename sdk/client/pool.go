@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -102,6 +103,25 @@ func (p *pool) doubt(way topology.Way) *view {
 		}
 		p.state.Doubt(way, now)
 	})
+}
+
+// unlessStranger returns the error of a try at address. If another cluster has refused it, the address is
+// set aside and the call may go on: it is of the wrong cluster only if every replica is.
+func (p *pool) unlessStranger(address string, err error) error {
+	if !errors.Is(err, ErrWrongCluster) {
+		return err
+	}
+	p.step(func(now time.Time) { p.state.MetStranger(address, err, now) })
+	return refusal.Unavailable.Because("%s: %s", address, refusal.From(err).Cause)
+}
+
+// dialApart makes another connection on a link's way. The link may have been dialled before the cluster was known.
+func (p *pool) dialApart(to *link) *framed.Conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	target := to.Target
+	target.ClusterID = p.state.ClusterID()
+	return framed.Dial(to.life, target, framed.Options{TLS: p.config.TLS})
 }
 
 // step gives the state an event, and carries out what follows. It calls back no exchange itself.

@@ -44,8 +44,8 @@ type State struct {
 	config Config
 	random *rand.Rand
 	paths  []*path
-	// guessed says that the cluster is the first one reached. mixed is then set for good if the endpoints
-	// turn out to name different clusters.
+	// guessed says that the cluster is the first one reached. mixed is then set for good if the endpoints'
+	// first connections lead to different clusters, since nothing says which was meant.
 	guessed                 bool
 	mixed                   error
 	activeUntil, doubtUntil time.Time
@@ -141,6 +141,14 @@ func (s *State) Doubt(way Way, now time.Time) {
 	s.doubtUntil = now.Add(doubtFor)
 }
 
+// MetStranger says that a call to this address was refused by another cluster. The address gets no
+// more until the client's own has answered there.
+func (s *State) MetStranger(address string, refused error, now time.Time) {
+	if p := s.find(Way{Address: address}); p != nil {
+		s.fail(p, refused, now)
+	}
+}
+
 // LeaveGateway says that this way's gateway is slow. Another is drawn, and gets the calls once it has answered.
 func (s *State) LeaveGateway(slow Way) {
 	replica := s.find(Way{Address: slow.Address})
@@ -202,7 +210,7 @@ func (s *State) admit(p *path, status *quarryv1.StatusResponse) error {
 		s.config.ClusterID, s.guessed = id, true
 	} else if id != 0 && id != s.config.ClusterID {
 		err := refusal.WrongCluster.Because("%s belongs to cluster %d, not %d", p.Address, id, s.config.ClusterID)
-		if p.seed && p.status == nil && s.guessed {
+		if p.seed && p.heard.IsZero() && s.guessed {
 			s.mixed = err
 		}
 		return err
