@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -14,6 +15,8 @@ import (
 // watchPatience is how long a watch may go without a response before its replica is doubted. A
 // healthy one responds five times a second.
 const watchPatience = 500 * time.Millisecond
+
+var errWatchOnLeader = refusal.Unavailable.Because("the replica leads, and a follower can take the watch")
 
 // MapWatch says where a watch of the map starts.
 type MapWatch struct {
@@ -46,10 +49,34 @@ type MapUpdate struct {
 // or apply fails. It moves to another replica by itself. If apply is slow it gets current state,
 // with what it missed coalesced. The update is apply's to keep.
 func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpdate) error) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
+	following, stop := context.WithCancel(ctx)
+	updates := newMapUpdates()
+	var ended error
+	go func() {
+		defer close(updates)
+		ended = c.followMap(following, from, updates)
+	}()
+	defer stop()
+	for {
+		update, more := <-updates
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case c.life.Err() != nil:
+			return ErrClosed
+		case !more:
+			return ended
+		}
+		if err := apply(update); err != nil {
+			return err
+		}
+	}
+}
+
+// followMap receives as fast as the replica sends, so that no old state queues on the way.
+func (c *Client) followMap(ctx context.Context, from MapWatch, updates mapUpdates) error {
 	p := &pulse{patience: watchPatience}
-	err := c.persist(ctx, anyReplica, p, func(ctx context.Context, conn *grpc.ClientConn) error {
+	return c.persist(ctx, anyReplica, p, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := quarryv1.NewMapServiceClient(conn).Watch(ctx, &quarryv1.WatchRequest{After: from.After, Recovery: from.Recovery, ChangesOnly: from.ChangesOnly})
 		for err == nil {
 			var response *quarryv1.WatchResponse
@@ -57,18 +84,17 @@ func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpda
 				break
 			}
 			p.answered()
-			if err = apply(updateFromProto(response)); err != nil {
-				stop(err)
+			if err = updates.put(ctx, updateFromProto(response)); err != nil {
+				break
 			}
 			from.After, from.Recovery = response.GetPosition(), response.GetRecovery()
+			if from.After > 0 && c.pool.look().spares(p.replica) {
+				return errWatchOnLeader
+			}
 			p.waiting()
 		}
 		return err
 	})
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
 }
 
 func updateFromProto(response *quarryv1.WatchResponse) MapUpdate {

@@ -20,6 +20,8 @@ type pulse struct {
 	// since is when it began to wait, or nil while it does not. answers says that this try has had a response.
 	since   atomic.Pointer[time.Time]
 	answers atomic.Bool
+	// replica is the member that this try went to.
+	replica uint64
 }
 
 func (p *pulse) waiting() { p.since.Store(new(time.Now())) }
@@ -73,6 +75,7 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 	defer cancel()
 	p.waiting()
 	p.answers.Store(false)
+	p.replica = replica.ID
 	patience := retry.Patience(p.patience)
 	go func() {
 		for next := patience; wake.Sleep(trying, next); {

@@ -75,6 +75,11 @@ func (v *view) choice(who audience) *topology.Choice {
 	return &v.Reader
 }
 
+// spares reports whether a member leads, while another can take its reads.
+func (v *view) spares(member uint64) bool {
+	return v.Leader.Direct.ID == member && v.Reader.Err == nil && v.Reader.Direct.ID != member
+}
+
 func wayOf(target framed.Target) topology.Way {
 	return topology.Way{Address: target.Address, Gateway: target.Gateway}
 }

@@ -190,7 +190,11 @@ func (rc *RouteCache) apply(update MapUpdate) error {
 		}
 	}
 	for _, s := range update.Stores {
-		rc.addresses[s.ID] = s.Address
+		if s.Removed {
+			delete(rc.addresses, s.ID)
+		} else {
+			rc.addresses[s.ID] = s.Address
+		}
 	}
 	return nil
 }
