@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 
 	"quarry.example/quarry/client"
@@ -39,24 +37,15 @@ type storeLabelCmd struct {
 
 func (cmd *storeLabelCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.change(ctx, env, func(c *client.Client, ctx context.Context, id uint64) error {
-		stores, err := c.Stores(ctx)
-		if err != nil {
-			return err
-		}
 		labels := map[string]string{}
-		if at := slices.IndexFunc(stores, func(s client.Store) bool { return s.ID == id }); at >= 0 {
-			maps.Copy(labels, stores[at].Labels)
-		}
 		for _, label := range cmd.Labels {
 			name, value, found := strings.Cut(label, "=")
 			if !found {
 				return fmt.Errorf("%q is not NAME=VALUE, or NAME= to delete one", label)
 			}
-			if labels[name] = value; value == "" {
-				delete(labels, name)
-			}
+			labels[name] = value
 		}
-		return c.SetStoreLabels(ctx, id, labels)
+		return c.ChangeStoreLabels(ctx, id, labels)
 	}, "has its new labels")
 }
 

@@ -33,7 +33,7 @@ func (cmd *storesCmd) Run(ctx context.Context, env *Env) error {
 			return err
 		}
 		stores = slices.DeleteFunc(stores, func(s client.Store) bool {
-			return s.ID <= cmd.AfterID || cmd.Silent != 0 && time.Since(s.Heard) < cmd.Silent
+			return s.ID <= cmd.AfterID || cmd.Silent != 0 && max(time.Since(s.Heard), s.Silent) < cmd.Silent
 		})
 		if cmd.Limit > 0 && uint(len(stores)) > cmd.Limit {
 			stores = stores[:cmd.Limit]

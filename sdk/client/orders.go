@@ -6,11 +6,16 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
+
+// orderBytesPerCall ends a request, which with one valid order more is still within the replicas' limit.
+const orderBytesPerCall = 512 << 10
 
 // StepKind says what a step of an order does.
 type StepKind uint8
@@ -87,7 +92,7 @@ type Order struct {
 	Outcome   Outcome
 	// Detail says, in lists, what the order waits for or why it ended.
 	Detail string
-	// EndNumber counts the orders that have ended, up to this one.
+	// EndNumber rises with each order that ends.
 	EndNumber uint64
 }
 
@@ -158,11 +163,26 @@ type AddedOrder struct {
 }
 
 // AddOrders saves up to 1,024 orders on a majority of the replicas, and answers for each. A region has one order at a time.
+// Orders with many keys go in several requests: with an error, the answers are for those that went before it.
 func (c *Client) AddOrders(ctx context.Context, orders []Order) ([]AddedOrder, error) {
-	request := &quarryv1.AddOrdersRequest{}
+	var added []AddedOrder
+	request, size := new(quarryv1.AddOrdersRequest), 0
 	for i := range orders {
-		request.Orders = append(request.Orders, orders[i].toProto())
+		order := orders[i].toProto()
+		request.Orders, size = append(request.Orders, order), size+proto.Size(order)
+		if size > orderBytesPerCall && i < len(orders)-1 {
+			part, err := c.addOrders(ctx, request)
+			if added = append(added, part...); err != nil {
+				return added, err
+			}
+			request, size = new(quarryv1.AddOrdersRequest), 0
+		}
 	}
+	part, err := c.addOrders(ctx, request)
+	return append(added, part...), err
+}
+
+func (c *Client) addOrders(ctx context.Context, request *quarryv1.AddOrdersRequest) ([]AddedOrder, error) {
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.AddOrders, request)
 	added := make([]AddedOrder, len(response.GetAdded()))
 	for i, a := range response.GetAdded() {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -100,6 +101,31 @@ func (c *Client) SetStoreLabels(ctx context.Context, store uint64, labels map[st
 	request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: labels}
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.SetStoreLabels, request)
 	return err
+}
+
+// ChangeStoreLabels is SetStoreLabels that sets some labels, deletes those given with an empty value, and keeps the
+// others, whoever else changes them meanwhile.
+func (c *Client) ChangeStoreLabels(ctx context.Context, store uint64, changes map[string]string) error {
+	for {
+		stores, err := c.Stores(ctx)
+		if err != nil {
+			return err
+		}
+		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true}
+		if at := slices.IndexFunc(stores, func(s Store) bool { return s.ID == store }); at >= 0 {
+			request.Expected = stores[at].Labels
+		}
+		maps.Copy(request.GetLabels(), request.GetExpected())
+		for name, value := range changes {
+			if request.Labels[name] = value; value == "" {
+				delete(request.GetLabels(), name)
+			}
+		}
+		response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.SetStoreLabels, request)
+		if !response.GetDiffered() {
+			return err
+		}
+	}
 }
 
 // DrainStore marks a store as one that a planner is to empty. It is ErrInvalid, with the reason, if that could not finish.

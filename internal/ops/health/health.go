@@ -103,8 +103,14 @@ func (o *Observer) stores(ctx context.Context) (stores []Store, removedLeaders [
 	}
 	stores = make([]Store, len(registered))
 	for i, store := range registered {
-		stores[i] = Store{Store: store, Silence: asked.Sub(store.Heard), Leads: leads[store.ID]}
+		stores[i] = observeStore(store, asked, leads[store.ID])
 		delete(leads, store.ID)
 	}
 	return stores, slices.Sorted(maps.Keys(leads)), nil
+}
+
+// observeStore takes the longer of two silences. The cluster's own count is free of clocks and of registrations that
+// come to nothing, but it leaves out outages.
+func observeStore(store client.Store, asked time.Time, leads bool) Store {
+	return Store{Store: store, Silence: max(asked.Sub(store.Heard), store.Silent), Leads: leads}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/tidwall/btree"
 	"google.golang.org/protobuf/proto"
@@ -29,7 +30,7 @@ type orderTable struct {
 	// byRegion has the order that reserves each region, and byStore the IDs of each store's orders, rising.
 	byRegion map[uint64]uint64
 	byStore  map[uint64][]uint64
-	// ended has the last orders that ended, encoded, oldest first. endCount counts all that have.
+	// ended has the last orders that ended, encoded, oldest first. endCount is the last one's end number.
 	ended    [][]byte
 	endCount uint64
 }
@@ -99,6 +100,10 @@ func (m *Machine) addOrders(at step, request *quarryv1.AddOrdersRequest) (*quarr
 func (m *Machine) addOrder(at step, given *quarryv1.Order) (id uint64, err error) {
 	t := &m.orders
 	for _, named := range []*quarryv1.Region{given.GetRegion(), given.GetOther()} {
+		// An order that the map shows to be over reserves nothing, and no new one repeats it.
+		if held, reserved := t.pending.Get(t.byRegion[named.GetId()]); reserved && at.version >= Version5 {
+			m.settle(held)
+		}
 		held, reserved := t.pending.Get(t.byRegion[named.GetId()])
 		switch {
 		case !reserved:
@@ -131,7 +136,6 @@ func (m *Machine) addOrder(at step, given *quarryv1.Order) (id uint64, err error
 }
 
 func (m *Machine) startOrder(at step, o *quarryv1.Order) (id uint64) {
-	// Positions do not repeat across a restore, so IDs do not either.
 	m.orders.lastID = max(m.orders.lastID+1, at.position)
 	o.Id = m.orders.lastID
 	m.arm(o)
@@ -264,13 +268,16 @@ func (m *Machine) waitsFor(o *quarryv1.Order) string {
 // EndedOrders is Orders for the last that ended, by their end numbers.
 func (m *Machine) EndedOrders(after uint64, limit int) (page []*quarryv1.Order, more bool) {
 	m.mu.RLock()
-	kept, count := m.orders.ended, m.orders.endCount
+	kept := m.orders.ended
 	m.mu.RUnlock()
-	kept = kept[len(kept)-int(min(count-min(after, count), uint64(len(kept)))):]
-	for _, encoded := range kept[:min(len(kept), limit)] {
+	decode := func(i int) *quarryv1.Order {
 		o := new(quarryv1.Order)
-		_ = proto.Unmarshal(encoded, o) // It was encoded by end.
-		page = append(page, o)
+		_ = proto.Unmarshal(kept[i], o) // It was encoded by end.
+		return o
+	}
+	kept = kept[sort.Search(len(kept), func(i int) bool { return decode(i).GetEndNumber() > after }):]
+	for i := range min(len(kept), limit) {
+		page = append(page, decode(i))
 	}
 	return page, len(kept) > limit
 }

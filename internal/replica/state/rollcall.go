@@ -34,8 +34,11 @@ type attendance struct {
 	givenUp, doubted bool
 }
 
-// doubt is for a state that may be older than what the stores have seen. The caller holds mu.
+// doubt is for a state that may be older than what the stores have seen. The caller holds mu, and has raised the floors.
 func (m *Machine) doubt() {
+	// The lost life may have given out more numbers, but not one for each microsecond up to the floor of the timestamps.
+	unused := uint64(max(m.lastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000
+	m.orders.lastID, m.orders.endCount = max(m.orders.lastID, unused), max(m.orders.endCount, unused)
 	for _, o := range m.orders.pending.Values() {
 		m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored or recovered: the step may have happened")
 	}

@@ -15,7 +15,7 @@ const downAfter = 30 * tickMillis
 type storeStatus struct {
 	capacity, available uint64
 	takesOrders         bool
-	// registered is the uptime of its last registration.
+	// registered is the uptime of the last registration that counted as a sign of life.
 	registered int64
 	// tookOrders is takesOrders as of its last report, which a new process does not clear.
 	tookOrders bool

@@ -1,12 +1,15 @@
 package state
 
 import (
+	"bufio"
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
 )
 
 func TestAStoreThatDiesBeforeItsFirstReportIsStillExpectedToReport(t *testing.T) {
@@ -27,4 +30,54 @@ func TestADrainEndsTheOrdersThatWouldBringARegion(t *testing.T) {
 	orders := l.ordersFor(1)
 	require.Len(t, orders, 1)
 	require.Equal(t, sent, orders[0].GetId())
+}
+
+func TestAStoreThatOnlyRegistersIsDown(t *testing.T) {
+	l, _, _ := newOrderedLog(t)
+	l.serve(time.Second)
+	for session := range uint64(8) {
+		require.NoError(t, l.registerAt("s:1", 10+session))
+		require.Equal(t, session >= 6, l.listed(1).GetDown())
+		l.serve(5 * time.Second)
+	}
+	l.announce(report(1, "a", "m"))
+	l.serve(time.Minute)
+	require.NoError(t, l.registerAt("s:1", 99))
+	require.False(t, l.listed(1).GetDown())
+}
+
+func TestAnOrderThatIsOverIsNotRepeatedByTheNext(t *testing.T) {
+	l, left, _ := newOrderedLog(t)
+	first := l.orderSteps(left, stepOf(split, 0))
+	next := func(r *region.Report) { r.Epoch.Version++ }
+	left = report(1, "d", "m", next)
+	l.announce(report(7, "a", "d", next), left)
+	require.Greater(t, l.orderSteps(left, stepOf(split, 0)), first)
+	require.Len(t, l.ordersFor(1), 1)
+}
+
+func TestOrdersOfALostLifeKeepTheirNumbersToThemselves(t *testing.T) {
+	l, left, _ := newOrderedLog(t)
+	addAndCancel := func() *quarryv1.Order {
+		before := l.orders.endCount
+		require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: l.orderSteps(left, stepOf(split, 0))}))
+		ended, _ := l.EndedOrders(before, 9)
+		require.Len(t, ended, 1)
+		return ended[0]
+	}
+	kept := addAndCancel()
+	saved, position := l.snapshot(), l.position
+	addAndCancel()
+	lost := addAndCancel()
+
+	l.position = position
+	require.NoError(t, l.Restore(position, bufio.NewReader(bytes.NewReader(saved))))
+	l.Refound(Floors{Timestamp: timestampAt(l.now)}, time.UnixMilli(l.now))
+	next := addAndCancel()
+	require.Greater(t, next.GetId(), lost.GetId())
+	for _, after := range []*quarryv1.Order{kept, lost} {
+		ended, _ := l.EndedOrders(after.GetEndNumber(), 9)
+		require.Len(t, ended, 1)
+		require.Equal(t, next.GetId(), ended[0].GetId())
+	}
 }

@@ -65,9 +65,7 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 			Draining: s != nil && s.record.GetDraining(),
 		})
 	}
-	s = t.byID[record.GetId()]
-	s.heard.Store(at.now)
-	s.status.registered = t.uptime
+	s = t.noteRegistration(at, record.GetId(), s == nil)
 	first := len(s.sessions) > 0 && s.sessions[0] == session
 	if !relabels && !first {
 		t.depose(at.version, s, len(s.sessions), session)
@@ -97,6 +95,16 @@ func (t *storeTable) checkClaim(at step, request *quarryv1.RegisterStoreRequest)
 		return t.checkRemembered(session)
 	}
 	return nil
+}
+
+// noteRegistration counts only the first since a report as a sign of life, so that a store which keeps failing to start is down.
+func (t *storeTable) noteRegistration(at step, id uint64, isNew bool) *store {
+	s := t.byID[id]
+	s.heard.Store(at.now)
+	if isNew || at.version < Version5 || s.status.registered <= s.leasedUntil.Load()-storeLease {
+		s.status.registered = t.uptime
+	}
+	return s
 }
 
 func (s *store) noteCopier(session uint64, copied bool) {
@@ -171,6 +179,9 @@ func (m *Machine) setStoreLabels(at step, request *quarryv1.SetStoreLabelsReques
 	}
 	if err != nil {
 		return nil, err
+	}
+	if at.version >= Version5 && request.GetCompare() && !maps.Equal(s.record.GetLabels(), request.GetExpected()) {
+		return &quarryv1.SetStoreLabelsResponse{Differed: true}, nil
 	}
 	m.stores.setLabels(at, s, request.GetLabels())
 	return &quarryv1.SetStoreLabelsResponse{}, nil

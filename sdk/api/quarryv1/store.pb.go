@@ -147,9 +147,12 @@ func (Order_Outcome) EnumDescriptor() ([]byte, []int) {
 }
 
 type SetStoreLabelsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Store  uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Replace them only if they are now as expected.
+	Compare       bool              `protobuf:"varint,65,opt,name=compare,proto3" json:"compare,omitempty"`
+	Expected      map[string]string `protobuf:"bytes,66,rep,name=expected,proto3" json:"expected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,8 +201,24 @@ func (x *SetStoreLabelsRequest) GetLabels() map[string]string {
 	return nil
 }
 
+func (x *SetStoreLabelsRequest) GetCompare() bool {
+	if x != nil {
+		return x.Compare
+	}
+	return false
+}
+
+func (x *SetStoreLabelsRequest) GetExpected() map[string]string {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
 type SetStoreLabelsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They were not as expected, so nothing has changed.
+	Differed      bool `protobuf:"varint,65,opt,name=differed,proto3" json:"differed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,6 +251,13 @@ func (x *SetStoreLabelsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetStoreLabelsResponse.ProtoReflect.Descriptor instead.
 func (*SetStoreLabelsResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SetStoreLabelsResponse) GetDiffered() bool {
+	if x != nil {
+		return x.Differed
+	}
+	return false
 }
 
 type ReportStoreRequest struct {
@@ -808,7 +834,7 @@ type Order struct {
 	Outcome     Order_Outcome `protobuf:"varint,11,opt,name=outcome,proto3,enum=quarry.v1.Order_Outcome" json:"outcome,omitempty"`
 	// In lists: what it waits for, or why it ended.
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
-	// Counts the orders that have ended, up to this one.
+	// Rises with each order that ends.
 	EndNumber uint64 `protobuf:"varint,13,opt,name=end_number,json=endNumber,proto3" json:"end_number,omitempty"`
 	// For a recreation of a gap or of an unconfirmed region: what the map must go on holding there. Its ID is 0 for a gap.
 	Replaces      *Region `protobuf:"bytes,65,opt,name=replaces,proto3" json:"replaces,omitempty"`
@@ -946,7 +972,7 @@ func (x *Order) GetReplaces() *Region {
 
 type AddOrdersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// At most 1,024.
+	// At most 1,024, in a request of at most 1 MiB.
 	Orders        []*Order `protobuf:"bytes,1,rep,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1283,14 +1309,20 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xae\x01\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xd1\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
-	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
+	"\acompare\x18A \x01(\bR\acompare\x12J\n" +
+	"\bexpected\x18B \x03(\v2..quarry.v1.SetStoreLabelsRequest.ExpectedEntryR\bexpected\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x18\n" +
-	"\x16SetStoreLabelsResponse\"\xc9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rExpectedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
+	"\x16SetStoreLabelsResponse\x12\x1a\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xc9\x02\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1404,7 +1436,7 @@ func file_quarry_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_quarry_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_quarry_v1_store_proto_goTypes = []any{
 	(OrderStep_Kind)(0),            // 0: quarry.v1.OrderStep.Kind
 	(Order_Outcome)(0),             // 1: quarry.v1.Order.Outcome
@@ -1428,45 +1460,47 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*ListOrdersRequest)(nil),      // 19: quarry.v1.ListOrdersRequest
 	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
 	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	(*KeyRange)(nil),               // 22: quarry.v1.KeyRange
-	(*Region)(nil),                 // 23: quarry.v1.Region
-	(Refusal_Reason)(0),            // 24: quarry.v1.Refusal.Reason
+	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	(*KeyRange)(nil),               // 23: quarry.v1.KeyRange
+	(*Region)(nil),                 // 24: quarry.v1.Region
+	(Refusal_Reason)(0),            // 25: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
-	6,  // 1: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
-	5,  // 2: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	22, // 3: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.KeyRange
-	13, // 4: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	0,  // 5: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	23, // 6: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	23, // 7: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 8: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 9: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	23, // 10: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 11: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	24, // 12: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 13: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 14: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 15: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 16: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 17: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 18: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 19: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 20: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 21: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 22: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 23: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 24: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 25: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 26: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 27: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 28: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	22, // [22:29] is the sub-list for method output_type
-	15, // [15:22] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	22, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
+	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
+	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
+	23, // 4: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.KeyRange
+	13, // 5: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	0,  // 6: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	24, // 7: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	24, // 8: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 9: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 10: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	24, // 11: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 12: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	25, // 13: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 14: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 15: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 16: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 17: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 18: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 19: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 20: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 21: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 22: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 23: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 24: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 25: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 26: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 27: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 28: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 29: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1481,7 +1515,7 @@ func file_quarry_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_store_proto_rawDesc), len(file_quarry_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
