@@ -29,8 +29,8 @@ type counters struct {
 
 	idBucket, timestampBucket bucket
 	reported                  reportedIDs
-	// skippedTerm is the Raft term of the last forced recovery that the counters have skipped ahead for.
-	skippedTerm uint64
+	// recovery names the last forced recovery, or is 0: by its lineage, or before version 5 by its Raft term.
+	recovery uint64
 }
 
 func (m *Machine) allocateIDs(s step, payload []byte) error {
@@ -62,6 +62,12 @@ func (m *Machine) takeIDs(s step, count uint64) (first uint64, err error) {
 }
 
 func (m *Machine) allocateTimestamps(s step, payload []byte) error {
+	if resume, err := m.mustResume(s, payload); err != nil {
+		return err
+	} else if resume {
+		m.replies = wire.AppendUints(m.replies, 0, m.recovery)
+		return nil
+	}
 	answerEnd, err := m.stores.renewSession(s, payload)
 	if err != nil {
 		return err
@@ -113,7 +119,7 @@ func checkRoom(last, count uint64) error {
 // saveCounters encodes what version 2 added to the counters.
 func saveCounters(t *tables) []byte {
 	ids, timestamps := t.idBucket, t.timestampBucket
-	buf := wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.skippedTerm)
+	buf := wire.AppendUints(nil, ids.used, uint64(ids.clock), timestamps.used, uint64(timestamps.clock), t.recovery)
 	if t.version < Version5 {
 		buf = t.reported.appendTo(buf)
 	}
@@ -123,6 +129,6 @@ func saveCounters(t *tables) []byte {
 func loadCounters(t *tables, d *wire.Decoder) {
 	t.idBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
 	t.timestampBucket = bucket{used: d.Uint(), clock: int64(d.Uint())}
-	t.skippedTerm = d.Uint()
+	t.recovery = d.Uint()
 	loadReportedIDs(t, d)
 }

@@ -1,0 +1,43 @@
+package state
+
+import "quarry.example/quarry/internal/transport/wire"
+
+// Opening returns the first entry of the lineage that a forced recovery begins. Like a restore, it
+// raises the cluster version: the consensus node lets no earlier release into a lineage.
+func Opening(lineage uint64, nowMillis int64) []byte {
+	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage))
+	Stamp(entry, Version5, nowMillis)
+	return entry
+}
+
+// openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.
+func (m *Machine) openLineage(s step, payload []byte) error {
+	d := wire.Decode(payload)
+	m.recovery, m.incumbents = d.Uint(), m.stores.incumbents()
+	// Feed servers and stores may know later layouts, orders and roll calls by the next numbers. None rises as fast as the clock.
+	millis := uint64(max(s.now-EpochMillis, 0))
+	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)
+	m.orders.lastID = max(m.orders.lastID, 1000*millis)
+	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now), s.now)
+	return nil
+}
+
+// skipAhead is what stood for openLineage before version 5.
+func (m *Machine) skipAhead(s step, payload []byte) error {
+	d := wire.Decode(payload)
+	if term := d.Uint(); term > m.recovery {
+		m.raise(m.safeFloors(Floors{}, ClockMargin, s.now), s.now)
+		m.recovery = term
+		if s.version >= Version3 {
+			m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
+		}
+	}
+	return nil
+}
+
+// Recovery names the last forced recovery that the state has allowed for, or is 0. Names have no order.
+func (m *Machine) Recovery() uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.recovery
+}
