@@ -27,6 +27,7 @@ const (
 type lease struct {
 	// givenUp is the timestamp before which retention waits for no keys.
 	givenUp atomic.Uint64
+	awaited awaited
 	// The rest belongs to the goroutine that renews.
 	generation uint64
 	// inherited is the shard's progress when it was taken up, at adopted. A key's capture may start later
@@ -85,6 +86,11 @@ func (s *Server) renew(ctx context.Context) error {
 	}
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
 	s.lease.adopted = sighting{s.source.view.Load().now, time.Now()}
+	// Whoever stood at the saved progress has yet to come back, and ask for what the capture leaves out.
+	resumed := s.source.view.Load().startPoint(region.Timestamp(s.lease.inherited.GetResumeAfter()))
+	if oldest, found := shard.OldestAfter(s.lease.inherited, region.Timestamp(response.GetGivenUp())); found && oldest < resumed {
+		s.lease.awaited.note(oldest)
+	}
 	s.source.adopt(newLayout(directory.GetShards()), response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
@@ -117,7 +123,7 @@ func (l *lease) progress(measured *measurement) *quarryv1.CaptureProgress {
 		}
 		progress.Lagging = append(progress.Lagging, &quarryv1.LaggingRange{Range: wire.RangeToProto(mark.Keys), Captured: uint64(mark.Resolved)})
 	}
-	progress.ResumeAfter, progress.Captured = uint64(healthy), uint64(healthy)
+	progress.ResumeAfter, progress.Captured = uint64(healthy), uint64(l.awaited.oldest(healthy, region.Timestamp(l.givenUp.Load())))
 	shard.Bound(progress)
 	return progress
 }

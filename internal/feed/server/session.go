@@ -44,9 +44,11 @@ type session struct {
 
 	// ahead is nil unless the session is held behind the log.
 	ahead *ahead
-	// waitingSince is when it began, or asked for its page. stuckAt is what was available when it gave one up.
+	// waitingSince is when it began, or asked for its page.
 	waitingSince time.Time
-	stuckAt      region.Timestamp
+	// overdueQuery and overduePage are set aside while the session reads ahead, until that page comes.
+	overdueQuery *query
+	overduePage  *page
 
 	// late says that what comes next has been in the log for over lateAfter.
 	late bool
@@ -73,10 +75,18 @@ func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func
 func (s *session) close() {
 	s.cursor.Close()
 	s.dropAhead()
+	s.dropOverdue()
 	s.releaseScan()
 	s.server.source.release(s.span)
 	if s.page != nil {
 		s.server.past.leave(s.page, s)
+	}
+}
+
+func (s *session) dropOverdue() {
+	if s.overduePage != nil {
+		s.server.past.leave(s.overduePage, s)
+		s.overdueQuery, s.overduePage = nil, nil
 	}
 }
 
@@ -117,6 +127,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 		if progress.Base == 0 {
 			s.releaseScan()
 			s.dropAhead()
+			s.dropOverdue()
 			s.floor = max(s.floor, min(available, progress.Through))
 			if s.phase.Store(&phaseLive); progress.More {
 				s.phase.Store(&phaseBehind)
@@ -126,11 +137,16 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 		if !s.reserveScan() {
 			return false, errFull
 		}
+		switch s.phase.Store(&phaseHistory); {
+		case s.overduePage != nil && s.overduePage.ready.Load():
+			s.query, s.page, s.overdueQuery, s.overduePage = s.overdueQuery, s.overduePage, nil, nil
 		// The stores' history is whole only as far as the range is resolved.
-		if s.phase.Store(&phaseHistory); available <= max(s.floor, s.stuckAt) {
+		case s.overduePage != nil || available <= s.floor:
+			s.awaitStores()
 			return s.readAhead(out, progress.Base), nil
+		default:
+			s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 		}
-		s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 	}
 	if s.query.contents {
 		// Until the range is resolved that far, a write that belongs in the contents may still be open.
@@ -168,10 +184,12 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	}
 	p := s.page
 	if !p.ready.Load() {
+		if !q.contents {
+			s.awaitStores()
+		}
 		// The store that holds the range may be down, and then gives no history either.
 		if !q.contents && !q.soFar && time.Since(s.waitingSince) > 2*laggingAfter && s.available() < s.server.source.view.Load().cutoff {
-			past.leave(p, s)
-			s.query, s.page, s.stuckAt = nil, nil, s.available()
+			s.overdueQuery, s.overduePage, s.query, s.page = q, p, nil, nil
 		}
 		return false, nil
 	}

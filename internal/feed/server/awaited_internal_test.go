@@ -1,0 +1,71 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+)
+
+func (*bench) HistorySoFar(_ context.Context, keys region.Range, _, _ region.Timestamp, _ func(*region.Change) error, skip func(region.Range)) error {
+	skip(keys)
+	return nil
+}
+
+// hold has the cluster's time go on, while the keys stay resolved to logBase.
+func (b *bench) hold() { b.source.view.Store(&view{now: 3 * logBase, cutoff: 2 * logBase}) }
+
+func TestSlowHistoryOfAHeldRangeIsStillRead(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 1, 10)
+		b.hold()
+		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
+			wake.Sleep(ctx, 10*time.Second)
+			return ctx.Err()
+		}
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
+		time.Sleep(time.Minute)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}
+
+func TestProgressStaysWhereASubscriberWaitsForHistory(t *testing.T) {
+	const givenUp, waiting, now = logBase / 4, logBase / 2, 3 * logBase
+	for name, held := range map[string]bool{"beside a hold": true, "with every key captured": false} {
+		t.Run(name, func(t *testing.T) {
+			onBench(t, func(t *testing.T, b *bench) {
+				if b.store(4, 1, 10); held {
+					b.hold()
+				}
+				back := time.Now().Add(time.Minute)
+				b.beforeYield = func(ctx context.Context, _ *region.Change) error {
+					if time.Now().Before(back) {
+						return refusal.Unavailable.Because("the store is away")
+					}
+					return ctx.Err()
+				}
+				saveNext := func() uint64 {
+					time.Sleep(renewEvery)
+					return b.lease.progress(&measurement{now: now}).GetCaptured()
+				}
+				b.lease.givenUp.Store(givenUp)
+				b.subscribe(&quarryv1.SubscribeRequest{After: givenUp - 1}, 0)
+				l := b.subscribe(&quarryv1.SubscribeRequest{After: waiting}, 0)
+				for time.Now().Before(back) {
+					require.EqualValues(t, waiting, saveNext())
+				}
+				for time.Since(back) < 2*awaitedFor {
+					saveNext()
+				}
+				l.requireCaughtUp(t, len(b.stored))
+				require.EqualValues(t, now, saveNext())
+			})
+		})
+	}
+}
