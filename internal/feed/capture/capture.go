@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
@@ -22,6 +24,7 @@ type Cluster interface {
 	Stores(ctx context.Context) ([]client.Store, error)
 	WatchMap(ctx context.Context, from client.MapWatch, apply func(client.MapUpdate) error) error
 	ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error)
+	Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error)
 	WholeAfter(ctx context.Context) (point region.Timestamp, restored bool, err error)
 }
 
@@ -53,6 +56,8 @@ type Capture struct {
 	*frontier.Frontier
 	config    Config
 	retention *retention
+	// askingMap bounds the questions about leaders that are under way.
+	askingMap *semaphore.Weighted
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
@@ -64,7 +69,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true)}
+	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(mapQuestions)}
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}

@@ -224,6 +224,14 @@ func (c *testCluster) ScanPage(_ context.Context, keys region.Range, _ region.Fi
 	return page, nil
 }
 
+func (c *testCluster) Lookup(ctx context.Context, queries []region.Query) (spans []region.Span, _ error) {
+	for _, query := range queries {
+		page, _ := c.ScanPage(ctx, region.Range{Start: query.Key}, region.Filter{}, 1)
+		spans = append(spans, page.Spans...)
+	}
+	return spans, nil
+}
+
 // running is a Capture, and the first delivery of each of its changes.
 type running struct {
 	*Capture

@@ -143,6 +143,11 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
 	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan)
+	if err == nil && scan.AskMap {
+		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
+			answer = nil
+		}
+	}
 	complain := func(cause any) {
 		p.complaint.Do(func() { c.config.Logger.Warn("a store's history could not be read", "store", l.store, "cause", cause) })
 	}

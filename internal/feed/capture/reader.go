@@ -116,7 +116,12 @@ func (rd *reading) run(ctx context.Context) error {
 
 // locate asks the map for the next regions.
 func (rd *reading) locate(ctx context.Context, regions int) ([]region.Span, error) {
-	keys := rd.left.Keys
+	return firstRegions(ctx, rd.cluster, rd.left.Keys, regions)
+}
+
+// firstRegions asks the map for the regions that keys begin with.
+func firstRegions(ctx context.Context, cluster Cluster, keys region.Range, regions int) ([]region.Span, error) {
+	start := keys.Start
 	// The key after one of the longest is too long to ask the map about. So ask from the one before it.
 	long := len(keys.Start) > region.MaxKeyBytes
 	if long {
@@ -125,8 +130,8 @@ func (rd *reading) locate(ctx context.Context, regions int) ([]region.Span, erro
 	if len(keys.End) > region.MaxKeyBytes {
 		keys.End = nil
 	}
-	page, err := rd.cluster.ScanPage(ctx, keys, region.Filter{}, regions)
-	if long && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(rd.left.Keys.Start) {
+	page, err := cluster.ScanPage(ctx, keys, region.Filter{}, regions)
+	if long && len(page.Spans) > 0 && !page.Spans[0].Range.EndsAfter(start) {
 		return page.Spans[1:], err
 	}
 	return page.Spans, err

@@ -21,6 +21,13 @@ type attaching struct {
 	later []storewire.Event
 	// found is where the keys in hand stand.
 	found []standing
+	// claimants are those of the keys in hand. leader is theirs in the map, or 0 for a gap, or if the map was not asked.
+	claimants claimants
+	leader    uint64
+	// disputed, once it is needed, is the source for keys that a rival claims too. They stand as the answer has them.
+	disputed *source
+	// declined is a partial part that the stream may not take, and so must not go on reading.
+	declined *storewire.Part
 }
 
 // ApplyAnswer applies one of a lane's answers whose position the stream has reached, and reports whether there was one.
@@ -72,14 +79,20 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 			}
 		}
 	}
+	a.disputed.retire()
 	s.busy = answer.Full
-	s.finish(scan, answer.Covered, answer.Next)
+	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
+		s.forget(a.declined.Keys)
+	}
 	return true
 }
 
 func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
-	switch asked := &a.scan.Ranges[part.Asked]; {
-	case asked.Purpose == storewire.List:
+	if a.to.cause() != InTransit {
+		a.claim(keys)
+	}
+	switch {
+	case a.scan.Ranges[part.Asked].Purpose == storewire.List:
 		a.offer(keys)
 	case part.Outcome == storewire.Released:
 		a.want(a.scan.lane, keys, owned)
@@ -88,16 +101,45 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 	case part.Outcome > storewire.Partial && part.Outcome != storewire.Expired:
 		a.source.postpone(keys)
 	default:
-		for z, keys := range a.frontier.zonesIn(keys) {
-			a.found = z.standings(a.found, keys, never, stepPieces)
-			switch part.Outcome {
-			case storewire.Expired:
-				a.expire(z, keys, asked.After)
-			case storewire.Partial:
-				a.raise(z, part)
-			default:
-				a.attach(z, keys, part)
-			}
+		a.applyRead(part, keys)
+	}
+}
+
+// applyRead applies some of a part that has been read, or has expired, in stretches that have one leader and the same claimants.
+func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
+	var room [1]claimed
+	for _, c := range a.frontier.claims.in(room[:0], keys) {
+		if a.claimants = c.claimants; a.scan.leaders == nil {
+			a.applyStretch(part, c.keys)
+			continue
+		}
+		for keys, leader := range a.scan.leaders.Pieces(c.keys) {
+			a.leader = leader
+			a.applyStretch(part, keys)
+		}
+	}
+}
+
+func (a *attaching) applyStretch(part *storewire.Part, keys region.Range) {
+	if rival := a.claimants.rival(a.store); rival != nil && a.to.cause() != InTransit {
+		if a.disputed == nil {
+			a.disputed = a.frontier.sources.add(a.store, Disputed, a.scan.answer.Tick, nil)
+		}
+		to, later := a.to, a.later
+		a.to, a.later = a.disputed, nil
+		defer func() { a.to, a.later = to, later }()
+		a.source.postpone(keys)
+		a.source.await(rival)
+	}
+	for z, keys := range a.frontier.zonesIn(keys) {
+		a.found = z.standings(a.found, keys, never, stepPieces)
+		switch part.Outcome {
+		case storewire.Expired:
+			a.expire(z, keys, a.scan.Ranges[part.Asked].After)
+		case storewire.Partial:
+			a.raise(z, part)
+		default:
+			a.attach(z, keys, part)
 		}
 	}
 }
@@ -108,14 +150,23 @@ func (s *Stream) outranked(other *source) bool {
 	return other.cause() == Ticking && other.tick.get() > s.source.tick.get()
 }
 
+// lacks reports whether a piece is captured, and not attached to the stream.
+func (s *Stream) lacks(p piece) bool { return p.source != stopped && p.source != s.source.slot }
+
 // mayTake reports whether the store should have a piece of keys that it owns. If not yet, it defers keys.
-func (s *Stream) mayTake(p piece, keys region.Range) bool {
-	if other := s.frontier.sources.at(p.source); s.outranked(other) {
-		s.source.postpone(keys)
-		s.source.await(other)
+func (a *attaching) mayTake(p piece, keys region.Range) bool {
+	if !a.lacks(p) {
 		return false
 	}
-	return p.source != stopped && p.source != s.source.slot
+	had := a.frontier.sources.at(p.source)
+	doubted := had.cause() == Ticking || a.claimants.needMap(a.store)
+	if a.outranked(had) || doubted && a.leader != a.store {
+		if a.source.postpone(keys); had.cause() == Ticking {
+			a.source.await(had)
+		}
+		return false
+	}
+	return true
 }
 
 // attach gives the stream those of a zone's keys that it may take: first their history, then the live
@@ -129,6 +180,9 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 		had := a.frontier.sources.at(t.source)
 		if a.to.cause() == InTransit && (had.cause() == Ticking || had.tick.get() >= a.to.tick.get()) || !a.mayTake(t.piece, keys) {
 			continue
+		}
+		if len(a.claimants) > 0 && a.to.cause() != InTransit {
+			a.frontier.claims.award(t.keys, a.source, a.to != a.source)
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower
@@ -179,11 +233,14 @@ func (a *attaching) replay(part *storewire.Part, keys region.Range, after region
 
 // raise takes in the earliest changes of one key, which are all that fitted in the answer.
 func (a *attaching) raise(z *zone, part *storewire.Part) {
-	if at, newest := a.found[0], part.Newest(); a.mayTake(at.piece, at.keys) {
-		a.replay(part, at.keys, at.stood)
-		a.flush()
-		z.raiseFloor(at.keys, newest)
+	at, newest := a.found[0], part.Newest()
+	if !a.mayTake(at.piece, at.keys) {
+		a.declined = part
+		return
 	}
+	a.replay(part, at.keys, at.stood)
+	a.flush()
+	z.raiseFloor(at.keys, newest)
 	a.wantOnlyIn(a.scan.lane, part.Keys, exact)
 }
 
@@ -199,8 +256,11 @@ func (z *zone) raiseFloor(keys region.Range, floor region.Timestamp) {
 // some of them stand further on, it first asks again for each from where it stands.
 func (a *attaching) expire(z *zone, keys region.Range, after region.Timestamp) {
 	through := a.scan.answer.Tick
-	if at := a.found[0]; len(a.found) > 1 || at.stood > after || !a.mayTake(at.piece, keys) {
+	if len(a.found) > 1 || a.found[0].stood > after {
 		a.want(a.scan.lane, keys, exact)
+		return
+	}
+	if !a.mayTake(a.found[0].piece, keys) {
 		return
 	}
 	if through <= after {

@@ -5,7 +5,7 @@
 // Every key is attached to one source: a store's stream, or what was left of one when it broke or
 // gave the key up. A key is resolved as far as its source's latest tick, unless it is held. So a
 // tick is one assignment, and a key whose source has ended stays where it was. A key changes source
-// only when a scan has replayed its history from where it stood.
+// only when a scan has replayed its history from where it stood. Where two stores offer it, the map decides.
 //
 // The keys are cut into zones of a few thousand regions. Each has its own lock, and nobody but Advance holds
 // two, so the streams work side by side. Each Stream is used by one goroutine at a time, and so are
@@ -51,6 +51,7 @@ type Frontier struct {
 	stoppedIn uint64
 
 	sources sources
+	claims  *claims
 	// first and newest are the first tick heard and the latest, of any store.
 	first, newest rising
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
@@ -75,7 +76,7 @@ type start struct {
 
 // New returns a frontier that captures nothing yet.
 func New(out Output) *Frontier {
-	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
+	f := &Frontier{out: out, captured: keymap.New(start{}, nil), claims: newClaims()}
 	f.version.Store(1)
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0, nil) // stopped
@@ -118,6 +119,7 @@ func (f *Frontier) Stop(keys region.Range) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.captured.Set(keys, start{})
+	f.claims.update(keys, func(claimants) claimants { return nil })
 	f.stoppedIn = f.version.Add(1)
 }
 

@@ -52,7 +52,7 @@ func (c *cluster) apply(s *Stream, event storewire.Event) {
 }
 
 // answer has a store that owns some ranges, and has no history, answer a scan, unless that is nil.
-// It reports whether there may be more.
+// The map agrees with it. It reports whether there may be more.
 func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 	if scan == nil {
 		return !s.settled()
@@ -70,6 +70,9 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys})
 			}
 		}
+	}
+	if scan.AskMap {
+		scan.LedBy(region.Range{}, s.store)
 	}
 	s.Answer(scan, answer)
 	return s.ApplyAnswer(scan.lane)

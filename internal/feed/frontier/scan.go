@@ -37,6 +37,10 @@ const (
 // Scan is a request that a stream needs made. Pass it back with Answer.
 type Scan struct {
 	storewire.Scan
+	// AskMap says that the keys may be another store's. Call LedBy for all those in the answer.
+	AskMap  bool
+	leaders *keymap.Map[uint64]
+
 	lane            Lane
 	needs           []need
 	keyBytes, steps int
@@ -126,8 +130,9 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 			case scan.full(joins):
 				z.mu.Unlock()
 				return at.keys.Start
-			case !s.mayTake(at.piece, at.keys):
+			case !s.lacks(at.piece):
 				joinable = false
+				continue
 			case joins:
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
@@ -135,6 +140,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, n)
 				joinable, unheld = true, at.unheld
 			}
+			scan.AskMap = scan.AskMap || s.doubted(&at)
 		}
 		z.mu.Unlock()
 		keys, more = after(keys, found[len(found)-1].keys)

@@ -54,6 +54,9 @@ type source struct {
 	// waiters have deferred keys that this source may be about to leave. They are nudged when it leaves any.
 	waiters []*source
 	nudged  atomic.Bool
+	// challenged are keys that others have claimed since the last tick.
+	challenged   *keymap.Map[bool]
+	isChallenged atomic.Bool
 }
 
 func (s *source) cause() Cause { return Cause(s.state.Load()) }

@@ -155,6 +155,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		s.tick(event.Timestamp)
 		s.wantDeferred()
 	case storewire.Offer:
+		s.claim(event.Keys)
 		s.offer(event.Keys)
 	case storewire.Leave:
 		s.leave(event.Keys)
@@ -221,6 +222,9 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.flush()
 	s.transit.retire()
 	s.transit = nil
+	if now > s.source.tick.get() {
+		s.holdChallenged()
+	}
 	s.source.tick.raise(now)
 	s.source.tickedIn.Store(f.round.Load())
 	f.newest.raise(now)
@@ -231,6 +235,7 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	defer s.source.left(keys)
 	s.forget(keys)
+	s.frontier.claims.withdraw(keys, s.store)
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
 			scan.void.add(keys, owned)
@@ -244,11 +249,16 @@ func (s *Stream) leave(keys region.Range) {
 		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get(), nil)
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
-		z.pieces.Update(keys, func(p piece) piece {
-			if p.source == s.source.slot {
-				p.source = s.transit.slot
-			}
-			return p
-		})
+		z.transfer(keys, s.source, s.transit)
 	}
+}
+
+// transfer gives one source those of keys that another has.
+func (z *zone) transfer(keys region.Range, from, to *source) {
+	z.pieces.Update(keys, func(p piece) piece {
+		if p.source == from.slot {
+			p.source = to.slot
+		}
+		return p
+	})
 }

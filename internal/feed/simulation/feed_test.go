@@ -310,6 +310,11 @@ func (l *link) serve() {
 			last.Outcome, last.Changes, last.Holds = storewire.Slow, nil, nil
 		}
 	}
+	if scan.AskMap {
+		for key := range allKeys {
+			scan.LedBy(span{key, key + 1}.keys(), w.leaderOf(key))
+		}
+	}
 	l.answers = append(l.answers, answered{scan, answer})
 }
 

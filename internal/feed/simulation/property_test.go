@@ -71,6 +71,13 @@ func newStorm(t *testing.T, seed uint64) *storm {
 	s.pace = pick(s, []region.Timestamp{10, region.TimestampAt(time.UnixMilli(20)), region.TimestampAt(time.UnixMilli(400))})
 	s.pieceBytes = pick(s, []int{0, 60, 300, 1 << 20})
 	s.overdue = func() bool { return s.oneIn(4) }
+	// The map is often out of date, or has a gap.
+	s.leaderOf = func(key int) uint64 {
+		if !s.calm && s.oneIn(4) {
+			return s.rng.Uint64N(uint64(len(s.nodes)) + 1)
+		}
+		return s.ownerOf(key)
+	}
 	s.addFeed().start(region.Range{}, s.clock).watch(everything)
 	s.addFeed().start(s.span().keys(), s.clock)
 	// History is costly: the world goes on while it is read.

@@ -59,6 +59,8 @@ type world struct {
 	meanwhile  func()
 	pieceBytes int
 	overdue    func() bool
+	// leaderOf is what the map says.
+	leaderOf func(key int) uint64
 }
 
 type modelRegion struct {
@@ -101,6 +103,7 @@ type write struct {
 func newWorld(t *testing.T, nodes int) *world {
 	w := &world{t: t, clock: 1, pace: 10, committed: make([][]region.Change, len(allKeys))}
 	w.meanwhile, w.pieceBytes, w.overdue = func() {}, math.MaxInt, func() bool { return false }
+	w.leaderOf = w.ownerOf
 	for id := range uint64(nodes) {
 		n := &node{world: w, id: id + 1, disk: make([][]region.Change, len(allKeys))}
 		n.store = storefeed.New(n.id, n)
@@ -125,6 +128,14 @@ func (w *world) timestamp() region.Timestamp {
 
 func (w *world) regionOf(key int) *modelRegion {
 	return w.regions[slices.IndexFunc(w.regions, func(r *modelRegion) bool { return r.has(key) })]
+}
+
+// ownerOf returns 0 for a key that is in transit.
+func (w *world) ownerOf(key int) uint64 {
+	if owner := w.regionOf(key).owner; owner != nil {
+		return owner.id
+	}
+	return 0
 }
 
 // served reports whether the region has a running owner.

@@ -1,0 +1,49 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
+)
+
+// usurp starts a third store, which owns keys that the map gives to others and has none of their changes.
+func (f *fleet) usurp(keys region.Range) *store {
+	apart := &world{t: f.t, ctx: f.ctx, client: f.client}
+	s := &store{fleet: &fleet{world: apart}, id: 3, keys: keys}
+	s.restart()
+	return s
+}
+
+func (f *feedServer) disputes(keys region.Range) bool {
+	lag, err := f.Lag(f.world.ctx, &quarryv1.LagRequest{Range: wire.RangeToProto(keys)})
+	return err == nil && slices.ContainsFunc(lag.GetHolders(), func(h *quarryv1.Holder) bool { return h.GetCause() == frontier.Disputed.String() })
+}
+
+func TestFeedsFollowTheMapWhereTwoStoresOfferTheSameKeys(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	s := f.serve()
+	all := f.follow(client.SubscribeOptions{})
+	f.stores[0].put(0, 1)
+	all.expect(f.stores[1].put(6000, 1))
+
+	usurper := f.usurp(keys(4000, 7000))
+	f.await("the dispute", func() bool { return s.disputes(keys(4000, 5000)) && s.disputes(keys(5000, 7000)) })
+	require.False(t, s.disputes(keys(0, 4000)))
+	for range 5 {
+		usurper.put(4999, 2)
+		f.stores[0].put(4999, 1)
+		all.expect(f.stores[1].put(5000, 1))
+	}
+
+	usurper.feed.Release(region.Range{})
+	f.await("its end", func() bool { return !s.disputes(region.Range{}) })
+	all.expect(f.stores[0].put(4999, 1))
+}
