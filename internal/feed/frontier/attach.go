@@ -159,7 +159,7 @@ func (a *attaching) mayTake(p piece, keys region.Range) bool {
 		return false
 	}
 	had := a.frontier.sources.at(p.source)
-	doubted := had.cause() == Ticking || a.claimants.needMap(a.store)
+	doubted := had.cause() == Ticking || a.claimants.needMap(a.store) || p.source == unclaimed && a.leader != 0
 	if a.outranked(had) || doubted && a.leader != a.store {
 		if a.source.postpone(keys); had.cause() == Ticking {
 			a.source.await(had)

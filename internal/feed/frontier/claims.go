@@ -197,7 +197,7 @@ func (s *Stream) hold(keys region.Range, held *source) {
 func (s *Stream) doubted(at *standing) bool {
 	f := s.frontier
 	var room [1]claimed
-	return f.sources.at(at.source).cause() == Ticking ||
+	return f.sources.at(at.source).cause() == Ticking || at.source == unclaimed && f.justStarted(f.captured.At(at.keys.Start)) ||
 		slices.ContainsFunc(f.claims.in(room[:0], at.keys), func(c claimed) bool { return c.needMap(s.store) })
 }
 

@@ -29,6 +29,7 @@ const (
 const (
 	// freshStart is for how long after keys start a store is asked for their history from the starting
 	// point. Later it lists its ranges first, which is twice the work, but replays nothing captured.
+	// Until then a rival may have yet to be heard, so no store gets keys that the map gives to another.
 	freshStart = 5 * time.Second
 	// sameStanding is how far apart neighbours may stand and still be read as one range.
 	sameStanding = time.Second
@@ -100,7 +101,8 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case scan.full(false):
 					return part.Start
 				case !began.captured:
-				case n == fresh || f.newest.get().Time().Sub(max(began.at, f.first.get()).Time()) <= freshStart:
+				case n == fresh || f.justStarted(began):
+					scan.AskMap = scan.AskMap || f.justStarted(began)
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
@@ -113,6 +115,11 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 		}
 	}
 	return nil
+}
+
+// justStarted reports whether keys began within freshStart.
+func (f *Frontier) justStarted(began start) bool {
+	return f.newest.get().Time().Sub(max(began.at, f.first.get()).Time()) <= freshStart
 }
 
 // fillOwned is fill for one range that the store owns.

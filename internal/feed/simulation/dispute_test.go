@@ -74,6 +74,16 @@ func TestEachAdvanceOfDisputedKeysAsksTheMapAfresh(t *testing.T) {
 	require.Equal(t, written, s.feed.keys[leftKey].delivered)
 }
 
+func TestTheFirstStoreThatANewFeedHearsNeedNotBeAlone(t *testing.T) {
+	s := newScene(t)
+	s.c.usurp(s.left.span)
+	s.feed = s.addFeed().start(region.Range{}, s.clock)
+	left := s.feed.watch(s.left.span)
+	written := s.write(leftKey, s.c, s.c, s.a)
+	require.Equal(t, written, s.feed.keys[leftKey].delivered)
+	require.Greater(t, left.Resolved(), written)
+}
+
 func TestALoneOfferNeedsNoMap(t *testing.T) {
 	for name, between := range map[string]func(*scene){
 		"heard in order":                 func(s *scene) { s.feed.sync(s.a) },
