@@ -84,6 +84,10 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}
+	// Disputed keys are wanted again at every tick, and must not keep the answers from reaching those after them.
+	if l := &s.lanes[lane]; scan.AskMap && len(l.next) == 0 && answer.Covered < len(scan.Ranges) {
+		l.next = bytes.Clone(answer.Next)
+	}
 	return true
 }
 
