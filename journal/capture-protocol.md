@@ -49,8 +49,9 @@ and then left it. The model had hidden this by settling with two ticks. The stor
 when the taker leaves; the model settles with one tick, and the socket test passed 60 runs of 60.
 
 The map is therefore used to find stores, to cut short a reconnection's backoff, and to route reads
-of older history. It is not used to say which store speaks for a key: the map's watch is not ordered
-with a store's changes, and the store's own stream is.
+of older history. Its watch is not used to say which store speaks for a key: that is not ordered
+with a store's changes, and the store's own stream is. The argument fails if a store that has lost keys goes on ticking,
+so where two offer the same keys the map is asked after each scan: see [bugs/PL19-feeds.md](bugs/PL19-feeds.md).
 
 ## What the model found
 

@@ -53,6 +53,7 @@ not touch holds. A store announces a write at once if 1,024 are unannounced, whi
 
 A deposed store used to take its old keys, and the owner had to ask for them back. Now no store takes
 keys from a live one that has ticked later. It waits for its own next tick, or for the other's Leave.
+From any connected store it also [needs the map's word](bugs/PL19-feeds.md).
 
 ## Watches
 

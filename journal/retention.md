@@ -17,6 +17,8 @@ joins marks. The replicas then took "nothing listed is still awaited" for "every
 
 The holder learns from its lease what is given up, and the frontier counts those keys as healthy before it joins any.
 
+What is captured is not always what can be delivered, so progress also stays [where subscribers wait for history](bugs/SU8-LE17.md).
+
 ## Timestamps are not time
 
 While timestamps are ahead of the clock they rise only by one for each that is asked for, so "a second before" in

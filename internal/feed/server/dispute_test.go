@@ -3,6 +3,7 @@ package server_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,6 +43,13 @@ func TestFeedsFollowTheMapWhereTwoStoresOfferTheSameKeys(t *testing.T) {
 		f.stores[0].put(4999, 1)
 		all.expect(f.stores[1].put(5000, 1))
 	}
+
+	// The store that was overruled does not get the keys while their leader is away.
+	f.stores[0].disconnect()
+	unsent := f.record(key(4999), f.timestamp()).Timestamp
+	f.follow(client.SubscribeOptions{Range: right}).expect(later(unsent, time.Second))
+	f.stores[0].restart()
+	all.expect(f.timestamp())
 
 	usurper.feed.Release(region.Range{})
 	f.await("its end", func() bool { return !s.disputes(region.Range{}) })
