@@ -366,6 +366,18 @@ func TestProgressGathersFewMarksWhenManyStoresLag(t *testing.T) {
 	}
 }
 
+func TestAHoldThatSaysNothingKeepsItsKeyAtTheLastTick(t *testing.T) {
+	c := newCluster(t, 1, 10)
+	c.settle()
+	s, hold := c.stores[0], storewire.Event{Kind: storewire.Hold, Txn: 1, Change: region.Change{Key: c.boundary(5)}}
+	promised := s.source.tick.get()
+	for range 2 {
+		c.apply(s, hold)
+		c.tick()
+		require.Equal(t, promised, c.Progress(keymap.Point(hold.Key), 1, c.now, 1)[0].Resolved)
+	}
+}
+
 func TestARoundVisitsOnlyTheZonesThatChanged(t *testing.T) {
 	c := newCluster(t, 60, 100_000)
 	c.watchMany(20_000, 4)

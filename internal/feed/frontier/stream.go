@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/feed/holdtree"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
@@ -148,6 +149,10 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		s.keep(encoded)
 		z := s.frontier.lockZone(event.Key)
 		if z.sources[0] != stopped && s.settled() || z.pieces.At(event.Key).source == s.source.slot {
+			// A store may say less of a write than its ticks have promised already, and the key must not fall back.
+			if tick := s.source.tick.get(); event.Kind == storewire.Hold && event.Timestamp < tick {
+				event.Timestamp = max(event.Timestamp, min(tick, z.holds.Lowest(keymap.Point(event.Key))))
+			}
 			z.applyHold(event)
 		}
 		z.mu.Unlock()
