@@ -16,17 +16,20 @@ So the window began to run for a stretch that subscribers could not read yet.
 
 ## The fix, and its cost
 
-A server saves no progress past a subscriber that is waiting for the stores' history, or was within 8 s (`server/awaited.go`). A start that skips
-anything counts as such a subscriber, so that those who were waiting have time to come back. The replicas are unchanged, and keep the last progress if the server dies.
+A server saves no progress past a subscriber that the stores hold up: one that is held before the log begins, or has waited 2 s for a page of history.
+From cluster version 5 the window starts again whenever progress falls back like that, and the point stands still while no feed server has a lease.
 
-Stores keep more history while someone waits for it, never more than the cap and the window. A subscriber that stops reading holds nothing.
+Stores keep more history meanwhile, never more than the cap and the window. After an outage of all feed servers that is a window more than before.
+A subscriber that reads slowly holds nothing.
 
 ## Tests
 
-`TestProgressStaysWhereASubscriberWaitsForHistory` and `TestWhatAServerSkipsAtItsStartIsNotSavedAsCapturedAtOnce`.
+`TestProgressStaysWhereASubscriberWaitsForHistory`, `TestASubscriberThatReadsHistorySlowlyHoldsNoProgress` and `TestTheWindowStartsAgainIfSubscribersMustWaitOnceMore`.
 
-## Dropped on paper
+## What failed
 
-- Replaying from the oldest point delays every live subscriber behind the backlog.
-- Stopping the window's clock during any outage needs no subscriber's word. But the replicas cannot tell an outage from an open transaction,
-  and overlapping transactions would keep an hour of history for good.
+The first fix left the replicas alone. There one report that is too high lets the point go a window later, so a server had to count every
+reader of history, and remember it for 8 s. A run under faults then showed slow readers holding progress 30 s back.
+
+Two were dropped on paper. Replaying from the oldest point delays every live subscriber behind the backlog. Stopping the window's clock
+while any range lags would let overlapping transactions keep an hour of history for good.

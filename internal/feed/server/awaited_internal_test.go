@@ -57,15 +57,23 @@ func TestProgressStaysWhereASubscriberWaitsForHistory(t *testing.T) {
 				b.lease.givenUp.Store(givenUp)
 				b.subscribe(&quarryv1.SubscribeRequest{After: givenUp - 1}, 0)
 				l := b.subscribe(&quarryv1.SubscribeRequest{After: waiting}, 0)
-				for time.Now().Before(back) {
+				for time.Sleep(laggingAfter); time.Until(back) > renewEvery; {
 					require.EqualValues(t, waiting, saveNext())
 				}
-				for time.Since(back) < 2*awaitedFor {
-					saveNext()
-				}
+				time.Sleep(time.Minute)
+				saveNext()
 				l.requireCaughtUp(t, len(b.stored))
 				require.EqualValues(t, now, saveNext())
 			})
 		})
 	}
+}
+
+func TestASubscriberThatReadsHistorySlowlyHoldsNoProgress(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(8, 32, 10<<10)
+		b.subscribe(&quarryv1.SubscribeRequest{After: 1}, time.Second)
+		time.Sleep(20 * time.Second)
+		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: logBase}).GetCaptured())
+	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -27,7 +28,8 @@ const (
 type lease struct {
 	// givenUp is the timestamp before which retention waits for no keys.
 	givenUp atomic.Uint64
-	awaited awaited
+	// awaited is the least floor of the sessions that the stores have kept waiting since progress was last reported, or 0.
+	awaited atomic.Uint64
 	// The rest belongs to the goroutine that renews.
 	generation uint64
 	// inherited is the shard's progress when it was taken up, at adopted. A key's capture may start later
@@ -86,11 +88,6 @@ func (s *Server) renew(ctx context.Context) error {
 	}
 	s.lease.generation, s.lease.inherited = response.GetGeneration(), response.GetShard().GetProgress()
 	s.lease.adopted = sighting{s.source.view.Load().now, time.Now()}
-	// Whoever stood at the saved progress has yet to come back, and ask for what the capture leaves out.
-	resumed := s.source.view.Load().startPoint(region.Timestamp(s.lease.inherited.GetResumeAfter()))
-	if oldest, found := shard.OldestAfter(s.lease.inherited, region.Timestamp(response.GetGivenUp())); found && oldest < resumed {
-		s.lease.awaited.note(oldest)
-	}
 	s.source.adopt(newLayout(directory.GetShards()), response.GetShard())
 	s.config.Logger.Info("the shards have changed", "generation", s.lease.generation, "holds_one", response.GetShard() != nil)
 	return nil
@@ -108,7 +105,19 @@ func (l *lease) report(request *quarryv1.RenewFeedLeaseRequest, measured *measur
 	}
 }
 
-// progress turns a capture's marks into what is saved.
+// await has the next progress go no further than a session's floor.
+func (l *lease) await(floor, retention region.Timestamp) {
+	// One that is no longer waited for must not hide the others.
+	if floor < max(retention, region.Timestamp(l.givenUp.Load())) {
+		return
+	}
+	for old := l.awaited.Load(); (old == 0 || uint64(floor) < old) && !l.awaited.CompareAndSwap(old, uint64(floor)); {
+		old = l.awaited.Load()
+	}
+}
+
+// progress turns a capture's marks into what is saved. Keys are started no further back than longestReplay,
+// so more may be captured than can be delivered: what the stores keep subscribers waiting for does not count.
 func (l *lease) progress(measured *measurement) *quarryv1.CaptureProgress {
 	healthy := measured.now
 	progress := new(quarryv1.CaptureProgress)
@@ -123,7 +132,7 @@ func (l *lease) progress(measured *measurement) *quarryv1.CaptureProgress {
 		}
 		progress.Lagging = append(progress.Lagging, &quarryv1.LaggingRange{Range: wire.RangeToProto(mark.Keys), Captured: uint64(mark.Resolved)})
 	}
-	progress.ResumeAfter, progress.Captured = uint64(healthy), uint64(l.awaited.oldest(healthy, region.Timestamp(l.givenUp.Load())))
+	progress.ResumeAfter, progress.Captured = uint64(healthy), min(uint64(healthy), cmp.Or(l.awaited.Swap(0), uint64(healthy)))
 	shard.Bound(progress)
 	return progress
 }

@@ -169,6 +169,9 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 	return skipped
 }
 
+// awaitStores keeps retention from passing a session that only the stores hold up.
+func (s *session) awaitStores() { s.server.lease.await(s.floor, s.server.source.view.Load().retention) }
+
 func (s *session) startWindow(through region.Timestamp) {
 	window := changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
 	s.query, s.given = &query{Window: s.server.past.join(window), from: changelog.Position{Key: s.span.keys.Start}}, 0
@@ -184,7 +187,7 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	}
 	p := s.page
 	if !p.ready.Load() {
-		if !q.contents {
+		if q.soFar || !q.contents && time.Since(s.waitingSince) > laggingAfter {
 			s.awaitStores()
 		}
 		// The store that holds the range may be down, and then gives no history either.

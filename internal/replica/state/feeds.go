@@ -95,7 +95,15 @@ func (t *feedTable) tick(s step, newest region.Timestamp) {
 	}
 	t.uptime += tickMillis
 	// The window starts once a change is captured, so whoever waited for a range has all of it to catch up in.
-	t.timeline.add(s.version, sample{t.uptime, t.shards.tick(s.version, t.uptime, newest)}, t.window)
+	captured := t.shards.tick(s.version, t.uptime, newest)
+	if s.version >= Version5 {
+		// It starts again if they have to wait once more: for a store's history, or for any feed server at all.
+		if t.shards.unserved() {
+			captured = min(captured, max(t.retention, t.shards.givenUp(t.uptime)))
+		}
+		t.timeline.lower(captured)
+	}
+	t.timeline.add(s.version, sample{t.uptime, captured}, t.window)
 	t.raiseRetention(t.timeline.trim(t.uptime - t.window))
 }
 

@@ -64,11 +64,17 @@ func (t *shardTable) tick(version Version, uptime int64, newest region.Timestamp
 			captured = min(captured, awaited-min(awaited, captureMarginV2))
 		}
 	}
-	if !waiting && len(t.leases) == 0 && len(t.shards) > 0 {
+	if !waiting && t.unserved() {
 		t.generation, t.shards = t.generation+1, nil
 	}
 	return captured
 }
+
+// unserved says that there were feed servers, and that none is left.
+func (t *shardTable) unserved() bool { return len(t.leases) == 0 && len(t.shards) > 0 }
+
+// givenUp returns the timestamp before which retention waits for nothing.
+func (t *shardTable) givenUp(uptime int64) region.Timestamp { return t.newest.at(uptime - t.maxWait) }
 
 func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseRequest) (*quarryv1.RenewFeedLeaseResponse, error) {
 	address, progress, table := request.GetAddress(), request.GetProgress(), &t.shards
@@ -87,7 +93,7 @@ func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseReq
 		lease.caughtUp = request.GetGeneration()
 	}
 	table.leases[address] = lease
-	response := &quarryv1.RenewFeedLeaseResponse{Generation: table.generation, GivenUp: uint64(table.newest.at(t.uptime - table.maxWait))}
+	response := &quarryv1.RenewFeedLeaseResponse{Generation: table.generation, GivenUp: uint64(table.givenUp(t.uptime))}
 	at := slices.IndexFunc(table.shards, func(held *quarryv1.FeedShard) bool { return held.GetServer() == address })
 	if at < 0 {
 		return response, nil

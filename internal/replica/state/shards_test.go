@@ -69,6 +69,24 @@ func TestRetentionWaitsForCaptureAndThenAWindowMore(t *testing.T) {
 	require.Greater(t, l.capture(3), held)
 }
 
+func TestTheWindowStartsAgainIfSubscribersMustWaitOnceMore(t *testing.T) {
+	for name, wait := range map[string]func(l *log, stood uint64) (retention uint64){
+		"for a feed server": func(l *log, _ uint64) uint64 { return l.serve(30 * time.Second) },
+		"for history":       func(l *log, stood uint64) uint64 { return l.capture(30, lag("a", "b", stood)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newShardedLog(t)
+			stood := l.renew()
+			l.serve(30 * time.Second)
+			l.capture(5)
+			require.Less(t, wait(l, stood), stood)
+			l.reload()
+			require.Less(t, l.capture(9), stood)
+			require.Greater(t, l.capture(3), stood)
+		})
+	}
+}
+
 func TestRetentionGivesUpOnOneRangeAtATime(t *testing.T) {
 	l := newShardedLog(t)
 	first := lag("a", "b", l.renew())

@@ -63,6 +63,13 @@ func (l *timeline) add(version Version, now sample, window int64) {
 	}
 }
 
+// lower brings down the samples that are later than ts.
+func (l *timeline) lower(ts region.Timestamp) {
+	for i := range *l {
+		(*l)[i].timestamp = min((*l)[i].timestamp, ts)
+	}
+}
+
 // at returns a timestamp that had been reached by the given uptime, or 0.
 func (l *timeline) at(uptime int64) region.Timestamp {
 	return l.timestamp(sort.Search(len(*l), func(i int) bool { return (*l)[i].uptime > uptime }) - 1)
