@@ -16,7 +16,7 @@ So the window began to run for a stretch that subscribers could not read yet.
 
 ## The fix, and its cost
 
-A server saves no progress past a subscriber that the stores hold up: one that is held before the log begins, or has waited 2 s for a page of history.
+A server saves no progress past a subscriber that the stores hold up: one that has waited 2 s for a page of history, or for a hold before the log begins.
 From cluster version 5 the window starts again whenever progress falls back like that, and the point stands still while no feed server has a lease.
 
 Stores keep more history meanwhile, never more than the cap and the window. After an outage of all feed servers that is a window more than before.
@@ -29,7 +29,8 @@ A subscriber that reads slowly holds nothing.
 ## What failed
 
 The first fix left the replicas alone. There one report that is too high lets the point go a window later, so a server had to count every
-reader of history, and remember it for 8 s. A run under faults then showed slow readers holding progress 30 s back.
+reader of history, and remember it for 8 s. A run under faults then showed slow readers holding progress 30 s back. Another showed that of a
+version which counted a held subscriber at once: every newcomer is held for a moment.
 
 Two were dropped on paper. Replaying from the oldest point delays every live subscriber behind the backlog. Stopping the window's clock
 while any range lags would let overlapping transactions keep an hour of history for good.

@@ -72,7 +72,11 @@ func TestProgressStaysWhereASubscriberWaitsForHistory(t *testing.T) {
 func TestASubscriberThatReadsHistorySlowlyHoldsNoProgress(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.store(8, 32, 10<<10)
+		// At first nothing is resolved, as for any new range.
+		b.resolve(0)
 		b.subscribe(&quarryv1.SubscribeRequest{After: 1}, time.Second)
+		time.Sleep(renewEvery)
+		b.resolve(logBase)
 		time.Sleep(20 * time.Second)
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: logBase}).GetCaptured())
 	})

@@ -169,8 +169,12 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 	return skipped
 }
 
-// awaitStores keeps retention from passing a session that only the stores hold up.
-func (s *session) awaitStores() { s.server.lease.await(s.floor, s.server.source.view.Load().retention) }
+// awaitStores keeps retention from passing a session that the stores hold up. Every reader of history waits a moment.
+func (s *session) awaitStores() {
+	if s.overduePage != nil || time.Since(s.waitingSince) > laggingAfter {
+		s.server.lease.await(s.floor, s.server.source.view.Load().retention)
+	}
+}
 
 func (s *session) startWindow(through region.Timestamp) {
 	window := changelog.Window{Keys: s.span.keys, After: s.floor &^ (grain - 1), Through: min(through, s.reachEnd())}
@@ -187,7 +191,7 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	}
 	p := s.page
 	if !p.ready.Load() {
-		if q.soFar || !q.contents && time.Since(s.waitingSince) > laggingAfter {
+		if !q.contents {
 			s.awaitStores()
 		}
 		// The store that holds the range may be down, and then gives no history either.
