@@ -36,6 +36,9 @@ func TestRestoringABackup(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "map.backup")
 	old.quarry("backup", backup)
 	saved := wholeMap(t, old.Client)
+	for i := range saved {
+		saved[i].HeardMillis = 0 // A restored region is unconfirmed.
+	}
 	lateID, _ := old.issue()
 	for _, p := range old.Replicas {
 		p.Kill()
