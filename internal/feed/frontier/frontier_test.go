@@ -52,7 +52,7 @@ func (c *cluster) apply(s *Stream, event storewire.Event) {
 }
 
 // answer has a store that owns some ranges, and has no history, answer a scan, unless that is nil.
-// It reports whether there may be more.
+// The map agrees with it. It reports whether there may be more.
 func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 	if scan == nil {
 		return !s.settled()
@@ -70,6 +70,9 @@ func (c *cluster) answer(s *Stream, scan *Scan, owns []region.Range) bool {
 				answer.Parts = append(answer.Parts, storewire.Part{Asked: i, Keys: keys})
 			}
 		}
+	}
+	if scan.AskMap {
+		scan.LedBy(region.Range{}, s.store)
 	}
 	s.Answer(scan, answer)
 	return s.ApplyAnswer(scan.lane)
@@ -360,6 +363,18 @@ func TestProgressGathersFewMarksWhenManyStoresLag(t *testing.T) {
 			}
 		}
 		require.Greater(t, mark.Resolved, c.now-3000)
+	}
+}
+
+func TestAHoldThatSaysNothingKeepsItsKeyAtTheLastTick(t *testing.T) {
+	c := newCluster(t, 1, 10)
+	c.settle()
+	s, hold := c.stores[0], storewire.Event{Kind: storewire.Hold, Txn: 1, Change: region.Change{Key: c.boundary(5)}}
+	promised := s.source.tick.get()
+	for range 2 {
+		c.apply(s, hold)
+		c.tick()
+		require.Equal(t, promised, c.Progress(keymap.Point(hold.Key), 1, c.now, 1)[0].Resolved)
 	}
 }
 
