@@ -53,6 +53,7 @@ func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
 	c.quarry("subscription", "create", "audit")
 	fails(t, "exists already", c.aimed("subscription", "create", "audit", "--ttl=1s")...)
 	require.Contains(t, c.quarry("subscription", "retention", "--max-wait=6h"), "6h")
+	output(t, command(t, "", "quarry", c.aimed("backup", filepath.Join(t.TempDir(), "backup"), "--timeout=1h")...))
 }
 
 func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {

@@ -62,3 +62,13 @@ func TestCommandsThatRunTogetherLoseNoChange(t *testing.T) {
 		require.EqualValues(t, 1, created.Load())
 	}
 }
+
+func TestShowingRetentionChangesNothing(t *testing.T) {
+	c, quarry := unevenStores(t)
+	t.Setenv("QUARRY_MAX_WAIT", "2s")
+	code, _, stderr := quarry("subscription", "retention")
+	require.Zero(t, code, stderr)
+	limits, err := c.RetentionLimits(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, time.Hour, limits.MaxWait)
+}

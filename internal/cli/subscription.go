@@ -154,7 +154,7 @@ func (cmd *subscriptionDropCmd) Run(ctx context.Context, env *Env) error {
 type subscriptionRetentionCmd struct {
 	clusterFlags
 	Window    *time.Duration `arg:"" optional:"" help:"The least history to keep from now on, such as 1h."`
-	MaxWait   *time.Duration `help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
+	MaxWait   *time.Duration `env:"-" help:"How much longer to keep it, at most, for a range that feed servers have not captured."`
 	LostPoint moment         `env:"-" placeholder:"TIME" help:"After a restore: let feeds start from this time, on your word that the lost cluster's retention point never passed it. If it did, they miss changes with no error."`
 }
 

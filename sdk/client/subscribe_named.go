@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
 
@@ -26,7 +27,10 @@ type checkpointer struct {
 	consumed atomic.Uint64
 	// expired is set once the feed has found that changes after the checkpoint are gone.
 	expired atomic.Bool
-	stopped chan struct{}
+	// ttl is the last that any save was told, and shortened is raised when that falls.
+	ttl       atomic.Int64
+	shortened wake.Signal
+	stopped   chan struct{}
 }
 
 // newToken returns a random number other than 0. The client picks its tokens, so that a request
@@ -55,7 +59,8 @@ func (s *Subscription) resumeNamed() error {
 			return err
 		}
 	}
-	s.named = &checkpointer{client: s.client, saved: saved, stopped: make(chan struct{})}
+	s.named = &checkpointer{client: s.client, saved: saved, shortened: wake.NewSignal(), stopped: make(chan struct{})}
+	s.named.ttl.Store(int64(saved.TTL))
 	go func() {
 		defer close(s.named.stopped)
 		if err := s.named.run(s.ctx); err != nil {
@@ -81,18 +86,12 @@ func (c *Client) ResumeSubscription(ctx context.Context, name string) (NamedSubs
 
 // run saves until ctx ends or the subscription is no longer this subscriber's.
 func (c *checkpointer) run(ctx context.Context) error {
-	for ttl := c.saved.TTL; ; {
-		select {
-		case <-time.After(max(min(checkpointEvery, ttl/4), time.Millisecond)):
-		case <-ctx.Done():
-			return nil
-		}
-		saved, err := c.save(ctx, false)
-		if subscriptionLost(err) {
+	for c.shortened.Wait(ctx, max(min(checkpointEvery, time.Duration(c.ttl.Load())/4), time.Millisecond)) {
+		if _, err := c.save(ctx, false); subscriptionLost(err) {
 			return err
 		}
-		ttl = cmp.Or(saved.TTL, ttl)
 	}
+	return nil
 }
 
 // subscriptionLost says whether a save was refused for good. ErrInvalid is for a subscription that
@@ -103,10 +102,14 @@ func subscriptionLost(err error) bool {
 }
 
 func (c *checkpointer) save(ctx context.Context, release bool) (NamedSubscription, error) {
-	return c.client.saveSubscription(ctx, NamedSubscription{
+	saved, err := c.client.saveSubscription(ctx, NamedSubscription{
 		Name: c.saved.Name, Range: c.saved.Range, Checkpoint: region.Timestamp(c.consumed.Load()), FencingToken: c.saved.FencingToken,
 		HistoryExpired: c.expired.Load(),
 	}, &quarryv1.SaveSubscriptionRequest{MustExist: true, Release: release})
+	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
+		c.shortened.Raise()
+	}
+	return saved, err
 }
 
 // close waits for run to end, and makes the last save.

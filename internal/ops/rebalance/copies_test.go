@@ -81,3 +81,14 @@ func TestNoStepCostsARegionItsLiveMajority(t *testing.T) {
 	}
 	require.Greater(t, steps, 5000)
 }
+
+func TestADrainThatWaitsOnlyForANumberOfPeersSaysSo(t *testing.T) {
+	w := newWorld(t, 4, 0, 10)
+	w.regions[0].Peers, w.regions[0].Leader, w.stores[3].Draining = []uint64{1, 2, 3, 4}, 1, true
+	_, obstacle, _ := w.plan(usual).Why(1)
+	require.Equal(t, morePeers, obstacle)
+	options := usual
+	options.Peers = 3
+	w.settle(options)
+	require.Equal(t, []uint64{1, 2, 3}, w.regions[0].Peers)
+}

@@ -167,7 +167,9 @@ func (p *planner) place(index int, purpose Purpose) {
 	for len(peers) < wanted {
 		store := p.bestTaker(peers, bytes)
 		if store < 0 {
-			r.obstacle = noTaker
+			if r.obstacle = noTaker; len(peers) >= p.Peers {
+				r.obstacle = morePeers
+			}
 			break
 		}
 		peers = append(peers, store)

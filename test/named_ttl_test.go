@@ -1,0 +1,33 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+func TestASubscriberKeepsUpWithAShorterTTLThatItsCheckpointLearnsOf(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1})
+	_, err := c.StartFeed()
+	require.NoError(t, err)
+	c.quarry("subscription", "create", "audit", "--ttl=1h")
+	c.quarry("subscription", "create", "idle", "--ttl=1h")
+	feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: "audit"})
+	require.NoError(t, err)
+	defer feed.Close()
+	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "audit", TTL: 2 * time.Second})
+	require.NoError(t, err)
+	require.NoError(t, feed.Checkpoint(t.Context()))
+
+	// This one, which has no subscriber, shows when the cluster has served for longer than that.
+	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "idle", TTL: 3 * time.Second})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { _, err := c.Client.Subscription(t.Context(), "idle"); return err != nil }, patience, 50*time.Millisecond)
+	_, err = c.Client.Subscription(t.Context(), "audit")
+	require.NoError(t, err)
+}
