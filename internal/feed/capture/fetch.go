@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -42,6 +40,7 @@ type fetch struct {
 // visit is what is read from one store.
 type visit struct {
 	store uint64
+	share *storeShare
 	// request has the ranges yet to be asked for, and parts what has come and is yet to be taken.
 	request  storewire.Scan
 	keyBytes int
@@ -101,7 +100,7 @@ func (r *fetch) plan(spans []region.Span) {
 	for i := 0; i < len(spans) && spans[i].Range.Contains(left.Start) && left.EndsAfter(left.Start); i++ {
 		v := visits[spans[i].Leader]
 		if v == nil {
-			v = &visit{store: spans[i].Leader, request: storewire.Scan{Through: r.through}}
+			v = &visit{store: spans[i].Leader, share: r.shareOf(spans[i].Leader), request: storewire.Scan{Through: r.through}}
 			if visits[v.store], r.idle = v, append(r.idle, v); spans[i].IsGap() || r.lost[v.store] {
 				v.err = errMissed
 			}
@@ -140,7 +139,7 @@ func (v *visit) resume(after region.Timestamp) {
 }
 
 // await waits for the store that has the next keys, for as long as it has them, and reads on from all the
-// others meanwhile. If other reads are short of memory, the fetch gives up what it has read ahead.
+// others meanwhile. If other reads are short of memory, the fetch gives up what it holds.
 func (r *fetch) await(ctx context.Context, head *visit) error {
 	if len(head.parts) > 0 {
 		return nil
@@ -152,7 +151,7 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 		case v := <-r.answered:
 			r.receive(v)
 		case <-recheck:
-			if len(r.stretches) > 1 && r.held > 0 && r.shortages.Load() != shortages {
+			if r.held > 0 && (r.stopped.Load() > 0 || len(r.stretches) > 1 && r.shortages.Load() != shortages) {
 				return errNoRoom
 			}
 			asking, cancel := context.WithTimeout(ctx, wait)
@@ -172,11 +171,16 @@ func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
 	if !head {
 		v.request.MaxBytes = min(v.request.MaxBytes, max(maxFetchBytes/cap(r.answered), leastBytes))
 	}
-	switch v.reserved = v.request.MaxBytes; {
-	case head && !r.reserve(v.reserved):
-		v.reserved, v.request.MaxBytes = 0, leastBytes
-	case !head && (r.held > readerBytes/2 || !r.memory.TryAcquire(int64(v.reserved))):
-		return false
+	switch v.reserved = r.allow(v.share, v.request.MaxBytes); {
+	case v.reserved > 0 && head && r.reserve(v.reserved),
+		v.reserved > 0 && !head && r.held <= readerBytes/2 && r.memory.TryAcquire(int64(v.reserved)):
+		v.request.MaxBytes = v.reserved
+	default:
+		r.settle(v.share, v.reserved)
+		if v.reserved = 0; !head {
+			return false
+		}
+		v.request.MaxBytes = leastBytes
 	}
 	alone := cap(r.answered) == 1 && r.held == 0
 	r.asking.Go(func() {
@@ -188,12 +192,11 @@ func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
 
 // call makes a scan within the store's budget, and leaves reserved what the answer holds.
 func (r *fetch) call(ctx context.Context, v *visit, alone bool) (*storewire.Answer, error) {
-	found, _ := r.slots.LoadOrStore(v.store, semaphore.NewWeighted(storeScans))
-	slots := found.(*semaphore.Weighted)
-	if err := slots.Acquire(ctx, 1); err != nil {
+	defer r.settle(v.share, v.reserved)
+	if err := v.share.slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer slots.Release(1)
+	defer v.share.slots.Release(1)
 	answer, err := ask(ctx, r.routes, r.retention, v.store, &v.request)
 	used := 0
 	for i := 0; err == nil && i < len(answer.Parts); i++ {
@@ -210,6 +213,8 @@ func (r *fetch) call(ctx context.Context, v *visit, alone bool) (*storewire.Answ
 		return nil, errNoRoom
 	default:
 		r.memory.Release(int64(v.reserved))
+		r.stopped.Add(1)
+		defer r.stopped.Add(-1)
 		if v.reserved = 0; r.memory.Acquire(ctx, int64(used)) != nil {
 			return nil, ctx.Err()
 		}

@@ -20,6 +20,9 @@ const (
 	// readerBytes is the memory that all the reads of a Reader share. One that finds none left goes on
 	// with a region and leastBytes at a time, so a read that is stuck can slow others but not stop them.
 	readerBytes, leastBytes = 64 << 20, 4 << 10
+	// askingBytes is how much of it may be set aside for answers that have yet to come, and storeBytes how
+	// much for one store's. So stores that hang leave room for the longest change, and one alone slows no other.
+	askingBytes, storeBytes = 48 << 20, 32 << 20
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
 	// A read goes in fetches, which grow in regions, as each store's scans do in bytes.
@@ -37,15 +40,24 @@ type Reader struct {
 	cluster   Cluster
 	routes    Routes
 	retention *retention
-	slots     sync.Map // store ID to *semaphore.Weighted
-	memory    *semaphore.Weighted
+	shares    sync.Map // store ID to *storeShare
+	// memory is readerBytes, and unanswered is askingBytes.
+	memory, unanswered *semaphore.Weighted
 	// shortages counts the times that memory was wanted and not to be had.
 	shortages atomic.Uint64
+	// stopped counts the reads that cannot go on until there is some.
+	stopped atomic.Int64
 }
+
+// storeShare is what is left of one store's storeScans and storeBytes.
+type storeShare struct{ slots, unanswered *semaphore.Weighted }
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
-	return &Reader{cluster: cluster, routes: routes, retention: newRetention(cluster, false), memory: semaphore.NewWeighted(readerBytes)}
+	return &Reader{
+		cluster: cluster, routes: routes, retention: newRetention(cluster, false),
+		memory: semaphore.NewWeighted(readerBytes), unanswered: semaphore.NewWeighted(askingBytes),
+	}
 }
 
 // History yields, exactly once, each change to keys that is later than after and no later than
@@ -178,4 +190,28 @@ func (r *Reader) reserve(size int) bool {
 	}
 	r.shortages.Add(1)
 	return false
+}
+
+func (r *Reader) shareOf(store uint64) *storeShare {
+	found, _ := r.shares.LoadOrStore(store, &storeShare{semaphore.NewWeighted(storeScans), semaphore.NewWeighted(storeBytes)})
+	return found.(*storeShare)
+}
+
+// allow returns how much a store may be asked for: wanted, or as many halvings less as it takes to fit,
+// or 0. The caller passes that to settle once the store has answered.
+func (r *Reader) allow(share *storeShare, wanted int) int {
+	for size := int64(wanted); size >= leastBytes; size /= 2 {
+		if share.unanswered.TryAcquire(size) {
+			if r.unanswered.TryAcquire(size) {
+				return int(size)
+			}
+			share.unanswered.Release(size)
+		}
+	}
+	return 0
+}
+
+func (r *Reader) settle(share *storeShare, allowed int) {
+	share.unanswered.Release(int64(allowed))
+	r.unanswered.Release(int64(allowed))
 }
