@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"time"
@@ -20,6 +21,7 @@ type cache struct {
 	free      int64
 	refusedAt time.Time
 	byUse     list.List // of *holding, least recently used first
+	spare     list.List // of *holding that may be evicted at any time, oldest first
 }
 
 // holding is some of a cache's memory.
@@ -27,6 +29,7 @@ type holding struct {
 	size    int64
 	used    time.Time
 	element *list.Element // nil unless it can be evicted
+	spare   bool
 	evict   func()
 }
 
@@ -36,12 +39,16 @@ func newCache(size int64, stallTime time.Duration) *cache {
 
 // reserve takes memory that is not evicted before keep is called. It returns nil if there is no room.
 // An empty cache has room for anything.
-func (c *cache) reserve(size int64) (reserved *holding) {
+func (c *cache) reserve(size int64) *holding { return c.take(size, false) }
+
+// take is reserve. Spare memory is for a holder that can do without: it is taken only from others
+// like it, and anyone may take it back.
+func (c *cache) take(size int64, spare bool) (reserved *holding) {
 	var evicted []*holding
 	c.mu.Lock()
-	for c.free < size && c.byUse.Len() > 0 {
-		oldest := c.byUse.Front().Value.(*holding)
-		if time.Since(oldest.used) < c.stallTime {
+	for c.free < size && c.spare.Len()+c.byUse.Len() > 0 {
+		oldest := cmp.Or(c.spare.Front(), c.byUse.Front()).Value.(*holding)
+		if !oldest.spare && (spare || time.Since(oldest.used) < c.stallTime) {
 			break
 		}
 		c.drop(oldest)
@@ -49,8 +56,8 @@ func (c *cache) reserve(size int64) (reserved *holding) {
 	}
 	if c.free >= min(size, c.size) {
 		c.free -= size
-		reserved = &holding{size: size}
-	} else {
+		reserved = &holding{size: size, spare: spare}
+	} else if !spare {
 		c.refusedAt = time.Now()
 	}
 	c.mu.Unlock()
@@ -73,7 +80,7 @@ func (c *cache) keep(h *holding, size int64, evict func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.free += h.size - size
-	h.size, h.evict, h.used, h.element = size, evict, time.Now(), c.byUse.PushBack(h)
+	h.size, h.evict, h.used, h.element = size, evict, time.Now(), c.listOf(h).PushBack(h)
 }
 
 func (c *cache) touch(h *holding) {
@@ -81,7 +88,7 @@ func (c *cache) touch(h *holding) {
 	defer c.mu.Unlock()
 	if h.element != nil {
 		h.used = time.Now()
-		c.byUse.MoveToBack(h.element)
+		c.listOf(h).MoveToBack(h.element)
 	}
 }
 
@@ -94,8 +101,15 @@ func (c *cache) release(h *holding) {
 
 func (c *cache) drop(h *holding) {
 	if h.element != nil {
-		c.byUse.Remove(h.element)
+		c.listOf(h).Remove(h.element)
 	}
 	c.free += h.size
 	h.size, h.element = 0, nil
+}
+
+func (c *cache) listOf(h *holding) *list.List {
+	if h.spare {
+		return &c.spare
+	}
+	return &c.byUse
 }

@@ -98,14 +98,16 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 	w.memoryBytes = server.DefaultMemoryBytes
 	s := w.serve(changelog.Limits{MemoryBytes: 680 << 20})
 	overGRPC := s.stallOverGRPC(1, func(int) region.Range { return keys(0, 1) })
+	s.stallOverGRPC(2, func(i int) region.Range { return keys(2+i, 3+i) })
 	framed := []*follower{w.follow(client.SubscribeOptions{Range: keys(1, 2)})}
 	w.write(2, 2, region.MaxValueBytes)
 	s.awaitStalled(2)
+	// The streams take the room first from the Go subscriber, and then from the stream that has stalled.
 	for i := 2; i < 4; i++ {
 		framed = append(framed, w.follow(client.SubscribeOptions{Range: keys(i, i+1)}))
 		w.begin(key(i), region.MaxValueBytes)()
 	}
-	s.await("evicting", func(s *quarryv1.FeedStatusResponse) bool { return s.GetSubscribers() == 3 })
+	s.await("evicting", func(s *quarryv1.FeedStatusResponse) bool { return s.GetSubscribers() == 5 })
 	// The last are served though the first have yet to read, and none loses its place.
 	for _, f := range slices.Backward(framed) {
 		f.expect(w.last())

@@ -54,6 +54,10 @@ type grpcSubscription struct {
 	sentAt, resumableAt time.Time
 	// begun says that the session has taken a step, and so knows whether it is catching up.
 	begun bool
+	// refused is the size of the block for which the last step had no room, or 0. booked is room for
+	// it, or nil, while its page is read again.
+	refused int64
+	booked  *holding
 }
 
 // Subscribe implements quarryv1.FeedServiceServer.
@@ -81,6 +85,7 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 		return err
 	}
 	g := &grpcSubscription{subscriber: sub, stream: stream, sentAt: time.Now()}
+	defer g.unbook()
 	return refusal.From(g.run(ctx, wakeup))
 }
 
@@ -148,10 +153,16 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 		if g.catchingUp() || !g.begun {
 			pins = g.server.patientPins
 		}
-		pinned = pins.pin(block, func() { port.Disconnect(ctx) })
+		g.unbook()
+		if pinned = pins.pin(block, func() { port.Disconnect(ctx) }); pinned == nil {
+			g.refused = int64(block.Size())
+		}
 		return pinned != nil
 	}}
-	more, err = g.produce(&batch)
+	if g.refused == 0 || !g.lostPage() || g.book() {
+		g.refused = 0
+		more, err = g.produce(&batch)
+	}
 	turn.end()
 	g.begun = true
 	if err != nil {
@@ -176,6 +187,23 @@ func (g *grpcSubscription) step(ctx context.Context) (more bool, err error) {
 		*buf, g.resumableAt = feedwire.AppendAfter(*buf, g.floor), now
 	}
 	return more, g.send(ctx, [][]byte{*buf}, func() {})
+}
+
+// book sets room aside for the block that was refused. Without that its page would be read, and dropped,
+// again and again while the stream waits. If the store takes long, the room goes to others.
+func (g *grpcSubscription) book() bool {
+	memory := g.server.patientPins.memory
+	if g.booked = memory.reserve(g.refused); g.booked != nil {
+		memory.keep(g.booked, g.refused, func() {})
+	}
+	return g.booked != nil
+}
+
+func (g *grpcSubscription) unbook() {
+	if g.booked != nil {
+		g.server.patientPins.memory.release(g.booked)
+		g.booked = nil
+	}
 }
 
 func (g *grpcSubscription) keepAliveAt() time.Time {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"sync/atomic"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -12,8 +11,9 @@ import (
 
 var errLargeLost = refusal.Overloaded.Because("the subscriber stalled in a large value until the log had dropped it")
 
-// largeChange is a change on its way in parts. Its session stays in front of it until the last has
-// been sent. So if others need the memory, the session finds it again, and it goes on where it was.
+// largeChange is a change on its way in parts. Each is copied from its block, so it waits for no room, and
+// keeps none from others. Its session stays in front of it until the last has been sent. So if the block
+// leaves memory, the session finds it again, and it goes on where it was.
 type largeChange struct {
 	key          []byte
 	timestamp    region.Timestamp
@@ -21,39 +21,33 @@ type largeChange struct {
 	// lost says that the session has come to another change instead.
 	lost bool
 
-	// encoded is nil while there is no pin, and once that is evicted.
-	pin     *pin
-	encoded *atomic.Pointer[[]byte]
+	found changelog.WeakChange
+	// pin, unless it is nil, keeps the block for as long as nobody else wants the room.
+	pin *pin
 }
 
 func (l *largeChange) finished() bool { return l.sent == l.length }
 
 // unsent returns what is left to send, if it is at hand. l may be nil.
 func (l *largeChange) unsent() []byte {
-	if l == nil || l.pin == nil {
+	if l == nil {
 		return nil
 	}
-	if encoded := l.encoded.Load(); encoded != nil {
-		return (*encoded)[l.sent:]
+	if encoded := l.found.Encoded(); encoded != nil {
+		return encoded[l.sent:]
 	}
 	return nil
 }
 
-// hold reports whether there was room to keep the change at hand.
-func (l *largeChange) hold(pins *pins, block *changelog.Block, change []byte) bool {
+func (l *largeChange) hold(pins *pins, block *changelog.Block, change []byte) {
 	l.letGo()
-	encoded := new(atomic.Pointer[[]byte])
-	encoded.Store(&change)
-	if l.pin = pins.pin(block, func() { encoded.Store(nil) }); l.pin != nil {
-		l.encoded = encoded
-	}
-	return l.pin != nil
+	l.found, l.pin = block.Weak(change), pins.pin(block, func() {})
 }
 
 func (l *largeChange) letGo() {
 	if l.pin != nil {
 		l.pin.release()
-		l.pin, l.encoded = nil, nil
+		l.pin = nil
 	}
 }
 
@@ -62,10 +56,8 @@ func (sub *subscription) offerLarge(block *changelog.Block, encoded []byte) (sen
 	var change region.Change
 	feedwire.ReadChange(encoded, &change)
 	if sub.large == nil {
-		l := &largeChange{key: bytes.Clone(change.Key), timestamp: change.Timestamp, length: len(encoded)}
-		if l.hold(sub.server.pins, block, encoded) {
-			sub.large = l
-		}
+		sub.large = &largeChange{key: bytes.Clone(change.Key), timestamp: change.Timestamp, length: len(encoded)}
+		sub.large.hold(sub.server.sparePins, block, encoded)
 		return false
 	}
 	switch l, same := sub.large, sub.large.timestamp == change.Timestamp && bytes.Equal(sub.large.key, change.Key); {
@@ -73,7 +65,7 @@ func (sub *subscription) offerLarge(block *changelog.Block, encoded []byte) (sen
 		sub.large = nil
 		return same
 	case same:
-		l.hold(sub.server.pins, block, encoded)
+		l.hold(sub.server.sparePins, block, encoded)
 	default:
 		l.lost = true
 	}

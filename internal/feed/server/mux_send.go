@@ -18,14 +18,16 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
 	var err error
 	more := true
-	if rest := sub.large.unsent(); len(rest) > 0 {
-		m.sendPart(sub, rest, room, now)
-		// A peer gets the parts together, or it might have to hold one such change for each import.
-		for rest = sub.large.unsent(); sub.peer && len(rest) > 0; rest = sub.large.unsent() {
-			m.sendPart(sub, rest, m.room(), now)
-		}
-	} else {
+	if len(sub.large.unsent()) == 0 {
 		more, err = m.sendBatch(sub, room, now)
+	}
+	// A part goes as soon as its change is found, since the block may not stay until the next step.
+	// A peer gets the parts together, or it might have to hold one such change for each import.
+	for err == nil && m.sendPart(sub, room, now) {
+		if more = true; !sub.peer {
+			break
+		}
+		room = m.room()
 	}
 	switch {
 	case err != nil:
@@ -53,7 +55,7 @@ func (m *mux) sendBatch(sub *subscription, room []byte, now time.Time) (more boo
 	case sub.large == nil || sub.large.finished():
 		m.finishBatch(sub, batch.Changes, now)
 	}
-	return more || sub.large != before || len(sub.large.unsent()) > 0, nil
+	return more || sub.large != before, nil
 }
 
 func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
@@ -63,15 +65,23 @@ func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
 	}
 }
 
-func (m *mux) sendPart(sub *subscription, rest, room []byte, now time.Time) {
+// sendPart sends some more of a large change, and reports whether any was at hand.
+func (m *mux) sendPart(sub *subscription, room []byte, now time.Time) bool {
+	rest := sub.large.unsent()
+	if len(rest) == 0 {
+		return false
+	}
 	part, op := room[:copy(room[:cap(room)], rest)], feedwire.OpPart
-	sub.large.pin.touch()
+	if sub.keepPage(now); sub.large.pin != nil {
+		sub.large.pin.touch()
+	}
 	if sub.large.sent += len(part); sub.large.finished() {
 		sub.large.letGo()
 		op = feedwire.OpBatch
 	}
 	sub.credit, sub.spent, sub.movedAt = sub.credit-int64(len(part)), sub.spent+int64(len(part)), now
 	m.send(sub.id, op, part, 0)
+	return true
 }
 
 // returnCredit hands back what a subscription would not use in a second, for its client's others.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -20,10 +21,12 @@ type past struct {
 	memory *memory
 	// windowBytes is half of the memory for pages, so that a crowd in one window can share all of it.
 	windowBytes int
-	// roomQueue puts the scans that wait for memory in order of arrival.
-	roomQueue *semaphore.Weighted
-	reads     atomic.Uint64
-	running   sync.WaitGroup
+	// roomQueue puts the scans that wait for memory in order of arrival. Those with a change longer than
+	// pageBytes come to it one at a time, through longQueue, so that the others wait behind one at most.
+	roomQueue, longQueue *semaphore.Weighted
+
+	reads   atomic.Uint64
+	running sync.WaitGroup
 
 	mu    sync.Mutex
 	pages map[pageKey]*page
@@ -32,7 +35,10 @@ type past struct {
 }
 
 func newPast(stores Stores, memory *memory) *past {
-	return &past{stores: stores, memory: memory, windowBytes: int(memory.pages.size / 2), roomQueue: semaphore.NewWeighted(1), pages: map[pageKey]*page{}}
+	return &past{
+		stores: stores, memory: memory, windowBytes: int(memory.pages.size / 2), pages: map[pageKey]*page{},
+		roomQueue: semaphore.NewWeighted(1), longQueue: semaphore.NewWeighted(1),
+	}
 }
 
 // query asks for the changes in a window that follow a position. For contents, it asks for each live
@@ -63,7 +69,8 @@ type page struct {
 	stopScan context.CancelFunc
 
 	// The rest is set before ready.
-	ready atomic.Bool
+	ready   atomic.Bool
+	readyAt time.Time
 	// block is nil once evicted.
 	block   atomic.Pointer[changelog.Block]
 	holding *holding
@@ -149,7 +156,7 @@ func (p *past) evict(old *page) {
 func (p *past) finish(done *page, rest query) (next *page) {
 	p.mu.Lock()
 	waiters := done.waiters
-	done.waiters = nil
+	done.waiters, done.readyAt = nil, time.Now()
 	done.ready.Store(true)
 	if done.holding == nil || done.err != nil {
 		p.forget(done)

@@ -10,6 +10,8 @@ import (
 // Such a change is sent from its block, so it is counted once however many are sent it.
 type pins struct {
 	memory *cache
+	// spare says that the users can do without their blocks, and give way at once.
+	spare bool
 
 	mu      sync.Mutex
 	byBlock map[*changelog.Block]*pinned
@@ -32,13 +34,19 @@ func newPins(memory *cache) *pins {
 	return &pins{memory: memory, byBlock: map[*changelog.Block]*pinned{}}
 }
 
+func newSparePins(memory *cache) *pins {
+	p := newPins(memory)
+	p.spare = true
+	return p
+}
+
 // pin returns nil if there is no room. If all of a block's users stall while others need the room,
 // each one's evict is called, on another goroutine, and must let go of the block.
 func (p *pins) pin(block *changelog.Block, evict func()) *pin {
 	if joined := p.join(block, nil, evict); joined != nil {
 		return joined
 	}
-	if reserved := p.memory.reserve(int64(block.Size())); reserved != nil {
+	if reserved := p.memory.take(int64(block.Size()), p.spare); reserved != nil {
 		return p.join(block, reserved, evict)
 	}
 	return nil

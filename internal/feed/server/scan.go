@@ -24,6 +24,8 @@ const (
 	// pageTime is how long a page waits to be filled, and how long a scan waits for its readers to want
 	// the next. So neither a slow store nor a slow reader holds memory.
 	pageTime = 100 * time.Millisecond
+	// pageTurn is how long a page may be kept from others by a large change that is sent from it in parts.
+	pageTurn = time.Second
 	// roomPoll is how often the first scan in the queue looks for memory that has gone unused.
 	roomPoll = 2 * time.Millisecond
 )
@@ -136,6 +138,12 @@ func (p *past) awaitRoom(ctx context.Context, wanted *page, size int) (*holding,
 	select {
 	case <-wanted.asked:
 	case <-ctx.Done():
+	}
+	if size > pageBytes {
+		if err := p.longQueue.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer p.longQueue.Release(1)
 	}
 	if err := p.roomQueue.Acquire(ctx, 1); err != nil {
 		return nil, err

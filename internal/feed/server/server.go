@@ -90,8 +90,8 @@ type Server struct {
 	past   *past
 	memory memory
 	turns  turns
-	// patientPins is for gRPC streams that are catching up, and pins for all others.
-	pins, patientPins *pins
+	// patientPins is for gRPC streams that are catching up, pins for those that are live, and sparePins for muxes.
+	pins, patientPins, sparePins *pins
 
 	sentBytes atomic.Uint64
 
@@ -142,6 +142,7 @@ func newServer(config Config) *Server {
 	life, s.hangUp = context.WithCancel(context.Background())
 	s.source = newSource(config, s.log, s.mesh, feedconn.NewPool(life, config.TLS))
 	s.past, s.pins, s.patientPins = newPast(config.Stores, &s.memory), newPins(s.memory.large), newPins(s.memory.patientLarge)
+	s.sparePins = newSparePins(s.memory.large)
 	return s
 }
 

@@ -215,9 +215,6 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	for _, keys := range p.skipped {
 		s.ahead.withheld.Set(keys, true)
 	}
-	if p.holding != nil {
-		past.memory.pages.touch(p.holding)
-	}
 	wanted := q.Window
 	if !q.contents {
 		wanted.After = s.floor
@@ -225,10 +222,27 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	var done bool
 	q.from, done = block.ReadFrom(out, wanted, q.from)
 	s.given += out.Size()
+	// A reader that takes nothing is waiting for something else, and the page may go to others meanwhile.
+	if more = done || out.Size() > 0; more && p.holding != nil {
+		past.memory.pages.touch(p.holding)
+	}
 	if done {
 		s.nextPage()
 	}
-	return done || out.Size() > 0, nil
+	return more, nil
+}
+
+// keepPage says that the session has taken a part of a large change. If that is in a page, it counts
+// as a use only during the page's turn, since the parts go no faster than the subscriber's link.
+func (s *session) keepPage(now time.Time) {
+	if p := s.page; p != nil && p.ready.Load() && p.holding != nil && now.Sub(p.readyAt) < pageTurn {
+		s.server.past.memory.pages.touch(p.holding)
+	}
+}
+
+// lostPage says that the next step would have the stores read again what they have given once.
+func (s *session) lostPage() bool {
+	return s.page != nil && s.page.ready.Load() && s.page.block.Load() == nil
 }
 
 func (s *session) nextPage() {
