@@ -14,7 +14,9 @@ import (
 	"log"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -55,15 +57,15 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.cluster.Close()
-	led, err := n.findRegion(ctx)
+	stores, err := n.cluster.Stores(ctx)
 	if err != nil {
+		return err
+	}
+	if _, err := n.locate(ctx, stores); err != nil {
 		return err
 	}
 
 	n.feed = storefeed.New(*storeID, &n.data)
-	if err := n.feed.Adopt(storefeed.Handover{}); err != nil {
-		return err
-	}
 	server := storefeed.NewServer(n.cluster.ClusterID())
 	server.Add(n.feed)
 	address, err := server.Listen(ctx, storefeed.ListenConfig{Address: *listen, TLS: config.TLS})
@@ -73,7 +75,17 @@ func run(ctx context.Context) (err error) {
 	if err := n.cluster.RegisterStore(ctx, client.Store{ID: *storeID, Address: address}); err != nil {
 		return err
 	}
-	go n.report(led)
+	led, err := n.takeOver(ctx, stores)
+	if err != nil {
+		return err
+	}
+	// The keys are this store's only once the map has saved that.
+	saved := make(chan struct{})
+	go n.report(led, sync.OnceFunc(func() { close(saved) }))
+	<-saved
+	if err := n.feed.Adopt(storefeed.Handover{}); err != nil {
+		return err
+	}
 	go n.tick(ctx)
 
 	lines := bufio.NewScanner(os.Stdin)
@@ -86,31 +98,47 @@ func run(ctx context.Context) (err error) {
 	return lines.Err()
 }
 
-// findRegion returns a new region or, after a restart, this store's old one at a higher term.
-func (n *node) findRegion(ctx context.Context) (led region.Region, err error) {
+// locate returns this store's region, or the gap that is to become it. After a reset, a gap may be other stores' keys.
+func (n *node) locate(ctx context.Context, stores []client.Store) (region.Span, error) {
 	held, err := n.cluster.Locate(ctx, nil)
+	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && held.MayHide(s.Unaccounted) })
+	if err == nil && (hidden || !held.Range.Equal(region.Range{}) || !held.IsGap() && held.Leader != *storeID) {
+		err = errors.New("this store is to hold every key, and the cluster has other regions")
+	}
+	return held, err
+}
+
+// takeOver fences the store's last process, which could write until then. It returns a new region, or the old one at
+// a higher term. stores is the list from before this process registered.
+func (n *node) takeOver(ctx context.Context, stores []client.Store) (led region.Region, err error) {
+	now, err := n.cluster.Timestamp(ctx)
 	if err != nil {
 		return led, err
 	}
-	if held.IsGap() {
-		led = region.Region{Epoch: region.Epoch{Version: 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
-		led.ID, err = n.cluster.AllocateIDs(ctx, 1)
+	held, err := n.locate(ctx, stores)
+	if err != nil {
 		return led, err
 	}
-	if held.Leader != *storeID || !held.Range.Equal(region.Range{}) {
-		return led, errors.New("this store is to hold every key, and the cluster has other regions")
+	if !held.IsGap() || slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == *storeID }) {
+		n.data.since = now
 	}
-	held.Term++
-	n.data.since, err = n.cluster.Timestamp(ctx)
-	return held.Region, err
+	if held.Term++; !held.IsGap() {
+		return held.Region, nil
+	}
+	led = region.Region{Epoch: region.Epoch{Version: held.Epoch.Version + 1}, Leader: *storeID, Term: 1, Peers: []uint64{*storeID}}
+	led.ID, err = n.cluster.AllocateIDs(ctx, 1)
+	return led, err
 }
 
 // report announces the region, and then sends its size every second.
-func (n *node) report(led region.Region) {
+func (n *node) report(led region.Region, saved func()) {
 	reporter := n.cluster.NewReporter(client.ReporterConfig{OnAnswers: func(answers []client.Answer) {
 		for _, answer := range answers {
 			if answer.Err != nil {
 				log.Fatalf("the map refuses this store's region; does the cluster have others? %v", answer.Err)
+			}
+			if answer.Verdict == region.Saved {
+				saved()
 			}
 		}
 	}})
