@@ -88,11 +88,14 @@ type lane struct {
 	// outcomes and unflushed are what unlock has to see to.
 	outcomes  []outcome
 	unflushed *framed.Conn
+	// refused are the outcomes that came about on a caller's goroutine, and wait for the timer refusing.
+	refused  []outcome
+	refusing *poll.Timer
 }
 
 func (p *pool) newLane(life context.Context, kind laneKind) *lane {
 	l := &lane{laneKind: kind, life: life, pool: p}
-	l.timer = poll.Main.NewTimer(l.check)
+	l.timer, l.refusing = poll.Main.NewTimer(l.check), poll.Main.NewTimer(l.deliverRefused)
 	if l.flush == nil {
 		l.flush = (*framed.Conn).Flush
 	}
@@ -111,6 +114,31 @@ func (l *lane) unlock() {
 	}
 }
 
+// unlockForCaller is unlock on the goroutine of a caller, which may hold a lock that callbacks take.
+// A lane that hands calls back is a Reporter's, which sees to that itself.
+func (l *lane) unlockForCaller() {
+	if len(l.outcomes) > 0 && !l.handsBack {
+		if len(l.refused) == 0 {
+			l.refusing.Set(0)
+		}
+		l.refused, l.outcomes = append(l.refused, l.outcomes...), nil
+	}
+	l.unlock()
+}
+
+func (l *lane) deliverRefused() {
+	l.mu.Lock()
+	defer l.unlock()
+	l.outcomes, l.refused = l.refused, nil
+}
+
+// refuse ends a call that cannot be sent.
+func (l *lane) refuse(done func([]byte, error), err error) {
+	l.mu.Lock()
+	defer l.unlockForCaller()
+	l.fail(&call{done: done}, err)
+}
+
 func (l *lane) fail(c *call, err error) {
 	if c.done != nil {
 		l.outcomes, c.done = append(l.outcomes, outcome{c.done, err}), nil
@@ -126,7 +154,7 @@ func (l *lane) add(c *call) {
 		}
 	}
 	l.mu.Lock()
-	defer l.unlock()
+	defer l.unlockForCaller()
 	switch err := checkRequestBytes(len(c.body)); {
 	case err != nil:
 		l.fail(c, err)

@@ -60,7 +60,7 @@ var spanLists = sync.Pool{New: func() any { return new(wire.SpanList) }}
 // valid only until done returns.
 func (c *Client) LookupFunc(ctx context.Context, queries []region.Query, done func([]region.Span, error)) {
 	if err := wire.ValidateQueries(queries); err != nil {
-		done(nil, err)
+		c.lookups.refuse(func(_ []byte, err error) { done(nil, err) }, err)
 		return
 	}
 	count := len(queries)

@@ -45,7 +45,12 @@ type link struct {
 	*framed.Conn
 	life  context.Context
 	close context.CancelCauseFunc
+	// apart is the life of those others, or nil while there are none. The pool's lock guards it.
+	apart      context.Context
+	closeApart context.CancelCauseFunc
 }
+
+var errIdle = refusal.Unavailable.Because("the connection was idle")
 
 // view is where calls go at one moment. It is never changed once published.
 type view struct {
@@ -120,13 +125,17 @@ func (p *pool) unlessStranger(address string, err error) error {
 	return refusal.Unavailable.Because("%s: %s", address, refusal.From(err).Cause)
 }
 
-// dialApart makes another connection on a link's way. The link may have been dialled before the cluster was known.
+// dialApart makes another connection on a link's way, which ends once the client is idle.
+// The link may have been dialled before the cluster was known.
 func (p *pool) dialApart(to *link) *framed.Conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	target := to.Target
 	target.ClusterID = p.state.ClusterID()
-	return framed.Dial(to.life, target, framed.Options{TLS: p.config.TLS})
+	if to.apart == nil {
+		to.apart, to.closeApart = context.WithCancelCause(to.life)
+	}
+	return framed.Dial(to.apart, target, framed.Options{TLS: p.config.TLS})
 }
 
 // step gives the state an event, and carries out what follows. It calls back no exchange itself.
@@ -180,6 +189,10 @@ func (p *pool) connect(orders *topology.Orders) {
 		links[wayOf(target)] = l
 	}
 	for way, l := range p.links {
+		if orders.Idle && l.apart != nil {
+			l.closeApart(errIdle)
+			l.apart = nil
+		}
 		if links[way] == nil && slices.Contains(orders.Open, way) {
 			links[way] = l
 		} else {

@@ -61,13 +61,14 @@ type storeRun struct {
 }
 
 // RunStore tells the cluster that a store is alive and how full it is, and passes it its orders, each step
-// once. It outlasts any outage, and returns when ctx ends or the store has been replaced or removed, which is
-// ErrFenced. It waits for its calls of Obey and RollCall.
+// once. It outlasts any outage, and returns when ctx ends, the client is closed, or the store has been replaced
+// or removed, which is ErrFenced. It waits for its calls of Obey and RollCall.
 func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	r := &storeRun{StoreConfig: config, steps: map[stepName]*obedience{}, finished: wake.NewSignal()}
 	defer r.running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
 	var orders []*quarryv1.Order
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {

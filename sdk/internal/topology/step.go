@@ -24,6 +24,8 @@ type Orders struct {
 	Open []Way
 	Dial []framed.Target
 	Asks []Ask
+	// Idle says that the client has stopped making framed calls, and needs no second connection on any way.
+	Idle bool
 	// Next is when to call Step again, if nothing happens before. It may be zero.
 	Next time.Time
 }
@@ -38,7 +40,7 @@ func (o *Orders) wakeAt(at, now time.Time) {
 func (s *State) Step(now time.Time) Orders {
 	s.forget(now)
 	active := now.Before(s.activeUntil)
-	o := Orders{View: s.choose(active, now)}
+	o := Orders{View: s.choose(active, now), Idle: !active}
 	s.reader = o.Reader.Direct.Address
 	watchAll := active || now.Before(s.doubtUntil) || !o.settled
 	o.wakeAt(s.activeUntil, now)

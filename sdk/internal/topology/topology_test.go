@@ -186,3 +186,17 @@ func TestASlowGatewayIsLeftOnlyForOneThatHasAnswered(t *testing.T) {
 	}
 	require.Greater(t, len(used), 12)
 }
+
+func TestAGatewayThatWasDrawnIsLeftAloneOnceItIsUnlisted(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
+	w.run(time.Second, nil)
+	for slow := w.orders.Leader.way(); w.candidate == (Way{}) || w.candidate == slow; {
+		w.LeaveGateway(slow)
+	}
+	w.servers["g0"].health, w.servers["g1"].health, w.gateways = dead, dead, nil
+	w.elect(1)
+	w.run(time.Second, nil)
+	w.asks = 0
+	w.run(time.Second, nil)
+	require.Zero(t, w.asks)
+}

@@ -151,7 +151,7 @@ func (s *State) chooseGateway(replica *path, now time.Time) string {
 		p.ID, p.trial = replica.ID, true
 		return p
 	}
-	if s.candidate.Address == replica.Address {
+	if s.candidate.Address == replica.Address && slices.Contains(replica.status.GetGateways(), s.candidate.Gateway) {
 		if p := try(s.candidate.Gateway); p.open && p.pinged.IsZero() {
 			s.favourite, s.candidate = p.Gateway, Way{}
 		}
