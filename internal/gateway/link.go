@@ -58,8 +58,10 @@ type request struct {
 	// message is the number of the one that it went in, on the link.
 	message uint64
 	length  int
-	// store is who a batch of reports is charged to.
-	store uint64
+	// store is who a batch of reports is charged to, and cluster the one that it is for.
+	store, cluster uint64
+	// hangUp ends the connection of a long one.
+	hangUp context.CancelFunc
 }
 
 // isLong reports whether a request would hold up those behind it on a shared connection.
@@ -159,6 +161,12 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 	}
 	l.mu.Unlock()
 	r.finish(body, err)
+	if r.op == wire.OpReport {
+		r.session.reports.answered()
+	}
+	if r.hangUp != nil {
+		r.hangUp()
+	}
 	// An error may be the connection's, which comes on any goroutine.
 	if err != nil || from != l.conn {
 		r.to.Flush()
@@ -180,7 +188,6 @@ func (r *request) finish(body []byte, err error) {
 		r.session.conn.Refused(r.store, r.length)
 	}
 	r.to.Reply(r.ticket, body, err)
-	r.session.unanswered.Done()
 	r.session.open.Add(-1)
 }
 

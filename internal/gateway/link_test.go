@@ -34,7 +34,7 @@ func silentLink(t *testing.T) (*link, net.Listener) {
 
 // forward sends a request of about this length, on a new client connection of the store's.
 func forward(ctx context.Context, l *link, op wire.Op, store uint64, length int, to answers) {
-	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l, received: func() {}}
+	c := &session{server: &Server{replicas: newReplicas(Config{})}, conn: new(framedserver.Conn), link: l}
 	c.conn.Caller, c.conn.Intake = security.Unchecked(), framedserver.NewIntake()
 	var encoder wire.ReportEncoder
 	encoder.Add(&region.Report{Region: region.Region{Leader: store, Range: region.Range{Start: make([]byte, length)}}}, false)

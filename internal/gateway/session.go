@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/transport/framed"
@@ -25,11 +24,9 @@ type session struct {
 
 	// store is who its reports are charged to. It changes only while no request is open, so that one
 	// connection has one share whomever it names.
-	store      uint64
-	open       atomic.Int32
-	unanswered sync.WaitGroup
-	// received gives back the room for reading the last long request.
-	received func()
+	store   uint64
+	open    atomic.Int32
+	reports order
 }
 
 func (s *Server) serve(ctx context.Context, accepted net.Conn) {
@@ -43,13 +40,7 @@ func (s *Server) serve(ctx context.Context, accepted net.Conn) {
 }
 
 func (c *session) AwaitRoom(ctx context.Context, _ wire.Op, length int) (func(), error) {
-	if isLong(length) {
-		// It takes another way, on which it must not overtake.
-		c.unanswered.Wait()
-	}
-	release, err := c.conn.Admit(ctx, length)
-	c.received = sync.OnceFunc(release)
-	return c.received, err
+	return c.conn.Admit(ctx, length)
 }
 
 var errNoLink = errors.New("the gateway cannot reach the replica")
@@ -81,14 +72,12 @@ func (c *session) Handle(ctx context.Context, frame wire.Frame, ticket framedser
 	return nil
 }
 
-// forward sends a request to the replica. A long one gets a connection of its own, and the client's
-// next waits for its answer.
+// forward sends a request to the replica. It never waits, so that the pings behind it are read.
 func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver.Replier, ticket framedserver.Ticket) {
 	if open := c.open.Add(1); frame.Op == wire.OpReport && (open == 1 || c.store == 0) {
 		c.store = framedserver.StoreOf(c.conn.Caller, frame.Body)
 	}
-	c.unanswered.Add(1)
-	r := &request{link: c.link, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store}
+	r := &request{link: c.link, session: c, to: to, op: frame.Op, ticket: ticket, length: len(frame.Body), store: c.store, cluster: c.replica.cluster}
 	if err := c.link.admit(r); err != nil {
 		c.server.overloads.Add(1)
 		r.finish(nil, err)
@@ -97,16 +86,22 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	if r.op != wire.OpStatus && r.op != wire.OpTrip {
 		c.server.requests.Add(1)
 	}
-	if !isLong(r.length) {
+	if r.op == wire.OpReport {
+		c.reports.send(ctx, r, frame.Body)
+	} else {
 		c.link.send(r, frame.Body)
+	}
+}
+
+// send sends a batch of reports. A long one gets a connection of its own.
+func (r *request) send(ctx context.Context, body []byte) {
+	if !isLong(r.length) {
+		r.link.send(r, body)
 		return
 	}
-	c.received()
-	ctx, hangUp := context.WithTimeout(ctx, framed.DeadAfter)
-	defer hangUp()
-	target := framed.Target{Address: c.link.conn.Target.Address, ClusterID: c.replica.cluster}
-	framed.Dial(ctx, target, framed.Options{TLS: c.server.replicas.config.TLS}).Send(frame.Op, frame.Body, r)
-	c.unanswered.Wait()
+	ctx, r.hangUp = context.WithTimeout(ctx, framed.DeadAfter)
+	target := framed.Target{Address: r.link.conn.Target.Address, ClusterID: r.cluster}
+	framed.Dial(ctx, target, framed.Options{TLS: r.session.server.replicas.config.TLS}).Send(r.op, body, r)
 }
 
 // check refuses what the caller may not do, since the replica sees only the gateway's certificate.

@@ -19,7 +19,8 @@ const (
 	// longestDelay is how long a heartbeat waits for others to share its message. See journal/sending.md.
 	longestDelay      = 3 * time.Millisecond
 	defaultMaxPending = 1 << 18
-	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full.
+	// maxFrames is the most messages that a Reporter has unanswered. All but the first must be full. A long split
+	// counts as several, since a server that has had its credit's worth would read no ping behind the next.
 	maxFrames = 8
 	// A backlog that has lasted this long is coalesced, as after a failure. A leader that is slow and
 	// refuses nothing would otherwise be left with every report that it fell behind by.
@@ -252,7 +253,11 @@ func (r *Reporter) nextFrame() *frame {
 		}
 	}()
 	// After a failure one message tests the way, and the rest wait here, where they can be coalesced.
-	if open := len(r.frames); open >= maxFrames || open > 0 && (!r.backlog.fillsMessage() || r.lane.troubled.Load()) {
+	open := 0
+	for _, f := range r.frames {
+		open += f.counts
+	}
+	if open >= maxFrames || open > 0 && (!r.backlog.fillsMessage() || r.lane.troubled.Load()) {
 		return nil
 	}
 	reports := r.backlog.peek()
@@ -265,7 +270,7 @@ func (r *Reporter) nextFrame() *frame {
 		f = spareFrames.Get().(*frame)
 	}
 	f.reporter, f.reports = r, r.backlog.take(len(reports), f.reports)
-	r.frames = append(r.frames, f)
+	f.counts, r.frames = messagesWorth(f.reports), append(r.frames, f)
 	return f
 }
 

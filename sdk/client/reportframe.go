@@ -16,6 +16,19 @@ type frame struct {
 	body     []byte
 	answers  []Answer
 	call     *call
+	// counts is how much it takes of maxFrames.
+	counts int
+}
+
+// messagesWorth returns how many full messages these reports would make. Only a split or merge by itself can be longer than one.
+func messagesWorth(reports []queued) int {
+	bytes := 0
+	if int(reports[len(reports)-1].piece) == len(reports)-1 {
+		for i := range reports {
+			bytes += wire.MaxReportBytes(&reports[i].Report)
+		}
+	}
+	return 1 + bytes/frameBytes
 }
 
 // spareFrames is shared by all Reporters, so that an idle one holds no buffers and a busy one gets

@@ -22,12 +22,13 @@ const (
 	WriteOverhead = 1 << 10
 )
 
-// A connection has credit in bytes for each kind of request, and is not read while it has used either up.
-const reads, writes = 0, 1
+// A connection has credit in bytes for each kind of request, and is not read while it has used one up. One long batch
+// can use up that for writes, which is why allocations have their own.
+const reads, writes, allocations, kinds = 0, 1, 2, 3
 
-// clientCredit is more than the Go client leaves unanswered, so its pings are always read. gatewayCredit is
+// The Go client sends nothing of a kind once it has used up clientCredit, so its pings are always read. gatewayCredit is
 // more than a gateway does, since many clients share its connection.
-var clientCredit, gatewayCredit = [2]int64{2*wire.ReadWindow + 4<<10, StoreBytes}, [2]int64{64 << 20, 64 << 20}
+var clientCredit, gatewayCredit = [kinds]int64{2*wire.ReadWindow + 4<<10, StoreBytes, StoreBytes}, [kinds]int64{64 << 20, 64 << 20, 64 << 20}
 
 // Ticket names a request that awaits its answer.
 type Ticket struct {
@@ -59,8 +60,8 @@ type Conn struct {
 	conn       net.Conn
 	socket     *poll.Socket
 	reader     *wire.FrameReader
-	credit     *[2]int64
-	unanswered [2]atomic.Int64
+	credit     *[kinds]int64
+	unanswered [kinds]atomic.Int64
 	answered   wake.Signal
 
 	mu  sync.Mutex
@@ -86,10 +87,14 @@ func (c *Conn) CarriesOthers() { c.credit = &gatewayCredit }
 func (c *Conn) UnansweredReads() int64 { return c.unanswered[reads].Load() }
 
 func kindOf(op wire.Op) uint8 {
-	if op == wire.OpReport || op == wire.OpIDs || op == wire.OpTimestamps || op == wire.OpGateway {
+	switch op {
+	case wire.OpReport, wire.OpGateway:
 		return writes
+	case wire.OpIDs, wire.OpTimestamps:
+		return allocations
+	default:
+		return reads
 	}
-	return reads
 }
 
 var errMustWait = errors.New("the next request must wait")
@@ -119,7 +124,7 @@ func (c *Conn) hasCredit(op wire.Op) bool {
 }
 
 func (c *Conn) beginsToWrite(op wire.Op) bool {
-	return !c.Writes && kindOf(op) == writes && c.Allow(op) == nil
+	return !c.Writes && kindOf(op) != reads && c.Allow(op) == nil
 }
 
 // awaitNext waits until the next request may be handled, and handles it if it is long.
@@ -162,7 +167,7 @@ func (c *Conn) handleNext(ctx context.Context, h Handler) error {
 		return nil
 	}
 	ticket := Ticket{ID: frame.ID, kind: kindOf(frame.Op), weight: int32(wire.ReadWeight(len(frame.Body)))}
-	if ticket.kind == writes {
+	if ticket.kind != reads {
 		ticket.weight = int32(len(frame.Body) + WriteOverhead)
 	}
 	c.unanswered[ticket.kind].Add(int64(ticket.weight))
