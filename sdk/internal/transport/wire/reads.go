@@ -19,11 +19,11 @@ func ReadWeight(length int) int { return length + 192 }
 
 var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d KiB must go straight to a replica", SmallLookupQueries, smallLookupBytes>>10)
 
-// CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session.
+// CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session and recovery.
 func CheckCount(body []byte) error {
 	d := Decode(body)
 	d.Uint()
-	if d.More() {
+	for i := 0; i < 2 && d.More(); i++ {
 		d.Uint()
 	}
 	if d.More() {
