@@ -34,7 +34,7 @@ func GRPC(address string, tlsConfig *tls.Config, server security.Server, options
 	}
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(creds),
-		grpc.WithNoProxy(),
+		grpc.WithContextDialer(hostNames.dial),
 		// An answer is cut off once it passes the message limit, so it may end a little past it.
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(2 * region.MaxMessageBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -60,7 +60,7 @@ func CheckEndpoints(endpoints []string) error {
 
 // Framed connects to a server and selects one of its framed protocols.
 func Framed(ctx context.Context, address string, tlsConfig *tls.Config, server security.Server, protocol string) (net.Conn, error) {
-	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	raw, err := hostNames.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
