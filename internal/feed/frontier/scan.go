@@ -29,6 +29,7 @@ const (
 const (
 	// freshStart is for how long after keys start a store is asked for their history from the starting
 	// point. Later it lists its ranges first, which is twice the work, but replays nothing captured.
+	// Until then a rival may have yet to be heard, so no store gets keys that the map gives to another.
 	freshStart = 5 * time.Second
 	// sameStanding is how far apart neighbours may stand and still be read as one range.
 	sameStanding = time.Second
@@ -37,6 +38,10 @@ const (
 // Scan is a request that a stream needs made. Pass it back with Answer.
 type Scan struct {
 	storewire.Scan
+	// AskMap says that the keys may be another store's. Call LedBy for all those in the answer.
+	AskMap  bool
+	leaders *keymap.Map[uint64]
+
 	lane            Lane
 	needs           []need
 	keyBytes, steps int
@@ -96,7 +101,8 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 				case scan.full(false):
 					return part.Start
 				case !began.captured:
-				case n == fresh || f.newest.get().Time().Sub(max(began.at, f.first.get()).Time()) <= freshStart:
+				case n == fresh || f.justStarted(began):
+					scan.AskMap = scan.AskMap || f.justStarted(began)
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
@@ -109,6 +115,11 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 		}
 	}
 	return nil
+}
+
+// justStarted reports whether keys began within freshStart.
+func (f *Frontier) justStarted(began start) bool {
+	return f.newest.get().Time().Sub(max(began.at, f.first.get()).Time()) <= freshStart
 }
 
 // fillOwned is fill for one range that the store owns.
@@ -126,8 +137,9 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 			case scan.full(joins):
 				z.mu.Unlock()
 				return at.keys.Start
-			case !s.mayTake(at.piece, at.keys):
+			case !s.lacks(at.piece):
 				joinable = false
+				continue
 			case joins:
 				scan.keyBytes += len(at.keys.End) - len(scan.Ranges[last].Keys.End)
 				scan.Ranges[last].Keys.End, scan.Ranges[last].After = at.keys.End, min(scan.Ranges[last].After, at.stood)
@@ -135,6 +147,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, n)
 				joinable, unheld = true, at.unheld
 			}
+			scan.AskMap = scan.AskMap || s.doubted(&at)
 		}
 		z.mu.Unlock()
 		keys, more = after(keys, found[len(found)-1].keys)

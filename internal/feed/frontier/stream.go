@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"quarry.example/quarry/internal/feed/holdtree"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/internal/transport/wire"
@@ -148,6 +149,10 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		s.keep(encoded)
 		z := s.frontier.lockZone(event.Key)
 		if z.sources[0] != stopped && s.settled() || z.pieces.At(event.Key).source == s.source.slot {
+			// A store may say less of a write than its ticks have promised already, and the key must not fall back.
+			if tick := s.source.tick.get(); event.Kind == storewire.Hold && event.Timestamp < tick {
+				event.Timestamp = max(event.Timestamp, min(tick, z.holds.Lowest(keymap.Point(event.Key))))
+			}
 			z.applyHold(event)
 		}
 		z.mu.Unlock()
@@ -155,6 +160,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		s.tick(event.Timestamp)
 		s.wantDeferred()
 	case storewire.Offer:
+		s.claim(event.Keys)
 		s.offer(event.Keys)
 	case storewire.Leave:
 		s.leave(event.Keys)
@@ -221,6 +227,9 @@ func (s *Stream) tick(now region.Timestamp) {
 	s.flush()
 	s.transit.retire()
 	s.transit = nil
+	if now > s.source.tick.get() {
+		s.holdChallenged()
+	}
 	s.source.tick.raise(now)
 	s.source.tickedIn.Store(f.round.Load())
 	f.newest.raise(now)
@@ -231,6 +240,7 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	defer s.source.left(keys)
 	s.forget(keys)
+	s.frontier.claims.withdraw(keys, s.store)
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
 			scan.void.add(keys, owned)
@@ -244,11 +254,16 @@ func (s *Stream) leave(keys region.Range) {
 		s.transit = s.frontier.sources.add(s.store, InTransit, s.source.tick.get(), nil)
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
-		z.pieces.Update(keys, func(p piece) piece {
-			if p.source == s.source.slot {
-				p.source = s.transit.slot
-			}
-			return p
-		})
+		z.transfer(keys, s.source, s.transit)
 	}
+}
+
+// transfer gives one source those of keys that another has.
+func (z *zone) transfer(keys region.Range, from, to *source) {
+	z.pieces.Update(keys, func(p piece) piece {
+		if p.source == from.slot {
+			p.source = to.slot
+		}
+		return p
+	})
 }
