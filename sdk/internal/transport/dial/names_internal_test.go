@@ -73,7 +73,9 @@ func TestANameIsDialledAtEachOfItsAddresses(t *testing.T) {
 	defer listener.Close()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
 	n, answers := slowNames(t)
-	go func() { answers <- answer{addresses: []netip.Addr{netip.MustParseAddr("::1"), netip.MustParseAddr("::ffff:127.0.0.1")}} }()
+	go func() {
+		answers <- answer{addresses: []netip.Addr{netip.MustParseAddr("::1"), netip.MustParseAddr("::ffff:127.0.0.1")}}
+	}()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	conn, err := n.dial(ctx, net.JoinHostPort("host", port))
