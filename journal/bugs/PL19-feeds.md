@@ -23,7 +23,8 @@ A store that was overruled needs the map's word even when it is alone, or the le
 no offer is known to be alone, so the map must not contradict it.
 
 Disputed keys cost scans and lookups at every tick. A takeover from a frozen store waits for the heir's report, a move that is heard
-out of order costs a lookup, and so does each range when a capture starts.
+out of order costs a lookup, and so does each range when a capture starts. With 500,000 regions on 100 stores, a new server caught up in
+0.99, 0.90 and 1.07 s, against 0.47, 0.50 and 0.55 before. The stores and one replica shared its process and four cores of a busy machine.
 
 A wrong store that is heard alone is still followed. Only the store can prevent that, unless every move is to wait for the map.
 
