@@ -73,6 +73,8 @@ func TestTheCopyIsExactAtEachResolvedTimestamp(t *testing.T) {
 	require.ErrorContains(t, err, "another cluster")
 	_, err = openDatabase(t.Context(), path, origin{cluster: 1 << 63, restoredAt: 1500, restoredFrom: []uint64{7}}, false)
 	require.ErrorContains(t, err, "another cluster", "it was restored from a stranger")
+	_, err = openDatabase(t.Context(), path, origin{cluster: 1 << 63, restoredAt: 500, restoredFrom: []uint64{0}}, false)
+	require.ErrorContains(t, err, "another cluster", "the copy has gone past the restore")
 	// The first cluster's backup is restored twice, and then the second's.
 	for _, lives := range [][]uint64{{1 << 63, 0}, {2, 0}, {3, 0, 1 << 63}} {
 		restored, err := openDatabase(t.Context(), path, origin{cluster: lives[0], restoredAt: 1500, restoredFrom: lives[1:]}, false)

@@ -51,14 +51,27 @@ func (e *ending) UnmarshalText(typed []byte) error {
 	return e.at.UnmarshalText(typed)
 }
 
-// seenFrom refuses a past time while timestamps wait for the clock, since writes from then have later ones.
-func (e *ending) seenFrom(ctx context.Context, c *client.Client, now region.Timestamp) (region.Timestamp, error) {
+// timestamper is a client.
+type timestamper interface {
+	Timestamp(ctx context.Context) (region.Timestamp, error)
+	RetentionLimits(ctx context.Context) (client.RetentionLimits, error)
+}
+
+// seenFrom refuses a past time at which timestamps may have waited for the clock, since writes from then have later ones.
+func (e *ending) seenFrom(ctx context.Context, c timestamper, now region.Timestamp) (region.Timestamp, error) {
 	end := region.Timestamp(e.at)
 	if e.ago != nil {
 		end = now - min(region.TimestampAt(time.UnixMilli(e.ago.Milliseconds())), now-1)
 	}
 	if e.exact || end >= now {
 		return end, nil
+	}
+	limits, err := c.RetentionLimits(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if end <= limits.RestoredAt {
+		return 0, fmt.Errorf("since a restore, timestamps were ahead of the clock until %s, so an earlier --until must be a timestamp", clock(limits.RestoredAt))
 	}
 	const pause = 20 * time.Millisecond
 	time.Sleep(pause)

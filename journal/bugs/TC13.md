@@ -6,6 +6,8 @@
 
 **Cause.** With no clock in the timestamps' bucket, the floor counts from an hour back.
 
-**Fix.** From cluster version 5 every tick sets that clock. Older states still start further ahead, which is safe.
+**Fix.** From cluster version 5 whatever moves timestamps up to the clock sets that clock too. Older states still start further ahead, which is safe.
 
 **Test.** `TestAClusterThatGaveNoTimestampIsRestoredNoFurtherAhead`. The first case allowed a minute, which LE14's fix has made too little.
+
+**What failed, and wrong guesses.** The first fix set it only at ticks, and the case kills its cluster before the first. A second tester found it 172 s ahead.

@@ -10,4 +10,4 @@
 
 **Test.** `TestASecondRestoreRisesThoughTheBackupIsFarAhead`.
 
-**What failed, and wrong guesses.** Adding the slack to every counter would push timestamps a minute further ahead with each quick restore. What is left: a *third* restore of a backup that is far ahead can start below the second, until the store registers. No floor can cover that, since nothing says how often a backup has been used.
+**What failed, and wrong guesses.** Adding the slack to every counter would push timestamps a minute further ahead with each quick restore. A *third* restore could still start below the second: see [TD12](TD12.md).

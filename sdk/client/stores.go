@@ -21,8 +21,9 @@ type Store struct {
 	// Heard is set in answers: when the store last registered or reported.
 	Heard time.Time
 	// HighestTimestamp and HighestRegionID are for RegisterStore: at least the highest timestamp that the
-	// store has committed or ticked at, and the highest region ID that it has used. The timestamp may be rounded
-	// up by a minute. The cluster hands out only numbers above those used, even if it was restored with floors that were too low.
+	// store has committed or ticked at, and the highest region ID that it has used. The cluster hands out only numbers
+	// above those, even if it was restored with floors that were too low. The timestamp may be rounded up by a minute.
+	// Round one that is far ahead of the clock by milliseconds, since slack on top of it adds up over restores.
 	HighestTimestamp region.Timestamp
 	HighestRegionID  uint64
 	// InheritsExpiry promises that the store learns, with any keys that arrive, how far their history had been

@@ -25,9 +25,6 @@ import (
 	"quarry.example/quarry/storefeed"
 )
 
-// boundSlack is how far ahead the saved bound on timestamps is put, so that it is rarely written.
-const boundSlack = 10 * time.Second
-
 // Engine is a node's durable data. Its methods are called from several goroutines, and what they change is on
 // disk when they return. An error from one that changes anything stops the node, which recovers from its disk.
 type Engine interface {
@@ -234,7 +231,7 @@ func (n *Node) cover(used Bounds) error {
 	defer n.boundsMu.Unlock()
 	next := Bounds{n.bounds.Timestamp, max(n.bounds.RegionID, used.RegionID)}
 	if used.Timestamp > next.Timestamp {
-		next.Timestamp = region.TimestampAt(used.Timestamp.Time().Add(boundSlack))
+		next.Timestamp = roundUp(used.Timestamp, time.Now())
 	}
 	if next == n.bounds {
 		return nil

@@ -72,7 +72,7 @@ func (m *Machine) allocateTimestamps(s step, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	m.catchUpTimestamps(s.now)
+	m.catchUpTimestamps(s)
 	count, err := decodeCount(payload, region.MaxTimestamps)
 	if err != nil {
 		return err
@@ -94,8 +94,12 @@ func (m *Machine) allocateTimestamps(s step, payload []byte) error {
 }
 
 // catchUpTimestamps keeps timestamps near the clock. They follow it forwards only.
-func (m *Machine) catchUpTimestamps(now int64) {
-	m.lastTimestamp = max(m.lastTimestamp, m.feeds.retention, timestampAt(now))
+func (m *Machine) catchUpTimestamps(s step) {
+	m.lastTimestamp = max(m.lastTimestamp, m.feeds.retention, timestampAt(s.now))
+	if s.version >= Version5 {
+		// A restore counts from the bucket's clock.
+		m.timestampBucket.refill(timestampRate, s.now)
+	}
 }
 
 func timestampAt(millis int64) region.Timestamp { return region.TimestampAt(time.UnixMilli(millis)) }

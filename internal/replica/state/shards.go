@@ -106,7 +106,7 @@ func (t *feedTable) renewServerLease(s step, request *quarryv1.RenewFeedLeaseReq
 }
 
 func (m *Machine) assignShards(s step, payload []byte) error {
-	m.catchUpTimestamps(s.now)
+	m.catchUpTimestamps(s)
 	s.timestamp = m.lastTimestamp
 	return runMessage(m, s, payload, m.feeds.shards.assign)
 }

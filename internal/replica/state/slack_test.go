@@ -43,7 +43,10 @@ func TestASecondRestoreRisesThoughTheBackupIsFarAhead(t *testing.T) {
 }
 
 func TestAClusterThatGaveNoTimestampIsRestoredNoFurtherAhead(t *testing.T) {
-	l := newLog(t)
-	l.serve(3 * time.Second)
-	require.Equal(t, later(timestampAt(l.now), floorLead), l.SafeFloors(Floors{}, time.UnixMilli(l.now)).Timestamp)
+	ticked, subscribed := newLog(t), newLog(t)
+	ticked.serve(3 * time.Second)
+	require.NoError(t, subscribed.subscribe("audit", 0, time.Hour))
+	for _, l := range []*log{ticked, subscribed} {
+		require.Equal(t, later(timestampAt(l.now), floorLead), l.SafeFloors(Floors{}, time.UnixMilli(l.now)).Timestamp)
+	}
 }

@@ -17,7 +17,7 @@ const (
 )
 
 func (m *Machine) saveSubscription(s step, payload []byte) error {
-	m.catchUpTimestamps(s.now)
+	m.catchUpTimestamps(s)
 	s.timestamp = m.lastTimestamp
 	return runMessage(m, s, payload, m.feeds.save)
 }

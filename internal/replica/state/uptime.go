@@ -29,11 +29,7 @@ func (m *Machine) tick(s step, payload []byte) error {
 	if d := wire.Decode(payload); s.version >= Version4 && d.More() && int64(d.Uint()) != m.feeds.uptime {
 		return nil
 	}
-	m.catchUpTimestamps(s.now)
-	if s.version >= Version5 {
-		// A restore counts from the bucket's clock, which no caller may have set.
-		m.timestampBucket.refill(timestampRate, s.now)
-	}
+	m.catchUpTimestamps(s)
 	m.feeds.tick(s, m.lastTimestamp)
 	m.stores.tick(m.feeds.uptime)
 	m.tickRoll()
