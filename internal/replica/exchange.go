@@ -14,6 +14,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/buffers"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // About what an open call takes: its goroutine and, on a stream of requests, what is read ahead.
@@ -45,10 +46,9 @@ func (c *caller) serve(ctx context.Context, op *operation, x exchange) error {
 	}
 	if op.writes {
 		c.Client.Writes()
-	} else {
-		c.Client.Grow(callBytes)
-		defer c.Client.Grow(-callBytes)
 	}
+	c.Client.Grow(callBytes)
+	defer c.Client.Grow(-callBytes)
 	x = limited{exchange: x, op: op}
 	if op.stream != nil {
 		return op.stream(ctx, c, x)
@@ -120,9 +120,9 @@ func (c *caller) receive(ctx context.Context, x exchange, deadline time.Time) (r
 	if length <= budget.SmallRequestBytes || c.Transport == reading.OverHTTP { // The HTTP port has admitted it.
 		return x.receive(length)
 	}
-	c.Client.Grow(streamWindowBytes)
+	c.Client.Grow(port.StreamWindowBytes)
 	release, err := c.Client.Admit(ctx, length, deadline)
-	c.Client.Grow(-streamWindowBytes)
+	c.Client.Grow(-port.StreamWindowBytes)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -23,17 +23,10 @@ import (
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
-// streamWindowBytes is how much a client may send on a stream before it is received. By default
-// gRPC raises that to 16 MiB, for each of a connection's thousand streams.
-const streamWindowBytes = 64 << 10
-
 // readBufferBytes is what an idle connection holds. Longer frames are read past the buffer.
 const readBufferBytes = 4 << 10
 
-var grpcOptions = []grpc.ServerOption{
-	grpc.ReadBufferSize(readBufferBytes),
-	grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(16 << 20), grpc.ForceServerCodecV2(port.RawCodec()),
-}
+var grpcOptions = []grpc.ServerOption{grpc.ReadBufferSize(readBufferBytes), grpc.ForceServerCodecV2(port.RawCodec())}
 
 // registerGRPC serves each method of the services by its operation.
 func (s *Server) registerGRPC() {
@@ -61,7 +54,7 @@ func (s *Server) registerGRPC() {
 				return s.namingLeader(err)
 			}
 		}
-		s.port.GRPC.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, Streams: methods, Metadata: service.Metadata}, nil)
+		s.port.GRPC.RegisterRaw(service, methods, nil)
 	}
 }
 

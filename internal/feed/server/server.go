@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -120,6 +121,9 @@ func Listen(config Config) (*Server, error) {
 	config.Advertise = cmp.Or(config.Advertise, listening.Address())
 	s := newServer(config)
 	s.port = listening
+	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{OwnAccount: true})
+	// Only feed servers call it, and each bounds its own scans.
+	listening.GRPC.Allow(quarryv1.FeedRelayService_RelayScan_FullMethodName, port.Allowance{RequestBytes: 4 * storewire.MaxKeyBytes, OwnAccount: true})
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
 	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.mesh)
 	listening.Handle(relay.Protocol, s.mesh.Serve)

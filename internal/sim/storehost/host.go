@@ -103,10 +103,10 @@ func (h *Host) open(ctx context.Context, cfg *Config, record *simpb.SimHostRecor
 		h.run.spawn(h.stamper.loop)
 		h.run.spawn(func() { h.history.trimLoop(cfg.Client) })
 	}
-	simpb.RegisterSimStoreServiceServer(cfg.Port.GRPC, storeService{
+	simpb.RegisterSimStoreServiceServer(cfg.Port.GRPC.Server, storeService{
 		run: h.run, batches: h.batches, regions: h.regions, stamper: h.stamper,
 	})
-	simpb.RegisterSimHostServiceServer(cfg.Port.GRPC, hostService{receiver: receiver, participant: h.participant, generator: h.generator})
+	simpb.RegisterSimHostServiceServer(cfg.Port.GRPC.Server, hostService{receiver: receiver, participant: h.participant, generator: h.generator})
 	h.run.spawn(h.batches.loop)
 	h.run.locked(func() {
 		for row, handover := range interrupted {

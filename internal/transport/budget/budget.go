@@ -48,7 +48,8 @@ type Budget struct {
 	stats Stats
 	// readers and writers hold the open connections.
 	readers, writers map[*Client]struct{}
-	openBytes        int
+	// openBytes is what the readers take, and writerBytes the writers.
+	openBytes, writerBytes int
 	// admitting counts those who wait for room for a request.
 	admitting int
 	// crowdedUntil is a second after a connection was last closed to make room.

@@ -11,7 +11,8 @@ const (
 	// connectionBytes is about what an idle connection's goroutines and buffers take.
 	connectionBytes = 24 << 10
 	// writerOpenBytes is how much a writer's connection may take for calls before it counts as a reader's.
-	writerOpenBytes = 4 << 20
+	// Once writers together take as much as readers may, it is crowdedWriterBytes.
+	writerOpenBytes, crowdedWriterBytes = 4 << 20, 256 << 10
 	// evictionSample is how many connections are compared to choose one to close.
 	evictionSample = 16
 	// crowdedAccepts is how many connections a second are accepted while each costs another its place.
@@ -81,9 +82,13 @@ func (c *Client) Writes() {
 	b := c.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if c.in == &b.readers && c.openBytes <= writerOpenBytes {
+	if c.in == &b.readers && c.fitsWriters() {
 		c.moveTo(&b.writers)
 	}
+}
+
+func (c *Client) fitsWriters() bool {
+	return c.openBytes <= crowdedWriterBytes || c.openBytes <= writerOpenBytes && c.budget.writerBytes <= c.budget.limits.OpenBytes
 }
 
 // Exempt takes the connection off the budget, so that it is never closed. It is for a replica's.
@@ -102,31 +107,34 @@ func (c *Client) Grow(bytes int) {
 
 func (c *Client) grow(bytes int, now time.Time) {
 	b := c.budget
-	if c.in == &b.writers && c.openBytes > writerOpenBytes {
+	if c.in == &b.writers && !c.fitsWriters() {
 		c.moveTo(&b.readers)
 	}
 	c.openBytes += bytes
-	if c.in == &b.readers {
-		b.openBytes += bytes
-	}
+	c.count(bytes)
 	for bytes > 0 && b.openBytes > b.limits.OpenBytes && c.in == &b.readers {
 		b.makeRoom(mostBurdensome(b.readers, c), now)
 	}
 }
 
-func (c *Client) moveTo(set *map[*Client]struct{}) {
-	b := c.budget
-	if c.in == &b.readers {
-		b.openBytes -= c.openBytes
+// count adds to the total of the set that the client is in.
+func (c *Client) count(bytes int) {
+	switch b := c.budget; c.in {
+	case &b.readers:
+		b.openBytes += bytes
+	case &b.writers:
+		b.writerBytes += bytes
 	}
+}
+
+func (c *Client) moveTo(set *map[*Client]struct{}) {
+	c.count(-c.openBytes)
 	delete(*c.in, c)
 	c.in = set
 	if set != nil {
 		(*set)[c] = struct{}{}
 	}
-	if set == &b.readers {
-		b.openBytes += c.openBytes
-	}
+	c.count(c.openBytes)
 }
 
 // leave also writes off the client's answers, since gRPC drops a closed connection's without a word.

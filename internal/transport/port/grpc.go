@@ -36,7 +36,7 @@ func guardStream(server any, stream grpc.ServerStream, info *grpc.StreamServerIn
 }
 
 // serveGRPC lends conn to the gRPC server, until that closes it or the port stops.
-func serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pacer *readPacer) {
+func (s *Server) serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pacer *readPacer) {
 	ctx, closed := context.WithCancel(ctx)
 	defer closed()
 	client := budget.ClientOf(ctx)
@@ -44,7 +44,7 @@ func serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pacer *readPacer
 		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
 		client.Grow(grpcConnectionBytes)
 	}
-	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: pacer})
+	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: pacer, calls: s.calls})
 }
 
 // lentConn is a connection as gRPC sees it.
@@ -57,6 +57,9 @@ type lentConn struct {
 	closed func()
 	out    pingDelayer
 	pacer  *readPacer
+	// calls guards evicted.
+	calls   *callPool
+	evicted bool
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.

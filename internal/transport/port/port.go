@@ -28,6 +28,9 @@ import (
 const (
 	// maxStreams is the most gRPC calls open on one connection.
 	maxStreams = 1024
+	// StreamWindowBytes is how much a client may send on a stream before it is received. By default
+	// gRPC raises that to 16 MiB, for each of a connection's thousand streams.
+	StreamWindowBytes = 64 << 10
 	// grpcPreface is how every HTTP/2 connection starts.
 	grpcPreface = "PRI "
 )
@@ -36,9 +39,11 @@ const (
 type Server struct {
 	*accept.Listener
 	// GRPC takes the connections that speak HTTP/2.
-	GRPC *grpc.Server
+	GRPC *Services
 	// Health answers gRPC health checks. It starts out as serving.
 	Health *health.Server
+
+	calls *callPool
 }
 
 // lobby is shared by the process's ports, as its memory and descriptors are.
@@ -54,6 +59,9 @@ func listen(address string, tlsConfig *tls.Config) (*accept.Listener, error) {
 
 // Listen opens address. With a nil tlsConfig, connections are plain TCP.
 func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption) (*Server, error) {
+	if err := checkGRPC(); err != nil {
+		return nil, err
+	}
 	if tlsConfig != nil {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"h2"}
@@ -68,15 +76,17 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 		grpc.ChainUnaryInterceptor(guardUnary),
 		grpc.ChainStreamInterceptor(guardStream),
 		grpc.MaxRecvMsgSize(region.MaxMessageBytes),
+		grpc.MaxHeaderListSize(maxMetadataBytes),
+		grpc.StaticStreamWindowSize(StreamWindowBytes), grpc.StaticConnWindowSize(16 << 20),
 		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}
-	server := grpc.NewServer(append(defaults, options...)...)
+	server := &Services{Server: grpc.NewServer(append(defaults, options...)...), allowances: map[string]Allowance{}}
 	health := health.NewServer()
 	healthpb.RegisterHealthServer(server, health)
 	reflection.Register(server)
-	return &Server{Listener: listener, GRPC: server, Health: health}, nil
+	return &Server{Listener: listener, GRPC: server, Health: health, calls: newCallPool(openCallBytes)}, nil
 }
 
 // Serve accepts connections until ctx ends, then closes them all and waits for their handlers.
@@ -85,7 +95,7 @@ func (s *Server) Serve(ctx context.Context) {
 	defer running.Wait()
 	defer s.GRPC.Stop()
 	toGRPC, pacer := newHandoff(ctx, s.Listener), newReadPacer()
-	s.Handle(grpcPreface, func(ctx context.Context, conn net.Conn) { serveGRPC(ctx, conn, toGRPC, pacer) })
+	s.Handle(grpcPreface, func(ctx context.Context, conn net.Conn) { s.serveGRPC(ctx, conn, toGRPC, pacer) })
 	running.Go(func() { _ = s.GRPC.Serve(toGRPC) })
 	s.Listener.Serve(ctx)
 }

@@ -1,14 +1,22 @@
 package port
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"net"
+	"reflect"
+	"sync"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quarry.example/quarry/internal/transport/refusal"
 )
@@ -18,6 +26,33 @@ import (
 type messageReader interface {
 	ReadMessageHeader(header []byte) error
 	Read(length int) (mem.BufferSlice, error)
+}
+
+// checkGRPC says why readerOf would fail, if it would. The stream's type is internal to gRPC, so the
+// compiler cannot tell.
+var checkGRPC = sync.OnceValue(checkStreamsAre[messageReader])
+
+// checkStreamsAre makes one call, in memory, to see gRPC's stream.
+func checkStreamsAre[T any]() error {
+	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		if _, ok := grpc.ServerTransportStreamFromContext(stream.Context()).(T); !ok {
+			return fmt.Errorf("its streams are no %v", reflect.TypeFor[T]())
+		}
+		return stream.SendMsg(new(emptypb.Empty))
+	}))
+	defer server.Stop()
+	listener := bufconn.Listen(1 << 10)
+	go func() { _ = server.Serve(listener) }()
+	conn, err := grpc.NewClient("passthrough:///self", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	if err == nil {
+		defer conn.Close()
+		err = conn.Invoke(context.Background(), "/self/Check", new(emptypb.Empty), new(emptypb.Empty), grpc.WaitForReady(true))
+	}
+	if err != nil {
+		return fmt.Errorf("this program was built with gRPC %s, with which it cannot serve: %w", grpc.Version, err)
+	}
+	return nil
 }
 
 func readerOf(stream grpc.ServerStream) messageReader {

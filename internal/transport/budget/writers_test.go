@@ -1,0 +1,38 @@
+package budget
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWritersThatLeakCallsOnManyConnectionsAreBounded(t *testing.T) {
+	few := limits
+	few.OpenBytes = 32 << 20
+	run(t, few, func(t *testing.T, r *rig) {
+		const callBytes, calls = 16 << 10, 200
+		open := func(calls int) context.Context {
+			ctx := r.join()
+			for range calls {
+				ClientOf(ctx).Writes()
+				ClientOf(ctx).Grow(callBytes)
+			}
+			return ctx
+		}
+		before := open(2)
+		var leaking []context.Context
+		for range 100 {
+			leaking = append(leaking, open(calls))
+		}
+		after, held := open(2), 0
+		for _, ctx := range leaking {
+			if ctx.Err() == nil {
+				held += calls * callBytes
+			}
+		}
+		require.LessOrEqual(t, held, 2*few.OpenBytes)
+		require.NoError(t, before.Err())
+		require.NoError(t, after.Err())
+	})
+}

@@ -1,0 +1,126 @@
+package port
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+)
+
+const (
+	// requestBytes is the longest request of a method that asks for no more. It holds three keys.
+	requestBytes = 64 << 10
+	// callBytes is about what an open call's goroutine takes. One with a stream of requests can also
+	// have a window's worth unread, and as much of its answers unwritten.
+	callBytes, streamingBytes = 16 << 10, 2 * StreamWindowBytes
+)
+
+// Services is a gRPC server whose methods are bounded unless they ask for more. The caller's role
+// and the request's length are checked before that is received, and an open call is charged to its connection.
+type Services struct {
+	// Server takes the simulator's services, of which only the caller's role is checked.
+	*grpc.Server
+	allowances map[string]Allowance
+}
+
+// Allowance is what a method has beyond the default.
+type Allowance struct {
+	// RequestBytes, if set, is its longest request.
+	RequestBytes int
+	// OwnAccount says that its handler bounds the calls whose request has been received.
+	OwnAccount bool
+}
+
+// Allow must be called before the method's service is registered.
+func (s *Services) Allow(method string, more Allowance) { s.allowances[method] = more }
+
+// RegisterService serves every method as a stream, since gRPC receives the request of any other by itself.
+func (s *Services) RegisterService(service *grpc.ServiceDesc, server any) {
+	methods := slices.Clone(service.Streams)
+	for _, unary := range service.Methods {
+		methods = append(methods, grpc.StreamDesc{StreamName: unary.MethodName, Handler: func(server any, stream grpc.ServerStream) error {
+			response, err := unary.Handler(server, stream.Context(), stream.RecvMsg, nil)
+			if err != nil {
+				return err
+			}
+			return stream.SendMsg(response)
+		}})
+	}
+	for i, method := range methods {
+		name := "/" + service.ServiceName + "/" + method.StreamName
+		allowed := s.allowances[name]
+		allowed.RequestBytes = cmp.Or(allowed.RequestBytes, requestBytes)
+		methods[i].Handler = func(server any, stream grpc.ServerStream) error {
+			// gRPC calls no interceptor for a stream with one request and one answer.
+			if err := security.PeerOf(stream.Context()).May(name); err != nil {
+				return err
+			}
+			call := &boundedCall{ServerStream: stream, allowed: allowed, oneRequest: !method.ClientStreams, charge: charge{conn: connOf(stream.Context())}}
+			defer call.charge.set(0)
+			call.hold(0)
+			return method.Handler(server, call)
+		}
+	}
+	s.RegisterRaw(service, methods, server)
+}
+
+// RegisterRaw serves a service by handlers that check the caller's role, receive with NextLength and
+// Receive, and bound their open calls. It charges only for metadata.
+func (s *Services) RegisterRaw(service *grpc.ServiceDesc, methods []grpc.StreamDesc, server any) {
+	for i, method := range methods {
+		methods[i].Handler = func(server any, stream grpc.ServerStream) error {
+			metadata := charge{conn: connOf(stream.Context())}
+			metadata.set(unusualMetadataBytes(stream.Context()))
+			defer metadata.set(0)
+			return method.Handler(server, stream)
+		}
+	}
+	s.Server.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, HandlerType: service.HandlerType, Streams: methods, Metadata: service.Metadata}, server)
+}
+
+type boundedCall struct {
+	grpc.ServerStream
+	allowed    Allowance
+	oneRequest bool
+	charge     charge
+}
+
+// hold charges for the call, and for a request of this length.
+func (c *boundedCall) hold(length int) {
+	if !c.oneRequest {
+		length += streamingBytes
+	}
+	c.charge.set(callBytes + length)
+}
+
+func (c *boundedCall) RecvMsg(request any) error {
+	length, err := NextLength(c)
+	switch {
+	case c.oneRequest && errors.Is(err, io.EOF):
+		return refusal.Invalid.Because("the call has no request")
+	case err != nil:
+		return err
+	case length > c.allowed.RequestBytes:
+		return refusal.Invalid.Because("a request of %d bytes is past the limit of %d", length, c.allowed.RequestBytes)
+	}
+	// It is held as it came, and then as it was decoded.
+	c.hold(2 * length)
+	pieces, err := Receive(c, length, c.oneRequest)
+	if err != nil {
+		return err
+	}
+	defer pieces.Free()
+	if err := proto.Unmarshal(pieces.Materialize(), request.(proto.Message)); err != nil {
+		return refusal.Invalid.Because("the request cannot be decoded: %v", err)
+	}
+	if c.allowed.OwnAccount {
+		c.charge.set(0)
+	}
+	return nil
+}
