@@ -20,6 +20,8 @@ type pulse struct {
 	// since is when it began to wait, or nil while it does not. answers says that this try has had a response.
 	since   atomic.Pointer[time.Time]
 	answers atomic.Bool
+	// replica is the member that this try went to.
+	replica uint64
 }
 
 func (p *pulse) waiting() { p.since.Store(new(time.Now())) }
@@ -41,7 +43,7 @@ func (c *Client) persist(ctx context.Context, who audience, p *pulse, try rpc) e
 		if err == nil && retry.Pause(way, time.Now()) > 0 {
 			err = cause
 		} else if err == nil {
-			err = c.tryOnce(ctx, who, choice.Direct, p, &retry, try)
+			err = c.pool.unlessStranger(way.Address, c.tryOnce(ctx, who, choice.Direct, p, &retry, try))
 		}
 		switch {
 		case c.life.Err() != nil && err != nil:
@@ -73,6 +75,7 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 	defer cancel()
 	p.waiting()
 	p.answers.Store(false)
+	p.replica = replica.ID
 	patience := retry.Patience(p.patience)
 	go func() {
 		for next := patience; wake.Sleep(trying, next); {

@@ -30,6 +30,10 @@ func (m *Machine) tick(s step, payload []byte) error {
 		return nil
 	}
 	m.catchUpTimestamps(s.now)
+	if s.version >= Version5 {
+		// A restore counts from the bucket's clock, which no caller may have set.
+		m.timestampBucket.refill(timestampRate, s.now)
+	}
 	m.feeds.tick(s, m.lastTimestamp)
 	m.stores.tick(m.feeds.uptime)
 	m.tickRoll()
@@ -61,6 +65,13 @@ func (l *timeline) add(version Version, now sample, window int64) {
 	}
 	if aged > 0 && (*l)[aged].uptime-(*l)[aged-1].uptime < window/samplesPerWindow {
 		*l = slices.Delete(*l, aged, aged+1)
+	}
+}
+
+// lower brings down the samples that are later than ts.
+func (l *timeline) lower(ts region.Timestamp) {
+	for i := range *l {
+		(*l)[i].timestamp = min((*l)[i].timestamp, ts)
 	}
 }
 
