@@ -15,7 +15,9 @@ listen at a stopped replica's address and be believed.
 The listener knows whether it was configured with TLS, so it alone decides who is calling, and hands
 the identity to the handler. A handler that was told nothing gets the zero identity, which may do
 nothing. Every dial takes the server that it expects as an argument, so a new one cannot forget it.
-The check is part of the handshake, before the dialler has sent anything.
+The check is part of the handshake, before the dialler has sent anything. Every handshake then ends in one
+place, which closes the connection if its authority is dropped ([OP2](bugs/OP2-OP15-TB5.md)). Until a caller has shown a
+role, a lobby bounds what it holds ([MA1](bugs/MA1.md)).
 
 `storefeed.ServeConn` is the one place where the listener is somebody else's. The options were
 weighed, not measured:

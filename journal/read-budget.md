@@ -12,7 +12,7 @@ Frames, gRPC and HTTP differ only in a codec and a price. Roles stayed in `secur
 method, because gateways and feed servers check the same table and may not import the replica.
 
 - **gRPC takes in a whole message before a handler sees its length.** `port.NextLength` calls two exported methods
-  of its internal stream type to read the header first. An upgrade of gRPC that drops them fails every test.
+  of its internal stream type to read the header first. An upgrade of gRPC that drops them stops the start.
 - **gRPC raises a stream's window to 16 MiB by itself.** It is now fixed at 64 KiB.
 - **`Send` returns before the bytes are written.** Each answer's buffer names the call as its pool, so gRPC's
   freeing it is the signal that it has gone.
@@ -103,7 +103,7 @@ With no reports, at 100,000 regions and two seconds a load, a second:
 - Without TLS a connection is known as a store's only once it has written. While readers are being evicted,
   connections are accepted at 1,000 a second, and a store that dials then waits in the same backlog.
 - Any report in the last second turns the shares on, however few there are.
-- Status probes on frames, gRPC health checks and reflection are outside the budget.
+- Status probes on frames, gRPC health checks and reflection are outside the budget. The port bounds the memory of the last two ([MA9](bugs/MA3-MA4-MA9.md)).
 
 ## A watch across a forced recovery
 
