@@ -40,7 +40,7 @@ const (
 )
 
 // Each run has example nodes under writes and random orders, and loses a node at one step of a move. The map is reset,
-// restored or left alone, both before the node is removed and just after.
+// restored or left alone, both before the node is removed and just after. In some runs the node then starts again.
 func TestNoKeyIsLostOrHasTwoOwners(t *testing.T) {
 	t.Parallel()
 	binary := buildExample(t, "node")
@@ -57,7 +57,11 @@ func TestNoKeyIsLostOrHasTwoOwners(t *testing.T) {
 			o.startPlanner()
 			o.remove(victim, led)
 			time.Sleep(time.Duration(o.rng.IntN(700)) * time.Millisecond)
-			if o.upset(after); after != "nothing" {
+			returns := after == "restore" && seed%2 == 1
+			if returns {
+				o.awaitOwners(victim)
+			}
+			if o.upset(after); !returns || !o.bringBack(victim) {
 				o.remove(victim, led)
 			}
 			o.churn()
@@ -347,13 +351,14 @@ func (o *owners) loseNode(step moveStep, newTaker bool) (victim uint64, led []re
 	o.await("a parcel", func() bool {
 		span, err := o.client().Locate(o.t.Context(), moving.Range.Start)
 		require.NoError(o.t, err)
-		steps := client.MoveSteps(&span.Region, []uint64{span.Leader}, span.Leader)
-		if len(steps) == 0 && span.Leader != taker {
-			steps = client.MoveSteps(&span.Region, []uint64{taker}, taker)
+		// An earlier order may have left it with a second peer, or have taken it to the taker after all.
+		to := taker
+		if len(span.Peers) > 1 {
+			to = span.Leader
+		} else if span.Leader == taker {
+			to = moving.Leader
 		}
-		if span.Leader != taker {
-			_, _ = o.client().AddOrder(o.t.Context(), client.Order{Region: span.Region, Steps: steps})
-		}
+		_, _ = o.client().AddOrder(o.t.Context(), client.Order{Region: span.Region, Steps: client.MoveSteps(&span.Region, []uint64{to}, to)})
 		select {
 		case <-reached:
 			return true
@@ -443,6 +448,24 @@ func (o *owners) remove(victim uint64, led []region.Range) {
 		return o.client().GiveUpStore(o.t.Context(), victim) == nil
 	})
 	o.backUp()
+}
+
+// awaitOwners waits until the map has every key from a live store, with no peer on the one that was removed.
+func (o *owners) awaitOwners(victim uint64) {
+	o.await("every key to have a live owner", func() bool {
+		spans := o.spans()
+		return spans != nil && !slices.ContainsFunc(spans, func(s region.Span) bool { return s.IsGap() || s.Unconfirmed() || slices.Contains(s.Peers, victim) })
+	})
+}
+
+// bringBack starts a store whose removal a restore has undone, once the true leaders of its old keys have reported.
+func (o *owners) bringBack(victim uint64) (started bool) {
+	if o.store(victim).Removed {
+		return false
+	}
+	o.awaitOwners(victim)
+	o.startNode(victim)
+	return true
 }
 
 // checkKeys requires that each key is served by one node, and that the feeds agree.

@@ -3,12 +3,14 @@ package test
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
@@ -18,14 +20,16 @@ import (
 	"quarry.example/quarry/storenode"
 )
 
-// regionDisk is a storenode.Engine with regions and no data, and a Courier that has none leaving.
+// regionDisk is a storenode.Engine with regions and no data, and a Courier that reaches nobody.
 type regionDisk struct {
 	storenode.Engine
 	storenode.Courier
 	mu      sync.Mutex
 	regions []region.Region
 	// loaded, if set, is called after each Load.
-	loaded func()
+	loaded   func()
+	leaving  []region.Region
+	takeBack func(back region.Region, lost region.Timestamp)
 }
 
 func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
@@ -50,7 +54,13 @@ func (*regionDisk) Save([]region.Change) error                           { retur
 func (*regionDisk) SaveBounds(storenode.Bounds) error                    { return nil }
 func (*regionDisk) Discard(region.Timestamp) error                       { return nil }
 func (*regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) { return 0, 0, nil, nil }
-func (*regionDisk) Leaving() ([]region.Region, error)                    { return nil, nil }
+func (*regionDisk) Send(context.Context, region.Region) error            { return io.EOF }
+func (d *regionDisk) Leaving() ([]region.Region, error)                  { return d.leaving, nil }
+
+func (d *regionDisk) TakeBack(_, back region.Region, lost region.Timestamp) error {
+	d.takeBack(back, lost)
+	return nil
+}
 
 // withWholeRegion returns a cluster whose map has one region, on store 1.
 func withWholeRegion(t *testing.T) (*cluster, region.Region) {
@@ -148,4 +158,26 @@ func TestAStorenodeThatHasLostARegionDeclinesItsOrders(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.OrderDeclined, ended.Outcome)
 	require.Contains(t, ended.Detail, "does not have region 1")
+}
+
+func TestAStorenodeTakesBackARegionThatTheMapDoesNotShow(t *testing.T) {
+	t.Parallel()
+	for _, givenUp := range []bool{false, true} {
+		c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+		leaving := region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 2, Term: 2, Peers: []uint64{1, 2}}
+		var removing atomic.Bool
+		n, _ := c.startStorenode(&regionDisk{leaving: []region.Region{leaving}, takeBack: func(back region.Region, lost region.Timestamp) {
+			assert.True(t, removing.Load(), "its taker has not been removed")
+			assert.Equal(t, givenUp, lost != 0)
+			assert.Positive(t, back.Epoch.Compare(leaving.Epoch), "a restart of the taker must not outdate it")
+			assert.Equal(t, givenUp, back.Epoch.Version > leaving.Epoch.Version+1, "nor must a split that the taker may have made")
+		}})
+		// It has time to act on a taker that is not listed.
+		time.Sleep(time.Second)
+		c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
+		c.quarry("store", "drain", "2")
+		removing.Store(true)
+		c.quarry("store", "remove", "2", fmt.Sprint("--give-up-keys=", givenUp))
+		awaitWrite(t, n)
+	}
 }
