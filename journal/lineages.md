@@ -42,12 +42,13 @@ whole restart needs no second command. A majority must be of the lineage itself.
 `TestSeedsWithForcedRecoveries` has a bare majority save writes, terms and new members, and takes them from all that stay. An operator forces whichever replica
 asks for it, while disks fail in mid-step and the absent return, restarted or only thawed. On 94ca7c1, with the oracle reset at each command, 40 of 100 seeds failed.
 
-| Seeds of the first 300 or 600 | Mistake in the first design | Fix |
+| Seeds, of a few hundred | Mistake in the first design | Fix |
 |---|---|---|
 | 1 | The source crashed before it saved the lineage, and answered as an empty disk. The others went on without its log, and a learner kept commits that they lacked | The floor must reach the base |
 | About 20 | An empty replica that had joined the wrong side knew no address, so it could not challenge | Until it knows its members, it borrows the address of whoever greets it |
 | A few | Two of four voters entered a lineage. They passed the proof with the others' answers, could elect nobody, and never counted as stuck | A majority must be of the lineage |
 | A few | Replicas in three lineages each advised `quarry recover` | The status names the other side, and the command that joins them |
+| 2 of 10,000 | All but a running survivor entered a lineage empty, and restarted. They knew no members to survey, and the survivor was not recovering | A replica that other lineages have left without a leader can be forced too |
 
 ## What it costs
 

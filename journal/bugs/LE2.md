@@ -6,12 +6,11 @@
 
 **Cause.** Only sessions that the state lists are ever fenced, and it had never heard of this one. The cluster keeps its ID, so nothing made the process register again.
 
-**Fix.** A request for timestamps names the last forced recovery that its session knows of. If there is a later one, the answer is that, and no timestamp. The client then
-repeats its registrations, with the highest numbers that it was given. A lost session may take a store from the one that had it at the recovery, and from no later one.
-An older client cannot do this, so its lost session is fenced. It costs a store's process one more call for each store when it starts, in a cluster that was ever forced,
-and up to ten bytes in each request for timestamps.
+**Fix.** An answer with timestamps names the last forced recovery, and after one a session that no store lists is refused. At either sign the client
+repeats its registrations, with the highest numbers that it was given, and asks again. A lost session may take a store from the one that had it at the recovery, and from no later one.
+An older client cannot do this, so its lost session is fenced. In a cluster that was ever forced, it costs a store's process one more call for each store when it starts,
+and the process of a store that was drained and removed gets no more timestamps.
 
 **Test.** `TestASessionResumesAfterAForcedRecovery`, `TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced`.
 
-**What failed, and wrong guesses.** Refusing every unknown session would also stop the process of a store that was drained and removed, and would leave a known
-session no occasion to give its bounds.
+**What failed, and wrong guesses.** The first fix had the request name the recovery. Gateways, those of the last release too, refuse a request with a third number.

@@ -104,22 +104,22 @@ func (a *allocator) sendNext() {
 	}
 	request := wire.AppendUints(nil, total)
 	if session := a.session.Load(); session != 0 {
-		request = wire.AppendUints(request, session, a.recovery.Load())
+		request = wire.AppendUints(request, session)
 	}
 	a.lane.start(a.lane.life, a.op, request, func(body []byte, err error) {
 		d := wire.Decode(body)
 		next := d.Uint()
 		if d.More() {
+			d.Uint()
 			a.confirmable.Store(true)
 		}
 		if err == nil {
 			err = refusal.Unavailable.If(d.Err())
 		}
-		if err == nil && next == 0 {
-			err = recoveredError{d.Uint()}
-		} else if err == nil {
+		if err == nil {
 			a.highest.Store(max(a.highest.Load(), next+total-1))
 		}
+		err = a.checkRecovery(&d, err)
 		for _, w := range batch {
 			if err == nil {
 				w.first, next = next, next+w.count

@@ -1,17 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"sync/atomic"
 
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
 // resumer lets a client's stores outlast a forced recovery, which may lose their registrations and
-// the numbers that they were given. The cluster then gives the session no timestamp until it has repeated them.
+// the numbers that they were given. So no timestamp from after one is used until they have been repeated.
 type resumer struct {
 	// turn is held to use stores, and to change recovery.
 	turn   chan struct{}
@@ -20,10 +22,23 @@ type resumer struct {
 	recovery atomic.Uint64
 }
 
-// recoveredError answers a request for timestamps with the recovery to resume in.
+// recoveredError stands for timestamps that must be asked for again, after resuming. recovery is 0 if it is not known.
 type recoveredError struct{ recovery uint64 }
 
 func (recoveredError) Error() string { return "the cluster has been through a forced recovery" }
+
+// checkRecovery takes the rest of an answer with timestamps, or its refusal.
+func (r *resumer) checkRecovery(rest *wire.Decoder, err error) error {
+	switch {
+	case err != nil && refusal.From(err).Cause == refusal.From(wire.ErrUnknownSession).Cause:
+		return recoveredError{}
+	case err == nil && rest.More():
+		if recovery := rest.Uint(); recovery != r.recovery.Load() {
+			return recoveredError{recovery}
+		}
+	}
+	return err
+}
 
 // remember follows a registration, which began when recovery was the last.
 func (r *resumer) remember(store Store, recovery uint64) {
@@ -44,12 +59,13 @@ func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
 	case <-ctx.Done():
 		return c.timestamps.lane.gaveUp(ctx)
 	}
-	if r.recovery.Load() == recovery {
+	if recovery != 0 && r.recovery.Load() == recovery {
 		return nil
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.stores)) {
 		store := r.stores[id]
-		store.HighestTimestamp = max(store.HighestTimestamp, region.Timestamp(c.timestamps.highest.Load()))
+		// What it was given is above all that it had used before, and has no slack.
+		store.HighestTimestamp = cmp.Or(region.Timestamp(c.timestamps.highest.Load()), store.HighestTimestamp)
 		store.HighestRegionID = max(store.HighestRegionID, c.ids.highest.Load())
 		request := registration(store)
 		request.Resume = true

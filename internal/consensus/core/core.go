@@ -178,6 +178,7 @@ func newCore(config Config) *Core {
 		logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
 		members: c.members, recovery: c.recovery, reads: c.reads, send: c.send, stop: c.Stop,
 	}
+	c.forcing.parted = c.yielder.parted
 	return c
 }
 

@@ -11,8 +11,8 @@ import (
 // ForceRecoverTicks is how long the operator's force-recover stays in effect.
 const ForceRecoverTicks = 500
 
-// forcing is the operator's force-recover. For as long as recovery has no proof, it surveys the
-// members, and offers those who answer a new lineage.
+// forcing is the operator's force-recover. For as long as recovery has no proof, or other lineages
+// have left this replica without a leader, it surveys the members, and offers those who answer a new lineage.
 type forcing struct {
 	incarnation uint64
 
@@ -24,6 +24,7 @@ type forcing struct {
 	recovery *recovery
 	send     func(Message)
 	enter    func(Offer)
+	parted   func() uint64
 
 	until int
 	// nonce lasts for the command, so that on a slow network an answer counts in a later round.
@@ -46,14 +47,15 @@ func (f *forcing) begin() {
 func (f *forcing) beginRound() { f.began, f.answers = f.clock.now, survey{} }
 
 func (f *forcing) tick() {
-	if f.recovery.finishing {
+	if f.recovery.finishing && f.raft.hasLeader() {
 		f.until = 0
 	}
 	if f.clock.now >= f.until {
 		return
 	}
 	if f.clock.since(f.began) >= responseTicks {
-		if f.recovery.stuck() && f.answers.answered(f.raft.id) {
+		stranded := f.recovery.finishing && f.parted() != 0
+		if (stranded || f.recovery.stuck()) && f.answers.answered(f.raft.id) {
 			f.offer, f.refusal = f.answers.offer(f.random.Uint64()|1, f.members.newest)
 		}
 		f.beginRound()

@@ -46,7 +46,7 @@ func (c *Core) RemoveMember(id uint64, done func(error)) { c.reconfig.remove(id,
 // ForceRecover lets recovery go on, for ForceRecoverTicks, with whichever majority
 // can be reached. If they prove nothing, they enter a new Lineage.
 func (c *Core) ForceRecover() error {
-	if phase := c.phase(); phase != Recovering && phase != CatchingUp {
+	if phase := c.phase(); phase != Recovering && phase != CatchingUp && (phase != Serving || c.yielder.parted() == 0) {
 		return Refused("this replica is not recovering: it is %s", phase)
 	}
 	c.forcing.begin()

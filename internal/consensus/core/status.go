@@ -131,7 +131,7 @@ func (c *Core) Status() Status {
 
 func (c *Core) reason() string {
 	own, member := c.members.newest.Member(c.raft.id)
-	if other := c.yielder.parted(); other != 0 && member && (c.phase() == Recovering || c.phase() == CatchingUp) {
+	if other := c.yielder.parted(); other != 0 && member && c.phase() != Removed && c.readable() != nil {
 		return fmt.Sprintf("a forced recovery has parted it from replica %d: the side that serves refills the other, "+
 			"and if neither does, start every voter that is left; then %s goes on with what they hold", other, forceCommand(own))
 	}

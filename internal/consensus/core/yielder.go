@@ -34,7 +34,7 @@ type yielder struct {
 
 func (y *yielder) reset() { y.nonce, y.foreign = 0, 0 }
 
-// parted names a running replica of another lineage, or is 0.
+// parted names a running replica of another lineage, if this one has no leader, or is 0.
 func (y *yielder) parted() uint64 {
 	if y.clock.since(y.heardAt) >= attemptTicks {
 		return 0
@@ -58,6 +58,9 @@ func (y *yielder) observe(m Message) {
 func (y *yielder) receive(m Message) bool {
 	switch request, response := m.RecoveryRequest, m.RecoveryResponse; {
 	case request != nil && request.Challenge:
+		if m.Lineage.ID() != y.identity.Lineage.ID() && !y.raft.hasLeader() {
+			y.foreign, y.heardAt = m.From, y.clock.now
+		}
 		y.reads.add(func(_ uint64, err error) {
 			if err == nil {
 				y.send(Message{To: m.From, RecoveryResponse: &RecoveryResponse{Nonce: request.Nonce, Serves: true, Membership: y.members.newest}})

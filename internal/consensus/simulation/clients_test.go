@@ -147,7 +147,7 @@ func (a *application) settle(waiter any) *request {
 }
 
 func (a *application) Opening(lineage uint64) []byte {
-	return state.Opening(lineage, a.process.wallClock())
+	return state.Opening(lineage, a.process.wallClock(), 0)
 }
 func (a *application) Opened() uint64 { return a.machine.Recovery() }
 

@@ -59,7 +59,7 @@ func (s *forkingStorm) addLearner() {
 func (s *forkingStorm) strikeDisaster() {
 	leader, _ := s.leader()
 	holders := s.replicas[:s.voters:s.voters]
-	holders = slices.DeleteFunc(slices.Clone(holders), func(r *replica) bool { return r == leader || !r.serving() })
+	holders = slices.DeleteFunc(slices.Clone(holders), func(r *replica) bool { return r == leader || !r.servesWith(leader) })
 	s.random.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	if len(holders) < s.voters/2 {
 		return
@@ -70,7 +70,7 @@ func (s *forkingStorm) strikeDisaster() {
 	s.away = slices.Clone(holders[len(stay):])
 	copies := map[*replica]*memdisk.Disk{}
 	for _, r := range stay {
-		if copies[r] = memdisk.New(); s.voters%2 == 1 && s.allServe() && s.chance(0.5) {
+		if copies[r] = memdisk.New(); s.voters%2 == 1 && s.allServeWith(leader) && s.chance(0.5) {
 			copies[r] = r.disk.Copy()
 		}
 	}
@@ -104,8 +104,13 @@ func (s *forkingStorm) strikeDisaster() {
 	s.rageWhileForcing()
 }
 
-func (s *forkingStorm) allServe() bool {
-	return !slices.ContainsFunc(s.replicas[:s.voters], func(r *replica) bool { return !r.serving() })
+func (s *forkingStorm) allServeWith(leader *replica) bool {
+	return !slices.ContainsFunc(s.replicas[:s.voters], func(r *replica) bool { return !r.servesWith(leader) })
+}
+
+// servesWith is false for a replica that has thawed, and has yet to hear of a forced recovery.
+func (r *replica) servesWith(leader *replica) bool {
+	return r.serving() && r.process.lineage() == leader.process.lineage()
 }
 
 func (s *forkingStorm) writeWhatIsLost(holders []*replica) {

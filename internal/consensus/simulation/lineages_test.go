@@ -90,6 +90,34 @@ func TestAReplicaThatWasRemovedAfterAForcedRecoveryLearnsOfIt(t *testing.T) {
 	})
 }
 
+func TestASurvivorThatAForcedRecoveryLeftBehindCanBeForced(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		survivor, emptied := w.leader()
+		w.network.hold = func(m core.Message, _ func()) bool {
+			return m.To == survivor.status().ID && m.RecoveryRequest != nil && m.RecoveryRequest.Offer != nil
+		}
+		for _, r := range emptied {
+			r.replaceDisk(memdisk.New())
+			r.start()
+		}
+		w.run(3 * time.Second)
+		w.forceRecover(emptied[0])
+		w.run(500 * ms)
+		for _, r := range emptied {
+			require.NotZero(t, r.process.lineage())
+			r.kill()
+		}
+		for _, r := range emptied {
+			r.start()
+		}
+		w.network.hold = nil
+		w.requireNoService()
+		require.Contains(t, survivor.status().Reason, "force-recover")
+		w.forceRecover(survivor)
+		w.converge(w.replicas...)
+	})
+}
+
 func TestForcingWhatCanBeProvedForksNothing(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		_, followers := w.leader()

@@ -31,7 +31,7 @@ const (
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
-	OpenLineage        Kind = 60 // the lineage's ID, as a varint; nothing
+	OpenLineage        Kind = 60 // the lineage's ID and a lead in milliseconds, as varints; nothing
 	Once               Kind = 75 // from Write.Try; that of the command in it
 	Settle             Kind = 76 // an Outcome, or nothing; that outcome
 )

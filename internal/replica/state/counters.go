@@ -62,15 +62,15 @@ func (m *Machine) takeIDs(s step, count uint64) (first uint64, err error) {
 }
 
 func (m *Machine) allocateTimestamps(s step, payload []byte) error {
-	if resume, err := m.mustResume(s, payload); err != nil {
+	if err := m.checkKnown(s, payload); err != nil {
 		return err
-	} else if resume {
-		m.replies = wire.AppendUints(m.replies, 0, m.recovery)
-		return nil
 	}
 	answerEnd, err := m.stores.renewSession(s, payload)
 	if err != nil {
 		return err
+	}
+	if s.version >= Version5 && len(answerEnd) > 0 && m.recovery != 0 {
+		answerEnd = append(answerEnd, m.recovery)
 	}
 	m.catchUpTimestamps(s.now)
 	count, err := decodeCount(payload, region.MaxTimestamps)

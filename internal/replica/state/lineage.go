@@ -4,10 +4,17 @@ import "quarry.example/quarry/internal/transport/wire"
 
 // Opening returns the first entry of the lineage that a forced recovery begins. Like a restore, it
 // raises the cluster version: the consensus node lets no earlier release into a lineage.
-func Opening(lineage uint64, nowMillis int64) []byte {
-	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage))
+// aheadMillis is how far a leader's clock has been seen to be ahead of the one given.
+func Opening(lineage uint64, nowMillis int64, aheadMillis uint64) []byte {
+	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage, aheadMillis))
 	Stamp(entry, Version5, nowMillis)
 	return entry
+}
+
+// EntryClock returns the leader's clock in an entry, in Unix milliseconds, or 0.
+func EntryClock(entry []byte) int64 {
+	_, now, _, _ := openEntry(entry) // Apply reports an entry that cannot be read.
+	return now
 }
 
 // openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.
@@ -18,7 +25,7 @@ func (m *Machine) openLineage(s step, payload []byte) error {
 	millis := uint64(max(s.now-EpochMillis, 0))
 	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)
 	m.orders.lastID = max(m.orders.lastID, 1000*millis)
-	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now), s.now)
+	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now+int64(d.Uint())), s.now)
 	return nil
 }
 

@@ -13,7 +13,7 @@ import (
 
 func (l *log) open(lineage uint64) {
 	l.position++
-	_, err := l.Apply(l.position, Opening(lineage, l.now), false)
+	_, err := l.Apply(l.position, Opening(lineage, l.now, 0), false)
 	require.NoError(l, err)
 	l.reload()
 }
@@ -63,10 +63,11 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	}
 
 	l := recovered()
-	require.Equal(t, wire.AppendUints(nil, 0, 7), l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent, 0)).Body)
+	named := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent)).Body)
+	require.Equal(t, []uint64{uint64(l.Issued().Timestamp), uint64(Newest), 7}, []uint64{named.Uint(), named.Uint(), named.Uint()})
 	ahead := Floors{Timestamp: timestampAt(l.now + 10*time.Minute.Milliseconds())}
 	require.NoError(t, l.resume(incumbent, ahead))
-	answer := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent, 7)).Body)
+	answer := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent)).Body)
 	require.Greater(t, answer.Uint(), uint64(ahead.Timestamp))
 
 	requireFenced(l.timestampFor(lost))

@@ -10,7 +10,8 @@ import (
 )
 
 // A forced recovery may lose a store's registration, and the numbers that it was given, while its process
-// runs on. So a session gets no timestamp after one until it has resumed: registered its stores again, with its bounds.
+// runs on. So answers with timestamps name the last one, and a client that sees a new one resumes: it registers
+// its stores again, with its bounds.
 
 // incumbents has the first session of each store at the last forced recovery. One that the state has never
 // heard of registered later than that, so it may take the store over, unless another has done so since.
@@ -26,21 +27,17 @@ func (t *storeTable) incumbents() incumbents {
 	return found
 }
 
-// mustResume judges a request for timestamps. After its session that may name the last recovery
-// that the session has resumed in. One that does not cannot be told to resume, so it must stop if it is unknown.
-func (m *Machine) mustResume(s step, payload []byte) (bool, error) {
+// checkKnown refuses timestamps to a session whose registration may be lost, since nothing could fence it.
+func (m *Machine) checkKnown(s step, payload []byte) error {
 	if s.version < Version5 || m.recovery == 0 {
-		return false, nil
+		return nil
 	}
 	d := wire.Decode(payload)
 	_, session := d.Uint(), d.Uint()
-	if d.More() {
-		return d.Uint() != m.recovery, nil
-	}
 	if _, fenced := m.stores.fenced[session]; session != 0 && !fenced && m.stores.bound[session] == 0 {
-		return false, refusal.Fenced.Because("this process owns no store, perhaps since a forced recovery lost its registration, so it must stop writing")
+		return wire.ErrUnknownSession
 	}
-	return false, nil
+	return nil
 }
 
 // resumeStore changes nothing but the counters, if the state still has the registration.
@@ -56,7 +53,8 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 	case s.record.GetRemoved() && t.bound[session] > 0:
 		return nil // The process goes on with its other stores.
 	case slices.Contains(s.sessions, session):
-		forgotten, err := m.forgotten(s, used, at.now)
+		// The timestamp by which it learnt of the recovery may have marked its bounds as known.
+		forgotten, err := m.forgotten(nil, used, at.now)
 		if err == nil {
 			m.pass(forgotten)
 			s.boundsKnown = s.boundsKnown || used.Timestamp != 0

@@ -38,7 +38,7 @@ const (
 	OpStatus               // empty, or a topology to wait for a change of; a protobuf StatusResponse
 	OpReport               // reports; verdicts
 	OpIDs                  // a count; the first ID
-	OpTimestamps           // a count, and perhaps a store's session and last forced recovery; the first timestamp, or 0 and a later recovery
+	OpTimestamps           // a count, and perhaps a store's session; the first timestamp, and for a session the cluster version and last forced recovery
 	OpLookup               // queries; spans
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size
