@@ -200,3 +200,15 @@ func TestAGatewayThatWasDrawnIsLeftAloneOnceItIsUnlisted(t *testing.T) {
 	w.run(time.Second, nil)
 	require.Zero(t, w.asks)
 }
+
+func TestAClientThatIsCutFromTheLeaderGoesOnThroughItsGateway(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
+	w.run(time.Second, nil)
+	way := w.orders.Leader.way()
+	w.servers["r1"].cut = true
+	w.run(3*time.Second, func() { require.Equal(t, way, w.orders.Leader.way()) })
+	require.Error(t, w.orders.Leader.Err, "calls that gateways do not carry have no way")
+	w.servers["r1"].health = dead
+	w.run(time.Second, nil)
+	require.Zero(t, w.orders.Leader.way())
+}

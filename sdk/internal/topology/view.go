@@ -33,7 +33,7 @@ type View struct {
 // Choice is a replica, or why there is none.
 type Choice struct {
 	Direct framed.Target
-	// Gateway is for the calls that gateways carry. It may be empty.
+	// Gateway is for the calls that gateways carry. It may be empty. If it is set, those can go on despite Err.
 	Gateway string
 	Err     error
 }
@@ -140,7 +140,27 @@ func (s *State) choose(gateways bool, now time.Time) View {
 	leader := slices.IndexFunc(replicas, func(p *path) bool {
 		return p.ID == id && p.trouble() == nil && (p.status.GetLeader() == id || p.status.GetTerm() < term)
 	})
-	return View{ClusterID: s.config.ClusterID, Leader: choice(leader), Reader: choice(0), settled: replicas[0].fitness(id, term, now) == prompt}
+	v := View{ClusterID: s.config.ClusterID, Leader: choice(leader), Reader: choice(0), settled: replicas[0].fitness(id, term, now) == prompt}
+	if leader < 0 && gateways && s.mixed == nil {
+		if p := s.wayRound(id, now); p != nil {
+			v.Leader.Direct, v.Leader.Gateway = framed.Target{Address: p.Address, ID: id, ClusterID: v.ClusterID}, p.Gateway
+		}
+	}
+	return v
+}
+
+// wayRound returns a gateway's connection that still reaches a member to which the client's own has failed.
+// No new one is tried, since the member is most often dead, and all its clients would try at once.
+func (s *State) wayRound(member uint64, now time.Time) *path {
+	for _, p := range s.paths {
+		if p.Gateway == "" || p.ID != member || !p.open || p.trouble() != nil || p.silent(now) {
+			continue
+		}
+		if direct := s.find(Way{Address: p.Address}); direct != nil && direct.failure != nil {
+			return p
+		}
+	}
+	return nil
 }
 
 // chooseGateway returns the client's first choice among the replica's gateways that work, if any does,

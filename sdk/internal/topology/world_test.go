@@ -22,6 +22,8 @@ const (
 type server struct {
 	health        health
 	behind, stuck bool
+	// cut says that only gateways reach it.
+	cut bool
 	// leader and term are what a replica last heard, while it was up.
 	leader, term uint64
 }
@@ -76,6 +78,9 @@ func (w *world) healthOf(way Way) health {
 		return w.servers[way.Gateway].health
 	}
 	_, replica := w.replica(way.Address)
+	if replica.cut && way.Gateway == "" {
+		return dead
+	}
 	return replica.health
 }
 

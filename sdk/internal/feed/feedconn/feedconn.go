@@ -26,6 +26,8 @@ const (
 	silence = 4 * feedwire.KeepAlive
 	// dialTimeout leaves time for a lost SYN to be sent again.
 	dialTimeout = 1500 * time.Millisecond
+	// shortestLife is how long a connection that fails at once stands for all who ask, which spaces the dials of a dead server.
+	shortestLife = 25 * time.Millisecond
 	// linger is how long a connection without subscriptions is kept after it was last asked for.
 	linger    = 3 * time.Second
 	readBytes = 64 << 10
@@ -126,7 +128,12 @@ func (p *Pool) conn(address string) *conn {
 		c = &conn{address: address, pool: p, unsent: wake.NewSignal(), receivers: map[uint32]Receiver{}}
 		c.ctx, c.stop = context.WithCancel(p.life)
 		p.byAddress[address] = c
-		go func() { c.end(c.run()) }()
+		go func() {
+			began := time.Now()
+			err := c.run()
+			wake.Sleep(c.ctx, shortestLife-time.Since(began))
+			c.end(err)
+		}()
 	}
 	c.wanted = time.Now()
 	return c
