@@ -99,7 +99,7 @@ func (r *request) send(ctx context.Context, body []byte) {
 		r.link.send(r, body)
 		return
 	}
-	ctx, r.hangUp = context.WithTimeout(ctx, framed.DeadAfter)
+	ctx, r.hangUp = context.WithTimeout(ctx, framed.SendingTime(r.length)+framed.DeadAfter)
 	target := framed.Target{Address: r.link.conn.Target.Address, ClusterID: r.cluster}
 	framed.Dial(ctx, target, framed.Options{TLS: r.session.server.replicas.config.TLS}).Send(r.op, body, r)
 }

@@ -9,11 +9,11 @@ for writes, and reading stopped at the next request for timestamps. The client t
 
 **Fix.** A gateway reads on, and holds back only the reports that must not overtake. Allocations have credit of their own. A Reporter counts a long split as several
 messages, so it sends no report that a server would stop reading at.
+A ping also travels behind the message's own bytes, so on a slow link the client hung up before any copy had arrived. It now allows the second for each MiB that servers do.
 
 **Cost.** A lock for each batch at a gateway, and a copy of one that it holds. Behind a split of 2 MiB, a store's reports wait in the client, and no longer in the socket.
+A connection that goes silent under a long message is replaced up to 16 s later, unless there is a better way.
 
 **Not chosen.** Capping a message's weight: the next reports would be read and refused, and a refusal also pauses reading.
 
-**Left.** A ping still travels behind a long message's own bytes, so that message must cross the link in half of `Timeout`.
-
-**Tests.** `TestReportsKeepTheirOrderAroundALongOneWhilePingsPass`, `TestALongReportLeavesAllocationsAndPingsToBeRead` and `TestAReporterSendsNothingBehindASplitThatUsesUpItsCredit`.
+**Tests.** `TestReportsKeepTheirOrderAroundALongOneWhilePingsPass`, `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestALongReportLeavesAllocationsAndPingsToBeRead` and `TestAReporterSendsNothingBehindASplitThatUsesUpItsCredit`.

@@ -68,7 +68,7 @@ func (l *lane) checkStall(now time.Time) {
 		for _, c := range slices.SortedFunc(slices.Values(stalled), inOrder) {
 			l.putBack(c, true)
 		}
-	case quiet >= framed.DeadAfter:
+	case min(quiet, now.Sub(conn.ArrivedBy())) >= framed.DeadAfter:
 		go conn.GiveUp()
 	default:
 		if l.apart {

@@ -110,6 +110,8 @@ func (p *pool) doubt(way topology.Way) *view {
 	return p.step(func(now time.Time) {
 		if l := p.links[way]; l != nil && l.Err() != nil {
 			p.state.Answered(topology.Ask{Way: way}, nil, l.Err(), now)
+		} else if l != nil {
+			p.state.Sending(way, l.ArrivedBy())
 		}
 		p.state.Doubt(way, now)
 	})

@@ -3,9 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
-	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -113,36 +111,6 @@ func TestRouteCacheCatchesUpWithWhatItMissedWhileItsReplicaWasDown(t *testing.T)
 	address, err := cache.Address(t.Context(), 2)
 	require.NoError(t, err)
 	require.Equal(t, "moved:1", address)
-}
-
-// slowLink forwards connections to address, and passes on about bytesPerSecond of each one's answers.
-func slowLink(t *testing.T, address string, bytesPerSecond int64) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	forward := func(near net.Conn) {
-		defer near.Close()
-		far, err := net.Dial("tcp", address)
-		if err != nil {
-			return
-		}
-		defer far.Close()
-		go func() { _, _ = io.Copy(far, near) }()
-		buf := make([]byte, 4096)
-		for err == nil {
-			var n int
-			if n, err = far.Read(buf); err == nil {
-				time.Sleep(time.Duration(int64(n) * int64(time.Second) / bytesPerSecond))
-				_, err = near.Write(buf[:n])
-			}
-		}
-	}
-	go func() {
-		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			go forward(near)
-		}
-	}()
-	return listener.Addr().String()
 }
 
 func TestWatchGetsThroughWhenOneResponseTakesOverASecond(t *testing.T) {

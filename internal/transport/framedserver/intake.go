@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/bucket"
@@ -28,8 +29,8 @@ const (
 	refusedRate, refusalPause = 16 << 20, time.Millisecond
 	// longestPause lets a store recover soon after its flood, however long that lasted.
 	longestPause = 5 * time.Second
-	// A sender is cut off if its batch has not arrived after readPatience, and its time at slowestRate.
-	readPatience, slowestRate = 2 * time.Second, 1 << 20
+	// A sender is cut off if its batch has not arrived after readPatience, and its framed.SendingTime.
+	readPatience = 2 * time.Second
 )
 
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
@@ -103,7 +104,7 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	if err := room.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
-	stalled := time.AfterFunc(readPatience+time.Duration(size)*time.Second/slowestRate, s.HangUp)
+	stalled := time.AfterFunc(readPatience+framed.SendingTime(length), s.HangUp)
 	return func() {
 		stalled.Stop()
 		if !s.paused() {

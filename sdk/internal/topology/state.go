@@ -74,6 +74,8 @@ type path struct {
 	// pinged is when the ping that is unanswered was sent, or zero. trip is how long the last one took.
 	pinged time.Time
 	trip   time.Duration
+	// arrivedBy is when a long request that a ping may be behind has had its time.
+	arrivedBy time.Time
 	// givenUp counts the connections in a row whose ping had no answer.
 	givenUp int
 	// doubted asks for a ping, and trial for a connection to a gateway.
@@ -91,7 +93,7 @@ func (p *path) silentAt() time.Time { return p.pinged.Add(pingSlack + 2*p.trip) 
 func (p *path) silent(now time.Time) bool { return !p.pinged.IsZero() && !now.Before(p.silentAt()) }
 
 func (s *State) deadAt(p *path) time.Time {
-	return p.pinged.Add(DeadAfter(s.config.Timeout, p.givenUp))
+	return p.pinged.Add(max(p.arrivedBy.Sub(p.pinged), 0) + DeadAfter(s.config.Timeout, p.givenUp))
 }
 
 // New returns a State that knows only the endpoints.
@@ -139,6 +141,13 @@ func (s *State) Doubt(way Way, now time.Time) {
 		}
 	}
 	s.doubtUntil = now.Add(doubtFor)
+}
+
+// Sending says until when a long request may hold up the pings on this way.
+func (s *State) Sending(way Way, arrivedBy time.Time) {
+	if p := s.find(way); p != nil {
+		p.arrivedBy = arrivedBy
+	}
 }
 
 // MetStranger says that a call to this address was refused by another cluster. The address gets no
@@ -202,7 +211,9 @@ func (s *State) fail(p *path, err error, now time.Time) {
 	s.note(p, false, now)
 }
 
-func (p *path) close() { p.open, p.watching, p.pinged = false, false, time.Time{} }
+func (p *path) close() {
+	p.open, p.watching, p.pinged, p.arrivedBy = false, false, time.Time{}, time.Time{}
+}
 
 // admit learns from a replica's status, unless it is another cluster's.
 func (s *State) admit(p *path, status *quarryv1.StatusResponse) error {

@@ -69,7 +69,12 @@ type Conn struct {
 	out     []byte
 	nextID  uint32
 	pending map[uint32]Exchange
+	// arrivedBy is when the last long request has had its time to reach the server.
+	arrivedBy time.Time
 }
+
+// SendingTime is how long a request of this length takes over the slowest link that servers wait for.
+func SendingTime(length int) time.Duration { return time.Duration(length) * time.Second / (1 << 20) }
 
 // Dial returns at once. Requests queue until the connection is made.
 func Dial(life context.Context, to Target, options Options) *Conn {
@@ -153,8 +158,23 @@ func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) (message uint64, err e
 			c.nextID++
 		}
 		c.pending[c.nextID], c.out = e, wire.AppendFrame(c.out, c.nextID, op, body)
+		if len(body) > wire.WholeBatchBytes {
+			c.arrivedBy = time.Now().Add(SendingTime(len(body)))
+		}
 	}
 	return c.writes.Load() + 1, c.err
+}
+
+// ArrivedBy returns the time before which silence means nothing, since pings may be behind a long request.
+func (c *Conn) ArrivedBy() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.arrivedBy
+}
+
+// giveUpAfter has the connection given up after so much silence, unless the timer is stopped.
+func (c *Conn) giveUpAfter(silence time.Duration) *time.Timer {
+	return time.AfterFunc(silence+max(time.Until(c.ArrivedBy()), 0), c.GiveUp)
 }
 
 // Written returns the number of the last message that was written.
@@ -186,7 +206,7 @@ func (c *Conn) Send(op wire.Op, body []byte, e Exchange) {
 
 // Call is Send for a caller that waits, up to DeadAfter. The answer is the caller's to keep.
 func (c *Conn) Call(op wire.Op, body []byte) ([]byte, error) {
-	defer time.AfterFunc(DeadAfter, c.GiveUp).Stop()
+	defer c.giveUpAfter(DeadAfter).Stop()
 	w := &waiter{done: make(chan error, 1)}
 	c.Send(op, body, w)
 	err := <-w.done
@@ -210,7 +230,7 @@ func (c *Conn) Ping(patience time.Duration) {
 	}
 	go func() {
 		defer c.pinging.Store(false)
-		defer time.AfterFunc(patience, c.GiveUp).Stop()
+		defer c.giveUpAfter(patience).Stop()
 		_, _ = c.Call(wire.OpStatus, nil) // A refusal is an answer too.
 	}()
 }
