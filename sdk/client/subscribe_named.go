@@ -87,7 +87,7 @@ func (c *Client) ResumeSubscription(ctx context.Context, name string) (NamedSubs
 // run saves until ctx ends or the subscription is no longer this subscriber's.
 func (c *checkpointer) run(ctx context.Context) error {
 	for c.shortened.Wait(ctx, max(min(checkpointEvery, time.Duration(c.ttl.Load())/4), time.Millisecond)) {
-		if _, err := c.save(ctx, false); subscriptionLost(err) {
+		if err := c.save(ctx, false); subscriptionLost(err) {
 			return err
 		}
 	}
@@ -101,7 +101,7 @@ func subscriptionLost(err error) bool {
 		errors.Is(err, ErrWrongCluster)
 }
 
-func (c *checkpointer) save(ctx context.Context, release bool) (NamedSubscription, error) {
+func (c *checkpointer) save(ctx context.Context, release bool) error {
 	saved, err := c.client.saveSubscription(ctx, NamedSubscription{
 		Name: c.saved.Name, Range: c.saved.Range, Checkpoint: region.Timestamp(c.consumed.Load()), FencingToken: c.saved.FencingToken,
 		HistoryExpired: c.expired.Load(),
@@ -109,14 +109,13 @@ func (c *checkpointer) save(ctx context.Context, release bool) (NamedSubscriptio
 	if saved.TTL != 0 && c.ttl.Swap(int64(saved.TTL)) > int64(saved.TTL) {
 		c.shortened.Raise()
 	}
-	return saved, err
+	return err
 }
 
 // close waits for run to end, and makes the last save.
 func (c *checkpointer) close(ctx context.Context) error {
 	<-c.stopped
-	_, err := c.save(ctx, true)
-	return err
+	return c.save(ctx, true)
 }
 
 // explain turns a feed's expiry into an error that says what is gone and what to do, and has the last
@@ -174,7 +173,7 @@ func (s *Subscription) Checkpoint(ctx context.Context) error {
 		return nil
 	}
 	s.markConsumed()
-	_, err := s.named.save(ctx, false)
+	err := s.named.save(ctx, false)
 	if subscriptionLost(err) {
 		s.cancel(err)
 	}
