@@ -186,3 +186,29 @@ func TestASlowGatewayIsLeftOnlyForOneThatHasAnswered(t *testing.T) {
 	}
 	require.Greater(t, len(used), 12)
 }
+
+func TestAGatewayThatWasDrawnIsLeftAloneOnceItIsUnlisted(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
+	w.run(time.Second, nil)
+	for slow := w.orders.Leader.way(); w.candidate == (Way{}) || w.candidate == slow; {
+		w.LeaveGateway(slow)
+	}
+	w.servers["g0"].health, w.servers["g1"].health, w.gateways = dead, dead, nil
+	w.elect(1)
+	w.run(time.Second, nil)
+	w.asks = 0
+	w.run(time.Second, nil)
+	require.Zero(t, w.asks)
+}
+
+func TestAClientThatIsCutFromTheLeaderGoesOnThroughItsGateway(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
+	w.run(time.Second, nil)
+	way := w.orders.Leader.way()
+	w.servers["r1"].cut = true
+	w.run(3*time.Second, func() { require.Equal(t, way, w.orders.Leader.way()) })
+	require.Error(t, w.orders.Leader.Err, "calls that gateways do not carry have no way")
+	w.servers["r1"].health = dead
+	w.run(time.Second, nil)
+	require.Zero(t, w.orders.Leader.way())
+}
