@@ -39,6 +39,7 @@ waits. That was reasoned, not built. Instead each kind of buffer has its own sha
   through, and learns from the buffer's release when they have been written; a stream has one message in
   gRPC's queue. Subscribers that stall on *different* values cannot all be kept, so the longest stalled are
   cut off. gRPC queues a stream's end behind its data, so only closing the connection frees that.
+  The Go client's parts are copied one by one, so for those the block is kept only while nobody else wants the room.
 - **A page of the past can always be dropped,** because its reader's place is a key and a timestamp.
 
 The reserve for the frontier and relays is stated, not enforced. Go's collector is given seven eighths of the limit.

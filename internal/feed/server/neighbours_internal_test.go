@@ -93,19 +93,27 @@ func TestASlowLinkKeepsNoLongValueFromOthers(t *testing.T) {
 
 func TestStreamsThatWaitForRoomHoldNoPages(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
-		const stalled = 8
+		const crowd = 8
 		b.memory.pages = newCache(2*longBytes+longBytes/4, stallTime)
 		b.patientPins = newPins(newCache(longBytes, longStallTime))
-		b.store(stalled+1, 1, longBytes)
-		for key := range byte(stalled) {
-			b.subscribe(contentsOf(key), time.Hour)
+		taken := b.patientPins.memory.reserve(longBytes)
+		b.store(crowd+1, 1, longBytes)
+		var waiting []*listener
+		for key := range byte(crowd) {
+			waiting = append(waiting, b.subscribe(contentsOf(key), 0))
 		}
 		time.Sleep(2 * time.Second)
-		other := b.overLink(t, contentsOf(stalled), 0)
+		other := b.overLink(t, contentsOf(crowd), 0)
 		time.Sleep(longestRound)
 		require.Len(t, other(), 1)
 		time.Sleep(5 * time.Second)
-		require.EqualValues(t, stalled+1, b.yielded.Load(), "nothing is read again before there is room to send it")
+		require.EqualValues(t, crowd+1, b.yielded.Load(), "nothing is read again before there is room to send it")
+
+		b.patientPins.memory.release(taken)
+		time.Sleep(5 * time.Second)
+		for _, l := range waiting {
+			l.requireCaughtUp(t, 1)
+		}
 	})
 }
 
@@ -113,7 +121,8 @@ func TestSlowLinksTakeTurnsWithThePages(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		const crowd = 5
 		b.memory.pages = newCache(longBytes, stallTime)
-		b.sparePins = newSparePins(newCache(longBytes, stallTime))
+		b.pins = newPins(newCache(longBytes, stallTime))
+		b.sparePins = newSparePins(b.pins.memory)
 		b.store(crowd+1, 1, 10)
 		var slow []func() []region.Change
 		for key := range byte(crowd) {
