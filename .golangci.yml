@@ -48,6 +48,9 @@ linters:
         linters: [errname]
       - path: _test\.go
         linters: [gocognit, unparam]
+      # The cases of open bugs are kept as they were first shown, each folder with its own harness.
+      - path: test/known/.*_test\.go
+        linters: [errcheck, revive, staticcheck, unused]
 
 formatters:
   enable:
