@@ -43,6 +43,8 @@ type importer struct {
 	// refusers are the servers that have failed since one last accepted, the first of them at refusedAt.
 	refusers  []string
 	refusedAt time.Time
+	// lastResort says that all of them have.
+	lastResort bool
 }
 
 // importAttempt is an importer's subscription at one server.
@@ -80,6 +82,7 @@ func (s *source) importKeys(keys region.Range, shard placedShard, from region.Ti
 		s.importCount.Add(1)
 	}
 	if i.users, i.shard = i.users+1, shard; i.users == 1 || i.attempt != nil && !slices.Contains(shard.servers, i.attempt.server) {
+		i.lastResort = false
 		i.connect()
 	}
 	return part{keys, i.gate, Watch{Resolved: func() region.Timestamp { return region.Timestamp(i.resolved.Load()) }, Close: func() {
@@ -135,6 +138,7 @@ func (i *importer) connect() {
 	// Only text that is not UTF-8 fails to encode.
 	request, _ := proto.Marshal(&quarryv1.SubscribeRequest{
 		Range: wire.RangeToProto(i.keys), After: uint64(i.through()), Peer: true, ClusterId: s.clusterID(), Label: "feed server",
+		LastResort: i.lastResort,
 	})
 	a.subscription, i.attempt = s.peers.Open(a.server, request, a), a
 	a.subscription.Grant(importCredit)
@@ -156,7 +160,7 @@ func (i *importer) later(wait time.Duration, do func()) {
 func (i *importer) fallBack() {
 	s := i.source
 	if time.Since(i.refusedAt) < importPatience && len(s.having(i.keys, uncaptured)) > 0 {
-		i.refusers = i.refusers[:0]
+		i.refusers, i.lastResort = i.refusers[:0], true
 		i.later(retryPause, i.connect)
 		return
 	}
@@ -191,7 +195,7 @@ func (a *importAttempt) recover(err error) {
 		return
 	}
 	if a.accepted || i.refusers == nil {
-		i.refusers, i.refusedAt = nil, time.Now()
+		i.refusers, i.refusedAt, i.lastResort = nil, time.Now(), false
 	}
 	// One that is catching up will be done before this server could be.
 	if i.refusers = append(i.refusers, a.server); errors.Is(err, refusal.NotReady) {

@@ -84,9 +84,17 @@ func (s *source) listSpans() []*span {
 }
 
 // mayExport refuses a peer, unless this server's own capture serves all of keys. So imports make no cycle.
-func (s *source) mayExport(keys region.Range) error {
+//
+// One that has no other source does not wait for the rest of the shard to catch up, as this server's own
+// subscribers would not. But those must not lose the old servers of keys that are changing hands.
+func (s *source) mayExport(keys region.Range, lastResort bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, shard := range s.routing.shards {
+		if lastResort && shard.keys.Overlaps(keys) && slices.Contains(shard.servers, s.address) {
+			s.serve(shard.keys)
+		}
+	}
 	switch {
 	case s.allCaptured(keys):
 		return nil

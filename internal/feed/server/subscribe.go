@@ -67,7 +67,10 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		return nil, errGivingWay
 	}
 	if request.GetPeer() {
-		if err := cmp.Or(security.PeerOf(ctx).May(security.OpCapture), s.source.mayExport(keys)); err != nil {
+		if err := security.PeerOf(ctx).May(security.OpCapture); err != nil {
+			return nil, err
+		}
+		if err := s.source.mayExport(keys, request.GetLastResort()); err != nil {
 			return nil, err
 		}
 	}

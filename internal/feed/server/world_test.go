@@ -317,7 +317,7 @@ func (w *world) serve(limits changelog.Limits) *feedServer {
 }
 
 func (w *world) serveWith(config server.Config) *feedServer {
-	config.Listen, config.Dir, config.Logger = "127.0.0.1:0", w.t.TempDir(), slog.New(slog.DiscardHandler)
+	config.Listen, config.Dir, config.Logger = cmp.Or(config.Listen, "127.0.0.1:0"), w.t.TempDir(), slog.New(slog.DiscardHandler)
 	s, err := server.Listen(config)
 	require.NoError(w.t, err)
 	conn, err := dial.GRPC(s.Address(), nil, security.Feed)
