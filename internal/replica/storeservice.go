@@ -3,7 +3,10 @@ package replica
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -17,10 +20,10 @@ const ordersPerPage = 1024
 type storeService struct {
 	*Server
 	// checking lets one drain or removal be checked at a time, since each changes whether the next is possible.
-	checking chan struct{}
+	checking *semaphore.Weighted
 }
 
-func newStoreService(s *Server) storeService { return storeService{s, make(chan struct{}, 1)} }
+func newStoreService(s *Server) storeService { return storeService{s, semaphore.NewWeighted(1)} }
 
 func (s storeService) SetStoreLabels(ctx context.Context, request *quarryv1.SetStoreLabelsRequest) (*quarryv1.SetStoreLabelsResponse, error) {
 	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore()); err != nil {
@@ -37,8 +40,10 @@ func (s storeService) ReportStore(ctx context.Context, request *quarryv1.ReportS
 }
 
 func (s storeService) DrainStore(ctx context.Context, request *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error) {
-	s.checking <- struct{}{}
-	defer func() { <-s.checking }()
+	if err := s.checking.Acquire(ctx, 1); err != nil {
+		return nil, refusal.Unavailable.If(err)
+	}
+	defer s.checking.Release(1)
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
@@ -51,8 +56,10 @@ func (s storeService) DrainStore(ctx context.Context, request *quarryv1.DrainSto
 }
 
 func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error) {
-	s.checking <- struct{}{}
-	defer func() { <-s.checking }()
+	if err := s.checking.Acquire(ctx, 1); err != nil {
+		return nil, refusal.Unavailable.If(err)
+	}
+	defer s.checking.Release(1)
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
