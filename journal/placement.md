@@ -56,6 +56,9 @@ apart than the band is wide.
 
 The number of peers is, by default, what most regions have. Regions with an order are left out of that count, or a small cluster with everything on the move would settle on one more.
 
+Evening out repeats until a pass moves nothing, and only each region's last place is ordered. A plan lives 30 µs for each region, and at least 2 s: timing its scan
+counted outages too. A running planner keeps its last layout, only to tell which sizes may be [unmeasured](bugs/PR1.md).
+
 ### At 2 million regions
 
 Planning alone, on one core, takes 0.08 s for an even map, 0.72 s when 60 stores join 600, and 1.5 s when a zone is lost (`BenchmarkPlan`). The scan is the rest, and it gets only a follower's

@@ -87,10 +87,16 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 		if cmd.Why != 0 {
 			return explainRegion(env, plan, cmd.Why)
 		}
-		if err := cmd.print(ctx, env, c, plan); err != nil || !cmd.Apply || len(plan.Moves)+len(plan.Stuck) == 0 {
+		if err := cmd.print(ctx, env, c, plan); err != nil || !cmd.Apply {
 			return err
 		}
-		return applyPlan(ctx, env, c, plan, limits)
+		if len(plan.Moves)+len(plan.Stuck) > 0 {
+			err = applyPlan(ctx, env, c, plan, limits)
+		}
+		for _, b := range plan.DrainBlocked {
+			err = errors.Join(err, fmt.Errorf("a drain is held up by %s, such as %d, where %s", plural(b.Regions, "region"), b.Example, b.Obstacle))
+		}
+		return err
 	})
 }
 

@@ -114,6 +114,7 @@ func TestRebalanceEvensOutAndDrains(t *testing.T) {
 	for cause, line := range map[string]string{
 		"store 7 is not registered": "rebalance --drain 7",
 		"no store is left":          "rebalance --drain 1,3,4,5,6",
+		"a drain is held up":        "rebalance --apply --drain 5",
 		"--rate must be above 0":    "rebalance --rate 0",
 		"is not a size":             "rebalance --split-above large",
 		"only 2 other stores":       "store drain 5",

@@ -45,7 +45,7 @@ type Store struct {
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
-	// These are what it last said through RunStore. Capacity is 0 if that is unknown.
+	// These are what it last said through RunStore, less the room that orders have taken since. Capacity is 0 if that is unknown.
 	Capacity, Available uint64
 	TakesOrders         bool
 }

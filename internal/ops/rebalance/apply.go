@@ -43,8 +43,15 @@ type Outcome struct {
 	Left uint64
 }
 
+func (l Limits) newPace() *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(l.PerSecond), int(min(l.PerSecond/2, maxPending))+1)
+}
+
 type applier struct {
 	client *client.Client
+	plan   *Plan
+	// roster is as of the present round.
+	roster roster
 	limits Limits
 	pace   *rate.Limiter
 	queue  []*Move
@@ -54,11 +61,8 @@ type applier struct {
 	Outcome
 }
 
-func newApplier(c *client.Client, plan *Plan, limits Limits) *applier {
-	a := &applier{
-		client: c, limits: limits, ours: map[uint64]uint64{},
-		pace: rate.NewLimiter(rate.Limit(limits.PerSecond), int(min(limits.PerSecond/2, maxPending))+1),
-	}
+func newApplier(c *client.Client, plan *Plan, limits Limits, pace *rate.Limiter) *applier {
+	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}}
 	for i := range plan.Moves {
 		a.queue = append(a.queue, &plan.Moves[i])
 	}
@@ -67,18 +71,20 @@ func newApplier(c *client.Client, plan *Plan, limits Limits) *applier {
 
 // Apply carries a plan out, and calls progress after each round. The orders that it has added go on if it fails.
 func Apply(ctx context.Context, c *client.Client, plan *Plan, limits Limits, progress func(Outcome)) (Outcome, error) {
-	a := newApplier(c, plan, limits)
-	for _, id := range plan.Stuck {
-		if err := c.CancelOrder(ctx, id); err != nil && !errors.Is(err, client.ErrNotFound) {
-			return a.Outcome, err
-		}
+	return newApplier(c, plan, limits, limits.newPace()).run(ctx, progress)
+}
+
+func (a *applier) run(ctx context.Context, progress func(Outcome)) (Outcome, error) {
+	if err := a.cancel(ctx, a.plan.Stuck); err != nil {
+		return a.Outcome, err
 	}
 	for rounds := time.Tick(round); len(a.queue)+len(a.ours) > 0; {
-		stores, err := c.Stores(ctx)
-		if err != nil || !plan.Fits(stores) {
+		stores, err := a.client.Stores(ctx)
+		if err != nil || !a.plan.Fits(stores) {
 			a.Left = uint64(len(a.queue) + len(a.ours))
 			return a.Outcome, err
 		}
+		a.roster = newRoster(stores, len(a.plan.layout.removed))
 		if err := a.step(ctx); err != nil {
 			return a.Outcome, err
 		}
@@ -90,6 +96,15 @@ func Apply(ctx context.Context, c *client.Client, plan *Plan, limits Limits, pro
 		}
 	}
 	return a.Outcome, nil
+}
+
+func (a *applier) cancel(ctx context.Context, orders []uint64) error {
+	for _, id := range orders {
+		if err := a.client.CancelOrder(ctx, id); err != nil && !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 // Fits says whether the stores are as they were when the plan was made.
@@ -107,21 +122,25 @@ func (a *applier) step(ctx context.Context) error {
 	if err := a.noteEnded(ctx, pending); err != nil {
 		return err
 	}
-	busy := traffic{}
-	for i := range pending {
-		o := &pending[i]
-		for _, s := range o.Steps[o.Index:] {
-			if s.Kind == client.AddPeer {
-				busy.add(o.Store, s.Store, o.Region.Bytes)
-			}
-		}
+	if err := a.cancel(ctx, a.stuck(pending)); err != nil {
+		return err
 	}
-	for moves := range slices.Chunk(a.choose(busy, maxPending-len(pending)), ordersPerCall) {
+	for moves := range slices.Chunk(a.choose(pending), ordersPerCall) {
 		if err := a.order(ctx, moves); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// stuck returns those of this plan's orders that should be cancelled, as the stores are now.
+func (a *applier) stuck(pending []client.Order) (ids []uint64) {
+	for i := range pending {
+		if _, ours := a.ours[pending[i].ID]; ours && a.roster.isStuck(&pending[i]) {
+			ids = append(ids, pending[i].ID)
+		}
+	}
+	return ids
 }
 
 // noteEnded counts the orders that are no longer pending.
@@ -162,15 +181,34 @@ func (t traffic) add(from, to, bytes uint64) {
 	t[to] += bytes
 }
 
-// choose takes up to most moves off the queue, whose stores have room for them.
-func (a *applier) choose(busy traffic, most int) (chosen []*Move) {
+// addOrder counts the copies that an order has yet to make. Some stores send the data only with the leadership.
+func (t traffic) addOrder(o *client.Order) {
+	for i, s := range o.Steps {
+		toLead := func(later client.Step) bool { return later.Kind == client.TransferLeader && later.Store == s.Store }
+		if s.Kind == client.AddPeer && (i >= o.Index || slices.ContainsFunc(o.Steps[o.Index:], toLead)) {
+			t.add(o.Store, s.Store, o.Region.Bytes)
+		}
+	}
+}
+
+// choose takes the moves off the queue that the limits allow beside the pending orders. Nobody carries out those of a
+// store that is down, so they use up nothing. A move waits while a store that it counts on is silent.
+func (a *applier) choose(pending []client.Order) (chosen []*Move) {
+	busy, most := traffic{}, maxPending
+	for i := range pending {
+		if o := &pending[i]; !a.roster.isDown(o.Store) {
+			busy.addOrder(o)
+			most--
+		}
+	}
 	most = min(most, int(a.pace.Tokens()))
 	var waiting []*Move
 	for len(a.queue) > 0 && len(chosen) < most && len(waiting) < lookAhead {
 		m := a.queue[0]
 		a.queue = a.queue[1:]
 		full := func(store uint64) bool { return busy[store] > 0 && busy[store]+m.Bytes > a.limits.StoreBytes }
-		if len(m.joining) > 0 && (full(m.sender) || slices.ContainsFunc(m.joining, full)) {
+		fellSilent := func(store uint64) bool { return a.roster.isSilent(store) && !slices.Contains(m.silent, store) }
+		if slices.ContainsFunc(m.Peers, fellSilent) || len(m.joining) > 0 && (full(m.sender) || slices.ContainsFunc(m.joining, full)) {
 			waiting = append(waiting, m)
 			continue
 		}
@@ -201,7 +239,7 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 	var orders []client.Order
 	var ordered []*Move
 	for i, m := range moves {
-		if o := m.order(&spans[2*i].Region, &spans[2*i+1].Region); o.Region.Epoch == m.epoch && len(o.Steps) > 0 {
+		if o := m.order(&spans[2*i].Region, &spans[2*i+1].Region); m.isCurrent(&o) && len(o.Steps) > 0 {
 			orders, ordered = append(orders, o), append(ordered, m)
 		} else {
 			a.Skipped++
@@ -229,6 +267,11 @@ func (m *Move) Query() region.Query {
 		return region.Query{Key: m.Gap.Start}
 	}
 	return region.Query{By: region.ByID, ID: m.Region}
+}
+
+// isCurrent says whether an order's regions are still those that the move was planned for.
+func (m *Move) isCurrent(o *client.Order) bool {
+	return o.Region.Epoch == m.epoch && (m.Purpose != Merge || o.Other.Epoch == m.otherEpoch && o.Region.Bytes+o.Other.Bytes < m.below)
 }
 
 func (m *Move) order(r, other *region.Region) client.Order {

@@ -19,7 +19,7 @@ func TestAnInferredNumberOfPeersTakesNoneAway(t *testing.T) {
 		if i < 2 {
 			r.Peers = r.Peers[:1] // It has been made anew.
 		} else {
-			w.orders = append(w.orders, client.Order{ID: r.ID, Region: *r, Steps: []client.Step{{Kind: client.TransferLeader, Store: r.Peers[1]}}})
+			w.orders = append(w.orders, client.Order{ID: r.ID, Store: r.Leader, Region: *r, Steps: []client.Step{{Kind: client.TransferLeader, Store: r.Peers[1]}}})
 		}
 	}
 	require.Equal(t, 3, w.plan(usual).Peers)

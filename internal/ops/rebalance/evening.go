@@ -46,7 +46,16 @@ func (b *band) needs(store place) bool { return b.under[store] && b.of(store) < 
 func (p *planner) heldBy(store place) int64 { return p.loads[store].held }
 func (p *planner) ledBy(store place) int64  { return p.loads[store].led }
 
-// evenBytes moves peers. Each move leaves its taker lighter than its giver was, so none is ever undone by another.
+// untilSettled repeats a pass until it finds nothing to move, as the next plan then will. Only the sum of a region's
+// moves is ordered, so none is undone. It ends because every move leaves its taker lighter than its giver was.
+func (p *planner) untilSettled(pass func()) {
+	for before := -1; before != p.revisions; {
+		before = p.revisions
+		pass()
+	}
+}
+
+// evenBytes moves peers.
 func (p *planner) evenBytes() {
 	b := p.bandOf(p.heldBy)
 	anySheds := func() bool { return slices.ContainsFunc(p.lightest, b.sheds) }
@@ -126,19 +135,19 @@ func (p *planner) evenLeaders() {
 func (p *planner) reshape() {
 	held, led := p.bandOf(p.heldBy), p.bandOf(p.ledBy)
 	// A merge must not make a region that is split again, or one too coarse to even out stores with.
-	small := min(p.MergeBelow, uint64(p.Tolerance*float64(led.mean)/4))
+	p.small = min(p.MergeBelow, uint64(p.Tolerance*float64(led.mean)/4))
 	large := uint64(math.MaxUint64)
 	if p.SplitAbove > 0 {
-		small, large = min(small, p.SplitAbove/4), p.SplitAbove
+		p.small, large = min(p.small, p.SplitAbove/4), p.SplitAbove
 	}
 	free := func(r *entry) bool { return r.obstacle == noObstacle && r.change == 0 }
 	for i := 0; i < len(p.regions) && !p.cut; i++ {
 		r := &p.regions[i]
 		switch {
-		case !free(r):
-		case r.bytes > large:
+		case r.bytes > large && p.maySplit(r):
 			p.set(i, Split, p.peersOf(r), r.leader)
-		case i+1 < len(p.regions) && p.regions[i+1].follows && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < small:
+		case !free(r):
+		case i+1 < len(p.regions) && p.regions[i+1].follows && free(&p.regions[i+1]) && r.bytes+p.regions[i+1].bytes < p.small:
 			mover, stays := i, &p.regions[i+1]
 			if r.bytes > stays.bytes {
 				mover, stays = i+1, r
@@ -147,11 +156,17 @@ func (p *planner) reshape() {
 				continue
 			}
 			if c := p.set(mover, Merge, p.peersOf(stays), stays.leader); c != nil {
-				c.other = stays.id
+				c.other, c.otherEpoch = stays.id, stays.epoch
 				i++
 			}
 		}
 	}
+}
+
+// maySplit includes the regions that lack only a store to go to, which their halves may find, or a number of peers.
+func (p *planner) maySplit(r *entry) bool {
+	return r.change == 0 && !r.unmeasured && (r.obstacle == noObstacle || r.obstacle == noTaker || r.obstacle == morePeers) &&
+		!slices.ContainsFunc(p.peersOf(r), func(at place) bool { return p.loads[at].silent }) && !r.unconfirmed
 }
 
 // keepsEven says whether a region can join its neighbour's stores without making other moves necessary.
@@ -159,7 +174,7 @@ func (p *planner) keepsEven(r, neighbour *entry, held, led *band) bool {
 	bytes, from, to := int64(r.bytes), p.peersOf(r), p.peersOf(neighbour)
 	for _, store := range to {
 		s := &p.loads[store]
-		if !slices.Contains(from, store) && (s.condition != working || bytes > 0 && s.held+bytes > min(held.high, s.room)) {
+		if !slices.Contains(from, store) && (s.condition != working || bytes > 0 && (s.held+bytes > held.high || bytes > s.room)) {
 			return false
 		}
 	}

@@ -36,6 +36,7 @@ type place = int32
 type entry struct {
 	id, bytes uint64
 	epoch     region.Epoch
+	heard     int64
 	// Its peers are count items of the layout's, from first.
 	first  uint32
 	leader place
@@ -47,6 +48,8 @@ type entry struct {
 	follows bool
 	// unconfirmed is as for a span.
 	unconfirmed bool
+	// unmeasured says that bytes may be left over from before a split or merge.
+	unmeasured bool
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
@@ -144,7 +147,8 @@ func (l *layout) scan(ctx context.Context, c *client.Client, part region.Part, f
 		case order < 0:
 		case !span.IsGap():
 			l.add(&span.Region, order == 0)
-			l.regions[len(l.regions)-1].unconfirmed = span.Unconfirmed()
+			added := &l.regions[len(l.regions)-1]
+			added.unconfirmed, added.heard = span.Unconfirmed(), span.HeardMillis
 			end = append(end[:0], span.Range.End...)
 		case len(l.gaps) < maxGaps:
 			l.gaps = append(l.gaps, span.CloneSpan())

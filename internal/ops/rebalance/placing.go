@@ -21,14 +21,14 @@ func (p *planner) eachMovable(visit func(index int, r *entry) bool) {
 	}
 }
 
-// placeAll gives each region its number of peers, on stores that stay, in as many zones as can be.
+// placeAll gives each region its number of peers, on stores that stay, as evenly over the zones as can be.
 func (p *planner) placeAll() {
 	var misplaced [Spread + 1][]int
 	for i := range p.regions {
 		r := &p.regions[i]
 		if r.obstacle == noObstacle {
 			purpose := p.examine(r)
-			if purpose != 0 && (len(p.Drain) == 0 || slices.ContainsFunc(p.peersOf(r), func(at place) bool { return slices.Contains(p.Drain, p.ids[at]) })) {
+			if purpose != 0 && (len(p.Drain) == 0 || slices.ContainsFunc(p.peersOf(r), p.isToBeEmptied)) {
 				misplaced[purpose] = append(misplaced[purpose], i)
 			}
 		}
@@ -67,13 +67,15 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = leaderDown
 	case conditions[lost] > 0 || len(peers) != p.peersFor(r):
 		return Repair
+	case r.unmeasured:
+		r.obstacle = unmeasured
 	case conditions[draining] > 0:
 		return Drain
 	case conditions[resting] > 0 && p.holding:
 		r.obstacle = repairsHeld
 	case conditions[resting] > 0:
 		r.obstacle = peerDown
-	case p.zones > 1 && p.mostSurplus(peers, true) >= 0 && p.zonesOf(peers) < p.zones:
+	case p.isUneven(peers):
 		return Spread
 	case len(peers) > p.Peers:
 		r.obstacle = morePeers
@@ -99,7 +101,25 @@ func (p *planner) zonesOf(peers []place) (count int) {
 	return count
 }
 
-// mostSurplus returns the peer to drop first: one that is lost, silent or draining, in that order, or else the fullest in
+// crowding returns the most of peers that share a zone.
+func (p *planner) crowding(peers []place) (most int) {
+	for _, peer := range peers {
+		most = max(most, p.inZone(peers, p.loads[peer].zone))
+	}
+	return most
+}
+
+// isUneven says whether a zone with a working store to spare has at least two of peers fewer than another.
+func (p *planner) isUneven(peers []place) bool {
+	most := p.crowding(peers)
+	return most > 1 && (p.zonesOf(peers) < len(p.zones) || slices.ContainsFunc(peers, func(peer place) bool {
+		zone := p.loads[peer].zone
+		count := p.inZone(peers, zone)
+		return count < most-1 && count < p.zones[zone]
+	}))
+}
+
+// mostSurplus returns the peer to drop first: one that is lost, down, silent or draining, in that order, or else the fullest in
 // the most crowded zone. With crowded, it is only one that shares its zone, or -1.
 func (p *planner) mostSurplus(peers []place, crowded bool) place {
 	best, bestRank := place(-1), 0
@@ -111,6 +131,8 @@ func (p *planner) mostSurplus(peers []place, crowded bool) place {
 		switch s := &p.loads[peer]; {
 		case crowded:
 		case s.condition == lost:
+			rank += 4 * region.MaxPeers
+		case s.silent && !s.obeys:
 			rank += 3 * region.MaxPeers
 		case s.silent:
 			rank += 2 * region.MaxPeers
@@ -132,7 +154,7 @@ func (p *planner) taker(peers []place, bytes, below int64, sharing int) place {
 		if s.held >= below {
 			break
 		}
-		if p.inZone(peers, s.zone) <= sharing && s.held <= s.room-bytes && !slices.Contains(peers, store) {
+		if p.inZone(peers, s.zone) <= sharing && bytes <= s.room && !slices.Contains(peers, store) {
 			return store
 		}
 	}
@@ -143,7 +165,7 @@ func (p *planner) taker(peers []place, bytes, below int64, sharing int) place {
 func (p *planner) bestTaker(peers []place, bytes int64) place {
 	// Where every zone is likely to be taken, a look at each store in vain would be most of the work.
 	least := 0
-	if !slices.ContainsFunc(peers, func(at place) bool { return p.loads[at].condition != working }) && p.zonesOf(peers) == p.zones {
+	if !slices.ContainsFunc(peers, func(at place) bool { return p.loads[at].condition != working }) && p.zonesOf(peers) == len(p.zones) {
 		least = 1
 	}
 	for sharing := least; sharing <= len(peers); sharing++ {
@@ -182,9 +204,9 @@ func (p *planner) place(index int, purpose Purpose) {
 			}
 		}
 	}
-	for r.obstacle == noObstacle && p.zonesOf(peers) < min(p.zones, len(peers)) {
-		store := p.taker(peers, bytes, math.MaxInt64, 0)
-		if store < 0 {
+	for r.obstacle == noObstacle && p.isUneven(peers) {
+		store := p.bestTaker(peers, bytes)
+		if store < 0 || p.inZone(peers, p.loads[store].zone) >= p.crowding(peers)-1 {
 			r.obstacle = noTaker
 			break
 		}

@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -37,7 +35,7 @@ type load struct {
 	// zone numbers its value of the label to spread over. Each store without one has a zone to itself.
 	zone      int32
 	held, led int64
-	// room is what it may hold at most.
+	// room is how much more it may be given. What leaves it makes none, since that may be the last to happen.
 	room int64
 }
 
@@ -49,17 +47,20 @@ type change struct {
 	purpose Purpose
 	peers   []place
 	leader  place
-	other   uint64
+	// other is the neighbour in a merge, and otherEpoch is its epoch.
+	other      uint64
+	otherEpoch region.Epoch
 }
 
 type planner struct {
 	*layout
 	Options
-	loads []load
+	roster roster
+	loads  []load
 	// lightest has the working stores, in order of the bytes that they hold.
 	lightest []place
-	// zones is how many the working stores are in.
-	zones int
+	// zones counts the working stores in each zone that has any.
+	zones map[int32]int
 	// holding says that repairs are held back.
 	holding bool
 	// inferred says that Peers was not given.
@@ -67,11 +68,15 @@ type planner struct {
 	// byPeers counts the regions by their number of peers.
 	byPeers [region.MaxPeers + 1]int
 	changes []change
-	cut     bool
+	// revisions counts the calls of set.
+	revisions int
+	// small is the size under which two regions are merged.
+	small uint64
+	cut   bool
 }
 
 func (l *layout) plan(options Options) (*Plan, error) {
-	p := &planner{layout: l, Options: options, loads: make([]load, len(l.ids))}
+	p := &planner{layout: l, Options: options, roster: newRoster(l.stores, len(l.removed)), zones: map[int32]int{}, loads: make([]load, len(l.ids))}
 	if err := p.judgeStores(); err != nil {
 		return nil, err
 	}
@@ -84,7 +89,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	for i, s := range l.stores {
 		plan.Stores = append(plan.Stores, Store{Store: s, Held: uint64(p.loads[i].held), Led: uint64(p.loads[i].led)})
 		if p.loads[i].room = math.MaxInt64; s.Capacity > 0 {
-			p.loads[i].room = p.loads[i].held + int64(min(s.Available, 1<<62)) - int64(s.Capacity/region.SpareShare)
+			p.loads[i].room = int64(min(s.Available, 1<<62)) - int64(s.Capacity/region.SpareShare)
 		}
 	}
 	plan.Stuck = p.countOrders()
@@ -93,8 +98,8 @@ func (l *layout) plan(options Options) (*Plan, error) {
 
 	p.placeAll()
 	if len(p.Drain) == 0 {
-		p.evenBytes()
-		p.evenLeaders()
+		p.untilSettled(p.evenBytes)
+		p.untilSettled(p.evenLeaders)
 		p.reshape()
 	}
 	p.describe(plan)
@@ -136,23 +141,23 @@ func (p *planner) judgeStores() error {
 		}
 	}
 	p.holding = down > 1 && float64(down) > p.MaxLost*float64(obedient)
-	zones, workingZones := map[string]int32{}, map[int32]bool{}
+	zones := map[string]int32{}
 	for i := range p.loads {
 		s := &p.loads[i]
 		if s.zone, s.condition, s.silent = int32(i), lost, true; i >= len(p.stores) {
 			continue
 		}
 		store := &p.stores[i]
-		s.silent = p.isSilent(store)
+		s.silent = p.roster.isSilent(store.ID)
 		if zone, labelled := store.Labels[p.Spread]; labelled {
 			s.zone = cmp.Or(zones[zone], int32(i)+1) - 1
 			zones[zone] = s.zone + 1
 		}
 		if s.condition, s.obeys = p.conditionOf(store), store.TakesOrders && !store.Down; s.condition == working {
-			p.lightest, workingZones[s.zone] = append(p.lightest, place(i)), true
+			p.lightest = append(p.lightest, place(i))
+			p.zones[s.zone]++
 		}
 	}
-	p.zones = len(workingZones)
 	for _, id := range p.Drain {
 		if at, known := p.places[id]; !known || int(at) >= len(p.stores) {
 			return fmt.Errorf("%w: store %d is not registered", client.ErrNotFound, id)
@@ -164,11 +169,6 @@ func (p *planner) judgeStores() error {
 	return nil
 }
 
-// isSilent says whether a store has missed a report, which is long before it is down. Silence is counted in whole seconds.
-func (p *planner) isSilent(s *client.Store) bool {
-	return s.TakesOrders && (s.Down || s.Silent > 2*(wire.StoreReportPeriod(len(p.stores), false)+time.Second))
-}
-
 func (p *planner) conditionOf(s *client.Store) condition {
 	switch {
 	// One that takes no orders need not report on itself, so its silence says nothing.
@@ -178,7 +178,7 @@ func (p *planner) conditionOf(s *client.Store) condition {
 		return draining
 	case !s.TakesOrders:
 		return fixed
-	case p.isSilent(s):
+	case p.roster.isSilent(s.ID):
 		return resting
 	default:
 		return working
@@ -198,18 +198,23 @@ func (p *planner) countOrders() (stuck []uint64) {
 	for i := range p.orders {
 		o := &p.orders[i]
 		byRegion[o.Region.ID], byRegion[o.Other.ID], byRegion[o.Replaces] = o, o, o
-		needsDown := func(s client.Step) bool {
-			at, known := p.places[s.Store]
-			return s.Store != 0 && s.Kind != client.RemovePeer && (!known || !p.loads[at].obeys)
+		// A store's last report may be older than any copy that a pending order has made.
+		for _, s := range o.Steps {
+			if at, known := p.places[s.Store]; known && s.Kind == client.AddPeer {
+				p.loads[at].room -= int64(o.Region.Bytes)
+			}
 		}
-		if !o.Cancelled && slices.ContainsFunc(o.Steps[o.Index:], needsDown) {
+		if o.Region.Range.Overlaps(p.Range) && p.roster.isStuck(o) {
 			stuck = append(stuck, o.ID)
 		}
 	}
 	for i := 0; i < len(p.regions) && len(byRegion) > 0; i++ {
 		r := &p.regions[i]
 		if o := byRegion[r.id]; o != nil {
-			if r.obstacle = hasOrder; o.Region.ID == r.id && !o.Cancelled {
+			if r.obstacle = hasOrder; p.roster.waitsInVain(o) {
+				r.obstacle = orderWaits
+			}
+			if o.Region.ID == r.id && !o.Cancelled {
 				p.countSteps(r, o.Steps[o.Index:])
 			}
 		}
@@ -260,15 +265,21 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 		p.changes = append(p.changes, change{index: index, purpose: purpose})
 		r.change = uint32(len(p.changes))
 	}
+	p.revisions++
+	shift := func(peer place, bytes int64) {
+		if p.shift(peer, bytes); !slices.Contains(p.peersOf(r), peer) {
+			p.loads[peer].room -= bytes
+		}
+	}
 	bytes := int64(r.bytes)
 	for _, peer := range old {
 		if !slices.Contains(peers, peer) {
-			p.shift(peer, -bytes)
+			shift(peer, -bytes)
 		}
 	}
 	for _, peer := range peers {
 		if !slices.Contains(old, peer) {
-			p.shift(peer, bytes)
+			shift(peer, bytes)
 		}
 	}
 	p.loads[oldLeader].led -= bytes
@@ -298,14 +309,21 @@ func (p *planner) shift(store place, bytes int64) {
 	p.lightest = slices.Insert(p.lightest, at, store)
 }
 
+// isUndone says whether evening out has brought a region back to where it is.
+func (p *planner) isUndone(c *change) bool {
+	r := &p.regions[c.index]
+	return (c.purpose == EvenBytes || c.purpose == EvenLeaders) && c.leader == r.leader && firstMissing(c.peers, p.peersOf(r), -1) < 0
+}
+
 // byUrgency groups the changes by purpose. Those planned one after another have the same lightest store, and
 // would wait for each other, so it mixes them.
 func (p *planner) byUrgency() (groups [Merge + 1][]*change) {
 	const apart = 1021
 	for offset := range apart {
 		for i := offset; i < len(p.changes); i += apart {
-			c := &p.changes[i]
-			groups[c.purpose] = append(groups[c.purpose], c)
+			if c := &p.changes[i]; !p.isUndone(c) {
+				groups[c.purpose] = append(groups[c.purpose], c)
+			}
 		}
 	}
 	return groups
@@ -332,17 +350,35 @@ func (p *planner) describe(plan *Plan) {
 			}
 			plan.Moves = append(plan.Moves, Move{
 				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
-				epoch: r.epoch, sender: p.ids[r.leader], joining: ids[first : first+joining],
+				epoch: r.epoch, otherEpoch: c.otherEpoch, below: p.small, sender: p.ids[r.leader], joining: ids[first : first+joining],
 				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
 			})
 		}
 	}
+	plan.Blocked = p.blocked(func(*entry) bool { return true })
+	plan.DrainBlocked = p.blocked(func(r *entry) bool {
+		peers, _ := p.now(r)
+		return r.obstacle != hasOrder && slices.ContainsFunc(peers, p.isToBeEmptied)
+	})
+}
+
+// blocked counts the regions that each obstacle holds up, among those that are wanted.
+func (p *planner) blocked(wanted func(*entry) bool) []Blocked {
 	var blocked [obstacles]Blocked
 	for i := range p.regions {
-		r := &p.regions[i]
-		blocked[r.obstacle] = Blocked{r.obstacle, blocked[r.obstacle].Regions + 1, r.id}
+		if r := &p.regions[i]; r.obstacle != noObstacle && wanted(r) {
+			blocked[r.obstacle] = Blocked{r.obstacle, blocked[r.obstacle].Regions + 1, r.id}
+		}
 	}
-	plan.Blocked = slices.DeleteFunc(blocked[1:], func(b Blocked) bool { return b.Regions == 0 })
+	return slices.DeleteFunc(blocked[:], func(b Blocked) bool { return b.Regions == 0 })
+}
+
+// isToBeEmptied says whether draining a store is among the aims of this plan.
+func (p *planner) isToBeEmptied(store place) bool {
+	if len(p.Drain) > 0 {
+		return slices.Contains(p.Drain, p.ids[store])
+	}
+	return int(store) < len(p.stores) && p.stores[store].Draining
 }
 
 func (p *planner) silentAmong(peers []place) (ids []uint64) {

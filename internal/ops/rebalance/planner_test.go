@@ -68,6 +68,14 @@ func (w *world) plan(options Options) *Plan {
 	return plan
 }
 
+// applier has a limit of 1 GiB for each store, and none on its rate.
+func (w *world) applier(plan *Plan) *applier {
+	limits := Limits{StoreBytes: 1 << 30, PerSecond: 1e9}
+	a := newApplier(nil, plan, limits, limits.newPace())
+	a.roster = newRoster(w.stores, 0)
+	return a
+}
+
 // settle carries out one plan step by step, requires that no other follows, and returns the bytes copied.
 func (w *world) settle(options Options) (copied uint64) {
 	for _, m := range w.plan(options).Moves {
@@ -204,9 +212,9 @@ func TestThePlannerSaysWhyARegionStays(t *testing.T) {
 	}
 	w.stores[0].TakesOrders, w.stores[2].Draining = false, true
 	w.stores[3].Capacity, w.stores[3].Available = 1000, 105
-	w.orders = []client.Order{{ID: 7, Region: w.regions[2], Steps: []client.Step{{Kind: client.AddPeer, Store: 9}}}}
+	w.orders = []client.Order{{ID: 7, Store: 2, Region: w.regions[2], Steps: []client.Step{{Kind: client.AddPeer, Store: 9}}}}
 	plan := w.plan(usual)
-	for id, want := range map[uint64]Obstacle{1: leaderTakesNoOrders, 2: noTaker, 3: hasOrder, 4: leaderDown} {
+	for id, want := range map[uint64]Obstacle{1: leaderTakesNoOrders, 2: noTaker, 3: orderWaits, 4: leaderDown} {
 		move, obstacle, _ := plan.Why(id)
 		require.Nil(t, move)
 		require.Equal(t, want, obstacle, id)
@@ -237,9 +245,13 @@ func TestLargeRegionsSplitAndSmallNeighboursMerge(t *testing.T) {
 func TestNoStoreHasMoreInFlightThanItsLimit(t *testing.T) {
 	w := newWorld(t, 6, 0, 6000)
 	w.join(2, 0)
-	a := newApplier(nil, w.plan(usual), Limits{StoreBytes: 1 << 30, PerSecond: 1e9})
-	busy := traffic{}
-	require.NotEmpty(t, a.choose(busy, maxPending))
+	busy, moves := traffic{}, w.applier(w.plan(usual)).choose(nil)
+	require.NotEmpty(t, moves)
+	for _, m := range moves {
+		for _, store := range m.joining {
+			busy.add(m.sender, store, m.Bytes)
+		}
+	}
 	for _, bytes := range busy {
 		require.LessOrEqual(t, bytes, uint64(1<<30))
 	}

@@ -1,7 +1,7 @@
 // Package rebalance is the planner. From one scan of the map it works out which regions to repair, move,
 // split and merge, and then carries that out as orders to stores. It uses only the public client.
 //
-// It keeps nothing of its own, so it may be killed at any moment: an order holds all the steps of one
+// It saves nothing of its own, so it may be killed at any moment: an order holds all the steps of one
 // move, and the next plan counts those that are pending as done.
 package rebalance
 
@@ -60,6 +60,7 @@ type Obstacle uint8
 const (
 	noObstacle Obstacle = iota
 	hasOrder
+	orderWaits
 	leaderTakesNoOrders
 	leaderDown
 	peerDown
@@ -68,6 +69,7 @@ const (
 	keeperDown
 	noTaker
 	morePeers
+	unmeasured
 	planFull
 	obstacles
 )
@@ -76,6 +78,7 @@ func (o Obstacle) String() string {
 	return [...]string{
 		noObstacle:          "nothing is wrong with it, and no store needs it moved",
 		hasOrder:            "an order for it is pending",
+		orderWaits:          "an order for it waits for a store that is down: start that, or remove it",
 		leaderTakesNoOrders: "its leader takes no orders",
 		leaderDown:          "its leader is down or removed: another peer must take over, or the leader be given up",
 		peerDown:            "one of its stores is silent, and not yet for long enough to be replaced",
@@ -84,6 +87,7 @@ func (o Obstacle) String() string {
 		keeperDown:          "the keys may be on a store that is down: start it, or give it up",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
 		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
+		unmeasured:          "it has been split or merged, and its size is not known until its next heartbeat",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
@@ -106,6 +110,9 @@ type Move struct {
 	epoch   region.Epoch
 	sender  uint64
 	joining []uint64
+	// otherEpoch is that of the neighbour in a merge. The two must be smaller than below together.
+	otherEpoch region.Epoch
+	below      uint64
 	// silent are the peers that do not answer, which go first.
 	silent []uint64
 }
@@ -132,7 +139,9 @@ type Plan struct {
 	Stores  []Store
 	Moves   []Move
 	Blocked []Blocked
-	// Stuck lists the pending orders that need a store which is down. They should be cancelled.
+	// DrainBlocked counts those of them that stay on a store which is to be emptied.
+	DrainBlocked []Blocked
+	// Stuck lists the pending orders that need a store which is down, or would cost a region a live copy or its live majority. They should be cancelled.
 	Stuck []uint64
 	// Cut says that the plan ended at MaxMoves.
 	Cut bool
@@ -142,10 +151,16 @@ type Plan struct {
 
 // Make reads the cluster and returns a plan. It changes nothing.
 func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error) {
+	return makeAfter(ctx, c, options, nil)
+}
+
+// makeAfter is Make with the layout of the plan before, or nil.
+func makeAfter(ctx context.Context, c *client.Client, options Options, last *layout) (*Plan, error) {
 	l, err := readLayout(ctx, c, options.Range)
 	if err != nil {
 		return nil, err
 	}
+	l.doubtSizes(last)
 	return l.plan(options)
 }
 

@@ -10,22 +10,24 @@ import (
 )
 
 const (
-	// A plan is followed for this many times as long as it took to make, so that its scans stay a small part of the
-	// replicas' work. Then a new one allows for what has changed, and for orders that do not end.
-	planLife         = 30
+	// A plan is followed for about thirty times as long as its scan takes, so that scans stay a small part of the replicas'
+	// work. Then a new one allows for what has changed. The scan is not timed, since it may have waited out an outage.
+	lifePerRegion    = 30 * time.Microsecond
 	shortestPlanLife = 2 * time.Second
 )
 
 // Run makes plans and carries them out until ctx ends. It outlasts any outage of the cluster.
 func Run(ctx context.Context, c *client.Client, options Options, limits Limits, logger *slog.Logger) error {
 	var told [obstacles]bool
+	var last *layout
+	pace := limits.newPace()
 	for ctx.Err() == nil {
 		began := time.Now()
-		plan, err := Make(ctx, c, options)
+		plan, err := makeAfter(ctx, c, options, last)
 		took := time.Since(began)
 		if err == nil {
-			told = tellBlocked(logger, plan, told)
-			err = follow(ctx, c, plan, limits, logger.With("planned_in", took.Round(time.Millisecond)), planLife*took)
+			told, last = tellBlocked(logger, plan, told), plan.layout
+			err = follow(ctx, newApplier(c, plan, limits, pace), logger.With("planned_in", took.Round(time.Millisecond)))
 		}
 		if err != nil && ctx.Err() == nil {
 			if !refusal.Retryable(err) {
@@ -41,7 +43,7 @@ func Run(ctx context.Context, c *client.Client, options Options, limits Limits, 
 // tellBlocked logs the obstacles that the last plan did not have, and returns those that this one has.
 func tellBlocked(logger *slog.Logger, plan *Plan, told [obstacles]bool) (present [obstacles]bool) {
 	for _, b := range plan.Blocked {
-		if present[b.Obstacle] = true; !told[b.Obstacle] && b.Obstacle != hasOrder {
+		if present[b.Obstacle] = true; !told[b.Obstacle] && b.Obstacle != hasOrder && b.Obstacle != unmeasured {
 			logger.Warn("regions are held up", "regions", b.Regions, "example", b.Example, "why", b.Obstacle.String())
 		}
 	}
@@ -49,11 +51,13 @@ func tellBlocked(logger *slog.Logger, plan *Plan, told [obstacles]bool) (present
 }
 
 // follow applies a plan, and returns when it is time for another.
-func follow(ctx context.Context, c *client.Client, plan *Plan, limits Limits, logger *slog.Logger, life time.Duration) error {
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, max(life, shortestPlanLife))
+func follow(ctx context.Context, a *applier, logger *slog.Logger) error {
+	plan, began, life := a.plan, time.Now(), time.Duration(a.plan.Regions)*lifePerRegion
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcome, err := Apply(ctx, c, plan, limits, func(Outcome) {})
+	// A deadline could fail a call before it ends ctx, which would look like an outage.
+	defer time.AfterFunc(max(life, shortestPlanLife), cancel).Stop()
+	outcome, err := a.run(ctx, func(Outcome) {})
 	if len(plan.Moves) > 0 {
 		logger.Info("followed a plan", "moves", len(plan.Moves), "moved", outcome.Moved, "moved_bytes", outcome.MovedBytes, "skipped", outcome.Skipped)
 	}
@@ -63,7 +67,7 @@ func follow(ctx context.Context, c *client.Client, plan *Plan, limits Limits, lo
 	// One move can call for another, as a split does, so only an idle planner waits out the shortest life.
 	for fits := outcome.Left == 0; fits && err == nil && (outcome.Moved == 0 || !plan.Cut && time.Since(began) < life); time.Sleep(2 * round) {
 		var stores []client.Store
-		stores, err = c.Stores(ctx)
+		stores, err = a.client.Stores(ctx)
 		fits = plan.Fits(stores)
 	}
 	if ctx.Err() != nil {

@@ -155,7 +155,7 @@ func (m *Machine) guarded(named *quarryv1.Region) (*quarryv1.Region, error) {
 	return held, nil
 }
 
-func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
+func (m *Machine) cancelOrder(at step, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
 	o, found := m.orders.pending.Get(request.GetId())
 	switch {
 	case !found:
@@ -163,6 +163,10 @@ func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*qu
 	case o.GetDelivered():
 		o = proto.CloneOf(o)
 		o.Cancelled = true
+		// The merge will never be sent, so it need not keep the neighbour from other orders.
+		if at.version >= Version5 && presentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE {
+			o.Other = nil
+		}
 		m.orders.put(o)
 	default:
 		m.orders.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")

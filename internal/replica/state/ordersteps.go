@@ -203,12 +203,15 @@ func (m *Machine) settle(o *quarryv1.Order) {
 	case !done && !onlyTerms, o.GetOther() != nil && (!sameEpoch(o.GetOther(), next.GetOther()) || o.GetRegion().GetEpoch().GetVersion() != next.GetRegion().GetEpoch().GetVersion()):
 		m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "the region changed in another way")
 	default:
-		if err := m.checkStep(next.GetRegion(), next.GetOther(), presentStep(next)); err != nil {
-			m.orders.end(next, quarryv1.Order_OUTCOME_DECLINED, err.Error())
-		} else {
+		err := m.checkStep(next.GetRegion(), next.GetOther(), presentStep(next))
+		if err == nil {
 			m.arm(next)
+			return
 		}
+		m.orders.end(next, quarryv1.Order_OUTCOME_DECLINED, err.Error())
 	}
+	next.Region = o.GetRegion()
+	m.takeRoom(next)
 }
 
 // tookEffect says whether the map shows what the order's present step was for. now is its region, or nil.

@@ -11,7 +11,7 @@ import (
 // downAfter is how much uptime a store can be silent for and still be up.
 const downAfter = 30 * tickMillis
 
-// storeStatus is what a store last said of itself.
+// storeStatus is what a store last said of itself, less the room that orders have taken since.
 type storeStatus struct {
 	capacity, available uint64
 	takesOrders         bool
@@ -68,13 +68,15 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 		return nil, refusal.Invalid.Because("an answer to a roll call names at most %d ranges", maxKept)
 	}
 	m.stores.hear(at, id)
-	s.status.capacity, s.status.available, s.status.takesOrders = request.GetCapacityBytes(), request.GetAvailableBytes(), request.GetTakesOrders()
+	s.status.takesOrders = request.GetTakesOrders()
 	if at.version >= Version5 {
 		s.status.tookOrders, s.roll.answers = request.GetTakesOrders(), request.GetAnswersRollCalls()
 		m.takeAnswer(s, request.GetAnswer())
 	}
 	response := &quarryv1.ReportStoreResponse{Draining: s.record.GetDraining(), RollCall: m.roll.due(s)}
 	m.settleOrdersOf(at, id, request.GetDeclined())
+	// These allow for what the orders that have just ended have brought.
+	s.status.capacity, s.status.available = request.GetCapacityBytes(), request.GetAvailableBytes()
 	response.Orders, response.Cut = m.deliverOrders(at, s)
 	response.NextMillis = wire.StoreReportPeriod(len(m.stores.sorted), m.orders.pending.Len() > 0).Milliseconds()
 	return response, nil
@@ -92,6 +94,18 @@ func (m *Machine) drainStore(at step, request *quarryv1.DrainStoreRequest) (*qua
 		m.endArrivals(request.GetStore())
 	}
 	return &quarryv1.DrainStoreResponse{}, nil
+}
+
+// takeRoom counts the copies that an order has made against their stores' room, until those next report.
+func (m *Machine) takeRoom(o *quarryv1.Order) {
+	if m.version < Version5 {
+		return
+	}
+	for _, s := range o.GetSteps()[:o.GetStep()] {
+		if taker := m.stores.byID[s.GetStore()]; taker != nil && s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER {
+			taker.status.available -= min(taker.status.available, o.GetRegion().GetBytes())
+		}
+	}
 }
 
 // endArrivals ends the orders that are about to bring a region to a draining store. Later steps are checked in their turn.

@@ -22,3 +22,18 @@ func TestADrainLeavesRoomForThoseUnderWay(t *testing.T) {
 	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 2), "have room for")
 	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 3), "have room for", "it is empty, but the only taker")
 }
+
+func TestADrainCountsOnlyRoomThatItsRegionsCanUse(t *testing.T) {
+	r := newReplica(t)
+	r.report(1, "", "m", 2, 1, 2)
+	r.report(2, "m", "", 2, 1, 2)
+	give := func(store, room uint64) {
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: store, TakesOrders: true, CapacityBytes: room, AvailableBytes: room})
+	}
+	give(1, 100*regionBytes)
+	give(2, 100*regionBytes)
+	give(3, 2*regionBytes)
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "have room for 180")
+	give(3, 3*regionBytes)
+	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
+}

@@ -67,45 +67,34 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	if err != nil || c.stores[id] == nil {
 		return err
 	}
-	var held, leaving uint64
+	leaves := func(store uint64) bool { return store == id || c.stores[store].GetDraining() }
+	var leaving, regions, copies uint64
 	for store, total := range c.totals {
-		if store == id || c.stores[store].GetDraining() {
-			held, leaving = held+min(total.PeerBytes, math.MaxUint64-held), leaving+total.PeerRegions
+		if regions, copies = regions+total.LeaderRegions, copies+total.PeerRegions; leaves(store) {
+			leaving += total.PeerRegions
 		}
 	}
 	// An empty store matters only as a taker.
 	if leaving == 0 || c.totals[id].PeerRegions == 0 && !c.obeys(id) {
 		return nil
 	}
-	var takers, room, regions, copies uint64
-	var stuck *region.Span
-	allObey := true
-	for store, total := range c.totals {
-		regions, copies, allObey = regions+total.LeaderRegions, copies+total.PeerRegions, allObey && (total.LeaderRegions == 0 || c.obeys(store))
-	}
-	if !allObey {
-		if stuck, err = findSpan(ctx, m, func(r *region.Span) bool { return slices.Contains(r.Peers, id) && !c.obeys(r.Leader) }); err != nil {
-			return err
-		}
-	}
-	for store, s := range c.stores {
-		if store == id || !c.obeys(store) || s.GetDraining() {
-			continue
-		}
-		free := s.GetAvailableBytes() - min(s.GetAvailableBytes(), s.GetCapacityBytes()/region.SpareShare)
-		if s.GetCapacityBytes() == 0 {
-			free = held
-		}
-		takers, room = takers+1, room+min(free, held-room)
-	}
 	// A region has one peer more while it moves, so the mean is rounded.
-	switch peers := (2*copies + regions - 1) / (2 * regions); {
+	peers := (2*copies + regions - 1) / (2 * regions)
+	demand := newDemand(c, leaves, int(peers))
+	stuck, err := findSpan(ctx, m, func(r *region.Span) bool {
+		demand.add(&r.Region)
+		return slices.Contains(r.Peers, id) && !c.obeys(r.Leader)
+	})
+	takers := uint64(len(demand.free))
+	switch held, room := demand.tightest(); {
+	case err != nil:
+		return err
 	case stuck != nil:
 		return refusal.Invalid.Because("store %d cannot be drained: store %d leads its region %d, and is down or takes no orders", id, stuck.Leader, stuck.ID)
 	case takers < peers:
 		return refusal.Invalid.Because("store %d cannot be drained: regions have %d peers, and only %d other stores are up and take orders", id, peers, takers)
 	case room < held:
-		return refusal.Invalid.Because("store %d cannot be drained: it and any that are draining hold %d bytes, and the other stores have room for %d", id, held, room)
+		return refusal.Invalid.Because("store %d cannot be drained: it and any that are draining hold %.0f bytes that must move, and the stores without a copy of those have room for %.0f", id, held, room)
 	default:
 		return nil
 	}

@@ -1,0 +1,178 @@
+package rebalance
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+// put adds a region, whose first peer leads.
+func (w *world) put(bytes uint64, peers ...uint64) region.Region {
+	w.regions = append(w.regions, region.Region{ID: uint64(len(w.regions) + 1), Bytes: bytes, Leader: peers[0], Peers: peers})
+	return w.regions[len(w.regions)-1]
+}
+
+func TestOrdersThatNeedADownStoreAreCancelledAndListed(t *testing.T) {
+	w := newWorld(t, 4, 0, 0)
+	w.stop(time.Hour, func(s client.Store) bool { return s.ID == 3 })
+	move := []client.Step{{Kind: client.AddPeer, Store: 4}, {Kind: client.RemovePeer, Store: 2}}
+	w.orders = []client.Order{
+		{ID: 1, Store: 1, Region: w.put(1, 1, 2, 3), Other: w.put(1, 1, 2, 3), Steps: []client.Step{{Kind: client.Merge}}},
+		{ID: 2, Store: 3, Region: w.put(1, 3, 1, 2), Steps: move},
+		{ID: 3, Store: 3, Region: w.put(1, 3, 1, 2, 4), Steps: move, Index: 1},
+	}
+	plan := w.plan(usual)
+	require.Equal(t, []uint64{1, 2}, plan.Stuck, "a move that is half done is left to the next leader")
+	require.Equal(t, []Blocked{{orderWaits, 4, 4}}, plan.Blocked)
+
+	elsewhere := usual
+	elsewhere.Range.End, w.orders[0].Region.Range.Start = []byte("m"), []byte("m")
+	require.Equal(t, []uint64{2}, w.plan(elsewhere).Stuck)
+}
+
+func TestTheLimitOnAStoreCountsTheCopiesThatAreBeingMade(t *testing.T) {
+	w := newWorld(t, 3, 0, 0)
+	moving := w.put(600<<20, 1)
+	w.put(600<<20, 2)
+	w.orders = []client.Order{{ID: 1, Store: 1, Region: moving, Steps: client.MoveSteps(&moving, []uint64{3}, 3)}}
+	w.stores[0].Draining, w.stores[1].Draining = true, true
+	for index, chosen := range []int{0, 0, 1} {
+		w.orders[0].Index = index
+		require.Len(t, w.applier(w.plan(usual)).choose(w.orders), chosen, "at the step %v", w.orders[0].Step().Kind)
+	}
+	w.orders[0].Index, w.stores[0].Down = 0, true
+	require.Len(t, w.applier(w.plan(usual)).choose(w.orders), 1, "nobody carries the order out")
+}
+
+func TestRemovedStoresLengthenTheSilenceThatIsUsual(t *testing.T) {
+	stores := []client.Store{{ID: 1, TakesOrders: true, Silent: 9 * time.Second}}
+	require.True(t, newRoster(stores, 0).isSilent(1))
+	require.False(t, newRoster(stores, 1000).isSilent(1))
+}
+
+func TestASizeThatMayBeUnmeasuredIsNotActedOn(t *testing.T) {
+	w, options := newWorld(t, 1, 0, 0), usual
+	options.SplitAbove, options.MergeBelow = 1<<30, 16<<20
+	w.put(1100<<20, 1)
+	last := w.layout()
+	next := func(heard int64) *Plan {
+		l := w.layout()
+		for i := range l.regions {
+			l.regions[i].heard = heard
+		}
+		l.doubtSizes(last)
+		plan, err := l.plan(options)
+		require.NoError(t, err)
+		last = l
+		return plan
+	}
+	w.regions[0].Epoch.Version++
+	w.put(0, 1)
+	w.put(0, 1)
+	for range 2 {
+		plan := next(1)
+		require.Empty(t, plan.Moves)
+		require.Equal(t, []Blocked{{unmeasured, 3, 3}}, plan.Blocked)
+	}
+	require.Len(t, next(2).Moves, 2, "a heartbeat has confirmed the sizes")
+	w.regions[0].Epoch.Version++
+	w.regions[0].Bytes--
+	require.Len(t, next(3).Moves, 2, "a new size has been measured")
+}
+
+func TestAMergeIsDroppedIfTheNeighbourHasChanged(t *testing.T) {
+	w, options := newWorld(t, 1, 0, 0), usual
+	options.MergeBelow = 100
+	r, other := w.put(1, 1), w.put(2, 1)
+	w.put(1<<20, 1)
+	m := w.plan(options).Moves[0]
+	require.True(t, m.isCurrent(new(m.order(&r, &other))))
+	grown, merged := other, other
+	grown.Bytes, merged.Epoch.Version = 99, 1
+	require.False(t, m.isCurrent(new(m.order(&r, &grown))))
+	require.False(t, m.isCurrent(new(m.order(&r, &merged))))
+}
+
+func TestOnePlanEvensOutAllThatPlansCan(t *testing.T) {
+	for seed := range uint64(500) {
+		rng, w := rand.New(rand.NewPCG(seed, 2)), newWorld(t, 3+int(seed%3), 0, 0)
+		for range 4 + rng.IntN(8) {
+			first := rng.Uint64N(3)
+			w.put(1000+rng.Uint64N(9000), []uint64{1 + first, 1 + (first+1)%3}[:1+seed%2]...)
+		}
+		w.settle(usual)
+	}
+}
+
+func TestNoZoneKeepsTwoPeersMoreThanAnother(t *testing.T) {
+	w := newWorld(t, 9, 3, 0)
+	w.put(0, 1, 4, 7, 2, 3)
+	w.settle(usual)
+	inZone := map[string]int{}
+	for _, peer := range w.regions[0].Peers {
+		inZone[w.zone(peer)]++
+	}
+	require.ElementsMatch(t, []int{2, 2, 1}, []int{inZone["0"], inZone["1"], inZone["2"]})
+}
+
+func TestARegionThatCannotMoveIsStillSplit(t *testing.T) {
+	w, options := newWorld(t, 3, 0, 0), usual
+	options.SplitAbove = 100
+	w.put(200, 1, 2)
+	w.put(200, 3)
+	w.put(0, 1)
+	w.stores[2].Draining = true
+	for i := range w.stores {
+		w.stores[i].Capacity, w.stores[i].Available = 1000, 250
+	}
+	plan := w.plan(options)
+	require.Equal(t, []Blocked{{noTaker, 1, 2}, {morePeers, 1, 1}}, plan.Blocked)
+	require.Equal(t, plan.Blocked[:1], plan.DrainBlocked)
+	require.Len(t, slices.DeleteFunc(plan.Moves, func(m Move) bool { return m.Purpose != Split }), 2)
+}
+
+// planLog calls a function with each plan that has been followed.
+type planLog struct {
+	slog.Handler
+	followed func()
+}
+
+func (planLog) Enabled(context.Context, slog.Level) bool { return true }
+func (l planLog) WithAttrs([]slog.Attr) slog.Handler     { return l }
+
+func (l planLog) Handle(_ context.Context, r slog.Record) error {
+	if r.Message == "followed a plan" {
+		l.followed()
+	}
+	return nil
+}
+
+func TestTheRateHoldsAcrossPlans(t *testing.T) {
+	t.Parallel()
+	l, plans := lopsided(t), 0
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	logger := slog.New(planLog{followed: func() {
+		if plans++; plans == 2 {
+			stop()
+		}
+	}})
+	require.NoError(t, Run(ctx, l.client, usual, Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}, logger))
+	pending, err := l.client.Orders(t.Context())
+	require.NoError(t, err)
+	ended, err := l.client.EndedOrders(t.Context(), 0)
+	require.NoError(t, err)
+	ids := map[uint64]bool{}
+	for _, o := range append(pending, ended...) {
+		ids[o.ID] = true
+	}
+	require.LessOrEqual(t, len(ids), 1)
+}

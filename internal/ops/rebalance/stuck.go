@@ -1,0 +1,99 @@
+package rebalance
+
+import (
+	"slices"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/wire"
+)
+
+// roster says which stores can be counted on at one moment.
+type roster struct {
+	byID map[uint64]*client.Store
+	// period is how often they are told to report, which the removed ones lengthen too.
+	period time.Duration
+}
+
+func newRoster(stores []client.Store, removed int) roster {
+	r := roster{make(map[uint64]*client.Store, len(stores)), wire.StoreReportPeriod(len(stores)+removed, false)}
+	for i := range stores {
+		r.byID[stores[i].ID] = &stores[i]
+	}
+	return r
+}
+
+// isDown includes the stores that have been removed. One that takes no orders need not report, so its silence says nothing.
+func (r roster) isDown(id uint64) bool {
+	s := r.byID[id]
+	return s == nil || s.TakesOrders && s.Down
+}
+
+// isSilent says whether a store has missed a report, which is long before it is down. Silence is counted in whole seconds.
+func (r roster) isSilent(id uint64) bool {
+	s := r.byID[id]
+	return r.isDown(id) || s.TakesOrders && s.Silent > 2*(r.period+time.Second)
+}
+
+// reshapes says whether an order ends with a split or a merge, for which a store may need every peer.
+func reshapes(o *client.Order) bool {
+	last := o.Steps[len(o.Steps)-1].Kind
+	return last == client.Split || last == client.Merge
+}
+
+// waitsInVain says whether an order needs a store that is down.
+func (r roster) waitsInVain(o *client.Order) bool {
+	return r.isDown(o.Store) || reshapes(o) && slices.ContainsFunc(slices.Concat(o.Region.Peers, o.Other.Peers), r.isDown) ||
+		slices.ContainsFunc(o.Steps[o.Index:], func(s client.Step) bool {
+			return s.Store != 0 && s.Kind != client.RemovePeer && (r.isDown(s.Store) || !r.byID[s.Store].TakesOrders)
+		})
+}
+
+// costsMajority says whether an order has yet to drop a peer without which the live ones would be no majority.
+func (r roster) costsMajority(o *client.Order) bool {
+	// lead is by how many the live peers outnumber the others.
+	lead := 0
+	weight := func(peer uint64) int {
+		if r.isSilent(peer) {
+			return -1
+		}
+		return 1
+	}
+	for _, peer := range o.Region.Peers {
+		lead += weight(peer)
+	}
+	for _, s := range o.Steps[o.Index:] {
+		if s.Kind == client.AddPeer {
+			lead += weight(s.Store)
+		} else if s.Kind == client.RemovePeer {
+			if lead -= weight(s.Store); lead == 0 && !r.isSilent(s.Store) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// costsCopy says whether an order has yet to drop a live peer that it has not replaced, while it keeps one that is down.
+func (r roster) costsCopy(o *client.Order) bool {
+	kept, gained, drops := slices.Clone(o.Region.Peers), 0, false
+	for i, s := range o.Steps {
+		switch down := r.isDown(s.Store); {
+		case s.Kind == client.RemovePeer && down:
+			kept = slices.DeleteFunc(kept, func(peer uint64) bool { return peer == s.Store })
+		case s.Kind == client.RemovePeer:
+			gained--
+			drops = drops || gained < 0 && i >= o.Index
+		case s.Kind == client.AddPeer && !down:
+			gained++
+		}
+	}
+	return drops && slices.ContainsFunc(kept, r.isDown)
+}
+
+// isStuck says whether a pending order should be cancelled. A move that is half done is kept for its region's next
+// leader, since it would otherwise leave a peer too many.
+func (r roster) isStuck(o *client.Order) bool {
+	halfDone := o.Index > 0 && !reshapes(o) && r.isDown(o.Store)
+	return !o.Cancelled && !halfDone && (r.waitsInVain(o) || r.costsMajority(o) || r.costsCopy(o))
+}

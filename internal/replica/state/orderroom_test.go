@@ -1,0 +1,38 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+)
+
+func TestACopyCountsAgainstAStoresRoomUntilItsNextReport(t *testing.T) {
+	l, left, _ := newOrderedLog(t)
+	status := &quarryv1.ReportStoreRequest{Store: 3, TakesOrders: true, CapacityBytes: 1000, AvailableBytes: 900}
+	available := func() uint64 {
+		stores, _ := l.Stores(0, 0, 3)
+		return stores[2].GetAvailableBytes()
+	}
+	require.NoError(t, l.message(ReportStore, status))
+	left.Bytes, left.Counter = 100, left.Counter+1
+	l.announce(left)
+	l.orderSteps(left, stepOf(addPeer, 3))
+	left.Peers, left.Epoch.ConfVer = []uint64{1, 2, 3}, left.Epoch.ConfVer+1
+	l.announce(left)
+	require.Equal(t, quarryv1.Order_OUTCOME_DONE, l.lastOutcome())
+	require.EqualValues(t, 800, available())
+	require.NoError(t, l.message(ReportStore, status))
+	require.EqualValues(t, 900, available())
+}
+
+func TestACancelledMoveBeforeAMergeFreesTheNeighbour(t *testing.T) {
+	l, left, right := newOrderedLog(t)
+	right.Peers, right.Epoch.ConfVer = []uint64{1, 2, 3}, right.Epoch.ConfVer+1
+	l.announce(right)
+	added := l.order(&quarryv1.Order{Region: guardOf(left), Other: guardOf(right), Steps: []*quarryv1.OrderStep{stepOf(addPeer, 3), stepOf(merge, 0)}})
+	require.Len(t, l.ordersFor(1), 1)
+	require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: added.GetId()}))
+	l.orderSteps(right, stepOf(dropPeer, 3))
+}

@@ -1,0 +1,26 @@
+# The planner filled a store to several times its room
+
+## Found by
+
+A model acting as a tester.
+
+## How it showed
+
+A store of 20 MiB that reported every 8 s was given 72 MiB.
+
+## Cause
+
+Each plan granted the room of the store's last report again, whatever had arrived since.
+
+## Fix and cost
+
+The planner counts the copies of pending orders against a store's room, and from version 5 the replicas deduct those of ended orders until its next report. What leaves a store makes no room until
+it has reported that. A copy can be counted twice for one period, which only delays moves to a store that is nearly full.
+
+## Test
+
+`TestACopyCountsAgainstAStoresRoomUntilItsNextReport`, `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate`.
+
+## What was rejected, and what is left
+
+Capacity less the bytes in the map is wrong for a store that compresses, or shares its disk.
