@@ -63,12 +63,14 @@ func (r roster) costsMajority(o *client.Order) bool {
 		lead += weight(peer)
 	}
 	for _, s := range o.Steps[o.Index:] {
-		if s.Kind == client.AddPeer {
+		switch s.Kind {
+		case client.AddPeer:
 			lead += weight(s.Store)
-		} else if s.Kind == client.RemovePeer {
+		case client.RemovePeer:
 			if lead -= weight(s.Store); lead == 0 && !r.isSilent(s.Store) {
 				return true
 			}
+		default:
 		}
 	}
 	return false
