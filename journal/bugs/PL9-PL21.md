@@ -18,4 +18,4 @@ All plans share one limiter. A plan's life follows from its number of regions, s
 
 ## Test
 
-`TestTheRateHoldsAcrossPlans`. The life no longer depends on any measured time, and has no test of its own: the outage was repeated on real processes.
+`TestTheRateHoldsAcrossPlans`, `TestAnOutageDoesNotLengthenThePlanThatWaitedForIt`.

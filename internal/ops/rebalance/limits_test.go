@@ -155,6 +155,22 @@ func (l planLog) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
+func TestAnOutageDoesNotLengthenThePlanThatWaitedForIt(t *testing.T) {
+	t.Parallel()
+	l, followed := lopsided(t), false
+	ctx, stop := context.WithTimeout(t.Context(), 80*time.Second)
+	defer stop()
+	logger := slog.New(planLog{followed: func() { followed = ctx.Err() == nil || followed; stop() }})
+	l.Stop(0)
+	ended := make(chan error, 1)
+	// At this rate a plan is never finished, so only the end of its life has it logged.
+	go func() { ended <- Run(ctx, l.client, usual, Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}, logger) }()
+	time.Sleep(3 * time.Second)
+	l.Restart(0)
+	require.NoError(t, <-ended)
+	require.True(t, followed)
+}
+
 func TestTheRateHoldsAcrossPlans(t *testing.T) {
 	t.Parallel()
 	l, plans := lopsided(t), 0
