@@ -27,7 +27,8 @@ With more slow readers of long values than memory holds, a value may be read fro
 lives until a collection in which nobody takes a part of it.
 
 **Not cured:** gRPC streams on slow links still make other gRPC streams wait with their long values. gRPC holds a queued message until
-it is written, and only closing the connection frees it.
+it is written, and only closing the connection frees it. It takes enough of them to fill both shares, the live and the patient one: two at the least `--memory`.
+`TestSU1_SlowGRPCSubscribersDelayNoOther` in `test/known` shows it.
 
 ## Tests
 
