@@ -69,12 +69,14 @@ func TestTheFirstExampleNodeMakesNoRegionAfterAReset(t *testing.T) {
 func TestTheSmallExampleStoreAdmitsItsLostHistory(t *testing.T) {
 	t.Parallel()
 	binary := buildExample(t, "store")
-	for name, overlap := range map[string]bool{"after a reset": false, "if it starts before its predecessor stops": true} {
+	const overlapping, renamed = "if it starts before its predecessor stops", "under a new ID after a give-up"
+	for _, name := range []string{"after a reset", overlapping, renamed} {
+		overlap, id := name == overlapping, "1"
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
 			start := func() (*exec.Cmd, io.Writer) {
-				store := command(t, "", binary, "-endpoints", c.Replicas[0].Addr)
+				store := command(t, "", binary, "-id", id, "-endpoints", c.Replicas[0].Addr)
 				input, err := store.StdinPipe()
 				require.NoError(t, errors.Join(err, store.Start()))
 				return store, input
@@ -96,7 +98,11 @@ func TestTheSmallExampleStoreAdmitsItsLostHistory(t *testing.T) {
 			fmt.Fprintln(input, "lost value")
 			awaitKeys(1)
 			require.NoError(t, first.Process.Kill())
-			if _ = first.Wait(); !overlap {
+			if _ = first.Wait(); name == renamed {
+				require.Eventually(t, func() bool { return c.Client.GiveUpStore(t.Context(), 1) == nil }, 30*time.Second+patience, time.Second)
+				id = "2"
+			}
+			if !overlap {
 				c.quarry("reset-range", "--all", "--yes")
 				_, next = start()
 			}

@@ -57,7 +57,7 @@ func run(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.cluster.Close()
-	stores, err := n.cluster.Stores(ctx)
+	stores, err := n.cluster.AllStores(ctx)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func run(ctx context.Context) (err error) {
 // locate returns this store's region, or the gap that is to become it. After a reset, a gap may be other stores' keys.
 func (n *node) locate(ctx context.Context, stores []client.Store) (region.Span, error) {
 	held, err := n.cluster.Locate(ctx, nil)
-	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && held.MayHide(s.Unaccounted) })
+	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && !s.Removed && held.MayHide(s.Unaccounted) })
 	if err == nil && (hidden || !held.Range.Equal(region.Range{}) || !held.IsGap() && held.Leader != *storeID) {
 		err = errors.New("this store is to hold every key, and the cluster has other regions")
 	}
@@ -119,7 +119,7 @@ func (n *node) takeOver(ctx context.Context, stores []client.Store) (led region.
 	if err != nil {
 		return led, err
 	}
-	if !held.IsGap() || slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == *storeID }) {
+	if !held.IsGap() || slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == *storeID || s.Removed }) {
 		n.data.since = now
 	}
 	if held.Term++; !held.IsGap() {

@@ -8,6 +8,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/storelife"
@@ -64,11 +65,25 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 		return nil, err
 	}
 	down, err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys())
+	if err == nil && !request.GetGiveUpKeys() {
+		err = s.checkEmpty(ctx, request.GetStore())
+	}
 	if err != nil {
 		return nil, err
 	}
 	request.OnlyIfDown = request.GetOnlyIfDown() || down
 	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
+}
+
+// checkEmpty asks a store that is up whether it has copies which the map does not show, as after a wrong report.
+func (s storeService) checkEmpty(ctx context.Context, store uint64) error {
+	if !s.state.Attendance(store).Answers {
+		return nil
+	}
+	if _, err := s.writes.Write(ctx, state.CallStore, wire.AppendUints(nil, store)); err != nil {
+		return err
+	}
+	return storelife.AwaitEmpty(ctx, s.state, store)
 }
 
 // catchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.

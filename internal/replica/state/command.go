@@ -34,6 +34,7 @@ const (
 	OpenLineage        Kind = 60 // the lineage's ID and a lead in milliseconds, as varints; nothing
 	Once               Kind = 75 // from Write.Try; that of the command in it
 	Settle             Kind = 76 // an Outcome, or nothing; that outcome
+	CallStore          Kind = 80 // a store's ID, as a varint; nothing
 )
 
 // commandTable has each kind's first version, and the function that runs it with the tables locked
@@ -65,6 +66,7 @@ var commandTable = map[Kind]struct {
 	CancelOrder:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.cancelOrder) }},
 	DismissFeedServer:  {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.dismissServer) }},
 	OpenLineage:        {Version5, (*Machine).openLineage},
+	CallStore:          {Version5, (*Machine).callStore},
 }
 
 // KnownAt says whether the log may hold commands of this kind at a cluster version.

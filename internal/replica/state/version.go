@@ -44,8 +44,22 @@ func (m *Machine) enterVersion(version Version) {
 	if m.version == Version2 {
 		m.freeFutureIDs()
 	}
+	if m.version < Version5 && version >= Version5 {
+		m.doubtEarlierVersions()
+	}
 	m.version = version
 	m.publishedVersion.Store(uint32(version))
+}
+
+// doubtEarlierVersions allows for the resets, restores and forced recoveries after which no store was asked what it holds.
+func (m *Machine) doubtEarlierVersions() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.feeds.restoredAt != 0 {
+		m.doubt()
+	} else if len(m.stores.sorted) > 0 {
+		m.forget()
+	}
 }
 
 // freeFutureIDs tells the map which IDs the counter has yet to hand out. Version 2 may have counted

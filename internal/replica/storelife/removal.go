@@ -4,9 +4,11 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -54,5 +56,21 @@ func (c cluster) checkCopies(ctx context.Context, m *state.Machine, s *quarryv1.
 			id, keytext.Range(span.Range), accept)
 	default:
 		return refusal.Invalid.Because("store %d has the last copy of some regions, such as %d, or no other peer has taken them over: %s", id, span.ID, accept)
+	}
+}
+
+// AwaitEmpty waits for a store's answer to the roll call that has just begun for it, and refuses if that names any copy.
+func AwaitEmpty(ctx context.Context, m *state.Machine, id uint64) error {
+	called := m.Attendance(id).Called
+	for {
+		switch a := m.Attendance(id); {
+		case a.Accounted >= called:
+			return nil
+		case a.Answered >= called:
+			return refusal.Invalid.Because("store %d still has data that the map does not give it, which its log names: let that leave, or repair the map with `quarry reset-range`, "+
+				"or accept its loss with --give-up-keys", id)
+		case !a.Answers || !wake.Sleep(ctx, 10*time.Millisecond):
+			return refusal.Unavailable.Because("store %d has yet to say that it holds nothing", id)
+		}
 	}
 }

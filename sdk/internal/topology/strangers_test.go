@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -29,5 +31,25 @@ func TestOnlyEndpointsThatDisagreeFromTheStartLeaveTheClusterInDoubt(t *testing.
 		} else {
 			require.ErrorIs(t, leader.Err, refusal.WrongCluster)
 		}
+	}
+}
+
+func TestAClusterIsReplacedOnceMostAddressesAreAnothersAndTheRestFail(t *testing.T) {
+	// Each replica is a stranger, dead, the client's own with no leader, or has yet to answer.
+	for replicas, want := range map[string]bool{"ssd": true, "sss": true, "sdd": false, "sso": false, "ss?": false} {
+		s, now := New(Config{Endpoints: []string{"0", "1", "2"}, ClusterID: 7, Timeout: time.Minute}), time.Unix(1e9, 0)
+		s.Use(now)
+		s.Step(now)
+		for i, replica := range replicas {
+			switch ask := (Ask{Way: Way{Address: strconv.Itoa(i)}}); replica {
+			case 's':
+				s.Answered(ask, &quarryv1.StatusResponse{ClusterId: 8}, nil, now)
+			case 'd':
+				s.Answered(ask, nil, refusal.Unavailable.Because("connection refused"), now)
+			case 'o':
+				s.Answered(ask, &quarryv1.StatusResponse{ClusterId: 7, Id: 3, Serving: true}, nil, now)
+			}
+		}
+		require.Equal(t, want, errors.Is(s.Step(now).Leader.Err, refusal.WrongCluster), replicas)
 	}
 }

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"errors"
 	"hash/fnv"
 	"math/rand/v2"
 	"slices"
@@ -195,7 +196,7 @@ func (s *State) chooseGateway(replica *path, now time.Time) string {
 	return ""
 }
 
-// summarize gives one error for all replicas. It is final only if each of theirs is.
+// summarize gives one error for all replicas. It is final if each of theirs is, or if the cluster has been replaced.
 func summarize(replicas []*path) error {
 	var troubles []error
 	for _, p := range replicas {
@@ -215,5 +216,23 @@ func summarize(replicas []*path) error {
 			reason = refused.Reason
 		}
 	}
+	if replaced(replicas) {
+		reason = refusal.WrongCluster
+	}
 	return reason.Because("%s", strings.Join(causes, "; "))
+}
+
+// replaced says that no replica answers as the client's own, and that most of their addresses are another cluster's.
+// After a restore, the rest may never answer again.
+func replaced(replicas []*path) bool {
+	strangers := 0
+	for _, p := range replicas {
+		if p.failure == nil {
+			return false
+		}
+		if errors.Is(p.failure, refusal.WrongCluster) {
+			strangers++
+		}
+	}
+	return 2*strangers > len(replicas)
 }
