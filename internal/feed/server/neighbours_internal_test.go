@@ -127,6 +127,8 @@ func TestSlowLinksTakeTurnsWithThePages(t *testing.T) {
 		var slow []func() []region.Change
 		for key := range byte(crowd) {
 			b.stored[key].Value = bytes.Repeat([]byte{key, 1, 2}, longBytes/3)
+		}
+		for key := range byte(crowd) {
 			slow = append(slow, b.overLink(t, contentsOf(key), 4*time.Millisecond))
 		}
 		time.Sleep(longestRound)
