@@ -23,6 +23,8 @@ Raft's messages, snapshots and gossip about the members count only within a line
    The duty is thus a difference between two things on disk, and no crash loses it.
 6. A replica without a leader challenges any other lineage that it hears from. If that completes a linearizable read after the challenge, the replica moves its
    log to a subfolder and starts again as an empty disk of that lineage. A deposed leader cannot pass, as it could with a mere claim.
+   A log with entries of a fork yields only to that fork or its descendants.
+7. Each ping names the last lineage that its sender knows to have opened. A replica of an ancestor then saves that it is given up, and leaves Raft, even if it has a leader.
 
 Later starts use the ordinary proof, with three additions. The floor must reach the base. A member of an *ancestor* lineage answers as an empty disk, so that a
 whole restart needs no second command. A majority must be of the lineage itself. A member of a descendant never answers, or one old copy could revive what was given up.
@@ -55,4 +57,5 @@ asks for it, while disks fail in mid-step and the absent return, restarted or on
 - A member that took no part is refilled even if nothing was lost, and its old log takes room until someone deletes it.
 - The cluster version rises to 5 at once, and earlier releases are shut out.
 - A learner's log is never the source, since it cannot campaign. What only it holds is set aside.
+- A majority of a lost membership serves until it hears of the fork. Nothing can tell it from a cluster that is cut off from a minority.
 - The model in `internal/consensus/model` does not cover forks.

@@ -68,18 +68,21 @@ func TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced(t *testing.T) {
 		return process
 	}
 	register(0, 1)
-	var running, writing *client.Client
+	var replaced, running, writing *client.Client
 	var last region.Timestamp
 	c.loseWrites(func() {
-		running, writing = register(0, 1), register(0, 2)
+		replaced, running, writing = register(0, 1), register(0, 1), register(0, 2)
+		_, err := replaced.Timestamp(t.Context())
+		require.ErrorIs(t, err, client.ErrFenced)
 		register(region.TimestampAt(time.Now().Add(10*time.Minute)), 3)
-		var err error
 		last, err = writing.Timestamp(t.Context())
 		require.NoError(t, err)
 	})
 	next, err := writing.Timestamp(t.Context())
 	require.NoError(t, err)
 	require.Greater(t, next, last)
+	_, err = replaced.Timestamp(t.Context())
+	require.ErrorIs(t, err, client.ErrFenced)
 
 	reported := wake.NewSignal()
 	ended := make(chan error, 1)

@@ -80,7 +80,7 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(ctx, c, n.longestSilence), minRedial
+			err, wait = l.stream(ctx, c, n.awaitPing), minRedial
 		}
 		n.notify(func() {
 			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
@@ -95,6 +95,15 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (n *Node) awaitPing(c *peerConn) error {
+	var p ping
+	err := c.expect(opPing, &p, n.longestSilence())
+	if err == nil && p.Prevailing != nil {
+		n.notify(func() { n.core.HearOf(p.Prevailing) })
+	}
+	return err
 }
 
 func (n *Node) longestSilence() time.Duration {
@@ -115,7 +124,7 @@ func (n *Node) helloTo(l *link, p purpose) (hello, bool) {
 }
 
 // stream writes queued messages until the connection fails, and closes it.
-func (l *link) stream(ctx context.Context, c *peerConn, silence func() time.Duration) error {
+func (l *link) stream(ctx context.Context, c *peerConn, awaitPing func(*peerConn) error) error {
 	// Only pings come back. Without them a connection across a partition would
 	// sit out TCP's backoff long after the network had healed.
 	ctx, closed := context.WithCancelCause(ctx)
@@ -123,7 +132,7 @@ func (l *link) stream(ctx context.Context, c *peerConn, silence func() time.Dura
 	reader.Go(func() {
 		var err error
 		for err == nil {
-			err = c.expect(opPing, &struct{}{}, silence())
+			err = awaitPing(c)
 		}
 		closed(fmt.Errorf("the connection ended: %w", err))
 		c.close()

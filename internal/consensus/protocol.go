@@ -65,6 +65,10 @@ type reply struct {
 	KnowsLineages bool
 }
 
+type ping struct {
+	Prevailing core.Lineage `json:",omitempty"`
+}
+
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {
 	encoded, err := json.Marshal(body)
 	return wire.AppendFrame(b, 0, op, encoded), err

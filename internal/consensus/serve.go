@@ -117,7 +117,11 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 // ping shows the dialler that the connection works, until it does not.
 func (n *Node) ping(c *peerConn) {
 	defer c.close()
-	for c.say(opPing, struct{}{}) == nil {
+	next := func() (p ping) {
+		n.notify(func() { p.Prevailing = n.core.Prevailing() })
+		return p
+	}
+	for c.say(opPing, next()) == nil {
 		select {
 		case <-time.After(n.config.ElectionTimeout):
 		case <-n.alive.Done():

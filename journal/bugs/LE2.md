@@ -7,7 +7,7 @@
 **Cause.** Only sessions that the state lists are ever fenced, and it had never heard of this one. The cluster keeps its ID, so nothing made the process register again.
 
 **Fix.** An answer with timestamps names the last forced recovery, and after one a session that no store lists is refused. At either sign the client
-repeats its registrations, with the highest numbers that it was given, and asks again. A lost session may take a store from the one that had it at the recovery, and from no later one.
+repeats its registrations, with the highest numbers that it was given, and asks again. The [last to have registered](TE1-TE2-TE3-TE6.md) keeps the store.
 An older client cannot do this, so its lost session is fenced. In a cluster that was ever forced, it costs a store's process one more call for each store when it starts,
 and the process of a store that was drained and removed gets no more timestamps.
 

@@ -66,7 +66,7 @@ func newIDAllocator(l *lane) *allocator {
 }
 
 func newTimestampAllocator(l *lane) *allocator {
-	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps, resumer: resumer{turn: make(chan struct{}, 1), stores: map[uint64]Store{}}}
+	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps, resumer: resumer{turn: make(chan struct{}, 1), stores: map[uint64]rankedStore{}}}
 }
 
 func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {

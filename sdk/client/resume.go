@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -17,9 +18,16 @@ import (
 type resumer struct {
 	// turn is held to use stores, and to change recovery.
 	turn   chan struct{}
-	stores map[uint64]Store
+	stores map[uint64]rankedStore
+	// fenced is the refusal that has ended its last registration. The recovery may have lost the cause.
+	fenced atomic.Pointer[error]
 	// recovery is the last forced recovery that every store has been resumed in, or 0.
 	recovery atomic.Uint64
+}
+
+type rankedStore struct {
+	Store
+	rank uint64
 }
 
 // recoveredError stands for timestamps that must be asked for again, after resuming. recovery is 0 if it is not known.
@@ -32,6 +40,8 @@ func (r *resumer) checkRecovery(rest *wire.Decoder, err error) error {
 	switch {
 	case err != nil && refusal.From(err).Cause == refusal.From(wire.ErrUnknownSession).Cause:
 		return recoveredError{}
+	case errors.Is(err, ErrFenced):
+		r.fenced.Store(new(err))
 	case err == nil && rest.More():
 		if recovery := rest.Uint(); recovery != r.recovery.Load() {
 			return recoveredError{recovery}
@@ -41,11 +51,12 @@ func (r *resumer) checkRecovery(rest *wire.Decoder, err error) error {
 }
 
 // remember follows a registration, which began when recovery was the last.
-func (r *resumer) remember(store Store, recovery uint64) {
+func (r *resumer) remember(store Store, rank, recovery uint64) {
 	r.turn <- struct{}{}
 	defer func() { <-r.turn }()
 	store.Labels = maps.Clone(store.Labels)
-	r.stores[store.ID] = store
+	r.stores[store.ID] = rankedStore{store, rank}
+	r.fenced.Store(nil)
 	if r.recovery.Load() != recovery {
 		r.recovery.Store(0)
 	}
@@ -59,6 +70,9 @@ func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
 	case <-ctx.Done():
 		return c.timestamps.lane.gaveUp(ctx)
 	}
+	if fenced := r.fenced.Load(); fenced != nil {
+		return *fenced
+	}
 	if recovery != 0 && r.recovery.Load() == recovery {
 		return nil
 	}
@@ -67,8 +81,8 @@ func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
 		// What it was given is above all that it had used before, and has no slack.
 		store.HighestTimestamp = cmp.Or(region.Timestamp(c.timestamps.highest.Load()), store.HighestTimestamp)
 		store.HighestRegionID = max(store.HighestRegionID, c.ids.highest.Load())
-		request := registration(store)
-		request.Resume = true
+		request := registration(store.Store)
+		request.Resume, request.Rank = true, store.rank
 		if _, err := c.register(ctx, request); err != nil {
 			return err
 		}

@@ -87,7 +87,7 @@ func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	if err != nil {
 		return err
 	}
-	c.timestamps.remember(store, recovery)
+	c.timestamps.remember(store, response.GetRank(), recovery)
 	r.session.Store(r.token.Load())
 	if response.GetSessionKept() {
 		r.unconfirmed.Delete(store.ID)

@@ -25,6 +25,7 @@ func (c *Core) Receive(m Message) {
 		}
 	case !own:
 		c.receiveForeign(m)
+	case c.identity.GivenUpFor != nil:
 	case m.RecoveryRequest != nil:
 		c.responder.respond(m.From, *m.RecoveryRequest)
 	case m.RecoveryResponse != nil:

@@ -23,7 +23,9 @@ type identity struct {
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
 	Lineage Lineage `json:",omitempty"`
-	Aside   *aside  `json:",omitempty"`
+	// GivenUpFor is a lineage that descends from this one and has opened.
+	GivenUpFor Lineage `json:",omitempty"`
+	Aside      *aside  `json:",omitempty"`
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.

@@ -106,17 +106,46 @@ func (c *Core) receiveForeign(m Message) {
 // so it is fenced at once.
 func (c *Core) enterLineage(offer Offer) {
 	entered := c.identity.identity
-	entered.Lineage = offer.Lineage
+	entered.Lineage, entered.GivenUpFor = offer.Lineage, nil
 	if err := c.identity.save(entered); err != nil {
 		c.Stop(err)
 		return
 	}
 	c.config.Logger.Warn("recovering without proof, as the operator asked: acknowledged reports may have been lost", "lineage", offer.Lineage.ID())
-	// They would be applied before the opening entry.
-	c.proposals.endGracePeriod()
-	c.proposals.failAll(ErrNotLeader)
-	c.reads.failAll(ErrNotReady)
+	c.failRequests() // They would be applied before the opening entry.
 	c.members.startOver(offer.Membership)
 	c.yielder.reset()
 	c.recovery.startOver(offer.Lineage.last())
+}
+
+func (c *Core) failRequests() {
+	c.proposals.endGracePeriod()
+	c.proposals.failAll(ErrNotLeader)
+	c.reads.failAll(ErrNotReady)
+}
+
+// Prevailing is the last lineage that this replica knows to have opened, or nil. The Host must keep
+// telling it to whoever has dialled this replica. It may be called outside Do, though not during it.
+func (c *Core) Prevailing() Lineage {
+	if c.identity.GivenUpFor == nil && c.opening.done() {
+		return c.identity.Lineage
+	}
+	return c.identity.GivenUpFor
+}
+
+// HearOf takes another replica's Prevailing. If that has given up this one's history, this one leaves Raft for
+// good, even with a leader: those who were absent can be a majority of members whose addition was lost.
+func (c *Core) HearOf(opened Lineage) {
+	if !c.raft.started() || !opened.descendsFrom(c.identity.Lineage) || c.identity.GivenUpFor != nil || c.recovery.savingIdentity() {
+		return
+	}
+	givenUp := c.identity.identity
+	givenUp.GivenUpFor = opened
+	if err := c.identity.save(givenUp); err != nil {
+		c.Stop(err)
+		return
+	}
+	c.config.Logger.Warn("a forced recovery has given up this replica's history, so it no longer serves")
+	c.recovery.leaveRaft()
+	c.failRequests()
 }

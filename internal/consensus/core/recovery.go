@@ -128,6 +128,13 @@ func (r *recovery) finishAttempt() {
 	r.enterRaft(a.request.Term, a.highestTerm(), a.minLog(m), a.provedSeals(m))
 }
 
+// leaveRaft goes back to the first stage, as a follower of nobody.
+func (r *recovery) leaveRaft() {
+	*r.guard, r.finishing = voteGuard{}, false
+	r.raft.raiseTerm(r.raft.state.Term + 1)
+	r.beginAttempt()
+}
+
 // startOver fences a founder of a new lineage, whatever stage it had reached in the last.
 func (r *recovery) startOver(fork Fork) {
 	*r.guard, r.finishing = voteGuard{}, false

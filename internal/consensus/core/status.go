@@ -131,9 +131,17 @@ func (c *Core) Status() Status {
 
 func (c *Core) reason() string {
 	own, member := c.members.newest.Member(c.raft.id)
-	if other := c.yielder.parted(); other != 0 && member && c.phase() != Removed && c.readable() != nil {
+	switch other := c.yielder.parted(); {
+	case c.phase() == Removed || c.readable() == nil:
+	case other != 0 && c.yielder.rival != 0:
+		return fmt.Sprintf("it holds writes from a forced recovery, and replica %d serves without them: to keep them, stop the replicas that serve; "+
+			"to give them up, move its data folder away and start it empty", c.yielder.rival)
+	case other != 0 && member:
 		return fmt.Sprintf("a forced recovery has parted it from replica %d: the side that serves refills the other, "+
 			"and if neither does, start every voter that is left; then %s goes on with what they hold", other, forceCommand(own))
+	case c.identity.GivenUpFor != nil:
+		return "a forced recovery has given up its history: if it is still a member it is refilled once the others serve; " +
+			"otherwise empty its data folder, and run `quarry member add` with its address"
 	}
 	return c.reasonInLineage()
 }

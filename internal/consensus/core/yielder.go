@@ -30,9 +30,11 @@ type yielder struct {
 	// foreign is the last replica of another lineage that it has heard from since, at heardAt.
 	foreign uint64
 	heardAt int
+	// rival is one of those that serves, and that it outranks.
+	rival uint64
 }
 
-func (y *yielder) reset() { y.nonce, y.foreign = 0, 0 }
+func (y *yielder) reset() { y.nonce, y.foreign, y.rival = 0, 0, 0 }
 
 // parted names a running replica of another lineage, if this one has no leader, or is 0.
 func (y *yielder) parted() uint64 {
@@ -69,12 +71,22 @@ func (y *yielder) receive(m Message) bool {
 	case response == nil || !response.Serves:
 		return false
 	case response.Nonce != y.nonce || m.Lineage.ID() == y.identity.Lineage.ID() || y.recovery.savingIdentity():
+	case y.outranks(m.Lineage):
+		y.rival = m.From
+	case y.identity.GivenUpFor.descendsFrom(m.Lineage):
 	case response.Membership.Removed(y.raft.id):
 		y.members.expelled = true
 	default:
 		y.yield(m.Lineage)
 	}
 	return true
+}
+
+// outranks reports whether this log has entries from a forced recovery that another lineage knows nothing
+// of. They may be acknowledged writes whose loss nobody has accepted, so only an operator gives them up.
+func (y *yielder) outranks(other Lineage) bool {
+	written := y.identity.Lineage.at(y.raft.log.last.Term)
+	return other.ID() != written.ID() && !other.descendsFrom(written)
 }
 
 func (y *yielder) yield(to Lineage) {

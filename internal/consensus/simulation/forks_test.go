@@ -220,6 +220,12 @@ var namedForEmptying = regexp.MustCompile(`(\d+) holds? .* move its data folder 
 // settle requires every member to end up with one state, and a new one to be let in.
 func (s *forkingStorm) settle() {
 	s.run(3 * time.Second)
+	for _, r := range s.replicas {
+		if strings.Contains(r.status().Reason, "start it empty") {
+			r.replaceDisk(memdisk.New())
+			r.start()
+		}
+	}
 	s.addLearner()
 	leader, _ := s.leader()
 	var members []*replica

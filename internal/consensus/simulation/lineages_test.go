@@ -118,6 +118,77 @@ func TestASurvivorThatAForcedRecoveryLeftBehindCanBeForced(t *testing.T) {
 	})
 }
 
+// loseAGrowth has b and c forced as two of three, while the rest, who are three of five, are frozen.
+func (w *world) loseAGrowth() (forced, absent []*replica) {
+	a, others := w.leader()
+	b, c := others[0], others[1]
+	w.run(50 * ms)
+	c.losePower()
+	absent = []*replica{a}
+	for range 2 {
+		added := w.addReplica()
+		leader, _ := w.leader()
+		leader.command(func(c *core.Core) { c.AddMember(added.address, false, func(_ uint64, err error) { w.must(err) }) })
+		w.run(2 * time.Second)
+		absent = append(absent, added)
+	}
+	for _, r := range absent {
+		r.freeze()
+	}
+	b.replaceDisk(memdisk.New())
+	w.run(10 * ms)
+	b.start()
+	c.start()
+	w.run(2 * time.Second)
+	w.forceRecover(b)
+	w.awaitServing(b, c)
+	// Nothing is asked of the frozen, who cannot be told from a cluster that serves until they hear from b or c.
+	for wanted := w.oracle.acks + 20; w.oracle.acks < wanted; w.run(10 * ms) {
+		leader, _ := w.leader()
+		w.write(leader)
+	}
+	return []*replica{b, c}, absent
+}
+
+func TestAMajorityOfALostMembershipStopsServing(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		forced, absent := w.loseAGrowth()
+		for _, r := range absent {
+			r.thaw()
+		}
+		w.run(2 * time.Second)
+		w.converge(append(forced, absent[0])...)
+		for _, r := range absent[1:] {
+			w.isolate(r)
+			r.kill()
+			r.start()
+			require.Contains(t, r.status().Reason, "given up its history")
+		}
+	})
+}
+
+func TestLaterWritesAreNotSetAsideForTheHistoryThatWasGivenUp(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		forced, absent := w.loseAGrowth()
+		lineage := forced[0].process.lineage()
+		for _, r := range forced {
+			r.kill()
+		}
+		// What was on its way to the absent is lost, so they go on as if nothing had happened.
+		for _, r := range absent {
+			r.process.onThaw = nil
+			r.thaw()
+			r.process.tick()
+		}
+		w.awaitServing(absent...)
+		w.leader()
+		forced[0].applyDelay = time.Second
+		forced[0].start()
+		w.run(3 * time.Second)
+		require.Equal(t, lineage, forced[0].process.lineage())
+	})
+}
+
 func TestForcingWhatCanBeProvedForksNothing(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, w *world) {
 		_, followers := w.leader()

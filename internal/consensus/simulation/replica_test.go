@@ -290,10 +290,17 @@ func (p *process) tick() {
 func (p *process) greetPeers() {
 	p.later(p.upTo(200*ms), func() {
 		for _, m := range p.peers {
-			p.call(m.ID, func(*process) {})
+			p.call(m.ID, p.ping)
 		}
 		p.greetPeers()
 	})
+}
+
+// ping is what comes back on a connection to q.
+func (p *process) ping(q *process) {
+	if prevailing := q.core.Prevailing(); prevailing != nil {
+		p.transmit(q.replica, p.replica, func(to *process) { to.do(func() { to.core.HearOf(prevailing) }) })
+	}
 }
 
 // call delivers something to a member that accepts this replica's greeting. A connection

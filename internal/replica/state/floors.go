@@ -109,7 +109,7 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.allowForLoss(floors, now.UnixMilli())
-	m.recovery, m.incumbents = 0, nil
+	m.recovery = 0
 }
 
 // allowForLoss is what a restore and a forced recovery both do, since the state may lack what clients were told.

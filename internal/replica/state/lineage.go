@@ -20,7 +20,7 @@ func EntryClock(entry []byte) int64 {
 // openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.
 func (m *Machine) openLineage(s step, payload []byte) error {
 	d := wire.Decode(payload)
-	m.recovery, m.incumbents = d.Uint(), m.stores.incumbents()
+	m.recovery = d.Uint()
 	// Feed servers and stores may know later layouts, orders and roll calls by the next numbers. None rises as fast as the clock.
 	millis := uint64(max(s.now-EpochMillis, 0))
 	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)

@@ -18,10 +18,17 @@ func (l *log) open(lineage uint64) {
 	l.reload()
 }
 
-func (l *log) resume(session uint64, used Floors) error {
+// rankAt registers store 1.
+func (l *log) rankAt(address string, session uint64) uint64 {
+	require.NoError(l, l.registerAt(address, session))
+	require.NoError(l, l.timestampFor(session))
+	return l.ranks[1][session]
+}
+
+func (l *log) resume(address string, session, rank uint64, used Floors) error {
 	l.reload()
 	return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{
-		Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: session, Resume: true, RegisteredBefore: true, HighestTimestamp: uint64(used.Timestamp),
+		Store: &quarryv1.Store{Id: 1, Address: address}, Session: session, Resume: true, Rank: rank, RegisteredBefore: true, HighestTimestamp: uint64(used.Timestamp),
 	})
 }
 
@@ -51,35 +58,48 @@ func TestSiblingLineagesShareNoGenerationOrOrderID(t *testing.T) {
 }
 
 func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
-	const incumbent, lost, older, later = 11, 12, 13, 14
+	const incumbent, older, lost, later = 11, 12, 13, 14
 	requireFenced := func(err error) { require.ErrorIs(t, err, refusal.Fenced) }
-	recovered := func() *log {
+	var first uint64
+	started := func() *log {
 		l := newLog(t)
 		l.serve(5 * time.Second)
-		require.NoError(t, l.registerAt("a:1", incumbent))
-		require.NoError(t, l.timestampFor(incumbent))
+		first = l.rankAt("a:1", incumbent)
+		return l
+	}
+	recovered := func() *log {
+		l := started()
 		l.open(7)
 		return l
 	}
+	history := started()
+	moved, olderRank, lostRank := history.rankAt("b:1", incumbent), history.rankAt("b:1", older), history.rankAt("b:1", lost)
 
 	l := recovered()
 	named := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent)).Body)
 	require.Equal(t, []uint64{uint64(l.Issued().Timestamp), uint64(Newest), 7}, []uint64{named.Uint(), named.Uint(), named.Uint()})
 	ahead := Floors{Timestamp: timestampAt(l.now + 10*time.Minute.Milliseconds())}
-	require.NoError(t, l.resume(incumbent, ahead))
-	answer := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent)).Body)
-	require.Greater(t, answer.Uint(), uint64(ahead.Timestamp))
+	require.NoError(t, l.resume("a:1", incumbent, first, ahead))
+	require.Greater(t, l.allocate(AllocateTimestamps, 1), uint64(ahead.Timestamp))
+	require.NoError(t, l.resume("b:1", incumbent, moved, Floors{}))
+	require.Equal(t, "b:1", l.stores.byID[1].record.GetAddress())
 
-	requireFenced(l.timestampFor(lost))
-	require.NoError(t, l.resume(lost, Floors{}))
-	require.NoError(t, l.timestampFor(lost))
-	requireFenced(l.timestampFor(incumbent))
-	requireFenced(l.resume(older, Floors{}))
-	l.open(8)
-	requireFenced(l.resume(older, Floors{}))
+	// The last to have registered wins in either order, though the store is live at another address.
+	for _, order := range [][]uint64{{older, lost}, {lost, older}} {
+		l = recovered()
+		requireFenced(l.timestampFor(lost))
+		for _, session := range order {
+			err := l.resume("b:1", session, map[uint64]uint64{older: olderRank, lost: lostRank}[session], Floors{})
+			require.True(t, err == nil || session == older, err)
+		}
+		require.NoError(t, l.timestampFor(lost))
+		requireFenced(l.timestampFor(older))
+		requireFenced(l.timestampFor(incumbent))
+	}
 
 	l = recovered()
-	require.NoError(t, l.registerAt("a:1", later))
-	requireFenced(l.resume(lost, Floors{}))
+	l.rankAt("a:1", later)
+	l.open(8)
+	requireFenced(l.resume("b:1", lost, lostRank, Floors{}))
 	require.NoError(t, l.timestampFor(later))
 }

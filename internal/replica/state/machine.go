@@ -53,12 +53,12 @@ type Machine struct {
 type tables struct {
 	version Version
 	counters
-	stores     storeTable
-	feeds      feedTable
-	orders     orderTable
-	writes     pastWrites
-	incumbents incumbents
-	roll       rollTable
+	stores storeTable
+	feeds  feedTable
+	orders orderTable
+	writes pastWrites
+	ranks  ranks
+	roll   rollTable
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }
@@ -77,7 +77,7 @@ func New(logger *slog.Logger) *Machine {
 }
 
 func newTables() tables {
-	return tables{version: Version1, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable(), writes: newPastWrites()}
+	return tables{version: Version1, ranks: ranks{}, stores: newStoreTable(), feeds: newFeedTable(), orders: newOrderTable(), writes: newPastWrites()}
 }
 
 // Apply runs the entry at position, which may be empty. If explain is set it returns each

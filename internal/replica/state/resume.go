@@ -1,7 +1,6 @@
 package state
 
 import (
-	"maps"
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -13,18 +12,27 @@ import (
 // runs on. So answers with timestamps name the last one, and a client that sees a new one resumes: it registers
 // its stores again, with its bounds.
 
-// incumbents has the first session of each store at the last forced recovery. One that the state has never
-// heard of registered later than that, so it may take the store over, unless another has done so since.
-type incumbents map[uint64]uint64
+// ranks has, by store and then by session, the rank of the last registration of each session that the store lists.
+type ranks map[uint64]map[uint64]uint64
 
-func (t *storeTable) incumbents() incumbents {
-	found := incumbents{}
-	for _, s := range t.sorted {
-		if len(s.sessions) > 0 {
-			found[s.record.GetId()] = s.sessions[0]
+// rank orders registrations. Both terms only rise, and a forced recovery raises the first by more than it can lower the second.
+func (m *Machine) rank(at step) uint64 {
+	return add(uint64(max(m.lastTimestamp, timestampAt(at.now))), at.position)
+}
+
+// claimAtRank is claimStore from version 5 on.
+func (m *Machine) claimAtRank(at step, request *quarryv1.RegisterStoreRequest, used Floors, rank uint64) error {
+	if err := m.claimStore(at, request, used); err != nil {
+		return err
+	}
+	id, kept := request.GetStore().GetId(), map[uint64]uint64{}
+	for _, session := range m.stores.byID[id].sessions {
+		if kept[session] = m.ranks[id][session]; session == request.GetSession() {
+			kept[session] = rank
 		}
 	}
-	return found
+	m.ranks[id] = kept
+	return nil
 }
 
 // checkKnown refuses timestamps to a session whose registration may be lost, since nothing could fence it.
@@ -43,7 +51,8 @@ func (m *Machine) checkKnown(s step, payload []byte) error {
 // resumeStore changes nothing but the counters, if the state still has the registration.
 func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, used Floors) error {
 	t, id, session := &m.stores, request.GetStore().GetId(), request.GetSession()
-	s := t.byID[id]
+	// One from before version 5 has no rank, and is later only than others from then.
+	s, rank := t.byID[id], max(request.GetRank(), 1)
 	switch lost, fenced := t.fenced[session]; {
 	case session == 0:
 		return refusal.Invalid.Because("only a session can resume")
@@ -52,7 +61,7 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 	case s == nil:
 	case s.record.GetRemoved() && t.bound[session] > 0:
 		return nil // The process goes on with its other stores.
-	case slices.Contains(s.sessions, session):
+	case slices.Contains(s.sessions, session) && request.GetRank() <= m.ranks[id][session]:
 		// The timestamp by which it learnt of the recovery may have marked its bounds as known.
 		forgotten, err := m.forgotten(nil, used, at.now)
 		if err == nil {
@@ -60,24 +69,28 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 			s.boundsKnown = s.boundsKnown || used.Timestamp != 0
 		}
 		return err
-	case len(s.sessions) > 0 && s.sessions[0] != m.incumbents[id]:
+	case len(s.sessions) > 0 && rank <= m.ranks[id][s.sessions[0]]:
 		t.fence(at.version, session, id)
 		return errReplaced(id)
 	}
-	return m.claimStore(at, request, used)
+	return m.claimAtRank(at, request, used, rank)
 }
 
-func saveIncumbents(all *tables) (buf []byte) {
-	for _, id := range slices.Sorted(maps.Keys(all.incumbents)) {
-		buf = wire.AppendUints(buf, id, all.incumbents[id])
+func saveRanks(all *tables) (buf []byte) {
+	for _, s := range all.stores.sorted {
+		for _, session := range s.sessions {
+			buf = wire.AppendUints(buf, all.ranks[s.record.GetId()][session])
+		}
 	}
 	return buf
 }
 
-func loadIncumbents(all *tables, d *wire.Decoder) {
-	all.incumbents = incumbents{}
-	for d.More() && d.Err() == nil {
-		id := d.Uint()
-		all.incumbents[id] = d.Uint()
+func loadRanks(all *tables, d *wire.Decoder) {
+	for _, s := range all.stores.sorted {
+		kept := map[uint64]uint64{}
+		for _, session := range s.sessions {
+			kept[session] = d.Uint()
+		}
+		all.ranks[s.record.GetId()] = kept
 	}
 }

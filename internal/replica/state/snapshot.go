@@ -36,7 +36,7 @@ var sections = map[uint64]struct {
 	41: {Version4, saveStatuses, loadStatuses},
 	42: {Version4, saveOrders, loadOrders},
 	50: {Version4, saveMissingServers, loadMissingServers},
-	60: {Version5, saveIncumbents, loadIncumbents},
+	60: {Version5, saveRanks, loadRanks},
 	65: {Version5, saveRoll, loadRoll},
 	66: {Version5, saveCopiers, loadCopiers},
 	67: {Version5, saveTookOrders, loadTookOrders},

@@ -50,7 +50,8 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 		return false, nil
 	case fenced:
 		return false, errReplaced(lost)
-	case s != nil && moved:
+	// A registration that is resumed has waited once, and its process's own reports keep the store live.
+	case s != nil && moved && (at.version < Version5 || !request.GetResume()):
 		if err := t.checkSilent(s, session); err != nil {
 			return false, err
 		}

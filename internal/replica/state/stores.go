@@ -89,6 +89,10 @@ func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) 
 	if s.version >= Version5 && request.GetResume() {
 		return response, m.resumeStore(s, request, used)
 	}
+	if s.version >= Version5 {
+		response.Rank = m.rank(s)
+		return response, m.claimAtRank(s, request, used, response.GetRank())
+	}
 	if s.version >= Version4 {
 		return response, m.claimStore(s, request, used)
 	}

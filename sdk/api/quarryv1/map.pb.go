@@ -96,8 +96,10 @@ type RegisterStoreRequest struct {
 	// ABORTED if another process has registered the store since.
 	Confirm bool `protobuf:"varint,5,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	// Repeats a registration, with fresh bounds, after a forced recovery that may have lost it. If it was
-	// kept, only the bounds count. It is ABORTED if another process has taken the store over since the recovery.
+	// kept, only the bounds count. It is ABORTED if the store's process is one that registered later.
 	Resume bool `protobuf:"varint,60,opt,name=resume,proto3" json:"resume,omitempty"`
+	// With resume: the rank in the answer to the registration.
+	Rank uint64 `protobuf:"fixed64,61,opt,name=rank,proto3" json:"rank,omitempty"`
 	// The session has registered a store before, so it may have been fenced, however long ago.
 	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -176,6 +178,13 @@ func (x *RegisterStoreRequest) GetResume() bool {
 	return false
 }
 
+func (x *RegisterStoreRequest) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 func (x *RegisterStoreRequest) GetRegisteredBefore() bool {
 	if x != nil {
 		return x.RegisteredBefore
@@ -186,7 +195,9 @@ func (x *RegisterStoreRequest) GetRegisteredBefore() bool {
 type RegisterStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False at cluster version 1, which fences nobody.
-	SessionKept   bool `protobuf:"varint,1,opt,name=session_kept,json=sessionKept,proto3" json:"session_kept,omitempty"`
+	SessionKept bool `protobuf:"varint,1,opt,name=session_kept,json=sessionKept,proto3" json:"session_kept,omitempty"`
+	// From cluster version 5 on, higher for each registration, across forced recoveries too.
+	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +237,13 @@ func (x *RegisterStoreResponse) GetSessionKept() bool {
 		return x.SessionKept
 	}
 	return false
+}
+
+func (x *RegisterStoreResponse) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
 }
 
 // What a leader says about one region. Reports of one ID are ordered by (version, conf_ver, term,
@@ -1860,17 +1878,19 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x90\x02\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xa4\x02\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
 	"\x11highest_timestamp\x18\x03 \x01(\x04R\x10highestTimestamp\x12*\n" +
 	"\x11highest_region_id\x18\x04 \x01(\x04R\x0fhighestRegionId\x12\x18\n" +
 	"\aconfirm\x18\x05 \x01(\bR\aconfirm\x12\x16\n" +
-	"\x06resume\x18< \x01(\bR\x06resume\x12+\n" +
-	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\":\n" +
+	"\x06resume\x18< \x01(\bR\x06resume\x12\x12\n" +
+	"\x04rank\x18= \x01(\x06R\x04rank\x12+\n" +
+	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\"N\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
-	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\"\x89\x01\n" +
+	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\x12\x12\n" +
+	"\x04rank\x18< \x01(\x06R\x04rank\"\x89\x01\n" +
 	"\fRegionReport\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1e\n" +
