@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -87,6 +88,8 @@ type Client struct {
 	reporter  atomic.Pointer[Reporter]
 	feedConns feedConns
 	placement placement
+	// resumes has, by name, the rankedToken of each subscription that it has resumed.
+	resumes sync.Map
 }
 
 // New returns a client, without waiting for the cluster.

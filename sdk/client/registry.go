@@ -115,7 +115,13 @@ func (c *Client) saveSubscription(ctx context.Context, s NamedSubscription, requ
 		Name: s.Name, Range: wire.RangeToProto(s.Range), Checkpoint: uint64(s.Checkpoint), TtlMillis: s.TTL.Milliseconds(),
 		FencingToken: s.FencingToken, Owner: s.Owner, HistoryExpired: s.HistoryExpired,
 	}
+	if last, ok := c.resumes.Load(s.Name); ok && last.(rankedToken).token == s.FencingToken {
+		request.Rank = last.(rankedToken).rank
+	}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SaveSubscription, request)
+	if response.GetRank() != 0 {
+		c.resumes.Store(s.Name, rankedToken{request.GetResumeToken(), response.GetRank()})
+	}
 	return subscriptionFromProto(response.GetSubscription()), err
 }
 

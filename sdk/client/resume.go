@@ -30,6 +30,9 @@ type rankedStore struct {
 	rank uint64
 }
 
+// rankedToken is a resume of a named subscription.
+type rankedToken struct{ token, rank uint64 }
+
 // recoveredError stands for timestamps that must be asked for again, after resuming. recovery is 0 if it is not known.
 type recoveredError struct{ recovery uint64 }
 

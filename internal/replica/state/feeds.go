@@ -202,7 +202,7 @@ func loadFeeds(all *tables, d *wire.Decoder) {
 		t.serversRenewed[address] = int64(d.Uint())
 	}
 	for _, name := range t.subscriptions.Keys() {
-		t.leases[name] = subscriptionLease{int64(d.Uint()), leaseFlags(d.Uint())}
+		t.leases[name] = subscriptionLease{renewed: int64(d.Uint()), flags: leaseFlags(d.Uint())}
 	}
 	if all.version >= Version3 {
 		t.restoredAt = region.Timestamp(d.Uint())

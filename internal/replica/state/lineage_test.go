@@ -103,3 +103,28 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	requireFenced(l.resume("b:1", lost, lostRank, Floors{}))
 	require.NoError(t, l.timestampFor(later))
 }
+
+func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing.T) {
+	const earlier, lost, later = 11, 12, 13
+	resume := func(l *log, token uint64) (rank uint64) {
+		require.NoError(t, l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s"}, ResumeToken: token}))
+		return l.feeds.leases["s"].rank
+	}
+	save := func(l *log, token, rank uint64) error {
+		l.reload()
+		return l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s", FencingToken: token}, Rank: rank})
+	}
+	history, l := newLog(t), newLog(t)
+	var earlierRank uint64
+	for _, each := range []*log{history, l} {
+		require.NoError(t, each.subscribe("s", 0, time.Hour))
+		earlierRank = resume(each, earlier)
+	}
+	lostRank := resume(history, lost)
+	l.open(7)
+	require.NoError(t, save(l, lost, lostRank))
+	require.ErrorIs(t, save(l, earlier, earlierRank), refusal.Fenced)
+	resume(l, later)
+	l.open(8)
+	require.ErrorIs(t, save(l, lost, lostRank), refusal.Fenced)
+}

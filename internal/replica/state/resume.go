@@ -6,6 +6,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 // A forced recovery may lose a store's registration, and the numbers that it was given, while its process
@@ -15,10 +16,9 @@ import (
 // ranks has, by store and then by session, the rank of the last registration of each session that the store lists.
 type ranks map[uint64]map[uint64]uint64
 
-// rank orders registrations. Both terms only rise, and a forced recovery raises the first by more than it can lower the second.
-func (m *Machine) rank(at step) uint64 {
-	return add(uint64(max(m.lastTimestamp, timestampAt(at.now))), at.position)
-}
+// rankAt orders registrations, and resumes of subscriptions. Both terms only rise, and a forced recovery raises
+// the first by more than it can lower the second.
+func rankAt(newest region.Timestamp, at step) uint64 { return add(uint64(newest), at.position) }
 
 // claimAtRank is claimStore from version 5 on.
 func (m *Machine) claimAtRank(at step, request *quarryv1.RegisterStoreRequest, used Floors, rank uint64) error {
@@ -82,6 +82,9 @@ func saveRanks(all *tables) (buf []byte) {
 			buf = wire.AppendUints(buf, all.ranks[s.record.GetId()][session])
 		}
 	}
+	for _, s := range all.feeds.subscriptions.Values() {
+		buf = wire.AppendUints(buf, all.feeds.leases[s.GetName()].rank)
+	}
 	return buf
 }
 
@@ -92,5 +95,10 @@ func loadRanks(all *tables, d *wire.Decoder) {
 			kept[session] = d.Uint()
 		}
 		all.ranks[s.record.GetId()] = kept
+	}
+	for _, s := range all.feeds.subscriptions.Values() {
+		lease := all.feeds.leases[s.GetName()]
+		lease.rank = d.Uint()
+		all.feeds.leases[s.GetName()] = lease
 	}
 }

@@ -90,7 +90,7 @@ func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) 
 		return response, m.resumeStore(s, request, used)
 	}
 	if s.version >= Version5 {
-		response.Rank = m.rank(s)
+		response.Rank = rankAt(m.lastTimestamp, s)
 		return response, m.claimAtRank(s, request, used, response.GetRank())
 	}
 	if s.version >= Version4 {

@@ -13,6 +13,8 @@ type subscriptionLease struct {
 	// renewed is the uptime of the last save that renewed it.
 	renewed int64
 	flags   leaseFlags
+	// rank is that of its creation or last resume, from version 5 on.
+	rank uint64
 }
 
 // leaseFlags are stored in snapshots.
@@ -34,7 +36,7 @@ const noticeMillis = 5000
 // and gives saved its owner and fencing token. The request's caller is empty for an administrator.
 func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) error {
 	name, caller, owner := saved.GetName(), request.GetCaller(), request.GetSubscription().GetOwner()
-	flags, renewed := t.leases[name].flags, t.uptime
+	flags, rank, renewed := t.leases[name].flags, t.leases[name].rank, t.uptime
 	err := checkOwner(request, old, saved, flags)
 	if err != nil {
 		return err
@@ -57,6 +59,10 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 		saved.FencingToken, flags, err = fenceV2(request, old, flags)
 	default:
 		saved.FencingToken, err = fence(request, old, saved)
+		// Only a resume that a forced recovery has lost outranks the last.
+		if given := request.GetSubscription().GetFencingToken(); s.version >= Version5 && given != 0 && request.GetRank() > rank && request.GetResumeToken() == 0 {
+			saved.FencingToken, rank, err = given, request.GetRank(), nil
+		}
 		if !t.noteProgress(request, old, saved) {
 			renewed = t.leases[name].renewed
 		} else if s.version >= Version5 && flags&leaseHeld != 0 {
@@ -66,8 +72,11 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 			flags = flags.after(request)
 		}
 	}
+	if s.version >= Version5 && (old == nil || request.GetResumeToken() != 0) {
+		rank = rankAt(s.timestamp, s)
+	}
 	if err == nil {
-		t.leases[name] = subscriptionLease{renewed, flags}
+		t.leases[name] = subscriptionLease{renewed, flags, rank}
 	}
 	return err
 }

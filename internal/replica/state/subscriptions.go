@@ -61,7 +61,7 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 	if old == nil || request.GetResumeToken() != 0 || given.GetFencingToken() != 0 {
 		answer.FencingToken = saved.GetFencingToken()
 	}
-	return &quarryv1.SaveSubscriptionResponse{Subscription: answer}, nil
+	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * bit(request.GetResumeToken() != 0)}, nil
 }
 
 // describeSubscription leaves out the token, with which any reader could pass for the subscriber.

@@ -955,7 +955,10 @@ type SaveSubscriptionRequest struct {
 	// And this, if that is an administrator's. caller is then empty.
 	Administrator string `protobuf:"bytes,75,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	// Refuse if there is a subscription of this name, from cluster version 5.
-	MustNotExist  bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
+	MustNotExist bool `protobuf:"varint,80,opt,name=must_not_exist,json=mustNotExist,proto3" json:"must_not_exist,omitempty"`
+	// The rank of the resume that gave the fencing token. If a forced recovery has lost that resume, the
+	// token holds all the same, unless another subscriber has resumed later.
+	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,10 +1042,19 @@ func (x *SaveSubscriptionRequest) GetMustNotExist() bool {
 	return false
 }
 
+func (x *SaveSubscriptionRequest) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
 type SaveSubscriptionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The subscription as it now stands.
-	Subscription  *Subscription `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	Subscription *Subscription `protobuf:"bytes,1,opt,name=subscription,proto3" json:"subscription,omitempty"`
+	// Set for a resume, from cluster version 5 on. It is higher for each, across forced recoveries too.
+	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1094,13 @@ func (x *SaveSubscriptionResponse) GetSubscription() *Subscription {
 		return x.Subscription
 	}
 	return nil
+}
+
+func (x *SaveSubscriptionResponse) GetRank() uint64 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
 }
 
 type ListSubscriptionsRequest struct {
@@ -1578,7 +1597,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x0eexpires_millis\x18\x05 \x01(\x03R\rexpiresMillis\x12#\n" +
 	"\rfencing_token\x18\x06 \x01(\x06R\ffencingToken\x12\x14\n" +
 	"\x05owner\x18\a \x01(\tR\x05owner\x12'\n" +
-	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\x96\x02\n" +
+	"\x0fhistory_expired\x18\b \x01(\bR\x0ehistoryExpired\"\xaa\x02\n" +
 	"\x17SaveSubscriptionRequest\x12;\n" +
 	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x1d\n" +
 	"\n" +
@@ -1587,9 +1606,11 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\bR\arelease\x12\x16\n" +
 	"\x06caller\x18\x05 \x01(\tR\x06caller\x12$\n" +
 	"\radministrator\x18K \x01(\tR\radministrator\x12$\n" +
-	"\x0emust_not_exist\x18P \x01(\bR\fmustNotExist\"W\n" +
+	"\x0emust_not_exist\x18P \x01(\bR\fmustNotExist\x12\x12\n" +
+	"\x04rank\x18< \x01(\x06R\x04rank\"k\n" +
 	"\x18SaveSubscriptionResponse\x12;\n" +
-	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\"F\n" +
+	"\fsubscription\x18\x01 \x01(\v2\x17.quarry.v1.SubscriptionR\fsubscription\x12\x12\n" +
+	"\x04rank\x18< \x01(\x06R\x04rank\"F\n" +
 	"\x18ListSubscriptionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"n\n" +
