@@ -1,6 +1,11 @@
 package core
 
-import "path"
+import (
+	"path"
+	"slices"
+
+	"quarry.example/quarry/server/internal/consensus/wal"
+)
 
 const asidePrefix = "set-aside-"
 
@@ -15,8 +20,12 @@ type aside struct {
 // of the successor. If it is cut short, the next start does the rest.
 func (s *identityStore) setAside(names []string) error {
 	to := s.Aside
+	segments, err := wal.Files(s.folder, names)
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
-		if !isSnapshot(name) && !isSegment(name) && name != sealFile {
+		if !isSnapshot(name) && !slices.Contains(segments, name) && name != sealFile {
 			continue
 		}
 		if err := s.folder.MoveOut(name, path.Join(to.Folder, name)); err != nil {

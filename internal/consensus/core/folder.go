@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -86,8 +85,6 @@ func isUnfinished(name string) bool {
 	name, partial := strings.CutSuffix(name, blockfile.PartialSuffix)
 	return partial && (slices.Contains(singleFiles, name) || isSnapshot(name))
 }
-
-var isSegment = regexp.MustCompile(`^` + wal.FilePrefix + `\d+$`).MatchString
 
 func removeAll(folder disk.Folder, names []string) error {
 	for _, name := range names {

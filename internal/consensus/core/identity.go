@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 // member's.
 type identity struct {
 	Cluster, ID uint64
+	// Claimed is the version of the membership by which a greeting gave an empty folder its ID.
+	Claimed uint64 `json:",omitempty"`
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
 	Lineage Lineage `json:",omitempty"`
@@ -52,7 +56,11 @@ func (s *identityStore) load() error {
 		}
 		return s.setAside(names)
 	}
-	if slices.ContainsFunc(names, isSegment) {
+	segments, err := wal.Files(s.folder, names)
+	if err != nil {
+		return err
+	}
+	if len(segments) > 0 {
 		return errors.New("it holds a log but no identity file; " + refillAdvice)
 	}
 	if slices.Contains(names, blockfile.SpareFile) {
@@ -117,11 +125,13 @@ func (c *Core) Handshake(g Greeting) error {
 	case own.ID == 0 && g.Membership.Removed(id):
 		return Refused("this is an empty replica, not the removed replica %d", id)
 	case own.ID == 0:
-		if err := c.join(identity{Cluster: cluster, ID: id, Lineage: g.Lineage}); err != nil {
+		if err := c.join(g.addressee()); err != nil {
 			return err
 		}
 	case own.Cluster != cluster:
 		return Refused("its data folder belongs to cluster %d, not %d", own.Cluster, cluster)
+	case own.ID != id && c.claimedInError(g):
+		return c.reclaim(g)
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
@@ -131,6 +141,25 @@ func (c *Core) Handshake(g Greeting) error {
 		c.members.borrow(dialler)
 	}
 	return nil
+}
+
+func (g Greeting) addressee() identity {
+	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Lineage: g.Lineage}
+}
+
+// claimedInError reports whether this replica still holds nothing, and has its ID from an older membership
+// than the greeting's. Whoever greeted it first may have had an old disk, or a log yet to replay.
+func (c *Core) claimedInError(g Greeting) bool {
+	_, member := g.Membership.Member(g.To)
+	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
+	return member && newer && c.inLineage(g.Lineage) && c.raft.log.last.Index == 0
+}
+
+// reclaim takes the ID that the greeting expects. As after setting a history aside, the replica is opened again, empty.
+func (c *Core) reclaim(g Greeting) error {
+	c.config.Logger.Warn("this empty replica was taken for an earlier member at its address; starting again", "was", c.identity.ID, "replica", g.To)
+	c.Stop(cmp.Or(c.identity.save(g.addressee()), ErrSetAside))
+	return Refused("it is starting again, as replica %d", g.To)
 }
 
 func (c *Core) join(id identity) error {

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
-	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -121,13 +119,17 @@ func (r *replay) openFiles() error {
 	if err != nil {
 		return err
 	}
+	r.found = map[string]bool{}
 	for _, name := range names {
-		digits, ours := strings.CutPrefix(name, FilePrefix)
-		if number, err := strconv.Atoi(digits); ours && err == nil {
-			r.nextFile = max(r.nextFile, number)
-			if err := r.openFile(name); err != nil {
-				return err
-			}
+		r.found[name] = true
+	}
+	files, err := Files(r.folder, names)
+	if err != nil {
+		return err
+	}
+	for _, name := range files {
+		if err := r.openFile(name); err != nil {
+			return err
 		}
 	}
 	slices.SortFunc(r.free, func(a, b *segment) int { return cmp.Compare(a.header.Sequence, b.header.Sequence) })

@@ -2,16 +2,10 @@ package wal
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
-
-// FilePrefix starts the name of each of the log's files. The number after it
-// means nothing: a segment's place in the log is in its header, so using a file
-// again needs no rename.
-const FilePrefix = "log-"
 
 // A log that has written less than this share of a segment is too quiet to be
 // worth preparing the next one for.
@@ -78,10 +72,7 @@ func (l *Log) takeFile() (*segment, error) {
 }
 
 func (l *Log) createFile() (*segment, error) {
-	l.mu.Lock()
-	l.nextFile++
-	name := fmt.Sprintf("%s%06d", FilePrefix, l.nextFile)
-	l.mu.Unlock()
+	name := l.unusedName()
 	file, err := l.folder.Create(name)
 	if err != nil {
 		return nil, err

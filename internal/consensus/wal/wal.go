@@ -62,8 +62,9 @@ type Log struct {
 	live     []*segment // by sequence; the last is being written
 	free     []*segment
 	nextFile int
-	base     uint64     // the index before places[0]
-	places   []location // where each entry is
+	found    map[string]bool // the names that the folder held when the log was opened
+	base     uint64          // the index before places[0]
+	places   []location      // where each entry is
 }
 
 // location is an entry's record: the low half of a segment's sequence, and a span.

@@ -198,7 +198,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s := &subject{TB: t, random: rand.New(rand.NewPCG(1, 1)), disk: memdisk.New()}
-		file, err := s.disk.Create(FilePrefix + "1")
+		file, err := s.disk.Create(fileName(1))
 		require.NoError(t, err)
 		_, err = file.WriteAt(data, 0)
 		require.NoError(t, err)
