@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -133,6 +134,9 @@ func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
 		return ErrNotReady
 	}
 	file, err := core.SaveSnapshot(n.folder, c, h.Index, rand.Uint64(), (*host)(n).Pace)
+	if errors.As(err, new(core.DiskError)) {
+		n.notify(func() { n.core.Stop(err) })
+	}
 	if err != nil {
 		return err
 	}

@@ -19,10 +19,10 @@ const PartialSuffix = ".partial"
 // and allocating that much space would stall the log's syncs.
 const SpareFile = "spare"
 
-// Retire disposes of a large file that is no longer read. Calls must not overlap.
+// Retire disposes of a large file that is no longer read, if it is still there. Calls must not overlap.
 func Retire(folder disk.Folder, name string, pace disk.Pace) error {
 	names, err := folder.List()
-	if err != nil {
+	if err != nil || !slices.Contains(names, name) {
 		return err
 	}
 	if slices.Contains(names, SpareFile) {

@@ -2,9 +2,13 @@ package core
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"regexp"
+	"syscall"
 
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
@@ -40,21 +44,33 @@ func snapshotName(index, nonce uint64) string {
 // isSnapshot matches what snapshotName returns and no more, since the folder may hold others' files.
 var isSnapshot = regexp.MustCompile(`^` + snapshotPrefix + `\d{20}-[0-9a-f]{16}$`).MatchString
 
-// SaveSnapshot checks and saves a snapshot at index that another replica sends.
+// DiskError is a failure of this replica's own disk, on which it must stop.
+type DiskError struct{ error }
+
+func (e DiskError) Unwrap() error { return e.error }
+
+// SaveSnapshot checks and saves a snapshot at index that another replica sends. It returns
+// a DiskError unless the fault is the sender's, the connection's or pace's.
 // It needs no Core, and may block. nonce must be random.
 func SaveSnapshot(folder disk.Folder, r io.Reader, index, nonce uint64, pace disk.Pace) (file SnapshotFile, err error) {
 	file.name = snapshotName(index, nonce)
 	file.bytes, err = blockfile.SaveLarge(folder, file.name, pace, func(w io.Writer) error {
 		return blockfile.Copy(w, r, &file.snapshotHeader)
 	})
+	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
+		err = DiskError{fmt.Errorf("save the leader's snapshot: %w", err)}
+	}
 	return file, err
 }
 
 // CopySnapshot checks the named snapshot while writing it to w, and returns its
-// index. It needs no Core, and may block.
+// index. A file that is gone or unreadable counts as damaged. It needs no Core, and may block.
 func CopySnapshot(folder disk.Folder, name string, w io.Writer) (uint64, error) {
 	var header snapshotHeader
 	_, err := blockfile.Load(folder, name, func(r io.Reader) error { return blockfile.Copy(w, r, &header) })
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, disk.ErrNewerFormat) {
+		err = fmt.Errorf("%w: %w", disk.ErrDamaged, err)
+	}
 	return header.Index, err
 }
 

@@ -36,7 +36,7 @@ type snapshots struct {
 	onCompacted func()
 
 	current SnapshotFile
-	// damaged says that current has failed its checksum.
+	// damaged says that current has failed its checksum, or cannot be read.
 	damaged bool
 	// received is the leader's snapshot, while Raft decides whether to install it.
 	received  *SnapshotFile

@@ -1,0 +1,74 @@
+package consensus
+
+import (
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
+)
+
+// crampedFolder has no room for a snapshot.
+type crampedFolder struct{ disk.Folder }
+
+func (f crampedFolder) Create(name string) (disk.File, error) {
+	file, err := f.Folder.Create(name)
+	if strings.HasPrefix(name, "snapshot-") {
+		file = crampedFile{file}
+	}
+	return file, err
+}
+
+type crampedFile struct{ disk.File }
+
+func (crampedFile) WriteAt([]byte, int64) (int, error) {
+	return 0, &fs.PathError{Op: "write", Err: syscall.ENOSPC}
+}
+
+func TestADiskThatCannotTakeTheLeadersSnapshotEndsRun(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.fill()
+	r, app := c.followers()[0], &counter{}
+	require.NoError(t, r.stop())
+	node, err := open(r.config.withDefaults(), app, crampedFolder{memdisk.New()})
+	require.NoError(t, err)
+	r.run(node, app)
+	eventually(t, func() bool { return node.alive.Err() != nil })
+	require.ErrorIs(t, r.stop(), syscall.ENOSPC)
+	r.stop = nil
+}
+
+func TestAMissingSnapshotIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	total := c.fill()
+	wiped := c.followers()[0]
+	wiped.wipe()
+	for _, r := range c {
+		if r == wiped {
+			continue
+		}
+		// After this no other snapshot falls due.
+		_, err := r.node.Backup(t.Context(), io.Discard)
+		require.NoError(t, err)
+		files, err := filepath.Glob(filepath.Join(r.config.Dir, "snapshot-*"))
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(files[len(files)-1]))
+	}
+	require.Equal(t, total, wiped.start().read())
+}
+
+func TestAFolderWithSomebodysRotatedLogIsEmpty(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t)
+	require.NoError(t, os.WriteFile(filepath.Join(r.config.Dir, "log-20270106"), []byte("a rotated log\n"), 0o600))
+	require.Equal(t, WaitingForInit, r.start().node.Phase())
+}
