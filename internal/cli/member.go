@@ -117,7 +117,7 @@ func (cmd *memberReplaceCmd) Run(ctx context.Context, env *Env) error {
 		case replicas.IDAt(cmd.Address) != 0:
 			return fmt.Errorf(`%s is already a member, so this would only shrink the cluster: "quarry member remove" does that`, cmd.Address)
 		}
-		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner}
+		adding := memberAddCmd{clusterFlags: cmd.clusterFlags, Address: cmd.Address, Learner: old.Learner && !old.Joining}
 		id, err := adding.add(ctx, env, c)
 		if err != nil {
 			return err

@@ -43,7 +43,7 @@ func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 		Behind: s.reads.Behind(), Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
 	}
 	for _, m := range node.Members {
-		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner})
+		status.Members = append(status.Members, &quarryv1.Member{Id: m.ID, Address: m.Address, Learner: m.Learner, Joining: m.Joining})
 	}
 	return status
 }

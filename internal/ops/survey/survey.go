@@ -30,6 +30,8 @@ type Replica struct {
 	ID      uint64
 	Address string
 	Learner bool
+	// Joining marks a learner that gets a vote once it has caught up.
+	Joining bool
 	// FoundAt is the endpoint at which a member answered, if that is not its Address.
 	FoundAt string
 	// Status is nil if the replica did not answer, and Err then says why.
@@ -102,7 +104,7 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 	asked.disown(newest.GetClusterId())
 	var found Replicas
 	for _, member := range newest.GetMembers() {
-		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner()}
+		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner(), Joining: member.GetJoining()}
 		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || r.Status.GetId() == replica.ID }); i >= 0 {
 			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
 			if asked[i].Address != replica.Address {

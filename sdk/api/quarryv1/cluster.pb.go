@@ -28,7 +28,9 @@ type Member struct {
 	// A learner answers reads and has no vote.
 	Learner bool `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
 	// On the leader: the last log position that this member is known to hold.
-	Match         uint64 `protobuf:"varint,4,opt,name=match,proto3" json:"match,omitempty"`
+	Match uint64 `protobuf:"varint,4,opt,name=match,proto3" json:"match,omitempty"`
+	// A learner that gets a vote once it has caught up.
+	Joining       bool `protobuf:"varint,110,opt,name=joining,proto3" json:"joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,13 @@ func (x *Member) GetMatch() uint64 {
 		return x.Match
 	}
 	return 0
+}
+
+func (x *Member) GetJoining() bool {
+	if x != nil {
+		return x.Joining
+	}
+	return false
 }
 
 // The syncs of the log in one second.
@@ -1287,12 +1296,13 @@ var File_quarry_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x17quarry/v1/cluster.proto\x12\tquarry.v1\"b\n" +
+	"\x17quarry/v1/cluster.proto\x12\tquarry.v1\"|\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x14\n" +
-	"\x05match\x18\x04 \x01(\x04R\x05match\"\x81\x01\n" +
+	"\x05match\x18\x04 \x01(\x04R\x05match\x12\x18\n" +
+	"\ajoining\x18n \x01(\bR\ajoining\"\x81\x01\n" +
 	"\vSlowestSync\x12!\n" +
 	"\funix_seconds\x18\x01 \x01(\x03R\vunixSeconds\x12\x16\n" +
 	"\x06micros\x18\x02 \x01(\x03R\x06micros\x12\x14\n" +
