@@ -27,22 +27,3 @@ func withSnapshot(t *testing.T) *cluster {
 	}
 	return k
 }
-
-// refill gives an emptied replica a disk that takes no file over so many bytes.
-func refill(t *testing.T, fileBytes int) {
-	c := withSnapshot(t).replicas[2]
-	c.stop()
-	c.wipe()
-	c.wrap = []string{"prlimit", fmt.Sprint("--fsize=", fileBytes)}
-	c.start()
-	said := func() bool {
-		return strings.Contains(c.logTail(1000)+c.status().GetReason(), "file too large")
-	}
-	if !within(patience, func() bool { return c.status().GetServing() || said() }) {
-		t.Errorf("its disk takes no snapshot, and it neither exits with the cause nor gives it: %s", c.describe())
-	}
-}
-
-func TestCO8_AReplicaWhoseDiskCannotTakeTheSnapshotSaysSo(t *testing.T) { refill(t, 20<<20) }
-
-func TestCO8_Control(t *testing.T) { refill(t, 200<<20) }

@@ -28,7 +28,6 @@ func (k *cluster) drainAndRemove(id uint64) {
 
 func staleCopyTakenBack(t *testing.T, inTransit bool) {
 	k := newCluster(t, 1)
-	k.startFeed()
 	k.startNode(1, "-first").put("a", "old")
 	k.startNode(2)
 	k.startNode(3)
