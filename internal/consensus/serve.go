@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -117,7 +118,11 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 // ping shows the dialler that the connection works, until it does not.
 func (n *Node) ping(c *peerConn) {
 	defer c.close()
-	for c.say(opPing, struct{}{}) == nil {
+	next := func() (p ping) {
+		n.notify(func() { p.Prevailing = n.core.Prevailing() })
+		return p
+	}
+	for c.say(opPing, next()) == nil {
 		select {
 		case <-time.After(n.config.ElectionTimeout):
 		case <-n.alive.Done():
@@ -133,6 +138,9 @@ func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
 		return ErrNotReady
 	}
 	file, err := core.SaveSnapshot(n.folder, c, h.Index, rand.Uint64(), (*host)(n).Pace)
+	if errors.As(err, new(core.DiskError)) {
+		n.notify(func() { n.core.Stop(err) })
+	}
 	if err != nil {
 		return err
 	}
