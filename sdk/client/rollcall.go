@@ -57,14 +57,19 @@ func (r *storeRun) attend(ctx context.Context, number uint64) {
 	})
 }
 
-// coverKept returns ranges that cover kept. If there are too many, the last runs to the end of the keys.
-func coverKept(kept []region.Range) (cover []*quarryv1.KeyRange) {
+// coverKept returns copies that cover kept. If there are too many, the last runs to the end of the keys, and is as new as
+// any that it stands for.
+func coverKept(kept []region.Region) (cover []*quarryv1.Region) {
 	size := 0
-	for _, keys := range slices.SortedFunc(slices.Values(kept), func(a, b region.Range) int { return bytes.Compare(a.Start, b.Start) }) {
+	kept = slices.SortedFunc(slices.Values(kept), func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	for i := range kept {
+		keys := kept[i].Range
 		if size += len(keys.Start) + len(keys.End); size > maxKeptBytes || len(cover) == maxKept-1 {
-			return append(cover, wire.RangeToProto(region.Range{Start: keys.Start}))
+			rest := slices.MaxFunc(kept[i:], func(a, b region.Region) int { return a.CompareState(&b) })
+			rest.Range = region.Range{Start: keys.Start}
+			return append(cover, wire.CopyToProto(&rest))
 		}
-		cover = append(cover, wire.RangeToProto(keys))
+		cover = append(cover, wire.CopyToProto(&kept[i]))
 	}
 	return cover
 }

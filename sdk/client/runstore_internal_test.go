@@ -47,7 +47,7 @@ func TestAStepThatIsMissingFromACutListGoesOn(t *testing.T) {
 
 func TestEachRollCallIsAnsweredOnceAndAgainIfThatFails(t *testing.T) {
 	calls := 0
-	r := newStoreRun(StoreConfig{RollCall: func(context.Context) ([]region.Range, error) {
+	r := newStoreRun(StoreConfig{RollCall: func(context.Context) ([]region.Region, error) {
 		if calls++; calls == 1 {
 			return nil, errors.New("no verdict")
 		}
@@ -65,13 +65,15 @@ func TestEachRollCallIsAnsweredOnceAndAgainIfThatFails(t *testing.T) {
 }
 
 func TestAnAnswerCoversMoreCopiesThanItCanName(t *testing.T) {
-	var kept []region.Range
+	var kept []region.Region
 	for i := 2 * maxKept; i > 0; i-- {
-		kept = append(kept, region.Range{Start: fmt.Appendf(nil, "%04d", i), End: fmt.Appendf(nil, "%04d!", i)})
+		kept = append(kept, region.Region{Range: region.Range{Start: fmt.Appendf(nil, "%04d", i), End: fmt.Appendf(nil, "%04d!", i)}, Term: uint64(i)})
 	}
 	cover := coverKept(kept)
 	require.Len(t, cover, maxKept)
-	for _, keys := range kept {
-		require.True(t, slices.ContainsFunc(cover, func(c *quarryv1.KeyRange) bool { return wire.RangeFromProto(c).Contains(keys.Start) }))
+	for _, r := range kept {
+		require.True(t, slices.ContainsFunc(cover, func(c *quarryv1.Region) bool {
+			return wire.RangeFromProto(c.GetRange()).Contains(r.Range.Start) && c.GetTerm() >= r.Term
+		}))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
 
@@ -43,21 +44,28 @@ type Store struct {
 	// Awaited says that it has yet to answer the roll call that followed the last of those. Unaccounted says that
 	// it has not said since then that the map shows all that it holds.
 	Awaited, Unaccounted bool
+	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
+	Kept []region.Region
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
 	// These are what it last said through RunStore. Capacity is 0 if that is unknown.
-	Capacity, Available uint64
-	TakesOrders         bool
+	Capacity, Available           uint64
+	TakesOrders, AnswersRollCalls bool
 }
 
 func storeFromProto(s *quarryv1.Store) Store {
+	var kept []region.Region
+	for _, r := range s.GetKept() {
+		kept = append(kept, wire.RegionFromProto(r))
+	}
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
 		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
+		Kept: kept, AnswersRollCalls: s.GetAnswersRollCalls(),
 	}
 }
 

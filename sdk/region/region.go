@@ -75,6 +75,11 @@ func (r *Region) Clone() Region {
 	return c
 }
 
+// CompareState orders two regions that share keys, by epoch and then term. The later is the greater.
+func (r *Region) CompareState(other *Region) int {
+	return cmp.Or(r.Epoch.Compare(other.Epoch), cmp.Compare(r.Term, other.Term))
+}
+
 // Span is one stretch of the map: a region, or a gap that no region covers. A gap has ID 0, and
 // only its Range and Epoch.Version are set. That version is the gap's floor: the version that
 // last covered its keys, which a report must exceed to fill it.

@@ -1,10 +1,7 @@
 package storenode
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -38,7 +35,7 @@ type Courier interface {
 func (n *Node) Release(ctx context.Context, order client.Order, save func(next region.Region) error) error {
 	next := order.Region
 	next.Leader, next.Term = order.Step().Store, next.Term+1
-	return n.change(ctx, &order, func() error { return save(next) }, func() {
+	err := n.change(ctx, &order, func() error { return save(next) }, func() {
 		n.feed.Release(next.Range)
 		at := n.search(next.Range.Start)
 		n.regions[at].gone.Store(true)
@@ -47,6 +44,10 @@ func (n *Node) Release(ctx context.Context, order client.Order, save func(next r
 			n.depart(next)
 		}
 	})
+	if err == nil && n.config.Courier == nil && !n.awaitVerdicts(n.life, next.Range) {
+		return context.Cause(n.life)
+	}
+	return err
 }
 
 // depart sees a region off in the background. The caller holds mu.
@@ -90,24 +91,13 @@ func (n *Node) retry(ctx context.Context, r *region.Region, try func() error) bo
 	}
 }
 
-// fate is what has become of a leaving region.
-type fate int
-
-const (
-	undecided fate = iota
-	handedOver
-	// The taker has been removed, and with maybeServed some writes may have been lost with it.
-	neverServed
-	maybeServed
-)
-
 // awaitFate sends a region until its fate is known. It is undecided if the node stops first.
 func (n *Node) awaitFate(r region.Region) (decided fate) {
 	ctx, stop := context.WithCancel(n.life)
 	sent, receipt := make(chan struct{}), false
 	go func() {
 		defer close(sent)
-		receipt = n.retry(ctx, &r, func() error { return n.config.Courier.Send(ctx, r) })
+		receipt = n.awaitVerdicts(ctx, r.Range) && n.retry(ctx, &r, func() error { return n.config.Courier.Send(ctx, r) })
 	}()
 	n.retry(ctx, &r, func() (err error) {
 		// A taker that has been removed may never answer.
@@ -122,74 +112,6 @@ func (n *Node) awaitFate(r region.Region) (decided fate) {
 	stop()
 	<-sent
 	return decided
-}
-
-// askFate decides on positive records alone, or says what it waits for.
-func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
-	n.deciding.RLock()
-	defer n.deciding.RUnlock()
-	// The stores come first: once the taker has been removed, no report of it can change the map.
-	stores, err := n.config.Client.AllStores(n.life)
-	if err != nil {
-		return undecided, err
-	}
-	removed := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == r.Leader && s.Removed })
-	if !receipt && !removed {
-		return undecided, fmt.Errorf("store %d has given no receipt, and has not been removed", r.Leader)
-	}
-	shown, err := n.lookFor(r)
-	switch {
-	case err != nil:
-		return undecided, err
-	case shown.later && shown.confirmed:
-		return handedOver, nil
-	case shown.unmoved && removed:
-		return neverServed, nil
-	case shown.unmoved:
-		return undecided, fmt.Errorf("the map does not show store %d as its leader yet", r.Leader)
-	}
-	// The map has forgotten. If that was after the first list, this store is awaited in the second.
-	again, err := n.config.Client.AllStores(n.life)
-	switch {
-	case err != nil || !client.MapIsWhole(stores) || !client.MapIsWhole(again):
-		return undecided, cmp.Or(err, errNotWhole)
-	case shown.later || !removed:
-		// The taker has served it, and whoever had it last has been given up.
-		return handedOver, nil
-	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp }):
-		return maybeServed, nil
-	default:
-		return neverServed, nil
-	}
-}
-
-var errNotWhole = errors.New("since a reset, restore or forced recovery, some store has yet to report or a give-up to be repeated: see `quarry stores`")
-
-// showing is what the map has of a leaving region's keys.
-type showing struct {
-	// unmoved says that it has the region as it was before its release, and knows that to be current.
-	unmoved bool
-	// later says that it has seen some of them in the state that was handed over, or a later one, and confirmed that
-	// a store has reported them so since any restore.
-	later, confirmed bool
-}
-
-func (n *Node) lookFor(r *region.Region) (shown showing, _ error) {
-	before := *r
-	before.Term--
-	for span, err := range n.config.Client.Scan(n.life, r.Range, region.Filter{}) {
-		if err != nil {
-			return shown, err
-		}
-		later := span.Epoch.Version > r.Epoch.Version || span.IsGap() && span.Epoch.Version == r.Epoch.Version ||
-			span.ID == r.ID && cmp.Or(span.Epoch.Compare(r.Epoch), cmp.Compare(span.Term, r.Term)) >= 0
-		current := !span.IsGap() && !span.Unconfirmed()
-		if later && current {
-			return showing{later: true, confirmed: true}, nil
-		}
-		shown.later, shown.unmoved = shown.later || later, current && sameState(&span.Region, &before)
-	}
-	return shown, nil
 }
 
 // takeBack leads a region again. Its epoch rises, so that no restart of the taker can outdate it after a restore.

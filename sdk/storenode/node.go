@@ -85,10 +85,13 @@ type Node struct {
 	// overturned has the regions whose verdict has changed, until followVerdicts has acted on that.
 	overturned sync.Map
 	judged     wake.Signal
+	// judging is held to change whether a region is allowed. resaved is raised when the map saves one that has a rival.
+	judging sync.Mutex
+	resaved wake.Signal
 
 	// arriving is held from before a region is saved until it is in regions.
 	arriving sync.Mutex
-	// deciding is held for reading while the map is asked about a leaving region. No roll call is answered meanwhile.
+	// deciding is held for reading while the map is asked about a leaving or outdated region. No roll call is answered meanwhile.
 	deciding sync.RWMutex
 	// mu guards regions, which is in key order, and leaving. Each write holds it for reading, so none is open while they change.
 	mu      sync.RWMutex
@@ -108,7 +111,7 @@ type Node struct {
 func Start(ctx context.Context, config Config) (*Node, error) {
 	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	n := &Node{config: config, feed: storefeed.New(config.Store.ID, config.Engine), seed: maphash.MakeSeed(), judged: wake.NewSignal()}
+	n := &Node{config: config, feed: storefeed.New(config.Store.ID, config.Engine), seed: maphash.MakeSeed(), judged: wake.NewSignal(), resaved: wake.NewSignal()}
 	n.life, n.stop = context.WithCancelCause(ctx)
 	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
 	if err := n.start(); err != nil {
@@ -161,6 +164,7 @@ func (n *Node) start() error {
 			n.heartbeat()
 		}
 	})
+	n.running.Go(n.reinstateAll)
 	n.every(storefeed.TickInterval, n.tick)
 	n.every(n.config.HeartbeatEvery, n.heartbeat)
 	n.every(n.config.DiscardEvery, n.discard)

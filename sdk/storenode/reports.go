@@ -109,6 +109,22 @@ func (n *Node) announce(ctx context.Context, pieces []*led) {
 	}
 }
 
+// awaitVerdicts waits until no report of some keys, which have been released, is on its way. Once their next leader
+// serves them, a reset would let such a report name this store again.
+func (n *Node) awaitVerdicts(ctx context.Context, keys region.Range) bool {
+	for {
+		open := false
+		n.reporting.Lock()
+		for _, m := range n.unanswered.Range {
+			open = open || slices.ContainsFunc(m.(*message).pieces, func(r *led) bool { return r.Range.Overlaps(keys) })
+		}
+		n.reporting.Unlock()
+		if !open || !wake.Sleep(ctx, firstPause) {
+			return !open
+		}
+	}
+}
+
 // reportAll reports regions, which are in key order. Those that may be the pieces of a split that the map
 // has yet to hear of go together, so that no reader sees half of it.
 func (n *Node) reportAll(regions []*led, measure bool) *round {
@@ -148,7 +164,7 @@ func (n *Node) heartbeat() {
 }
 
 // rollCall is client.StoreConfig's. It ends at a moment when each region has had a verdict on a report made during the call.
-func (n *Node) rollCall(ctx context.Context) (kept []region.Range, err error) {
+func (n *Node) rollCall(ctx context.Context) (kept []region.Region, err error) {
 	before := map[*led]uint64{}
 	for {
 		regions, leaving := n.holdings()
@@ -160,8 +176,8 @@ func (n *Node) rollCall(ctx context.Context) (kept []region.Range, err error) {
 			}
 			if r.judged.Load() <= before[r] {
 				unjudged = append(unjudged, r)
-			} else if r.refused.Load() {
-				kept = append(kept, r.Range)
+			} else if r.refused.Load() || r.rival.Load() != nil {
+				kept = append(kept, r.Region)
 			}
 		}
 		if len(unjudged) == 0 {
@@ -176,13 +192,13 @@ func (n *Node) rollCall(ctx context.Context) (kept []region.Range, err error) {
 }
 
 // holdings returns all that is on the store's disk.
-func (n *Node) holdings() (regions []*led, leaving []region.Range) {
+func (n *Node) holdings() (regions []*led, leaving []region.Region) {
 	n.arriving.Lock()
 	defer n.arriving.Unlock()
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	for _, r := range n.leaving {
-		leaving = append(leaving, r.Range)
+		leaving = append(leaving, *r)
 	}
 	return slices.Clone(n.regions), leaving
 }
@@ -219,8 +235,21 @@ func (n *Node) heed(r *led, a *client.Answer) {
 			n.config.Logger.Warn("the map refuses a region, whose data is kept", "store", r.Leader, "region", r.ID, "cause", a.Err)
 		}
 	}
-	// An invalid report says nothing of who owns the keys.
-	if a.Verdict != region.Invalid && r.allowed.Swap(saved) != saved {
+	n.judging.Lock()
+	defer n.judging.Unlock()
+	switch {
+	case a.Verdict == region.Invalid:
+		// It says nothing of who owns the keys.
+		return
+	case !saved && a.Held != nil:
+		r.rival.Store(new(a.Held.Leader))
+	case !saved:
+		r.rival.CompareAndSwap(nil, new(uint64))
+	case r.rival.Load() != nil:
+		n.resaved.Raise()
+		return
+	}
+	if r.allowed.Swap(saved) != saved {
 		n.overturn(r)
 	}
 }

@@ -64,12 +64,12 @@ func TestAGapThatWasGivenUpIsFilled(t *testing.T) {
 	l.client = c
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	for id, kept := range map[uint64][]region.Range{1: nil, 2: {{}}} {
+	for id, kept := range map[uint64][]region.Region{1: nil, 2: {{}}} {
 		require.NoError(t, c.RegisterStore(ctx, client.Store{ID: id, Address: "127.0.0.1:1"}))
 		running.Go(func() {
 			_ = c.RunStore(ctx, client.StoreConfig{
 				ID:       id,
-				RollCall: func(context.Context) ([]region.Range, error) { return kept, nil },
+				RollCall: func(context.Context) ([]region.Region, error) { return kept, nil },
 				Obey: func(_ context.Context, o client.Order) error {
 					o.Region.Epoch.Version, o.Region.Leader, o.Region.Peers = o.Region.Epoch.Version+1, id, []uint64{id}
 					return l.announce(o.Region)

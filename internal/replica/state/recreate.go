@@ -137,7 +137,7 @@ func (m *Machine) awaitedBy(o *quarryv1.Order) uint64 {
 // spareKept ends the recreations of keys of which a store has a copy.
 func (m *Machine) spareKept(s *store, answer *quarryv1.RollCallAnswer) {
 	for _, o := range m.orders.pending.Values() {
-		overlaps := func(kept *quarryv1.KeyRange) bool { return wire.RangeFromProto(kept).Overlaps(keysOf(o)) }
+		overlaps := func(kept *quarryv1.Region) bool { return wire.RangeFromProto(kept.GetRange()).Overlaps(keysOf(o)) }
 		if o.GetId() <= answer.GetRollCall() && asks(o, s.record.GetId()) && slices.ContainsFunc(answer.GetKept(), overlaps) {
 			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d has a copy of some of those keys", s.record.GetId()))
 		}

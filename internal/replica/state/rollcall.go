@@ -3,14 +3,15 @@ package state
 import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 // What the map lacks says nothing of what stores hold: a reset, a restore or a forced recovery makes it forget, and a
 // report can be late. So from version 5 on the stores are asked. A store answers a roll call once the map has all that
-// it leads, and names the keys of its other copies. Roll calls take their numbers from the orders' IDs, and an answer
+// it leads, and names its other copies. Roll calls take their numbers from the orders' IDs, and an answer
 // to one also answers those before it.
 
-const maxKept = 1024
+const maxKept, maxKeptBytes = 1024, 256 << 10
 
 // rollTable has the numbers of the last roll calls.
 type rollTable struct {
@@ -25,6 +26,8 @@ type attendance struct {
 	// called is the last that was for this store and not for all. answered is the last that it answered, and accounted
 	// the last to which it named no other copy.
 	called, answered, accounted uint64
+	// kept is the copies that it last named. It is replaced, and never changed.
+	kept []*quarryv1.Region
 	// answers says that it does so itself. Otherwise it will have answered attending once it has been heard from for
 	// downAfter since the uptime heardFrom, which is 0 until it is first heard from after the uptime calledAt.
 	answers             bool
@@ -72,7 +75,7 @@ func (t *rollTable) due(s *store) uint64 {
 func (t *rollTable) unaccounted(s *store) bool { return s.roll.accounted < t.forgot }
 
 func (t *rollTable) describe(s *store, record *quarryv1.Store) {
-	record.GivenUp, record.GiveUpUnconfirmed = s.roll.givenUp, s.roll.doubted
+	record.GivenUp, record.GiveUpUnconfirmed, record.AnswersRollCalls = s.roll.givenUp, s.roll.doubted, s.roll.answers
 	record.Awaited, record.Unaccounted = s.roll.answered < t.forgot && !s.record.GetRemoved(), t.unaccounted(s)
 }
 
@@ -82,7 +85,11 @@ func (m *Machine) takeAnswer(s *store, answer *quarryv1.RollCallAnswer) {
 	if number <= s.roll.answered || number > m.roll.due(s) {
 		return
 	}
-	if s.roll.answered = number; len(answer.GetKept()) == 0 {
+	s.roll.answered, s.roll.kept = number, nil
+	for _, kept := range answer.GetKept() {
+		s.roll.kept = append(s.roll.kept, wire.CopyToProto(new(wire.RegionFromProto(kept))))
+	}
+	if len(s.roll.kept) == 0 {
 		s.roll.accounted = number
 	} else {
 		m.spareKept(s, answer)
@@ -117,6 +124,11 @@ func saveRoll(all *tables) []byte {
 	for _, s := range all.stores.sorted {
 		a := &s.roll
 		buf = wire.AppendUints(buf, a.called, a.answered, a.accounted, bit(a.answers), a.attending, uint64(a.calledAt), uint64(a.heardFrom), bit(a.givenUp), bit(a.doubted))
+		buf = wire.AppendUints(buf, uint64(len(a.kept)))
+		for _, kept := range a.kept {
+			r := wire.RegionFromProto(kept)
+			buf = wire.AppendUints(wire.AppendRange(buf, r.Range), r.Epoch.Version, r.Epoch.ConfVer, r.Term)
+		}
 	}
 	return buf
 }
@@ -124,6 +136,9 @@ func saveRoll(all *tables) []byte {
 func loadRoll(all *tables, d *wire.Decoder) {
 	all.roll = rollTable{d.Uint(), d.Uint(), int64(d.Uint())}
 	for _, s := range all.stores.sorted {
-		s.roll = attendance{d.Uint(), d.Uint(), d.Uint(), d.Uint() != 0, d.Uint(), int64(d.Uint()), int64(d.Uint()), d.Uint() != 0, d.Uint() != 0}
+		s.roll = attendance{d.Uint(), d.Uint(), d.Uint(), nil, d.Uint() != 0, d.Uint(), int64(d.Uint()), int64(d.Uint()), d.Uint() != 0, d.Uint() != 0}
+		readEach(d, func() {
+			s.roll.kept = append(s.roll.kept, wire.CopyToProto(&region.Region{Range: d.Range().Clone(), Epoch: region.Epoch{Version: d.Uint(), ConfVer: d.Uint()}, Term: d.Uint()}))
+		})
 	}
 }

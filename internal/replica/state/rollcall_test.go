@@ -21,9 +21,12 @@ func keyRange(start, end string) *quarryv1.KeyRange {
 // attend is the report of a store that answers roll calls, with an answer if number is not 0.
 func (l *log) attend(store, number uint64, kept ...*quarryv1.KeyRange) *quarryv1.ReportStoreResponse {
 	l.reload()
-	response := new(quarryv1.ReportStoreResponse)
+	response, answer := new(quarryv1.ReportStoreResponse), &quarryv1.RollCallAnswer{RollCall: number}
+	for _, keys := range kept {
+		answer.Kept = append(answer.Kept, &quarryv1.Region{Range: keys, Epoch: &quarryv1.Epoch{Version: 7, ConfVer: 8}, Term: 9})
+	}
 	l.call(ReportStore, &quarryv1.ReportStoreRequest{
-		Store: store, TakesOrders: true, AnswersRollCalls: true, Answer: &quarryv1.RollCallAnswer{RollCall: number, Kept: kept},
+		Store: store, TakesOrders: true, AnswersRollCalls: true, Answer: answer,
 	}, response)
 	return response
 }
@@ -220,8 +223,12 @@ func TestAStoreThatKeptACopyIsAskedAgain(t *testing.T) {
 	l.answer(1, keyRange("a", "b"))
 	require.False(t, l.listed(1).GetAwaited())
 	require.True(t, l.listed(1).GetUnaccounted())
+	l.reload()
+	want := region.Region{Range: wire.RangeFromProto(keyRange("a", "b")), Epoch: region.Epoch{Version: 7, ConfVer: 8}, Term: 9}
+	require.Equal(t, want, wire.RegionFromProto(l.listed(1).GetKept()[0]))
 	l.serve(30 * time.Second)
 	l.answer(1)
+	require.Empty(t, l.listed(1).GetKept())
 	require.False(t, l.listed(1).GetUnaccounted())
 }
 

@@ -3,6 +3,8 @@ package state
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
@@ -64,8 +66,8 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > most {
 		return nil, refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", most)
 	}
-	if at.version >= Version5 && len(request.GetAnswer().GetKept()) > maxKept {
-		return nil, refusal.Invalid.Because("an answer to a roll call names at most %d ranges", maxKept)
+	if at.version >= Version5 && (len(request.GetAnswer().GetKept()) > maxKept || proto.Size(request.GetAnswer()) > maxKeptBytes) {
+		return nil, refusal.Invalid.Because("an answer to a roll call names at most %d copies, in %d KiB", maxKept, maxKeptBytes>>10)
 	}
 	m.stores.hear(at, id)
 	s.status.capacity, s.status.available, s.status.takesOrders = request.GetCapacityBytes(), request.GetAvailableBytes(), request.GetTakesOrders()
@@ -132,6 +134,7 @@ func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
+	s.roll.kept = nil
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
 	return nil

@@ -256,7 +256,11 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 		if len(page) == limit {
 			return page, true
 		}
-		page = append(page, m.list(s))
+		record := m.list(s)
+		if withRemoved && changedAfter == 0 {
+			record.Kept = s.roll.kept
+		}
+		page = append(page, record)
 	}
 	return page, false
 }

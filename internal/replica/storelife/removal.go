@@ -7,6 +7,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/keytext"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -41,8 +42,21 @@ func CheckRemoval(ctx context.Context, m *state.Machine, id uint64, giveUpKeys b
 func (c cluster) checkCopies(ctx context.Context, m *state.Machine, s *quarryv1.Store) error {
 	const accept = "if it is gone for good, accept the loss of their keys with --give-up-keys"
 	id := s.GetId()
+	// After a reset the map takes any copy, even one that its own store has been told is outdated.
+	doubted := map[uint64][]*quarryv1.Region{}
+	if s.GetUnaccounted() {
+		all, _ := m.ListStores(0, true, math.MaxInt)
+		for _, other := range all {
+			doubted[other.GetId()] = other.GetKept()
+		}
+	}
+	unsure := func(span *region.Span) bool {
+		return slices.ContainsFunc(doubted[span.Leader], func(kept *quarryv1.Region) bool {
+			return new(wire.RegionFromProto(kept)).CompareState(&span.Region) == 0 && wire.RangeFromProto(kept.GetRange()).Overlaps(span.Range)
+		})
+	}
 	span, err := findSpan(ctx, m, func(span *region.Span) bool {
-		return span.MayHide(s.GetUnaccounted()) || span.Leader == id || slices.Contains(span.Peers, id) && c.stores[span.Leader] == nil
+		return span.MayHide(s.GetUnaccounted()) || unsure(span) || span.Leader == id || slices.Contains(span.Peers, id) && c.stores[span.Leader] == nil
 	})
 	switch {
 	case span == nil:
@@ -52,6 +66,9 @@ func (c cluster) checkCopies(ctx context.Context, m *state.Machine, s *quarryv1.
 	case span.IsGap() || span.Leader != id && span.Unconfirmed():
 		return refusal.Invalid.Because("store %d may have the last copy of keys that no store has reported, such as %s: start the stores that are left and try again, or %s",
 			id, keytext.Range(span.Range), accept)
+	case span.Leader != id && unsure(span):
+		return refusal.Invalid.Because("store %d may have a newer copy of keys such as %s than store %d, whose copy was outdated before a reset: start it, or %s",
+			id, keytext.Range(span.Range), span.Leader, accept)
 	default:
 		return refusal.Invalid.Because("store %d has the last copy of some regions, such as %d, or no other peer has taken them over: %s", id, span.ID, accept)
 	}

@@ -66,9 +66,9 @@ func (r *replica) reset() {
 	r.send(state.ResetRange, &quarryv1.ResetRangeRequest{Range: &quarryv1.KeyRange{Start: []byte("m")}})
 }
 
-// answer has store 2 answer the roll call that is due.
-func (r *replica) answer(kept ...*quarryv1.KeyRange) {
-	request, response := &quarryv1.ReportStoreRequest{Store: 2, AnswersRollCalls: true}, new(quarryv1.ReportStoreResponse)
+// answer has a store answer the roll call that is due.
+func (r *replica) answer(store uint64, kept ...*quarryv1.Region) {
+	request, response := &quarryv1.ReportStoreRequest{Store: store, AnswersRollCalls: true}, new(quarryv1.ReportStoreResponse)
 	require.NoError(r, proto.Unmarshal(r.send(state.ReportStore, request), response))
 	request.Answer = &quarryv1.RollCallAnswer{RollCall: response.GetRollCall(), Kept: kept}
 	r.send(state.ReportStore, request)
@@ -95,11 +95,16 @@ func TestADownStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere(t *testing.T) {
 			r.silence()
 			r.send(state.RemoveStore, &quarryv1.RemoveStoreRequest{Store: 3, GiveUpKeys: true})
 		}, last},
-		"a split was half heard":         {func(r *replica) { r.report(2, "m", "", 1, 2); r.report(3, "m", "n", 2, 1) }, unreported},
-		"a reset":                        {func(r *replica) { r.report(2, "m", "", 1, 2); r.reset() }, unreported},
-		"a reset, and it has answered":   {func(r *replica) { r.reset(); r.answer() }, ""},
-		"a reset, and it keeps a copy":   {func(r *replica) { r.reset(); r.answer(&quarryv1.KeyRange{}) }, unreported},
-		"a reset, and others have all":   {func(r *replica) { r.reset(); r.report(2, "m", "", 1, 1) }, ""},
+		"a split was half heard":       {func(r *replica) { r.report(2, "m", "", 1, 2); r.report(3, "m", "n", 2, 1) }, unreported},
+		"a reset":                      {func(r *replica) { r.report(2, "m", "", 1, 2); r.reset() }, unreported},
+		"a reset, and it has answered": {func(r *replica) { r.reset(); r.answer(2) }, ""},
+		"a reset, and it keeps a copy": {func(r *replica) { r.reset(); r.answer(2, &quarryv1.Region{}) }, unreported},
+		"a reset, and others have all": {func(r *replica) { r.reset(); r.report(2, "m", "", 1, 1) }, ""},
+		"a reset, and another has an outdated copy": {func(r *replica) {
+			r.reset()
+			r.report(2, "m", "", 1, 1)
+			r.answer(1, &quarryv1.Region{Range: &quarryv1.KeyRange{Start: []byte("m")}, Epoch: &quarryv1.Epoch{Version: 1}})
+		}, "may have a newer copy"},
 		"a restore":                      {func(r *replica) { r.report(2, "m", "", 1, 1); restore(r); r.report(1, "", "m", 1, 1) }, unreported},
 		"a restore, and others have all": {func(r *replica) { restore(r); r.report(1, "", "", 2, 1) }, ""},
 	} {
@@ -127,7 +132,7 @@ func TestALiveStoreIsNotTakenForEmptyUntilItHasAnswered(t *testing.T) {
 		_, err := CheckRemoval(t.Context(), r.Machine, 2, giveUp)
 		require.ErrorContains(t, err, "has yet to report")
 	}
-	r.answer()
+	r.answer(2)
 	_, err := CheckRemoval(t.Context(), r.Machine, 2, false)
 	require.NoError(t, err)
 }

@@ -504,7 +504,11 @@ type Store struct {
 	// It is not removed, and has yet to answer the roll call that followed the last of those.
 	Awaited bool `protobuf:"varint,67,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	// Since the last of those it has not said that the map shows all that it holds.
-	Unaccounted   bool `protobuf:"varint,68,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"`
+	Unaccounted bool `protobuf:"varint,68,opt,name=unaccounted,proto3" json:"unaccounted,omitempty"`
+	// What it last said in ReportStore.
+	AnswersRollCalls bool `protobuf:"varint,115,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
+	// Only in a list with_removed: the copies that it named in its last answer to a roll call, unless it is removed.
+	Kept          []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +669,20 @@ func (x *Store) GetUnaccounted() bool {
 	return false
 }
 
+func (x *Store) GetAnswersRollCalls() bool {
+	if x != nil {
+		return x.AnswersRollCalls
+	}
+	return false
+}
+
+func (x *Store) GetKept() []*Region {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -746,7 +764,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\x8d\x05\n" +
+	"\x04kind\"\xe2\x05\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -766,7 +784,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\bgiven_up\x18A \x01(\bR\agivenUp\x12.\n" +
 	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
-	"\vunaccounted\x18D \x01(\bR\vunaccounted\x1a9\n" +
+	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12,\n" +
+	"\x12answers_roll_calls\x18s \x01(\bR\x10answersRollCalls\x12%\n" +
+	"\x04kept\x18t \x03(\v2\x11.quarry.v1.RegionR\x04kept\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
@@ -819,12 +839,13 @@ var file_quarry_v1_region_proto_depIdxs = []int32{
 	3, // 3: quarry.v1.Span.region:type_name -> quarry.v1.Region
 	4, // 4: quarry.v1.Span.gap:type_name -> quarry.v1.Gap
 	8, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
-	0, // 6: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 6: quarry.v1.Store.kept:type_name -> quarry.v1.Region
+	0, // 7: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_region_proto_init() }

@@ -368,8 +368,9 @@ func (x *ReportStoreRequest) GetAnswer() *RollCallAnswer {
 type RollCallAnswer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RollCall uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
-	// The keys of every other copy that it has. They are not made anew. At most 1,024: join some if there are more.
-	Kept          []*KeyRange `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
+	// The range, epoch and term of every other copy that it has. Those keys are not made anew, and no older copy of them
+	// is put to use. At most 1,024, and 256 KiB: join some if there are more, under the newest epoch and term among them.
+	Kept          []*Region `protobuf:"bytes,2,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,7 +412,7 @@ func (x *RollCallAnswer) GetRollCall() uint64 {
 	return 0
 }
 
-func (x *RollCallAnswer) GetKept() []*KeyRange {
+func (x *RollCallAnswer) GetKept() []*Region {
 	if x != nil {
 		return x.Kept
 	}
@@ -1331,10 +1332,10 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
-	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\"V\n" +
+	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
-	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12'\n" +
-	"\x04kept\x18\x02 \x03(\v2\x13.quarry.v1.KeyRangeR\x04kept\"N\n" +
+	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
+	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
@@ -1461,25 +1462,24 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
 	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*KeyRange)(nil),               // 23: quarry.v1.KeyRange
-	(*Region)(nil),                 // 24: quarry.v1.Region
-	(Refusal_Reason)(0),            // 25: quarry.v1.Refusal.Reason
+	(*Region)(nil),                 // 23: quarry.v1.Region
+	(Refusal_Reason)(0),            // 24: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	22, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	23, // 4: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.KeyRange
+	23, // 4: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
 	13, // 5: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
 	0,  // 6: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	24, // 7: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	24, // 8: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	23, // 7: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	23, // 8: quarry.v1.Order.other:type_name -> quarry.v1.Region
 	12, // 9: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
 	1,  // 10: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	24, // 11: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	23, // 11: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
 	13, // 12: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	25, // 13: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	24, // 13: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
 	15, // 14: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
 	13, // 15: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
 	2,  // 16: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest

@@ -23,6 +23,11 @@ func RegionToProto(s *region.Span) *quarryv1.Region {
 	}
 }
 
+// CopyToProto converts what a roll call names of r, sharing its keys.
+func CopyToProto(r *region.Region) *quarryv1.Region {
+	return RegionToProto(&region.Span{Region: region.Region{Range: r.Range, Epoch: r.Epoch, Term: r.Term}})
+}
+
 // RegionFromProto converts r, sharing its keys and peers.
 func RegionFromProto(r *quarryv1.Region) region.Region {
 	return region.Region{
