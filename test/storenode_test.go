@@ -30,6 +30,8 @@ type regionDisk struct {
 	loaded   func()
 	leaving  []region.Region
 	takeBack func(back region.Region, lost region.Timestamp)
+	// sent, forgot and tookBack say that those have been called.
+	sent, forgot, tookBack atomic.Bool
 }
 
 func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
@@ -54,11 +56,22 @@ func (*regionDisk) Save([]region.Change) error                           { retur
 func (*regionDisk) SaveBounds(storenode.Bounds) error                    { return nil }
 func (*regionDisk) Discard(region.Timestamp) error                       { return nil }
 func (*regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) { return 0, 0, nil, nil }
-func (*regionDisk) Send(context.Context, region.Region) error            { return io.EOF }
 func (d *regionDisk) Leaving() ([]region.Region, error)                  { return d.leaving, nil }
 
+func (d *regionDisk) Send(context.Context, region.Region) error {
+	d.sent.Store(true)
+	return io.EOF
+}
+
+func (d *regionDisk) Forget(region.Region) error {
+	d.forgot.Store(true)
+	return nil
+}
+
 func (d *regionDisk) TakeBack(_, back region.Region, lost region.Timestamp) error {
-	d.takeBack(back, lost)
+	if d.tookBack.Store(true); d.takeBack != nil {
+		d.takeBack(back, lost)
+	}
 	return nil
 }
 
@@ -78,11 +91,16 @@ func withWholeRegion(t *testing.T) (*cluster, region.Region) {
 }
 
 func (c *cluster) startStorenode(disk *regionDisk) (_ *storenode.Node, stop func()) {
+	return c.startStorenodeAs(1, disk, 0)
+}
+
+func (c *cluster) startStorenodeAs(id uint64, disk *regionDisk, heartbeatEvery time.Duration) (_ *storenode.Node, stop func()) {
 	own, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: patience})
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	n, err := storenode.Start(ctx, storenode.Config{
-		Client: own, Engine: disk, Courier: disk, Store: client.Store{ID: 1, Address: "store.invalid:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+		Client: own, Engine: disk, Courier: disk, Store: client.Store{ID: id, Address: fmt.Sprint("store.invalid:", id)},
+		Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"}, HeartbeatEvery: heartbeatEvery,
 	})
 	require.NoError(c.t, err)
 	stop = sync.OnceFunc(func() {
@@ -162,19 +180,24 @@ func TestAStorenodeThatHasLostARegionDeclinesItsOrders(t *testing.T) {
 
 func TestAStorenodeTakesBackARegionThatTheMapDoesNotShow(t *testing.T) {
 	t.Parallel()
-	for _, givenUp := range []bool{false, true} {
+	for _, taker := range []struct{ givenUp, waitsForTheMap bool }{{false, true}, {true, true}, {false, false}} {
+		givenUp, mayHaveServed := taker.givenUp, taker.givenUp || !taker.waitsForTheMap
 		c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
 		leaving := region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 2, Term: 2, Peers: []uint64{1, 2}}
 		var removing atomic.Bool
 		n, _ := c.startStorenode(&regionDisk{leaving: []region.Region{leaving}, takeBack: func(back region.Region, lost region.Timestamp) {
 			assert.True(t, removing.Load(), "its taker has not been removed")
-			assert.Equal(t, givenUp, lost != 0)
+			assert.Equal(t, mayHaveServed, lost != 0)
 			assert.Positive(t, back.Epoch.Compare(leaving.Epoch), "a restart of the taker must not outdate it")
-			assert.Equal(t, givenUp, back.Epoch.Version > leaving.Epoch.Version+1, "nor must a split that the taker may have made")
+			assert.Equal(t, mayHaveServed, back.Epoch.Version > leaving.Epoch.Version+1, "nor must a split that the taker may have made")
 		}})
 		// It has time to act on a taker that is not listed.
 		time.Sleep(time.Second)
-		c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
+		if taker.waitsForTheMap {
+			c.startIdleStore(2)()
+		} else {
+			c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
+		}
 		c.quarry("store", "drain", "2")
 		removing.Store(true)
 		c.quarry("store", "remove", "2", fmt.Sprint("--give-up-keys=", givenUp))
