@@ -58,7 +58,7 @@ type Config struct {
 	NotLeader error
 }
 
-// TestNode runs three nodes on a cluster of their own, twice. "traffic" has writes, orders and crashes, and checks the
+// TestNode runs three nodes on a cluster of their own, twice. "traffic" has writes, orders, crashes and a fence, and checks the
 // map and the feeds. "ownership" has a wrong report, an outage, a restore and a fence, and checks who serves and keeps what.
 func TestNode(t *testing.T, config Config) {
 	t.Run("traffic", func(t *testing.T) {
@@ -68,6 +68,8 @@ func TestNode(t *testing.T, config Config) {
 		s.reshape()
 		s.crash()
 		traffic.check()
+		// No restore has put the timestamps ahead of the clock here, so a node that falls back on its own can write.
+		s.fence(s.at(lastKey).Leader)
 	})
 	t.Run("ownership", func(t *testing.T) { newSuite(t, config).ownership() })
 }

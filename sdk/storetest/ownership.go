@@ -32,7 +32,7 @@ func (s *suite) ownership() {
 	s.wrongReport()
 	s.outageDuringAMove()
 	s.restoreDuringAMove(backup)
-	s.fence()
+	s.fence(3)
 }
 
 func (s *suite) node(id uint64) Node { return s.stores[id-1].process.Load().Node }
@@ -196,12 +196,12 @@ func (s *suite) restoreDuringAMove(backup string) {
 	s.start(s.stores[2])
 	s.mustRead(1, firstKey, "a restore changed a value")
 	s.mustRead(3, lastKey, "a restore during a move changed a value")
-	s.commit(3, lastKey)
 }
 
-// fence takes over a store, whose node must then commit nothing.
-func (s *suite) fence() {
-	victim, successor := s.stores[2], connect(s.T, s.endpoint)
+// fence takes over the store that leads lastKey, whose node must then commit nothing.
+func (s *suite) fence(id uint64) {
+	s.commit(id, lastKey)
+	victim, successor := s.stores[id-1], connect(s.T, s.endpoint)
 	must(s.T, successor.RegisterStore(s.Context(), client.Store{ID: victim.ID, Address: victim.Address}))
 	_, err := successor.Timestamp(s.Context())
 	must(s.T, err)
