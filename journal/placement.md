@@ -36,7 +36,7 @@ copy moves. These options were weighed by argument.
 | A give-up records the gaps that it finds, and those are filled | A live store can fill one and leave it again in mid-split, so the record would need trimming on the heartbeats' path |
 | A give-up plants a region of the dead store in each gap | It shuts out an owner that is only slow |
 | Wait some time after a restore | No time is long enough for a store that is down. It remains only for stores that cannot be asked |
-| **Each recreation starts a roll call, and is held back until all have answered** | Chosen. Whoever has the keys reports or names them, which ends the order. Nothing is kept but a few numbers for each store |
+| **Each recreation starts a roll call, and is held back until all have answered** | Chosen. Whoever has the keys reports or names them, which ends the order. Each store's record keeps a few numbers, and the copies that it last named, so that givers can tell which is the newest |
 
 A region is unconfirmed while the time of its last report is 0. That needs no bit in the record, the snapshot or the wire, and no comparison of clocks. It takes one pass over the
 map at a restore or forced recovery, and loses those times.
