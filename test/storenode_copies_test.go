@@ -36,7 +36,7 @@ func (c *cluster) startIdleStore(id uint64) (stop func()) {
 }
 
 func (c *cluster) withRemovedStore(id uint64) {
-	c.startIdleStore(id)()
+	defer c.startIdleStore(id)()
 	c.quarry("store", "drain", fmt.Sprint(id))
 	c.quarry("store", "remove", fmt.Sprint(id))
 }
@@ -59,7 +59,7 @@ func TestOnlyTheNewestCopyIsTakenBack(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
 	c.withRemovedStore(2)
-	stop := c.startIdleStore(4)
+	c.startIdleStore(4)
 	c.quarry("store", "drain", "4")
 	older, newer := leavingFor(1, 2, 1), leavingFor(3, 4, 5)
 	c.startStorenodeAs(3, newer, 0)
@@ -69,7 +69,6 @@ func TestOnlyTheNewestCopyIsTakenBack(t *testing.T) {
 		c.awaitStore(id, func(s client.Store) bool { return !s.Awaited })
 	}
 	require.Never(t, older.tookBack.Load, timeToErr, 10*time.Millisecond)
-	stop()
 	c.quarry("store", "remove", "4")
 	require.Eventually(t, older.forgot.Load, patience, 10*time.Millisecond)
 	require.True(t, newer.tookBack.Load())

@@ -194,7 +194,7 @@ func TestAStorenodeTakesBackARegionThatTheMapDoesNotShow(t *testing.T) {
 		// It has time to act on a taker that is not listed.
 		time.Sleep(time.Second)
 		if taker.waitsForTheMap {
-			c.startIdleStore(2)()
+			c.startIdleStore(2)
 		} else {
 			c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
 		}
