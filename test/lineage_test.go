@@ -69,7 +69,7 @@ func TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced(t *testing.T) {
 	}
 	register(0, 1)
 	var replaced, running, writing *client.Client
-	var last region.Timestamp
+	var last, bound region.Timestamp
 	c.loseWrites(func() {
 		replaced, running, writing = register(0, 1), register(0, 1), register(0, 2)
 		_, err := replaced.Timestamp(t.Context())
@@ -77,10 +77,12 @@ func TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced(t *testing.T) {
 		register(region.TimestampAt(time.Now().Add(10*time.Minute)), 3)
 		last, err = writing.Timestamp(t.Context())
 		require.NoError(t, err)
+		bound = region.TimestampAt(time.Now().Add(20 * time.Minute))
+		require.NoError(t, writing.RegisterStore(t.Context(), client.Store{ID: 4, Address: "store.invalid:7600", HighestTimestamp: bound}))
 	})
 	next, err := writing.Timestamp(t.Context())
 	require.NoError(t, err)
-	require.Greater(t, next, last)
+	require.Greater(t, next, max(last, bound))
 	_, err = replaced.Timestamp(t.Context())
 	require.ErrorIs(t, err, client.ErrFenced)
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -81,8 +80,7 @@ func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.stores)) {
 		store := r.stores[id]
-		// What it was given is above all that it had used before, and has no slack.
-		store.HighestTimestamp = cmp.Or(region.Timestamp(c.timestamps.highest.Load()), store.HighestTimestamp)
+		store.HighestTimestamp = max(store.HighestTimestamp, region.Timestamp(c.timestamps.highest.Load()))
 		store.HighestRegionID = max(store.HighestRegionID, c.ids.highest.Load())
 		request := registration(store.Store)
 		request.Resume, request.Rank = true, store.rank

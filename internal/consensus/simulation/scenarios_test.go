@@ -339,6 +339,12 @@ func TestTheOperatorCanAcceptTheRisk(t *testing.T) {
 				require.False(t, w.runUntil(3*time.Second, unexplained))
 				left[0].command(func(c *core.Core) { require.NoError(t, c.ForceRecover()) })
 				w.converge(left...)
+				// Neither disaster loses anything, so the new lineage must hold all that the first acknowledged.
+				told := w.oracle.toldIn(0)
+				for _, r := range left {
+					require.GreaterOrEqual(t, r.process.core.Greeting(0).Lineage[0].Base.Index, told.index)
+					r.process.app.checkMap(told.versions)
+				}
 			})
 		})
 	}

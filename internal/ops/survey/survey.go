@@ -105,7 +105,7 @@ func Take(ctx context.Context, c *client.Client, endpoints []string) Replicas {
 	var found Replicas
 	for _, member := range newest.GetMembers() {
 		replica := Replica{ID: member.GetId(), Address: member.GetAddress(), Learner: member.GetLearner(), Joining: member.GetJoining()}
-		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || r.Status.GetId() == replica.ID }); i >= 0 {
+		if i := slices.IndexFunc(asked, func(r Replica) bool { return r.Address == replica.Address || isMember(r.Status, member) }); i >= 0 {
 			replica.Status, replica.Err, replica.AnsweredAt = asked[i].Status, asked[i].Err, asked[i].AnsweredAt
 			if asked[i].Address != replica.Address {
 				replica.FoundAt = asked[i].Address
@@ -224,4 +224,13 @@ func (rs Replicas) Healthy() bool {
 	return led && !slices.ContainsFunc(rs, func(r Replica) bool {
 		return r.ID != 0 && (!r.Status.GetServing() || !r.Status.GetIndexReady() || r.Status.GetStuck() || r.Trouble() != "")
 	})
+}
+
+// isMember reports whether a replica takes itself for member. One whose addition a forced recovery has
+// lost may have the same ID, but for another address.
+func isMember(status *quarryv1.StatusResponse, member *quarryv1.Member) bool {
+	elsewhere := func(m *quarryv1.Member) bool {
+		return m.GetId() == member.GetId() && m.GetAddress() != member.GetAddress()
+	}
+	return status.GetId() == member.GetId() && !slices.ContainsFunc(status.GetMembers(), elsewhere)
 }

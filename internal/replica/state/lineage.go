@@ -26,6 +26,7 @@ func (m *Machine) openLineage(s step, payload []byte) error {
 	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)
 	m.orders.lastID = max(m.orders.lastID, 1000*millis)
 	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now+int64(d.Uint())), s.now)
+	m.opened.rank, m.opened.position = rankAt(m.lastTimestamp, s), s.position
 	return nil
 }
 

@@ -98,6 +98,18 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	}
 
 	l = recovered()
+	require.NoError(t, l.relabel(later))
+	requireFenced(l.resume("a:1", lost, lostRank, Floors{}))
+	require.NoError(t, l.timestampFor(later))
+
+	l = recovered()
+	labels := map[string]string{"zone": "new"}
+	require.NoError(t, l.message(SetStoreLabels, &quarryv1.SetStoreLabelsRequest{Store: 1, Labels: labels}))
+	require.NoError(t, l.resume("a:1", lost, lostRank, Floors{}))
+	require.NoError(t, l.timestampFor(lost))
+	require.Equal(t, labels, l.stores.byID[1].record.GetLabels())
+
+	l = recovered()
 	l.rankAt("a:1", later)
 	l.open(8)
 	requireFenced(l.resume("b:1", lost, lostRank, Floors{}))

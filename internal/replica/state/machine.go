@@ -57,6 +57,8 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	writes pastWrites
+	// opened is where the last lineage began.
+	opened struct{ rank, position uint64 }
 	ranks  ranks
 	roll   rollTable
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.

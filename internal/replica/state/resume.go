@@ -61,6 +61,8 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 	case s == nil:
 	case s.record.GetRemoved() && t.bound[session] > 0:
 		return nil // The process goes on with its other stores.
+	case m.ranks[id][session] > m.opened.rank && slices.Contains(s.sessions, session):
+		return nil // It has registered since, and the slack in its bounds must not count twice.
 	case slices.Contains(s.sessions, session) && request.GetRank() <= m.ranks[id][session]:
 		// The timestamp by which it learnt of the recovery may have marked its bounds as known.
 		forgotten, err := m.forgotten(nil, used, at.now)
@@ -69,14 +71,23 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 			s.boundsKnown = s.boundsKnown || used.Timestamp != 0
 		}
 		return err
-	case len(s.sessions) > 0 && rank <= m.ranks[id][s.sessions[0]]:
+	case slices.ContainsFunc(s.sessions, func(other uint64) bool { return other != session && rank <= m.ranks[id][other] }):
 		t.fence(at.version, session, id)
 		return errReplaced(id)
+	case s.record.GetPosition() > m.opened.position && s.relabelled(s.record.GetLabels()):
+		// An operator has set these since the recovery, and so after the registration.
+		labels := s.record.GetLabels()
+		if err := m.claimAtRank(at, request, used, rank); err != nil {
+			return err
+		}
+		t.setLabels(at, t.byID[id], labels)
+		return nil
 	}
 	return m.claimAtRank(at, request, used, rank)
 }
 
-func saveRanks(all *tables) (buf []byte) {
+func saveRanks(all *tables) []byte {
+	buf := wire.AppendUints(nil, all.opened.rank, all.opened.position)
 	for _, s := range all.stores.sorted {
 		for _, session := range s.sessions {
 			buf = wire.AppendUints(buf, all.ranks[s.record.GetId()][session])
@@ -89,6 +100,7 @@ func saveRanks(all *tables) (buf []byte) {
 }
 
 func loadRanks(all *tables, d *wire.Decoder) {
+	all.opened.rank, all.opened.position = d.Uint(), d.Uint()
 	for _, s := range all.stores.sorted {
 		kept := map[uint64]uint64{}
 		for _, session := range s.sessions {
