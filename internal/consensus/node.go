@@ -20,7 +20,7 @@ import (
 const (
 	// stopTransferTimeout bounds the leadership transfer of a leader that is stopping.
 	stopTransferTimeout = time.Second
-	// rollCallTimeout is how long a replica that is stopping waits to hear who could witness its seal.
+	// rollCallTimeout is how long a replica that is stopping waits to hear who could witness its seal, and for its turn.
 	rollCallTimeout = 300 * time.Millisecond
 )
 

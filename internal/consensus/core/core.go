@@ -91,6 +91,7 @@ type Core struct {
 	sender    *snapshotSender
 	catchUp   *catchUp
 	acks      *acknowledger
+	rollCall  *rollCall
 	sealer    *sealer
 	recovery  *recovery
 	responder *recoveryResponder
@@ -158,9 +159,10 @@ func newCore(config Config) *Core {
 	c.snapshots.onCompacted = c.sender.cancelObsolete
 	c.catchUp = &catchUp{host: host, raft: c.raft, send: c.send, stop: c.Stop, waiting: map[uint64][]*pb.Message{}}
 	c.acks = &acknowledger{clock: c.clock, raft: c.raft, maxLagBytes: c.snapshots.maxLagBytes, send: c.send}
+	c.rollCall = &rollCall{clock: c.clock, raft: c.raft, members: c.members, send: c.send, peers: map[uint64]attendance{}}
 	c.sealer = &sealer{
-		folder: config.Folder, logger: logger, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, guard: c.guard, election: c.election, send: c.send, lastHeard: map[uint64]int{},
+		folder: config.Folder, logger: logger, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
+		election: c.election, rollCall: c.rollCall, heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true},
 	}
 	c.recovery = &recovery{
 		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
@@ -195,8 +197,11 @@ func (c *Core) startRaft() error {
 	// Each start leaves a segment part empty, which only a snapshot reclaims.
 	unusedBytes := max(int64(stored.Segments)*c.config.SegmentBytes-stored.log.Bytes(), 0)
 	c.snapshots.start(stored.snapshot, unusedBytes)
+	if err := c.sealer.load(stored.Found); err != nil {
+		return err
+	}
 	c.recovery.beginAttempt()
-	return c.sealer.load(stored.Found)
+	return nil
 }
 
 // Do runs event, then acts on all that follows from it. Once the replica has

@@ -16,7 +16,7 @@ func (c *Core) Receive(m Message) {
 	}
 	own := c.inLineage(m.Lineage)
 	if own {
-		c.sealer.observe(m)
+		c.rollCall.observe(m)
 	}
 	switch {
 	case c.members.newest.Removed(m.From):
@@ -93,7 +93,10 @@ func (c *Core) SnapshotSent(m *pb.Message, file string, result error) {
 
 // Disconnected says that a replica's connection closed. A leader that died is
 // then replaced at once; if it lives, the others refuse the pre-vote.
-func (c *Core) Disconnected(id uint64) { c.election.disconnected(id) }
+func (c *Core) Disconnected(id uint64) {
+	c.election.disconnected(id)
+	c.rollCall.disconnected(id)
+}
 
 // Unreachable says that messages to a replica were dropped.
 func (c *Core) Unreachable(id uint64) {

@@ -48,7 +48,7 @@ type recovery struct {
 
 func (r *recovery) beginAttempt() {
 	r.attempt = &recoveryAttempt{
-		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation},
+		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation, Unfenced: r.sealer.unfenced()},
 		base:    r.identity.Lineage.last().Base, began: r.clock.now, answers: map[uint64]RecoveryResponse{},
 	}
 }
@@ -125,23 +125,23 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 // finishAttempt follows the last round of an attempt.
 func (r *recovery) finishAttempt() {
 	a, m := r.attempt, r.members.newest
-	r.enterRaft(a.request.Term, a.highestTerm(), a.minLog(m), a.provedSeals(m))
+	r.enterRaft(a.request.Term, a.highestTerm(), a.minLog(m), a.answers, a.provedSeals(m))
 }
 
 // startOver fences a founder of a new lineage, whatever stage it had reached in the last.
 func (r *recovery) startOver(fork Fork) {
 	*r.guard, r.finishing = voteGuard{}, false
-	r.enterRaft(fork.Term, fork.Term, fork.Base, nil)
+	r.enterRaft(fork.Term, fork.Term, fork.Base, nil, nil)
 }
 
-func (r *recovery) enterRaft(fencingTerm, highestTerm uint64, minLog wal.Position, sealed map[uint64]RecoveryResponse) {
+func (r *recovery) enterRaft(fencingTerm, highestTerm uint64, minLog wal.Position, answers, sealed map[uint64]RecoveryResponse) {
 	first := !r.guard.fenced
 	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, fencingTerm, minLog
 	r.attempt, r.obstacle, r.fencedAt = nil, "", r.clock.now
 	r.raft.raiseTerm(highestTerm)
 	if first {
 		_, r.guard.proved = sealed[r.raft.id]
-		r.sealer.observeFence(sealed)
+		r.sealer.observeFence(answers, sealed)
 	}
 	r.election.schedule(staggerTicks)
 	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)

@@ -18,6 +18,10 @@ type RecoveryRequest struct {
 	Force bool `json:"AcceptRisk"`
 	// Incarnation is the sender's.
 	Incarnation uint64
+	// Unfenced are those of the sender's Seal. They promised nothing, so witnesses may forget them.
+	Unfenced []uint64 `json:",omitempty"`
+	// Stopping makes it a roll call.
+	Stopping bool `json:",omitempty"`
 
 	// The rest make it a request of another kind, which may cross lineages. Survey asks for a
 	// History, and Challenge for Serves. An Offer gets no answer.
@@ -37,6 +41,8 @@ type RecoveryResponse struct {
 	Fenced    bool
 	Seal      *Seal
 	Testimony *Testimony
+	// Fence is its fencing term, if it has one. Earlier incarnations' seals are below that, and its own will not be.
+	Fence uint64 `json:",omitempty"`
 	// Damaged says that its disk is known to have lost something, or is empty.
 	Damaged bool
 	// Founding says that it holds the state the cluster was founded on, and
@@ -108,7 +114,7 @@ func (a *recoveryAttempt) nextRound(nonce uint64, now int) {
 	if a.previous != nil && term <= a.request.Term {
 		a.fencing, term = true, a.request.Term+1
 	}
-	a.request, a.began = RecoveryRequest{Nonce: nonce, Term: term, Incarnation: a.request.Incarnation}, now
+	a.request.Nonce, a.request.Term, a.began = nonce, term, now
 	a.previous, a.answers = a.answers, map[uint64]RecoveryResponse{}
 }
 
@@ -136,7 +142,8 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 		return "waiting for another replica to say who the members are"
 	}
 	sealed := a.provedSeals(committed)
-	current := func(id uint64) bool { _, proved := sealed[id]; return proved || id != self && a.answers[id].Recovered }
+	// Its own answer says Recovered only in a further attempt, after its seal was proved.
+	current := func(id uint64) bool { _, proved := sealed[id]; return proved || a.answers[id].Recovered }
 	own, _ := committed.Member(self)
 	force := forceCommand(own)
 	for _, m := range a.memberships(committed) {

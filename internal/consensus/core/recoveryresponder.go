@@ -19,7 +19,7 @@ type recoveryResponder struct {
 
 // respond moves to the request's term, and answers once that is saved.
 func (r *recoveryResponder) respond(from uint64, request RecoveryRequest) {
-	r.sealer.testimony = r.sealer.testimony.with(from, request)
+	r.sealer.observeRequest(from, request)
 	r.raft.drainReady()
 	deposed := r.raft.isLeader() && request.Term > r.raft.state.Term || r.alreadyDeposedBy(request.Term)
 	r.raft.raiseTerm(request.Term)
@@ -54,7 +54,7 @@ func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 		Damaged:   r.identity.Damaged || log.last.Index == 0,
 		Founding:  snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged && len(r.identity.Lineage) == 0,
 
-		Fenced: r.guard.fenced, Seal: r.sealer.seal, Testimony: r.sealer.testimony,
+		Fenced: r.guard.fenced, Fence: r.guard.fencingTerm, Seal: r.sealer.seal, Testimony: r.sealer.testimony,
 		Membership: r.members.newest, Pending: log.pendingMemberships(),
 	}
 }

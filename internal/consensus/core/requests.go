@@ -57,14 +57,15 @@ func (c *Core) ForceRecover() error {
 // outside Do, though not during it.
 func (c *Core) ForceRefusal() error { return c.forcing.refusal }
 
-// BeginRollCall asks which voters could witness a Seal. Without it, Seal names those last heard from.
+// BeginRollCall says that this replica is stopping, and asks which voters could witness a Seal.
+// Without it, Seal names those last heard from.
 func (c *Core) BeginRollCall() {
 	if c.raft.started() {
-		c.sealer.beginRollCall(c.random.Uint64())
+		c.rollCall.begin(c.random.Uint64())
 	}
 }
 
-// RollCallDone reports whether there is nothing to gain by waiting for more answers.
+// RollCallDone reports whether there is nothing to gain by waiting, for more answers or for others to stop first.
 func (c *Core) RollCallDone() bool {
-	return !c.guard.current() || c.members.newest.hasMajority(func(id uint64) bool { return id == c.raft.id || c.sealer.present[id] })
+	return !c.guard.current() || c.rollCall.done()
 }

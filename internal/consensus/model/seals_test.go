@@ -52,6 +52,8 @@ type sealRule struct {
 	anySealed     bool // a sealed witness need not be proved in turn
 	keepForgotten bool // a witness that may have lost its disk vouches as if it had not
 	keepSeal      bool // a seal outlasts the start
+	keepProved    bool // a witness whose own seal was proved keeps the testimony that came with it
+	forgetAny     bool // witnesses forget an incarnation that stopped cleanly, though it was fenced
 }
 
 type sealModel struct {
@@ -148,7 +150,9 @@ func (m sealModel) commit(s sealingState, majority set, next func(sealingState))
 }
 
 func (m sealModel) recover(s sealingState, i int, answered set, next func(sealingState)) {
-	if s.replicas[i].fence != 0 || s.attempt == m.attempts {
+	// One that is fenced tries again if it has found no leader.
+	again := s.replicas[i].fence != 0
+	if again && s.replicas[i].log >= s.replicas[i].fence || s.attempt == m.attempts {
 		return
 	}
 	current := m.currentAmong(&s, answered)
@@ -180,10 +184,12 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 	for j := range m.size {
 		if other := &s.replicas[j]; other.lastFence >= fence {
 			s.violation = 3
-		} else if j != i && !m.keepForgotten {
+		} else if j != i && !again && !m.keepForgotten && (!m.keepProved || !current.has(i)) {
 			r.earlier[j], r.latest[j] = fence, fence
 			if current.has(j) && !other.current {
 				r.earlier[j] = other.seal
+			} else if answered.has(j) && other.fence != 0 {
+				r.earlier[j], r.latest[j] = other.fence, other.fence
 			}
 		}
 	}
@@ -219,7 +225,14 @@ func (m sealModel) stopCleanly(s sealingState, i int, next func(sealingState)) {
 		} else if r.seal == 0 || r.named != named {
 			return
 		}
-		n := m.start(s, i, r.sealedDisk)
+		n := s
+		if r.fence == 0 || m.forgetAny {
+			// Its seal says that it was never fenced, so every witness may forget it.
+			for j := range m.size {
+				n.replicas[j].latest[i], n.replicas[j].kept.latest[i] = 0, 0
+			}
+		}
+		n = m.start(n, i, r.sealedDisk)
 		if r.kept.seal != 0 {
 			next(n)
 		}
@@ -345,11 +358,13 @@ func TestSealsOnRandomWalks(t *testing.T) {
 
 func TestWeakerSealsFail(t *testing.T) {
 	for name, m := range map[string]sealModel{
-		"any witness":          {sealRule: sealRule{anyWitness: true}, size: 3},
-		"forgetful witness":    {sealRule: sealRule{keepForgotten: true}, size: 3},
-		"seal used twice":      {sealRule: sealRule{keepSeal: true}, size: 3},
-		"two old copies":       {sealRule: sealRule{trustSealed: true}, size: 5},
-		"an unproved copy too": {sealRule: sealRule{anySealed: true}, size: 5},
+		"any witness":       {sealRule: sealRule{anyWitness: true}, size: 3},
+		"forgetful witness": {sealRule: sealRule{keepForgotten: true}, size: 3},
+		"seal used twice":   {sealRule: sealRule{keepSeal: true}, size: 3},
+		"a proved witness that keeps its testimony": {sealRule: sealRule{keepProved: true}, size: 3},
+		"a fenced incarnation forgotten":            {sealRule: sealRule{forgetAny: true}, size: 3},
+		"two old copies":                            {sealRule: sealRule{trustSealed: true}, size: 5},
+		"an unproved copy too":                      {sealRule: sealRule{anySealed: true}, size: 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

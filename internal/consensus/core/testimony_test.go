@@ -1,0 +1,38 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Between replica 2's last answer and the witness's fence, a later incarnation of it may run, and its seal go stale.
+func TestAFenceKeepsWhatWasHeardDuringTheAttempt(t *testing.T) {
+	seal := &Seal{Term: 5}
+	for name, answer := range map[string]RecoveryResponse{
+		"fenced": {Incarnation: 10, Fenced: true, Fence: 5},
+		"sealed": {Incarnation: 10, Seal: seal},
+	} {
+		for _, laterRan := range []bool{false, true} {
+			s := &sealer{raft: &raftNode{}, heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true}}
+			s.raft.state.Term = 8
+			if laterRan {
+				s.observeRequest(2, RecoveryRequest{Incarnation: 11, Term: 7})
+			}
+			answers, sealed := map[uint64]RecoveryResponse{2: answer}, map[uint64]RecoveryResponse{}
+			if answer.Seal != nil {
+				sealed = answers
+			}
+			s.observeFence(answers, sealed)
+			s.observeRequest(2, RecoveryRequest{Incarnation: 12, Unfenced: []uint64{10}})
+			require.Equal(t, !laterRan, s.testimony.vouchesFor(2, RecoveryResponse{Incarnation: 12, Seal: seal}), name)
+			require.False(t, s.testimony.vouchesFor(2, RecoveryResponse{Incarnation: 12, Seal: &Seal{Term: 4}}), name)
+		}
+	}
+}
+
+func TestAnEarlierReleasesTestimonyForgetsNobody(t *testing.T) {
+	testimony := &Testimony{Seen: map[uint64]Sighting{2: {Incarnation: 10, Term: 8, Earlier: 5}}}
+	testimony = testimony.with(2, RecoveryRequest{Incarnation: 12, Unfenced: []uint64{10}})
+	require.False(t, testimony.vouchesFor(2, RecoveryResponse{Incarnation: 12, Seal: &Seal{Term: 5}}))
+}

@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quarry.example/quarry/server/internal/consensus/core"
+)
+
+// shutDown begins a stop as a server's goes, and calls sealed when that is over.
+func (r *replica) shutDown(sealed func()) {
+	p, deadline := r.process, r.now+300*ms
+	r.command((*core.Core).BeginRollCall)
+	var poll func()
+	poll = func() {
+		if !p.core.RollCallDone() && p.now < deadline {
+			p.later(core.TickInterval, poll)
+			return
+		}
+		p.stopCleanly()
+		sealed()
+	}
+	p.later(0, poll)
+}
+
+// eachSeed runs a story that depends on chance with the seeds of the storms.
+func eachSeed(t *testing.T, story func(t *testing.T, seed uint64)) {
+	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			story(t, seed)
+		})
+	}
+}
+
+func TestSeedsWithStopsAtAnyStepOfAStart(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newServingWorld(t, seed, 3)
+		left := slices.Clone(w.replicas)
+		w.random.Shuffle(3, func(i, j int) { left[i], left[j] = left[j], left[i] })
+		left[2].losePower()
+		left = left[:2]
+		// The rounds of a start then take long enough to be cut short.
+		w.network.queues = func(_, _ *replica) time.Duration { return 3 * ms }
+		w.converge(left...)
+		for range 8 {
+			r := pick(w, left)
+			r.shutDown(func() {})
+			w.await("the stop", func() bool { return r.process == nil })
+			w.run(10 * ms)
+			r.start()
+			w.run(w.upTo(pick(w, []time.Duration{40 * ms, 100 * ms})))
+		}
+		w.converge(left...)
+	})
+}
+
+func TestSeedsWithAShutdownOfAllAtOnce(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		size := 3 + int(seed%2)
+		w := newServingWorld(t, seed, size)
+		spread := pick(w, []time.Duration{0, ms, 15 * ms, 200 * ms})
+		var stopped []*replica
+		for _, r := range w.replicas {
+			w.after(w.upTo(spread), func() { r.shutDown(func() { stopped = append(stopped, r) }) })
+		}
+		w.await("the shutdown", func() bool { return len(stopped) == size })
+		w.run(10 * ms)
+		start(stopped[1:]...)
+		w.converge(stopped[1:]...)
+	})
+}
+
+// The leader alone holds the entry that becomes the floor.
+func TestACleanRestartOutlastsTheLeadersDeath(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		a, others := w.leader()
+		b, c := others[0], others[1]
+		w.network.cut[[2]*replica{a, b}] = true
+		w.stopCleanly(b)
+		w.reconnect()
+		w.network.cut[[2]*replica{a, c}] = true
+		w.write(a)
+		w.run(5 * ms)
+		w.network.queues = func(from, _ *replica) time.Duration {
+			if from == c {
+				return 5 * ms
+			}
+			return 0
+		}
+		b.start()
+		w.await("the fence", func() bool { return b.status().Phase == core.CatchingUp })
+		a.losePower()
+		w.converge(b, c)
+	})
+}
+
+// Seals are passed on, and copied, while rounds are under way.
+func TestSeedsWithSealsOfInterruptedStarts(t *testing.T) {
+	interrupt := fault{"clean stops in mid-start", func(s *storm, r *replica) {
+		for i := range time.Duration(4) {
+			s.after(i*30*ms, func() {
+				if s.raging {
+					r.start()
+					s.after(10*ms+s.upTo(3*ms), func() { s.restartCleanly(r) })
+				}
+			})
+		}
+	}}
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := newStorm(t, seed)
+		s.faults = slices.Concat(s.faults[:1], sealFaults, slices.Repeat([]fault{interrupt}, 3))
+		s.rage()
+	})
+}
