@@ -12,7 +12,8 @@
 The first two fixes need this release on both replicas.
 
 **Tests.** `TestSeedsWithStopsAtAnyStepOfAStart` (52 of 60 seeds failed before) and `TestACleanRestartOutlastsTheLeadersDeath`. For safety: the model,
-`TestSeedsWithSealsOfInterruptedStarts` and `TestAFenceKeepsWhatWasHeardDuringTheAttempt`.
+`TestSeedsWithSealsOfInterruptedStarts`, `TestACopyOfASealThatWasPassedOnCannotEraseACommit` and `TestAFenceKeepsWhatWasHeardDuringTheAttempt`.
+A planted bug, in which witnesses forget any incarnation, fails the last two. The first 60 seeds of the storm missed it.
 
 **A wrong guess.** A replica whose seal was proved seems to have forgotten nothing, and so could keep its testimony. But an incarnation that was never
 fenced may have witnessed a fence before the disk was rolled back. The model finds that, and keeps it among the weaker rules.

@@ -97,11 +97,40 @@ func TestACleanRestartOutlastsTheLeadersDeath(t *testing.T) {
 	})
 }
 
+func TestACopyOfASealThatWasPassedOnCannotEraseACommit(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+		w.isolate(c)
+		w.converge(a, b)
+		w.stopCleanly(a)
+		w.run(2 * time.Second)
+		term := b.status().Term
+		a.start()
+		w.await("its last round", func() bool { return b.status().Term > term })
+		a.process.stopCleanly()
+		passedOn := a.disk.Copy()
+		w.run(10 * ms)
+		a.start()
+		w.converge(a, b)
+		w.reconnect()
+		w.converge(w.replicas...)
+		w.isolate(b)
+		w.commit()
+		w.run(50 * ms)
+		c.pause(8 * time.Second)
+		w.reconnect()
+		a.replaceDisk(passedOn)
+		a.start()
+		w.requireNoService()
+		w.converge(w.replicas...)
+	})
+}
+
 // Seals are passed on, and copied, while rounds are under way.
 func TestSeedsWithSealsOfInterruptedStarts(t *testing.T) {
 	interrupt := fault{"clean stops in mid-start", func(s *storm, r *replica) {
-		for i := range time.Duration(4) {
-			s.after(i*30*ms, func() {
+		for i := range 4 {
+			s.after(time.Duration(i)*30*ms, func() {
 				if s.raging {
 					r.start()
 					s.after(10*ms+s.upTo(3*ms), func() { s.restartCleanly(r) })
