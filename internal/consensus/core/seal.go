@@ -52,7 +52,7 @@ type sealer struct {
 	seal *Seal
 	// testimony is nil while the replica has no seal and is not fenced.
 	testimony *Testimony
-	// heard is what this incarnation alone has seen, until it is fenced.
+	// heard is what this incarnation alone has seen.
 	heard *Testimony
 }
 
@@ -93,7 +93,7 @@ func (s *sealer) observeFence(answers, sealed map[uint64]RecoveryResponse) {
 			testimony.Seen[id] = seen
 		}
 	}
-	s.seal, s.testimony, s.heard = nil, testimony, nil
+	s.seal, s.testimony = nil, testimony
 }
 
 // unfenced returns the incarnations that have passed this one's seal on.

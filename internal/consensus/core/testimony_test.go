@@ -23,6 +23,7 @@ func TestAFenceKeepsWhatWasHeardDuringTheAttempt(t *testing.T) {
 			if answer.Seal != nil {
 				sealed = answers
 			}
+			s.observeFence(nil, nil) // It may leave Raft, and be fenced anew.
 			s.observeFence(answers, sealed)
 			s.observeRequest(2, RecoveryRequest{Incarnation: 12, Unfenced: []uint64{10}})
 			require.Equal(t, !laterRan, s.testimony.vouchesFor(2, RecoveryResponse{Incarnation: 12, Seal: seal}), name)
