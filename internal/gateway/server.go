@@ -17,9 +17,14 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 	"quarry.example/quarry/server/internal/transport/port"
 )
+
+// unreadBytes is for the answers that clients have yet to read. A link is shared, so it is always read, and a
+// replica cannot tell that one client is behind. One that is closed for it goes to the replica, which can.
+const unreadBytes = 64 << 20
 
 // Config sets up a gateway.
 type Config struct {
@@ -37,6 +42,7 @@ type Server struct {
 	port     *port.Server
 	replicas *replicas
 	intake   *framedserver.Intake
+	unread   *budget.Pool
 
 	clients             atomic.Int64
 	requests, overloads atomic.Uint64
@@ -60,7 +66,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	config.Advertise = cmp.Or(config.Advertise, listener.Address())
-	s := &Server{port: listener, replicas: newReplicas(config), intake: framedserver.NewIntake()}
+	s := &Server{port: listener, replicas: newReplicas(config), intake: framedserver.NewIntake(), unread: budget.NewPool(unreadBytes, "unread answers")}
 	listener.Handle(wire.GatewayProtocol, s.serve)
 	// A client that takes this for a replica is told what it is.
 	listener.Handle(wire.Protocol, s.serve)

@@ -34,12 +34,22 @@ func (s *Server) serve(ctx context.Context, accepted net.Conn) {
 	defer cancel()
 	s.clients.Add(1)
 	defer s.clients.Add(-1)
-	if conn, err := framedserver.NewConn(ctx, accepted, s.intake, poll.Main, func(int) {}); err == nil {
+	unread := s.unread.Join(accepted.RemoteAddr(), cancel)
+	if conn, err := framedserver.NewConn(ctx, accepted, s.intake, poll.Main, unread.Grow); err == nil {
+		context.AfterFunc(ctx, conn.HangUp)
 		conn.Serve(ctx, &session{server: s, conn: conn})
 	}
 }
 
-func (c *session) AwaitRoom(ctx context.Context, _ wire.Op, length int) (func(), error) {
+var errLongRequest = refusal.Invalid.Because("a request of over %d KiB must go straight to a replica, unless it holds reports", framedserver.BriefBytes>>10)
+
+func (c *session) AwaitRoom(ctx context.Context, op wire.Op, length int) (func(), error) {
+	if err := c.conn.Allow(op); err != nil {
+		return nil, err
+	}
+	if op != wire.OpReport {
+		return nil, errLongRequest
+	}
 	return c.conn.Admit(ctx, length)
 }
 

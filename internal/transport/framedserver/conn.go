@@ -41,6 +41,7 @@ type Ticket struct {
 // Handler handles one connection's requests, one at a time.
 type Handler interface {
 	// AwaitRoom waits until a request of over BriefBytes may be received. Its room lasts until it has been handled.
+	// An error refuses the request, which is then passed over.
 	AwaitRoom(ctx context.Context, op wire.Op, length int) (release func(), err error)
 	// Handle must see to it that the request gets one Reply, or else return an error, which ends the connection.
 	// It may wait only if the request is longer than BriefBytes. The frame is only lent.
@@ -145,15 +146,26 @@ func (c *Conn) awaitNext(ctx context.Context, h Handler) error {
 		return err
 	}
 	release, err := h.AwaitRoom(ctx, op, length)
-	if err != nil {
-		return err
-	}
 	defer c.Flush()
+	if err != nil {
+		return c.refuseNext(ctx, err)
+	}
 	defer release()
 	if length > ShortBytes {
 		defer c.reader.Shrink()
 	}
 	return c.handleNext(ctx, h)
+}
+
+func (c *Conn) refuseNext(ctx context.Context, cause error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	id, err := c.reader.Skip()
+	if err == nil {
+		c.Reply(Ticket{ID: id}, nil, cause)
+	}
+	return err
 }
 
 func (c *Conn) handleNext(ctx context.Context, h Handler) error {

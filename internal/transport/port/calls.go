@@ -2,11 +2,7 @@ package port
 
 import (
 	"context"
-	"log/slog"
-	"sync"
-	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -20,47 +16,6 @@ const (
 	metadataEntryBytes = 96
 )
 
-// callPool bounds the memory of a port's open calls. When it is full, the connection that has most is closed.
-type callPool struct {
-	limit  int
-	logged rate.Sometimes
-
-	mu    sync.Mutex
-	total int
-	held  map[*lentConn]int
-}
-
-func newCallPool(limit int) *callPool {
-	return &callPool{limit: limit, logged: rate.Sometimes{Interval: time.Second}, held: map[*lentConn]int{}}
-}
-
-func (p *callPool) grow(conn *lentConn, bytes int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if conn.evicted {
-		return
-	}
-	p.total += bytes
-	if p.held[conn] += bytes; p.held[conn] == 0 {
-		delete(p.held, conn)
-	}
-	for p.total > p.limit {
-		worst := conn
-		for other, held := range p.held {
-			if held > p.held[worst] {
-				worst = other
-			}
-		}
-		p.logged.Do(func() {
-			slog.Warn("closed the connection whose open calls took most, since their memory is full", "remote", worst.RemoteAddr(), "bytes", p.held[worst])
-		})
-		p.total -= p.held[worst]
-		delete(p.held, worst)
-		worst.evicted = true
-		worst.closed()
-	}
-}
-
 // charge is what one call has taken of its port's pool.
 type charge struct {
 	conn  *lentConn
@@ -69,7 +24,7 @@ type charge struct {
 
 func (c *charge) set(bytes int) {
 	if bytes != c.bytes {
-		c.conn.calls.grow(c.conn, bytes-c.bytes)
+		c.conn.calls.Grow(bytes - c.bytes)
 		c.bytes = bytes
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 func TestTheConnectionWhoseCallsTakeMostIsClosed(t *testing.T) {
@@ -26,7 +27,7 @@ func TestTheConnectionWhoseCallsTakeMostIsClosed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			server, err := Listen("127.0.0.1:0", nil)
 			require.NoError(t, err)
-			server.calls.limit = limit
+			server.calls = budget.NewPool(limit, "open calls")
 			var serving sync.WaitGroup
 			serving.Go(func() { server.Serve(t.Context()) })
 			t.Cleanup(serving.Wait)
@@ -59,9 +60,8 @@ func TestTheConnectionWhoseCallsTakeMostIsClosed(t *testing.T) {
 
 			cancel()
 			require.Eventually(t, func() bool {
-				server.calls.mu.Lock()
-				defer server.calls.mu.Unlock()
-				return server.calls.total == 0 && len(server.calls.held) == 0
+				bytes, holders := server.calls.Held()
+				return bytes == 0 && holders == 0
 			}, time.Minute, time.Millisecond)
 		})
 	}

@@ -44,7 +44,7 @@ func (s *Server) serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pace
 		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
 		client.Grow(grpcConnectionBytes)
 	}
-	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: pacer, calls: s.calls})
+	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: pacer, calls: s.calls.Join(conn.RemoteAddr(), closed)})
 }
 
 // lentConn is a connection as gRPC sees it.
@@ -57,9 +57,7 @@ type lentConn struct {
 	closed func()
 	out    pingDelayer
 	pacer  *readPacer
-	// calls guards evicted.
-	calls   *callPool
-	evicted bool
+	calls  *budget.Holder
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.

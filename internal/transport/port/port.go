@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 const (
@@ -43,7 +44,7 @@ type Server struct {
 	// Health answers gRPC health checks. It starts out as serving.
 	Health *health.Server
 
-	calls *callPool
+	calls *budget.Pool
 }
 
 // lobby is shared by the process's ports, as its memory and descriptors are.
@@ -86,7 +87,7 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 	health := health.NewServer()
 	healthpb.RegisterHealthServer(server, health)
 	reflection.Register(server)
-	return &Server{Listener: listener, GRPC: server, Health: health, calls: newCallPool(openCallBytes)}, nil
+	return &Server{Listener: listener, GRPC: server, Health: health, calls: budget.NewPool(openCallBytes, "open calls")}, nil
 }
 
 // Serve accepts connections until ctx ends, then closes them all and waits for their handlers.

@@ -156,7 +156,7 @@ func (r *FrameReader) One() (Frame, error) {
 func (r *FrameReader) Buffered() bool { return len(r.unread) > 0 }
 
 // Peek waits for the header of the next frame, and returns its op and the length of its body. Like
-// Next, it ends the validity of earlier frames.
+// Next, it fails if that is past the limit, and ends the validity of earlier frames.
 func (r *FrameReader) Peek() (op Op, length int, err error) {
 	r.forget()
 	for len(r.unread) < HeaderBytes {
@@ -164,7 +164,26 @@ func (r *FrameReader) Peek() (op Op, length int, err error) {
 			return 0, 0, err
 		}
 	}
-	return Op(r.unread[8]), int(binary.LittleEndian.Uint32(r.unread)), nil
+	length, err = r.nextLength()
+	return Op(r.unread[8]), length, err
+}
+
+func (r *FrameReader) nextLength() (int, error) {
+	length := binary.LittleEndian.Uint32(r.unread)
+	if length > region.MaxMessageBytes {
+		return 0, fmt.Errorf("a message of %d bytes is past the limit of %d", length, region.MaxMessageBytes)
+	}
+	return int(length), nil
+}
+
+// Skip passes over the frame that Peek found, without holding its body, and returns its ID.
+func (r *FrameReader) Skip() (id uint32, err error) {
+	id = binary.LittleEndian.Uint32(r.unread[4:])
+	end := HeaderBytes + int(binary.LittleEndian.Uint32(r.unread))
+	have := min(end, len(r.unread))
+	r.unread = r.unread[have:]
+	_, err = io.CopyN(io.Discard, r.from, int64(end-have))
+	return id, err
 }
 
 // Shrink lets go of the room that a long frame took.
@@ -187,11 +206,11 @@ func (r *FrameReader) forget() {
 // split moves whole frames to r.frames, and returns the length of the one after them.
 func (r *FrameReader) split(most int) (need int, err error) {
 	for len(r.unread) >= HeaderBytes && len(r.frames) < most {
-		length := binary.LittleEndian.Uint32(r.unread)
-		if length > region.MaxMessageBytes {
-			return 0, fmt.Errorf("a message of %d bytes is past the limit of %d", length, region.MaxMessageBytes)
+		length, err := r.nextLength()
+		if err != nil {
+			return 0, err
 		}
-		end := HeaderBytes + int(length)
+		end := HeaderBytes + length
 		if len(r.unread) < end {
 			return end, nil
 		}
