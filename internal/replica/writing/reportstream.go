@@ -57,7 +57,7 @@ var errStalled = refusal.Unavailable.Because("a long message was begun and not f
 func (s *Service) Report(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	r := &reportStream{service: s, stream: stream, room: semaphore.NewWeighted(streamBytes), wake: wake.NewSignal()}
-	r.sender.Sender = &framedserver.Sender{Caller: security.PeerOf(ctx), Intake: s.Intake, HangUp: func() { r.end(errStalled) }}
+	r.sender.Sender = &framedserver.Sender{Caller: security.PeerOf(ctx), From: port.RemoteOf(ctx), Intake: s.Intake, HangUp: func() { r.end(errStalled) }}
 	defer context.AfterFunc(ctx, func() { r.end(consensus.Refusal(ctx.Err())) })()
 	port.ExpectSmallMessages(ctx)
 	go r.receiveAll(ctx)

@@ -76,7 +76,7 @@ func NewConn(ctx context.Context, conn net.Conn, intake *Intake, loop *poll.Loop
 		Guard: newGuard(security.PeerOf(ctx)), conn: conn, socket: poll.SocketOf(conn), reader: wire.NewFrameReader(conn),
 		credit: &clientCredit, answered: wake.NewSignal(),
 	}
-	c.Caller, c.Intake, c.HangUp = security.PeerOf(ctx), intake, func() { _ = c.socket.Close() }
+	c.Caller, c.From, c.Intake, c.HangUp = security.PeerOf(ctx), conn.RemoteAddr().String(), intake, func() { _ = c.socket.Close() }
 	c.reader.BacklogBytes = BriefBytes
 	return c, c.socket.Adopt(loop, owe)
 }

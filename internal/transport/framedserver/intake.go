@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/bucket"
@@ -20,8 +18,6 @@ const (
 	StoreBytes = 2<<20 + 256<<10
 	// ShortBytes is the longest batch that is read without waiting for room.
 	ShortBytes = 64 << 10
-	// intakeBytes is the room for reading large batches, and again for the others.
-	intakeBytes = 32 << 20
 	// Refusing a batch means reading it, which would otherwise take every core. So a store's refused
 	// batches are read at refusedRate, refusalPause apart. A new connection has no pause to serve, so a
 	// refused batch also keeps its room for that long.
@@ -35,7 +31,7 @@ const (
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
 // those that it refuses.
 type Intake struct {
-	medium, large *semaphore.Weighted
+	medium, large *room
 
 	mu sync.Mutex
 	// paused holds what each store owes for its refusals. swept is how many were left when those that
@@ -46,7 +42,7 @@ type Intake struct {
 
 // NewIntake returns one server's Intake.
 func NewIntake() *Intake {
-	return &Intake{medium: semaphore.NewWeighted(intakeBytes), large: semaphore.NewWeighted(intakeBytes), paused: map[uint64]bucket.Bucket{}}
+	return &Intake{medium: newRoom(), large: newRoom(), paused: map[uint64]bucket.Bucket{}}
 }
 
 func readingTime(length int) time.Duration { return time.Duration(length) * time.Second / refusedRate }
@@ -68,6 +64,8 @@ func (in *Intake) charge(store uint64, length int) (until time.Time) {
 // Sender is a connection or stream that carries reports.
 type Sender struct {
 	Caller security.Identity
+	// From is the host and port at the far end of its connection.
+	From   string
 	Intake *Intake
 	// HangUp ends the connection or stream.
 	HangUp func()
@@ -100,16 +98,17 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	if length > LargeBytes {
 		room = s.Intake.large
 	}
-	if err := room.Acquire(ctx, size); err != nil {
+	giveBack, err := room.take(ctx, s, size)
+	if err != nil {
 		return nil, err
 	}
 	stalled := time.AfterFunc(readPatience+time.Duration(size)*time.Second/slowestRate, s.HangUp)
 	return func() {
 		stalled.Stop()
 		if !s.paused() {
-			room.Release(size)
+			giveBack()
 		} else {
-			time.AfterFunc(readingTime(length), func() { room.Release(size) })
+			time.AfterFunc(readingTime(length), giveBack)
 		}
 	}, nil
 }

@@ -1,21 +1,24 @@
 package framedserver
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/region"
 )
 
 func TestLongBatchesWaitForRoomThatAStalledSenderLoses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		intake, began := NewIntake(), time.Now()
-		for range intakeBytes / region.MaxMessageBytes {
+		for host := range allRoom / region.MaxMessageBytes {
 			hungUp := make(chan struct{})
-			release, err := (&Sender{Intake: intake, HangUp: func() { close(hungUp) }}).Admit(t.Context(), region.MaxMessageBytes)
+			release, err := (&Sender{From: fmt.Sprint(host, ":1"), Intake: intake, HangUp: func() { close(hungUp) }}).Admit(t.Context(), region.MaxMessageBytes)
 			require.NoError(t, err)
 			go func() { <-hungUp; release() }()
 		}
@@ -46,4 +49,45 @@ func TestAStoresRefusalsPauseAllItsSendersAndNobodyElse(t *testing.T) {
 		require.Equal(t, longestPause, pause(1))
 		require.Equal(t, refusalPause, pause(1))
 	})
+}
+
+func TestASlowLinkTakesOnlyItsShareOfTheRoom(t *testing.T) {
+	type from struct {
+		address string
+		store   uint64
+	}
+	for name, c := range map[string]struct {
+		slow  func(stream int) from
+		other from
+	}{
+		"another connection": {func(int) from { return from{"a:1", 0} }, from{"a:2", 0}},
+		"another host":       {func(i int) from { return from{fmt.Sprint("a:", i), 0} }, from{"b:1", 0}},
+		"another store":      {func(i int) from { return from{fmt.Sprint("a:", i), 1} }, from{"a:999", 2}},
+	} {
+		for _, length := range []int{LargeBytes, 4 * LargeBytes} {
+			synctest.Test(t, func(t *testing.T) {
+				intake, began := NewIntake(), time.Now()
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				send := func(f from, carry func()) {
+					caller := security.Identity{Stores: security.Stores{First: f.store, Last: f.store}}
+					if release, err := (&Sender{Caller: caller, From: f.address, Intake: intake, HangUp: func() {}}).Admit(ctx, length); err == nil {
+						carry()
+						release()
+					}
+				}
+				for i := range 256 {
+					go send(c.slow(i), func() { time.Sleep(time.Second) })
+				}
+				synctest.Wait()
+				send(c.other, func() {})
+				waited := time.Since(began)
+				stop()
+				time.Sleep(time.Minute)
+				require.Zero(t, waited, name)
+				require.Empty(t, intake.medium.shares)
+				require.Empty(t, intake.large.shares)
+			})
+		}
+	}
 }

@@ -63,6 +63,9 @@ type lentConn struct {
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.
 func ClientOf(ctx context.Context) *budget.Client { return connOf(ctx).client }
 
+// RemoteOf returns the host and port at the far end of a gRPC call's connection.
+func RemoteOf(ctx context.Context) string { return connOf(ctx).RemoteAddr().String() }
+
 func connOf(ctx context.Context) *lentConn {
 	caller, _ := peer.FromContext(ctx)
 	return caller.LocalAddr.(localAddr).conn
