@@ -67,6 +67,8 @@ func Listen(config Config) (*Server, error) {
 	}
 	config.Advertise = cmp.Or(config.Advertise, listener.Address())
 	s := &Server{port: listener, replicas: newReplicas(config), intake: framedserver.NewIntake(), unread: budget.NewPool(unreadBytes, "unread answers")}
+	// Its own dials are few.
+	listener.KeepBack = func() int { return 0 }
 	listener.Handle(wire.GatewayProtocol, s.serve)
 	// A client that takes this for a replica is told what it is.
 	listener.Handle(wire.Protocol, s.serve)

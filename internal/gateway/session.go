@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -30,6 +31,9 @@ type session struct {
 }
 
 func (s *Server) serve(ctx context.Context, accepted net.Conn) {
+	if !accept.AccountOf(ctx).TryAdmit() {
+		return // The client goes round the gateway.
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.clients.Add(1)

@@ -80,6 +80,13 @@ func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
 	return &Direct{cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
+// Known returns how many stores it has addresses for.
+func (d *Direct) Known() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.stores)
+}
+
 // Want implements Routes. Stores send every event.
 func (*Direct) Want(uint64, []region.Range) {}
 

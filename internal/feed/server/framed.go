@@ -15,6 +15,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -27,6 +28,8 @@ const (
 	// unsentBytes is the most that waits in a socket, ahead of every subscription on it.
 	unsentBytes = 256 << 10
 )
+
+var errNoDescriptor = refusal.Overloaded.Because("this feed server has no file descriptor for another subscriber: raise its limit on open files")
 
 // serveFramed serves one connection of feedwire.Protocol. After the refusal that ends it, it reads on until
 // the client hangs up, because closing a socket that has unread bytes resets it, and the refusal could be lost.
@@ -41,6 +44,9 @@ func (s *Server) serveFramed(ctx context.Context, conn net.Conn) {
 func (s *Server) runFramed(ctx context.Context, conn net.Conn) error {
 	if err := security.PeerOf(ctx).May(security.OpSubscribe); err != nil {
 		return err
+	}
+	if !accept.AccountOf(ctx).TryAdmit() {
+		return errNoDescriptor
 	}
 	remove, err := s.addSender(connectionBytes)
 	if err != nil {

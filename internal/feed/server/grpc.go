@@ -62,6 +62,9 @@ func (s *Server) Subscribe(request *quarryv1.SubscribeRequest, stream quarryv1.F
 	if caller, ok := peer.FromContext(ctx); ok {
 		from.address = caller.Addr.String()
 	}
+	if !port.TryAdmit(ctx) {
+		return errNoDescriptor
+	}
 	remove, err := s.addStream(from.address)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,9 @@ import (
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/capture"
@@ -121,12 +124,20 @@ func Listen(config Config) (*Server, error) {
 	config.Advertise = cmp.Or(config.Advertise, listening.Address())
 	s := newServer(config)
 	s.port = listening
+	// Each store is followed and scanned, and each peer relays and exports.
+	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.view.Load().directory.GetServers())) }
 	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{OwnAccount: true})
 	// Only feed servers call it, and each bounds its own scans.
 	listening.GRPC.Allow(quarryv1.FeedRelayService_RelayScan_FullMethodName, port.Allowance{RequestBytes: 4 * storewire.MaxKeyBytes, OwnAccount: true})
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
 	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.mesh)
-	listening.Handle(relay.Protocol, s.mesh.Serve)
+	listening.Handle(relay.Protocol, func(ctx context.Context, conn net.Conn) {
+		// Other feed servers do not queue behind subscribers.
+		if security.PeerOf(ctx).May(security.OpCapture) == nil {
+			accept.AccountOf(ctx).Admit()
+		}
+		s.mesh.Serve(ctx, conn)
+	})
 	listening.Handle(feedwire.Protocol, s.serveFramed)
 	return s, nil
 }

@@ -10,11 +10,25 @@ import (
 // Disconnect closes the connection of the gRPC call that ctx belongs to, and so ends every call on it.
 // It does not wait.
 func Disconnect(ctx context.Context) {
+	if conn := connOf(ctx); conn != nil {
+		conn.closed()
+	}
+}
+
+// TryAdmit is accept.Account's, for the connection of a gRPC call.
+func TryAdmit(ctx context.Context) bool {
+	conn := connOf(ctx)
+	return conn == nil || conn.account.TryAdmit()
+}
+
+// connOf returns nil for a call that did not come through a port.
+func connOf(ctx context.Context) *lentConn {
 	if caller, ok := peer.FromContext(ctx); ok {
 		if local, ok := caller.LocalAddr.(localAddr); ok {
-			local.conn.closed()
+			return local.conn
 		}
 	}
+	return nil
 }
 
 // localAddr is how a call finds its connection, which gRPC does not otherwise give.

@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
 
+	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/transport/budget"
 )
@@ -44,20 +44,21 @@ func (s *Server) serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pace
 		_ = client.Do(ctx, &budget.Job{Outside: setUpCost}, time.Now().Add(setUpPatience))
 		client.Grow(grpcConnectionBytes)
 	}
-	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), client: client, closed: closed, pacer: pacer, calls: s.calls.Join(conn.RemoteAddr(), closed)})
+	to.lend(ctx, &lentConn{Conn: conn, head: []byte(grpcPreface), caller: security.PeerOf(ctx), account: accept.AccountOf(ctx), client: client, closed: closed, pacer: pacer, calls: s.calls.Join(conn.RemoteAddr(), closed)})
 }
 
 // lentConn is a connection as gRPC sees it.
 type lentConn struct {
 	net.Conn
 	// head is what was read to choose the protocol, and is read again.
-	head   []byte
-	caller security.Identity
-	client *budget.Client
-	closed func()
-	out    pingDelayer
-	pacer  *readPacer
-	calls  *budget.Holder
+	head    []byte
+	caller  security.Identity
+	account *accept.Account
+	client  *budget.Client
+	closed  func()
+	out     pingDelayer
+	pacer   *readPacer
+	calls   *budget.Holder
 }
 
 // ClientOf returns the budget account of a gRPC call's connection, if the port's Join gave it one.
@@ -65,11 +66,6 @@ func ClientOf(ctx context.Context) *budget.Client { return connOf(ctx).client }
 
 // RemoteOf returns the host and port at the far end of a gRPC call's connection.
 func RemoteOf(ctx context.Context) string { return connOf(ctx).RemoteAddr().String() }
-
-func connOf(ctx context.Context) *lentConn {
-	caller, _ := peer.FromContext(ctx)
-	return caller.LocalAddr.(localAddr).conn
-}
 
 func (r *lentConn) Close() error {
 	defer r.closed()

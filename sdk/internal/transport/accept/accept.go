@@ -36,6 +36,9 @@ type Listener struct {
 	// Join, if set before Serve, is called with each connection in turn as it is accepted. The
 	// connection is closed when the context that it returns ends, and leave is called afterwards.
 	Join func(context.Context) (_ context.Context, leave func())
+	// KeepBack, if set before Serve, has callers admitted only while the lobby has descriptors for them, and
+	// so many more for the server's own dials. The rest stay in the lobby, and a handler should turn them away.
+	KeepBack func() int
 	// Lobby may be replaced before Serve, by one that other ports share.
 	Lobby *Lobby
 	// Wrap, which may be too, stands between each connection and its TLS. Its result must have a poll.Socket.
@@ -97,10 +100,12 @@ func (l *Listener) Serve(ctx context.Context) {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
+			accepts.warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptPause)
 		default:
 			conn = l.Wrap(conn.(*net.TCPConn))
 			account := l.Lobby.enter(conn)
+			account.keepBack = l.KeepBack
 			poll.SocketOf(conn).OnRead = account.read
 			ctx, leave := context.WithValue(ctx, accountKey{}, account), func() {}
 			if l.Join != nil {
@@ -136,7 +141,7 @@ func (l *Listener) route(ctx context.Context, raw net.Conn) {
 	}
 	_ = raw.SetDeadline(time.Time{})
 	if caller.HasRole() {
-		AccountOf(ctx).Admit()
+		AccountOf(ctx).TryAdmit()
 	}
 	if handler != nil {
 		handler(security.WithPeer(ctx, conn, caller), conn)

@@ -36,12 +36,16 @@ type Lobby struct {
 	mu           sync.Mutex
 	light, heavy list.List
 	bytes, open  int
+	// keptBack is what a Listener last asked to have kept back.
+	keptBack int
 }
 
 // Account is what one connection has taken of a Lobby.
 type Account struct {
 	lobby *Lobby
 	conn  io.Closer
+	// keepBack is its Listener's.
+	keepBack func() int
 	// admitted spares the reads of a connection outside the lobby its lock, which guards the rest.
 	admitted atomic.Bool
 
@@ -64,6 +68,23 @@ func (l *Lobby) enter(conn io.Closer) *Account {
 
 // Admit takes the connection out of the lobby. Its handler must bound it from then on.
 func (a *Account) Admit() { a.change(func() { a.admitted.Store(true) }) }
+
+// TryAdmit is Admit, unless the Listener keeps descriptors back and has none to give. It reports whether
+// the connection has been admitted, now or before. No more than half are ever kept back.
+func (a *Account) TryAdmit() bool {
+	l := a.lobby
+	if a.keepBack == nil || l.Descriptors == 0 {
+		a.Admit()
+	} else if !a.admitted.Load() {
+		keptBack := min(a.keepBack(), l.Descriptors/2)
+		a.change(func() {
+			if l.keptBack = keptBack; l.open-l.waiting() < l.Descriptors-l.share()-keptBack {
+				a.admitted.Store(true)
+			}
+		})
+	}
+	return a.admitted.Load()
+}
 
 // Recall undoes Admit.
 func (a *Account) Recall() { a.change(func() { a.admitted.Store(false) }) }
@@ -119,9 +140,12 @@ func (a *Account) change(apply func()) {
 	}
 }
 
+func (l *Lobby) share() int   { return l.Descriptors / 8 }
+func (l *Lobby) waiting() int { return l.light.Len() + l.heavy.Len() }
+
 func (l *Lobby) full() bool {
-	share := l.Descriptors / 8
-	return l.bytes > l.Bytes || share > 0 && l.open > l.Descriptors-share && l.light.Len()+l.heavy.Len() > share
+	share := l.share()
+	return l.bytes > l.Bytes || share > 0 && l.open > l.Descriptors-share-l.keptBack && l.waiting() > share
 }
 
 // seat puts the account in the list where it now belongs, if any.

@@ -70,3 +70,20 @@ func TestEveryStoreAndSubscriberCanConnectAtOnce(t *testing.T) {
 	}
 	require.Empty(t, closedOf(all))
 }
+
+func TestCallersPastTheDescriptorsStayInTheLobbyUntilOneLeaves(t *testing.T) {
+	for keptBack, places := range map[int]int{0: 70, 20: 50, 1000: 30} {
+		l := &Lobby{Bytes: DefaultLobbyBytes, Descriptors: 80}
+		var all []*Account
+		for i := range 200 {
+			all = append(all, fill(l, 1)...)
+			all[i].keepBack = func() int { return keptBack }
+			require.Equal(t, i < places, all[i].TryAdmit())
+		}
+		require.LessOrEqual(t, l.open, places+10)
+		require.Empty(t, closedOf(all[:places]))
+		require.True(t, all[0].TryAdmit())
+		all[0].leave()
+		require.True(t, all[199].TryAdmit())
+	}
+}

@@ -13,7 +13,7 @@ import (
 // sparseLog writes to the default logger, once a second at most. last is the second in which it did.
 type sparseLog struct{ last atomic.Int64 }
 
-var handshakes, crowding sparseLog
+var accepts, handshakes, crowding sparseLog
 
 func (l *sparseLog) warn(message string, details ...any) {
 	if now := time.Now().Unix(); l.last.Swap(now) != now {
