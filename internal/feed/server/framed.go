@@ -27,6 +27,8 @@ const (
 	refusalTimeout = 10 * time.Second
 	// unsentBytes is the most that waits in a socket, ahead of every subscription on it.
 	unsentBytes = 256 << 10
+	// shortRequestBytes is the longest request that connectionBytes has room for.
+	shortRequestBytes = 8 << 10
 )
 
 var errNoDescriptor = refusal.Overloaded.Because("this feed server has no file descriptor for another subscriber: raise its limit on open files")
@@ -86,22 +88,59 @@ type verdict struct {
 // readRequests admits subscribers, so that a crowd of new ones takes no time from the rounds. It waits
 // for nothing else, or the others on the connection would run out of credit.
 func (m *mux) readRequests(ctx context.Context, conn net.Conn) error {
-	return wire.NewFrameReader(conn).Each(func(frame wire.Frame) (err error) {
-		r := request{id: frame.ID}
-		switch frame.Op {
-		case feedwire.OpSubscribe:
-			return refusal.Invalid.If(m.open(ctx, frame))
-		case feedwire.OpCancel:
-		case feedwire.OpCredit:
-			r.credit, err = feedwire.ReadCredit(frame.Body)
-		default:
-			err = wire.ErrMalformed
+	for reader := wire.NewFrameReader(conn); ; {
+		if err := m.readRequest(ctx, reader); err != nil {
+			return err
 		}
-		if err == nil {
-			m.submit(ctx, r)
+	}
+}
+
+func (m *mux) readRequest(ctx context.Context, reader *wire.FrameReader) error {
+	op, length, err := reader.Peek()
+	if err != nil {
+		return err
+	}
+	if length > shortRequestBytes {
+		// It is held as it came, and then as it was decoded.
+		memory, charge := m.server.memory.subscribers, 2*int64(length)
+		if op != feedwire.OpSubscribe {
+			return refusal.Invalid.If(wire.ErrMalformed)
 		}
-		return cmp.Or(refusal.Invalid.If(err), ctx.Err())
-	})
+		if !memory.TryAcquire(charge) {
+			return m.refuseUnread(ctx, reader)
+		}
+		defer memory.Release(charge)
+		defer reader.Shrink()
+	}
+	frame, err := reader.One()
+	if err != nil {
+		return err
+	}
+	r := request{id: frame.ID}
+	switch frame.Op {
+	case feedwire.OpSubscribe:
+		return refusal.Invalid.If(m.open(ctx, frame))
+	case feedwire.OpCancel:
+	case feedwire.OpCredit:
+		r.credit, err = feedwire.ReadCredit(frame.Body)
+	default:
+		err = wire.ErrMalformed
+	}
+	if err == nil {
+		m.submit(ctx, r)
+	}
+	return cmp.Or(refusal.Invalid.If(err), ctx.Err())
+}
+
+// refuseUnread refuses the next subscription, whose request there is no memory to receive.
+func (m *mux) refuseUnread(ctx context.Context, reader *wire.FrameReader) error {
+	id, err := reader.Skip()
+	if err == nil {
+		sub := &subscription{id: id, credit: feedwire.InitialCredit}
+		m.submit(ctx, request{id: id, opened: sub})
+		m.submit(ctx, request{id: id, verdict: verdict{on: sub, refused: errFull}})
+	}
+	return err
 }
 
 func (m *mux) submit(ctx context.Context, r request) {
