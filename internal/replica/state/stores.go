@@ -33,7 +33,9 @@ type storeTable struct {
 type store struct {
 	// record is replaced, never changed, so that readers and snapshots can share it.
 	record *quarryv1.Store
-	heard  atomic.Int64
+	// labelBytes is the size of record's labels.
+	labelBytes int
+	heard      atomic.Int64
 	// leasedUntil is the uptime until which its last report shows it to be live.
 	leasedUntil atomic.Int64
 	// sessions have registered it at its present address, oldest first. Only setOwner changes them.
@@ -122,6 +124,11 @@ func (t *storeTable) checkRecord(version Version, record *quarryv1.Store) error 
 	if err := validateStore(version, record); err != nil {
 		return err
 	}
+	if version >= Version5 {
+		if err := t.checkRoomForLabels(record); err != nil {
+			return err
+		}
+	}
 	return t.checkRoomFor(record.GetId())
 }
 
@@ -172,6 +179,7 @@ func (t *storeTable) put(record *quarryv1.Store) {
 		t.sorted = slices.Insert(t.sorted, at, s)
 	}
 	s.record, t.changed = record, max(t.changed, record.GetPosition())
+	s.labelBytes = labelBytes(record)
 	s.heard.Store(record.GetHeardMillis())
 }
 

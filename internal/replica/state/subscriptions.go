@@ -46,6 +46,11 @@ func (t *feedTable) save(s step, request *quarryv1.SaveSubscriptionRequest) (*qu
 	case region.Timestamp(checkpoint) < t.retention:
 		return nil, refusal.Expired.Because("the checkpoint %d is before the retention point %d", checkpoint, t.retention)
 	}
+	if old == nil && s.version >= Version5 {
+		if err := t.checkRoomForKeys(given); err != nil {
+			return nil, err
+		}
+	}
 	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
 	saved := &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.now + ttl}
 	if s.version >= Version2 {
