@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/bucket"
@@ -24,8 +25,8 @@ const (
 	refusedRate, refusalPause = 16 << 20, time.Millisecond
 	// longestPause lets a store recover soon after its flood, however long that lasted.
 	longestPause = 5 * time.Second
-	// A sender is cut off if its batch has not arrived after readPatience, and its time at slowestRate.
-	readPatience, slowestRate = 2 * time.Second, 1 << 20
+	// A sender is cut off if its batch has not arrived after readPatience, and its framed.SendingTime.
+	readPatience = 2 * time.Second
 )
 
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
@@ -102,7 +103,7 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	if err != nil {
 		return nil, err
 	}
-	stalled := time.AfterFunc(readPatience+time.Duration(size)*time.Second/slowestRate, s.HangUp)
+	stalled := time.AfterFunc(readPatience+framed.SendingTime(length), s.HangUp)
 	return func() {
 		stalled.Stop()
 		if !s.paused() {
