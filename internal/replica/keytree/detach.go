@@ -1,5 +1,7 @@
 package keytree
 
+import "quarry.example/quarry/server/internal/replica/slab"
+
 // Entry names a slot and the leaf that it lies in.
 type Entry struct {
 	Slot uint32
@@ -76,6 +78,7 @@ func (t *Tree) Discard(head Leaf) (next Leaf) {
 		id = b.parent
 	}
 	t.arena.Release(l.block)
+	l.block = slab.Block{} // It may still be warmed, after its page has gone.
 	t.leaves.Release(uint32(head))
 	return l.next
 }

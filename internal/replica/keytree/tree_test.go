@@ -154,3 +154,22 @@ func TestMemoryIsReusedAsKeysMoveOn(t *testing.T) {
 	}
 	require.LessOrEqual(t, f.pool.Bytes(), early*5/4)
 }
+
+func TestADiscardedLeafMayStillBeWarmed(t *testing.T) {
+	source, keys := rand.NewChaCha8([32]byte{}), make([][]byte, 200)
+	for i := range keys {
+		keys[i] = make([]byte, 32<<10)
+		_, _ = source.Read(keys[i])
+	}
+	f := newFixture(t, keys)
+	last := uint32(len(f.keys) - 1)
+	for slot := range last {
+		f.set(slot+1, true)
+	}
+	full := f.pool.Bytes()
+	for head, _ := f.tree.Detach(Entry{1, f.leaves[1]}, Entry{last, f.leaves[last]}, 1); head != 0; {
+		head = f.tree.Discard(head)
+	}
+	require.Less(t, f.pool.Bytes(), full/2)
+	require.NotPanics(t, func() { f.tree.Warm(f.leaves, true) })
+}

@@ -17,6 +17,8 @@ import (
 const (
 	// spanPrice is about what a region or a gap takes in the tree and the size index, apart from its key.
 	spanPrice = 128
+	// shortKeyBytes is about how much of a key it shares with its neighbours, which is not kept again.
+	shortKeyBytes = 64
 	// stretchPrice is for an ID with no used one beside it, which will one day be a run of its own. That
 	// is far more than a run takes, because runs are kept for good.
 	stretchPrice = 1000
@@ -51,6 +53,11 @@ type growth struct {
 	spans, bytes, freedBytes uint64
 }
 
+// keyPrice counts the rest of a long key twice from Rules5 on, since the tree and the size index each keep it.
+func (t *Tree) keyPrice(key []byte) uint64 {
+	return uint64(len(key)) + bit(t.rules >= Rules5)*uint64(max(len(key)-shortKeyBytes, 0))
+}
+
 // priceGrowth fills in t.growth for a report over t.overlap, and refuses one that its store cannot afford.
 func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 	if t.rules < Rules4 {
@@ -59,7 +66,7 @@ func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 	o, g := &t.overlap, &t.growth
 	newStart, newEnd := bit(!o.sameStart), bit(!o.sameEnd)
 	g.spans, g.freedBytes = newStart+newEnd, o.innerKeyBytes
-	g.bytes = g.spans*spanPrice + newStart*uint64(len(r.Range.Start)) + newEnd*uint64(len(r.Range.End))
+	g.bytes = g.spans*spanPrice + newStart*t.keyPrice(r.Range.Start) + newEnd*t.keyPrice(r.Range.End)
 	// Looking at the neighbours would slow the first load of a map, and a few runs cost nothing.
 	if own == 0 && t.tombstones.runs.count >= t.limits.freeRuns && !t.wasUsed(r.ID) {
 		below, above := t.wasUsed(r.ID-1), t.wasUsed(r.ID+1)

@@ -94,3 +94,12 @@ func TestARegionThatAResetRemovesDoesNotGetInOnOtherKeys(t *testing.T) {
 	s.expect("outdated by gap -c v6", at(1, "-c", 4))
 	s.expect("saved", at(1, "m-", 6))
 }
+
+func TestALongKeyIsChargedForBothItsCopiesAndRefundedInFull(t *testing.T) {
+	s, key := newScene(t), strings.Repeat("k", 1000)
+	s.expect("saved", at(1, "-", 1))
+	s.expect("saved, saved", at(1, "-"+key, 2), at(2, key+"-", 2))
+	require.EqualValues(t, spanPrice+2*len(key)-shortKeyBytes, s.tree.accounts[1].bytes)
+	s.expect("saved", at(1, "-", 3))
+	require.Empty(t, s.tree.accounts)
+}

@@ -17,7 +17,7 @@ type overlap struct {
 	sameStart, sameEnd bool
 	// highest is the highest of their versions and floors.
 	highest uint64
-	// innerKeyBytes is the length of the start keys after the first, as far as a narrow report reaches.
+	// innerKeyBytes is the price of the start keys after the first, as far as a narrow report reaches.
 	innerKeyBytes uint64
 }
 
@@ -42,7 +42,7 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 			break
 		}
 		if len(o.slots) < t.limits.narrow {
-			o.innerKeyBytes += uint64(len(c.Key))
+			o.innerKeyBytes += t.keyPrice(c.Key)
 		} else if c.Leaf != leaf {
 			t.skip(r, leaf)
 		}

@@ -90,7 +90,7 @@ func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
 func (s *piecesSum) addGrowth(t *Tree, piece *region.Report, joined bool) error {
 	s.growth += t.growth.bytes
 	if joined && !t.overlap.sameStart {
-		s.growth -= spanPrice + uint64(len(piece.Range.Start))
+		s.growth -= spanPrice + t.keyPrice(piece.Range.Start)
 	}
 	return t.checkAllowance(piece.Leader, s.growth)
 }

@@ -24,14 +24,20 @@ type Block struct {
 // Len returns the block's length in bytes.
 func (b Block) Len() int { return int(b.length) }
 
-// Arena stores byte blocks of up to 1 MiB. A released block is reused for another of its size class.
+// Arena stores byte blocks of up to 1 MiB. A released block is reused for another of its size class,
+// and once much has been released, for any.
 type Arena struct {
 	pool  *Pool
 	pages [][]byte
-	// used is how much of the last page is taken.
-	used int
+	// rest is the free run that new blocks are cut from.
+	rest run
 	// released holds each class's first free block, which starts with the next one's address.
 	released [classes]uint32
+	// pagedBytes is the size of the pages that blocks share, and freeBytes how much of that is in released.
+	// leastFree is the lowest that has been since free blocks were last joined.
+	pagedBytes, freeBytes, leastFree int
+	// vacant holds the numbers of pages that went back to the system.
+	vacant []uint32
 }
 
 // NewArena returns an empty arena.
@@ -58,7 +64,14 @@ func (a *Arena) Release(b Block) {
 	if b.length == 0 {
 		return
 	}
-	class, _ := classOf(b.Len())
+	class, size := classOf(b.Len())
+	if size <= pageBytes {
+		a.freeBytes += size
+	} else if spare := a.released[class]; spare != 0 {
+		// A block this long has a page to itself. One of each class is kept.
+		a.pool.giveBack(a.pages[spare>>offsetBits])
+		a.pages[spare>>offsetBits], a.vacant, a.released[class] = nil, append(a.vacant, spare>>offsetBits), 0
+	}
 	binary.LittleEndian.PutUint32(a.Bytes(Block{b.address, unit}), a.released[class])
 	a.released[class] = b.address
 }
@@ -87,19 +100,42 @@ func (a *Arena) alloc(length int) Block {
 		return Block{}
 	}
 	class, size := classOf(length)
-	if address := a.released[class]; address != 0 {
-		a.released[class] = binary.LittleEndian.Uint32(a.Bytes(Block{address, unit}))
-		return Block{address, uint32(length)}
+	switch {
+	case a.released[class] != 0:
+		return Block{a.reuse(class, size), uint32(length)}
+	case size > pageBytes:
+		return Block{a.addPage(a.pool.borrow(size)), uint32(length)}
+	case size > a.rest.bytes:
+		a.releaseRun(a.rest)
+		a.rest = a.findRun(class)
 	}
-	if a.used+size > min(len(a.pages[len(a.pages)-1]), pageBytes) {
-		if len(a.pages) == maxPages {
-			panic("slab: an arena is full")
-		}
-		a.pages, a.used = append(a.pages, a.pool.take(max(size, pageBytes))), 0
+	address := a.rest.address
+	a.rest = a.rest.after(size)
+	return Block{address, uint32(length)}
+}
+
+// reuse takes the first of a class's free blocks.
+func (a *Arena) reuse(class, size int) (address uint32) {
+	address = a.released[class]
+	a.released[class] = binary.LittleEndian.Uint32(a.Bytes(Block{address, unit}))
+	if size <= pageBytes {
+		a.freeBytes -= size
+		a.leastFree = min(a.leastFree, a.freeBytes)
 	}
-	address := (len(a.pages)-1)<<offsetBits | a.used/unit
-	a.used += size
-	return Block{uint32(address), uint32(length)}
+	return address
+}
+
+func (a *Arena) addPage(memory []byte) (address uint32) {
+	if last := len(a.vacant) - 1; last >= 0 {
+		page := a.vacant[last]
+		a.pages[page], a.vacant = memory, a.vacant[:last]
+		return page << offsetBits
+	}
+	if len(a.pages) == maxPages {
+		panic("slab: an arena is full")
+	}
+	a.pages = append(a.pages, memory)
+	return uint32(len(a.pages)-1) << offsetBits
 }
 
 // classOf returns the size class that holds length bytes, and the size of its blocks.
@@ -108,4 +144,10 @@ func classOf(length int) (class, size int) {
 	shift := max(bits.Len(uint(max(units, 1)-1))-stepBits-1, 0)
 	steps := (units + 1<<shift - 1) >> shift
 	return shift<<stepBits + steps, steps << shift * unit
+}
+
+// sizeOf returns the size of a class's blocks.
+func sizeOf(class int) int {
+	shift := max((class-1)>>stepBits-1, 0)
+	return (class - shift<<stepBits) << shift * unit
 }

@@ -8,7 +8,9 @@ package slab
 
 import (
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -39,6 +41,9 @@ type Pool struct {
 	// goroutines make them ahead of need.
 	spare chan mapping
 	taken int
+	// lent holds the mappings that can be given back singly, by their first byte.
+	lent      map[*byte][]byte
+	lentBytes int
 }
 
 // mapping is memory from the system, and the part of it that is aligned and resident.
@@ -47,19 +52,47 @@ type mapping struct {
 }
 
 // Bytes returns how much memory the pool has handed out.
-func (p *Pool) Bytes() int { return p.taken }
+func (p *Pool) Bytes() int { return p.taken + p.lentBytes }
 
 // Free returns the pool's memory to the system.
 func (p *Pool) Free() {
 	for range cap(p.spare) {
 		p.mappings = append(p.mappings, (<-p.spare).whole)
 	}
-	for _, whole := range p.mappings {
-		if err := unix.Munmap(whole); err != nil {
-			panic(fmt.Sprintf("slab: unmapping memory: %v", err))
-		}
+	for _, whole := range slices.AppendSeq(p.mappings, maps.Values(p.lent)) {
+		unmap(whole)
 	}
 	*p = Pool{}
+}
+
+// borrow is take for memory that may be given back by itself, at the price of two system calls.
+func (p *Pool) borrow(size int) []byte {
+	if p.lent == nil {
+		p.lent = map[*byte][]byte{}
+	}
+	memory := mapMemory(size)
+	p.lent[&memory[0]], p.lentBytes = memory, p.lentBytes+size
+	return memory
+}
+
+func (p *Pool) giveBack(memory []byte) {
+	delete(p.lent, &memory[0])
+	p.lentBytes -= len(memory)
+	unmap(memory)
+}
+
+func mapMemory(size int) []byte {
+	memory, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("slab: out of memory: %v", err))
+	}
+	return memory
+}
+
+func unmap(memory []byte) {
+	if err := unix.Munmap(memory); err != nil {
+		panic(fmt.Sprintf("slab: unmapping memory: %v", err))
+	}
 }
 
 func (p *Pool) take(size int) []byte {
@@ -85,10 +118,7 @@ func (p *Pool) take(size int) []byte {
 }
 
 func prepare(size int, ready chan<- mapping) {
-	whole, err := unix.Mmap(-1, 0, size+hugePage, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("slab: out of memory: %v", err))
-	}
+	whole := mapMemory(size + hugePage)
 	usable := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePage:][:size]
 	makeResident(usable)
 	ready <- mapping{whole, usable}

@@ -1,0 +1,15 @@
+# MA7: a store within its allowance exhausted a replica's memory
+
+**Found by** a model acting as a tester, on the programs of 94ca7c1.
+
+**How it showed.** A store split a region until its account held 256 MiB, merged it back, and did so again with keys of another length. With one region in the map, the replica passed 2 GiB in the third round.
+
+**Cause.** A merge took the bytes off the account, but a released block served only its own size class. A key was also charged once and kept twice.
+
+**Fix.** Once a quarter of an arena is free, a longer free block is cut up, and free neighbours are joined, before a page is added. A block of over 64 KiB has a mapping of its own, which goes back to the system. From `Rules5` on, a key's bytes past the first 64 count twice.
+
+**Cost.** Two counters in each allocation and release. Joining sorts the free blocks, under the tree's lock, after a sixteenth of the arena has been released. Leaves of over 64 KiB, which take keys of about 16 KiB, cost system calls. A store with long keys reaches its allowance up to twice as soon.
+
+**Test.** `TestReleasedMemoryServesBlocksOfOtherLengths`, `TestALongKeyIsChargedForBothItsCopiesAndRefundedInFull`, `TestADiscardedLeafMayStillBeWarmed`.
+
+**Left.** Blocks never move, and free shared pages do not serve blocks of over 64 KiB. So the map can take a small multiple of its largest size.
