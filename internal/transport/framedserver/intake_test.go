@@ -3,6 +3,7 @@ package framedserver
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,14 +77,15 @@ func TestASlowLinkTakesOnlyItsShareOfTheRoom(t *testing.T) {
 						release()
 					}
 				}
+				var sending sync.WaitGroup
 				for i := range 256 {
-					go send(c.slow(i), func() { time.Sleep(time.Second) })
+					sending.Go(func() { send(c.slow(i), func() { time.Sleep(time.Second) }) })
 				}
 				synctest.Wait()
 				send(c.other, func() {})
 				waited := time.Since(began)
 				stop()
-				time.Sleep(time.Minute)
+				sending.Wait()
 				require.Zero(t, waited, name)
 				require.Empty(t, intake.medium.shares)
 				require.Empty(t, intake.large.shares)
