@@ -13,10 +13,13 @@ import (
 func TestAStoresOpenCallsAreChargedToItsConnection(t *testing.T) {
 	cluster := replicatest.Start(t, 1)
 	reads := cluster.Servers[0].Budget()
-	// Other readers leave 8 MiB.
-	for range 376 / 4 {
+	// Readers leave 8 MiB, and so do other stores.
+	for i := range 2 * 376 / 4 {
 		other, leave := reads.Join(t.Context())
 		defer leave()
+		if i%2 == 0 {
+			budget.ClientOf(other).Writes()
+		}
 		budget.ClientOf(other).Grow(4<<20 - 24<<10)
 	}
 	require.Zero(t, reads.Stats().Evictions)

@@ -24,3 +24,5 @@ with their own cause. Those of a leader that is down count against no limit. If 
 ## What was rejected, and what is left
 
 A move that is half done is not cancelled for its leader's sake. That would free nothing once it has been delivered, and would leave a peer too many.
+
+The first way of freeing a cancelled merge's neighbour took it out of the order. `TestOrders` in `test/independent` then saw one serial stand for two guards. The order now keeps it, and only stops reserving it.

@@ -34,5 +34,8 @@ func TestACancelledMoveBeforeAMergeFreesTheNeighbour(t *testing.T) {
 	added := l.order(&quarryv1.Order{Region: guardOf(left), Other: guardOf(right), Steps: []*quarryv1.OrderStep{stepOf(addPeer, 3), stepOf(merge, 0)}})
 	require.Len(t, l.ordersFor(1), 1)
 	require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: added.GetId()}))
-	l.orderSteps(right, stepOf(dropPeer, 3))
+	require.Equal(t, right.ID, l.ordersFor(1)[0].GetOther().GetId(), "a step's guard never changes")
+	next := l.orderSteps(right, stepOf(dropPeer, 3))
+	require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: added.GetId()}))
+	require.Equal(t, next, l.orders.byRegion[right.ID])
 }

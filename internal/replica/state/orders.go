@@ -44,7 +44,7 @@ func (t *orderTable) put(o *quarryv1.Order) {
 	t.remove(o.GetId())
 	t.pending.Set(o.GetId(), o)
 	t.byRegion[o.GetRegion().GetId()] = o.GetId()
-	if o.GetOther() != nil {
+	if o.GetOther() != nil && !sparesOther(o) {
 		t.byRegion[o.GetOther().GetId()] = o.GetId()
 	}
 	at, _ := slices.BinarySearch(t.byStore[o.GetStore()], o.GetId())
@@ -57,8 +57,27 @@ func (t *orderTable) remove(id uint64) {
 		return
 	}
 	delete(t.byRegion, o.GetRegion().GetId())
-	delete(t.byRegion, o.GetOther().GetId())
+	if !sparesOther(o) {
+		delete(t.byRegion, o.GetOther().GetId())
+	}
 	t.byStore[o.GetStore()] = slices.DeleteFunc(t.byStore[o.GetStore()], func(other uint64) bool { return other == id })
+}
+
+// sparesOther says that an order's merge will never be sent.
+func sparesOther(o *quarryv1.Order) bool {
+	return o.GetOther() != nil && o.GetCancelled() && presentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE
+}
+
+// reserving returns the order that keeps others from a region. Before version 5 a merge that would never be sent did too.
+func (t *orderTable) reserving(version Version, id uint64) (*quarryv1.Order, bool) {
+	held, reserved := t.pending.Get(t.byRegion[id])
+	if !reserved && version < Version5 {
+		t.pending.Scan(func(_ uint64, o *quarryv1.Order) bool {
+			held, reserved = o, sparesOther(o) && o.GetOther().GetId() == id
+			return !reserved
+		})
+	}
+	return held, reserved
 }
 
 func (t *orderTable) end(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail string) {
@@ -104,7 +123,7 @@ func (m *Machine) addOrder(at step, given *quarryv1.Order) (id uint64, err error
 		if held, reserved := t.pending.Get(t.byRegion[named.GetId()]); reserved && at.version >= Version5 {
 			m.settle(held)
 		}
-		held, reserved := t.pending.Get(t.byRegion[named.GetId()])
+		held, reserved := t.reserving(at.version, named.GetId())
 		switch {
 		case !reserved:
 		case !held.GetCancelled() && held.GetRegion().GetId() == given.GetRegion().GetId() && held.GetOther().GetId() == given.GetOther().GetId() &&
@@ -155,7 +174,7 @@ func (m *Machine) guarded(named *quarryv1.Region) (*quarryv1.Region, error) {
 	return held, nil
 }
 
-func (m *Machine) cancelOrder(at step, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
+func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
 	o, found := m.orders.pending.Get(request.GetId())
 	switch {
 	case !found:
@@ -163,10 +182,6 @@ func (m *Machine) cancelOrder(at step, request *quarryv1.CancelOrderRequest) (*q
 	case o.GetDelivered():
 		o = proto.CloneOf(o)
 		o.Cancelled = true
-		// The merge will never be sent, so it need not keep the neighbour from other orders.
-		if at.version >= Version5 && presentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE {
-			o.Other = nil
-		}
 		m.orders.put(o)
 	default:
 		m.orders.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")

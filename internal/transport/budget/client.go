@@ -11,8 +11,8 @@ const (
 	// connectionBytes is about what an idle connection's goroutines and buffers take.
 	connectionBytes = 24 << 10
 	// writerOpenBytes is how much a writer's connection may take for calls before it counts as a reader's.
-	// Once writers together take as much as readers may, it is crowdedWriterBytes.
-	writerOpenBytes, crowdedWriterBytes = 4 << 20, 256 << 10
+	// That has room for as many writes as can be open. Once writers together take as much as readers may, it is crowdedWriterBytes.
+	writerOpenBytes, crowdedWriterBytes = 20 << 20, 256 << 10
 	// evictionSample is how many connections are compared to choose one to close.
 	evictionSample = 16
 	// crowdedAccepts is how many connections a second are accepted while each costs another its place.

@@ -36,3 +36,19 @@ func TestWritersThatLeakCallsOnManyConnectionsAreBounded(t *testing.T) {
 		require.NoError(t, after.Err())
 	})
 }
+
+func TestAWriterWithAllItsCallsOpenIsNotClosedForReaders(t *testing.T) {
+	few := limits
+	few.OpenBytes = 32 << 20
+	run(t, few, func(t *testing.T, r *rig) {
+		store := r.join()
+		for range 1024 {
+			ClientOf(store).Writes()
+			ClientOf(store).Grow(16 << 10)
+		}
+		for range 100 {
+			ClientOf(r.join()).Grow(1 << 20)
+		}
+		require.NoError(t, store.Err())
+	})
+}

@@ -32,7 +32,12 @@ type lookup struct {
 	earlier []netip.Addr
 }
 
-var hostNames = &names{resolve: net.DefaultResolver.LookupNetIP, hosts: map[string]*lookup{}}
+var hostNames = &names{resolve: resolveByDefault, hosts: map[string]*lookup{}}
+
+// resolveByDefault reads the variable each time, since a program may assign its own resolver to it.
+func resolveByDefault(ctx context.Context, network, host string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, network, host)
+}
 
 // join returns the lookup of host that is under way, which may be a new one.
 func (n *names) join(host string) *lookup {
