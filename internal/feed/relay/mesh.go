@@ -226,7 +226,7 @@ func (m *Mesh) pathLocked(store uint64) *path {
 }
 
 // Scan goes straight to the store, which costs a third as much as a relay. Failing that it takes the path
-// of the store's events, and starts again if that fails them.
+// of the store's events, and then any other. It starts again if the events' path fails them.
 func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
 	for {
 		m.mu.Lock()
@@ -243,26 +243,43 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.inUse, cancel)()
-	if p.via != nil {
-		if err := p.via.awaitFilter(ctx); err != nil {
-			return nil, err
-		}
-	}
-	if p.via == nil || p.via.scans == nil {
+	if p.via == nil {
 		return m.config.Stores.Scan(ctx, store, request)
 	}
-	detoured := m.clock() < time.Duration(m.detourUntil.Load())
-	if !detoured {
+	if err := p.via.awaitFilter(ctx); err != nil {
+		return nil, err
+	}
+	mayDetour := p.via.scans != nil && m.clock() >= time.Duration(m.detourUntil.Load())
+	if mayDetour {
 		if answer, err := m.config.Stores.TryScan(ctx, store, request); err == nil {
 			return answer, nil
 		}
 	}
-	response, err := p.via.scans.RelayScan(ctx, &quarryv1.RelayScanRequest{Store: store, Request: request})
+	answer, err := m.scanThrough(ctx, p.via, store, request)
+	if err == nil {
+		if mayDetour {
+			m.detourUntil.Store(int64(m.clock() + detourTime))
+		}
+		return answer, nil
+	}
+	// A relay may keep a store's stream, and yet be unable to open another connection to it.
+	for _, other := range m.members.Load().ranked(store) {
+		if other != p.via && !other.quiet.Load() && ctx.Err() == nil {
+			if answer, err := m.scanThrough(ctx, other, store, request); err == nil {
+				return answer, nil
+			}
+		}
+	}
+	return nil, err
+}
+
+func (m *Mesh) scanThrough(ctx context.Context, relay *link, store uint64, request []byte) ([]byte, error) {
+	if relay.scans == nil {
+		return m.config.Stores.Scan(ctx, store, request)
+	}
+	response, err := relay.scans.RelayScan(ctx, &quarryv1.RelayScanRequest{Store: store, Request: request})
 	if err != nil {
 		return nil, refusal.From(err)
-	}
-	if !detoured {
-		m.detourUntil.Store(int64(m.clock() + detourTime))
 	}
 	return response.GetAnswer(), nil
 }

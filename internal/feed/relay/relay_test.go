@@ -44,6 +44,8 @@ type server struct {
 	stop  func()
 	// cut makes the stores silent for this server, dead makes them refuse it, and frozen stops its relay's writes.
 	cut, dead, frozen atomic.Bool
+	// shutOut makes the stores refuse its scans, while their streams go on.
+	shutOut atomic.Bool
 	// reading, while locked, stalls deliveries to this server.
 	reading sync.RWMutex
 	// commits counts those that came in order and without a gap.
@@ -138,6 +140,9 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte) ([]byte, err
 	if d.cut.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if d.shutOut.Load() {
+		return nil, refusal.Unavailable.Because("connection refused")
 	}
 	d.scans.Add(1)
 	if len(request) == 0 {
@@ -269,6 +274,23 @@ func TestAFailedRelayCostsNoEventAndGetsItsStoresBack(t *testing.T) {
 			w.expect(w.servers[1:]...)
 			w.awaitOneStreamEach()
 		})
+	}
+}
+
+func TestAScanGoesThroughAnyServerThatCanDialItsStore(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.follow()
+	w.expect(w.servers...)
+	w.servers[0].shutOut.Store(true)
+	w.servers[1].shutOut.Store(true)
+	for _, s := range w.servers {
+		for store := range uint64(testStores) {
+			w.await(func() bool {
+				answer, err := s.Scan(t.Context(), store, []byte("x"))
+				return err == nil && string(answer) == "x"
+			})
+		}
 	}
 }
 
