@@ -3,6 +3,7 @@ package capture
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -42,6 +43,8 @@ type testCluster struct {
 	discarded region.Timestamp
 	// onYield, if set, is called for each change that a store reads.
 	onYield func(region.Change)
+	// damaged are keys whose history cannot be read.
+	damaged [][]byte
 	// inMemory replaces the sockets with pipes, for a test with a fake clock. dead is then a store that
 	// never accepts one.
 	inMemory bool
@@ -155,6 +158,9 @@ func (c *testCluster) between(keys region.Range, after, through region.Timestamp
 }
 
 func (c *testCluster) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	if slices.ContainsFunc(c.damaged, keys.Contains) {
+		return errors.New("a block fails its checksum")
+	}
 	for _, change := range c.between(keys, after, through) {
 		if change.Timestamp <= c.discarded {
 			return fmt.Errorf("compacted: %w", storefeed.ErrExpired)

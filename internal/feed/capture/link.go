@@ -3,6 +3,7 @@ package capture
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,11 +13,15 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 // A store that has no keys here is tried as seldom as unneededRetry, or when the map gives it some.
 const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second
+
+// overdueAfter is when a store has left the slow part out of a scan, if that has any other.
+const overdueAfter = 200 * time.Millisecond
 
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
@@ -32,6 +37,8 @@ type link struct {
 	// costly says that the last batch took longer than worthWaking.
 	costly atomic.Bool
 	mail   chan *storewire.Batch
+	// separating is set while the map is asked for the regions of a part that failed.
+	separating atomic.Bool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
@@ -142,8 +149,13 @@ func (l *link) serve(lane frontier.Lane) {
 func (l *link) scan(p *path, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
+	overdue := time.AfterFunc(overdueAfter, func() {
+		l.mu.Lock()
+		defer l.unlock()
+		l.stream.Overdue(scan)
+	})
 	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan)
-	if err == nil && scan.AskMap {
+	if overdue.Stop(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
 		}
@@ -157,9 +169,35 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	case err == nil && answer.Failure != "":
 		complain(answer.Failure)
 	}
+	if err == nil {
+		l.separateFailed(p, answer.Parts)
+	}
 	l.mu.Lock()
 	defer l.unlock()
 	l.stream.Answer(scan, answer)
+}
+
+// separateFailed has the regions of a part that failed read apart, once the map has named them. Failed parts
+// are read again at every tick, so it takes one at random, and a store that fails them all does not flood the map.
+func (l *link) separateFailed(p *path, parts []storewire.Part) {
+	var failed []region.Range
+	for i := range parts {
+		if parts[i].Outcome == storewire.Failed {
+			failed = append(failed, parts[i].Keys)
+		}
+	}
+	if len(failed) == 0 || l.separating.Swap(true) {
+		return
+	}
+	keys := failed[rand.N(len(failed))].Clone()
+	p.scans.Go(func() {
+		defer l.separating.Store(false)
+		if regions, err := firstRegions(p.ctx, l.capture.config.Cluster, keys, pageRegions); err == nil {
+			l.mu.Lock()
+			defer l.unlock()
+			l.stream.ReadApart(regions)
+		}
+	})
 }
 
 // ask makes one scan. With an error, the answer is nil.

@@ -15,8 +15,9 @@ import (
 // The budgets of scans. Each store has its own, so that a dead one takes no other's. What is
 // shared only makes a scan larger, and is never waited for.
 const (
-	// laneScans is how many scans of one store may be under way in each lane.
-	laneScans = 2
+	// laneScans is how many scans of one store may be under way in each lane. Up to maxOverdue more
+	// have left their lanes: as many as a store serves at once.
+	laneScans, maxOverdue = 2, 32
 	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
 	// Half of those are kept for stores whose last answer was full.
 	smallScanBytes, maxLargeScans = 32 << 10, 8
@@ -45,6 +46,8 @@ type Scan struct {
 	lane            Lane
 	needs           []need
 	keyBytes, steps int
+	// overdue says that it no longer counts against its lane.
+	overdue bool
 	// version is that of the captured ranges when the scan was asked for. The live events after position
 	// lostThrough are kept for it: an older filter, or want of memory, has left out none of those.
 	version, lostThrough uint64
@@ -92,7 +95,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 // fill adds a lane's keys to a scan until it is full, and returns the first one left, or nil.
 func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 	f := s.frontier
-	for keys, n := range lane.wanted.needs.Pieces(region.Range{Start: lane.next}) {
+	for keys, n := range s.wantedIn(lane) {
 		switch n {
 		case none:
 		case fresh, survey:
@@ -257,7 +260,11 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		s.want(scan.lane, keys, scan.needs[i])
 	}
 	s.scans = slices.DeleteFunc(s.scans, func(other *Scan) bool { return other == scan })
-	s.lanes[scan.lane].scans--
+	if scan.overdue {
+		s.overdue--
+	} else {
+		s.lanes[scan.lane].scans--
+	}
 	if s.frontier.scans.Add(-1); scan.MaxBytes > smallScanBytes {
 		s.frontier.largeScans.Add(-1)
 	}

@@ -36,6 +36,10 @@ type Stream struct {
 	// scans are those under way, and kept the live events that their answers may lack, each after its position.
 	scans []*Scan
 	kept  []byte
+	// overdue counts the scans that have left their lanes.
+	overdue int
+	// apart, unless nil, has the IDs of the regions that are each read by themselves.
+	apart *keymap.Map[uint64]
 	// busy says that the last answer was full.
 	busy bool
 }
@@ -158,7 +162,9 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 		z.mu.Unlock()
 	case storewire.Tick:
 		s.tick(event.Timestamp)
-		s.wantDeferred()
+		if s.wantDeferred(); s.apart != nil && s.settled() {
+			s.apart = nil
+		}
 	case storewire.Offer:
 		s.claim(event.Keys)
 		s.offer(event.Keys)
