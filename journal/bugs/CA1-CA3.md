@@ -1,0 +1,19 @@
+# CA1, CA3: a stalled or damaged region kept others from being attached
+
+**Found by** a model acting as a tester.
+
+**How it showed.** With `History` stalled for two regions that had moved to a store, no third was attached there (CA1). With it failing for one region,
+a restarted feed server never attached that region's neighbours on the store (CA3).
+
+**Cause.** A lane has two scans for each store, and a store never ends a scan of one part early, so two stalled ones filled the lane. And a store knows
+its keys, not its regions: it reads a stretch of neighbours as one part and fails all of it, and the feed server asked for the same stretch again.
+
+**Fix.** A scan of one range that has had no answer for 200 ms leaves its lane and goes on, up to 32 for a store. When a part fails, the feed server asks
+the map for its regions, and reads each by itself until all of the store's keys are attached. Neither changes how an answer is applied.
+
+**Cost.** A timer for each scan. While a store fails reads, one question to the map at a time, and a `History` call a tick for each failing region instead of each stretch.
+
+**Tests.** `TestStalledMovesHoldUpNoOtherMoveToTheirStore` and `TestADamagedRegionHoldsUpNoNeighbour` in internal/feed/capture.
+
+**Left out.** Scans of several ranges stay in their lanes: on a feed server that is merely overloaded all would be overdue, and each would open another connection.
+A call that *stalls* still holds the neighbours that were asked for in the same part. Only a part that fails is cut, and only where the map has regions.
