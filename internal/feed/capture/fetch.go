@@ -75,6 +75,7 @@ func (r *fetch) run(ctx context.Context, regions int) error {
 		r.memory.Release(int64(r.held))
 	}()
 	spans, err := r.locate(ctx, regions)
+	spans = r.bridge(ctx, spans, regions)
 	spare := max(r.held-len(spans)*regionBytes, 0)
 	r.held -= spare
 	r.memory.Release(int64(spare))
@@ -156,7 +157,7 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 			}
 			asking, cancel := context.WithTimeout(ctx, wait)
 			spans, _ := r.locate(asking, 1)
-			if cancel(); len(spans) > 0 && spans[0].Leader != head.store {
+			if cancel(); len(spans) > 0 && !spans[0].IsGap() && spans[0].Leader != head.store {
 				return errMissed
 			}
 			wait = min(2*wait, 5*recheckEvery)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -34,8 +35,8 @@ const (
 
 var errMissed = errors.New("the range has no store that has resolved it yet")
 
-// Reader reads the past from the stores that the map names. It is safe for concurrent use. Each
-// store has a budget of its own, so a dead or slow one delays only the reads that need it.
+// Reader reads the past from the stores that the map names, or in its gaps from those that own the keys. It is safe
+// for concurrent use. Each store has a budget of its own, so a dead or slow one delays only the reads that need it.
 type Reader struct {
 	cluster   Cluster
 	routes    Routes
@@ -47,6 +48,8 @@ type Reader struct {
 	shortages atomic.Uint64
 	// stopped counts the reads that cannot go on until there is some.
 	stopped atomic.Int64
+	// surveying lets one survey of the stores be made at a time.
+	surveying *semaphore.Weighted
 }
 
 // storeShare is what is left of one store's storeScans and storeBytes.
@@ -55,7 +58,7 @@ type storeShare struct{ slots, unanswered *semaphore.Weighted }
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
 	return &Reader{
-		cluster: cluster, routes: routes, retention: newRetention(cluster, false),
+		cluster: cluster, routes: routes, retention: newRetention(cluster, false), surveying: semaphore.NewWeighted(1),
 		memory: semaphore.NewWeighted(readerBytes), unanswered: semaphore.NewWeighted(askingBytes),
 	}
 }
@@ -95,6 +98,8 @@ type reading struct {
 	progress, skips int
 	skip            func(region.Range)
 	lost            map[uint64]bool
+	// nextSurvey is when the stores may next be asked about a gap in the map.
+	nextSurvey time.Time
 }
 
 func (rd *reading) run(ctx context.Context) error {

@@ -1,0 +1,69 @@
+package capture
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// emptyMap is a cluster whose map has just been reset.
+type emptyMap struct{ *testCluster }
+
+func (emptyMap) ScanPage(context.Context, region.Range, region.Filter, int) (client.Page, error) {
+	return client.Page{Spans: []region.Span{{}}}, nil
+}
+
+func readerOfEmptyMap(t *testing.T, c *testCluster) (context.Context, *Reader) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	return ctx, NewReader(emptyMap{c}, newTestRoutes(t, c))
+}
+
+func TestAGapInTheMapIsReadFromTheStoresThatOwnIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1000, true)
+		for i := range 1000 {
+			c.put(i, "value")
+		}
+		c.onYield = func(change region.Change) {
+			if change.Timestamp == 500 {
+				time.Sleep(3 * time.Second)
+			}
+		}
+		now := c.tick()
+		ctx, r := readerOfEmptyMap(t, c)
+		var history, contents []region.Change
+		require.NoError(t, r.History(ctx, region.Range{}, 0, now, collect(&history)))
+		require.Equal(t, c.history, history)
+		require.NoError(t, r.Contents(ctx, c.regions(10, 900), now, collect(&contents)))
+		require.Equal(t, c.history[10:900], contents)
+	})
+}
+
+func TestAGapIsNotReadFromAStoreThatMayOwnItWrongly(t *testing.T) {
+	for name, doubt := range map[string]func(c *testCluster, other uint16){
+		"another store owns it too": func(c *testCluster, other uint16) {
+			require.NoError(c.tb, c.stores[other].Adopt(storefeed.Handover{Range: c.regions(0, 1)}))
+		},
+		"another store does not answer": func(c *testCluster, other uint16) { c.dead = uint64(other) + 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, 2, 10, true)
+				c.put(0, "value")
+				doubt(c, 1-c.leaders[0])
+				ctx, r := readerOfEmptyMap(t, c)
+				var got []region.Change
+				require.ErrorIs(t, r.History(ctx, c.regions(0, 1), 0, c.tick(), collect(&got)), context.DeadlineExceeded)
+				require.Empty(t, got)
+			})
+		})
+	}
+}
