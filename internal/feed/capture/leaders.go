@@ -31,23 +31,39 @@ func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []
 	return nil
 }
 
-// lookUp finds each part's first region in one call, since most parts have no other.
+// lookUp finds the next region of every part in one call, round after round, since most parts have few.
+// Once that has taken as many calls as there are parts left, it lists the rest of each.
 func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
-	queries := make([]region.Query, len(parts))
+	left, queries := make([]region.Range, 0, len(parts)), make([]region.Query, len(parts))
 	for i := range parts {
-		start := parts[i].Keys.Start
-		queries[i] = region.Query{By: region.ByKey, Key: start[:min(len(start), region.MaxKeyBytes)]}
+		left = append(left, parts[i].Keys)
 	}
-	firsts, err := c.config.Cluster.Lookup(ctx, queries)
-	for i := 0; i < len(parts) && err == nil; i++ {
-		rest, some := noteLeaders(scan, parts[i].Keys, firsts[i:i+1])
-		for some && err == nil {
-			var spans []region.Span
-			spans, err = firstRegions(ctx, c.config.Cluster, rest, pageRegions)
+	for calls := 0; calls < len(left); calls++ {
+		for i, keys := range left {
+			queries[i] = region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
+		}
+		spans, err := c.config.Cluster.Lookup(ctx, queries[:len(left)])
+		if err != nil {
+			return err
+		}
+		asked := left
+		left = left[:0]
+		for i, keys := range asked {
+			if rest, some := noteLeaders(scan, keys, spans[i:i+1]); some {
+				left = append(left, rest)
+			}
+		}
+	}
+	for _, rest := range left {
+		for some := true; some; {
+			spans, err := firstRegions(ctx, c.config.Cluster, rest, pageRegions)
+			if err != nil {
+				return err
+			}
 			rest, some = noteLeaders(scan, rest, spans)
 		}
 	}
-	return err
+	return nil
 }
 
 // noteLeaders returns the keys that follow spans, if there are any.

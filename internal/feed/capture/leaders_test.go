@@ -1,12 +1,17 @@
 package capture
 
 import (
+	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
 
@@ -34,4 +39,36 @@ func TestAStretchOfManyRegionsIsTakenOverAsFarAsTheMapAgrees(t *testing.T) {
 		r.Advance()
 		require.Less(t, refused.Resolved(), now)
 	})
+}
+
+// countedMap counts the calls that read the map.
+type countedMap struct {
+	*testCluster
+	calls atomic.Int64
+}
+
+func (c *countedMap) Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error) {
+	c.calls.Add(1)
+	return c.testCluster.Lookup(ctx, queries)
+}
+
+func (c *countedMap) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
+	c.calls.Add(1)
+	return c.testCluster.ScanPage(ctx, keys, filter, limit)
+}
+
+func TestAStartAsksTheMapAboutManyRegionsAtOnce(t *testing.T) {
+	const regions = 8192
+	for _, run := range []int{1, 2, 7, regions / 2} {
+		t.Run(fmt.Sprint("runs of ", run), func(t *testing.T) {
+			c := newTestCluster(t, 2, regions)
+			for i := range c.leaders {
+				c.leaders[i] = uint16(i / run % 2)
+			}
+			c.start()
+			now, counted := c.tick(), &countedMap{testCluster: c}
+			startCapture(t, counted, 1).through(now)
+			require.LessOrEqual(t, counted.calls.Load(), int64(2*regions/lookupKeys))
+		})
+	}
 }
