@@ -3,6 +3,8 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. Each
 says where its figures were taken. The product's own are in [performance.md](../docs/performance.md).
 
+[`bugs/`](bugs) has a file for each bug that testers have shown, named from its ID. The testers were models. [cost-of-fixes.md](cost-of-fixes.md) has the timings.
+
 | The map | |
 |---|---|
 | [tree-layout.md](tree-layout.md) | Why the region tree is flat slabs, and not a B-tree of pointers |

@@ -19,7 +19,7 @@ import (
 )
 
 // Each folder in testdata/formats has a replica's data and a backup, as one version wrote them.
-// They are never rewritten. After a change of format, add one: go test ./test -run Formats -add-format v5
+// They are never rewritten. After a change of format, add one: go test ./test -run Formats -add-format v6
 var addFormat = flag.String("add-format", "", "first write a sample of today's formats under this name")
 
 const formatsDir = "testdata/formats"
@@ -63,6 +63,7 @@ func writeSample(t *testing.T, dir string) {
 		require.NoError(t, c.Client.DropSubscription(t.Context(), "dropped"))
 		if i == 0 {
 			writePlacement(t, c)
+			require.NoError(t, c.Client.GiveUpStore(t.Context(), removedStore))
 			c.quarry("backup", filepath.Join(dir, "backup"))
 		}
 	}
@@ -184,6 +185,12 @@ func TestEarlierFormatsAreRead(t *testing.T) {
 			}
 			if filepath.Base(sample) >= "v4" {
 				requirePlacement(t, c, found)
+			}
+			if filepath.Base(sample) >= "v5" {
+				stores, err := c.AllStores(t.Context())
+				require.NoError(t, err)
+				require.True(t, stores[3].GivenUp)
+				require.Equal(t, found, stores[3].GiveUpUnconfirmed)
 			}
 		}
 		t.Run(filepath.Base(sample)+"/data", func(t *testing.T) {

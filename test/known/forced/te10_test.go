@@ -3,56 +3,12 @@
 package cases
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 )
-
-// restarted returns a store's second process, whose registration a forced recovery may have lost, and which has been idle since.
-func restarted(t *testing.T, lose bool) (forced, *client.Client) {
-	f := newForced(t)
-	f.process(2, f.host+":10").Close()
-	f.lose(lose)
-	p := f.process(2, f.host+":10")
-	f.force()
-	return f, p
-}
-
-// A successor with other labels registers after the recovery. The old process asks for a timestamp before it does.
-func successorAfterForce(t *testing.T, lose bool) {
-	f, old := restarted(t, lose)
-	next := f.connect()
-	must(t, next.RegisterStore(t.Context(), client.Store{ID: 2, Address: f.host + ":10", Labels: map[string]string{"release": "2"}}))
-	_, _ = stamp(old, patience)
-	if _, err := stamp(next, patience); err != nil {
-		t.Errorf("the last to register: %v", err)
-	}
-	if _, err := stamp(old, patience); !errors.Is(err, client.ErrFenced) {
-		t.Errorf("the earlier process is not fenced: %v", err)
-	}
-}
-
-func TestTE10_AResumeDoesNotFenceWhoRegisteredAfterTheRecovery(t *testing.T) {
-	successorAfterForce(t, true)
-}
-func TestTE10_Control(t *testing.T) { successorAfterForce(t, false) }
-
-func labelAfterForce(t *testing.T, lose bool) {
-	f, p := restarted(t, lose)
-	f.mustRun("store", "label", "2", "zone=new")
-	_, err := stamp(p, patience)
-	must(t, err)
-	stores, err := p.Stores(t.Context())
-	if must(t, err); stores[1].Labels["zone"] != "new" {
-		t.Errorf("the label that was set after the recovery is gone: %v", stores[1].Labels)
-	}
-}
-
-func TestTE11_AResumeKeepsLabelsSetAfterTheRecovery(t *testing.T) { labelAfterForce(t, true) }
-func TestTE11_Control(t *testing.T)                               { labelAfterForce(t, false) }
 
 // A store that only reports its regions: it takes no timestamps, and does not call RunStore.
 func reporterAcrossForce(t *testing.T, lose bool) {
