@@ -112,11 +112,18 @@ func (p *planner) crowding(peers []place) (most int) {
 // isUneven says whether a zone with a working store to spare has at least two of peers fewer than another.
 func (p *planner) isUneven(peers []place) bool {
 	most := p.crowding(peers)
-	return most > 1 && (p.zonesOf(peers) < len(p.zones) || slices.ContainsFunc(peers, func(peer place) bool {
-		zone := p.loads[peer].zone
-		count := p.inZone(peers, zone)
-		return count < most-1 && count < p.zones[zone]
-	}))
+	if most <= 1 {
+		return false
+	}
+	// Only these use up a zone's working stores.
+	var space [2 * region.MaxPeers]place
+	workers := slices.DeleteFunc(append(space[:0], peers...), func(at place) bool { return p.loads[at].condition != working })
+	for zone, stores := range p.zones {
+		if p.inZone(peers, zone) < most-1 && p.inZone(workers, zone) < stores {
+			return true
+		}
+	}
+	return false
 }
 
 // mostSurplus returns the peer to drop first: one that is lost, down, silent or draining, in that order, or else the fullest in

@@ -194,6 +194,26 @@ func TestPeersAreSpreadTrimmedAndToppedUp(t *testing.T) {
 	w.requireEven()
 }
 
+func TestARegionIsToppedUpToAsManyPeersAsMostHave(t *testing.T) {
+	w := newWorld(t, 12, 3, 600)
+	w.regions[0].Peers, w.regions[0].Leader = []uint64{7}, 7
+	w.regions[1].Peers, w.regions[1].Leader = []uint64{1, 2}, 1
+	require.Zero(t, usual.Peers)
+	w.settle(usual)
+	w.requirePlaced(3)
+}
+
+func TestPeersAreSpreadBesideAStoreThatTakesNoOrders(t *testing.T) {
+	// Store 3 is alone in its zone, and then store 2 shares its zone with one that is free.
+	for fixed, peers := range map[int][]uint64{3: {1, 4, 3}, 2: {1, 4, 7, 2}} {
+		w := newWorld(t, 7, 3, 0)
+		w.stores[fixed-1].TakesOrders, w.stores[5].Removed, w.stores[2].Removed = false, true, fixed != 3
+		w.put(0, peers...)
+		w.settle(usual)
+		require.Equal(t, len(peers)-2, countOf(w.regions[0].Peers, func(peer uint64) bool { return w.zone(peer) == "0" }), w.regions[0].Peers)
+	}
+}
+
 func TestStoresOfASmallZoneAreEvenedOutAmongThemselves(t *testing.T) {
 	w := newWorld(t, 6, 3, 6000)
 	w.join(12, 2)
@@ -222,6 +242,13 @@ func TestThePlannerSaysWhyARegionStays(t *testing.T) {
 	move, _, _ := plan.Why(5)
 	require.Equal(t, Recreate, move.Purpose)
 	require.Equal(t, []uint64{7}, plan.Stuck)
+
+	w.orders[0].Steps = []client.Step{{Kind: client.TransferLeader, Store: 4}}
+	plan = w.plan(usual)
+	move, obstacle, _ := plan.Why(3)
+	require.Nil(t, move)
+	require.Equal(t, hasOrder, obstacle)
+	require.Empty(t, plan.Stuck)
 }
 
 func TestLargeRegionsSplitAndSmallNeighboursMerge(t *testing.T) {
