@@ -14,7 +14,7 @@ Each plan granted the room of the store's last report again, whatever had arrive
 
 ## Fix and cost
 
-The planner counts the copies of pending orders against a store's room, and from version 5 the replicas deduct those of ended orders until its next report. What leaves a store makes no room until
+The planner counts the copies of pending orders against a store's room, and from version 5 the replicas deduct those of ended orders until its next report ([TG7](TG7.md) made that the second). What leaves a store makes no room until
 it has reported that. A copy can be counted twice for one period, which only delays moves to a store that is nearly full.
 
 ## Test

@@ -8,6 +8,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 )
 
+// lastOutcome reloads the state, which forgets that a second report is due.
 func TestACopyCountsAgainstAStoresRoomUntilItsNextReport(t *testing.T) {
 	l, left, _ := newOrderedLog(t)
 	status := &quarryv1.ReportStoreRequest{Store: 3, TakesOrders: true, CapacityBytes: 1000, AvailableBytes: 900}
@@ -25,6 +26,24 @@ func TestACopyCountsAgainstAStoresRoomUntilItsNextReport(t *testing.T) {
 	require.EqualValues(t, 800, available())
 	require.NoError(t, l.message(ReportStore, status))
 	require.EqualValues(t, 900, available())
+}
+
+func TestAReportThatMayPrecedeACopyGivesNoRoomBack(t *testing.T) {
+	l, left, _ := newOrderedLog(t)
+	availableAfter := func(reported uint64) uint64 {
+		require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 3, TakesOrders: true, CapacityBytes: 1000, AvailableBytes: reported}))
+		stores, _ := l.Stores(0, 0, 3)
+		return stores[2].GetAvailableBytes()
+	}
+	require.EqualValues(t, 900, availableAfter(900))
+	left.Bytes, left.Counter = 100, left.Counter+1
+	l.announce(left)
+	l.orderSteps(left, stepOf(addPeer, 3))
+	left.Peers, left.Epoch.ConfVer = []uint64{1, 2, 3}, left.Epoch.ConfVer+1
+	l.announce(left)
+	require.Empty(t, l.ordersFor(1))
+	require.EqualValues(t, 800, availableAfter(900))
+	require.EqualValues(t, 850, availableAfter(850))
 }
 
 func TestACancelledMoveBeforeAMergeFreesTheNeighbour(t *testing.T) {

@@ -19,6 +19,9 @@ type storeStatus struct {
 	registered int64
 	// tookOrders is takesOrders as of its last report, which a new process does not clear.
 	tookOrders bool
+	// taken is the room that orders have taken since its last report, and takenBefore what they took between its last two,
+	// which the last may have been measured without. They are only for lists: no entry reads them, and no snapshot has them.
+	taken, takenBefore uint64
 }
 
 // silence is the uptime since the store last registered or reported.
@@ -34,6 +37,7 @@ func (m *Machine) list(s *store) *quarryv1.Store {
 	if m.Version() >= Version4 {
 		record.Unowned, record.SilentMillis, record.Down = !s.hasOwner(), m.stores.silence(s), m.stores.isDown(s)
 		record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
+		record.AvailableBytes -= min(s.status.available, s.status.takenBefore)
 		// A process that died before its first report leaves a store whose silence still means that it is lost.
 		record.TakesOrders = record.GetTakesOrders() || record.GetDown() && s.status.tookOrders
 		m.roll.describe(s, record)
@@ -75,8 +79,8 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	}
 	response := &quarryv1.ReportStoreResponse{Draining: s.record.GetDraining(), RollCall: m.roll.due(s)}
 	m.settleOrdersOf(at, id, request.GetDeclined())
-	// These allow for what the orders that have just ended have brought.
 	s.status.capacity, s.status.available = request.GetCapacityBytes(), request.GetAvailableBytes()
+	s.status.takenBefore, s.status.taken = s.status.taken, 0
 	response.Orders, response.Cut = m.deliverOrders(at, s)
 	response.NextMillis = wire.StoreReportPeriod(len(m.stores.sorted), m.orders.pending.Len() > 0).Milliseconds()
 	return response, nil
@@ -96,7 +100,7 @@ func (m *Machine) drainStore(at step, request *quarryv1.DrainStoreRequest) (*qua
 	return &quarryv1.DrainStoreResponse{}, nil
 }
 
-// takeRoom counts the copies that an order has made against their stores' room, until those next report.
+// takeRoom counts the copies that an order has made against their stores' room, until those have reported twice.
 func (m *Machine) takeRoom(o *quarryv1.Order) {
 	if m.version < Version5 {
 		return
@@ -104,6 +108,7 @@ func (m *Machine) takeRoom(o *quarryv1.Order) {
 	for _, s := range o.GetSteps()[:o.GetStep()] {
 		if taker := m.stores.byID[s.GetStore()]; taker != nil && s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER {
 			taker.status.available -= min(taker.status.available, o.GetRegion().GetBytes())
+			taker.status.taken += o.GetRegion().GetBytes()
 		}
 	}
 }
