@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -58,11 +59,13 @@ type applier struct {
 	// ours has the bytes that each pending order of this plan copies. ended is the last end that has been seen.
 	ours  map[uint64]uint64
 	ended uint64
+	// filled is when each store was last seen to have a copy on its way.
+	filled map[uint64]time.Time
 	Outcome
 }
 
 func newApplier(c *client.Client, plan *Plan, limits Limits, pace *rate.Limiter) *applier {
-	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}}
+	a := &applier{client: c, plan: plan, limits: limits, pace: pace, ours: map[uint64]uint64{}, filled: map[uint64]time.Time{}}
 	for i := range plan.Moves {
 		a.queue = append(a.queue, &plan.Moves[i])
 	}
@@ -79,13 +82,18 @@ func (a *applier) run(ctx context.Context, progress func(Outcome)) (Outcome, err
 		return a.Outcome, err
 	}
 	for rounds := time.Tick(round); len(a.queue)+len(a.ours) > 0; {
-		stores, err := a.client.Stores(ctx)
+		// The orders come first, so that the copy of one which ends meanwhile is not missed in both.
+		pending, err := a.client.Orders(ctx)
+		var stores []client.Store
+		if err == nil {
+			stores, err = a.client.Stores(ctx)
+		}
 		if err != nil || !a.plan.Fits(stores) {
 			a.Left = uint64(len(a.queue) + len(a.ours))
 			return a.Outcome, err
 		}
 		a.roster = newRoster(stores, len(a.plan.layout.removed))
-		if err := a.step(ctx); err != nil {
+		if err := a.step(ctx, pending); err != nil {
 			return a.Outcome, err
 		}
 		progress(a.Outcome)
@@ -114,11 +122,7 @@ func (p *Plan) Fits(stores []client.Store) bool {
 	})
 }
 
-func (a *applier) step(ctx context.Context) error {
-	pending, err := a.client.Orders(ctx)
-	if err != nil {
-		return err
-	}
+func (a *applier) step(ctx context.Context, pending []client.Order) error {
 	if err := a.noteEnded(ctx, pending); err != nil {
 		return err
 	}
@@ -193,11 +197,17 @@ func (t traffic) addOrder(o *client.Order) {
 
 // choose takes the moves off the queue that the limits allow beside the pending orders. Nobody carries out those of a
 // store that is down, so they use up nothing. A move waits while a store that it counts on is silent.
+//
+// One whose store has no room for it waits until that has reported on its last copy, which may be counted twice until
+// then, and is then refused.
 func (a *applier) choose(pending []client.Order) (chosen []*Move) {
-	busy, most := traffic{}, maxPending
+	busy, arriving, most, now := traffic{}, arrivals(pending), maxPending, time.Now()
 	for i := range pending {
 		if o := &pending[i]; !a.roster.isDown(o.Store) {
 			busy.addOrder(o)
+			for store := range arrivals(pending[i : i+1]) {
+				a.filled[store] = now
+			}
 			most--
 		}
 	}
@@ -212,8 +222,18 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 			waiting = append(waiting, m)
 			continue
 		}
+		lacksRoom := func(store uint64) bool { return roomOf(a.roster.byID[store])-arriving[store] < int64(m.Bytes) }
+		if at := slices.IndexFunc(m.joining, lacksRoom); at >= 0 && m.Bytes > 0 {
+			if store := m.joining[at]; now.Sub(a.filled[store]) <= a.roster.twoReports() {
+				waiting = append(waiting, m)
+			} else {
+				a.Declined, a.Cause = a.Declined+1, fmt.Sprintf("store %d no longer has room, so a new plan is needed", store)
+			}
+			continue
+		}
 		for _, store := range m.joining {
 			busy.add(m.sender, store, m.Bytes)
+			arriving[store], a.filled[store] = arriving[store]+int64(m.Bytes), now
 		}
 		chosen = append(chosen, m)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -191,4 +192,74 @@ func TestTheRateHoldsAcrossPlans(t *testing.T) {
 		ids[o.ID] = true
 	}
 	require.LessOrEqual(t, len(ids), 1)
+}
+
+func TestAPlanHasOneRoundHoweverLongThatTakes(t *testing.T) {
+	t.Parallel()
+	l, limits := lopsided(t), Limits{StoreBytes: 1 << 30, PerSecond: 1.0 / 3600}
+	plan := l.plan(t, func(*Options) {})
+	// Its life is over before the first call.
+	plan.Regions = 0
+	require.NoError(t, follow(t.Context(), newApplier(l.client, plan, limits, limits.newPace()), 0, slog.New(slog.DiscardHandler)))
+	pending, err := l.client.Orders(t.Context())
+	require.NoError(t, err)
+	ended, err := l.client.EndedOrders(t.Context(), 0)
+	require.NoError(t, err)
+	require.NotEmpty(t, append(pending, ended...))
+}
+
+func TestAMoveNeedsTheRoomThatItsStoreHasNow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 2, 0, 0)
+		for range 4 {
+			w.put(100, 1)
+		}
+		taker := &w.stores[1]
+		w.stores[0].Draining, taker.Capacity, taker.Available = true, 1000, 1000
+		a := w.applier(w.plan(usual))
+		taker.Available = 300
+		chosen := a.choose(nil)
+		require.Len(t, chosen, 2)
+
+		r := &w.regions[chosen[0].Region-1]
+		pending := []client.Order{chosen[0].order(r, r)}
+		pending[0].Store, taker.Available = 1, 200
+		time.Sleep(time.Minute)
+		require.Empty(t, a.choose(pending), "the pending copy takes what is left")
+		taker.Available = 100
+		require.Empty(t, a.choose(nil))
+		taker.Available = 200
+		require.Len(t, a.choose(nil), 1, "a copy had been counted twice")
+		require.Zero(t, a.Declined)
+
+		taker.Available = 100
+		time.Sleep(time.Minute)
+		require.Empty(t, a.choose(nil))
+		require.Empty(t, a.queue)
+		require.EqualValues(t, 1, a.Declined)
+		require.Contains(t, a.Cause, "store 2 no longer has room")
+	})
+}
+
+func TestAPieceIsInDoubtThoughItsSizeChangedBeforeTheSplit(t *testing.T) {
+	for _, c := range []struct {
+		kept, other uint64
+		splits      int
+	}{{1101, 0, 0}, {1099, 0, 0}, {1101, 90, 0}, {550, 550, 2}} {
+		for _, keepsFirst := range []bool{true, false} {
+			w, options := newWorld(t, 1, 0, 0), usual
+			options.SplitAbove = 100
+			w.put(1100, 1)
+			last := w.layout()
+			w.regions[0].Epoch.Version, w.regions[0].Bytes = 1, c.kept
+			if w.put(c.other, 1); !keepsFirst {
+				slices.Reverse(w.regions)
+			}
+			l := w.layout()
+			l.doubtSizes(last)
+			plan, err := l.plan(options)
+			require.NoError(t, err)
+			require.Len(t, plan.Moves, c.splits, c)
+		}
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"quarry.example/quarry/client"
@@ -86,11 +85,10 @@ func (l *layout) plan(options Options) (*Plan, error) {
 		p.count(l.peersOf(r), r.leader, int64(r.bytes))
 		plan.Bytes += r.bytes
 	}
+	arriving := arrivals(l.orders)
 	for i, s := range l.stores {
 		plan.Stores = append(plan.Stores, Store{Store: s, Held: uint64(p.loads[i].held), Led: uint64(p.loads[i].led)})
-		if p.loads[i].room = math.MaxInt64; s.Capacity > 0 {
-			p.loads[i].room = int64(min(s.Available, 1<<62)) - int64(s.Capacity/region.SpareShare)
-		}
+		p.loads[i].room = roomOf(&s) - arriving[s.ID]
 	}
 	plan.Stuck = p.countOrders()
 	p.inferred, p.Peers = p.Peers == 0, cmp.Or(p.Peers, p.usualPeers())
@@ -198,12 +196,6 @@ func (p *planner) countOrders() (stuck []uint64) {
 	for i := range p.orders {
 		o := &p.orders[i]
 		byRegion[o.Region.ID], byRegion[o.Other.ID], byRegion[o.Replaces] = o, o, o
-		// A store's last report may be older than any copy that a pending order has made.
-		for _, s := range o.Steps {
-			if at, known := p.places[s.Store]; known && s.Kind == client.AddPeer {
-				p.loads[at].room -= int64(o.Region.Bytes)
-			}
-		}
 		if o.Region.Range.Overlaps(p.Range) && p.roster.isStuck(o) {
 			stuck = append(stuck, o.ID)
 		}

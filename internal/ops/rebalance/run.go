@@ -27,7 +27,7 @@ func Run(ctx context.Context, c *client.Client, options Options, limits Limits, 
 		took := time.Since(began)
 		if err == nil {
 			told, last = tellBlocked(logger, plan, told), plan.layout
-			err = follow(ctx, newApplier(c, plan, limits, pace), logger.With("planned_in", took.Round(time.Millisecond)))
+			err = follow(ctx, newApplier(c, plan, limits, pace), shortestPlanLife, logger.With("planned_in", took.Round(time.Millisecond)))
 		}
 		if err != nil && ctx.Err() == nil {
 			if !refusal.Retryable(err) {
@@ -51,13 +51,17 @@ func tellBlocked(logger *slog.Logger, plan *Plan, told [obstacles]bool) (present
 }
 
 // follow applies a plan, and returns when it is time for another.
-func follow(ctx context.Context, a *applier, logger *slog.Logger) error {
+func follow(ctx context.Context, a *applier, shortestLife time.Duration, logger *slog.Logger) error {
 	plan, began, life := a.plan, time.Now(), time.Duration(a.plan.Regions)*lifePerRegion
+	lives := func() bool { return time.Since(began) < max(life, shortestLife) }
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A deadline could fail a call before it ends ctx, which would look like an outage.
-	defer time.AfterFunc(max(life, shortestPlanLife), cancel).Stop()
-	outcome, err := a.run(ctx, func(Outcome) {})
+	// A plan ends only between rounds, since one round of slow calls can outlast it.
+	outcome, err := a.run(ctx, func(Outcome) {
+		if !lives() {
+			cancel()
+		}
+	})
 	if len(plan.Moves) > 0 {
 		logger.Info("followed a plan", "moves", len(plan.Moves), "moved", outcome.Moved, "moved_bytes", outcome.MovedBytes, "skipped", outcome.Skipped)
 	}
@@ -65,7 +69,7 @@ func follow(ctx context.Context, a *applier, logger *slog.Logger) error {
 		logger.Warn("moves could not be made", "moves", outcome.Declined, "cause", outcome.Cause)
 	}
 	// One move can call for another, as a split does, so only an idle planner waits out the shortest life.
-	for fits := outcome.Left == 0; fits && err == nil && (outcome.Moved == 0 || !plan.Cut && time.Since(began) < life); time.Sleep(2 * round) {
+	for fits := outcome.Left == 0; fits && err == nil && lives() && (outcome.Moved == 0 || !plan.Cut && time.Since(began) < life); time.Sleep(2 * round) {
 		var stores []client.Store
 		stores, err = a.client.Stores(ctx)
 		fits = plan.Fits(stores)

@@ -29,11 +29,14 @@ func (r roster) isDown(id uint64) bool {
 	return s == nil || s.TakesOrders && s.Down
 }
 
-// isSilent says whether a store has missed a report, which is long before it is down. Silence is counted in whole seconds.
+// isSilent says whether a store has missed a report, which is long before it is down.
 func (r roster) isSilent(id uint64) bool {
 	s := r.byID[id]
-	return r.isDown(id) || s.TakesOrders && s.Silent > 2*(r.period+time.Second)
+	return r.isDown(id) || s.TakesOrders && s.Silent > r.twoReports()
 }
+
+// twoReports is the time in which a store reports twice. Silence is counted in whole seconds.
+func (r roster) twoReports() time.Duration { return 2 * (r.period + time.Second) }
 
 // reshapes says whether an order ends with a split or a merge, for which a store may need every peer.
 func reshapes(o *client.Order) bool {
