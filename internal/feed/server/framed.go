@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/accept"
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
@@ -89,13 +90,13 @@ type verdict struct {
 // for nothing else, or the others on the connection would run out of credit.
 func (m *mux) readRequests(ctx context.Context, conn net.Conn) error {
 	for reader := wire.NewFrameReader(conn); ; {
-		if err := m.readRequest(ctx, reader); err != nil {
+		if err := m.readRequest(ctx, conn, reader); err != nil {
 			return err
 		}
 	}
 }
 
-func (m *mux) readRequest(ctx context.Context, reader *wire.FrameReader) error {
+func (m *mux) readRequest(ctx context.Context, conn net.Conn, reader *wire.FrameReader) error {
 	op, length, err := reader.Peek()
 	if err != nil {
 		return err
@@ -111,6 +112,7 @@ func (m *mux) readRequest(ctx context.Context, reader *wire.FrameReader) error {
 		}
 		defer memory.Release(charge)
 		defer reader.Shrink()
+		defer time.AfterFunc(framed.Patience(length), func() { _ = conn.Close() }).Stop()
 	}
 	frame, err := reader.One()
 	if err != nil {

@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"io"
 	"net"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -53,4 +55,17 @@ func TestALongRequestIsReceivedOnlyWhileThereIsMemoryForIt(t *testing.T) {
 	awaitRefusal(refusal.Overloaded)
 	require.NoError(t, stalled.Close())
 	awaitRefusal(refusal.Invalid)
+}
+
+func TestAConnectionThatStopsInALongRequestIsClosed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	conn, err := dial.Framed(w.ctx, w.serve(changelog.Limits{}).address, nil, security.Feed, feedwire.Protocol)
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+	_, err = conn.Write(wire.AppendFrame(nil, 1, feedwire.OpSubscribe, make([]byte, 64<<10))[:100])
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, conn)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }

@@ -25,8 +25,6 @@ const (
 	refusedRate, refusalPause = 16 << 20, time.Millisecond
 	// longestPause lets a store recover soon after its flood, however long that lasted.
 	longestPause = 5 * time.Second
-	// A sender is cut off if its batch has not arrived after readPatience, and its framed.SendingTime.
-	readPatience = 2 * time.Second
 )
 
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
@@ -103,7 +101,7 @@ func (s *Sender) Admit(ctx context.Context, length int) (release func(), err err
 	if err != nil {
 		return nil, err
 	}
-	stalled := time.AfterFunc(readPatience+framed.SendingTime(length), s.HangUp)
+	stalled := time.AfterFunc(framed.Patience(length), s.HangUp)
 	return func() {
 		stalled.Stop()
 		if !s.paused() {

@@ -76,6 +76,9 @@ type Conn struct {
 // SendingTime is how long a request of this length takes over the slowest link that servers wait for.
 func SendingTime(length int) time.Duration { return time.Duration(length) * time.Second / (1 << 20) }
 
+// Patience is how long a server keeps room for a request of this length before it cuts the sender off.
+func Patience(length int) time.Duration { return 2*time.Second + SendingTime(length) }
+
 // Dial returns at once. Requests queue until the connection is made.
 func Dial(life context.Context, to Target, options Options) *Conn {
 	ctx, cancel := context.WithCancel(life)
