@@ -50,7 +50,7 @@ linters:
         linters: [gocognit, unparam]
       # The cases of open bugs are kept as they were first shown, each folder with its own harness.
       - path: test/known/.*_test\.go
-        linters: [errcheck, revive, staticcheck, unused]
+        linters: [errcheck, revive, staticcheck, unused, usestdlibvars]
 
 formatters:
   enable:

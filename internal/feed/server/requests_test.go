@@ -63,7 +63,8 @@ func TestAConnectionThatStopsInALongRequestIsClosed(t *testing.T) {
 	conn, err := dial.Framed(w.ctx, w.serve(changelog.Limits{}).address, nil, security.Feed, feedwire.Protocol)
 	require.NoError(t, err)
 	defer conn.Close()
-	require.NoError(t, conn.SetDeadline(time.Now().Add(patience)))
+	// The server itself stops after patience.
+	require.NoError(t, conn.SetDeadline(time.Now().Add(patience/2)))
 	_, err = conn.Write(wire.AppendFrame(nil, 1, feedwire.OpSubscribe, make([]byte, 64<<10))[:100])
 	require.NoError(t, err)
 	_, err = io.Copy(io.Discard, conn)
