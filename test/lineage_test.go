@@ -99,3 +99,22 @@ func TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced(t *testing.T) {
 	register(0, 1)
 	require.ErrorIs(t, <-ended, client.ErrFenced)
 }
+
+func TestAStoreThatRegistersAgainAfterAForcedRecoveryGetsNoEarlierTimestamp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Unpinned: true})
+	process, store := c.newClient(c.Endpoints()...), client.Store{ID: 1, Address: "store.invalid:7600"}
+	require.NoError(t, process.RegisterStore(t.Context(), store))
+	var last region.Timestamp
+	c.loseWrites(func() {
+		ahead := client.Store{ID: 2, Address: "store.invalid:7600", HighestTimestamp: region.TimestampAt(time.Now().Add(10 * time.Minute))}
+		require.NoError(t, c.newClient(c.Endpoints()...).RegisterStore(t.Context(), ahead))
+		var err error
+		last, err = process.Timestamp(t.Context())
+		require.NoError(t, err)
+	})
+	require.NoError(t, process.RegisterStore(t.Context(), store))
+	next, err := process.Timestamp(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, next, last)
+}

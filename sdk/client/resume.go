@@ -9,7 +9,6 @@ import (
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 // resumer lets a client's stores outlast a forced recovery, which may lose their registrations and
@@ -80,9 +79,7 @@ func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.stores)) {
 		store := r.stores[id]
-		store.HighestTimestamp = max(store.HighestTimestamp, region.Timestamp(c.timestamps.highest.Load()))
-		store.HighestRegionID = max(store.HighestRegionID, c.ids.highest.Load())
-		request := registration(store.Store)
+		request := c.registration(store.Store)
 		request.Resume, request.Rank = true, store.rank
 		if _, err := c.register(ctx, request); err != nil {
 			return err

@@ -91,7 +91,7 @@ func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	r := &c.timestamps.registrar
 	r.token.CompareAndSwap(0, newToken())
 	recovery := c.timestamps.recovery.Load()
-	response, err := c.register(ctx, registration(store))
+	response, err := c.register(ctx, c.registration(store))
 	if err != nil {
 		return err
 	}
@@ -105,10 +105,11 @@ func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	return nil
 }
 
-func registration(store Store) *quarryv1.RegisterStoreRequest {
+// registration covers the numbers that this client was given too, which a forced recovery may have lost.
+func (c *Client) registration(store Store) *quarryv1.RegisterStoreRequest {
 	return &quarryv1.RegisterStoreRequest{
 		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry, Position: store.Position},
-		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
+		HighestTimestamp: max(uint64(store.HighestTimestamp), c.timestamps.highest.Load()), HighestRegionId: max(store.HighestRegionID, c.ids.highest.Load()),
 	}
 }
 

@@ -25,8 +25,10 @@ func (m *Machine) openLineage(s step, payload []byte) error {
 	millis := uint64(max(s.now-EpochMillis, 0))
 	m.feeds.shards.generation = max(m.feeds.shards.generation+1, millis)
 	m.orders.lastID = max(m.orders.lastID, 1000*millis)
-	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now+int64(d.Uint())), s.now)
-	m.opened.rank, m.opened.position = rankAt(m.lastTimestamp, s), s.position
+	lead := int64(d.Uint())
+	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now+lead), s.now)
+	// Ranks count positions from here. No log grows as fast as this clock, so they are above all that were lost.
+	m.opened.rank, m.opened.position = max(s.rank, uint64(timestampAt(s.now+lead))), s.position
 	return nil
 }
 

@@ -140,3 +140,14 @@ func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing
 	l.open(8)
 	require.ErrorIs(t, save(l, lost, lostRank), refusal.Fenced)
 }
+
+func TestALostRegistrationDoesNotOutrankALaterOneWhateverItsTimestamps(t *testing.T) {
+	const lost, later = 11, 12
+	history, l := newLog(t), newLog(t)
+	history.lastTimestamp = timestampAt(history.now + time.Hour.Milliseconds())
+	lostRank := history.rankAt("a:1", lost)
+	l.open(7)
+	l.rankAt("a:1", later)
+	require.ErrorIs(t, l.resume("a:1", lost, lostRank, Floors{}), refusal.Fenced)
+	require.NoError(t, l.timestampFor(later))
+}

@@ -101,7 +101,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	}
 	m.enterVersion(version)
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
-	s := step{position: position, version: version, now: now, explain: explain}
+	s := step{position: position, rank: add(m.opened.rank, position), version: version, now: now, explain: explain}
 	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
 	// ends the map's rounds by the clock of any entry.
 	if forMap := m.runOnTables(s); forMap || version == Version1 {
@@ -121,6 +121,8 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 // step is what the commands of one entry have in common.
 type step struct {
 	position uint64
+	// rank orders registrations, and resumes of subscriptions, across forced recoveries.
+	rank uint64
 	// version is the cluster version in force.
 	version Version
 	now     int64

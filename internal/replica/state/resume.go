@@ -6,7 +6,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 // A forced recovery may lose a store's registration, and the numbers that it was given, while its process
@@ -15,10 +14,6 @@ import (
 
 // ranks has, by store and then by session, the rank of the last registration of each session that the store lists.
 type ranks map[uint64]map[uint64]uint64
-
-// rankAt orders registrations, and resumes of subscriptions. Both terms only rise, and a forced recovery raises
-// the first by more than it can lower the second.
-func rankAt(newest region.Timestamp, at step) uint64 { return add(uint64(newest), at.position) }
 
 // claimAtRank is claimStore from version 5 on.
 func (m *Machine) claimAtRank(at step, request *quarryv1.RegisterStoreRequest, used Floors, rank uint64) error {

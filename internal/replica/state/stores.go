@@ -92,7 +92,7 @@ func (m *Machine) registerStore(s step, request *quarryv1.RegisterStoreRequest) 
 		return response, m.resumeStore(s, request, used)
 	}
 	if s.version >= Version5 {
-		response.Rank = rankAt(m.lastTimestamp, s)
+		response.Rank = s.rank
 		return response, m.claimAtRank(s, request, used, response.GetRank())
 	}
 	if s.version >= Version4 {

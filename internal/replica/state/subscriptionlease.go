@@ -73,7 +73,7 @@ func (t *feedTable) renewLease(s step, request *quarryv1.SaveSubscriptionRequest
 		}
 	}
 	if s.version >= Version5 && (old == nil || request.GetResumeToken() != 0) {
-		rank = rankAt(s.timestamp, s)
+		rank = s.rank
 	}
 	if err == nil {
 		t.leases[name] = subscriptionLease{renewed, flags, rank}
