@@ -20,18 +20,18 @@ func TestAStoreIsNotRemovedWhileItHasACopyThatTheMapDoesNotShow(t *testing.T) {
 	const id = 9
 	store := c.newClient(c.Endpoints()...)
 	require.NoError(t, store.RegisterStore(t.Context(), client.Store{ID: id, Address: "store.invalid:1"}))
-	var kept atomic.Pointer[[]region.Range]
-	kept.Store(&[]region.Range{{End: []byte("m")}})
+	var kept atomic.Pointer[[]region.Region]
+	kept.Store(&[]region.Region{{Range: region.Range{End: []byte("m")}}})
 	var reports atomic.Bool
 	go func() {
 		_ = store.RunStore(t.Context(), client.StoreConfig{
 			ID: id, OnDraining: func(bool) { reports.Store(true) },
-			RollCall: func(context.Context) ([]region.Range, error) { return *kept.Load(), nil },
+			RollCall: func(context.Context) ([]region.Region, error) { return *kept.Load(), nil },
 		})
 	}()
 	require.Eventually(t, reports.Load, patience, 10*time.Millisecond)
 	require.NoError(t, c.Client.DrainStore(t.Context(), id))
 	require.ErrorContains(t, c.Client.RemoveStore(t.Context(), id), "still has data")
-	kept.Store(new([]region.Range))
+	kept.Store(new([]region.Region))
 	require.NoError(t, c.Client.RemoveStore(t.Context(), id))
 }
