@@ -112,7 +112,7 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 // applyRead applies some of a part that has been read, or has expired, in stretches that have one leader and the same claimants.
 func (a *attaching) applyRead(part *storewire.Part, keys region.Range) {
 	var room [1]claimed
-	for _, c := range a.frontier.claims.in(room[:0], keys) {
+	for _, c := range a.frontier.claimsIn(room[:0], keys) {
 		if a.claimants = c.claimants; a.scan.leaders == nil {
 			a.applyStretch(part, c.keys)
 			continue
@@ -186,7 +186,7 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 			continue
 		}
 		if len(a.claimants) > 0 && a.to.cause() != InTransit {
-			a.frontier.claims.award(t.keys, a.source, a.to != a.source)
+			z.award(t.keys, a.source, a.to != a.source)
 		}
 		a.replay(part, t.keys, t.stood)
 		// Each key's floor becomes exactly where it stood: any higher would drop a change, and any lower

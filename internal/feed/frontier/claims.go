@@ -2,8 +2,6 @@ package frontier
 
 import (
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
@@ -48,37 +46,32 @@ func (c claimants) without(store uint64) claimants {
 	return slices.DeleteFunc(slices.Clone(c), func(one claimant) bool { return one.store == store })
 }
 
-// claims has every key's claimants. Nearly always there are none. Its lock is taken after any other.
-type claims struct {
-	mu     sync.RWMutex
-	byKeys *keymap.Map[*claimants]
-	ranges atomic.Int64
-}
-
 // claimed is some keys that have the same claimants.
 type claimed struct {
 	keys region.Range
 	claimants
 }
 
-func newClaims() *claims {
-	c := new(claims)
-	c.byKeys = keymap.New(nil, func(some *claimants, delta int) {
-		if some != nil {
-			c.ranges.Add(int64(delta))
-		}
-	})
-	return c
+// countClaimed keeps Frontier.claimedRanges current.
+func (f *Frontier) countClaimed(some *claimants, delta int) {
+	if some != nil {
+		f.claimedRanges.Add(int64(delta))
+	}
 }
 
-// in cuts keys by their claimants, and appends the stretches to found.
-func (c *claims) in(found []claimed, keys region.Range) []claimed {
-	if c.ranges.Load() == 0 {
+// claimsIn cuts keys by their claimants, and appends the stretches to found. No zone may be locked.
+func (f *Frontier) claimsIn(found []claimed, keys region.Range) []claimed {
+	if f.claimedRanges.Load() == 0 {
 		return append(found, claimed{keys: keys})
 	}
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	for keys, some := range c.byKeys.Pieces(keys) {
+	for z, keys := range f.zonesIn(keys) {
+		found = z.claimsIn(found, keys)
+	}
+	return found
+}
+
+func (z *zone) claimsIn(found []claimed, keys region.Range) []claimed {
+	for keys, some := range z.claims.Pieces(keys) {
 		if found = append(found, claimed{keys: keys}); some != nil {
 			found[len(found)-1].claimants = *some
 		}
@@ -86,10 +79,8 @@ func (c *claims) in(found []claimed, keys region.Range) []claimed {
 	return found
 }
 
-func (c *claims) update(keys region.Range, change func(claimants) claimants) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.byKeys.Update(keys, func(old *claimants) *claimants {
+func (z *zone) updateClaims(keys region.Range, change func(claimants) claimants) {
+	z.claims.Update(keys, func(old *claimants) *claimants {
 		var next claimants
 		if old != nil {
 			next = *old
@@ -105,19 +96,23 @@ func (c *claims) update(keys region.Range, change func(claimants) claimants) {
 	})
 }
 
-func (c *claims) add(keys region.Range, s *source) {
-	c.update(keys, func(old claimants) claimants { return old.with(s) })
+func (z *zone) addClaim(keys region.Range, s *source) {
+	z.updateClaims(keys, func(old claimants) claimants { return old.with(s) })
 }
 
-func (c *claims) withdraw(keys region.Range, store uint64) {
-	if c.ranges.Load() > 0 {
-		c.update(keys, func(old claimants) claimants { return old.without(store) })
+// withdraw ends the store's claims to keys.
+func (s *Stream) withdraw(keys region.Range) {
+	if s.frontier.claimedRanges.Load() == 0 {
+		return
+	}
+	for z, keys := range s.frontier.zonesIn(keys) {
+		z.updateClaims(keys, func(old claimants) claimants { return old.without(s.store) })
 	}
 }
 
 // award notes that a stream has been given keys. It stays a claimant while they are disputed.
-func (c *claims) award(keys region.Range, s *source, disputed bool) {
-	c.update(keys, func(old claimants) claimants {
+func (z *zone) award(keys region.Range, s *source, disputed bool) {
+	z.updateClaims(keys, func(old claimants) claimants {
 		next := old.without(s.store)
 		for i := range next {
 			next[i].overruled = true
@@ -136,9 +131,9 @@ func (s *Stream) claim(keys region.Range) {
 		for part, p := range z.pieces.Pieces(keys) {
 			switch had := f.sources.at(p.source); {
 			case had.cause() == Disputed:
-				f.claims.add(part, s.source)
+				z.addClaim(part, s.source)
 			case had.cause() == Ticking && had != s.source:
-				f.claims.add(part, s.source)
+				z.addClaim(part, s.source)
 				had.challenge(part)
 			}
 		}
@@ -173,7 +168,7 @@ func (s *Stream) holdChallenged() {
 		if !is {
 			continue
 		}
-		for _, c := range f.claims.in(nil, keys) {
+		for _, c := range f.claimsIn(nil, keys) {
 			if c.rival(s.store) != nil {
 				s.hold(c.keys, held)
 			}
@@ -185,7 +180,7 @@ func (s *Stream) hold(keys region.Range, held *source) {
 	for z, keys := range s.frontier.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
 			if p.source == s.source.slot {
-				s.frontier.claims.add(part, s.source)
+				z.addClaim(part, s.source)
 				s.source.postpone(part)
 			}
 		}
@@ -194,11 +189,11 @@ func (s *Stream) hold(keys region.Range, held *source) {
 }
 
 // doubted reports whether the map may have to say if the store can have a piece.
-func (s *Stream) doubted(at *standing) bool {
+func (s *Stream) doubted(z *zone, at *standing) bool {
 	f := s.frontier
 	var room [1]claimed
 	return f.sources.at(at.source).cause() == Ticking || at.source == unclaimed && f.justStarted(f.captured.At(at.keys.Start)) ||
-		slices.ContainsFunc(f.claims.in(room[:0], at.keys), func(c claimed) bool { return c.needMap(s.store) })
+		slices.ContainsFunc(z.claimsIn(room[:0], at.keys), func(c claimed) bool { return c.needMap(s.store) })
 }
 
 // LedBy notes that the map has keys led by a store. For a gap that is 0. The map must have been asked

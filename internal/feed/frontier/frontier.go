@@ -51,7 +51,8 @@ type Frontier struct {
 	stoppedIn uint64
 
 	sources sources
-	claims  *claims
+	// claimedRanges counts those that have claimants, in all zones. Nearly always there are none.
+	claimedRanges atomic.Int64
 	// first and newest are the first tick heard and the latest, of any store.
 	first, newest rising
 	// scans counts those under way, and largeScans and keptBytes what they have of their shared budgets.
@@ -76,13 +77,13 @@ type start struct {
 
 // New returns a frontier that captures nothing yet.
 func New(out Output) *Frontier {
-	f := &Frontier{out: out, captured: keymap.New(start{}, nil), claims: newClaims()}
+	f := &Frontier{out: out, captured: keymap.New(start{}, nil)}
 	f.version.Store(1)
 	f.sources.all.Store(new([]*source))
 	f.sources.add(0, Unclaimed, 0, nil) // stopped
 	f.sources.add(0, Unclaimed, 0, nil) // unclaimed
 	first := &zone{frontier: f}
-	first.pieces = keymap.New(piece{source: stopped}, first.count)
+	first.pieces, first.claims = keymap.New(piece{source: stopped}, first.count), keymap.New(nil, f.countClaimed)
 	f.directory, f.tidied, f.reordered = keymap.New(first, nil), first, true
 	return f
 }
@@ -114,12 +115,12 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 func (f *Frontier) Stop(keys region.Range) {
 	for z, keys := range f.zonesIn(keys) {
 		z.pieces.Set(keys, piece{source: stopped})
+		z.claims.Set(keys, nil)
 		z.cutHolds(keys)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.captured.Set(keys, start{})
-	f.claims.update(keys, func(claimants) claimants { return nil })
 	f.stoppedIn = f.version.Add(1)
 }
 

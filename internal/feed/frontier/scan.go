@@ -147,7 +147,7 @@ func (s *Stream) fillOwned(scan *Scan, keys region.Range, n need) (rest []byte) 
 				scan.add(storewire.Asked{Keys: at.keys, Purpose: storewire.Attach, After: at.stood}, n)
 				joinable, unheld = true, at.unheld
 			}
-			scan.AskMap = scan.AskMap || s.doubted(&at)
+			scan.AskMap = scan.AskMap || s.doubted(z, &at)
 		}
 		z.mu.Unlock()
 		keys, more = after(keys, found[len(found)-1].keys)

@@ -240,7 +240,7 @@ func (s *Stream) tick(now region.Timestamp) {
 func (s *Stream) leave(keys region.Range) {
 	defer s.source.left(keys)
 	s.forget(keys)
-	s.frontier.claims.withdraw(keys, s.store)
+	s.withdraw(keys)
 	for _, scan := range s.scans {
 		if i := scan.rangeAt(keys.Start); i < len(scan.Ranges) && scan.Ranges[i].Keys.Overlaps(keys) {
 			scan.void.add(keys, owned)
