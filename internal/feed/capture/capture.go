@@ -56,7 +56,7 @@ type Capture struct {
 	*frontier.Frontier
 	config    Config
 	retention *retention
-	// askingMap bounds the questions about leaders that are under way.
+	// askingMap bounds the parts whose leaders are being looked up.
 	askingMap *semaphore.Weighted
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
@@ -69,7 +69,7 @@ type Capture struct {
 
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
-	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(mapQuestions)}
+	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(askedParts)}
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}

@@ -11,20 +11,23 @@ import (
 )
 
 const (
-	// mapQuestions are under way at once, each about lookupKeys parts, which the replicas count as a small read.
-	mapQuestions, lookupKeys = 16, 128
+	// askedParts are being looked up at once, lookupKeys to a call, which the replicas count as a small read.
+	// The bound is not on calls, since in a takeover hundreds of stores each have a few parts.
+	askedParts, lookupKeys = 2048, 128
 	// pageRegions is how many more regions of one part are asked for at a time.
 	pageRegions = 1024
+	// listingCalls is how many lookups a listing is worth. It is a large read, and waits behind others' scans of the map.
+	listingCalls = 8
 )
 
 // findLeaders tells a scan who leads the keys of its answer, as the map has it now.
 func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
 	for some := range slices.Chunk(parts, lookupKeys) {
-		if err := c.askingMap.Acquire(ctx, 1); err != nil {
+		if err := c.askingMap.Acquire(ctx, int64(len(some))); err != nil {
 			return err
 		}
 		err := c.lookUp(ctx, scan, some)
-		if c.askingMap.Release(1); err != nil {
+		if c.askingMap.Release(int64(len(some))); err != nil {
 			return err
 		}
 	}
@@ -32,13 +35,13 @@ func (c *Capture) findLeaders(ctx context.Context, scan *frontier.Scan, parts []
 }
 
 // lookUp finds the next region of every part in one call, round after round, since most parts have few.
-// Once that has taken as many calls as there are parts left, it lists the rest of each.
+// Once that has cost as much as listing the rest of each would, it does that.
 func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []storewire.Part) error {
 	left, queries := make([]region.Range, 0, len(parts)), make([]region.Query, len(parts))
 	for i := range parts {
 		left = append(left, parts[i].Keys)
 	}
-	for calls := 0; calls < len(left); calls++ {
+	for calls := 0; calls < listingCalls*len(left); calls++ {
 		for i, keys := range left {
 			queries[i] = region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
 		}
