@@ -41,6 +41,8 @@ type testCluster struct {
 	history []region.Change
 	// discarded is the timestamp through which history is gone.
 	discarded region.Timestamp
+	// lookupTakes is how long the map takes over each lookup.
+	lookupTakes time.Duration
 	// onYield, if set, is called for each change that a store reads.
 	onYield func(region.Change)
 	// damaged are keys whose history cannot be read.
@@ -231,6 +233,7 @@ func (c *testCluster) ScanPage(_ context.Context, keys region.Range, _ region.Fi
 }
 
 func (c *testCluster) Lookup(ctx context.Context, queries []region.Query) (spans []region.Span, _ error) {
+	time.Sleep(c.lookupTakes)
 	for _, query := range queries {
 		page, _ := c.ScanPage(ctx, region.Range{Start: query.Key}, region.Filter{}, 1)
 		spans = append(spans, page.Spans...)

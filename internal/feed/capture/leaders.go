@@ -41,7 +41,7 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []store
 	for i := range parts {
 		left = append(left, parts[i].Keys)
 	}
-	for calls := 0; calls < listingCalls*len(left); calls++ {
+	for calls := 0; len(left) > calls/listingCalls; calls++ {
 		for i, keys := range left {
 			queries[i] = region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
 		}

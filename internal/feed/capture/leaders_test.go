@@ -73,20 +73,13 @@ func TestAStartAsksTheMapAboutManyRegionsAtOnce(t *testing.T) {
 	}
 }
 
-// slowMap takes a second over each lookup.
-type slowMap struct{ *testCluster }
-
-func (c slowMap) Lookup(ctx context.Context, queries []region.Query) ([]region.Span, error) {
-	time.Sleep(time.Second)
-	return c.testCluster.Lookup(ctx, queries)
-}
-
 func TestStoresWithAFewRegionsEachDoNotQueueForTheMap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stores = 200
 		c := newCluster(t, stores, stores, true)
+		c.lookupTakes = time.Second
 		now, began := c.tick(), time.Now()
-		startCapture(t, slowMap{c}, 1).through(now)
+		startCapture(t, c, 1).through(now)
 		require.Less(t, time.Since(began), 4*time.Second)
 	})
 }
