@@ -72,3 +72,14 @@ func TestAStartAsksTheMapAboutManyRegionsAtOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestStoresWithAFewRegionsEachDoNotQueueForTheMap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stores = 200
+		c := newCluster(t, stores, stores, true)
+		c.lookupTakes = time.Second
+		now, began := c.tick(), time.Now()
+		startCapture(t, c, 1).through(now)
+		require.Less(t, time.Since(began), 4*time.Second)
+	})
+}
