@@ -45,15 +45,13 @@ func (c cluster) checkCopies(ctx context.Context, m *state.Machine, s *quarryv1.
 	const accept = "if it is gone for good, accept the loss of their keys with --give-up-keys"
 	id := s.GetId()
 	// After a reset the map takes any copy, even one that its own store has been told is outdated.
-	doubted := map[uint64][]*quarryv1.Region{}
-	if s.GetUnaccounted() {
-		all, _ := m.ListStores(0, true, math.MaxInt)
-		for _, other := range all {
-			doubted[other.GetId()] = other.GetKept()
-		}
+	named := map[uint64][]*quarryv1.Region{}
+	all, _ := m.ListStores(0, true, math.MaxInt)
+	for _, other := range all {
+		named[other.GetId()] = other.GetKept()
 	}
 	unsure := func(span *region.Span) bool {
-		return slices.ContainsFunc(doubted[span.Leader], func(kept *quarryv1.Region) bool {
+		return s.GetUnaccounted() && slices.ContainsFunc(named[span.Leader], func(kept *quarryv1.Region) bool {
 			return new(wire.RegionFromProto(kept)).CompareState(&span.Region) == 0 && wire.RangeFromProto(kept.GetRange()).Overlaps(span.Range)
 		})
 	}
@@ -61,6 +59,10 @@ func (c cluster) checkCopies(ctx context.Context, m *state.Machine, s *quarryv1.
 		return span.MayHide(s.GetUnaccounted()) || unsure(span) || span.Leader == id || slices.Contains(span.Peers, id) && c.stores[span.Leader] == nil
 	})
 	switch {
+	case span == nil && err == nil && s.GetDown() && len(named[id]) > 0:
+		// It cannot be asked again, so its last answer stands: what the map has there may be a wrong report.
+		return refusal.Invalid.Because("store %d last said that it has data that the map does not give it, such as %s: start it, or %s",
+			id, keytext.Range(wire.RangeFromProto(named[id][0].GetRange())), accept)
 	case span == nil:
 		return err
 	case !s.GetDown() && s.GetAwaited():

@@ -105,6 +105,11 @@ func TestADownStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere(t *testing.T) {
 			r.report(2, "m", "", 1, 1)
 			r.answer(1, &quarryv1.Region{Range: &quarryv1.KeyRange{Start: []byte("m")}, Epoch: &quarryv1.Epoch{Version: 1}})
 		}, "may have a newer copy"},
+		"it has named a copy of keys that the map gives to another": {func(r *replica) {
+			r.report(2, "m", "", 50, 1)
+			r.apply(state.CallStore, wire.AppendUints(nil, 2))
+			r.answer(2, &quarryv1.Region{Range: &quarryv1.KeyRange{Start: []byte("m")}, Epoch: &quarryv1.Epoch{Version: 1}})
+		}, "that the map does not give it"},
 		"a restore":                      {func(r *replica) { r.report(2, "m", "", 1, 1); restore(r); r.report(1, "", "m", 1, 1) }, unreported},
 		"a restore, and others have all": {func(r *replica) { restore(r); r.report(1, "", "", 2, 1) }, ""},
 	} {
