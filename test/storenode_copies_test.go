@@ -92,6 +92,26 @@ func TestAWrongReportIsNoReceipt(t *testing.T) {
 	}
 }
 
+func TestAWrongReportAndAGiveUpAreNoReceipt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.withRemovedStore(2)
+	c.startIdleStore(3)
+	reset := func() {
+		c.quarry("reset-range", "--all", "--yes")
+		c.awaitStore(3, func(s client.Store) bool { return !s.Awaited })
+		c.quarry("store", "remove", "2", "--give-up-keys")
+	}
+	reset()
+	c.claim(region.Region{ID: 9, Range: region.Range{Start: []byte("x"), End: []byte("y")}, Epoch: region.Epoch{Version: 50}, Leader: 3, Term: 1, Peers: []uint64{3}})
+	disk := leavingFor(1, 2, 1)
+	n, _ := c.startStorenode(disk)
+	c.awaitStore(1, func(s client.Store) bool { return !s.Awaited })
+	require.Never(t, disk.forgot.Load, timeToErr, 10*time.Millisecond)
+	reset()
+	awaitWrite(t, n)
+}
+
 func TestARegionIsNotSentWhileItsReportsAreOnTheirWay(t *testing.T) {
 	t.Parallel()
 	c, whole := withWholeRegion(t)

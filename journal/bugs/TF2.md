@@ -6,6 +6,6 @@
 
 **Cause.** Any higher version on any key counted as the handover, even with no receipt.
 
-**Fix.** Without a receipt, the map must show every key in a later state, and some under the region's own ID or on the taker; or the missing keys must have been given up. Otherwise the copy is kept, and a reset brings it back. If the taker merged the region away and was removed while the giver was down, the copy stays, and that store declines those keys. A wrong report of all the keys under the region's own ID cannot be told from a true one.
+**Fix.** Without a receipt, the map must show every key in a later state, and some under the region's own ID or on the taker ([TI2](TI2.md) removed an exception). Otherwise the copy is kept, and a reset brings it back. If the taker merged the region away and was removed while the giver was down, the copy stays, and that store declines those keys. A wrong report of all the keys under the region's own ID cannot be told from a true one.
 
 **Test.** `TestAWrongReportIsNoReceipt`.

@@ -57,16 +57,15 @@ func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
 	}
 	// The map has forgotten. If that was after the first list, this store is awaited in the second.
 	again, err := n.config.Client.AllStores(n.life)
-	givenUp := slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp })
 	switch {
 	case err != nil || !client.MapIsWhole(stores) || !client.MapIsWhole(again):
 		return undecided, cmp.Or(err, errNotWhole)
-	case receipt && (shown.later || !removed), shown.later && shown.forgotten && !shown.behind && givenUp:
+	case receipt && (shown.later || !removed):
 		// The taker has served it, and whoever had the missing keys last has been given up.
 		return handedOver, nil
 	case shown.later:
 		return undecided, errUnproven
-	case givenUp:
+	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp }):
 		back = maybeServed
 	}
 	if err := n.checkNewest(r, stores); err != nil {

@@ -21,8 +21,9 @@ type led struct {
 	// known says that the map has saved it at some time, and refused that it did not save its last report. allowed
 	// says that the map has saved it, or the regions that it was made of, and has not called it outdated since.
 	known, refused, allowed atomic.Bool
-	// rival is set from when the map calls it outdated until it is reinstated: the store that had its keys, or 0.
-	rival atomic.Pointer[uint64]
+	// rivals is set from when the map calls it outdated until it is reinstated: every store that was said to have its keys.
+	// Any of those may be the true leader. The list is replaced, and never changed.
+	rivals atomic.Pointer[[]uint64]
 	// judged is the counter of the last report to get a verdict.
 	judged atomic.Uint64
 	// unanswered counts its reports that wait for a verdict.

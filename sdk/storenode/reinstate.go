@@ -24,7 +24,7 @@ func (n *Node) reinstateAll() {
 			return
 		}
 		for pause := firstPause; ; pause = min(2*pause, longestPause) {
-			err := n.reinstate(slices.DeleteFunc(n.led(), func(r *led) bool { return r.rival.Load() == nil || r.refused.Load() }))
+			err := n.reinstate(slices.DeleteFunc(n.led(), func(r *led) bool { return r.rivals.Load() == nil || r.refused.Load() }))
 			if err == nil || !wake.Sleep(n.life, pause) {
 				break
 			}
@@ -47,16 +47,16 @@ func (n *Node) reinstate(regions []*led) (waiting error) {
 	if err != nil {
 		return err
 	}
-	rivals := map[*led]*uint64{}
+	cleared := map[*led]*[]uint64{}
 	for _, r := range regions {
-		rival := r.rival.Load()
-		if err := n.checkUnrivalled(r, *rival, stores); err != nil {
+		rivals := r.rivals.Load()
+		if err := n.checkUnrivalled(r, *rivals, stores); err != nil {
 			waiting = fmt.Errorf("region %d: %w", r.ID, err)
 		} else {
-			rivals[r] = rival
+			cleared[r] = rivals
 		}
 	}
-	if len(rivals) == 0 {
+	if len(cleared) == 0 {
 		return waiting
 	}
 	// If the map was reset again after the first list, this store is awaited in the second.
@@ -64,9 +64,9 @@ func (n *Node) reinstate(regions []*led) (waiting error) {
 	if err != nil || slices.ContainsFunc(again, func(s client.Store) bool { return s.ID == n.config.Store.ID && s.Awaited }) {
 		return cmp.Or(err, errNotWhole)
 	}
-	for r, rival := range rivals {
+	for r, rivals := range cleared {
 		n.judging.Lock()
-		if r.rival.CompareAndSwap(rival, nil) {
+		if r.rivals.CompareAndSwap(rivals, nil) {
 			r.allowed.Store(true)
 			n.overturn(r)
 		}
@@ -75,9 +75,9 @@ func (n *Node) reinstate(regions []*led) (waiting error) {
 	return waiting
 }
 
-// checkUnrivalled waits for a store that is down only if that is the rival, so that no other keeps a wrong report's keys unserved.
-func (n *Node) checkUnrivalled(r *led, rival uint64, stores []client.Store) error {
-	if at := slices.IndexFunc(stores, func(s client.Store) bool { return s.Awaited && (!s.Down || s.ID == rival) }); at >= 0 {
+// checkUnrivalled waits for a store that is down only if that is a rival, so that no other keeps a wrong report's keys unserved.
+func (n *Node) checkUnrivalled(r *led, rivals []uint64, stores []client.Store) error {
+	if at := slices.IndexFunc(stores, func(s client.Store) bool { return s.Awaited && (!s.Down || slices.Contains(rivals, s.ID)) }); at >= 0 {
 		return fmt.Errorf("store %d may have a newer copy, and has not reported since the reset: start it, or remove it", stores[at].ID)
 	}
 	if err := n.checkNewest(&r.Region, stores); err != nil {

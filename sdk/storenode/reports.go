@@ -176,7 +176,7 @@ func (n *Node) rollCall(ctx context.Context) (kept []region.Region, err error) {
 			}
 			if r.judged.Load() <= before[r] {
 				unjudged = append(unjudged, r)
-			} else if r.refused.Load() || r.rival.Load() != nil {
+			} else if r.refused.Load() || r.rivals.Load() != nil {
 				kept = append(kept, r.Region)
 			}
 		}
@@ -241,11 +241,16 @@ func (n *Node) heed(r *led, a *client.Answer) {
 	case a.Verdict == region.Invalid:
 		// It says nothing of who owns the keys.
 		return
-	case !saved && a.Held != nil:
-		r.rival.Store(new(a.Held.Leader))
 	case !saved:
-		r.rival.CompareAndSwap(nil, new(uint64))
-	case r.rival.Load() != nil:
+		var rivals []uint64
+		if known := r.rivals.Load(); known != nil {
+			rivals = slices.Clone(*known)
+		}
+		if a.Held != nil && !slices.Contains(rivals, a.Held.Leader) {
+			rivals = append(rivals, a.Held.Leader)
+		}
+		r.rivals.Store(&rivals)
+	case r.rivals.Load() != nil:
 		n.resaved.Raise()
 		return
 	}
