@@ -18,6 +18,6 @@
 
 **Changes.** Lookups are bounded by keys, a listing counts as eight lookups, and each zone keeps its own claims. `TestStoresWithAFewRegionsEachDoNotQueueForTheMap` shows the first.
 
-**Still open.** On 14 saturated cores the lag was still 12 to 13 s, where 94ca7c1 had 7.1 s. The limit is 8 s.
+**Still open.** On 14 saturated cores the lag was still 12 to 13 s, where 94ca7c1 had 7.1 s. The limit is 8 s. With the lookups left out it was 11 s, so most of the time is not the map's. `Stream.claim` is about half of the frontier's work: it runs at the offer, on the way of live events, and again at the answer, and each time finds the piece and updates two key maps.
 
-**What failed,** on those cores: sharing lookups of 4,096 keys among stores, and taking recent leaders from the watch of the map. The first are large reads, and the watch fell behind too.
+**What failed,** on those cores: sharing lookups of 4,096 keys among stores, and taking recent leaders from the watch of the map. Neither showed a gain, and both rested on the wrong guess that lookups took most of the time.
