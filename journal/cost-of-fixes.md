@@ -11,5 +11,7 @@ stores, routers and subscribers. Figures are the worst window's p99, in millisec
 | | e21d400 | 4.7, 4.4, 4.4 | 9.6, 9.3, 9.4 | | |
 | `takeover` | 94ca7c1 | 60.4*, 17.8, 19.3* | 45.3*, 17.7, 23.4* | 137*, 105, 108* | 6,193*, 6,160, 6,128* |
 | | e21d400 | 16.9, 13.4, 31.5* | 22.3, 16.0, 55.0* | 6,062, 5,571, 7,537* | 12,911, 12,255, 14,221* |
+| `takeover`, again | 94ca7c1 | 33.8*, 18.3, 21.4* | 23.9*, 17.4, 22.0* | 118*, 106, 112* | 6,160*, 6,160, 6,160* |
+| | 0b0de8a | 28.4*, 23.3*, 23.9* | 42.0*, 32.6*, 40.2* | 381*, 234*, 247* | 12,517*, 11,665*, 12,321* |
 
-`takeover` allows a lag of 8,000. It was missed because feed servers had begun to ask the map about keys that two stores offer: see [TH1](bugs/TH1.md).
+`takeover` allows a lag of 8,000. It is missed because feed servers now ask the map about keys that two stores offer: see [TH1](bugs/TH1.md).

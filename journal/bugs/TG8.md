@@ -8,4 +8,4 @@
 
 **Fix.** The allowance covers all 1,024 calls that a connection can have open. The total for all stores still bounds it.
 
-**Test.** `TestAWriterWithAllItsCallsOpenIsNotClosedForReaders`.
+**Test.** `TestAWriterIsClosedForReadersOnlyOnceItTakesMoreThanAllItsWritesCan`.

@@ -37,7 +37,7 @@ func TestWritersThatLeakCallsOnManyConnectionsAreBounded(t *testing.T) {
 	})
 }
 
-func TestAWriterWithAllItsCallsOpenIsNotClosedForReaders(t *testing.T) {
+func TestAWriterIsClosedForReadersOnlyOnceItTakesMoreThanAllItsWritesCan(t *testing.T) {
 	few := limits
 	few.OpenBytes = 32 << 20
 	run(t, few, func(t *testing.T, r *rig) {
@@ -50,5 +50,9 @@ func TestAWriterWithAllItsCallsOpenIsNotClosedForReaders(t *testing.T) {
 			ClientOf(r.join()).Grow(1 << 20)
 		}
 		require.NoError(t, store.Err())
+		for range 8 {
+			ClientOf(store).Grow(1 << 20)
+		}
+		require.Error(t, store.Err())
 	})
 }
