@@ -52,7 +52,7 @@ Each has a test that fails on 5e95b76.
 |---|---|
 | Cut off from the replicas | Stores that tick while refreshes fail show that it is alone. It then sends away only those who get no further, so servers that are all cut off still serve the rest |
 | A store's new process | One list of addresses, and each connection ends with its entry |
-| Slow readers of large values | The session stays in front of a value until its last part is sent, so eviction costs memory and no progress. gRPC cannot give a message up, so its streams that are behind wait for each other |
+| Slow readers of large values | The session stays in front of a value until its last part is sent, so eviction costs memory and no progress. A gRPC message goes in parts too ([SU1](bugs/SU1-CA9-SU6.md)) |
 | Memory full of subscribers who need reads | A read's memory is set aside at admission |
 | Eight slow reads | 32, as a store allows |
 | Consumers that return together | A shared window begins 8 s early, not 1 |

@@ -6,8 +6,9 @@
 
 **Cause.** A request was received whole before anything was charged or checked.
 
-**Fix.** Over gRPC, the port's default of 64 KiB ([MA3](MA3-MA4-MA9.md)). A frame of over 8 KiB is charged to the subscribers' memory before it is received, or passed over and refused. Frames get no shorter limit, because contents go on from a key of the store's, which can be longer than a region's.
+**Fix.** Over gRPC, the port charges a request before it is received ([MA3](MA3-MA4-MA9.md)). A frame of over 8 KiB is charged to the subscribers' memory before it is received, or passed over and refused. Neither gets a shorter limit, because contents go on from a key of the store's, which can be longer than a region's.
+The first fix left `Subscribe` at the port's default of 64 KiB, and so refused such a key; a model found that in review.
 
 **Cost.** None for usual requests.
 
-**Test.** `TestEveryMethodOfEveryPortIsBounded`, `TestALongRequestIsReceivedOnlyWhileThereIsMemoryForIt`.
+**Test.** `TestEveryMethodOfEveryPortIsBounded`, `TestALongRequestIsReceivedOnlyWhileThereIsMemoryForIt`, `TestContentsGoOnOverGRPCFromAKeyLongerThanARegions`.

@@ -1,15 +1,13 @@
 package server
 
 import (
-	"cmp"
 	"container/list"
 	"sync"
 	"time"
 )
 
-// How long memory must go unused before it is taken for somebody else: stallTime where that costs its
-// holder little or is needed at once, and otherwise longStallTime.
-const stallTime, longStallTime = 150 * time.Millisecond, 10 * time.Second
+// stallTime is how long a page must go unused before its memory is taken for somebody else.
+const stallTime = 150 * time.Millisecond
 
 // cache is a share of memory whose holders may stall. When it is full, it evicts the least recently
 // used of those that have.
@@ -17,11 +15,9 @@ type cache struct {
 	size      int64
 	stallTime time.Duration
 
-	mu        sync.Mutex
-	free      int64
-	refusedAt time.Time
-	byUse     list.List // of *holding, least recently used first
-	spare     list.List // of *holding that may be evicted at any time, oldest first
+	mu    sync.Mutex
+	free  int64
+	byUse list.List // of *holding, least recently used first
 }
 
 // holding is some of a cache's memory.
@@ -29,7 +25,6 @@ type holding struct {
 	size    int64
 	used    time.Time
 	element *list.Element // nil unless it can be evicted
-	spare   bool
 	evict   func()
 }
 
@@ -39,16 +34,12 @@ func newCache(size int64, stallTime time.Duration) *cache {
 
 // reserve takes memory that is not evicted before keep is called. It returns nil if there is no room.
 // An empty cache has room for anything.
-func (c *cache) reserve(size int64) *holding { return c.take(size, false) }
-
-// take is reserve. Spare memory is for a holder that can do without: it is taken only from others
-// like it, and anyone may take it back.
-func (c *cache) take(size int64, spare bool) (reserved *holding) {
+func (c *cache) reserve(size int64) (reserved *holding) {
 	var evicted []*holding
 	c.mu.Lock()
-	for c.free < size && c.spare.Len()+c.byUse.Len() > 0 {
-		oldest := cmp.Or(c.spare.Front(), c.byUse.Front()).Value.(*holding)
-		if !oldest.spare && (spare || time.Since(oldest.used) < c.stallTime) {
+	for c.free < size && c.byUse.Len() > 0 {
+		oldest := c.byUse.Front().Value.(*holding)
+		if time.Since(oldest.used) < c.stallTime {
 			break
 		}
 		c.drop(oldest)
@@ -56,9 +47,7 @@ func (c *cache) take(size int64, spare bool) (reserved *holding) {
 	}
 	if c.free >= min(size, c.size) {
 		c.free -= size
-		reserved = &holding{size: size, spare: spare}
-	} else if !spare {
-		c.refusedAt = time.Now()
+		reserved = &holding{size: size}
 	}
 	c.mu.Unlock()
 	for _, h := range evicted {
@@ -67,20 +56,13 @@ func (c *cache) take(size int64, spare bool) (reserved *holding) {
 	return reserved
 }
 
-// contended says that somebody has been refused since the last round.
-func (c *cache) contended() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.refusedAt) <= longestRound
-}
-
 // keep gives a reservation its final size. From now on evict may be called, on any goroutine that
 // calls reserve, and must let go of the memory.
 func (c *cache) keep(h *holding, size int64, evict func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.free += h.size - size
-	h.size, h.evict, h.used, h.element = size, evict, time.Now(), c.listOf(h).PushBack(h)
+	h.size, h.evict, h.used, h.element = size, evict, time.Now(), c.byUse.PushBack(h)
 }
 
 func (c *cache) touch(h *holding) {
@@ -88,7 +70,7 @@ func (c *cache) touch(h *holding) {
 	defer c.mu.Unlock()
 	if h.element != nil {
 		h.used = time.Now()
-		c.listOf(h).MoveToBack(h.element)
+		c.byUse.MoveToBack(h.element)
 	}
 }
 
@@ -101,15 +83,8 @@ func (c *cache) release(h *holding) {
 
 func (c *cache) drop(h *holding) {
 	if h.element != nil {
-		c.listOf(h).Remove(h.element)
+		c.byUse.Remove(h.element)
 	}
 	c.free += h.size
 	h.size, h.element = 0, nil
-}
-
-func (c *cache) listOf(h *holding) *list.List {
-	if h.spare {
-		return &c.spare
-	}
-	return &c.byUse
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
+	"quarry.example/quarry/server/internal/transport/port"
 )
 
 // logBase is where a bench's log begins, and how far it starts out resolved.
@@ -113,8 +115,11 @@ func (b *bench) Contents(ctx context.Context, keys region.Range, at region.Times
 type listener struct {
 	grpc.ServerStream
 	ctx context.Context
-	// pause is how long each message takes.
+	// pause is how long each message or part takes.
 	pause time.Duration
+	// begun is the parts so far of a message of length bytes.
+	begun  []byte
+	length int
 
 	mu                 sync.Mutex
 	messages, resolves []time.Time
@@ -128,14 +133,27 @@ func (l *listener) Context() context.Context               { return l.ctx }
 func (l *listener) Send(*quarryv1.SubscribeResponse) error { return nil }
 
 func (l *listener) SendMsg(message any) error {
-	encoded := message.(mem.BufferSlice)
-	defer encoded.Free()
+	part, inParts := message.(port.Part)
+	if !inParts {
+		encoded := message.(mem.BufferSlice)
+		part = port.Part{First: true, Length: encoded.Len(), Data: encoded}
+	}
+	defer part.Data.Free()
+	if part.First != (len(l.begun) == 0) {
+		return errors.New("the parts make no whole message")
+	} else if part.First {
+		l.length = part.Length
+	}
 	// Timers that are due at once, on many goroutines of one fake clock, crash the race detector.
 	if l.pause > 0 {
 		wake.Sleep(l.ctx, l.pause)
 	}
+	if l.begun = append(l.begun, part.Data.Materialize()...); len(l.begun) < l.length {
+		return nil
+	}
 	var response quarryv1.SubscribeResponse
-	err := proto.Unmarshal(encoded.Materialize(), &response)
+	err := proto.Unmarshal(l.begun, &response)
+	l.begun = nil
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, c := range response.GetChanges() {

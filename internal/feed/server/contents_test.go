@@ -52,3 +52,23 @@ func TestNoPointToResumeFromIsGivenBeforeTheContentsEnd(t *testing.T) {
 	_, err = stream.Recv()
 	require.ErrorIs(t, refusal.From(err), client.ErrInvalid, "the two halves would be of different times")
 }
+
+func TestContentsGoOnOverGRPCFromAKeyLongerThanARegions(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	s := w.serve(changelog.Limits{})
+	long := append(key(1), make([]byte, 100<<10)...)
+	w.write(2, 2, 10)
+	w.begin(long, 10)()
+	stream, err := s.Subscribe(w.ctx, &quarryv1.SubscribeRequest{Contents: true, After: uint64(w.last()), ContentsFrom: long})
+	require.NoError(t, err)
+	var got [][]byte
+	for response := new(quarryv1.SubscribeResponse); response.GetResolved() == 0; {
+		response, err = stream.Recv()
+		require.NoError(t, err)
+		for _, c := range response.GetChanges() {
+			got = append(got, c.GetKey())
+		}
+	}
+	require.Equal(t, [][]byte{long}, got)
+}

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"runtime"
 	"slices"
 	"testing"
@@ -93,29 +94,57 @@ func TestThoseWhoStallOnALargeValueShareIt(t *testing.T) {
 }
 
 func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
+	const values = 8
 	w := newWorld(t)
-	// The log takes so much of the limit that only two of the values can be held for subscribers.
-	w.memoryBytes = server.DefaultMemoryBytes
-	s := w.serve(changelog.Limits{MemoryBytes: 680 << 20})
-	overGRPC := s.stallOverGRPC(1, func(int) region.Range { return keys(0, 1) })
-	s.stallOverGRPC(2, func(i int) region.Range { return keys(2+i, 3+i) })
-	framed := []*follower{w.follow(client.SubscribeOptions{Range: keys(1, 2)})}
-	w.write(2, 2, region.MaxValueBytes)
-	s.awaitStalled(2)
-	// The streams take the room first from the Go subscriber, and then from the stream that has stalled.
-	for i := 2; i < 4; i++ {
-		framed = append(framed, w.follow(client.SubscribeOptions{Range: keys(i, i+1)}))
-		w.begin(key(i), region.MaxValueBytes)()
+	// The log keeps none of the values in memory, and only two can be held for subscribers.
+	w.memoryBytes = 384 << 20
+	s := w.serve(changelog.Limits{MemoryBytes: 1 << 20})
+	own := func(i int) region.Range { return keys(i, i+1) }
+	overGRPC := s.stallOverGRPC(values, own)
+	var framed []*follower
+	var commits []func()
+	for i := range values {
+		framed, commits = append(framed, w.follow(client.SubscribeOptions{Range: own(i)})), append(commits, w.begin(key(i), region.MaxValueBytes))
 	}
-	s.await("evicting", func(s *quarryv1.FeedStatusResponse) bool { return s.GetSubscribers() == 5 })
-	// The last are served though the first have yet to read, and none loses its place.
-	for _, f := range slices.Backward(framed) {
+	before := liveBytes()
+	for i, commit := range commits {
+		commit()
+		s.awaitStalled(2 * (i + 1))
+	}
+	// Each Go client has set aside its value's length.
+	w.await("taking the values back", func() bool { return liveBytes()-before < (values+4)*region.MaxValueBytes })
+
+	// The last are served though the first have yet to read. Those find their values again, and none loses its place.
+	for i, f := range slices.Backward(framed) {
+		response, err := overGRPC[i].Recv()
+		for ; err == nil && len(response.GetChanges()) == 0; response, err = overGRPC[i].Recv() {
+		}
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(w.truth(own(i), 0, w.last())[0].Value, response.GetChanges()[0].GetValue()))
+		runtime.GC()
 		f.expect(w.last())
 		require.Zero(t, f.Reconnects())
 	}
-	var err error
-	for err == nil {
-		_, err = overGRPC[0].Recv()
+}
+
+func TestAStreamWhoseValueIsDroppedHalfWayIsToldToResume(t *testing.T) {
+	w := newWorld(t)
+	w.memoryBytes = 414 << 20
+	s := w.serve(changelog.Limits{MemoryBytes: 20 << 20, DiskBytes: tiny.DiskBytes})
+	stream := s.stallOverGRPC(1, func(int) region.Range { return keys(0, 2) })[0]
+	s.stallOverGRPC(2, func(i int) region.Range { return keys(2+i, 3+i) })
+	// The others' values take the first one's room. History then gives another change before it.
+	for i := 1; i <= 3; i++ {
+		w.begin(key(i), region.MaxValueBytes)()
+		s.awaitStalled(i)
+	}
+	last := w.write(1, 1, 10)
+	w.write(4, 1, region.MaxValueBytes)
+	s.await("dropping", func(s *quarryv1.FeedStatusResponse) bool { return s.GetLogAfter() >= uint64(last) })
+	runtime.GC()
+	response, err := stream.Recv()
+	for ; err == nil; response, err = stream.Recv() {
+		require.Empty(t, response.GetChanges())
 	}
 	require.ErrorContains(t, err, "Unavailable")
 }

@@ -56,16 +56,16 @@ func (b Budget) serving() int64 { return b.Total - b.Log*3/2 - captureReserve }
 // memory is the shares of a Budget that serving uses. Each is taken only by one kind of buffer, so
 // that subscribers which fill one delay nobody who needs another.
 type memory struct {
-	subscribers                *semaphore.Weighted
-	pages, large, patientLarge *cache
-	framed, grpc               *sendBuffers
+	subscribers  *semaphore.Weighted
+	pages        *cache
+	pins         *pins
+	framed, grpc *sendBuffers
 }
 
 func newMemory(b Budget) memory {
 	seventh := b.serving() / 7
 	return memory{
-		subscribers: semaphore.NewWeighted(3 * seventh), pages: newCache(seventh, stallTime),
-		large: newCache(seventh/2, stallTime), patientLarge: newCache(seventh/2, longStallTime),
+		subscribers: semaphore.NewWeighted(3 * seventh), pages: newCache(seventh, stallTime), pins: newPins(seventh),
 		framed: newSendBuffers(seventh/8, 128<<10), grpc: newSendBuffers(seventh/4, 32<<10),
 	}
 }

@@ -76,8 +76,6 @@ type subscription struct {
 	// resolvable and idle are this round's.
 	resolvable region.Timestamp
 	idle       bool
-	// large is a change that is being sent in parts, or nil.
-	large *largeChange
 }
 
 func newMux(s *Server, conn net.Conn) *mux {
@@ -196,9 +194,7 @@ func (m *mux) remove(sub *subscription) {
 		return
 	}
 	m.byStart.Delete(sub)
-	if sub.closed = true; sub.large != nil {
-		sub.large.letGo()
-	}
+	sub.closed = true
 	m.server.dismiss(sub.subscriber)
 }
 

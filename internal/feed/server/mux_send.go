@@ -6,7 +6,6 @@ import (
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // step sends a subscription its next message, if it has one and the credit for it.
@@ -16,10 +15,9 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	}
 	room := m.room()
 	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
-	var err error
-	more := true
-	if len(sub.large.unsent()) == 0 {
-		more, err = m.sendBatch(sub, room, now)
+	changes, more, err := sub.nextBatch(room)
+	if err == nil && sub.large.left() == 0 {
+		m.finishBatch(sub, changes, now)
 	}
 	// A part goes as soon as its change is found, since the block may not stay until the next step.
 	// A peer gets the parts together, or it might have to hold one such change for each import.
@@ -40,24 +38,6 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	}
 }
 
-func (m *mux) sendBatch(sub *subscription, room []byte, now time.Time) (more bool, err error) {
-	before := sub.large
-	if before != nil {
-		room = room[:0:0] // so that the next change is offered, whatever its length
-	}
-	batch := changelog.Batch{Changes: room, Pin: sub.offerLarge}
-	more, err = sub.produce(&batch)
-	switch {
-	case err != nil:
-		return false, err
-	case sub.large != nil && sub.large.lost:
-		return false, errLargeLost
-	case sub.large == nil || sub.large.finished():
-		m.finishBatch(sub, batch.Changes, now)
-	}
-	return more || sub.large != before, nil
-}
-
 func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
 	if resolved := sub.resolve(now); resolved != 0 || len(changes) > 0 {
 		sub.credit, sub.spent = sub.credit-int64(len(changes)), sub.spent+int64(len(changes))
@@ -67,19 +47,14 @@ func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
 
 // sendPart sends some more of a large change, and reports whether any was at hand.
 func (m *mux) sendPart(sub *subscription, room []byte, now time.Time) bool {
-	rest := sub.large.unsent()
-	if len(rest) == 0 {
+	part, op := sub.nextPart(room, now), feedwire.OpPart
+	if len(part) == 0 {
 		return false
 	}
-	part, op := room[:copy(room[:cap(room)], rest)], feedwire.OpPart
-	if sub.keepPage(now); sub.large.pin != nil {
-		sub.large.pin.touch()
-	}
-	if sub.large.sent += len(part); sub.large.finished() {
-		sub.large.letGo()
+	if sub.large.left() == 0 {
 		op = feedwire.OpBatch
 	}
-	sub.credit, sub.spent, sub.movedAt = sub.credit-int64(len(part)), sub.spent+int64(len(part)), now
+	sub.credit, sub.spent = sub.credit-int64(len(part)), sub.spent+int64(len(part))
 	m.send(sub.id, op, part, 0)
 	return true
 }

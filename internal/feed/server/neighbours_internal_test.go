@@ -74,9 +74,9 @@ func contentsOf(key byte) *quarryv1.SubscribeRequest {
 func TestASlowLinkKeepsNoLongValueFromOthers(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		const valueBytes = 800 << 10
-		b.pins = newPins(newCache(valueBytes, stallTime))
-		b.sparePins = newSparePins(b.pins.memory)
+		b.memory.pins = newPins(valueBytes)
 		slow := b.overLink(t, &quarryv1.SubscribeRequest{Range: oneKey(0), After: logBase}, 3*time.Millisecond)
+		slowGRPC := b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(0), After: logBase}, 25*time.Millisecond)
 		framed := b.overLink(t, &quarryv1.SubscribeRequest{Range: oneKey(1), After: logBase}, 0)
 		overGRPC := b.subscribe(&quarryv1.SubscribeRequest{Range: oneKey(1), After: logBase}, 0)
 		b.appendLong(0, valueBytes)
@@ -86,32 +86,33 @@ func TestASlowLinkKeepsNoLongValueFromOthers(t *testing.T) {
 		require.Len(t, framed(), 1)
 		require.Equal(t, 1, overGRPC.changes())
 		require.Empty(t, slow())
+		require.Zero(t, slowGRPC.changes())
 		time.Sleep(5 * time.Second)
 		require.Len(t, slow(), 1)
+		require.Equal(t, 1, slowGRPC.changes())
 	})
 }
 
-func TestStreamsThatWaitForRoomHoldNoPages(t *testing.T) {
+func TestStreamsThatStallInALongValueHoldNoPages(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
-		const crowd = 8
+		const crowd, stall = 8, 8 * time.Second
 		b.memory.pages = newCache(2*longBytes+longBytes/4, stallTime)
-		b.patientPins = newPins(newCache(longBytes, longStallTime))
-		taken := b.patientPins.memory.reserve(longBytes)
+		b.memory.pins = newPins(longBytes)
 		b.store(crowd+1, 1, longBytes)
-		var waiting []*listener
+		var stalled []*listener
 		for key := range byte(crowd) {
-			waiting = append(waiting, b.subscribe(contentsOf(key), 0))
+			stalled = append(stalled, b.subscribe(contentsOf(key), stall+time.Duration(key)))
 		}
 		time.Sleep(2 * time.Second)
 		other := b.overLink(t, contentsOf(crowd), 0)
 		time.Sleep(longestRound)
 		require.Len(t, other(), 1)
+		runtime.GC()
 		time.Sleep(5 * time.Second)
-		require.EqualValues(t, crowd+1, b.yielded.Load(), "nothing is read again before there is room to send it")
+		require.EqualValues(t, crowd+1, b.yielded.Load(), "nothing is read again before its subscriber takes more")
 
-		b.patientPins.memory.release(taken)
-		time.Sleep(5 * time.Second)
-		for _, l := range waiting {
+		time.Sleep(stall * (longBytes/(31<<10) + 5))
+		for _, l := range stalled {
 			l.requireCaughtUp(t, 1)
 		}
 	})
@@ -121,8 +122,7 @@ func TestSlowLinksTakeTurnsWithThePages(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		const crowd = 5
 		b.memory.pages = newCache(longBytes, stallTime)
-		b.pins = newPins(newCache(longBytes, stallTime))
-		b.sparePins = newSparePins(b.pins.memory)
+		b.memory.pins = newPins(longBytes)
 		b.store(crowd+1, 1, 10)
 		var slow []func() []region.Change
 		for key := range byte(crowd) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
@@ -24,6 +25,10 @@ type past struct {
 	// roomQueue puts the scans that wait for memory in order of arrival. Those with a change longer than
 	// pageBytes come to it one at a time, through longQueue, so that the others wait behind one at most.
 	roomQueue, longQueue *semaphore.Weighted
+	// Large changes that slow links have yet to take are read again in the order of againQueue, and as many bytes
+	// in a pageTurn as the pages hold. So they leave most of that memory's time, and of the stores', to others.
+	againQueue *semaphore.Weighted
+	again      *rate.Limiter
 
 	reads   atomic.Uint64
 	running sync.WaitGroup
@@ -37,7 +42,8 @@ type past struct {
 func newPast(stores Stores, memory *memory) *past {
 	return &past{
 		stores: stores, memory: memory, windowBytes: int(memory.pages.size / 2), pages: map[pageKey]*page{},
-		roomQueue: semaphore.NewWeighted(1), longQueue: semaphore.NewWeighted(1),
+		roomQueue: semaphore.NewWeighted(1), longQueue: semaphore.NewWeighted(1), againQueue: semaphore.NewWeighted(1),
+		again: rate.NewLimiter(rate.Limit(float64(memory.pages.size)/pageTurn.Seconds()), int(memory.pages.size)),
 	}
 }
 
@@ -67,6 +73,8 @@ type page struct {
 	// asked is closed when the page first has a waiter.
 	asked    chan struct{}
 	stopScan context.CancelFunc
+	// hurry, unless it is nil, ends the wait of a page that is read again.
+	hurry context.CancelFunc
 
 	// The rest is set before ready.
 	ready   atomic.Bool
@@ -109,7 +117,16 @@ func (p *past) request(q query, s *session) *page {
 		found = p.add(q, stop)
 		started := &scan{past: p, query: q, page: found, stop: stop, limit: firstPageBytes}
 		p.reads.Add(1)
-		p.running.Go(func() { started.run(ctx) })
+		waiting, hurry := context.WithCancel(ctx)
+		againBytes := s.againBytes
+		found.hurry = hurry
+		p.running.Go(func() {
+			p.awaitAgain(waiting, againBytes)
+			started.run(ctx)
+		})
+	}
+	if s.againBytes == 0 && found.hurry != nil {
+		found.hurry()
 	}
 	if found.waiters != nil {
 		if len(found.waiters) == 0 {
@@ -118,6 +135,13 @@ func (p *past) request(q query, s *session) *page {
 		found.waiters[s] = struct{}{}
 	}
 	return found
+}
+
+func (p *past) awaitAgain(ctx context.Context, bytes int) {
+	if bytes > 0 && p.againQueue.Acquire(ctx, 1) == nil {
+		defer p.againQueue.Release(1)
+		_ = p.again.WaitN(ctx, min(bytes, p.again.Burst()))
+	}
 }
 
 // add makes the page that a scan fills next. The caller holds mu.

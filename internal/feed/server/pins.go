@@ -6,95 +6,76 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
-// pins accounts for the blocks that are kept in memory by a large change on its way to subscribers.
-// Such a change is sent from its block, so it is counted once however many are sent it.
+// pins keeps in memory the blocks whose large changes are on their way to subscribers, each once however many
+// are sent it. They can do without, so a new block takes the room of the least recently used at once.
 type pins struct {
 	memory *cache
-	// spare says that the users can do without their blocks, and give way at once.
-	spare bool
 
 	mu      sync.Mutex
-	byBlock map[*changelog.Block]*pinned
+	byBlock map[*changelog.Block]*pin
 }
 
-type pinned struct {
-	block   *changelog.Block
-	holding *holding
-	users   map[*pin]struct{} // nil once evicted
-}
-
-// pin is one subscriber's use of a block.
+// pin is shared by a block's users.
 type pin struct {
-	pins  *pins
-	on    *pinned
-	evict func()
+	pins    *pins
+	block   *changelog.Block // nil once evicted
+	holding *holding
+	users   int
 }
 
-func newPins(memory *cache) *pins {
-	return &pins{memory: memory, byBlock: map[*changelog.Block]*pinned{}}
+func newPins(size int64) *pins {
+	return &pins{memory: newCache(size, 0), byBlock: map[*changelog.Block]*pin{}}
 }
 
-func newSparePins(memory *cache) *pins {
-	p := newPins(memory)
-	p.spare = true
-	return p
-}
-
-// pin returns nil if there is no room. If all of a block's users stall while others need the room,
-// each one's evict is called, on another goroutine, and must let go of the block.
-func (p *pins) pin(block *changelog.Block, evict func()) *pin {
-	if joined := p.join(block, nil, evict); joined != nil {
+// pin returns nil if there is no room.
+func (p *pins) pin(block *changelog.Block) *pin {
+	if joined := p.join(block, nil); joined != nil {
 		return joined
 	}
-	if reserved := p.memory.take(int64(block.Size()), p.spare); reserved != nil {
-		return p.join(block, reserved, evict)
+	if reserved := p.memory.reserve(int64(block.Size())); reserved != nil {
+		return p.join(block, reserved)
 	}
 	return nil
 }
 
-func (p *pins) join(block *changelog.Block, reserved *holding, evict func()) *pin {
+func (p *pins) join(block *changelog.Block, reserved *holding) *pin {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	on := p.byBlock[block]
+	joined := p.byBlock[block]
 	switch {
-	case on == nil && reserved == nil:
+	case joined == nil && reserved == nil:
 		return nil
-	case on == nil:
-		on = &pinned{block: block, holding: reserved, users: map[*pin]struct{}{}}
-		p.byBlock[block] = on
-		p.memory.keep(reserved, int64(block.Size()), func() { p.evict(on) })
+	case joined == nil:
+		joined = &pin{pins: p, block: block, holding: reserved}
+		p.byBlock[block] = joined
+		p.memory.keep(reserved, int64(block.Size()), joined.evict)
 	case reserved != nil:
 		p.memory.release(reserved)
 	}
-	joined := &pin{pins: p, on: on, evict: evict}
-	on.users[joined] = struct{}{}
+	joined.users++
 	joined.touch()
 	return joined
 }
 
-func (p *pins) evict(on *pinned) {
-	p.mu.Lock()
-	users := on.users
-	p.forget(on)
-	p.mu.Unlock()
-	for user := range users {
-		user.evict()
-	}
-}
+// touch says that a subscriber has taken some more of the change.
+func (p *pin) touch() { p.pins.memory.touch(p.holding) }
 
-func (p *pins) forget(on *pinned) {
-	delete(p.byBlock, on.block)
-	on.block, on.users = nil, nil
+func (p *pin) evict() {
+	p.pins.mu.Lock()
+	defer p.pins.mu.Unlock()
+	p.forget()
 }
-
-// touch says that the subscriber has taken some more of the change.
-func (p *pin) touch() { p.pins.memory.touch(p.on.holding) }
 
 func (p *pin) release() {
 	p.pins.mu.Lock()
 	defer p.pins.mu.Unlock()
-	if delete(p.on.users, p); len(p.on.users) == 0 {
-		p.pins.forget(p.on)
-		p.pins.memory.release(p.on.holding)
+	if p.users--; p.users == 0 {
+		p.forget()
+		p.pins.memory.release(p.holding)
 	}
+}
+
+func (p *pin) forget() {
+	delete(p.pins.byBlock, p.block)
+	p.block = nil
 }

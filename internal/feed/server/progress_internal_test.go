@@ -37,9 +37,7 @@ func TestWhoeverIsAdmittedFinishes(t *testing.T) {
 				b.senderCount.Add(1000)
 				b.memory.subscribers = semaphore.NewWeighted(int64(600+rng.IntN(600)) << 10)
 				b.memory.pages = newCache(int64(1+rng.IntN(4))*largeBytes, stallTime)
-				b.pins = newPins(newCache(int64(1+rng.IntN(2))*largeBytes, stallTime))
-				b.sparePins = newSparePins(b.pins.memory)
-				b.patientPins = newPins(newCache(largeBytes, longStallTime))
+				b.memory.pins = newPins(int64(1+rng.IntN(2)) * largeBytes)
 				contents, large := rng.IntN(2) == 0, make([]byte, largeBytes)
 				perKey := map[bool]int{true: 1, false: each}[contents]
 				b.store(keys, perKey, 0)

@@ -175,7 +175,11 @@ func (s *scan) beginPage(reserved *holding) {
 
 // publish hands the page to its readers, and begins the next. The caller holds mu.
 func (s *scan) publish() {
-	past, done, block := s.past, s.page, changelog.NewBlock(bytes.Clone(s.changes))
+	// A long change comes in one append, and leaves no room to be rid of.
+	if len(s.changes) <= 2*pageBytes {
+		s.changes = bytes.Clone(s.changes)
+	}
+	past, done, block := s.past, s.page, changelog.NewBlock(s.changes)
 	done.block.Store(block)
 	done.holding, done.next = s.reserved, s.query.from
 	s.changes, s.reserved = nil, nil

@@ -94,8 +94,6 @@ type Server struct {
 	past   *past
 	memory memory
 	turns  turns
-	// patientPins is for gRPC streams that are catching up, pins for those that are live, and sparePins for muxes.
-	pins, patientPins, sparePins *pins
 
 	sentBytes atomic.Uint64
 
@@ -126,7 +124,8 @@ func Listen(config Config) (*Server, error) {
 	s.port = listening
 	// Each store is followed and scanned, and each peer relays and exports.
 	listening.KeepBack = func() int { return 2 * (s.direct.Known() + len(s.source.view.Load().directory.GetServers())) }
-	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{OwnAccount: true})
+	// Contents go on from a key of a store's, which can be longer than a region's.
+	listening.GRPC.Allow(quarryv1.FeedService_Subscribe_FullMethodName, port.Allowance{RequestBytes: region.MaxMessageBytes, OwnAccount: true})
 	// Only feed servers call it, and each bounds its own scans.
 	listening.GRPC.Allow(quarryv1.FeedRelayService_RelayScan_FullMethodName, port.Allowance{RequestBytes: 4 * storewire.MaxKeyBytes, OwnAccount: true})
 	quarryv1.RegisterFeedServiceServer(listening.GRPC, s)
@@ -156,8 +155,7 @@ func newServer(config Config) *Server {
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())
 	s.source = newSource(config, s.log, s.mesh, feedconn.NewPool(life, config.TLS))
-	s.past, s.pins, s.patientPins = newPast(config.Stores, &s.memory), newPins(s.memory.large), newPins(s.memory.patientLarge)
-	s.sparePins = newSparePins(s.memory.large)
+	s.past = newPast(config.Stores, &s.memory)
 	return s
 }
 

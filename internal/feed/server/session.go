@@ -35,6 +35,8 @@ type session struct {
 	// query is what is left of the contents or of a window of history, or nil. page begins it.
 	query *query
 	page  *page
+	// againBytes is the length of the change that comes next, if it has been read before, and otherwise 0.
+	againBytes int
 	// mayScan says that the session has set scanBytes aside, so that its reads never wait for memory
 	// that subscribers hold.
 	mayScan bool
@@ -232,17 +234,12 @@ func (s *session) nextPast(out *changelog.Batch) (more bool, err error) {
 	return more, nil
 }
 
-// keepPage says that the session has taken a part of a large change. If that is in a page, it counts
-// as a use only during the page's turn, since the parts go no faster than the subscriber's link.
-func (s *session) keepPage(now time.Time) {
-	if p := s.page; p != nil && p.ready.Load() && p.holding != nil && now.Sub(p.readyAt) < pageTurn {
+// keepPage says that the session has taken this fraction of a large change. If that is in a page, it counts as
+// a use only at a pace that takes it all within pageTurn, since the parts go no faster than the subscriber's link.
+func (s *session) keepPage(now time.Time, taken float64) {
+	if p := s.page; p != nil && p.ready.Load() && p.holding != nil && now.Sub(p.readyAt).Seconds() < taken*pageTurn.Seconds() {
 		s.server.past.memory.pages.touch(p.holding)
 	}
-}
-
-// lostPage says that the next step would have the stores read again what they have given once.
-func (s *session) lostPage() bool {
-	return s.page != nil && s.page.ready.Load() && s.page.block.Load() == nil
 }
 
 func (s *session) nextPage() {

@@ -38,6 +38,8 @@ type subscriber struct {
 	peer bool
 	// charged is what it holds of the memory for subscribers.
 	charged int64
+	// large is a change that is being sent in parts, or nil.
+	large *largeChange
 
 	// told is the last resolved timestamp sent, or what the subscriber knew already.
 	told   region.Timestamp
@@ -139,6 +141,7 @@ func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region
 }
 
 func (s *Server) dismiss(sub *subscriber) {
+	sub.large.letGo()
 	sub.close()
 	if s.subscribers.Delete(sub); !sub.peer {
 		s.subscriberCount.Add(-1)

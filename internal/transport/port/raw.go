@@ -28,8 +28,8 @@ type messageReader interface {
 	Read(length int) (mem.BufferSlice, error)
 }
 
-// checkGRPC says why readerOf would fail, if it would. The stream's type is internal to gRPC, so the
-// compiler cannot tell.
+// checkGRPC says why readerOf or a Part would fail, if it would. The stream's type is internal to gRPC, so
+// the compiler cannot tell.
 var checkGRPC = sync.OnceValue(checkStreamsAre[messageReader])
 
 // checkStreamsAre makes one call, in memory, to see gRPC's stream.
@@ -38,7 +38,7 @@ func checkStreamsAre[T any]() error {
 		if _, ok := grpc.ServerTransportStreamFromContext(stream.Context()).(T); !ok {
 			return fmt.Errorf("its streams are no %v", reflect.TypeFor[T]())
 		}
-		return stream.SendMsg(new(emptypb.Empty))
+		return Part{First: true}.send(stream)
 	}))
 	defer server.Stop()
 	listener := bufconn.Listen(1 << 10)

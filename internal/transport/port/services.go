@@ -99,6 +99,13 @@ func (c *boundedCall) hold(length int) {
 	c.charge.set(callBytes + length)
 }
 
+func (c *boundedCall) SendMsg(message any) error {
+	if part, ok := message.(Part); ok {
+		return part.send(c)
+	}
+	return c.ServerStream.SendMsg(message)
+}
+
 func (c *boundedCall) RecvMsg(request any) error {
 	length, err := NextLength(c)
 	switch {

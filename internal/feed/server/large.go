@@ -1,0 +1,118 @@
+package server
+
+import (
+	"bytes"
+	"time"
+
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
+)
+
+var errLargeLost = refusal.Overloaded.Because("the subscriber stalled in a large value until the log had dropped it")
+
+// largeChange is a change on its way in parts. Each is copied from its block, so it waits for no room, and
+// keeps none from others. Its session stays in front of it until the last has been sent. So if the block
+// leaves memory, the session finds it again, and it goes on where it was.
+type largeChange struct {
+	key          []byte
+	timestamp    region.Timestamp
+	sent, length int
+	// lost says that the session has come to another change instead.
+	lost bool
+
+	found changelog.WeakChange
+	// pin, unless it is nil, keeps the block for as long as nobody else wants the room.
+	pin *pin
+}
+
+// left returns how many bytes are yet to be sent. l may be nil.
+func (l *largeChange) left() int {
+	if l == nil {
+		return 0
+	}
+	return l.length - l.sent
+}
+
+// unsent returns what is left to send, if it is at hand. l may be nil.
+func (l *largeChange) unsent() []byte {
+	if l == nil {
+		return nil
+	}
+	if encoded := l.found.Encoded(); encoded != nil {
+		return encoded[l.sent:]
+	}
+	return nil
+}
+
+func (l *largeChange) hold(pins *pins, block *changelog.Block, change []byte) {
+	l.letGo()
+	l.found, l.pin = block.Weak(change), pins.pin(block)
+}
+
+func (l *largeChange) letGo() {
+	if l != nil && l.pin != nil {
+		l.pin.release()
+		l.pin = nil
+	}
+}
+
+// nextBatch fills room with the changes that come next. It gives none while a large change is left to
+// send, and then puts that at hand if it can.
+func (sub *subscriber) nextBatch(room []byte) (changes []byte, more bool, err error) {
+	before := sub.large
+	if len(before.unsent()) > 0 {
+		return room, true, nil
+	}
+	batch := changelog.Batch{Changes: room, Pin: sub.offerLarge}
+	if sub.againBytes = 0; before != nil {
+		batch.Changes, sub.againBytes = room[:0:0], before.length // so that the next change is offered, whatever its length
+	}
+	if more, err = sub.produce(&batch); err == nil && sub.large != nil && sub.large.lost {
+		err = errLargeLost
+	}
+	return room[:len(batch.Changes)], more || sub.large != before, err
+}
+
+// nextPart fills room with some more of the large change, if that is at hand.
+func (sub *subscriber) nextPart(room []byte, now time.Time) []byte {
+	l := sub.large
+	part := room[:copy(room[:cap(room)], l.unsent())]
+	if len(part) == 0 {
+		return nil
+	}
+	if l.sent, sub.movedAt = l.sent+len(part), now; l.pin != nil {
+		l.pin.touch()
+	}
+	if sub.keepPage(now, float64(l.sent)/float64(l.length)); l.left() > 0 {
+		return part
+	}
+	// A query's place is only a position, so its page need not be found again to pass the change.
+	if l.letGo(); sub.query != nil {
+		sub.query.from, sub.given, sub.large = changelog.Position{Key: l.key, After: l.timestamp}, sub.given+l.length, nil
+		sub.server.sentBytes.Add(uint64(l.length))
+	}
+	return part
+}
+
+// offerLarge is a Batch's Pin. It lets the session pass only a change that has been sent.
+func (sub *subscriber) offerLarge(block *changelog.Block, encoded []byte) (sent bool) {
+	var change region.Change
+	feedwire.ReadChange(encoded, &change)
+	if sub.large == nil {
+		sub.large = &largeChange{key: bytes.Clone(change.Key), timestamp: change.Timestamp, length: len(encoded)}
+		sub.large.hold(sub.server.memory.pins, block, encoded)
+		return false
+	}
+	switch l, same := sub.large, sub.large.timestamp == change.Timestamp && bytes.Equal(sub.large.key, change.Key); {
+	case l.left() == 0:
+		sub.large = nil
+		return same
+	case same:
+		l.hold(sub.server.memory.pins, block, encoded)
+	default:
+		l.lost = true
+	}
+	return false
+}
