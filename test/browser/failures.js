@@ -88,6 +88,8 @@ const cases = {
   async "frozen relay"() {
     await sees("#feeds", " to ");
     const [relay] = await addresses("#feeds", " to ");
+    // The first figure can be of a second in which the stores had only begun to report.
+    await sees("#rate", /^(2[89]|3[01])\d$/);
     await inject("pause", relay);
     // The page shows each of these answers before it asks for the next.
     const nextRate = async () => {
