@@ -14,4 +14,4 @@ stores, routers and subscribers. Figures are the worst window's p99, in millisec
 | `takeover`, again | 94ca7c1 | 33.8*, 18.3, 21.4* | 23.9*, 17.4, 22.0* | 118*, 106, 112* | 6,160*, 6,160, 6,160* |
 | | 0b0de8a | 28.4*, 23.3*, 23.9* | 42.0*, 32.6*, 40.2* | 381*, 234*, 247* | 12,517*, 11,665*, 12,321* |
 
-`takeover` allows a lag of 8,000. It is missed because feed servers now ask the map about keys that two stores offer: see [TH1](bugs/TH1.md).
+`takeover` allows a lag of 8,000. It is missed because keys that two stores offer now wait for a report, and the workload delays reports by up to 8 s: see [TH1](bugs/TH1.md).
