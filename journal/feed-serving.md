@@ -37,9 +37,7 @@ waits. That was reasoned, not built. Instead each kind of buffer has its own sha
   lent while they last.
 - **A large value is sent from its block,** and counted once. Over gRPC a codec passes the log's bytes
   through, and learns from the buffer's release when they have been written; a stream has one message in
-  gRPC's queue. Subscribers that stall on *different* values cannot all be kept, so the longest stalled are
-  cut off. gRPC queues a stream's end behind its data, so only closing the connection frees that.
-  The Go client's parts are copied one by one, so for those the block is kept only while nobody else wants the room.
+  gRPC's queue, or one part of a long one ([SU1](bugs/SU1-CA9-SU6.md)). Parts are copied one by one, so the block is kept only while nobody else wants the room.
 - **A page of the past can always be dropped,** because its reader's place is a key and a timestamp.
 
 The reserve for the frontier and relays is stated, not enforced. Go's collector is given seven eighths of the limit.

@@ -116,10 +116,12 @@ func TestThoseWhoStallOnDifferentLargeValuesGiveWay(t *testing.T) {
 
 	// The last are served though the first have yet to read. Those find their values again, and none loses its place.
 	for i, f := range slices.Backward(framed) {
-		response, err := overGRPC[i].Recv()
-		for ; err == nil && len(response.GetChanges()) == 0; response, err = overGRPC[i].Recv() {
+		var response *quarryv1.SubscribeResponse
+		for len(response.GetChanges()) == 0 {
+			var err error
+			response, err = overGRPC[i].Recv()
+			require.NoError(t, err)
 		}
-		require.NoError(t, err)
 		require.True(t, bytes.Equal(w.truth(own(i), 0, w.last())[0].Value, response.GetChanges()[0].GetValue()))
 		runtime.GC()
 		f.expect(w.last())
