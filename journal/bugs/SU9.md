@@ -6,7 +6,7 @@
 
 **Cause.** The replicas applied it at once. The subscriber learns of it only at its next save, up to 5 s later.
 
-**Fix.** From cluster version 5, while a subscriber holds the subscription, a shorter TTL counts from 5 s later, or from its next save. It never has more time than it had.
+**Fix.** From cluster version 5, while a subscriber holds the subscription, a shorter TTL counts from 5 s later. It never has more time than it had.
 So one whose subscriber has crashed lasts up to 5 s longer.
 
 **Test.** `TestASubscriberHasTimeToLearnOfAShorterTTL`.

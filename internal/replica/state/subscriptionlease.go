@@ -95,10 +95,9 @@ func claimant(version Version, request *quarryv1.SaveSubscriptionRequest, old, s
 }
 
 // notice returns the time beyond its TTL that a save leaves a subscription in use, whose subscriber
-// may still keep the pace of a longer one.
+// may still keep the pace of a longer one. A save with its token does not show otherwise, since it may be another process's.
 func (t *feedTable) notice(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) int64 {
-	bySubscriber := request.GetSubscription().GetFencingToken() != 0 && request.GetSubscription().GetTtlMillis() == 0
-	if bySubscriber || request.GetResumeToken() != 0 {
+	if request.GetResumeToken() != 0 {
 		return 0
 	}
 	return min(max(t.timeLeft(old)-saved.GetTtlMillis(), 0), noticeMillis)

@@ -181,13 +181,13 @@ func TestASubscriberHasTimeToLearnOfAShorterTTL(t *testing.T) {
 		saves []saving
 		lasts time.Duration
 	}{
-		"in use":           {[]saving{resume, shorten}, notice + ttl},
-		"shortened twice":  {[]saving{resume, {ttl: time.Minute}, shorten, {}}, notice + ttl},
-		"with its token":   {[]saving{resume, {token: 1, ttl: ttl}}, notice + ttl},
-		"once it has seen": {[]saving{resume, shorten, {token: 1}}, ttl},
-		"resumed since":    {[]saving{resume, shorten, {resume: 2}}, ttl},
-		"released":         {[]saving{resume, {token: 1, release: true}, shorten}, ttl},
-		"never resumed":    {[]saving{shorten}, ttl},
+		"in use":          {[]saving{resume, shorten}, notice + ttl},
+		"shortened twice": {[]saving{resume, {ttl: time.Minute}, shorten, {}}, notice + ttl},
+		"with its token":  {[]saving{resume, {token: 1, ttl: ttl}}, notice + ttl},
+		"then confirmed":  {[]saving{resume, shorten, {token: 1}}, notice + ttl},
+		"resumed since":   {[]saving{resume, shorten, {resume: 2}}, ttl},
+		"released":        {[]saving{resume, {token: 1, release: true}, shorten}, ttl},
+		"never resumed":   {[]saving{shorten}, ttl},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog(t)
