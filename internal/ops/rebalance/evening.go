@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -75,30 +76,31 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 		return
 	}
 	failures := make([]int, len(p.loads))
-	var space [region.MaxPeers]place
+	var space, fullest [region.MaxPeers]place
 	p.eachMovable(func(index int, r *entry) bool {
-		peers, leader := p.now(r)
-		giver := place(-1)
-		for _, peer := range peers {
-			if p.loads[peer].condition == working && failures[peer] < patience && gives(peer) && (giver < 0 || p.heldBy(peer) > p.heldBy(giver)) {
-				giver = peer
-			}
-		}
 		// A region with a peer too many first drops that, or it would have two too many on the way.
-		if giver < 0 || r.bytes == 0 || int(r.count) > p.Peers || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
+		if r.bytes == 0 || int(r.count) > p.Peers || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
 			return true
 		}
-		others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
-		taker := p.taker(others, bytes, min(below(giver), p.heldBy(giver)-bytes), p.inZone(others, p.loads[giver].zone))
-		if taker < 0 || p.zonesOf(append(others, taker)) < p.zonesOf(peers) {
-			failures[giver]++
-			return true
+		peers, leader := p.now(r)
+		givers := slices.DeleteFunc(append(fullest[:0], peers...), func(peer place) bool {
+			return p.loads[peer].condition != working || failures[peer] >= patience || !gives(peer)
+		})
+		slices.SortStableFunc(givers, func(a, b place) int { return cmp.Compare(p.heldBy(b), p.heldBy(a)) })
+		for _, giver := range givers {
+			others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
+			taker := p.taker(others, bytes, min(below(giver), p.heldBy(giver)-bytes), p.inZone(others, p.loads[giver].zone))
+			if taker < 0 || p.zonesOf(append(others, taker)) < p.zonesOf(peers) {
+				failures[giver]++
+				continue
+			}
+			if failures[giver] = 0; leader == giver {
+				leader = taker
+			}
+			p.set(index, EvenBytes, append(others, taker), leader)
+			return wanted()
 		}
-		if failures[giver] = 0; leader == giver {
-			leader = taker
-		}
-		p.set(index, EvenBytes, append(others, taker), leader)
-		return wanted()
+		return true
 	})
 }
 

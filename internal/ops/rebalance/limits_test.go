@@ -263,3 +263,14 @@ func TestAPieceIsInDoubtThoughItsSizeChangedBeforeTheSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestANewStoreIsFilledThoughEachRegionsFullestPeerCannotMove(t *testing.T) {
+	w := newWorld(t, 5, 0, 0)
+	for i, zone := range []string{"a", "b", "b", "b", "b"} {
+		w.stores[i].Labels = map[string]string{"zone": zone}
+	}
+	for i := range uint64(240) {
+		w.put(50, 1, 2+i%3)
+	}
+	require.GreaterOrEqual(t, w.settle(usual), uint64(2700), "the new store's share is 3,000")
+}
