@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
@@ -25,7 +26,12 @@ const (
 	scanTime = 100 * time.Millisecond
 	// helloTimeout is how long a new connection has to name its store.
 	helloTimeout = 10 * time.Second
+	// helloBytes is the longest that two numbers can be.
+	helloBytes = 2 * binary.MaxVarintLen64
 )
+
+// lobby bounds the callers that no store of the process will serve. Half the descriptors are left to the node's own work.
+var lobby = &accept.Lobby{Bytes: accept.DefaultLobbyBytes, Descriptors: accept.MaxConnections() / 2}
 
 // Server connects feed servers to the stores at one address.
 type Server struct {
@@ -65,7 +71,14 @@ func (s *Server) Listen(ctx context.Context, config ListenConfig) (string, error
 	if err != nil {
 		return "", err
 	}
-	server.Handle(Protocol, func(ctx context.Context, conn net.Conn) { s.serve(ctx, conn, mayCapture(security.PeerOf(ctx))) })
+	server.Lobby = lobby
+	server.Handle(Protocol, func(ctx context.Context, conn net.Conn) {
+		denied := mayCapture(security.PeerOf(ctx))
+		if denied != nil {
+			accept.AccountOf(ctx).Recall()
+		}
+		s.serve(ctx, conn, denied)
+	})
 	go server.Serve(ctx)
 	return server.Address(), nil
 }
@@ -118,13 +131,7 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	defer stop()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 
-	requests := make(chan wire.Frame)
-	running.Go(func() {
-		defer close(requests)
-		defer stop()
-		readRequests(ctx, conn, requests)
-	})
-	if err := s.converse(ctx, conn, requests, &running, denied); err != nil {
+	if err := s.converse(ctx, conn, &running, stop, denied); err != nil {
 		if reason, ok := errors.AsType[refusal.Reason](err); ok && !errors.As(err, new(*refusal.Error)) {
 			err = reason.If(err)
 		}
@@ -132,20 +139,38 @@ func (s *Server) serve(ctx context.Context, conn net.Conn, denied error) {
 	}
 }
 
-func (s *Server) converse(ctx context.Context, conn net.Conn, requests <-chan wire.Frame, running *sync.WaitGroup, denied error) error {
+// readHello returns the cluster and the store that a connection is for. It reads nothing longer than a hello.
+func readHello(conn net.Conn, reader *wire.FrameReader) (cluster, id uint64, err error) {
 	_ = conn.SetReadDeadline(time.Now().Add(helloTimeout))
-	hello := <-requests
+	if op, length, err := reader.Peek(); err != nil || op != storewire.OpHello || length > helloBytes {
+		return 0, 0, wire.ErrMalformed
+	}
+	hello, err := reader.One()
+	if err != nil {
+		return 0, 0, err
+	}
 	_ = conn.SetReadDeadline(time.Time{})
-	cluster, id, err := storewire.DecodePair(hello.Body)
-	if hello.Op != storewire.OpHello || err != nil {
+	return storewire.DecodePair(hello.Body)
+}
+
+// converse calls stop if the caller hangs up.
+func (s *Server) converse(ctx context.Context, conn net.Conn, running *sync.WaitGroup, stop func(), denied error) error {
+	reader := wire.NewFrameReader(conn)
+	cluster, id, err := readHello(conn, reader)
+	switch {
+	case err != nil:
 		return refusal.Invalid.Because("the connection did not start with this release's hello: is the feed server older than the store?")
-	}
-	if denied != nil {
+	case denied != nil:
 		return denied
-	}
-	if cluster != s.cluster {
+	case cluster != s.cluster:
 		return refusal.WrongCluster.Because("this store is in cluster %d, not %d", s.cluster, cluster)
 	}
+	requests := make(chan wire.Frame)
+	running.Go(func() {
+		defer close(requests)
+		defer stop()
+		readRequests(ctx, reader, requests)
+	})
 	for {
 		if _, known := s.stores.Load(id); !known {
 			return refusal.NotFound.Because("store %d is not at this address", id)
@@ -218,8 +243,7 @@ func (c *scan) serve(ctx context.Context, conn net.Conn, running *sync.WaitGroup
 }
 
 // readRequests passes on each request, until the connection ends.
-func readRequests(ctx context.Context, conn net.Conn, requests chan<- wire.Frame) {
-	reader := wire.NewFrameReader(conn)
+func readRequests(ctx context.Context, reader *wire.FrameReader, requests chan<- wire.Frame) {
 	for {
 		frames, err := reader.Next()
 		if err != nil {

@@ -5,9 +5,9 @@ import (
 	"runtime"
 	"time"
 
+	"quarry.example/quarry/internal/transport/accept"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/server/internal/transport/budget"
-	"quarry.example/quarry/server/internal/transport/port"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 
 func budgetLimits() budget.Limits {
 	return budget.Limits{
-		Connections: port.MaxConnections(), OpenBytes: 384 << 20, RequestBytes: 32 << 20, AnswerBytes: 128 << 20, Stall: 2 * time.Second,
+		Connections: accept.MaxConnections(), OpenBytes: 384 << 20, RequestBytes: 32 << 20, AnswerBytes: 128 << 20, Stall: 2 * time.Second,
 	}
 }
 

@@ -18,5 +18,5 @@ func TestTheTableOfDescriptorsIsGrownBeforehand(t *testing.T) {
 	require.NoError(t, err)
 	var limit unix.Rlimit
 	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
-	require.GreaterOrEqual(t, size, min(limit.Cur, mostDescriptors))
+	require.GreaterOrEqual(t, size, min(limit.Cur, 1<<16))
 }

@@ -48,7 +48,7 @@ type Server struct {
 }
 
 // lobby is shared by the process's ports, as its memory and descriptors are.
-var lobby = &accept.Lobby{Bytes: accept.DefaultLobbyBytes, Descriptors: MaxConnections()}
+var lobby = &accept.Lobby{Bytes: accept.DefaultLobbyBytes, Descriptors: accept.MaxConnections()}
 
 func listen(address string, tlsConfig *tls.Config) (*accept.Listener, error) {
 	listener, err := accept.Listen(address, tlsConfig)
