@@ -68,7 +68,7 @@ func (r *Report) Validate() error {
 	case r.Short:
 		return nil
 	case len(r.Peers) > MaxPeers:
-		return fmt.Errorf("%d peers are past the limit of %d", len(r.Peers), MaxPeers)
+		return fmt.Errorf("the peers are past the limit of %d", MaxPeers)
 	case !slices.Contains(r.Peers, r.Leader):
 		return fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, r.Peers)
 	}

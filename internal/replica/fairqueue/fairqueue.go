@@ -4,6 +4,8 @@
 // are served round-robin, a step at a time. Few such steps are in the log at once, so a light
 // message is never far behind. While there are light stores, a token bucket also limits each heavy one.
 //
+// Other callers' long commands are queued as if each caller were a heavy store.
+//
 // A Queue has no lock and no clock. The caller supplies both.
 package fairqueue
 

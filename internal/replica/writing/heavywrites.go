@@ -1,6 +1,7 @@
 package writing
 
 import (
+	"bytes"
 	"time"
 
 	"quarry.example/quarry/internal/transport/refusal"
@@ -17,7 +18,7 @@ const heavyQueueBytes = 16 << 20
 // heavyEntryCost is the most that several steps may cost in one entry: about a millisecond of applying.
 const heavyEntryCost = 64 << 10
 
-var errOverShare = refusal.Overloaded.Because("this store sends reports faster than its share of the leader can save them")
+var errOverShare = refusal.Overloaded.Because("this caller sends writes faster than its share of the leader can save them")
 
 // Sender is a connection or stream that carries reports.
 type Sender struct {
@@ -28,7 +29,7 @@ type Sender struct {
 	store uint64
 }
 
-// heavyWrites holds the reports of stores that send much. proposals.mu guards it.
+// heavyWrites holds the reports of stores that send much, and other commands that are long. proposals.mu guards it.
 type heavyWrites struct {
 	queue fairqueue.Queue[heavyCommand]
 	bytes framedserver.Backlog
@@ -43,6 +44,7 @@ type (
 )
 
 type heavyCommand struct {
+	kind    state.Kind
 	payload []byte
 	asker   asker
 	// messageBytes is the length of the message that it is part of.
@@ -82,36 +84,65 @@ func (p *proposals) submitReports(from *Sender, payload []byte, to replier, tick
 		return err
 	}
 	if !light {
-		p.queueHeavy(from.store, reports.Slices(), len(payload), a)
+		p.queueReports(from.store, reports.Slices(), len(payload), a)
 	}
 	p.wake()
 	return nil
 }
 
-func (p *proposals) queueHeavy(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {
+func (p *proposals) queueReports(id uint64, parts []framedserver.Reports, messageBytes int, a asker) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	store := p.heavy.queue.Store(id, a.arrived)
 	for _, part := range parts {
 		a.replier = part.To
-		command := heavyCommand{payload: part.Payload, asker: a, messageBytes: messageBytes, after: p.begun}
-		step := heavyStep{Item: command, Bytes: len(part.Payload) + heavyOverhead, Cost: part.Cost()}
-		p.heavy.queue.Add(store, step)
-		p.heavy.bytes.Of(messageBytes).Add(int64(step.Bytes))
+		p.heavy.add(store, heavyCommand{kind: state.Reports, payload: part.Payload, asker: a, messageBytes: messageBytes, after: p.begun}, part.Cost())
 	}
+}
+
+// submitLong is submit for a command that takes its turn, as a heavy store's reports do.
+func (p *proposals) submitLong(caller uint64, kind state.Kind, payload []byte, to replier) error {
+	command := heavyCommand{kind: kind, payload: bytes.Clone(payload), asker: asker{replier: to, arrived: time.Now()}, messageBytes: len(payload)}
+	p.mu.Lock()
+	account := p.heavy.queue.Store(caller, command.asker.arrived)
+	err := p.heavy.admit(account, len(payload))
+	if err == nil {
+		p.heavy.add(account, command, len(payload))
+	}
+	p.mu.Unlock()
+	if err != nil {
+		p.Overloads.Add(1)
+		return err
+	}
+	p.wake()
+	return nil
+}
+
+func (h *heavyWrites) add(account *heavyStore, command heavyCommand, cost int) {
+	step := heavyStep{Item: command, Bytes: len(command.payload) + heavyOverhead, Cost: cost}
+	h.queue.Add(account, step)
+	h.bytes.Of(command.messageBytes).Add(int64(step.Bytes))
 }
 
 // heavyOverhead is what a step in the fair queue takes beyond its payload.
 const heavyOverhead = 128
 
-// admitHeavy refuses a message for which the fair queue has no room, and pauses its sender.
-func (p *proposals) admitHeavy(from *Sender, store *heavyStore, length int) (err error) {
-	switch waiting := p.heavy.bytes.Of(length).Load(); {
-	case store.Bytes() > framedserver.StoreBytes:
-		err = errOverShare
-	case waiting > 2*heavyQueueBytes || waiting > heavyQueueBytes && store.Bytes() > 0:
-		err = errOverloaded
+// admit refuses a message for which the fair queue has no room.
+func (h *heavyWrites) admit(account *heavyStore, length int) error {
+	switch waiting := h.bytes.Of(length).Load(); {
+	case account.Bytes() > framedserver.StoreBytes:
+		return errOverShare
+	case waiting > 2*heavyQueueBytes || waiting > heavyQueueBytes && account.Bytes() > 0:
+		return errOverloaded
 	default:
+		return nil
+	}
+}
+
+// admitHeavy is admit for reports, and pauses a sender that it refuses.
+func (p *proposals) admitHeavy(from *Sender, store *heavyStore, length int) error {
+	err := p.heavy.admit(store, length)
+	if err == nil {
 		return nil
 	}
 	p.Overloads.Add(1)

@@ -74,7 +74,7 @@ type asker struct {
 
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
 
-// submit queues a command other than reports, copying its payload. Unless it is refused, the
+// submit queues a short command other than reports, copying its payload. Unless it is refused, the
 // replier gets exactly one reply.
 func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket framedserver.Ticket) error {
 	if p.bytes.Load() > 2*reportQueueBytes {
@@ -110,7 +110,7 @@ func (p *proposals) Next() (data []byte, waiter any) {
 	}
 	// A step may be 16 MiB, so they are copied without the lock.
 	for _, step := range steps {
-		b.entry = state.AppendCommand(b.entry, state.Reports, step.Item.payload)
+		b.entry = state.AppendCommand(b.entry, step.Item.kind, step.Item.payload)
 		b.askers, b.heavyCost = append(b.askers, step.Item.asker), b.heavyCost+step.Cost
 	}
 	if b == nil {

@@ -2,6 +2,7 @@ package writing
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -160,4 +161,18 @@ func TestManyStoresBacklogsShareEntries(t *testing.T) {
 		}
 	}
 	require.Less(t, entries, commands/10)
+}
+
+func TestLongCommandsTakeTurnsAndAreRefusedToTheirCallerAlone(t *testing.T) {
+	p, long := newTestProposals(), make([]byte, 1000<<10)
+	require.NoError(t, p.submitReports(newTestSender(), batchOf(1, 1, 10, false), newFuture(), framedserver.Ticket{}))
+	for sent := 0; p.submitLong(100, state.SaveSubscription, long, newFuture()) == nil; sent++ {
+		require.Less(t, sent, 3)
+	}
+	require.NoError(t, p.submitLong(101, state.SaveSubscription, long, newFuture()))
+	require.NoError(t, p.submitReports(newTestSender(), batchOf(1, 1, 10, false), newFuture(), framedserver.Ticket{}))
+
+	batches, bytes := takeAll(p)
+	require.Less(t, bytes, 2*len(long), "only one long command may be in the log")
+	require.True(t, slices.ContainsFunc(batches, func(b *batch) bool { return len(b.askers) == 2 }), "the heartbeats wait for none of the rest")
 }

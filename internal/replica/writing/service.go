@@ -6,19 +6,27 @@ package writing
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"hash/maphash"
+	"net"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/poll"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/transport/framedserver"
 )
+
+// shortCommandBytes is more than a command takes with usual keys and labels. Longer ones wait in the fair queue.
+const shortCommandBytes = 2 << 10
 
 // Service is one replica's.
 type Service struct {
@@ -42,15 +50,31 @@ func (s *Service) Bind(node *consensus.Node) {
 	s.version = func() state.Version { return max(state.Version(node.AgreedVersion()), s.state.Version()) }
 }
 
-// Propose sends a command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
+// Propose sends a short command to the log, if this replica leads. Unless it is refused, to gets exactly one reply.
 func (s *Service) Propose(kind state.Kind, payload []byte, to framedserver.Replier, ticket framedserver.Ticket) error {
-	if len(payload) > framedserver.LargeBytes {
-		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
-	}
-	if err := s.mayPropose(kind); err != nil {
+	if err := cmp.Or(checkLength(payload, shortCommandBytes), s.mayPropose(kind)); err != nil {
 		return err
 	}
 	return s.submit(kind, payload, to, ticket)
+}
+
+func checkLength(payload []byte, limit int) error {
+	if len(payload) > limit {
+		return refusal.Invalid.Because("a request of %d bytes is longer than any valid one of its kind", len(payload))
+	}
+	return nil
+}
+
+// accountSeed gives callers accounts in the fair queue, among those of the stores.
+var accountSeed = maphash.MakeSeed()
+
+// callerOf names a caller by its host and its certificate.
+func callerOf(ctx context.Context) string {
+	var host string
+	if from, known := peer.FromContext(ctx); known && from.Addr != nil {
+		host, _, _ = net.SplitHostPort(from.Addr.String())
+	}
+	return host + " " + security.PeerOf(ctx).Holder()
 }
 
 // mayPropose says why this replica cannot take a command of this kind now, if it cannot.
@@ -110,8 +134,28 @@ func (f *future) wait(ctx context.Context) ([]byte, error) {
 
 // Write runs one command and waits for its result.
 func (s *Service) Write(ctx context.Context, kind state.Kind, payload []byte) ([]byte, error) {
+	if len(payload) > shortCommandBytes {
+		return s.writeLong(ctx, kind, payload)
+	}
 	f := newFuture()
 	if err := s.Propose(kind, payload, f, framedserver.Ticket{}); err != nil {
+		return nil, err
+	}
+	return f.wait(ctx)
+}
+
+// writeLong waits for room in its caller's share of the fair queue, and then for its turn there.
+func (s *Service) writeLong(ctx context.Context, kind state.Kind, payload []byte) ([]byte, error) {
+	caller, f := callerOf(ctx), newFuture()
+	release, err := s.Intake.AwaitCommand(ctx, caller, len(payload))
+	if err != nil {
+		return nil, consensus.Refusal(err)
+	}
+	defer release()
+	if err := cmp.Or(checkLength(payload, framedserver.LargeBytes), s.mayPropose(kind)); err != nil {
+		return nil, err
+	}
+	if err := s.submitLong(maphash.String(accountSeed, caller), kind, payload, f); err != nil {
 		return nil, err
 	}
 	return f.wait(ctx)

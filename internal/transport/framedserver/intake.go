@@ -30,7 +30,7 @@ const (
 // Intake bounds the memory of the long batches of reports that a server is reading, and the rate of
 // those that it refuses.
 type Intake struct {
-	medium, large *room
+	medium, large, commands *room
 
 	mu sync.Mutex
 	// paused holds what each store owes for its refusals. swept is how many were left when those that
@@ -41,7 +41,12 @@ type Intake struct {
 
 // NewIntake returns one server's Intake.
 func NewIntake() *Intake {
-	return &Intake{medium: newRoom(), large: newRoom(), paused: map[uint64]bucket.Bucket{}}
+	return &Intake{medium: newRoom(), large: newRoom(), commands: newRoom(), paused: map[uint64]bucket.Bucket{}}
+}
+
+// AwaitCommand waits until a caller's unanswered commands, with one more of this length, are within what a store may have waiting.
+func (in *Intake) AwaitCommand(ctx context.Context, caller string, length int) (release func(), err error) {
+	return in.commands.takeOf(ctx, int64(length), claimant{address: caller, bytes: connectionRoom})
 }
 
 func readingTime(length int) time.Duration { return time.Duration(length) * time.Second / refusedRate }

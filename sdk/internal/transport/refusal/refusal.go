@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -77,7 +78,7 @@ func (e *Error) Unwrap() error { return e.Reason }
 
 // GRPCStatus lets a gRPC handler return the refusal as it is.
 func (e *Error) GRPCStatus() *status.Status {
-	plain := status.New(reasons[e.Reason].code, e.Cause)
+	plain := status.New(reasons[e.Reason].code, strings.ToValidUTF8(e.Cause, "\uFFFD"))
 	detailed, err := plain.WithDetails(&quarryv1.Refusal{Reason: quarryv1.Refusal_Reason(e.Reason), LeaderAddress: e.Leader})
 	if err != nil {
 		return plain

@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+
+	"quarry.example/quarry/region"
 )
 
 // ErrMalformed means that bytes are not the encoding they should be.
@@ -60,11 +62,14 @@ func (d *Decoder) Bytes() []byte {
 	return d.buf[start:d.at:d.at]
 }
 
-// uints reads a counted list onto the end of arena, and returns the list.
-func (d *Decoder) uints(arena *[]uint64) []uint64 {
+// peers reads a counted list onto the end of arena, and returns the list. Of one that is too long it
+// keeps only enough to show that, since a byte of it would take eight.
+func (d *Decoder) peers(arena *[]uint64) []uint64 {
 	start := len(*arena)
 	for n := d.Uint(); n > 0 && !d.failed; n-- {
-		*arena = append(*arena, d.Uint())
+		if peer := d.Uint(); len(*arena)-start <= region.MaxPeers {
+			*arena = append(*arena, peer)
+		}
 	}
 	return (*arena)[start:len(*arena):len(*arena)]
 }

@@ -126,7 +126,7 @@ func (d *Decoder) span(s *region.Span, peers *[]uint64) {
 	s.ID, s.Epoch.Version, s.Range = d.Uint(), d.Uint(), d.Range()
 	if !s.IsGap() {
 		s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys = d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint()
-		s.HeardMillis, s.Peers = int64(d.Uint()), d.uints(peers)
+		s.HeardMillis, s.Peers = int64(d.Uint()), d.peers(peers)
 	}
 }
 

@@ -148,7 +148,7 @@ func (b *ReportBatch) Append(body []byte) error {
 			r.Bytes, r.Keys = d.Uint(), d.Uint()
 		}
 		if !r.Short {
-			r.Range, r.Peers = d.Range(), d.uints(&b.peers)
+			r.Range, r.Peers = d.Range(), d.peers(&b.peers)
 		}
 	}
 	return d.Err()

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
@@ -143,4 +146,25 @@ func FuzzReads(f *testing.F) {
 			require.Equal(t, size, again)
 		}
 	})
+}
+
+func TestAListOfPeersTakesNoMoreThanShowsThatItIsTooLong(t *testing.T) {
+	var encoder ReportEncoder
+	valid := region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Term: 1, Leader: 1, Peers: []uint64{1}}}
+	long := valid
+	long.Peers = slices.Repeat(valid.Peers, 1<<20)
+	encoder.Add(&long, false)
+	encoder.Add(&valid, false)
+	var batch ReportBatch
+	require.NoError(t, batch.Decode(encoder.Buf))
+	require.Less(t, cap(batch.peers), 4*region.MaxPeers)
+	require.ErrorContains(t, batch.Reports[0].Validate(), "peers are past the limit of 16")
+	require.Equal(t, valid.Peers, batch.Reports[1].Peers)
+}
+
+func TestARefusalThatQuotesBytesKeepsItsReasonOverGRPC(t *testing.T) {
+	sent := status.Convert(refusal.Fenced.Because("%s", "a\xffb"))
+	_, err := proto.Marshal(sent.Proto())
+	require.NoError(t, err)
+	require.ErrorIs(t, refusal.From(sent.Err()), refusal.Fenced)
 }
