@@ -152,7 +152,7 @@ func (l *Listener) identify(open context.Context, raw net.Conn) (net.Conn, secur
 	if l.tls == nil {
 		return raw, security.Unchecked(), nil
 	}
-	secured, err := security.Accept(open, raw, l.tls)
+	secured, err := l.shakeHands(open, raw)
 	if err != nil {
 		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
 			_, _ = io.WriteString(raw, l.NotTLS)
@@ -160,4 +160,20 @@ func (l *Listener) identify(open context.Context, raw net.Conn) (net.Conn, secur
 		return nil, security.Identity{}, err
 	}
 	return secured, security.Verified(new(secured.ConnectionState())), nil
+}
+
+// shakeHands computes only in its turn.
+func (l *Listener) shakeHands(open context.Context, raw net.Conn) (*tls.Conn, error) {
+	var own turn
+	defer own.give()
+	socket := poll.SocketOf(raw)
+	charge := socket.OnRead
+	defer func() { socket.BeforeRead, socket.OnRead = nil, charge }()
+	socket.BeforeRead, socket.OnRead = own.give, func(bytes int) error {
+		if err := charge(bytes); err != nil {
+			return err
+		}
+		return own.take(open)
+	}
+	return security.Accept(open, raw, l.tls)
 }

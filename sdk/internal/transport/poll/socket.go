@@ -24,6 +24,8 @@ type Socket struct {
 	OnClose func()
 	// OnRead, if set, is told of each read before Adopt, and may fail it.
 	OnRead func(bytes int) error
+	// BeforeRead, if set, is called before each of those.
+	BeforeRead func()
 
 	polled
 	// owe is nil until Adopt.
@@ -62,6 +64,9 @@ func (s *Socket) Adopt(loop *Loop, owe func(bytes int)) error {
 
 // readWaiting reads through Go's own poller.
 func (s *Socket) readWaiting(p []byte) (int, error) {
+	if s.BeforeRead != nil {
+		s.BeforeRead()
+	}
 	n, err := s.TCPConn.Read(p)
 	if n > 0 && s.OnRead != nil {
 		if err := s.OnRead(n); err != nil {
