@@ -51,14 +51,13 @@ func (e *ending) UnmarshalText(typed []byte) error {
 	return e.at.UnmarshalText(typed)
 }
 
-// timestamper is a client.
-type timestamper interface {
-	Timestamp(ctx context.Context) (region.Timestamp, error)
+// retainer is a client.
+type retainer interface {
 	RetentionLimits(ctx context.Context) (client.RetentionLimits, error)
 }
 
 // seenFrom refuses a past time at which timestamps may have waited for the clock, since writes from then have later ones.
-func (e *ending) seenFrom(ctx context.Context, c timestamper, now region.Timestamp) (region.Timestamp, error) {
+func (e *ending) seenFrom(ctx context.Context, c retainer, now region.Timestamp) (region.Timestamp, error) {
 	end := region.Timestamp(e.at)
 	if e.ago != nil {
 		end = now - min(region.TimestampAt(time.UnixMilli(e.ago.Milliseconds())), now-1)
@@ -70,14 +69,8 @@ func (e *ending) seenFrom(ctx context.Context, c timestamper, now region.Timesta
 	if err != nil {
 		return 0, err
 	}
-	if end <= limits.RestoredAt {
-		return 0, fmt.Errorf("since a restore, timestamps were ahead of the clock until %s, so an earlier --until must be a timestamp", clock(limits.RestoredAt))
+	if until := max(limits.AheadUntil, limits.RestoredAt); end <= until {
+		return 0, fmt.Errorf("timestamps are ahead of the clock until %s, as after a restore, so an earlier --until must be a timestamp or 0s", clock(until))
 	}
-	const pause = 20 * time.Millisecond
-	time.Sleep(pause)
-	next, err := c.Timestamp(ctx)
-	if err == nil && next.Time().Sub(now.Time()) < pause/2 {
-		err = fmt.Errorf("timestamps are ahead of the clock until %s, as after a restore, so --until must be a timestamp or 0s", clock(now))
-	}
-	return end, err
+	return end, nil
 }

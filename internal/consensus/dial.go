@@ -76,11 +76,12 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		retry := time.After(wait)
 		if h.Membership.Removed(l.id) {
 			retry = nil
+			n.clocks.note(l.id, 0)
 		}
 		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
 			n.notify(func() { l.failure = nil })
-			err, wait = l.stream(ctx, c, n.awaitPing), minRedial
+			err, wait = l.stream(ctx, c, func(c *peerConn) error { return n.awaitPing(c, l.id) }), minRedial
 		}
 		n.notify(func() {
 			if l.failure == nil || errors.Is(err, ErrRefused) && l.failure.Error() != err.Error() {
@@ -97,9 +98,14 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 	}
 }
 
-func (n *Node) awaitPing(c *peerConn) error {
+func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	var p ping
-	err := c.expect(opPing, &p, n.longestSilence())
+	began, longest := time.Now(), n.longestSilence()
+	err := c.expect(opPing, &p, longest)
+	// One that was there already, or that this process slept through, may be of any age.
+	if now := time.Now(); err == nil && !p.Clock.IsZero() && now.Sub(began) > core.TickInterval && now.Sub(began) < longest {
+		n.clocks.note(from, p.Clock.Sub(now))
+	}
 	if err == nil && p.Prevailing != nil {
 		n.notify(func() { n.core.HearOf(p.Prevailing) })
 	}

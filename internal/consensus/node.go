@@ -36,6 +36,7 @@ type Node struct {
 	unlock func() error
 	syncs  *syncTimes
 	pacer  *rate.Limiter
+	clocks *clocks
 
 	// alive ends when the core has stopped.
 	alive  context.Context
@@ -88,10 +89,14 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	for i := range n.queues {
 		n.queues[i] = &workQueue{wake: wake.NewSignal()}
 	}
+	var err error
+	if n.clocks, err = loadClocks(folder); err != nil {
+		config.Logger.Warn("forgetting how far the other replicas' clocks were ahead", "error", err)
+		n.clocks.changed.Raise()
+	}
 	// Links start dialling as soon as the core names its peers.
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	var err error
 	n.core, err = core.Open(core.Config{
 		Folder: folder, Host: (*host)(n), Machine: app, Opener: app, Logger: config.Logger, Seed: rand.Uint64(),
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
@@ -143,6 +148,7 @@ func (n *Node) Run(ctx context.Context) error {
 	n.spawn(n.runTicks)
 	n.spawn(n.runProposer)
 	n.spawn(n.runReads)
+	n.spawn(n.runClocks)
 	select {
 	case <-ctx.Done():
 		n.transferBeforeStop(context.WithoutCancel(ctx))

@@ -67,6 +67,8 @@ type reply struct {
 
 type ping struct {
 	Prevailing core.Lineage `json:",omitempty"`
+	// Clock is the sender's, or zero from an earlier release.
+	Clock time.Time
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {

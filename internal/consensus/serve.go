@@ -120,6 +120,7 @@ func (n *Node) ping(c *peerConn) {
 	defer c.close()
 	next := func() (p ping) {
 		n.notify(func() { p.Prevailing = n.core.Prevailing() })
+		p.Clock = time.Now().UTC()
 		return p
 	}
 	for c.say(opPing, next()) == nil {

@@ -20,6 +20,8 @@ type Rescued struct {
 	state    *state.Machine
 	position uint64
 	trailer  backupTrailer
+	// seenAhead is how far a survivor last saw another replica's clock ahead of its own.
+	seenAhead time.Duration
 }
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
@@ -53,7 +55,14 @@ func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
 	if err != nil {
 		return nil, err
 	}
-	return rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
+	rescued, err := rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
+	if err != nil {
+		return nil, err
+	}
+	if rescued.seenAhead, err = consensus.FolderClockLead(dir); err != nil {
+		logger.Warn("only the dates of the files show whether the old leader's clock was ahead", "error", err)
+	}
+	return rescued, nil
 }
 
 func rescue(logger *slog.Logger, cluster uint64, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
@@ -90,7 +99,7 @@ func (r *Rescued) LeaderAhead(fileDate, now time.Time) (ahead time.Duration, inD
 			inDoubt = taken == 0
 		}
 	}
-	if ahead = r.state.LastClock().Sub(time.UnixMilli(written)); ahead <= state.ClockMargin/2 {
+	if ahead = max(r.seenAhead, r.state.LastClock().Sub(time.UnixMilli(written))); ahead <= state.ClockMargin/2 {
 		ahead = 0
 	}
 	return ahead, inDoubt

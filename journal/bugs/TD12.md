@@ -6,8 +6,13 @@
 
 **Cause.** Each life's bound was 10 s above the last one's, and a floor allows for a store's slack once. Nothing says how often a backup has been used, so no floor can cover the sum.
 
-**Fix.** Timestamps that are far ahead hardly move, so they need little slack: `storenode` rounds up by 10 ms once they lead its clock by 20 s. Floors rise by that in a third of a second. `Store.HighestTimestamp` gives the rule for other stores. It costs a node whose clock is over 20 s behind a write of its bound for every 10 ms of timestamps.
+**Fix.** A bound may not take timestamps past the floor of the next restore. [LE14](LE14.md) had that rule for the usual floor. The state now keeps the uptime and clock of its
+restore, and so knows how far a floor that is far ahead has risen since. That is at a 32nd of the clock's speed, so after a second restore in a row a store that rounds up by 10 s
+waits 5 minutes, and one that rounds up by a minute half an hour. The refusal names a `--time-floor` that ends the wait.
 
-**Test.** `TestOnlyTimestampsThatFollowTheClockGetMuchSlack`.
+`storenode` does not wait, as it rounds up by 10 ms once timestamps lead its clock by 20 s. That costs a node whose clock is over 20 s behind a write of its bound for every 10 ms of timestamps.
 
-**What failed, and wrong guesses.** A store of an earlier release, or one that still rounds up by a minute, can do the same. The server could make it wait for the floors to rise, but that would take half an hour.
+**Test.** `TestSlackDoesNotAddUpOverRestoresOfABackupThatIsFarAhead`, `TestOnlyTimestampsThatFollowTheClockGetMuchSlack`.
+
+**What failed, and wrong guesses.** The first fix changed only `storenode`, which left every other store. Floors that are far ahead could rise as fast as the clock, for a wait of a minute at most.
+But a backup taken just after a restore would then lead by 70 s for ever, and its floor would pass that of an older backup which is restored next.

@@ -27,6 +27,9 @@ type RetentionLimits struct {
 	// RestoredAt is when the cluster was restored, until the retention point passes that, and otherwise
 	// 0. The lost cluster may have let stores discard changes between the two.
 	RestoredAt region.Timestamp
+	// AheadUntil is the last timestamp that was over a second ahead of the leader's clock, or 0. A change that
+	// was made before then may have any timestamp up to it.
+	AheadUntil region.Timestamp
 }
 
 // RestoredFrom returns the IDs of the clusters that this one descends from by restores, oldest first.
@@ -40,7 +43,7 @@ func (c *Client) RetentionLimits(ctx context.Context) (RetentionLimits, error) {
 	response, err := unary(ctx, c, anyReplica, quarryv1.NewFeedRegistryServiceClient, registryClient.GetRetention, &quarryv1.GetRetentionRequest{})
 	return RetentionLimits{
 		Window: time.Duration(response.GetWindowMillis()) * time.Millisecond, MaxWait: time.Duration(response.GetMaxWaitMillis()) * time.Millisecond,
-		RestoredAt: region.Timestamp(response.GetRestoredAt()),
+		RestoredAt: region.Timestamp(response.GetRestoredAt()), AheadUntil: region.Timestamp(response.GetAheadUntil()),
 	}, err
 }
 

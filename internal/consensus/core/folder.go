@@ -79,7 +79,10 @@ func OwnsName(name string) bool {
 		strings.HasPrefix(name, snapshotPrefix) || strings.HasPrefix(name, wal.FilePrefix) || strings.HasSuffix(name, blockfile.PartialSuffix)
 }
 
-var singleFiles = []string{identityFile, sealFile, seedFile, disk.LockFile, blockfile.SpareFile}
+// ClocksFile is kept by the Host, since the core has no wall clock.
+const ClocksFile = "member-clocks"
+
+var singleFiles = []string{identityFile, sealFile, seedFile, ClocksFile, disk.LockFile, blockfile.SpareFile}
 
 func isUnfinished(name string) bool {
 	name, partial := strings.CutSuffix(name, blockfile.PartialSuffix)

@@ -29,6 +29,7 @@ type counters struct {
 
 	idBucket, timestampBucket bucket
 	reported                  reportedIDs
+	ahead                     ahead
 	// recovery names the last forced recovery, or is 0: by its lineage, or before version 5 by its Raft term.
 	recovery uint64
 }
@@ -99,6 +100,9 @@ func (m *Machine) catchUpTimestamps(s step) {
 	if s.version >= Version5 {
 		// A restore counts from the bucket's clock.
 		m.timestampBucket.refill(timestampRate, s.now)
+		if m.lastTimestamp > timestampAt(s.now+maxLeadMillis) {
+			m.ahead.until = m.lastTimestamp
+		}
 	}
 }
 

@@ -252,7 +252,7 @@ func TestAStoresSlackMovesTimestampsAtMostOnceAfterARestore(t *testing.T) {
 	restart := func(id uint64) (moved bool) {
 		l.reload()
 		bound := later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), 5*time.Second)
-		require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, HighestTimestamp: uint64(bound)}))
+		l.registerBound(id, bound)
 		return l.lastTimestamp >= bound
 	}
 	require.False(t, restart(1))

@@ -238,6 +238,7 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	defer m.mu.RUnlock()
 	t := &m.feeds
 	answer := &quarryv1.GetRetentionResponse{Point: uint64(t.retention), WindowMillis: t.window, MaxWaitMillis: t.shards.maxWait, RestoredFrom: m.ancestors}
+	answer.AheadUntil = uint64(m.ahead.until)
 	if t.restoredAt > t.retention {
 		answer.RestoredAt = uint64(t.restoredAt)
 	}

@@ -115,6 +115,7 @@ func (m *Machine) Refound(floors Floors, now time.Time) {
 // allowForLoss is what a restore and a forced recovery both do, since the state may lack what clients were told.
 func (m *Machine) allowForLoss(floors Floors, now int64) {
 	m.raise(floors, now)
+	m.ahead = ahead{until: m.lastTimestamp, uptime: m.feeds.uptime, clock: now}
 	m.feeds.restoredAt, m.feeds.lostPoint = m.lastTimestamp, 0
 	for _, s := range m.stores.sorted {
 		s.boundsKnown = false

@@ -4,17 +4,11 @@ import "quarry.example/quarry/internal/transport/wire"
 
 // Opening returns the first entry of the lineage that a forced recovery begins. Like a restore, it
 // raises the cluster version: the consensus node lets no earlier release into a lineage.
-// aheadMillis is how far a leader's clock has been seen to be ahead of the one given.
+// aheadMillis is how far another member's clock has been seen to be ahead of the one given.
 func Opening(lineage uint64, nowMillis int64, aheadMillis uint64) []byte {
 	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage, aheadMillis))
 	Stamp(entry, Version5, nowMillis)
 	return entry
-}
-
-// EntryClock returns the leader's clock in an entry, in Unix milliseconds, or 0.
-func EntryClock(entry []byte) int64 {
-	_, now, _, _ := openEntry(entry) // Apply reports an entry that cannot be read.
-	return now
 }
 
 // openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.

@@ -48,6 +48,13 @@ func TestAnOpeningAllowsForWhatWasLostAtAnyVersion(t *testing.T) {
 	}
 }
 
+func TestAnOpeningAllowsForTheLostLeadersClock(t *testing.T) {
+	l := newLog(t)
+	_, err := l.Apply(l.position+1, Opening(7, l.now, uint64(time.Hour.Milliseconds())), false)
+	require.NoError(t, err)
+	require.Greater(t, l.Issued().Timestamp, timestampAt(l.now+time.Hour.Milliseconds()))
+}
+
 func TestSiblingLineagesShareNoGenerationOrOrderID(t *testing.T) {
 	first, second := newLog(t), newLog(t)
 	first.open(1)

@@ -42,6 +42,54 @@ func TestASecondRestoreRisesThoughTheBackupIsFarAhead(t *testing.T) {
 	require.Greater(t, refounded(t, backup, Floors{}, l.now+1000).allocate(AllocateTimestamps, 1), used)
 }
 
+// registerBound registers a store as soon as its bound is taken.
+func (l *log) registerBound(id uint64, bound region.Timestamp) {
+	request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, HighestTimestamp: uint64(bound)}
+	for began := l.now; ; l.serve(time.Second) {
+		err := l.message(RegisterStore, request)
+		if err == nil {
+			return
+		}
+		require.ErrorIs(l, err, refusal.Unavailable)
+		require.Less(l, l.now-began, 33*maxSlack.Milliseconds())
+	}
+}
+
+func TestSlackDoesNotAddUpOverRestoresOfABackupThatIsFarAhead(t *testing.T) {
+	t.Parallel()
+	for _, slack := range []time.Duration{10 * time.Millisecond, 10 * time.Second, maxSlack} {
+		l := newLog(t)
+		l = refounded(t, l.snapshot(), Floors{Timestamp: later(timestampAt(l.now), 24*time.Hour)}, l.now)
+		backup := l.snapshot()
+		for range 5 {
+			l.flood(20 * time.Millisecond)
+			used := l.Issued()
+			l = refounded(t, backup, Floors{}, l.now+10)
+			requireAbove(t, l, used)
+			l.reload()
+			l.registerBound(1, later(used.Timestamp, slack))
+			requireAbove(t, l, Floors{Timestamp: later(used.Timestamp, slack)})
+		}
+	}
+}
+
+func TestTheLastTimestampThatLedTheClockIsKept(t *testing.T) {
+	t.Parallel()
+	l := newLog(t)
+	l.flood(time.Millisecond)
+	l.serve(2 * time.Second)
+	ordinary := l.DescribeRetention().GetAheadUntil()
+	l.allocate(AllocateTimestamps, 1)
+	require.Equal(t, ordinary, l.DescribeRetention().GetAheadUntil())
+
+	l.registerBound(1, later(timestampAt(l.now), 3*time.Minute))
+	early := l.allocate(AllocateTimestamps, 1)
+	l.allocate(AllocateTimestamps, 1)
+	l.serve(4 * time.Minute)
+	l.reload()
+	require.Equal(t, early+1, l.DescribeRetention().GetAheadUntil())
+}
+
 func TestAClusterThatGaveNoTimestampIsRestoredNoFurtherAhead(t *testing.T) {
 	ticked, subscribed := newLog(t), newLog(t)
 	ticked.serve(3 * time.Second)

@@ -37,6 +37,7 @@ var sections = map[uint64]struct {
 	42: {Version4, saveOrders, loadOrders},
 	50: {Version4, saveMissingServers, loadMissingServers},
 	60: {Version5, saveRanks, loadRanks},
+	61: {Version5, saveAhead, loadAhead},
 	65: {Version5, saveRoll, loadRoll},
 	66: {Version5, saveCopiers, loadCopiers},
 	67: {Version5, saveTookOrders, loadTookOrders},

@@ -35,14 +35,19 @@ func (m *Machine) forgotten(s *store, used Floors, now int64) (Floors, error) {
 }
 
 // checkBelowNextFloor keeps a store's slack from taking timestamps past the floor of the next restore. That takes a bound
-// from a cluster that was itself restored within the last minute. One that is further ahead is not slack.
+// from an earlier cluster that started at about the same floor as this one. One that is further ahead is not slack.
 func (m *Machine) checkBelowNextFloor(bound region.Timestamp, now int64) error {
-	floor := later(timestampAt(now), floorLead)
-	if m.version < Version5 || bound <= max(floor, m.lastTimestamp) || bound > later(floor, maxSlack) {
+	served := m.feeds.uptime - m.ahead.uptime
+	usual := later(timestampAt(max(now, m.ahead.clock+served)), floorLead)
+	// A floor that is far ahead rises slowly. Callers may add a burst to the bound.
+	risen := add(uint64(m.feeds.restoredAt), timestampRate.floorRise(served))
+	raised := region.Timestamp(risen - min(risen, timestampRate.burst))
+	if m.version < Version5 || bound <= max(usual, raised, m.lastTimestamp) || bound > later(max(usual, region.Timestamp(risen)), maxSlack) {
 		return nil
 	}
-	return refusal.Unavailable.Because("the store's highest timestamp is further ahead than a restore allows for: it can register in %v",
-		bound.Time().Sub(floor.Time()).Round(time.Second))
+	millis := min(uint64(bound-usual)/uint64(timestampAt(1)), uint64(bound-raised)/timestampRate.floorRise(1))
+	return refusal.Unavailable.Because("the store's highest timestamp is further ahead than a restore allows for: it can register in %v, or at once after a restore with --time-floor %s",
+		(time.Duration(millis) * time.Millisecond).Round(time.Second), bound.Time().Add(time.Second).UTC().Format(time.RFC3339))
 }
 
 // checkUsed refuses what a store says that it has used, if only an operator should move the counters so far.

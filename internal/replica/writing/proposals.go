@@ -38,8 +38,6 @@ type proposals struct {
 	wake    func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
-	// leaderAhead is the most milliseconds by which an entry was stamped later than this process applied it.
-	leaderAhead atomic.Int64
 	// bytes is the memory of the commands that bypassed the fair queue and are not yet answered.
 	bytes atomic.Int64
 
@@ -156,7 +154,6 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 	b, mine := waiter.(*batch)
 	results, err := p.state.Apply(index, data, mine)
 	if !mine {
-		p.leaderAhead.Store(max(p.leaderAhead.Load(), state.EntryClock(data)-time.Now().UnixMilli()))
 		return err
 	}
 	if err != nil {

@@ -78,7 +78,7 @@ func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.R
 
 // Opening returns the entry with which the log goes on after a forced recovery.
 func (s *Service) Opening(lineage uint64) []byte {
-	return state.Opening(lineage, time.Now().UnixMilli(), uint64(s.leaderAhead.Load()))
+	return state.Opening(lineage, time.Now().UnixMilli(), uint64(s.node.ClockLead().Milliseconds()))
 }
 
 // Opened names the last such entry that has been applied.

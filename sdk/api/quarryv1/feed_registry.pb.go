@@ -1338,6 +1338,9 @@ type GetRetentionResponse struct {
 	RestoredAt uint64 `protobuf:"varint,4,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	// If not 0, a feed must start here or later, since nothing shows that earlier history is whole.
 	DoubtfulUntil uint64 `protobuf:"varint,5,opt,name=doubtful_until,json=doubtfulUntil,proto3" json:"doubtful_until,omitempty"`
+	// The last timestamp that was over a second ahead of the leader's clock, or 0. A change that was made
+	// before then may have any timestamp up to it.
+	AheadUntil uint64 `protobuf:"varint,61,opt,name=ahead_until,json=aheadUntil,proto3" json:"ahead_until,omitempty"`
 	// The IDs of the clusters that this one descends from by restores, oldest first.
 	RestoredFrom  []uint64 `protobuf:"varint,80,rep,packed,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1405,6 +1408,13 @@ func (x *GetRetentionResponse) GetRestoredAt() uint64 {
 func (x *GetRetentionResponse) GetDoubtfulUntil() uint64 {
 	if x != nil {
 		return x.DoubtfulUntil
+	}
+	return 0
+}
+
+func (x *GetRetentionResponse) GetAheadUntil() uint64 {
+	if x != nil {
+		return x.AheadUntil
 	}
 	return 0
 }
@@ -1620,14 +1630,16 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x17DropSubscriptionRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18DropSubscriptionResponse\"\x15\n" +
-	"\x13GetRetentionRequest\"\xe6\x01\n" +
+	"\x13GetRetentionRequest\"\x87\x02\n" +
 	"\x14GetRetentionResponse\x12\x14\n" +
 	"\x05point\x18\x01 \x01(\x04R\x05point\x12#\n" +
 	"\rwindow_millis\x18\x02 \x01(\x03R\fwindowMillis\x12&\n" +
 	"\x0fmax_wait_millis\x18\x03 \x01(\x03R\rmaxWaitMillis\x12\x1f\n" +
 	"\vrestored_at\x18\x04 \x01(\x04R\n" +
 	"restoredAt\x12%\n" +
-	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\x12#\n" +
+	"\x0edoubtful_until\x18\x05 \x01(\x04R\rdoubtfulUntil\x12\x1f\n" +
+	"\vahead_until\x18= \x01(\x04R\n" +
+	"aheadUntil\x12#\n" +
 	"\rrestored_from\x18P \x03(\x04R\frestoredFrom\"\xbb\x01\n" +
 	"\x13SetRetentionRequest\x12#\n" +
 	"\rwindow_millis\x18\x01 \x01(\x03R\fwindowMillis\x12+\n" +

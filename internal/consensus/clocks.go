@@ -1,0 +1,105 @@
+package consensus
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"sync"
+	"time"
+
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/consensus/blockfile"
+	"quarry.example/quarry/server/internal/consensus/core"
+	"quarry.example/quarry/server/internal/consensus/disk"
+)
+
+// clockGrain is the least change of a lead that is noted, so that clocks which agree cost no write.
+const clockGrain = 2 * time.Second
+
+// clocks keeps how far each other member's clock was ahead of this one's when it was last heard. Any of
+// them may lead unseen, and whoever goes on without it must start above the timestamps that it gave.
+type clocks struct {
+	mu      sync.Mutex
+	leads   map[uint64]time.Duration
+	changed wake.Signal
+}
+
+type clocksHeader struct{ Leads map[uint64]time.Duration }
+
+// loadClocks returns what is usable even with an error.
+func loadClocks(folder disk.Folder) (*clocks, error) {
+	c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal()}
+	var saved clocksHeader
+	_, err := blockfile.Check(folder, core.ClocksFile, &saved)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return c, err
+	}
+	maps.Copy(c.leads, saved.Leads)
+	return c, nil
+}
+
+func (c *clocks) note(member uint64, lead time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch known := c.leads[member]; {
+	case (max(lead, 0) - known).Abs() < clockGrain:
+		return
+	case lead < clockGrain:
+		delete(c.leads, member)
+	default:
+		c.leads[member] = lead
+	}
+	c.changed.Raise()
+}
+
+func (c *clocks) furthest() (lead time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, each := range c.leads {
+		lead = max(lead, each)
+	}
+	return lead
+}
+
+func (c *clocks) save(folder disk.Folder) error {
+	c.mu.Lock()
+	header := clocksHeader{maps.Clone(c.leads)}
+	c.mu.Unlock()
+	_, err := blockfile.Save(folder, core.ClocksFile, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, header, nil) })
+	return err
+}
+
+// runClocks saves each change, off the path of pings.
+func (n *Node) runClocks() {
+	for {
+		select {
+		case <-n.clocks.changed:
+		case <-n.alive.Done():
+			if len(n.clocks.changed) == 0 {
+				return
+			}
+			continue
+		}
+		if lead := n.clocks.furthest(); lead > 0 {
+			n.config.Logger.Warn("another replica's clock is ahead of this one's", "ahead", lead.Round(time.Second))
+		}
+		if err := n.clocks.save(n.folder); err != nil {
+			n.notify(func() { n.core.Stop(err) })
+		}
+	}
+}
+
+// ClockLead returns how far the fastest other member's clock was ahead of this one's when it was last
+// heard, which may be before a restart. It does not take the Node's lock.
+func (n *Node) ClockLead() time.Duration { return n.clocks.furthest() }
+
+// FolderClockLead is ClockLead for a stopped replica's data folder.
+func FolderClockLead(dir string) (time.Duration, error) {
+	folder, err := disk.LockForReading(dir)
+	if err != nil {
+		return 0, err
+	}
+	c, err := loadClocks(folder)
+	return c.furthest(), errors.Join(err, folder.Unlock())
+}
