@@ -100,6 +100,28 @@ func TestAStoreWhoseRegistrationWasLostRunsOnUntilItIsReplaced(t *testing.T) {
 	require.ErrorIs(t, <-ended, client.ErrFenced)
 }
 
+func TestAStoreThatOnlyReportsRegistersAgainAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Unpinned: true})
+	moved, added := c.newClient(c.Endpoints()...), c.newClient(c.Endpoints()...)
+	require.NoError(t, moved.RegisterStore(t.Context(), client.Store{ID: 1, Address: "old.invalid:7600"}))
+	c.loseWrites(func() {
+		require.NoError(t, moved.RegisterStore(t.Context(), client.Store{ID: 1, Address: "new.invalid:7600"}))
+		require.NoError(t, added.RegisterStore(t.Context(), client.Store{ID: 2, Address: "added.invalid:7600"}))
+	})
+	for i, process := range []*client.Client{moved, added} {
+		id := uint64(i + 1)
+		report := region.Report{Region: region.Region{
+			ID: id, Range: region.Range{Start: []byte{byte(id)}, End: []byte{byte(id + 1)}}, Epoch: region.Epoch{Version: 1}, Leader: id, Peers: []uint64{id},
+		}}
+		require.NoError(t, process.NewReporter(client.ReporterConfig{}).Heartbeat(&report, 0))
+	}
+	require.Eventually(t, func() bool {
+		stores, err := added.Stores(t.Context())
+		return err == nil && len(stores) == 2 && stores[0].Address == "new.invalid:7600"
+	}, patience, 10*time.Millisecond)
+}
+
 func TestAStoreThatRegistersAgainAfterAForcedRecoveryGetsNoEarlierTimestamp(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Unpinned: true})

@@ -83,6 +83,16 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 	fails(t, "needs the role gateway", "gateway", "--tls", c.holder(security.Store).dir)
 }
 
+func TestAnAdministratorsToolFencesNoLiveStore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, TLS: true, Unpinned: true})
+	process, tool, record := c.holder(security.Store), c.holder(security.Admin), client.Store{ID: 1, Address: "store.invalid:7600"}
+	require.NoError(t, process.RegisterStore(t.Context(), record))
+	require.NoError(t, tool.RegisterStore(t.Context(), record))
+	_, err := process.Timestamp(t.Context())
+	require.NoError(t, err)
+}
+
 func (c *cluster) checkRoles() {
 	t := c.t
 	ctx, web := t.Context(), "https://"+c.Replicas[0].HTTPAddr

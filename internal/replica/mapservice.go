@@ -15,12 +15,14 @@ import (
 type mapService struct{ *Server }
 
 func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	if err := security.PeerOf(ctx).SpeaksFor(request.GetStore().GetId()); err != nil {
+	caller := security.PeerOf(ctx)
+	if err := caller.SpeaksFor(request.GetStore().GetId()); err != nil {
 		return nil, err
 	}
 	if err := hostport.CheckAdvertised(request.GetStore().GetAddress()); err != nil {
 		return nil, err
 	}
+	request.ByAdmin = caller.Role == security.Admin
 	return writing.WriteMessage(ctx, s.writes, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
 }
 

@@ -38,7 +38,7 @@ type topology struct {
 // Behind and Stuck as well.
 func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 	status := &quarryv1.StatusResponse{
-		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
+		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term, Recovery: node.Lineage,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
 		Behind: s.reads.Behind(), Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
 	}

@@ -21,6 +21,8 @@ type resumer struct {
 	fenced atomic.Pointer[error]
 	// recovery is the last forced recovery that every store has been resumed in, or 0.
 	recovery atomic.Uint64
+	// followed is the last that followRecovery has set about.
+	followed atomic.Uint64
 }
 
 type rankedStore struct {
@@ -87,6 +89,23 @@ func (c *Client) resumeStores(ctx context.Context, recovery uint64) error {
 	}
 	r.recovery.Store(recovery)
 	return nil
+}
+
+// followRecovery resumes, without waiting, once the leader names a new recovery. It is for stores that report,
+// and may never take the timestamp that would tell them.
+func (c *Client) followRecovery() {
+	r, recovery := &c.timestamps.resumer, c.pool.look().Recovery
+	if recovery == 0 || r.followed.Load() == recovery || r.followed.Swap(recovery) == recovery {
+		return
+	}
+	go func() {
+		// Each try has retried for the client's timeout. A refusal shows in the store's own calls.
+		for r.followed.Load() == recovery && c.life.Err() == nil {
+			if err := c.resumeStores(c.life, recovery); err == nil || !retryable(err) {
+				return
+			}
+		}
+	}()
 }
 
 // unlessRecovered returns the refusal of a store's call, which began when recovery was the last, or

@@ -78,6 +78,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
 			switch {
 			case err == nil:
+				c.followRecovery()
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
 				r.attend(ctx, response.GetRollCall())

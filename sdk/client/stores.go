@@ -85,8 +85,8 @@ type registrar struct {
 // This client owns the store from the next timestamp that it takes. Whichever had it before is fenced by
 // then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
 // and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
-// ErrUnavailable if the store stays live. With a record that Stores returned, this client's timestamps wait likewise.
-// After a forced recovery the client repeats the registration by itself.
+// ErrUnavailable if the store stays live. With a record that Stores returned, or an administrator's certificate, this
+// client's timestamps wait likewise. After a forced recovery the client repeats the registration by itself, once it reports or takes a timestamp.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	r := &c.timestamps.registrar
 	r.token.CompareAndSwap(0, newToken())

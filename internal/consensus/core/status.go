@@ -47,6 +47,8 @@ type Status struct {
 	SnapshotIndex           uint64
 	// Incarnation is a random number, new at each start.
 	Incarnation uint64
+	// Lineage is the ID of the one that it is in.
+	Lineage uint64
 	// Seeded says that the folder holds state to found a cluster on.
 	Seeded bool
 	// Proved says that witnesses proved the seal that it started with.
@@ -112,7 +114,7 @@ func (c *Core) Status() Status {
 		View: c.View(), Reason: c.reason(), Incarnation: c.incarnation, Seeded: c.identity.seeded && !c.raft.started(),
 		Term: c.raft.state.Term, Commit: c.raft.state.Commit, Applied: c.raft.applied.Index, Elections: c.election.count,
 		Proved: c.guard.proved, ReadIndex: c.reads.confirmed, WriteTicks: c.writer.writeTicks(),
-		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
+		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index, Lineage: c.identity.Lineage.ID(),
 	}
 	if !c.raft.started() {
 		return s

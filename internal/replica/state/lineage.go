@@ -22,7 +22,7 @@ func (m *Machine) openLineage(s step, payload []byte) error {
 	lead := int64(d.Uint())
 	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now+lead), s.now)
 	// Ranks count positions from here. No log grows as fast as this clock, so they are above all that were lost.
-	m.opened.rank, m.opened.position = max(s.rank, uint64(timestampAt(s.now+lead))), s.position
+	m.opened = max(s.rank, uint64(timestampAt(s.now+lead)))
 	return nil
 }
 

@@ -116,6 +116,14 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	require.NoError(t, l.timestampFor(lost))
 	require.Equal(t, labels, l.stores.byID[1].record.GetLabels())
 
+	// A drain changes the record too, but the labels are from before the registration.
+	l = started()
+	require.NoError(t, l.message(SetStoreLabels, &quarryv1.SetStoreLabelsRequest{Store: 1, Labels: labels}))
+	l.open(7)
+	require.NoError(t, l.message(DrainStore, &quarryv1.DrainStoreRequest{Store: 1}))
+	require.NoError(t, l.resume("a:1", lost, lostRank, Floors{}))
+	require.Empty(t, l.stores.byID[1].record.GetLabels())
+
 	l = recovered()
 	l.rankAt("a:1", later)
 	l.open(8)

@@ -57,8 +57,8 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	writes pastWrites
-	// opened is where the last lineage began.
-	opened struct{ rank, position uint64 }
+	// opened is the rank at which the last lineage began.
+	opened uint64
 	ranks  ranks
 	roll   rollTable
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
@@ -101,7 +101,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	}
 	m.enterVersion(version)
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
-	s := step{position: position, rank: add(m.opened.rank, position), version: version, now: now, explain: explain}
+	s := step{position: position, rank: add(m.opened, position), version: version, now: now, explain: explain}
 	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
 	// ends the map's rounds by the clock of any entry.
 	if forMap := m.runOnTables(s); forMap || version == Version1 {

@@ -56,7 +56,7 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 	case s == nil:
 	case s.record.GetRemoved() && t.bound[session] > 0:
 		return nil // The process goes on with its other stores.
-	case m.ranks[id][session] > m.opened.rank && slices.Contains(s.sessions, session):
+	case m.ranks[id][session] > m.opened && slices.Contains(s.sessions, session):
 		return nil // It has registered since, and the slack in its bounds must not count twice.
 	case slices.Contains(s.sessions, session) && request.GetRank() <= m.ranks[id][session]:
 		// The timestamp by which it learnt of the recovery may have marked its bounds as known.
@@ -69,8 +69,8 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 	case slices.ContainsFunc(s.sessions, func(other uint64) bool { return other != session && rank <= m.ranks[id][other] }):
 		t.fence(at.version, session, id)
 		return errReplaced(id)
-	case s.record.GetPosition() > m.opened.position && s.relabelled(s.record.GetLabels()):
-		// An operator has set these since the recovery, and so after the registration.
+	case s.labelled > rank:
+		// An operator has set these since the registration.
 		labels := s.record.GetLabels()
 		if err := m.claimAtRank(at, request, used, rank); err != nil {
 			return err
@@ -82,8 +82,9 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 }
 
 func saveRanks(all *tables) []byte {
-	buf := wire.AppendUints(nil, all.opened.rank, all.opened.position)
+	buf := wire.AppendUints(nil, all.opened)
 	for _, s := range all.stores.sorted {
+		buf = wire.AppendUints(buf, s.labelled)
 		for _, session := range s.sessions {
 			buf = wire.AppendUints(buf, all.ranks[s.record.GetId()][session])
 		}
@@ -95,8 +96,9 @@ func saveRanks(all *tables) []byte {
 }
 
 func loadRanks(all *tables, d *wire.Decoder) {
-	all.opened.rank, all.opened.position = d.Uint(), d.Uint()
+	all.opened = d.Uint()
 	for _, s := range all.stores.sorted {
+		s.labelled = d.Uint()
 		kept := map[uint64]uint64{}
 		for _, session := range s.sessions {
 			kept[session] = d.Uint()

@@ -312,3 +312,21 @@ func TestACopyOfAListedRecordFencesNoLiveStore(t *testing.T) {
 		require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 	}
 }
+
+func TestAnAdministratorWaitsForTheOwnerButNotForItsOwnReports(t *testing.T) {
+	t.Parallel()
+	const original, admin = 10, 20
+	l := newLog(t)
+	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original)))
+	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: admin, ByAdmin: true}))
+	l.serve(5 * time.Second)
+	require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 1, Session: original}))
+	l.reload()
+	require.ErrorContains(t, l.timestampFor(admin), "SetStoreLabels")
+	require.NoError(t, l.timestampFor(original))
+
+	l.serve(3 * time.Second)
+	require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 1, Session: admin}))
+	require.NoError(t, l.timestampFor(admin))
+	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
+}

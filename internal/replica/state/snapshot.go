@@ -39,7 +39,7 @@ var sections = map[uint64]struct {
 	60: {Version5, saveRanks, loadRanks},
 	61: {Version5, saveAhead, loadAhead},
 	65: {Version5, saveRoll, loadRoll},
-	66: {Version5, saveCopiers, loadCopiers},
+	66: {Version5, saveTools, loadTools},
 	67: {Version5, saveTookOrders, loadTookOrders},
 	75: {Version5, savePastWrites, loadPastWrites},
 	81: {Version5, saveAncestors, loadAncestors},

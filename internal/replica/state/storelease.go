@@ -41,6 +41,12 @@ func (t *sessionTable) tick(uptime int64) {
 
 func (t *sessionTable) live(session uint64) bool { return t.leases[session] > t.uptime }
 
+func (t *sessionTable) renew(session uint64) {
+	if len(t.leases) < maxStores || t.live(session) {
+		t.leases[session] = t.uptime + storeLease
+	}
+}
+
 // renewSession runs before timestamps are handed out. Their request may name a session after the count.
 // From version 3 on, the answer to such a request ends with the cluster version.
 func (t *storeTable) renewSession(s step, payload []byte) (answerEnd []uint64, err error) {
@@ -52,9 +58,7 @@ func (t *storeTable) renewSession(s step, payload []byte) (answerEnd []uint64, e
 	if id, lost := t.fenced[session]; lost {
 		return nil, errReplaced(id)
 	}
-	if len(t.leases) < maxStores || t.live(session) {
-		t.leases[session] = t.uptime + storeLease
-	}
+	t.renew(session)
 	if s.version < Version3 {
 		return nil, nil
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -78,6 +79,9 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	if at.version >= Version5 {
 		s.status.tookOrders, s.roll.answers = request.GetTakesOrders(), request.GetAnswersRollCalls()
 		m.takeAnswer(s, request.GetAnswer())
+		if slices.Contains(s.sessions, request.GetSession()) {
+			m.stores.renew(request.GetSession())
+		}
 	}
 	response := &quarryv1.ReportStoreResponse{Draining: s.record.GetDraining(), RollCall: m.roll.due(s)}
 	m.settleOrdersOf(at, id, request.GetDeclined())

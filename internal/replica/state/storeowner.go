@@ -40,9 +40,9 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 		return false, err
 	}
 	moved := s == nil || s.record.GetAddress() != record.GetAddress()
-	// A call that changes only labels, or gives a record from a list, may be a tool's, so it fences nobody yet.
-	copied := at.version >= Version5 && session != 0 && record.GetPosition() != 0
-	relabels := !moved && (copied || !maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.relabelled(record.GetLabels()))
+	// A call that changes only labels, or shows other signs of it, may be a tool's, so it fences nobody yet.
+	signs := signsOf(at.version, request)
+	relabels := !moved && (signs != 0 || !maps.Equal(s.record.GetLabels(), record.GetLabels()) || s.relabelled(record.GetLabels()))
 	lost, fenced := t.fenced[session]
 	switch {
 	case relabels && (session == 0 || fenced && lost == 0):
@@ -76,7 +76,7 @@ func (t *storeTable) claim(at step, request *quarryv1.RegisterStoreRequest) (pro
 		s.status.takesOrders = false
 	}
 	t.bind(at.version, s, session, false)
-	s.noteCopier(session, copied)
+	s.noteTool(session, signs)
 	if len(s.sessions) > 0 && s.sessions[0] == session {
 		s.owner.labels = digest(record.GetLabels())
 	}
@@ -106,13 +106,6 @@ func (t *storeTable) noteRegistration(at step, id uint64, isNew bool) *store {
 		s.status.registered = t.uptime
 	}
 	return s
-}
-
-func (s *store) noteCopier(session uint64, copied bool) {
-	s.copiers = slices.DeleteFunc(s.copiers, func(other uint64) bool { return other == session || !slices.Contains(s.sessions, other) })
-	if copied {
-		s.copiers = append(s.copiers, session)
-	}
 }
 
 // relabelled says whether labels are not the ones that the store gave itself.
@@ -158,7 +151,7 @@ func (t *storeTable) prove(at step, session uint64) error {
 		if place < 0 || place == 0 && !s.owner.unproven {
 			continue
 		}
-		if place > 0 && slices.Contains(s.copiers, session) && (s.leasedUntil.Load() > t.uptime || t.live(s.sessions[0])) {
+		if place > 0 && t.spares(s, session) {
 			return refusal.Unavailable.Because("this client has registered store %d, which is live, and a timestamp would stop that: a tool calls SetStoreLabels", s.record.GetId())
 		}
 		owner := ownership{labels: s.owner.labels}
@@ -189,6 +182,9 @@ func (m *Machine) setStoreLabels(at step, request *quarryv1.SetStoreLabelsReques
 }
 
 func (t *storeTable) setLabels(at step, s *store, labels map[string]string) {
+	if at.version >= Version5 {
+		s.labelled = at.rank
+	}
 	if !maps.Equal(s.record.GetLabels(), labels) {
 		t.amend(at, s, func(record *quarryv1.Store) { record.Labels = labels })
 	}
@@ -206,19 +202,6 @@ func loadOwners(all *tables, d *wire.Decoder) {
 	for _, s := range all.stores.sorted {
 		all.stores.setOwner(s, s.sessions, ownership{labels: d.Uint(), unproven: d.Uint() != 0})
 		s.boundsKnown = d.Uint() != 0
-	}
-}
-
-func saveCopiers(all *tables) (buf []byte) {
-	for _, s := range all.stores.sorted {
-		buf = wire.AppendUints(wire.AppendUints(buf, uint64(len(s.copiers))), s.copiers...)
-	}
-	return buf
-}
-
-func loadCopiers(all *tables, d *wire.Decoder) {
-	for _, s := range all.stores.sorted {
-		readEach(d, func() { s.copiers = append(s.copiers, d.Uint()) })
 	}
 }
 

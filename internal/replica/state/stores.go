@@ -41,8 +41,10 @@ type store struct {
 	// sessions have registered it at its present address, oldest first. Only setOwner changes them.
 	sessions []uint64
 	owner    ownership
-	// copiers are sessions that registered it with a record from a list, as a tool would.
-	copiers []uint64
+	// labelled is the rank at which a tool last set its labels, from version 5 on.
+	labelled uint64
+	// tools are the sessions that registered it as a tool would, each with the signs of that.
+	tools map[uint64]toolSigns
 	// boundsKnown says that the counters are past all that the store has used. A restore clears it.
 	boundsKnown bool
 	status      storeStatus

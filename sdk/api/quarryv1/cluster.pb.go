@@ -293,6 +293,8 @@ type StatusResponse struct {
 	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Only in the Go client's framed form of this call: a digest of the answer, to wait for a change of.
 	Topology uint64 `protobuf:"fixed64,51,opt,name=topology,proto3" json:"topology,omitempty"`
+	// Names the last forced recovery, or is 0. When it changes, stores resume their registrations.
+	Recovery uint64 `protobuf:"fixed64,61,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Commit   uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	Applied  uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Changes of leader seen since this process started.
@@ -448,6 +450,13 @@ func (x *StatusResponse) GetGateways() []string {
 func (x *StatusResponse) GetTopology() uint64 {
 	if x != nil {
 		return x.Topology
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetRecovery() uint64 {
+	if x != nil {
+		return x.Recovery
 	}
 	return 0
 }
@@ -1312,7 +1321,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xda\t\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xf6\t\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1327,7 +1336,8 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
 	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x1a\n" +
-	"\btopology\x183 \x01(\x06R\btopology\x12\x16\n" +
+	"\btopology\x183 \x01(\x06R\btopology\x12\x1a\n" +
+	"\brecovery\x18= \x01(\x06R\brecovery\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x12\x1c\n" +

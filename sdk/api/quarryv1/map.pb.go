@@ -102,8 +102,11 @@ type RegisterStoreRequest struct {
 	Rank uint64 `protobuf:"fixed64,61,opt,name=rank,proto3" json:"rank,omitempty"`
 	// The session has registered a store before, so it may have been fenced, however long ago.
 	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set by the replica if the caller has an administrator's certificate, and so may be a tool. It then
+	// gets no timestamps while the store's process takes them or calls ReportStore.
+	ByAdmin       bool `protobuf:"varint,62,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterStoreRequest) Reset() {
@@ -188,6 +191,13 @@ func (x *RegisterStoreRequest) GetRank() uint64 {
 func (x *RegisterStoreRequest) GetRegisteredBefore() bool {
 	if x != nil {
 		return x.RegisteredBefore
+	}
+	return false
+}
+
+func (x *RegisterStoreRequest) GetByAdmin() bool {
+	if x != nil {
+		return x.ByAdmin
 	}
 	return false
 }
@@ -1878,7 +1888,7 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xa4\x02\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xbf\x02\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
@@ -1887,7 +1897,8 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\aconfirm\x18\x05 \x01(\bR\aconfirm\x12\x16\n" +
 	"\x06resume\x18< \x01(\bR\x06resume\x12\x12\n" +
 	"\x04rank\x18= \x01(\x06R\x04rank\x12+\n" +
-	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\"N\n" +
+	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\x12\x19\n" +
+	"\bby_admin\x18> \x01(\bR\abyAdmin\"N\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\x12\x12\n" +
 	"\x04rank\x18< \x01(\x06R\x04rank\"\x89\x01\n" +
