@@ -10,9 +10,9 @@ import (
 )
 
 // TestTrials holds a client to "it returns to each gateway that passes a trial, for which no request waits".
-// It asks one replica for lookups, so that no call waits for an election or a disk.
+// It asks one replica for lookups, so that no call waits for an election or a disk. It runs alone, since the
+// floods of other tests can keep this process's goroutines waiting for longer than it allows a call.
 func TestTrials(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 1, 3)
 	c.awaitListing(c.members(), c.gateways, true)
 	for _, g := range c.gateways {
