@@ -16,7 +16,8 @@ Raft's messages, snapshots and gossip about the members count only within a line
 2. Otherwise it surveys every member, of any lineage. The *source* is the voter with the best log: by the number of forks before its last entry, then as Raft compares.
    So a fork that has written nothing outranks nobody, and nor does an empty replica.
 3. The *founders* are those whose logs Raft can turn into the source's: none of their terms is used twice, and the source has all that they committed.
-   They must be a majority. The survey ends in a refusal if anyone has a leader, if a voter runs an earlier release, or if two unrelated forks both have entries.
+   They must be a majority. The survey ends in a refusal if anyone has a leader, if a voter runs an earlier release, if two unrelated forks both have entries,
+   or if the rest are a majority of a later membership that anyone knows of.
 4. Each founder saves the lineage, unless its incarnation, term or log has changed since it answered. It has promised nothing in the new group,
    so it is fenced at once, with the base as its floor. It forgets what gossip said of the members, and connects anew.
 5. A leader that has applied its predecessors' entries proposes the *opening* entry, if the state lacks it. Until that is applied no replica serves and no proposal is taken.
@@ -24,7 +25,7 @@ Raft's messages, snapshots and gossip about the members count only within a line
 6. A replica without a leader challenges any other lineage that it hears from. If that completes a linearizable read after the challenge, the replica moves its
    log to a subfolder and starts again as an empty disk of that lineage. A deposed leader cannot pass, as it could with a mere claim.
    A log with entries of a fork yields only to that fork or its descendants.
-7. Each ping names the last lineage that its sender knows to have opened. A replica of an ancestor then saves that it is given up, and leaves Raft, even if it has a leader.
+7. Each ping, and all gossip, names the last lineage that its sender knows to have opened. A replica of an ancestor then saves that it is given up, and leaves Raft, even if it has a leader.
 
 Later starts use the ordinary proof, with three additions. The floor must reach the base. A member of an *ancestor* lineage answers as an empty disk, so that a
 whole restart needs no second command. A majority must be of the lineage itself. A member of a descendant never answers, or one old copy could revive what was given up.
@@ -57,5 +58,5 @@ asks for it, while disks fail in mid-step and the absent return, restarted or on
 - A member that took no part is refilled even if nothing was lost, and its old log takes room until someone deletes it.
 - The cluster version rises to 5 at once, and earlier releases are shut out.
 - A learner's log is never the source, since it cannot campaign. What only it holds is set aside.
-- A majority of a lost membership serves until it hears of the fork. Nothing can tell it from a cluster that is cut off from a minority.
+- A majority of a lost membership serves until it hears of the fork. [Nothing can tell it](bugs/TE5.md) from a cluster that is cut off from a minority.
 - The model in `internal/consensus/model` does not cover forks.

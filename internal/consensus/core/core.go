@@ -124,7 +124,7 @@ func newCore(config Config) *Core {
 	c.outbox = &outbox{host: host}
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
-	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, dropPeers: host.DropPeers, send: c.send}
+	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, dropPeers: host.DropPeers, send: c.send, prevailing: c.Prevailing}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
 	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}

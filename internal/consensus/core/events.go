@@ -14,6 +14,9 @@ func (c *Core) Receive(m Message) {
 	if !c.raft.started() || m.To != c.identity.ID || c.stopped != nil || c.forcing.receive(m) || c.yielder.receive(m) {
 		return
 	}
+	if m.RecoveryResponse != nil {
+		c.HearOf(m.RecoveryResponse.Prevailing)
+	}
 	own := c.inLineage(m.Lineage)
 	if own {
 		c.rollCall.observe(m)

@@ -104,6 +104,6 @@ func (f *forcing) standing() Standing {
 func (f *forcing) history() *History {
 	return &History{
 		Standing: f.standing(), Lineage: f.identity.Lineage, Terms: slices.Clone(f.raft.log.terms), Led: f.raft.hasLeader(),
-		Memberships: append([]Membership{f.members.current}, f.raft.log.pendingMemberships()...),
+		Newest: f.members.newest, Memberships: append([]Membership{f.members.current}, f.raft.log.pendingMemberships()...),
 	}
 }

@@ -137,10 +137,16 @@ func (c *Core) Handshake(g Greeting) error {
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
-	if c.inLineage(g.Lineage) {
+	own := c.inLineage(g.Lineage)
+	if own {
 		c.members.learn(g.Membership)
-	} else if dialler, ok := g.Membership.Member(g.From); ok {
+	}
+	switch dialler, ok := g.Membership.Member(g.From); {
+	case ok && !own:
 		c.members.borrow(dialler)
+	case ok && c.members.newest.Removed(g.From):
+		// It must be told, or it could be forced, and serve beside a cluster that has forgotten its address.
+		c.members.addPeer(dialler)
 	}
 	return nil
 }

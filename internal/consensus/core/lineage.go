@@ -32,9 +32,12 @@ func (l Lineage) last() Fork {
 // ID tells the lineage from all others. It is 0 for the one that the cluster was founded in.
 func (l Lineage) ID() uint64 { return l.last().ID }
 
-func (l Lineage) descendsFrom(other Lineage) bool {
-	return len(l) > len(other) && l[:len(other)].ID() == other.ID()
+// includes reports whether this lineage is the other, or descends from it.
+func (l Lineage) includes(other Lineage) bool {
+	return len(l) >= len(other) && l[:len(other)].ID() == other.ID()
 }
+
+func (l Lineage) descendsFrom(other Lineage) bool { return len(l) > len(other) && l.includes(other) }
 
 // at returns the lineage in which this one's entries of a term were written.
 func (l Lineage) at(term uint64) Lineage {

@@ -7,11 +7,12 @@ const gossipTicks = 50
 // Without gossip, a replica that knows only members which have since been removed
 // would have nobody to ask, and no address to answer to.
 type members struct {
-	clock     *clock
-	raft      *raftNode
-	addPeer   func(Member)
-	dropPeers func()
-	send      func(Message)
+	clock      *clock
+	raft       *raftNode
+	addPeer    func(Member)
+	dropPeers  func()
+	send       func(Message)
+	prevailing func() Lineage
 
 	// current is the membership as of the last dispatched entry.
 	current Membership
@@ -79,5 +80,5 @@ func (ms *members) tick() {
 
 // gossipTo sends a response with no nonce, which recovery therefore does not count.
 func (ms *members) gossipTo(id uint64) {
-	ms.send(Message{To: id, RecoveryResponse: &RecoveryResponse{Membership: ms.newest}})
+	ms.send(Message{To: id, RecoveryResponse: &RecoveryResponse{Membership: ms.newest, Prevailing: ms.prevailing()}})
 }

@@ -30,7 +30,7 @@ type RecoveryRequest struct {
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
-// Gossip uses it too, with only Membership set. It travels as JSON.
+// Gossip uses it too, with only Membership and Prevailing set. It travels as JSON.
 type RecoveryResponse struct {
 	Nonce, Term uint64
 	Incarnation uint64 `json:"Life"`
@@ -57,6 +57,8 @@ type RecoveryResponse struct {
 	// Serves says that it has completed a linearizable read since the request.
 	Serves  bool     `json:",omitempty"`
 	History *History `json:",omitempty"`
+	// Prevailing reaches those who do not call the sender, as Core.Prevailing does those who do.
+	Prevailing Lineage `json:",omitempty"`
 }
 
 // recoveryAttempt is one try at learning what earlier incarnations of this replica

@@ -23,6 +23,8 @@ type History struct {
 	Terms   wal.Terms
 	// Memberships are those of its own log: the committed one, and then any later.
 	Memberships []Membership
+	// Newest is the latest that it knows to be committed, from any source.
+	Newest Membership
 	// Led says that it follows a leader, or is one.
 	Led bool
 }
@@ -94,7 +96,7 @@ func (s survey) offer(id uint64, known Membership) (*Offer, error) {
 			return nil, fmt.Errorf("replica %d has a leader, so nothing needs forcing: see that the replicas can reach each other", id)
 		case source.extends(h):
 			offer.Founders[id], fork.Term = h.Standing, max(fork.Term, h.Term+1)
-		case h.Memberships[0].votes(id) && h.written().ID() != source.written().ID() && !source.written().descendsFrom(h.written()):
+		case h.Memberships[0].votes(id) && !source.written().includes(h.written()):
 			return nil, fmt.Errorf("replicas %d and %d hold the writes of different forced recoveries: stop the one whose writes you give up, %s", sourceID, id, asideAdvice)
 		}
 	}
@@ -110,5 +112,21 @@ func (s survey) offer(id uint64, known Membership) (*Offer, error) {
 			return nil, errors.New("fewer than a majority of the voters answer; found a new cluster from a surviving data folder or a backup")
 		}
 	}
+	for _, m := range s.membershipsAfter(source) {
+		if absent := func(id uint64) bool { return !founds(id) }; m.hasMajority(absent) {
+			return nil, fmt.Errorf("replicas %v are a majority since a change of members that this would lose, and could go on serving: "+
+				"start them, or if they are gone for good, found a new cluster with `quarry recover`", m.voters(absent))
+		}
+	}
 	return offer, nil
+}
+
+// membershipsAfter returns those that anyone knows of and the source's log lacks, unless they were given up before.
+func (s survey) membershipsAfter(source *History) (later []Membership) {
+	for _, id := range slices.Sorted(maps.Keys(s)) {
+		if h := s[id]; h != nil && h.Lineage.includes(source.written()) {
+			later = append(append(later, h.Newest), h.Memberships...)
+		}
+	}
+	return slices.DeleteFunc(later, func(m Membership) bool { return m.Version <= source.Memberships[0].Version })
 }

@@ -85,8 +85,7 @@ func (y *yielder) receive(m Message) bool {
 // outranks reports whether this log has entries from a forced recovery that another lineage knows nothing
 // of. They may be acknowledged writes whose loss nobody has accepted, so only an operator gives them up.
 func (y *yielder) outranks(other Lineage) bool {
-	written := y.identity.Lineage.at(y.raft.log.last.Term)
-	return other.ID() != written.ID() && !other.descendsFrom(written)
+	return !other.includes(y.identity.Lineage.at(y.raft.log.last.Term))
 }
 
 func (y *yielder) yield(to Lineage) {

@@ -36,8 +36,7 @@ func TestAnEmptyReplicaGivesUpAnOutdatedID(t *testing.T) {
 			r.kill()
 		}
 		w.run(50 * ms)
-		reused.replaceDisk(memdisk.New())
-		reused.start()
+		reused.restartEmpty()
 		require.NoError(t, greet())
 		require.EqualValues(t, 3, reused.status().ID)
 		start(w.replicas...)

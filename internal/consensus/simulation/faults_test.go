@@ -21,14 +21,21 @@ var (
 	traceFlag = flag.Bool("trace", false, "log every fault, and what the replicas say")
 )
 
-func TestSeeds(t *testing.T) {
+// eachSeed runs a story that depends on chance with the seeds of the storms.
+func eachSeed(t *testing.T, story func(t *testing.T, seed uint64)) {
 	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := runSeed(t, seed)
-			t.Logf("%d writes and %d reads answered, %d terms led", w.oracle.acks, w.oracle.reads, len(w.oracle.leaders))
+			story(t, seed)
 		})
 	}
+}
+
+func TestSeeds(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := runSeed(t, seed)
+		t.Logf("%d writes and %d reads answered, %d terms led", w.oracle.acks, w.oracle.reads, len(w.oracle.leaders))
+	})
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
@@ -246,7 +253,7 @@ func (s *storm) heal() []*replica {
 	s.mend()
 	recovered := slices.DeleteFunc(slices.Clone(s.replicas), func(r *replica) bool { return !r.serving() })
 	if quorum := s.voters/2 + 1; !s.changes && len(recovered) >= quorum && s.chance(0.7) {
-		s.random.Shuffle(len(recovered), func(i, j int) { recovered[i], recovered[j] = recovered[j], recovered[i] })
+		recovered = s.shuffled(recovered)
 		for _, r := range s.replicas {
 			if !slices.Contains(recovered[:quorum], r) {
 				r.losePower()
@@ -254,9 +261,7 @@ func (s *storm) heal() []*replica {
 		}
 		return recovered[:quorum]
 	}
-	for _, r := range s.replicas {
-		r.start()
-	}
+	start(s.replicas...)
 	s.commit()
 	s.run(6 * time.Second) // changes of membership are done, or given up
 	leader, _ := s.leader()

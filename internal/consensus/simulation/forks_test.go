@@ -15,17 +15,14 @@ import (
 // TestSeedsWithForcedRecoveries loses writes, as an operator accepts, and holds every promise for
 // the writes that follow, whoever returns and whatever crashes meanwhile.
 func TestSeedsWithForcedRecoveries(t *testing.T) {
-	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := newForkingStorm(t, seed)
-			for range 1 + s.random.IntN(3) {
-				s.strikeDisaster()
-			}
-			s.settle()
-			t.Logf("%d writes answered in %d lineages", s.oracle.acks, len(s.oracle.told))
-		})
-	}
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := newForkingStorm(t, seed)
+		for range 1 + s.random.IntN(3) {
+			s.strikeDisaster()
+		}
+		s.settle()
+		t.Logf("%d writes answered in %d lineages", s.oracle.acks, len(s.oracle.told))
+	})
 }
 
 // forkingStorm is a storm with disasters that only an operator can end.
@@ -60,7 +57,7 @@ func (s *forkingStorm) strikeDisaster() {
 	leader, _ := s.leader()
 	holders := s.replicas[:s.voters:s.voters]
 	holders = slices.DeleteFunc(slices.Clone(holders), func(r *replica) bool { return r == leader || !r.servesWith(leader) })
-	s.random.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
+	holders = s.shuffled(holders)
 	if len(holders) < s.voters/2 {
 		return
 	}
@@ -186,9 +183,7 @@ func (s *forkingStorm) restoreService() {
 	s.mend()
 	defer s.load(8 * ms)()
 	for range 8 {
-		for _, r := range s.replicas {
-			r.start()
-		}
+		start(s.replicas...)
 		wanted := s.oracle.acks + 20
 		if s.runUntil(4*time.Second, func() bool { return s.oracle.acks >= wanted }) {
 			return
@@ -220,17 +215,25 @@ var namedForEmptying = regexp.MustCompile(`(\d+) holds? .* move its data folder 
 // settle requires every member to end up with one state, and a new one to be let in.
 func (s *forkingStorm) settle() {
 	s.run(3 * time.Second)
+	leader, _ := s.leader()
 	for _, r := range s.replicas {
-		if strings.Contains(r.status().Reason, "start it empty") {
-			r.replaceDisk(memdisk.New())
-			r.start()
+		// Only an operator chooses between the writes of unrelated forks.
+		if strings.Contains(r.status().Reason, "start it empty") && r.process.forkedApartFrom(leader.process) {
+			r.restartEmpty()
 		}
 	}
 	s.addLearner()
-	leader, _ := s.leader()
+	leader, _ = s.leader()
 	var members []*replica
 	for _, m := range leader.status().Members {
 		members = append(members, s.at(m.Address))
 	}
 	s.converge(members...)
+}
+
+// forkedApartFrom reports whether each has been through a fork that the other has not.
+func (p *process) forkedApartFrom(other *process) bool {
+	a, b := p.core.Greeting(0).Lineage, other.core.Greeting(0).Lineage
+	both := min(len(a), len(b))
+	return !slices.Equal(a[:both], b[:both])
 }

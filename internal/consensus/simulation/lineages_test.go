@@ -20,8 +20,7 @@ func (w *world) loseWrites() (absent, emptied, survivor *replica) {
 	w.commit()
 	w.run(50 * ms)
 	absent.losePower()
-	emptied.replaceDisk(memdisk.New())
-	emptied.start()
+	emptied.restartEmpty()
 	w.reconnect()
 	w.run(2 * time.Second)
 	w.forceRecover(emptied)
@@ -97,8 +96,7 @@ func TestASurvivorThatAForcedRecoveryLeftBehindCanBeForced(t *testing.T) {
 			return m.To == survivor.status().ID && m.RecoveryRequest != nil && m.RecoveryRequest.Offer != nil
 		}
 		for _, r := range emptied {
-			r.replaceDisk(memdisk.New())
-			r.start()
+			r.restartEmpty()
 		}
 		w.run(3 * time.Second)
 		w.forceRecover(emptied[0])
@@ -107,9 +105,7 @@ func TestASurvivorThatAForcedRecoveryLeftBehindCanBeForced(t *testing.T) {
 			require.NotZero(t, r.process.lineage())
 			r.kill()
 		}
-		for _, r := range emptied {
-			r.start()
-		}
+		start(emptied...)
 		w.network.hold = nil
 		w.requireNoService()
 		require.Contains(t, survivor.status().Reason, "force-recover")
@@ -118,10 +114,10 @@ func TestASurvivorThatAForcedRecoveryLeftBehindCanBeForced(t *testing.T) {
 	})
 }
 
-// loseAGrowth has b and c forced as two of three, while the rest, who are three of five, are frozen.
-func (w *world) loseAGrowth() (forced, absent []*replica) {
+// forgetAGrowth adds two voters to three while c is down, and empties b. The other three are frozen.
+func (w *world) forgetAGrowth() (b, c *replica, absent []*replica) {
 	a, others := w.leader()
-	b, c := others[0], others[1]
+	b, c = others[0], others[1]
 	w.run(50 * ms)
 	c.losePower()
 	absent = []*replica{a}
@@ -137,9 +133,14 @@ func (w *world) loseAGrowth() (forced, absent []*replica) {
 	}
 	b.replaceDisk(memdisk.New())
 	w.run(10 * ms)
-	b.start()
-	c.start()
+	start(b, c)
 	w.run(2 * time.Second)
+	return b, c, absent
+}
+
+// loseAGrowth has b and c forced as two of three, while the rest, who are three of five, are frozen.
+func (w *world) loseAGrowth() (forced, absent []*replica) {
+	b, c, absent := w.forgetAGrowth()
 	w.forceRecover(b)
 	w.awaitServing(b, c)
 	// Nothing is asked of the frozen, who cannot be told from a cluster that serves until they hear from b or c.
@@ -163,6 +164,80 @@ func TestAMajorityOfALostMembershipStopsServing(t *testing.T) {
 			r.kill()
 			r.start()
 			require.Contains(t, r.status().Reason, "given up its history")
+		}
+	})
+}
+
+func TestAMajorityOfALostMembershipStopsThoughItCannotCallTheForced(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		forced, absent := w.loseAGrowth()
+		for _, r := range absent {
+			for _, other := range forced {
+				w.network.cut[[2]*replica{r, other}] = true
+			}
+			r.thaw()
+		}
+		w.run(2 * time.Second)
+		w.converge(forced...)
+		for _, r := range absent {
+			require.False(t, r.serving())
+		}
+	})
+}
+
+func TestForcingIsRefusedIfAnyoneKnowsThatTheAbsentAreAMajority(t *testing.T) {
+	for name, knower := range map[string]int{"the one that is forced": 0, "the other": 1} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(t *testing.T, w *world) {
+				b, c, absent := w.forgetAGrowth()
+				// Their greeting arrives just before the command, and what it says goes no further.
+				w.network.hold = func(m core.Message, _ func()) bool {
+					return m.RecoveryResponse != nil && m.RecoveryResponse.History == nil
+				}
+				greeted := []*replica{b, c}[knower]
+				greeting := absent[0].process.core.Greeting(greeted.status().ID)
+				greeted.command(func(c *core.Core) { w.must(c.Handshake(greeting)) })
+				w.forceRecover(b)
+				w.run(time.Second)
+				require.ErrorContains(t, b.process.core.ForceRefusal(), "quarry recover")
+
+				w.network.hold = nil
+				for _, r := range absent {
+					r.thaw()
+				}
+				w.converge(w.replicas...)
+				require.Zero(t, b.process.lineage())
+			})
+		})
+	}
+}
+
+// Otherwise they would ask to be forced, and then serve beside a cluster that never calls them.
+func TestReplicasThatWereReplacedWhileDownAreToldByAMemberThatHasForgottenThem(t *testing.T) {
+	scenario(t, 3, func(_ *testing.T, w *world) {
+		a, replaced := w.leader()
+		members := []*replica{a}
+		for _, r := range replaced {
+			id := r.status().ID
+			r.kill()
+			members = append(members, w.join(false))
+			w.order(func(c *core.Core, done func(error)) { c.RemoveMember(id, done) })
+		}
+		w.converge(members...)
+		a.takeSnapshot()
+		w.run(time.Second)
+		a.kill()
+		a.start()
+		w.converge(members...)
+		// Whoever still has their addresses is out of reach.
+		for _, r := range replaced {
+			for _, other := range members[1:] {
+				w.network.cut[[2]*replica{other, r}] = true
+			}
+			r.start()
+		}
+		for _, r := range replaced {
+			w.await("word of the removal", func() bool { return r.status().Phase == core.Removed })
 		}
 	})
 }

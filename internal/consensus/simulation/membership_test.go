@@ -62,7 +62,7 @@ func TestAnEmptyReplicaGreetedWithOutdatedMembersRecovers(t *testing.T) {
 				}
 				// With fresh snapshots, no other falls due while the founders are replaced.
 				for _, r := range founders {
-					w.must(r.request(func(c *core.Core, done func(error)) { c.Pin(func(_ string, err error) { done(err) }) }))
+					r.takeSnapshot()
 				}
 				var voters []*replica
 				for _, r := range founders {

@@ -105,6 +105,12 @@ func (r *replica) start() {
 	p.greetPeers()
 }
 
+func start(replicas ...*replica) {
+	for _, r := range replicas {
+		r.start()
+	}
+}
+
 func (w *world) at(address string) *replica {
 	return w.replicas[slices.IndexFunc(w.replicas, func(r *replica) bool { return r.address == address })]
 }
@@ -184,6 +190,15 @@ func (r *replica) losePower() {
 func (r *replica) replaceDisk(with *memdisk.Disk) {
 	r.kill()
 	r.disk, r.damaged = with, true
+}
+
+func (r *replica) restartEmpty() {
+	r.replaceDisk(memdisk.New())
+	r.start()
+}
+
+func (r *replica) takeSnapshot() {
+	r.must(r.request(func(c *core.Core, done func(error)) { c.Pin(func(_ string, err error) { done(err) }) }))
 }
 
 // stopped handles a process that gave up, which only a sick disk may cause.

@@ -131,8 +131,7 @@ func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {
 		w.write(leader)
 		w.run(10 * ms)
 		w.isolate(leader)
-		f[0].replaceDisk(memdisk.New())
-		f[0].start()
+		f[0].restartEmpty()
 		w.await("admission", func() bool { return f[0].status().Phase == core.CatchingUp })
 		w.isolate(f[1])
 		delete(w.network.cut, [2]*replica{leader, f[1]})
@@ -267,8 +266,7 @@ func TestAFollowersRestartLosesNoProposal(t *testing.T) {
 		w.run(50 * ms)
 		lost := w.oracle.lost
 		w.every(ms, func() bool { w.write(leader); return true })
-		followers[0].replaceDisk(memdisk.New())
-		followers[0].start()
+		followers[0].restartEmpty()
 		w.awaitServing(followers[0])
 		require.Equal(t, lost, w.oracle.lost)
 	})
@@ -330,9 +328,7 @@ func TestTheOperatorCanAcceptTheRisk(t *testing.T) {
 			scenario(t, 3, func(t *testing.T, w *world) {
 				w.run(50 * ms)
 				left := disaster(w.leader())
-				for _, r := range left {
-					r.start()
-				}
+				start(left...)
 				w.run(time.Second)
 				w.requireNoService()
 				unexplained := func() bool { return !strings.Contains(left[0].status().Reason, "quarry member force-recover") }

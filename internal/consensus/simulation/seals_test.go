@@ -25,21 +25,35 @@ func (w *world) stopCleanly(replicas ...*replica) {
 	w.run(10 * ms)
 }
 
-func start(replicas ...*replica) {
-	for _, r := range replicas {
-		r.start()
+// loseAMinority cuts the power of as many as can be spared, and returns the rest in any order.
+func (w *world) loseAMinority() (left []*replica) {
+	all := w.shuffled(w.replicas)
+	quorum := len(all)/2 + 1
+	for _, r := range all[quorum:] {
+		r.losePower()
 	}
+	return all[:quorum]
+}
+
+// requireCopyRefused has a commit with c alone, and then gives it an old disk, with which it meets only b.
+func (w *world) requireCopyRefused(old *memdisk.Disk, a, b, c *replica) {
+	w.converge(w.replicas...)
+	w.isolate(b)
+	w.commit()
+	w.run(50 * ms)
+	c.pause(8 * time.Second)
+	w.reconnect()
+	a.replaceDisk(old)
+	a.start()
+	w.requireNoService()
+	require.Contains(w.t, a.status().Reason, "quarry member force-recover "+a.address+" --accept-data-loss")
+	w.converge(w.replicas...)
 }
 
 func TestABareMajorityRestartsCleanlyOneByOne(t *testing.T) {
 	for _, size := range []int{3, 4, 5} {
 		scenario(t, size, func(_ *testing.T, w *world) {
-			left := slices.Clone(w.replicas)
-			w.random.Shuffle(size, func(i, j int) { left[i], left[j] = left[j], left[i] })
-			for len(left) > size/2+1 {
-				left[0].losePower()
-				left = left[1:]
-			}
+			left := w.loseAMinority()
 			for _, r := range slices.Concat(left, left) {
 				w.commit()
 				w.stopCleanly(r)
@@ -89,33 +103,22 @@ func TestTheLastTwoOfThreeToStopComeBack(t *testing.T) {
 func TestASealedCopyCannotEraseACommit(t *testing.T) {
 	for name, meanwhile := range map[string]func(w *world, a, b *replica){
 		"its seal was used":         func(_ *world, a, _ *replica) { a.start() },
-		"it came back empty":        func(_ *world, a, _ *replica) { a.replaceDisk(memdisk.New()); a.start() },
+		"it came back empty":        func(_ *world, a, _ *replica) { a.restartEmpty() },
 		"the witness was restarted": func(w *world, a, b *replica) { a.start(); w.awaitServing(a); w.stopCleanly(b); b.start() },
 		"the witness was wiped": func(w *world, a, b *replica) {
 			a.start()
 			w.awaitServing(a)
-			b.replaceDisk(memdisk.New())
-			b.start()
+			b.restartEmpty()
 		},
 	} {
 		for witness := range 2 {
 			t.Run(fmt.Sprint(name, witness), func(t *testing.T) {
-				scenario(t, 3, func(t *testing.T, w *world) {
+				scenario(t, 3, func(_ *testing.T, w *world) {
 					a, b, c := w.replicas[2], w.replicas[witness], w.replicas[1-witness]
 					w.stopCleanly(a)
 					sealed := a.disk.Copy()
 					meanwhile(w, a, b)
-					w.converge(w.replicas...)
-					w.isolate(b)
-					w.commit()
-					w.run(50 * ms)
-					c.pause(8 * time.Second)
-					w.reconnect()
-					a.replaceDisk(sealed)
-					a.start()
-					w.requireNoService()
-					require.Contains(t, a.status().Reason, "quarry member force-recover "+a.address+" --accept-data-loss")
-					w.converge(w.replicas...)
+					w.requireCopyRefused(sealed, a, b, c)
 				})
 			})
 		}
@@ -189,12 +192,9 @@ func (s *storm) restartCleanly(r *replica) {
 }
 
 func TestSeedsWithSeals(t *testing.T) {
-	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			s := newStorm(t, seed)
-			s.faults = slices.Concat(s.faults, slices.Repeat(sealFaults, 1+s.random.IntN(8)))
-			s.rage()
-		})
-	}
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		s := newStorm(t, seed)
+		s.faults = slices.Concat(s.faults, slices.Repeat(sealFaults, 1+s.random.IntN(8)))
+		s.rage()
+	})
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,23 +24,10 @@ func (r *replica) shutDown(sealed func()) {
 	p.later(0, poll)
 }
 
-// eachSeed runs a story that depends on chance with the seeds of the storms.
-func eachSeed(t *testing.T, story func(t *testing.T, seed uint64)) {
-	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			story(t, seed)
-		})
-	}
-}
-
 func TestSeedsWithStopsAtAnyStepOfAStart(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newServingWorld(t, seed, 3)
-		left := slices.Clone(w.replicas)
-		w.random.Shuffle(3, func(i, j int) { left[i], left[j] = left[j], left[i] })
-		left[2].losePower()
-		left = left[:2]
+		left := w.loseAMinority()
 		// The rounds of a start then take long enough to be cut short.
 		w.network.queues = func(_, _ *replica) time.Duration { return 3 * ms }
 		w.converge(left...)
@@ -113,16 +99,7 @@ func TestACopyOfASealThatWasPassedOnCannotEraseACommit(t *testing.T) {
 		a.start()
 		w.converge(a, b)
 		w.reconnect()
-		w.converge(w.replicas...)
-		w.isolate(b)
-		w.commit()
-		w.run(50 * ms)
-		c.pause(8 * time.Second)
-		w.reconnect()
-		a.replaceDisk(passedOn)
-		a.start()
-		w.requireNoService()
-		w.converge(w.replicas...)
+		w.requireCopyRefused(passedOn, a, b, c)
 	})
 }
 

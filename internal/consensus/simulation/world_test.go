@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,6 +111,12 @@ func (w *world) upTo(limit time.Duration) time.Duration {
 func (w *world) chance(p float64) bool { return w.random.Float64() < p }
 
 func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
+
+func (w *world) shuffled(replicas []*replica) []*replica {
+	replicas = slices.Clone(replicas)
+	w.random.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	return replicas
+}
 
 // runUntil reports whether done came true within limit.
 func (w *world) runUntil(limit time.Duration, done func() bool) bool {
