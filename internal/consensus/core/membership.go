@@ -28,6 +28,8 @@ type Member struct {
 type Membership struct {
 	// Version rises by one with each change.
 	Version uint64
+	// SameVoters is how many of the versions just before this one are known to have had its voters.
+	SameVoters uint64 `json:",omitempty"`
 	// Entry is where the log holds it. It is set once that entry is committed.
 	Entry wal.Position
 	// NextID is above every ID ever given out.
@@ -82,21 +84,27 @@ func (m Membership) confState() *pb.ConfState {
 	return state
 }
 
-// without returns the next version, in which id is no member.
-func (m Membership) without(id uint64) Membership {
-	m.Version++
-	m.Members = slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.ID == id })
-	return m
+// hadVotersAt reports whether the voters have been the same since a version.
+func (m Membership) hadVotersAt(version uint64) bool {
+	return m.Version-m.SameVoters <= version && version <= m.Version
 }
 
-// with returns the next version, in which member is added or changed.
-func (m Membership) with(member Member) Membership {
-	m = m.without(member.ID)
-	m.NextID = max(m.NextID, member.ID+1)
-	m.Members = append(m.Members, member)
-	slices.SortFunc(m.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })
-	return m
+// next returns the next version, in which any replacement takes the place of id.
+func (m Membership) next(id uint64, replacement ...Member) Membership {
+	next := Membership{Version: m.Version + 1, Entry: m.Entry, NextID: max(m.NextID, id+1)}
+	next.Members = append(slices.DeleteFunc(slices.Clone(m.Members), func(member Member) bool { return member.ID == id }), replacement...)
+	slices.SortFunc(next.Members, func(a, b Member) int { return int(a.ID) - int(b.ID) })
+	if m.votes(id) == next.votes(id) {
+		next.SameVoters = m.SameVoters + 1
+	}
+	return next
 }
+
+// without returns the next version, in which id is no member.
+func (m Membership) without(id uint64) Membership { return m.next(id) }
+
+// with returns the next version, in which member is added or changed.
+func (m Membership) with(member Member) Membership { return m.next(member.ID, member) }
 
 // confChange is the log entry that makes m the membership by changing one
 // replica. It carries all of m, so that any one entry tells the whole.

@@ -114,7 +114,7 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 	if a.obstacle(r.raft.id, r.members.newest) != "" {
 		return
 	}
-	if a.fencing {
+	if a.request.Fencing {
 		r.finishAttempt()
 		return
 	}

@@ -14,6 +14,8 @@ type RecoveryRequest struct {
 	Nonce uint64
 	// Term is a term to move to, and save, before answering.
 	Term uint64
+	// Fencing says that this is the last round. Otherwise the sender may be fenced one term further.
+	Fencing bool `json:",omitempty"`
 	// Force comes from an earlier release under force-recover. It gets no answer.
 	Force bool `json:"AcceptRisk"`
 	// Incarnation is the sender's.
@@ -73,7 +75,6 @@ type RecoveryResponse struct {
 type recoveryAttempt struct {
 	request  RecoveryRequest
 	base     wal.Position                // of the lineage
-	fencing  bool                        // this is the last round
 	began    int                         // when this round began
 	previous map[uint64]RecoveryResponse // nil in the first round
 	answers  map[uint64]RecoveryResponse
@@ -114,7 +115,7 @@ func (a *recoveryAttempt) minLog(committed Membership) (last wal.Position) {
 func (a *recoveryAttempt) nextRound(nonce uint64, now int) {
 	term := a.highestTerm()
 	if a.previous != nil && term <= a.request.Term {
-		a.fencing, term = true, a.request.Term+1
+		a.request.Fencing, term = true, a.request.Term+1
 	}
 	a.request.Nonce, a.request.Term, a.began = nonce, term, now
 	a.previous, a.answers = a.answers, map[uint64]RecoveryResponse{}

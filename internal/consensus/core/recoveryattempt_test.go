@@ -56,12 +56,12 @@ func TestTheMinLogIsOneThatCanCampaign(t *testing.T) {
 func TestTheFenceFollowsARoundThatAgreesOnTheTerm(t *testing.T) {
 	a := &recoveryAttempt{answers: map[uint64]RecoveryResponse{}}
 	for _, round := range []struct{ heard, asked uint64 }{{7, 7}, {9, 9}, {9, 10}} {
-		require.False(t, a.fencing)
+		require.False(t, a.request.Fencing)
 		require.True(t, a.record(2, RecoveryResponse{Incarnation: 1, Term: round.heard}))
 		a.nextRound(0, 0)
 		require.Equal(t, round.asked, a.request.Term)
 	}
-	require.True(t, a.fencing)
+	require.True(t, a.request.Fencing)
 	require.False(t, a.record(2, RecoveryResponse{Incarnation: 2}), "a replica that restarted spoils the attempt")
 	a.record(3, RecoveryResponse{})
 	require.False(t, a.answered(3), "a replica that missed a round is not counted")

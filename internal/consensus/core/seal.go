@@ -81,19 +81,48 @@ func (s *sealer) observeRequest(from uint64, request RecoveryRequest) {
 func (s *sealer) observeFence(answers, sealed map[uint64]RecoveryResponse) {
 	term := s.raft.state.Term
 	testimony := &Testimony{Floor: term, Seen: map[uint64]Sighting{}, Exact: true}
+	for id, seen := range s.heard.Seen {
+		testimony.Seen[id] = seen.and(Sighting{Earlier: term})
+	}
+	if _, proved := sealed[s.raft.id]; proved {
+		s.inherit(testimony, answers)
+	}
 	for id, answer := range answers {
 		heard, earlier := s.heard, answer.Fence
 		if _, proved := sealed[id]; proved {
 			// It may yet be fenced on answers that this replica has forgotten.
-			heard = heard.with(id, RecoveryRequest{Incarnation: answer.Incarnation, Term: term, Unfenced: answer.Seal.Unfenced})
+			heard = heard.with(id, RecoveryRequest{Incarnation: answer.Incarnation, Term: term, Fencing: true, Unfenced: answer.Seal.Unfenced})
 			earlier = answer.Seal.Term
 		}
-		if seen := heard.of(id); earlier != 0 {
-			seen.Earlier = max(seen.Earlier, earlier)
-			testimony.Seen[id] = seen
+		if earlier != 0 {
+			testimony.Seen[id] = heard.of(id).and(Sighting{Earlier: earlier})
 		}
 	}
 	s.seal, s.testimony = nil, testimony
+}
+
+// inherit keeps what a proved seal says of the other voters. That can lack only what an incarnation saw which was
+// never fenced. Where such a witness counts only as one of a majority, enough of the others saw it too.
+func (s *sealer) inherit(into *Testimony, answers map[uint64]RecoveryResponse) {
+	m := s.members.newest
+	voters := m.voters(everyone)
+	if len(voters) < 5 || len(voters)%2 == 0 || !s.testimony.Exact {
+		return
+	}
+	for _, id := range voters {
+		sources := m.voters(func(other uint64) bool {
+			told := answers[other].Testimony
+			return other != id && other != s.raft.id && told != nil && told.Exact
+		})
+		if !meetEveryMajority(m, sources, answers) {
+			continue
+		}
+		seen := s.testimony.of(id)
+		for _, source := range sources {
+			seen = seen.and(answers[source].Testimony.of(id))
+		}
+		into.Seen[id] = seen
+	}
 }
 
 // unfenced returns the incarnations that have passed this one's seal on.

@@ -5,16 +5,16 @@ import (
 	"slices"
 )
 
-// provedSeals returns the answers of the voters whose seals this round proves. A sealed witness
-// counts only if it is proved too, so seals are struck off until the rest stand.
+// provedSeals returns the answers of the voters whose seals this round proves. One may rest
+// on another's being proved, so seals are struck off until the rest stand.
 func (a *recoveryAttempt) provedSeals(committed Membership) map[uint64]RecoveryResponse {
-	// Witnesses speak for the majorities of one membership.
-	if len(a.memberships(committed)) > 1 {
+	// Witnesses speak for the majorities of one set of voters.
+	if slices.ContainsFunc(a.memberships(committed), func(m Membership) bool { return !m.hadVotersAt(committed.Version) }) {
 		return nil
 	}
 	sealed := maps.Clone(a.answers)
 	maps.DeleteFunc(sealed, func(id uint64, answer RecoveryResponse) bool {
-		return answer.Seal == nil || answer.Seal.Version != committed.Version || !committed.votes(id)
+		return answer.Seal == nil || !committed.hadVotersAt(answer.Seal.Version) || !committed.votes(id)
 	})
 	for before := 0; before != len(sealed); {
 		before = len(sealed)
@@ -27,18 +27,24 @@ func (a *recoveryAttempt) provedSeals(committed Membership) map[uint64]RecoveryR
 // the answers. It would have asked a majority of the others, or else the seal's own witnesses.
 func (a *recoveryAttempt) witnessed(id uint64, m Membership, sealed map[uint64]RecoveryResponse) bool {
 	claim := a.answers[id]
-	isSealed := func(other uint64) bool { _, ok := sealed[other]; return ok }
-	vouches := func(other uint64) bool {
-		answer := a.answers[other]
-		return other != id && (answer.Fenced || isSealed(other)) && answer.Testimony.vouchesFor(id, claim)
+	vouches := func(other uint64) bool { return other != id && a.answers[other].Testimony.vouchesFor(id, claim) }
+	trusted := func(other uint64) bool {
+		_, proved := sealed[other]
+		return vouches(other) && (a.answers[other].Fenced || proved)
 	}
-	if !m.hasMajority(vouches) && slices.ContainsFunc(claim.Seal.Witnesses, func(named uint64) bool { return !vouches(named) }) {
-		return false
-	}
-	voters, witnesses := len(m.voters(everyone)), m.voters(vouches)
-	// A majority of the others leaves this many of them out.
+	// The named witnesses cannot all be old copies as well as this disk, but one of them can.
+	named := claim.Seal.Witnesses
+	allNamed := !slices.ContainsFunc(named, func(other uint64) bool { return !vouches(other) })
+	reached := allNamed || m.hasMajority(vouches) && slices.ContainsFunc(named, trusted)
+	return reached && meetEveryMajority(m, m.voters(vouches), a.answers)
+}
+
+// meetEveryMajority reports whether any majority that a voter can have asked, itself left out, includes
+// one of the witnesses that remembers, given that one disk besides theirs is an old copy.
+func meetEveryMajority(m Membership, witnesses []uint64, answers map[uint64]RecoveryResponse) bool {
+	voters := len(m.voters(everyone))
 	unasked := voters - 1 - (voters/2 + 1)
-	// If this disk is an old copy, then so may these be, and have forgotten what they saw.
-	otherCopies := min(len(m.voters(func(other uint64) bool { return vouches(other) && isSealed(other) })), max((voters-1)/2-1, 0))
-	return len(witnesses)-otherCopies > unasked
+	// Those that are only sealed may be old copies too, as far as the damaged disks stay a minority.
+	sealed := m.voters(func(id uint64) bool { return slices.Contains(witnesses, id) && !answers[id].Fenced })
+	return len(witnesses)-min(len(sealed), max((voters-1)/2-1, 0)) > unasked
 }

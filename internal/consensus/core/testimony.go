@@ -5,18 +5,33 @@ import (
 	"slices"
 )
 
-// Testimony bounds the terms that the other replicas have asked this one to save while they
-// recovered. Values are never changed in place.
+// Testimony bounds the terms at which the other replicas can have been fenced with this one's
+// help. Values are never changed in place.
 type Testimony struct {
 	// Floor is the bound for a replica that is not in Seen.
 	Floor uint64
 	Seen  map[uint64]Sighting
-	// Exact says that a Sighting's Term stands for its Incarnation alone. In earlier releases it could cover later ones.
+	// Exact says that a Sighting's Term stands for its Incarnation alone, and covers a round that is yet to come.
+	// Neither held in earlier releases.
 	Exact bool `json:",omitempty"`
 }
 
 // Sighting is the bound for one Incarnation of a replica, and for all the Earlier ones.
 type Sighting struct{ Incarnation, Term, Earlier uint64 }
+
+// and returns the bounds that cover both.
+func (s Sighting) and(other Sighting) Sighting {
+	s.Earlier = max(s.Earlier, other.Earlier)
+	switch {
+	case other.Incarnation != 0 && other.Incarnation == s.Incarnation:
+		s.Term = max(s.Term, other.Term)
+	case other.Term <= s.Term: // It may be late, so it displaces nobody.
+		s.Earlier = max(s.Earlier, other.Term)
+	default:
+		s = Sighting{Incarnation: other.Incarnation, Term: other.Term, Earlier: max(s.Earlier, s.Term)}
+	}
+	return s
+}
 
 func (t *Testimony) of(id uint64) Sighting {
 	if seen, ok := t.Seen[id]; ok {
@@ -34,16 +49,12 @@ func (t *Testimony) with(id uint64, request RecoveryRequest) *Testimony {
 	if t.Exact && slices.Contains(request.Unfenced, seen.Incarnation) {
 		seen = Sighting{Earlier: seen.Earlier}
 	}
-	switch {
-	case request.Incarnation != 0 && request.Incarnation == seen.Incarnation:
-		seen.Term = max(seen.Term, request.Term)
-	case request.Term <= seen.Term: // It may be late, so it displaces nobody.
-		seen.Earlier = max(seen.Earlier, request.Term)
-	default:
-		seen = Sighting{Incarnation: request.Incarnation, Term: request.Term, Earlier: max(seen.Earlier, seen.Term)}
+	fence := request.Term
+	if fence != 0 && !request.Fencing {
+		fence++ // Others may have answered the last round before this replica is asked.
 	}
 	next := &Testimony{Floor: t.Floor, Seen: maps.Clone(t.Seen), Exact: t.Exact}
-	next.Seen[id] = seen
+	next.Seen[id] = seen.and(Sighting{Incarnation: request.Incarnation, Term: fence})
 	return next
 }
 

@@ -32,6 +32,28 @@ func TestAFenceKeepsWhatWasHeardDuringTheAttempt(t *testing.T) {
 	}
 }
 
+// Replica 1's last incarnation was never fenced, and is forgotten. It may have answered the last round of
+// replica 5, which replica 2 has yet to be asked.
+func TestAProvedWitnessInheritsWhatIsUnderWay(t *testing.T) {
+	blank := func() *Testimony { return &Testimony{Floor: 5, Seen: map[uint64]Sighting{}, Exact: true} }
+	for name, c := range map[string]struct {
+		second  *Testimony
+		vouches bool
+	}{
+		"nothing was asked":          {blank(), true},
+		"only the first round":       {blank().with(5, RecoveryRequest{Incarnation: 11}), true},
+		"the round before the last":  {blank().with(5, RecoveryRequest{Incarnation: 11, Term: 5}), false},
+		"an earlier release answers": {&Testimony{Floor: 5}, false},
+	} {
+		s := &sealer{raft: &raftNode{id: 1}, members: &members{newest: voters(5)}, testimony: blank(), heard: &Testimony{Seen: map[uint64]Sighting{}, Exact: true}}
+		s.raft.state.Term = 8
+		own := RecoveryResponse{Seal: &Seal{Term: 7}, Testimony: s.testimony}
+		answers := map[uint64]RecoveryResponse{1: own, 2: {Fenced: true, Testimony: c.second}, 3: {Fenced: true, Testimony: blank()}}
+		s.observeFence(answers, map[uint64]RecoveryResponse{1: own})
+		require.Equal(t, c.vouches, s.testimony.vouchesFor(5, RecoveryResponse{Incarnation: 12, Seal: &Seal{Term: 5}}), name)
+	}
+}
+
 func TestAnEarlierReleasesTestimonyForgetsNobody(t *testing.T) {
 	testimony := &Testimony{Seen: map[uint64]Sighting{2: {Incarnation: 10, Term: 8, Earlier: 5}}}
 	testimony = testimony.with(2, RecoveryRequest{Incarnation: 12, Unfenced: []uint64{10}})

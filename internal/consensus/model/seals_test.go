@@ -13,6 +13,7 @@ import (
 // This is a second, coarser model, of the seals that a clean stop leaves. A seal goes wrong only after
 // four or more restarts, which the first model cannot reach. So here Raft is one step, in which a
 // majority commits an entry, and so are an attempt's rounds, though the last may be cut short.
+// That hides nothing from witnesses: the round before the last already tells them of the fence.
 
 // sealedDisk is what a restart can bring back.
 type sealedDisk struct {
@@ -33,6 +34,8 @@ type sealingReplica struct {
 	damaged   bool
 	lastFence uint8
 	kept      sealedDisk
+	// witnessed is each replica's last first fence for which an incarnation of this one answered.
+	witnessed [maxReplicas]uint8
 }
 
 type sealingState struct {
@@ -43,16 +46,21 @@ type sealingState struct {
 	violation uint8
 }
 
-var sealViolations = []string{"", "a stale seal is believed", "a committed entry is in no answer", "a fence is not above an earlier one"}
+var sealViolations = []string{
+	"", "a stale seal is believed", "a committed entry is in no answer", "a fence is not above an earlier one", "a fenced witness has forgotten a fence",
+}
 
 // sealRule is the real rule, less the parts that are set.
 type sealRule struct {
 	anyWitness    bool // a bare majority vouches, whichever it is
 	trustSealed   bool // a witness that is itself only sealed cannot be an old copy
-	anySealed     bool // a sealed witness need not be proved in turn
+	anySealed     bool // no named witness need be proved in turn
 	keepForgotten bool // a witness that may have lost its disk vouches as if it had not
 	keepSeal      bool // a seal outlasts the start
 	keepProved    bool // a witness whose own seal was proved keeps the testimony that came with it
+	dropOwn       bool // a proved witness takes over only the others' testimony
+	fewSources    bool // it takes over from however few
+	unprovedHeir  bool // a witness takes over though its own seal was not proved
 	forgetAny     bool // witnesses forget an incarnation that stopped cleanly, though it was fenced
 }
 
@@ -60,6 +68,8 @@ type sealModel struct {
 	sealRule
 	size               int
 	restarts, attempts uint8
+	// checkMemory holds witnesses to what the argument needs of them, which fails many steps before a seal goes wrong.
+	checkMemory bool
 }
 
 func (m sealModel) quorum() int { return m.size/2 + 1 }
@@ -98,23 +108,59 @@ func (m sealModel) currentAmong(s *sealingState, answered set) (current set) {
 }
 
 func (m sealModel) vouched(s *sealingState, i int, answered, current set) bool {
-	var fenced, sealed set
-	for j := range (answered &^ (1 << i)).members {
-		switch w := &s.replicas[j]; {
-		case w.earlier[i] > s.replicas[i].seal:
-		case w.fence != 0:
-			fenced |= 1 << j
-		case current.has(j), m.anySealed && w.seal != 0:
-			sealed |= 1 << j
+	var witnesses, trusted set
+	for j := range (testifying(s, answered) &^ (1 << i)).members {
+		if w := &s.replicas[j]; w.earlier[i] <= s.replicas[i].seal {
+			witnesses |= 1 << j
+			if w.fence != 0 || current.has(j) || m.anySealed {
+				trusted |= 1 << j
+			}
 		}
 	}
-	witnesses := fenced | sealed
-	liars := min(sealed.size(), max((m.size-1)/2-1, 0))
-	if m.trustSealed {
-		liars = 0
+	named := s.replicas[i].named
+	reached := named&^witnesses == 0 || witnesses.size() >= m.quorum() && named&trusted != 0 || m.anyWitness && witnesses.size()+1 >= m.quorum()
+	return reached && m.meetEveryMajority(s, witnesses)
+}
+
+func testifying(s *sealingState, answered set) (some set) {
+	for j := range answered.members {
+		if w := &s.replicas[j]; w.fence != 0 || w.seal != 0 {
+			some |= 1 << j
+		}
 	}
-	reached := witnesses.size() >= m.quorum() || s.replicas[i].named&^witnesses == 0 || m.anyWitness && witnesses.size()+1 >= m.quorum()
-	return reached && witnesses.size()-liars > m.size-1-m.quorum()
+	return some
+}
+
+func (m sealModel) meetEveryMajority(s *sealingState, witnesses set) bool {
+	sealed := 0
+	for j := range witnesses.members {
+		if s.replicas[j].fence == 0 && !m.trustSealed {
+			sealed++
+		}
+	}
+	return witnesses.size()-min(sealed, max((m.size-1)/2-1, 0)) > m.size-1-m.quorum()
+}
+
+// rebuild gives replica i, at its first fence, its testimony of j.
+func (m sealModel) rebuild(s *sealingState, i, j int, answered, current set, fence uint8) {
+	r, other := &s.replicas[i], &s.replicas[j]
+	sources := testifying(s, answered) &^ (1<<i | 1<<j)
+	switch {
+	case m.keepForgotten, m.keepProved && current.has(i):
+	case current.has(j) && !other.current:
+		r.earlier[j], r.latest[j] = other.seal, fence
+	case answered.has(j) && other.fence != 0:
+		r.earlier[j], r.latest[j] = other.fence, other.fence
+	case m.size == 5 && (current.has(i) || m.unprovedHeir) && (m.meetEveryMajority(s, sources) || m.fewSources):
+		if m.dropOwn {
+			r.earlier[j], r.latest[j] = 0, 0
+		}
+		for k := range sources.members {
+			r.earlier[j], r.latest[j] = max(r.earlier[j], s.replicas[k].earlier[j]), max(r.latest[j], s.replicas[k].latest[j])
+		}
+	default:
+		r.earlier[j], r.latest[j] = fence, fence
+	}
 }
 
 func (m sealModel) successors(s sealingState, next func(sealingState)) {
@@ -182,14 +228,15 @@ func (m sealModel) recover(s sealingState, i int, answered set, next func(sealin
 	}
 	r := &s.replicas[i]
 	for j := range m.size {
-		if other := &s.replicas[j]; other.lastFence >= fence {
+		if s.replicas[j].lastFence >= fence {
 			s.violation = 3
-		} else if j != i && !again && !m.keepForgotten && (!m.keepProved || !current.has(i)) {
-			r.earlier[j], r.latest[j] = fence, fence
-			if current.has(j) && !other.current {
-				r.earlier[j] = other.seal
-			} else if answered.has(j) && other.fence != 0 {
-				r.earlier[j], r.latest[j] = other.fence, other.fence
+		} else if j != i && !again {
+			m.rebuild(&s, i, j, answered, current, fence)
+			if m.checkMemory && max(r.earlier[j], r.latest[j]) < r.witnessed[j] {
+				s.violation = 4
+			}
+			if m.checkMemory && answered.has(j) {
+				s.replicas[j].witnessed[i] = fence
 			}
 		}
 	}
@@ -349,7 +396,7 @@ func TestSealsOnRandomWalks(t *testing.T) {
 	for size := 2; size <= maxReplicas; size++ {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
-			r := sealModel{size: size, restarts: 60, attempts: 60}.wander(*walksFlag)
+			r := sealModel{size: size, restarts: 60, attempts: 60, checkMemory: true}.wander(*walksFlag)
 			t.Logf("%d steps", r.states)
 			require.Empty(t, r.violation)
 		})
@@ -365,6 +412,10 @@ func TestWeakerSealsFail(t *testing.T) {
 		"a fenced incarnation forgotten":            {sealRule: sealRule{forgetAny: true}, size: 3},
 		"two old copies":                            {sealRule: sealRule{trustSealed: true}, size: 5},
 		"an unproved copy too":                      {sealRule: sealRule{anySealed: true}, size: 5},
+		"an heir that asks nobody":                  {sealRule: sealRule{keepProved: true}, size: 5, checkMemory: true},
+		"an heir that asks too few":                 {sealRule: sealRule{fewSources: true}, size: 5, checkMemory: true},
+		"an heir that drops its own testimony":      {sealRule: sealRule{dropOwn: true}, size: 5, checkMemory: true},
+		"an unproved heir":                          {sealRule: sealRule{unprovedHeir: true}, size: 5, checkMemory: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

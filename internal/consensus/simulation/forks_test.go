@@ -45,11 +45,11 @@ func newForkingStorm(t *testing.T, seed uint64) *forkingStorm {
 	return s
 }
 
-func (s *forkingStorm) addLearner() {
-	leader, _ := s.leader()
-	address := s.addReplica().address
+func (w *world) addLearner() {
+	leader, _ := w.leader()
+	address := w.addReplica().address
 	leader.command(func(c *core.Core) { c.AddMember(address, true, func(uint64, error) {}) })
-	s.run(300 * ms)
+	w.run(300 * ms)
 }
 
 // strikeDisaster has a bare majority save some writes, and then takes them from all of those that stay.

@@ -33,8 +33,7 @@ func TestSeedsWithStopsAtAnyStepOfAStart(t *testing.T) {
 		w.converge(left...)
 		for range 8 {
 			r := pick(w, left)
-			r.shutDown(func() {})
-			w.await("the stop", func() bool { return r.process == nil })
+			w.stopAll(true, r)
 			w.run(10 * ms)
 			r.start()
 			w.run(w.upTo(pick(w, []time.Duration{40 * ms, 100 * ms})))
@@ -57,6 +56,63 @@ func TestSeedsWithAShutdownOfAllAtOnce(t *testing.T) {
 		start(stopped[1:]...)
 		w.converge(stopped[1:]...)
 	})
+}
+
+// stopAll stops those that run, at once or in turn.
+func (w *world) stopAll(together bool, replicas ...*replica) {
+	running := func(r *replica) bool { return r.process != nil }
+	for _, r := range w.shuffled(replicas) {
+		if running(r) {
+			r.shutDown(func() {})
+		}
+		w.await("the stop", func() bool { return together || !running(r) })
+	}
+	w.await("the stops", func() bool { return !slices.ContainsFunc(replicas, running) })
+}
+
+func TestSeedsWithAnyFourOfFiveAfterCleanStops(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newServingWorld(t, seed, 5)
+		voters := w.shuffled(w.replicas)
+		far := map[*replica]time.Duration{}
+		for _, r := range voters {
+			far[r] = pick(w, []time.Duration{0, 3 * ms, 10 * ms})
+		}
+		w.network.queues = func(from, to *replica) time.Duration { return far[from] + far[to] }
+		for range w.random.IntN(12) {
+			r := pick(w, voters)
+			down := len(slices.DeleteFunc(slices.Clone(voters), func(r *replica) bool { return r.process != nil }))
+			w.stopAll(true, r)
+			w.run(50 * ms)
+			if down == 2 || w.chance(0.6) {
+				r.start()
+			}
+			w.run(w.upTo(pick(w, []time.Duration{150 * ms, time.Second})))
+			if w.findLeader() != nil && w.chance(0.1) {
+				w.addLearner()
+			}
+		}
+		w.stopAll(w.chance(0.5), w.replicas...)
+		w.run(50 * ms)
+		back := w.shuffled(voters)[:4]
+		start(back...)
+		w.converge(back...)
+	})
+}
+
+func TestFourOfFiveComeBackThoughTheVotersChangedAfterTheFirstStop(t *testing.T) {
+	for absent := range 4 {
+		scenario(t, 5, func(_ *testing.T, w *world) {
+			first, replaced, rest := w.replicas[0], w.replicas[1], slices.Clone(w.replicas[2:])
+			w.stopAll(true, first)
+			rest = append(rest, w.replace(replaced))
+			w.converge(rest...)
+			w.stopAll(false, w.replicas...)
+			back := append(slices.Delete(rest, absent, absent+1), first)
+			start(back...)
+			w.converge(back...)
+		})
+	}
 }
 
 // The leader alone holds the entry that becomes the floor.
