@@ -66,6 +66,23 @@ func TestAMissingSnapshotIsWrittenAgain(t *testing.T) {
 	require.Equal(t, total, wiped.start().read())
 }
 
+func TestSubfoldersWithTheNamesOfFilesAreLeftAlone(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t)
+	names := []string{"log-20270106", "log-000001", "snapshot-00000000000000000009-0000000000000000"}
+	for _, name := range names {
+		require.NoError(t, os.MkdirAll(filepath.Join(r.config.Dir, name, "kept"), 0o700))
+	}
+	require.NoError(t, os.Symlink(t.TempDir(), filepath.Join(r.config.Dir, "log-20270107")))
+	cluster{r.start()}.init()
+	written := cluster{r}.fill()
+	require.NoError(t, r.stop())
+	require.Equal(t, written, r.start().read())
+	for _, name := range names {
+		require.DirExists(t, filepath.Join(r.config.Dir, name, "kept"))
+	}
+}
+
 func TestAFolderWithSomebodysRotatedLogIsEmpty(t *testing.T) {
 	t.Parallel()
 	r := newReplica(t)

@@ -86,7 +86,7 @@ func CheckUnused(folder disk.Folder) error {
 	if slices.Contains(names, identityFile) {
 		return fmt.Errorf("%w: the folder belongs to a replica; choose an empty one", ErrAlreadyInitialised)
 	}
-	harmless := []string{disk.LockFile, seedFile, seedFile + blockfile.PartialSuffix, "lost+found"}
+	harmless := []string{disk.LockFile, seedFile, seedFile + blockfile.PartialSuffix, "lost+found/"}
 	for _, name := range names {
 		if !slices.Contains(harmless, name) && !strings.HasPrefix(name, ".") {
 			return fmt.Errorf("the folder holds %q; choose an empty one", name)

@@ -33,7 +33,7 @@ type Folder interface {
 	// MoveOut renames a file to a path in a subdirectory, which it makes if need be. The new name is durable.
 	MoveOut(name, path string) error
 	Remove(name string) error
-	// List returns the files' names in order.
+	// List returns the names in order. A subdirectory's ends in a slash, so it is never taken for a file's.
 	List() ([]string, error)
 	Sync() error
 }
@@ -136,6 +136,9 @@ func (d *Dir) List() ([]string, error) {
 	names := make([]string, len(entries))
 	for i, entry := range entries {
 		names[i] = entry.Name()
+		if info, err := os.Stat(filepath.Join(d.path, names[i])); err == nil && info.IsDir() {
+			names[i] += "/"
+		}
 	}
 	return names, err
 }

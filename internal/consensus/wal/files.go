@@ -53,7 +53,7 @@ func (l *Log) unusedName() string {
 	defer l.mu.Unlock()
 	for {
 		l.nextFile++
-		if name := fileName(l.nextFile); !l.found[name] {
+		if name := fileName(l.nextFile); !l.found[name] && !l.found[name+"/"] {
 			return name
 		}
 	}
