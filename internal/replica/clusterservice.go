@@ -13,8 +13,12 @@ type clusterService struct{ *Server }
 
 func (s clusterService) Status(ctx context.Context, request *quarryv1.StatusRequest) (*quarryv1.StatusResponse, error) {
 	health := s.node.CheckHealth(ctx)
+	stats := s.state.Map.Stats()
+	if health.Serving && stats.IndexReady {
+		s.reads.Recheck(ctx)
+	}
 	node := s.node.Status()
-	status, stats := s.role(node), s.state.Map.Stats()
+	status := s.role(node)
 	status.Commit, status.Applied, status.Elections = node.Commit, node.Applied, node.Elections
 	for i, m := range node.Members {
 		status.Members[i].Match = m.Match

@@ -36,10 +36,7 @@ func (s *Service) probeReads(ctx context.Context) {
 	fast := 0 // probes in a row
 	for tick := time.Tick(probePeriod); ; {
 		began := time.Now()
-		err := s.catchUp(ctx, s.node.NextReadBatch(), needsSizes)
-		if err == nil {
-			s.probe.stuckAt.Store(new(began.Add(stuckAfter)))
-		}
+		err := s.probeOnce(ctx)
 		fast++
 		if err != nil || time.Since(began) > fastRead || s.Behind() && fast > fastProbes {
 			fast = 0
@@ -53,4 +50,25 @@ func (s *Service) probeReads(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// RecheckTimeout is how long Recheck waits for its probe.
+const RecheckTimeout = stuckAfter / 4
+
+// Recheck probes now, if the replica counts as stuck. It does from its start, and after any outage, until its next probe.
+func (s *Service) Recheck(ctx context.Context) {
+	if s.Stuck() {
+		ctx, cancel := context.WithTimeout(ctx, RecheckTimeout)
+		defer cancel()
+		_ = s.probeOnce(ctx) // It then stays stuck.
+	}
+}
+
+func (s *Service) probeOnce(ctx context.Context) error {
+	began := time.Now()
+	err := s.catchUp(ctx, s.node.NextReadBatch(), needsSizes)
+	if err == nil {
+		s.probe.stuckAt.Store(new(began.Add(stuckAfter)))
+	}
+	return err
 }
