@@ -122,5 +122,5 @@ intervals between snapshots, and one that needs longer is receiving about as slo
 | Only dropping the exclusion | Two backups in a row would cut the log from under a healthy transfer, since each writes a snapshot |
 | Keep the log by size (shipped) | A leader keeps all that its followers need while its log is under twice the least interval, and past that goes back only to its previous snapshot |
 
-A transfer is abandoned once the log that follows it is gone, or another to the same replica begins. The leader's log is thus at most 3.5 times
+A transfer is abandoned once the log that follows it is gone. It [outlasts its term](bugs/CO12.md), and no other to the same replica begins meanwhile. The leader's log is thus at most 3.5 times
 its snapshot (or 64 MiB), plus what arrives while one is written. Transfers hold on to old snapshots only as far back as that log.

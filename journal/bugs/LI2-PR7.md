@@ -9,3 +9,7 @@
 **Fix.** A server's standard error is a bounded queue with a goroutine of its own, and SIGPIPE is ignored. A crash can lose the lines that were waiting.
 
 **Test.** `TestAServerGoesOnWhenItsLogIsNotRead`, `TestAServerOutlivesTheReaderOfItsLog`.
+
+**Any other cause.** A leader that has applied nothing of what is committed for 5 s, as long as it bears a hung disk, now hands over. It cannot know whether the others apply,
+so it takes the voters in turn. It does not step down or stay out of elections: after a whole restart all may be loading a snapshot for that long, and one must lead.
+`TestALeaderThatAppliesNothingGivesWayToOneThatDoes` shows it in the simulation. No other cause is known that could show it on real processes.

@@ -77,7 +77,7 @@ func (c *Core) receiveRaft(m *pb.Message) {
 	}
 }
 
-// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term in a lineage.
+// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term in a lineage. That term may have ended since.
 func (c *Core) ReceiveSnapshot(leader, term uint64, lineage Lineage, file SnapshotFile) error {
 	if !c.inLineage(lineage) {
 		c.snapshots.remove(file.name)

@@ -1,10 +1,14 @@
 package core
 
-import "log/slog"
+import (
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+)
 
 // A leader whose write has taken slowDiskTicks transfers leadership to a follower that has been
 // ahead of it all that time, and whose own writes go on. After hungDiskTicks it steps down whatever
-// the others do.
+// the others do. It hands over too if it has applied nothing of what is committed for that long.
 const (
 	slowDiskTicks = 50
 	hungDiskTicks = 500
@@ -25,10 +29,14 @@ type leaderMonitor struct {
 	// bestMatch is how far the best follower's log went, and progressAt when that last grew or was complete.
 	bestMatch  uint64
 	progressAt int
+	// applied is how far this leader has applied the log in a term, and appliedAt when that last grew or was complete.
+	applied   struct{ term, index uint64 }
+	appliedAt int
 }
 
 // tick returns the reason to step down, if there is one.
 func (l *leaderMonitor) tick() (reason string) {
+	l.checkApplying()
 	hasQuorum, writing := l.detector.checkQuorum(l.members.current), l.writer.writeTicks()
 	switch {
 	case !hasQuorum:
@@ -51,4 +59,19 @@ func (l *leaderMonitor) tick() (reason string) {
 		}
 	}
 	return ""
+}
+
+func (l *leaderMonitor) checkApplying() {
+	term, index := l.raft.state.Term, l.raft.applied.Index
+	if index >= l.raft.state.Commit || term != l.applied.term || index != l.applied.index {
+		l.applied.term, l.applied.index, l.appliedAt = term, index, l.clock.now
+	}
+	if l.clock.since(l.appliedAt) < hungDiskTicks {
+		return
+	}
+	l.appliedAt = l.clock.now
+	if id := l.transfer.nextInTurn(); id != raft.None {
+		l.logger.Warn("handing over because nothing is being applied", "to", id)
+		l.transfer.request(id, func(error) {})
+	}
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -89,6 +90,19 @@ func (t *leaderTransfer) bestSuccessor() (id, match uint64) {
 		}
 	}
 	return id, match
+}
+
+// nextInTurn is the first voter after this one, in a ring, that is as good as bestSuccessor. A leader
+// does not know whether the others apply the log, so those that do not must not keep choosing each other.
+func (t *leaderTransfer) nextInTurn() uint64 {
+	_, best := t.bestSuccessor()
+	matches := t.raft.matches()
+	ids := t.members.current.voters(func(id uint64) bool { return id != t.raft.id && t.detector.responsive(id) && matches[id] == best })
+	if len(ids) == 0 {
+		return raft.None
+	}
+	after, _ := slices.BinarySearch(ids, t.raft.id)
+	return ids[after%len(ids)]
 }
 
 // advance starts the transfer once its successor has proved alive.

@@ -210,11 +210,16 @@ func (s *snapshots) receive(leader, term uint64, file SnapshotFile, deliver func
 	if _, ok := file.Membership.Member(s.raft.id); !ok {
 		voters.Learners = append(voters.Learners, s.raft.id)
 	}
+	if term < s.raft.state.Term {
+		// It is committed, so every later leader holds it too. It is no sign of that one's life, if there is one.
+		leader, term, deliver = s.raft.leader, s.raft.state.Term, s.raft.step
+	}
 	s.received = &file
 	deliver(&pb.Message{
 		Type: pb.MsgSnap.Enum(), From: new(leader), To: new(s.raft.id), Term: new(term),
 		Snapshot: &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: new(file.Index), Term: new(file.Term), ConfState: voters}},
 	})
+	s.raft.drainReady()
 	if s.received != nil {
 		s.received = nil
 		s.remove(file.name)

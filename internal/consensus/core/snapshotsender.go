@@ -21,22 +21,22 @@ type snapshotSender struct {
 type snapshotSend struct {
 	m      *pb.Message
 	cancel func()
+	// term is the last in which the library asked for it.
+	term uint64
 }
 
+// send lets one that is on its way go on. Every start of any replica ends the term, so a long one might never arrive within one.
 func (s *snapshotSender) send(m *pb.Message) {
-	s.end(func(other snapshotSend) bool { return other.m.GetTo() == m.GetTo() })
+	if i := s.indexOf(m.GetTo()); i >= 0 {
+		s.inFlight[i].term = m.GetTerm()
+		return
+	}
 	s.logger.Info("sending a snapshot", "to", m.GetTo(), "index", s.snapshots.current.Index)
-	s.inFlight = append(s.inFlight, snapshotSend{m, s.host.SendSnapshot(m, s.snapshots.pinCurrent())})
+	s.inFlight = append(s.inFlight, snapshotSend{m, s.host.SendSnapshot(m, s.snapshots.pinCurrent()), m.GetTerm()})
 }
 
-// end cancels and forgets the send that matches, and reports whether there was one.
-func (s *snapshotSender) end(matches func(snapshotSend) bool) (found bool) {
-	i := slices.IndexFunc(s.inFlight, matches)
-	if i >= 0 {
-		s.inFlight[i].cancel()
-		s.inFlight = slices.Delete(s.inFlight, i, i+1)
-	}
-	return i >= 0
+func (s *snapshotSender) indexOf(recipient uint64) int {
+	return slices.IndexFunc(s.inFlight, func(send snapshotSend) bool { return send.m.GetTo() == recipient })
 }
 
 // cancelObsolete stops those whose following entries have been compacted, since their
@@ -51,16 +51,16 @@ func (s *snapshotSender) cancelObsolete() {
 
 func (s *snapshotSender) finished(m *pb.Message, file string, result error) {
 	s.snapshots.unpin(file, result)
-	found := s.end(func(send snapshotSend) bool { return send.m == m })
-	if !found {
-		return // a later one took its place
-	}
+	i := s.indexOf(m.GetTo())
+	send := s.inFlight[i]
+	send.cancel()
+	s.inFlight = slices.Delete(s.inFlight, i, i+1)
 	status := raft.SnapshotFinish
 	if result != nil {
 		s.logger.Warn("a snapshot was not delivered", "to", m.GetTo(), "error", result)
 		status = raft.SnapshotFailure
 	}
-	if m.GetTerm() == s.raft.state.Term {
+	if send.term == s.raft.state.Term {
 		s.raft.raw.ReportSnapshot(m.GetTo(), status)
 	}
 }

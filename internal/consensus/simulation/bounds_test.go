@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,37 @@ func TestBackupsAndElectionsLeaveOneSnapshotOnItsWay(t *testing.T) {
 		w.awaitServing(slow)
 		require.Less(t, w.now-began, 5500*ms, "the snapshot was sent again")
 	})
+}
+
+func TestASnapshotArrivesWhileTermsAndLeadersComeAndGo(t *testing.T) {
+	for name, disturb := range map[string]func(w *world, slow *replica){
+		"a replica keeps crashing": func(w *world, slow *replica) {
+			_, others := w.leader()
+			sick := slices.DeleteFunc(others, func(r *replica) bool { return r == slow })[0]
+			sick.kill()
+			sick.start()
+		},
+		"each leader hands over": func(w *world, _ *replica) {
+			leader, _ := w.leader()
+			leader.command(func(c *core.Core) { c.TransferLeadership(0, func(error) {}) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 5, func(t *testing.T, w *world) {
+				for w.replicas[0].status().Applied < 400 {
+					w.commit()
+				}
+				w.run(time.Second)
+				_, slow := w.slowlyRefill(5 * time.Second)
+				for range 6 {
+					disturb(w, slow)
+					w.run(time.Second)
+				}
+				require.True(t, slow.serving())
+				w.converge(w.replicas...)
+			})
+		})
+	}
 }
 
 func TestAFollowerThatAppliesSlowlyStaysWithinItsDiskAndDelaysNoWrite(t *testing.T) {

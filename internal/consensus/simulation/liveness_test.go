@@ -89,3 +89,32 @@ func TestTheDefaultSuccessorIsNotOneThatJustFailed(t *testing.T) {
 		require.True(t, others[1].leads())
 	})
 }
+
+func TestALeaderThatAppliesNothingGivesWayToOneThatDoes(t *testing.T) {
+	for stuck := range 2 {
+		scenario(t, 3, func(t *testing.T, w *world) {
+			leader, others := w.leader()
+			others = w.shuffled(others)
+			for _, r := range append(others[:stuck:stuck], leader) {
+				r.applyHangsUntil = w.now + time.Minute
+			}
+			w.commit()
+			successor, _ := w.leader()
+			require.Contains(t, others[stuck:], successor)
+			w.run(time.Minute)
+			w.converge(w.replicas...)
+		})
+	}
+}
+
+func TestALeaderThatIsIdleOrAppliesSlowlyStays(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, w *world) {
+		leader, _ := w.leader()
+		term := leader.status().Term
+		w.run(10 * time.Second)
+		leader.applyDelay = 200 * ms
+		defer w.load(10 * ms)()
+		w.run(10 * time.Second)
+		require.Equal(t, term, leader.status().Term)
+	})
+}

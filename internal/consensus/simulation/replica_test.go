@@ -35,9 +35,9 @@ type replica struct {
 	damaged bool
 	retired bool
 	// clockOffset is how wrong its wall clock is, and tickStretch its timers.
-	clockOffset, tickStretch time.Duration
-	diskDelay                time.Duration
-	diskHangsUntil           time.Duration
+	clockOffset, tickStretch        time.Duration
+	diskDelay                       time.Duration
+	diskHangsUntil, applyHangsUntil time.Duration
 	// applyDelay is what each entry takes to apply, and receiveDelay each snapshot to arrive.
 	applyDelay, receiveDelay time.Duration
 	// readDelay is what each job on ReadQueue takes, and blockingReads counts the disk's reads within Core.Do.
@@ -432,7 +432,7 @@ func (p *process) runQueue(queue core.Queue) {
 	}
 	hang := max(p.diskHangsUntil-p.now, 0)
 	if queue == core.ApplyQueue {
-		hang = 0
+		hang = max(p.applyHangsUntil-p.now, 0)
 	}
 	p.later(hang+p.upTo(delay), func() {
 		j, applied := p.work[queue][0], p.app.entries
