@@ -35,9 +35,9 @@ type replica struct {
 	damaged bool
 	retired bool
 	// clockOffset is how wrong its wall clock is, and tickStretch its timers.
-	clockOffset, tickStretch time.Duration
-	diskDelay                time.Duration
-	diskHangsUntil           time.Duration
+	clockOffset, tickStretch        time.Duration
+	diskDelay                       time.Duration
+	diskHangsUntil, applyHangsUntil time.Duration
 	// applyDelay is what each entry takes to apply, and receiveDelay each snapshot to arrive.
 	applyDelay, receiveDelay time.Duration
 	// readDelay is what each job on ReadQueue takes, and blockingReads counts the disk's reads within Core.Do.
@@ -103,6 +103,12 @@ func (r *replica) start() {
 	}
 	p.tick()
 	p.greetPeers()
+}
+
+func start(replicas ...*replica) {
+	for _, r := range replicas {
+		r.start()
+	}
 }
 
 func (w *world) at(address string) *replica {
@@ -184,6 +190,15 @@ func (r *replica) losePower() {
 func (r *replica) replaceDisk(with *memdisk.Disk) {
 	r.kill()
 	r.disk, r.damaged = with, true
+}
+
+func (r *replica) restartEmpty() {
+	r.replaceDisk(memdisk.New())
+	r.start()
+}
+
+func (r *replica) takeSnapshot() {
+	r.must(r.request(func(c *core.Core, done func(error)) { c.Pin(func(_ string, err error) { done(err) }) }))
 }
 
 // stopped handles a process that gave up, which only a sick disk may cause.
@@ -417,7 +432,7 @@ func (p *process) runQueue(queue core.Queue) {
 	}
 	hang := max(p.diskHangsUntil-p.now, 0)
 	if queue == core.ApplyQueue {
-		hang = 0
+		hang = max(p.applyHangsUntil-p.now, 0)
 	}
 	p.later(hang+p.upTo(delay), func() {
 		j, applied := p.work[queue][0], p.app.entries
