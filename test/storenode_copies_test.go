@@ -55,6 +55,13 @@ func leavingFor(from, to, confVer uint64) *regionDisk {
 	return &regionDisk{leaving: []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: confVer}, Leader: to, Term: 2, Peers: []uint64{from, to}}}}
 }
 
+func serving(t *testing.T, n *storenode.Node) func() bool {
+	return func() bool {
+		_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
+		return !errors.Is(err, storenode.ErrNotLeader)
+	}
+}
+
 func TestOnlyTheNewestCopyIsTakenBack(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
@@ -123,7 +130,6 @@ func TestARegionIsNotSentWhileItsReportsAreOnTheirWay(t *testing.T) {
 	defer replica.Resume()
 	// Some heartbeats go unanswered.
 	time.Sleep(timeToErr)
-	whole.Term++
 	order := client.Order{Region: whole, Steps: []client.Step{{Kind: client.TransferLeader, Store: 2}}}
 	require.NoError(t, n.Release(t.Context(), order, func(region.Region) error { return nil }))
 	require.Never(t, disk.sent.Load, timeToErr, 10*time.Millisecond)
@@ -136,10 +142,7 @@ func TestAnOutdatedCopyWaitsForItsRivalAfterAReset(t *testing.T) {
 	c, whole := withWholeRegion(t)
 	n, _ := c.startStorenodeAs(1, &regionDisk{regions: []region.Region{whole}}, quickBeat)
 	awaitWrite(t, n)
-	serves := func() bool {
-		_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
-		return !errors.Is(err, storenode.ErrNotLeader)
-	}
+	serves := serving(t, n)
 	c.startIdleStore(2)()
 	c.claim(region.Region{ID: 9, Epoch: region.Epoch{Version: 50}, Leader: 2, Term: 1, Peers: []uint64{2}})
 	require.Eventually(t, func() bool { return !serves() }, patience, 10*time.Millisecond)

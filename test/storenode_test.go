@@ -26,6 +26,7 @@ type regionDisk struct {
 	storenode.Courier
 	mu      sync.Mutex
 	regions []region.Region
+	bounds  storenode.Bounds
 	// loaded, if set, is called after each Load.
 	loaded   func()
 	leaving  []region.Region
@@ -40,7 +41,7 @@ func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
 	if d.loaded != nil {
 		defer d.loaded()
 	}
-	return slices.Clone(d.regions), storenode.Bounds{}, nil
+	return slices.Clone(d.regions), d.bounds, nil
 }
 
 func (d *regionDisk) SaveRegions(old, next []region.Region) error {
@@ -52,8 +53,14 @@ func (d *regionDisk) SaveRegions(old, next []region.Region) error {
 	return nil
 }
 
+func (d *regionDisk) SaveBounds(bounds storenode.Bounds) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.bounds = bounds
+	return nil
+}
+
 func (*regionDisk) Save([]region.Change) error                           { return nil }
-func (*regionDisk) SaveBounds(storenode.Bounds) error                    { return nil }
 func (*regionDisk) Discard(region.Timestamp) error                       { return nil }
 func (*regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) { return 0, 0, nil, nil }
 func (d *regionDisk) Leaving() ([]region.Region, error)                  { return d.leaving, nil }
@@ -86,7 +93,6 @@ func withWholeRegion(t *testing.T) (*cluster, region.Region) {
 		return err == nil && stores[0].TakesOrders
 	}, patience, 10*time.Millisecond)
 	stop()
-	whole.Term++
 	return c, whole
 }
 
@@ -188,8 +194,7 @@ func TestAStorenodeTakesBackARegionThatTheMapDoesNotShow(t *testing.T) {
 		n, _ := c.startStorenode(&regionDisk{leaving: []region.Region{leaving}, takeBack: func(back region.Region, lost region.Timestamp) {
 			assert.True(t, removing.Load(), "its taker has not been removed")
 			assert.Equal(t, mayHaveServed, lost != 0)
-			assert.Positive(t, back.Epoch.Compare(leaving.Epoch), "a restart of the taker must not outdate it")
-			assert.Equal(t, mayHaveServed, back.Epoch.Version > leaving.Epoch.Version+1, "nor must a split that the taker may have made")
+			assert.Greater(t, back.Epoch.Version, leaving.Epoch.Version+1, "a split by the taker, even after a restore, must not outdate it")
 		}})
 		// It has time to act on a taker that is not listed.
 		time.Sleep(time.Second)

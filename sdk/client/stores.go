@@ -46,6 +46,11 @@ type Store struct {
 	Awaited, Unaccounted bool
 	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
 	Kept []region.Region
+	// Displaced is likewise what the map showed it to lead, and dropped without its word, until it has answered since the
+	// last reset. One may stand for several, or for any store's.
+	Displaced []region.Region
+	// ForgottenAt is set only by AllStores too, and the same for every store. It changes with each reset, restore or forced recovery.
+	ForgottenAt uint64
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
@@ -54,18 +59,21 @@ type Store struct {
 	TakesOrders, AnswersRollCalls bool
 }
 
-func storeFromProto(s *quarryv1.Store) Store {
-	var kept []region.Region
-	for _, r := range s.GetKept() {
-		kept = append(kept, wire.RegionFromProto(r))
+func regionsFromProto(given []*quarryv1.Region) (regions []region.Region) {
+	for _, r := range given {
+		regions = append(regions, wire.RegionFromProto(r))
 	}
+	return regions
+}
+
+func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
 		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
-		Kept: kept, AnswersRollCalls: s.GetAnswersRollCalls(),
+		Kept: regionsFromProto(s.GetKept()), Displaced: regionsFromProto(s.GetDisplaced()), ForgottenAt: s.GetForgottenAt(), AnswersRollCalls: s.GetAnswersRollCalls(),
 	}
 }
 

@@ -28,8 +28,6 @@ var (
 
 // askFate decides on positive records alone, or says what it waits for.
 func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
-	n.deciding.RLock()
-	defer n.deciding.RUnlock()
 	// The stores come first: once the taker has been removed, no report of it can change the map.
 	stores, err := n.config.Client.AllStores(n.life)
 	if err != nil {
@@ -55,8 +53,8 @@ func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
 	case shown.unmoved:
 		return undecided, fmt.Errorf("the map does not show store %d as its leader yet", r.Leader)
 	}
-	// The map has forgotten. If that was after the first list, this store is awaited in the second.
-	again, err := n.config.Client.AllStores(n.life)
+	// The map has forgotten, perhaps since the first list.
+	again, err := n.storesSince(stores)
 	switch {
 	case err != nil || !client.MapIsWhole(stores) || !client.MapIsWhole(again):
 		return undecided, cmp.Or(err, errNotWhole)
@@ -79,10 +77,14 @@ func (n *Node) checkNewest(r *region.Region, stores []client.Store) error {
 	for i := range stores {
 		s := &stores[i]
 		if s.ID != n.config.Store.ID && slices.ContainsFunc(s.Kept, func(kept region.Region) bool { return kept.Range.Overlaps(r.Range) && kept.CompareState(r) >= 0 }) {
-			return fmt.Errorf("store %d has a newer copy of some of its keys", s.ID)
+			return errNewerCopy(s.ID)
 		}
 	}
 	return nil
+}
+
+func errNewerCopy(store uint64) error {
+	return fmt.Errorf("store %d has a newer copy of some of its keys", store)
 }
 
 // showing is what the map has of a leaving region's keys.

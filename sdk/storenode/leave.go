@@ -114,15 +114,12 @@ func (n *Node) awaitFate(r region.Region) (decided fate) {
 	return decided
 }
 
-// takeBack leads a region again. Its epoch rises, so that no restart of the taker can outdate it after a restore.
+// takeBack leads a region again. Its version leaps, since a restore can bring back the taker, which may then split its copy.
 func (n *Node) takeBack(d *region.Region, lost region.Timestamp) {
 	back := d.Clone()
 	back.Peers = slices.DeleteFunc(back.Peers, func(peer uint64) bool { return peer == d.Leader })
 	back.Leader, back.Term, back.Epoch.ConfVer = n.config.Store.ID, back.Term+1, back.Epoch.ConfVer+1
-	if lost != 0 {
-		// The taker may have split it.
-		back.Epoch.Version += versionLead
-	}
+	back.Epoch.Version += versionLead
 	if n.settle(d, func() error { return n.config.Courier.TakeBack(*d, back, lost) }, back) {
 		n.confirm(n.life, &back)
 	}

@@ -47,6 +47,8 @@ type Engine interface {
 type Bounds struct {
 	Timestamp region.Timestamp
 	RegionID  uint64
+	// Outdated says that the store has a region which the map has called so. An Engine that drops it loses that warning in a restore.
+	Outdated bool
 }
 
 // Config sets up a Node.
@@ -79,20 +81,20 @@ type Node struct {
 	reporter *client.Reporter
 	// reporting keeps a report with an old size from getting a later counter.
 	reporting sync.Mutex
+	// firstCounter is where each region's counter starts.
+	firstCounter uint64
 	// unanswered has, by tag, each message that waits for its verdicts.
 	unanswered   sync.Map
 	tags, writes atomic.Uint64
 	// overturned has the regions whose verdict has changed, until followVerdicts has acted on that.
 	overturned sync.Map
 	judged     wake.Signal
-	// judging is held to change whether a region is allowed. resaved is raised when the map saves one that has a rival.
+	// judging is held to change whether a region is allowed. resaved is raised when the map saves one that is in doubt.
 	judging sync.Mutex
 	resaved wake.Signal
 
 	// arriving is held from before a region is saved until it is in regions.
 	arriving sync.Mutex
-	// deciding is held for reading while the map is asked about a leaving or outdated region. No roll call is answered meanwhile.
-	deciding sync.RWMutex
 	// mu guards regions, which is in key order, and leaving. Each write holds it for reading, so none is open while they change.
 	mu      sync.RWMutex
 	regions []*led
@@ -141,10 +143,11 @@ func (n *Node) start() error {
 		return err
 	}
 	// This fences the last process, which could change the engine until now.
-	if _, err := c.Timestamp(n.life); err != nil {
+	fence, err := c.Timestamp(n.life)
+	if err != nil {
 		return err
 	}
-	if err := n.resume(); err != nil {
+	if err := n.resume(fence); err != nil {
 		return err
 	}
 	server.Add(n.feed)
@@ -153,18 +156,19 @@ func (n *Node) start() error {
 			select {
 			case <-n.judged:
 				n.followVerdicts()
+				n.saveDoubts()
 			case <-n.life.Done():
 				return
 			}
 		}
 	})
 	n.running.Go(func() {
-		// Serving waits for the verdicts, so those do not wait for sizes.
-		if n.reportAll(n.led(), false).wait(n.life) == nil {
-			n.heartbeat()
+		if n.reinstate() != nil {
+			n.resaved.Raise()
 		}
+		n.running.Go(n.heartbeat)
+		n.reinstateAll()
 	})
-	n.running.Go(n.reinstateAll)
 	n.every(storefeed.TickInterval, n.tick)
 	n.every(n.config.HeartbeatEvery, n.heartbeat)
 	n.every(n.config.DiscardEvery, n.discard)
@@ -231,13 +235,18 @@ func (n *Node) unfenced(ctx context.Context) (region.Timestamp, error) {
 }
 
 func (n *Node) cover(used Bounds) error {
+	return n.changeBounds(func(next *Bounds) {
+		if next.RegionID = max(next.RegionID, used.RegionID); used.Timestamp > next.Timestamp {
+			next.Timestamp = roundUp(used.Timestamp, time.Now())
+		}
+	})
+}
+
+func (n *Node) changeBounds(change func(next *Bounds)) error {
 	n.boundsMu.Lock()
 	defer n.boundsMu.Unlock()
-	next := Bounds{n.bounds.Timestamp, max(n.bounds.RegionID, used.RegionID)}
-	if used.Timestamp > next.Timestamp {
-		next.Timestamp = roundUp(used.Timestamp, time.Now())
-	}
-	if next == n.bounds {
+	next := n.bounds
+	if change(&next); next == n.bounds {
 		return nil
 	}
 	if err := n.fatal(n.config.Engine.SaveBounds(next)); err != nil {

@@ -21,9 +21,8 @@ type led struct {
 	// known says that the map has saved it at some time, and refused that it did not save its last report. allowed
 	// says that the map has saved it, or the regions that it was made of, and has not called it outdated since.
 	known, refused, allowed atomic.Bool
-	// rivals is set from when the map calls it outdated until it is reinstated: every store that was said to have its keys.
-	// Any of those may be the true leader. The list is replaced, and never changed.
-	rivals atomic.Pointer[[]uint64]
+	// doubt is set from when it is loaded, or the map calls it outdated, until it is reinstated.
+	doubt atomic.Pointer[doubt]
 	// judged is the counter of the last report to get a verdict.
 	judged atomic.Uint64
 	// unanswered counts its reports that wait for a verdict.
@@ -90,6 +89,7 @@ func (n *Node) install(next []region.Region, served bool) (installed []*led) {
 	}
 	for _, r := range next {
 		l := &led{Region: r, inFeed: served}
+		l.counter.Store(n.firstCounter)
 		if l.allowed.Store(allowed); allowed != served {
 			n.overturn(l)
 		}
@@ -99,26 +99,21 @@ func (n *Node) install(next []region.Region, served bool) (installed []*led) {
 	return installed
 }
 
-// resume takes up what is on disk after a restart, and each region that it leads at a higher term. Every write
-// that was open is on disk or gone by now.
-func (n *Node) resume() error {
-	old, bounds, err := n.config.Engine.Load()
+// resume takes up what is on disk after a restart. Every write that was open is on disk or gone by now.
+//
+// A region's epoch and term rise only while it is served, so that an old folder never catches up with the true leader.
+// Its counter starts from the fence's timestamp instead, which is above the last process's counters.
+func (n *Node) resume(fence region.Timestamp) error {
+	regions, bounds, err := n.config.Engine.Load()
 	if err != nil {
 		return err
 	}
-	n.bounds = bounds
-	slices.SortFunc(old, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
-	next := slices.Clone(old)
-	for i := range next {
-		next[i].Term++
-	}
-	if err := n.config.Engine.SaveRegions(old, next); err != nil {
-		return err
-	}
+	n.bounds, n.firstCounter = bounds, min(uint64(fence), region.MaxSequence/2)
+	slices.SortFunc(regions, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for i := range next {
-		n.install(next[i:i+1], false)
+	for i := range regions {
+		n.install(regions[i:i+1], false)[0].doubt.Store(&doubt{loaded: true, inherited: bounds.Outdated})
 	}
 	if n.config.Courier == nil {
 		return nil

@@ -9,10 +9,47 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
 )
 
-// After a reset the map saves whichever copy it hears of first. So a region that was outdated is served again only
-// once the stores that may have a newer copy have had their say.
+// After a reset the map saves whichever copy it hears of first, and a folder can be an old one. So being saved is not enough for
+// a region that was loaded from disk, or has been outdated. It is served once the stores that may have a newer copy have had their say.
+
+// doubt is why a region is not served when the map saves it. It is replaced, and never changed.
+type doubt struct {
+	// loaded says that this process found it on disk, and has never served it.
+	loaded bool
+	// inherited says that the last process had an outdated region. This may be the one, and any store its rival.
+	inherited bool
+	// outdated says that the map has called it so, and rivals has every store that was then said to have its keys.
+	outdated bool
+	rivals   []uint64
+}
+
+// outdatedBy adds to d, which may be nil, as may held.
+func (d *doubt) outdatedBy(held *region.Span) *doubt {
+	next := *cmp.Or(d, new(doubt))
+	if next.outdated = true; held != nil && !slices.Contains(next.rivals, held.Leader) {
+		next.rivals = append(slices.Clone(next.rivals), held.Leader)
+	}
+	return &next
+}
+
+// rivalled says whether another store is known to have had the keys, or may be. d may be nil.
+func (d *doubt) rivalled() bool { return d != nil && (d.outdated || d.inherited) }
+
+// awaitsRival says whether a store may have a newer copy, though the map has forgotten that.
+func (d *doubt) awaitsRival(s *client.Store) bool {
+	return s.Awaited && (d.inherited || slices.Contains(d.rivals, s.ID))
+}
+
+// saveDoubts warns the next process, since a restore would leave nobody else who knows.
+func (n *Node) saveDoubts() {
+	outdated := slices.ContainsFunc(n.led(), func(r *led) bool { return r.doubt.Load().rivalled() })
+	_ = n.changeBounds(func(next *Bounds) { next.Outdated = outdated })
+}
+
+var errNoVerdict = errors.New("it has yet to be reported since the stores were last asked")
 
 // reinstateAll runs until the node stops.
 func (n *Node) reinstateAll() {
@@ -24,68 +61,102 @@ func (n *Node) reinstateAll() {
 			return
 		}
 		for pause := firstPause; ; pause = min(2*pause, longestPause) {
-			err := n.reinstate(slices.DeleteFunc(n.led(), func(r *led) bool { return r.rivals.Load() == nil || r.refused.Load() }))
+			err := n.reinstate()
 			if err == nil || !wake.Sleep(n.life, pause) {
 				break
 			}
 			if pause == longestPause && time.Since(logged) > time.Minute {
 				logged = time.Now()
-				n.config.Logger.Warn("a region that was outdated is not served yet, and its data is kept", "store", n.config.Store.ID, "cause", err)
+				n.config.Logger.Warn("a region that may be outdated is not served yet, and its data is kept", "store", n.config.Store.ID, "cause", err)
 			}
 		}
 	}
 }
 
-// reinstate serves those of some regions that it can, and says what one of the others waits for.
-func (n *Node) reinstate(regions []*led) (waiting error) {
+// reinstate serves those of the regions in doubt that it can, and says what one of the others waits for.
+func (n *Node) reinstate() (waiting error) {
+	regions := slices.DeleteFunc(n.led(), func(r *led) bool { return r.doubt.Load() == nil || r.refused.Load() })
 	if len(regions) == 0 {
 		return nil
 	}
-	n.deciding.RLock()
-	defer n.deciding.RUnlock()
 	stores, err := n.config.Client.AllStores(n.life)
 	if err != nil {
 		return err
 	}
-	cleared := map[*led]*[]uint64{}
-	for _, r := range regions {
-		rivals := r.rivals.Load()
-		if err := n.checkUnrivalled(r, *rivals, stores); err != nil {
+	doubts, counters := map[*led]*doubt{}, map[*led]uint64{}
+	regions = slices.DeleteFunc(regions, func(r *led) bool {
+		doubts[r], counters[r] = r.doubt.Load(), r.counter.Load()
+		err := n.checkUnrivalled(&r.Region, doubts[r], stores)
+		if err != nil {
 			waiting = fmt.Errorf("region %d: %w", r.ID, err)
-		} else {
-			cleared[r] = rivals
 		}
+		return err != nil
+	})
+	// Those that have answered have reported, so a verdict from now on allows for them. Serving waits for it, so it waits for no sizes.
+	if err := n.reportAll(regions, false).wait(n.life); err != nil || len(regions) == 0 {
+		return cmp.Or(err, waiting)
 	}
-	if len(cleared) == 0 {
-		return waiting
+	regions = slices.DeleteFunc(regions, func(r *led) bool {
+		if r.judged.Load() <= counters[r] {
+			waiting = fmt.Errorf("region %d: %w", r.ID, errNoVerdict)
+			return true
+		}
+		return r.refused.Load()
+	})
+	if _, err := n.storesSince(stores); err != nil {
+		return err
 	}
-	// If the map was reset again after the first list, this store is awaited in the second.
-	again, err := n.config.Client.AllStores(n.life)
-	if err != nil || slices.ContainsFunc(again, func(s client.Store) bool { return s.ID == n.config.Store.ID && s.Awaited }) {
-		return cmp.Or(err, errNotWhole)
-	}
-	for r, rivals := range cleared {
-		n.judging.Lock()
-		if r.rivals.CompareAndSwap(rivals, nil) {
+	n.judging.Lock()
+	defer n.judging.Unlock()
+	for _, r := range regions {
+		if r.doubt.CompareAndSwap(doubts[r], nil) {
 			r.allowed.Store(true)
 			n.overturn(r)
 		}
-		n.judging.Unlock()
 	}
 	return waiting
 }
 
-// checkUnrivalled waits for a store that is down only if that is a rival, so that no other keeps a wrong report's keys unserved.
-func (n *Node) checkUnrivalled(r *led, rivals []uint64, stores []client.Store) error {
-	if at := slices.IndexFunc(stores, func(s client.Store) bool { return s.Awaited && (!s.Down || slices.Contains(rivals, s.ID)) }); at >= 0 {
-		return fmt.Errorf("store %d may have a newer copy, and has not reported since the reset: start it, or remove it", stores[at].ID)
+// storesSince lists the stores again, and fails if the map has forgotten something since an earlier list.
+func (n *Node) storesSince(earlier []client.Store) ([]client.Store, error) {
+	stores, err := n.config.Client.AllStores(n.life)
+	if err == nil && (len(stores) == 0 || len(earlier) == 0 || stores[0].ForgottenAt != earlier[0].ForgottenAt) {
+		return nil, errNotWhole
 	}
-	if err := n.checkNewest(&r.Region, stores); err != nil {
-		return err
+	return stores, err
+}
+
+// checkUnrivalled waits for a store that is down only if something says that it had the keys.
+func (n *Node) checkUnrivalled(r *region.Region, d *doubt, stores []client.Store) error {
+	newer := func(other region.Region) bool { return other.Range.Overlaps(r.Range) && other.CompareState(r) > 0 }
+	for i := range stores {
+		switch s := &stores[i]; {
+		case s.ID == n.config.Store.ID:
+		case d.outdated && s.Awaited && !s.Down, d.awaitsRival(s), d.loaded && slices.ContainsFunc(s.Displaced, newer):
+			return fmt.Errorf("store %d may have a newer copy, and has not reported since the reset or restore: start it, or remove it", s.ID)
+		case slices.ContainsFunc(s.Kept, newer):
+			return errNewerCopy(s.ID)
+		}
 	}
-	held, err := n.config.Client.Locate(n.life, r.Range.Start)
-	if err == nil && (!sameState(&held.Region, &r.Region) || held.Leader != r.Leader) {
-		return errors.New("the map has another region there")
+	return nil
+}
+
+// waitingForRivals returns those of some regions, which the map has saved, that do so.
+func (n *Node) waitingForRivals(regions []*led) (waiting []region.Region, err error) {
+	var stores []client.Store
+	for _, r := range regions {
+		d := r.doubt.Load()
+		if !d.rivalled() {
+			continue
+		}
+		if stores == nil {
+			if stores, err = n.config.Client.AllStores(n.life); err != nil {
+				return nil, err
+			}
+		}
+		if slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != n.config.Store.ID && d.awaitsRival(&s) }) {
+			waiting = append(waiting, r.Region)
+		}
 	}
-	return err
+	return waiting, nil
 }

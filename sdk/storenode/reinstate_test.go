@@ -18,10 +18,10 @@ func TestAnOutdatedCopyWaitsForEveryRivalThatIsDown(t *testing.T) {
 		n.heed(r, &client.Answer{Verdict: region.Outdated, Held: &region.Span{Region: region.Region{ID: 9, Leader: leader}}})
 	}
 	n.heed(r, &client.Answer{Verdict: region.Outdated})
-	rivals := *r.rivals.Load()
+	rivals := r.doubt.Load().rivals
 	require.Equal(t, []uint64{2, 3}, rivals)
 	for _, id := range rivals {
-		err := n.checkUnrivalled(r, rivals, []client.Store{{ID: 4, Awaited: true, Down: true}, {ID: id, Awaited: true, Down: true}})
+		err := n.checkUnrivalled(&r.Region, r.doubt.Load(), []client.Store{{ID: 4, Awaited: true, Down: true}, {ID: id, Awaited: true, Down: true}})
 		require.ErrorContains(t, err, fmt.Sprintf("store %d may have a newer copy", id))
 	}
 }

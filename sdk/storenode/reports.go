@@ -168,7 +168,7 @@ func (n *Node) rollCall(ctx context.Context) (kept []region.Region, err error) {
 	before := map[*led]uint64{}
 	for {
 		regions, leaving := n.holdings()
-		var unjudged []*led
+		var unjudged, saved []*led
 		kept = leaving
 		for _, r := range regions {
 			if _, seen := before[r]; !seen {
@@ -176,14 +176,15 @@ func (n *Node) rollCall(ctx context.Context) (kept []region.Region, err error) {
 			}
 			if r.judged.Load() <= before[r] {
 				unjudged = append(unjudged, r)
-			} else if r.refused.Load() || r.rivals.Load() != nil {
+			} else if r.refused.Load() {
 				kept = append(kept, r.Region)
+			} else {
+				saved = append(saved, r)
 			}
 		}
 		if len(unjudged) == 0 {
-			n.deciding.Lock()
-			defer n.deciding.Unlock()
-			return kept, nil
+			rivalled, err := n.waitingForRivals(saved)
+			return append(kept, rivalled...), err
 		}
 		if n.reportAll(unjudged, true).wait(ctx) != nil || !wake.Sleep(ctx, firstPause) {
 			return nil, context.Cause(ctx)
@@ -242,15 +243,9 @@ func (n *Node) heed(r *led, a *client.Answer) {
 		// It says nothing of who owns the keys.
 		return
 	case !saved:
-		var rivals []uint64
-		if known := r.rivals.Load(); known != nil {
-			rivals = slices.Clone(*known)
-		}
-		if a.Held != nil && !slices.Contains(rivals, a.Held.Leader) {
-			rivals = append(rivals, a.Held.Leader)
-		}
-		r.rivals.Store(&rivals)
-	case r.rivals.Load() != nil:
+		r.doubt.Store(r.doubt.Load().outdatedBy(a.Held))
+		n.judged.Raise()
+	case r.doubt.Load() != nil:
 		n.resaved.Raise()
 		return
 	}

@@ -246,7 +246,7 @@ func (s *suite) crash() {
 			return len(steps) == 0
 		})
 		if victim.ID == r.Leader && s.at(lastKey).Term <= r.Term {
-			s.Fatal("a region's term must rise with each new leader and each restart")
+			s.Fatal("a region's term must rise with each new leader")
 		}
 	}
 }

@@ -116,6 +116,11 @@ func (w *Writer) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 	w.tree.Pieces(pieces, verdicts)
 }
 
+// Displaced returns the regions that this entry has taken from their leaders so far, and whether it has reset a range.
+func (w *Writer) Displaced() (regions []region.Region, reset bool) {
+	return w.tree.Displaced(), len(w.resets) > 0
+}
+
 // Amend returns the verdict to answer with, now that later reports of this entry have been applied.
 func (w *Writer) Amend(r *region.Report, verdict region.Verdict) region.Verdict {
 	return w.tree.Amend(r, verdict)

@@ -134,6 +134,7 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 	held := t.edit(slot)
 	t.refund(held)
 	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
+		t.noteSuccessor(r, slot)
 		t.route(r, slot, held)
 	}
 	if !r.Unmeasured {
@@ -182,6 +183,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 		bytes, keys = t.records.At(own).bytes, t.records.At(own).keys
 	}
 	reset, spans := t.overlapWasReset(), t.spans()
+	t.noteOverlap(r, own)
 	if own != 0 {
 		t.vacate(own)
 	} else if reset {

@@ -51,6 +51,12 @@ func (t *Tree) Reset(keys region.Range) (done Reset) {
 	if t.rules < Rules3 || len(keys.Start)+len(keys.End) == 0 {
 		t.tombstones.forget()
 	}
+	for _, slot := range slots {
+		// A gap with a floor is what is left of some store's region.
+		if span := t.records.At(slot); t.rules >= Rules5 && (span.kind() == Region || span.version > 0) {
+			t.displace(slot)
+		}
+	}
 	for i, slot := range slots {
 		span := t.records.At(slot)
 		if span.version >= t.trusted {

@@ -12,6 +12,7 @@ package regiontree
 
 import (
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
 	"quarry.example/quarry/server/internal/replica/slab"
 )
@@ -49,6 +50,7 @@ type Tree struct {
 	dirty       slab.Array[uint32]
 	rerouted    []uint64
 	evictions   []Eviction
+	displaced   []region.Region
 	invalid     map[reportName]error
 	snapshotter *Snapshotter
 	// lastMark is at least the mark of every record, while no snapshotter is attached.
@@ -122,7 +124,7 @@ func (t *Tree) Upgrade(to Rules) { t.rules = max(t.rules, min(to, NewestRules)) 
 // without a stamp passes 0, and must hold no reports.
 func (t *Tree) Begin(position uint64, nowMillis int64) {
 	t.position, t.now, t.rerouted = position, nowMillis, spoil.Slice(t.rerouted)
-	t.stamp, t.evictions = heardAt(nowMillis, t.tombstones.cycle), nil
+	t.stamp, t.evictions, t.displaced = heardAt(nowMillis, t.tombstones.cycle), nil, nil
 	t.compactionCredit = 0
 	if len(t.invalid) > 0 {
 		clear(t.invalid)

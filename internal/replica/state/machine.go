@@ -61,6 +61,8 @@ type tables struct {
 	opened struct{ rank, position uint64 }
 	ranks  ranks
 	roll   rollTable
+	// lastReset is the roll call that followed the last reset.
+	lastReset uint64
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }
@@ -105,10 +107,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
 	// ends the map's rounds by the clock of any entry.
 	if forMap := m.runOnTables(s); forMap || version == Version1 {
-		m.Map.Apply(position, now, func(w *regionmap.Writer) {
-			s.writer = w
-			m.runOnMap(s)
-		})
+		m.changeMap(s)
 	} else {
 		m.Map.Pass(position)
 	}
@@ -157,6 +156,20 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 		}
 	}
 	return forMap
+}
+
+// changeMap runs the rest of an entry under the map's lock, and then tells the tables what that has taken from stores.
+func (m *Machine) changeMap(s step) {
+	var displaced []region.Region
+	reset := false
+	m.Map.Apply(s.position, s.now, func(w *regionmap.Writer) {
+		s.writer = w
+		m.runOnMap(s)
+		displaced, reset = w.Displaced()
+	})
+	if len(displaced) > 0 || reset && s.version >= Version5 {
+		m.noteDisplaced(displaced, reset)
+	}
 }
 
 func (m *Machine) runOnMap(s step) {

@@ -3,7 +3,6 @@ package state
 import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
-	"quarry.example/quarry/region"
 )
 
 // What the map lacks says nothing of what stores hold: a reset, a restore or a forced recovery makes it forget, and a
@@ -86,6 +85,9 @@ func (m *Machine) takeAnswer(s *store, answer *quarryv1.RollCallAnswer) {
 		return
 	}
 	s.roll.answered, s.roll.kept = number, nil
+	if number > s.displaced.after {
+		s.displaced = displacement{}
+	}
 	for _, kept := range answer.GetKept() {
 		s.roll.kept = append(s.roll.kept, wire.CopyToProto(new(wire.RegionFromProto(kept))))
 	}
@@ -96,12 +98,12 @@ func (m *Machine) takeAnswer(s *store, answer *quarryv1.RollCallAnswer) {
 	}
 }
 
-// tickRoll asks again, now and then, the stores that had other copies, since those go away. It also answers for the stores
-// that give no answers: whatever reports for so long has reported each of its regions.
+// tickRoll asks again, now and then, the stores that had other copies, since those go away, and those with displaced regions.
+// It also answers for the stores that give no answers: whatever reports for so long has reported each of its regions.
 func (m *Machine) tickRoll() {
 	for _, s := range m.stores.sorted {
 		a, due := &s.roll, m.roll.due(s)
-		if due == 0 && m.roll.unaccounted(s) && !s.record.GetRemoved() && m.stores.uptime%downAfter == 0 {
+		if due == 0 && (m.roll.unaccounted(s) || len(s.displaced.regions) > 0) && !s.record.GetRemoved() && m.stores.uptime%downAfter == 0 {
 			m.orders.lastID++
 			a.called = m.orders.lastID
 		}
@@ -126,8 +128,7 @@ func saveRoll(all *tables) []byte {
 		buf = wire.AppendUints(buf, a.called, a.answered, a.accounted, bit(a.answers), a.attending, uint64(a.calledAt), uint64(a.heardFrom), bit(a.givenUp), bit(a.doubted))
 		buf = wire.AppendUints(buf, uint64(len(a.kept)))
 		for _, kept := range a.kept {
-			r := wire.RegionFromProto(kept)
-			buf = wire.AppendUints(wire.AppendRange(buf, r.Range), r.Epoch.Version, r.Epoch.ConfVer, r.Term)
+			buf = appendCopy(buf, new(wire.RegionFromProto(kept)))
 		}
 	}
 	return buf
@@ -137,8 +138,6 @@ func loadRoll(all *tables, d *wire.Decoder) {
 	all.roll = rollTable{d.Uint(), d.Uint(), int64(d.Uint())}
 	for _, s := range all.stores.sorted {
 		s.roll = attendance{d.Uint(), d.Uint(), d.Uint(), nil, d.Uint() != 0, d.Uint(), int64(d.Uint()), int64(d.Uint()), d.Uint() != 0, d.Uint() != 0}
-		readEach(d, func() {
-			s.roll.kept = append(s.roll.kept, wire.CopyToProto(&region.Region{Range: d.Range().Clone(), Epoch: region.Epoch{Version: d.Uint(), ConfVer: d.Uint()}, Term: d.Uint()}))
-		})
+		readEach(d, func() { s.roll.kept = append(s.roll.kept, wire.CopyToProto(new(readCopy(d)))) })
 	}
 }

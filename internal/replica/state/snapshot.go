@@ -40,6 +40,7 @@ var sections = map[uint64]struct {
 	65: {Version5, saveRoll, loadRoll},
 	66: {Version5, saveCopiers, loadCopiers},
 	67: {Version5, saveTookOrders, loadTookOrders},
+	68: {Version5, saveDisplaced, loadDisplaced},
 	75: {Version5, savePastWrites, loadPastWrites},
 	81: {Version5, saveAncestors, loadAncestors},
 }

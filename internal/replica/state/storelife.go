@@ -8,6 +8,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
 // downAfter is how much uptime a store can be silent for and still be up.
@@ -132,6 +133,9 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 	switch {
 	case s == nil:
 		err = m.removeUnknown(at, id, givesUp)
+	case !givesUp && m.stores.isDown(s) && len(s.displaced.regions) > 0:
+		err = refusal.Invalid.Because("store %d may have the last copy of keys such as %s, which a reset or another store's report took from it before it could be asked: "+
+			"start it, or if it is gone for good, accept the loss of their keys with --give-up-keys", id, keytext.Range(s.displaced.regions[0].Range))
 	case !s.record.GetRemoved():
 		err = m.removeKnown(at, s, request.GetOnlyIfDown() && at.version >= Version5)
 	}
@@ -153,7 +157,7 @@ func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
-	s.roll.kept = nil
+	s.roll.kept, s.displaced = nil, displacement{}
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
 	return nil

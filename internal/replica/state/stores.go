@@ -47,6 +47,7 @@ type store struct {
 	boundsKnown bool
 	status      storeStatus
 	roll        attendance
+	displaced   displacement
 }
 
 func newStoreTable() storeTable {
@@ -270,7 +271,7 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 		}
 		record := m.list(s)
 		if withRemoved && changedAfter == 0 {
-			record.Kept = s.roll.kept
+			record.Kept, record.Displaced, record.ForgottenAt = s.roll.kept, m.listDisplaced(s), m.roll.forgot
 		}
 		page = append(page, record)
 	}

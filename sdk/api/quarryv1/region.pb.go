@@ -508,7 +508,12 @@ type Store struct {
 	// What it last said in ReportStore.
 	AnswersRollCalls bool `protobuf:"varint,115,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
 	// Only in a list with_removed: the copies that it named in its last answer to a roll call, unless it is removed.
-	Kept          []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
+	// Likewise, until it has answered since the last reset: the range, epoch and term of what the map showed it to lead, and
+	// dropped without its word. One may stand for several, or for any store's.
+	Displaced []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
+	// Likewise, and the same for every store: a number that changes with each reset, restore or forced recovery.
+	ForgottenAt   uint64 `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +688,20 @@ func (x *Store) GetKept() []*Region {
 	return nil
 }
 
+func (x *Store) GetDisplaced() []*Region {
+	if x != nil {
+		return x.Displaced
+	}
+	return nil
+}
+
+func (x *Store) GetForgottenAt() uint64 {
+	if x != nil {
+		return x.ForgottenAt
+	}
+	return 0
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -764,7 +783,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xe2\x05\n" +
+	"\x04kind\"\xb6\x06\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -786,7 +805,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +
 	"\vunaccounted\x18D \x01(\bR\vunaccounted\x12,\n" +
 	"\x12answers_roll_calls\x18s \x01(\bR\x10answersRollCalls\x12%\n" +
-	"\x04kept\x18t \x03(\v2\x11.quarry.v1.RegionR\x04kept\x1a9\n" +
+	"\x04kept\x18t \x03(\v2\x11.quarry.v1.RegionR\x04kept\x12/\n" +
+	"\tdisplaced\x18u \x03(\v2\x11.quarry.v1.RegionR\tdisplaced\x12!\n" +
+	"\fforgotten_at\x18v \x01(\x04R\vforgottenAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
@@ -840,12 +861,13 @@ var file_quarry_v1_region_proto_depIdxs = []int32{
 	4, // 4: quarry.v1.Span.gap:type_name -> quarry.v1.Gap
 	8, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
 	3, // 6: quarry.v1.Store.kept:type_name -> quarry.v1.Region
-	0, // 7: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 7: quarry.v1.Store.displaced:type_name -> quarry.v1.Region
+	0, // 8: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_region_proto_init() }

@@ -1,0 +1,113 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// A reset or a wrong report takes regions out of the map, and leaves their data where it was. So from version 5 on, each
+// store's record keeps what was taken from it, until it has answered a later roll call. Meanwhile it is removed only
+// with its keys, and nobody is to serve an older copy of them.
+
+// Past either limit, a store's displaced regions are joined into one.
+const maxDisplaced, maxDisplacedBytes = 256, 16 << 10
+
+// displacement is what has been taken from one store.
+type displacement struct {
+	// regions have a range, an epoch and a term. Their keys are never changed.
+	regions []region.Region
+	// after is at least the number of every roll call that began before the last of them was taken.
+	after uint64
+}
+
+func (d *displacement) add(r *region.Region, after uint64) {
+	d.regions, d.after = append(d.regions, region.Region{Range: r.Range, Epoch: r.Epoch, Term: r.Term}), after
+	size := 0
+	for i := range d.regions {
+		size += len(d.regions[i].Range.Start) + len(d.regions[i].Range.End)
+	}
+	if len(d.regions) > maxDisplaced || size > maxDisplacedBytes {
+		d.regions = []region.Region{join(d.regions)}
+	}
+}
+
+// join returns a region that covers others, and is as new as any of them.
+func join(regions []region.Region) region.Region {
+	all := slices.MaxFunc(regions, func(a, b region.Region) int { return a.CompareState(&b) })
+	for i := range regions {
+		keys := regions[i].Range
+		if bytes.Compare(keys.Start, all.Range.Start) < 0 {
+			all.Range.Start = keys.Start
+		}
+		if len(all.Range.End) > 0 && keys.EndsAfter(all.Range.End) {
+			all.Range.End = keys.End
+		}
+	}
+	return all
+}
+
+// noteDisplaced ends an entry that has displaced regions, or reset a range.
+func (m *Machine) noteDisplaced(displaced []region.Region, reset bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var anyones []region.Region
+	for i := range displaced {
+		if r := &displaced[i]; r.Leader == 0 {
+			anyones = append(anyones, *r)
+		} else if m.stores.exists(r.Leader) {
+			m.stores.byID[r.Leader].displaced.add(r, m.orders.lastID)
+		}
+	}
+	if len(anyones) > 0 {
+		all := join(anyones)
+		for _, s := range m.stores.sorted {
+			if !s.record.GetRemoved() {
+				s.displaced.add(&all, m.orders.lastID)
+			}
+		}
+	}
+	if reset {
+		// Lists were made between the first call and now, and lack these regions.
+		m.forget()
+		m.lastReset = m.roll.forgot
+	}
+}
+
+// listDisplaced is empty unless a reset has followed: nothing else lets an older copy into the map.
+func (m *Machine) listDisplaced(s *store) (regions []*quarryv1.Region) {
+	for i := 0; i < len(s.displaced.regions) && s.roll.answered < m.lastReset; i++ {
+		regions = append(regions, wire.CopyToProto(&s.displaced.regions[i]))
+	}
+	return regions
+}
+
+func saveDisplaced(all *tables) []byte {
+	buf := wire.AppendUints(nil, all.lastReset)
+	for _, s := range all.stores.sorted {
+		buf = wire.AppendUints(buf, s.displaced.after, uint64(len(s.displaced.regions)))
+		for i := range s.displaced.regions {
+			buf = appendCopy(buf, &s.displaced.regions[i])
+		}
+	}
+	return buf
+}
+
+func loadDisplaced(all *tables, d *wire.Decoder) {
+	all.lastReset = d.Uint()
+	for _, s := range all.stores.sorted {
+		s.displaced.after = d.Uint()
+		readEach(d, func() { s.displaced.regions = append(s.displaced.regions, readCopy(d)) })
+	}
+}
+
+func appendCopy(buf []byte, r *region.Region) []byte {
+	return wire.AppendUints(wire.AppendRange(buf, r.Range), r.Epoch.Version, r.Epoch.ConfVer, r.Term)
+}
+
+func readCopy(d *wire.Decoder) region.Region {
+	return region.Region{Range: d.Range().Clone(), Epoch: region.Epoch{Version: d.Uint(), ConfVer: d.Uint()}, Term: d.Uint()}
+}

@@ -1,0 +1,94 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+func newer(r *region.Report) { r.Epoch, r.Term = region.Epoch{Version: 50, ConfVer: 1}, 1 }
+
+// cutUp gives store 2 so many regions from "m" on, between two of store 1.
+func (l *log) cutUp(count int) {
+	raise := func(r *region.Report) { r.Epoch.Version++ }
+	key := func(i int) string { return fmt.Sprintf("m%04d", i) }
+	pieces := []region.Report{report(2, "m", key(0), ledBy(2), raise)}
+	for i := range count {
+		pieces = append(pieces, report(uint64(100+i), key(i), key(i+1), ledBy(2), raise))
+	}
+	l.announce(append(pieces, report(3, key(count), "", ledBy(2, 1), raise))...)
+	l.announce(report(3, key(count), "", ledBy(1, 2), raise, func(r *region.Report) { r.Term++ }))
+}
+
+func TestAStoreThatWasNotAskedAboutItsDisplacedRegionsGoesOnlyWithItsKeys(t *testing.T) {
+	wrong := func(l *log) { l.announce(report(9, "m", "", ledBy(1), newer)) }
+	share := func(l *log) {
+		l.announce(report(2, "m", "", ledBy(2, 1), func(r *region.Report) { r.Epoch.ConfVer++ }))
+	}
+	for name, row := range map[string]struct {
+		happens func(*log)
+		refused bool
+	}{
+		"a wrong report":        {wrong, true},
+		"one under the same ID": {func(l *log) { l.announce(report(2, "m", "", ledBy(1), func(r *region.Report) { r.Epoch.ConfVer++ })) }, true},
+		"one that moves the ID": {func(l *log) { l.announce(report(2, "a", "b", ledBy(1), newer)) }, true},
+		"one by a peer":         {func(l *log) { share(l); wrong(l) }, true},
+		"a wide one":            {func(l *log) { l.cutUp(40); l.announce(report(9, "", "", ledBy(1), newer)) }, true},
+		"one after a reset":     {func(l *log) { l.resetKeys("m", ""); wrong(l) }, true},
+		"it has answered since": {func(l *log) { wrong(l); l.serve(30 * time.Second); l.answer(2) }, false},
+		"a takeover":            {func(l *log) { share(l); l.announce(report(2, "m", "", ledBy(1), newer)) }, false},
+		"a takeover, then a split": {func(l *log) {
+			share(l)
+			l.announce(report(9, "m", "n", ledBy(1, 2), newer), report(2, "n", "", ledBy(1, 2), newer))
+		}, false},
+		"a reset of other keys": {func(l *log) { l.resetKeys("", "a") }, false},
+		"its answer was to an earlier roll call": {func(l *log) {
+			l.resetKeys("", "a")
+			wrong(l)
+			l.answer(2)
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, _, _ := newHalvedLog(t)
+			row.happens(l)
+			l.serve(30 * time.Second)
+			l.reload()
+			if err := l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 2}); row.refused {
+				require.ErrorContains(t, err, "before it could be asked")
+			} else {
+				require.NoError(t, err)
+			}
+			l.giveUp()
+		})
+	}
+}
+
+func TestWhatAResetDisplacedIsListedUntilItsStoreAnswers(t *testing.T) {
+	l, _, right := newHalvedLog(t)
+	l.announce(report(9, "m", "", ledBy(3), newer))
+	require.Empty(t, l.listed(2).GetDisplaced(), "the map still keeps older copies out")
+	before := l.listed(1).GetForgottenAt()
+	l.resetKeys("m", "")
+	l.reload()
+	require.NotEqual(t, before, l.listed(1).GetForgottenAt())
+	require.Empty(t, l.listed(1).GetDisplaced())
+	require.Len(t, l.listed(3).GetDisplaced(), 1)
+	require.Equal(t, wire.CopyToProto(&right.Region).String(), l.listed(2).GetDisplaced()[0].String())
+	l.answer(2)
+	require.Empty(t, l.listed(2).GetDisplaced())
+}
+
+func TestManyDisplacedRegionsAreJoined(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	l.cutUp(maxDisplaced)
+	l.resetKeys("", "")
+	all := region.Region{Range: region.Range{Start: []byte("m"), End: []byte("m0256")}, Epoch: region.Epoch{Version: 2}}
+	require.Len(t, l.listed(2).GetDisplaced(), 1)
+	require.Equal(t, all, wire.RegionFromProto(l.listed(2).GetDisplaced()[0]))
+}
