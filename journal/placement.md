@@ -43,6 +43,20 @@ map at a restore or forced recovery, and loses those times.
 
 Stores could have declared whether their peers hold data. Counting only the leader needs no declaration, and is right for stores that were built before it.
 
+### Displaced regions
+
+What was known of the true owner was still lost by a restart, or never written down ([TI4](bugs/TI4.md), [TF9](bugs/TF9.md)). These options were weighed by argument.
+
+| Option | Verdict |
+|---|---|
+| A node keeps its rivals on disk | It misses a folder that starts only after the reset, and one that heard only a wrong report. One bit of it is kept, for restores |
+| After a reset or restore, a node that starts waits for every store | One dead store would stop the whole cluster until its keys were given up |
+| The replicas detect an old folder by a number that rises with each release | It says nothing of a store that a wrong report has robbed, and a restore loses it |
+| **The replicas keep what a reset or a stranger's report takes from a store, until that store has answered** | Chosen. One record guards both its removal and older copies |
+
+A wide report visits none of the regions that it evicts, and no rule may depend on the sweep. So it counts against every store. A displacement starts no roll call
+at once, or a sick store could make all others report without pause.
+
 ## The planner
 
 It scans the map into an array with no keys or pointers, and plans on that. The size index could give the stores' totals without a scan, but not which regions lack a

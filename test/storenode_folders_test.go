@@ -10,6 +10,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storenode"
 )
 
 // oldFolder is store 1's disk from before it passed a region to store 2, which has stopped since.
@@ -88,5 +89,25 @@ func TestTheNewestFolderWaitsForNoStoreAfterAReset(t *testing.T) {
 	f := withOldFolder(t)
 	f.quarry("reset-range", "--all", "--yes")
 	n, _ := f.startStorenodeAs(2, f.current, 0)
+	awaitWrite(t, n)
+}
+
+func TestAStorenodeServesNothingOnAVerdictFromBeforeAForcedRecovery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Unpinned: true})
+	disk := &regionDisk{regions: []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1}}}}
+	n, _ := c.startStorenodeAs(1, disk, quickBeat)
+	awaitWrite(t, n)
+	c.startIdleStore(2)
+	func() {
+		disk.measuring.Lock()
+		defer disk.measuring.Unlock()
+		awaitWrite(t, n)
+		c.loseWrites(func() {})
+		c.claim(region.Region{ID: 9, Epoch: region.Epoch{Version: 50}, Leader: 2, Term: 1, Peers: []uint64{2}})
+		_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
+		require.ErrorIs(t, err, storenode.ErrNotLeader)
+	}()
+	c.quarry("reset-range", "--all", "--yes")
 	awaitWrite(t, n)
 }

@@ -28,9 +28,11 @@ type regionDisk struct {
 	regions []region.Region
 	bounds  storenode.Bounds
 	// loaded, if set, is called after each Load.
-	loaded   func()
-	leaving  []region.Region
-	takeBack func(back region.Region, lost region.Timestamp)
+	loaded func()
+	// measuring is held to stall Measure, and with it the node's reports.
+	measuring sync.Mutex
+	leaving   []region.Region
+	takeBack  func(back region.Region, lost region.Timestamp)
 	// sent, forgot and tookBack say that those have been called.
 	sent, forgot, tookBack atomic.Bool
 }
@@ -60,10 +62,15 @@ func (d *regionDisk) SaveBounds(bounds storenode.Bounds) error {
 	return nil
 }
 
-func (*regionDisk) Save([]region.Change) error                           { return nil }
-func (*regionDisk) Discard(region.Timestamp) error                       { return nil }
-func (*regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) { return 0, 0, nil, nil }
-func (d *regionDisk) Leaving() ([]region.Region, error)                  { return d.leaving, nil }
+func (*regionDisk) Save([]region.Change) error          { return nil }
+func (*regionDisk) Discard(region.Timestamp) error      { return nil }
+func (d *regionDisk) Leaving() ([]region.Region, error) { return d.leaving, nil }
+
+func (d *regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) {
+	d.measuring.Lock()
+	defer d.measuring.Unlock()
+	return 0, 0, nil, nil
+}
 
 func (d *regionDisk) Send(context.Context, region.Region) error {
 	d.sent.Store(true)

@@ -6,6 +6,6 @@
 
 **Cause.** `storenode` served what its disk said, and ignored an outdated heartbeat.
 
-**Fix.** A region is served only once the map has saved it, and not while it is outdated. Its data is kept, for a reset. Keys that are made anew, or taken back from a taker that may have served them, start 512 versions higher, so that the returned store cannot get ahead by splitting. A start costs a round trip more.
+**Fix.** A region is served only once the map has saved it, and not while it is outdated. Its data is kept, for a reset. Keys that are made anew, or taken back, start 512 versions higher, so that the returned store cannot get ahead by splitting. A start costs a round trip more.
 
 **Test.** `TestNodeConforms/ownership`, with the planted bugs `node-8-*`. `TestAStorenodeTakesBackARegionThatTheMapDoesNotShow`.

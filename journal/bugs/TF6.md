@@ -6,7 +6,7 @@
 
 **Cause.** Any saved report made a region served, and after a reset the map saves the first that comes.
 
-**Fix.** A region that was outdated waits until the stores that are up, and the one that outdated it, have answered the roll call. It is named as kept meanwhile, so the rival cannot be removed without `--give-up-keys`. After a wrong report, the store that made it must therefore answer or be given up, and stores that answer no roll calls add 30 s. A restart forgets that a region was outdated.
+**Fix.** A region that was outdated waits until the stores that are up, and the one that outdated it, have answered the roll call. It is named as kept meanwhile, so the rival cannot be removed without `--give-up-keys`. After a wrong report, the store that made it must therefore answer or be given up, and stores that answer no roll calls add 30 s. [TI4](TI4.md) has what a restart remembers.
 
 **Test.** `TestAnOutdatedCopyWaitsForItsRivalAfterAReset`, and `TestADownStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere`.
 

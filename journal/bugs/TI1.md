@@ -6,7 +6,7 @@
 
 **Cause.** A region remembered only the last store that had outdated it, and waits for no other store that is down.
 
-**Fix.** It remembers all of them. Any of those that is down keeps it unserved after a reset, until it is back or removed. A copy that only ever heard of the wrong report still cannot know its true leader.
+**Fix.** It remembers all of them. Any of those that is down keeps it unserved after a reset, until it is back or removed. For a copy that only ever heard of the wrong report, see [TI4](TI4.md).
 
 **Test.** `TestAnOutdatedCopyWaitsForEveryRivalThatIsDown`.
 

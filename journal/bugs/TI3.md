@@ -6,6 +6,6 @@
 
 **Cause.** For a store that is down, the check read only the map.
 
-**Fix.** Its last answer stands. If that named any copy, it must be started or given up, even if the copy has left since. A store that went down without having been asked since the wrong report is still judged by the map.
+**Fix.** Its last answer stands. If that named any copy, it must be started or given up, even if the copy has left since. [TF9](TF9.md) covers one that was never asked.
 
 **Test.** `TestADownStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere`.

@@ -92,6 +92,8 @@ type Node struct {
 	// judging is held to change whether a region is allowed. resaved is raised when the map saves one that is in doubt.
 	judging sync.Mutex
 	resaved wake.Signal
+	// recovery is the client's, as of which regions are allowed.
+	recovery atomic.Uint64
 
 	// arriving is held from before a region is saved until it is in regions.
 	arriving sync.Mutex
@@ -257,7 +259,7 @@ func (n *Node) changeBounds(change func(next *Bounds)) error {
 }
 
 func (n *Node) tick() {
-	if now, err := n.Timestamp(n.life); err == nil {
+	if now, err := n.Timestamp(n.life); err == nil && n.checkRecovery() == nil {
 		n.feed.Tick(now)
 	}
 }

@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"cmp"
 	"context"
 
 	"quarry.example/quarry/internal/feed/keymap"
@@ -44,5 +45,6 @@ func (n *Node) beginRead(ctx context.Context, key []byte) (region.Timestamp, err
 	if !n.find(key).served() || n.life.Err() != nil {
 		return 0, ErrNotLeader
 	}
-	return n.unfenced(ctx)
+	now, err := n.unfenced(ctx)
+	return now, cmp.Or(err, n.checkRecovery())
 }

@@ -109,6 +109,7 @@ func (n *Node) resume(fence region.Timestamp) error {
 		return err
 	}
 	n.bounds, n.firstCounter = bounds, min(uint64(fence), region.MaxSequence/2)
+	n.recovery.Store(n.config.Client.Recovery())
 	slices.SortFunc(regions, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -138,6 +139,10 @@ func (n *Node) overturn(r *led) {
 func (n *Node) followVerdicts() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if recovery := n.config.Client.Recovery(); recovery != n.recovery.Load() {
+		n.doubtAll()
+		defer n.recovery.Store(recovery)
+	}
 	for key := range n.overturned.Range {
 		n.overturned.Delete(key)
 		r := key.(*led)

@@ -17,7 +17,7 @@ import (
 
 // doubt is why a region is not served when the map saves it. It is replaced, and never changed.
 type doubt struct {
-	// loaded says that this process found it on disk, and has never served it.
+	// loaded says that this process has not served it since it started, or since a forced recovery.
 	loaded bool
 	// inherited says that the last process had an outdated region. This may be the one, and any store its rival.
 	inherited bool
@@ -41,6 +41,30 @@ func (d *doubt) rivalled() bool { return d != nil && (d.outdated || d.inherited)
 // awaitsRival says whether a store may have a newer copy, though the map has forgotten that.
 func (d *doubt) awaitsRival(s *client.Store) bool {
 	return s.Awaited && (d.inherited || slices.Contains(d.rivals, s.ID))
+}
+
+// checkRecovery follows a timestamp. After a forced recovery that no longer shows that the store was never removed, so
+// nothing is served on an earlier verdict.
+func (n *Node) checkRecovery() error {
+	if n.config.Client.Recovery() == n.recovery.Load() {
+		return nil
+	}
+	n.judged.Raise()
+	return ErrNotLeader
+}
+
+// doubtAll treats every region as if it had just been loaded. The caller holds mu.
+func (n *Node) doubtAll() {
+	n.judging.Lock()
+	defer n.judging.Unlock()
+	for _, r := range n.regions {
+		next := *cmp.Or(r.doubt.Load(), new(doubt))
+		next.loaded = true
+		r.doubt.Store(&next)
+		r.allowed.Store(false)
+		n.overturn(r)
+	}
+	n.resaved.Raise()
 }
 
 // saveDoubts warns the next process, since a restore would leave nobody else who knows.

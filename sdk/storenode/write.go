@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +90,7 @@ func (n *Node) open(ctx context.Context, txn uint64, changes []region.Change) (r
 		}
 	}
 	commit, err := n.Timestamp(ctx)
+	err = cmp.Or(err, n.checkRecovery())
 	for i := 0; i < len(changes) && err == nil; i++ {
 		changes[i].Timestamp = commit
 		err = n.feed.Stamp(txn, changes[i].Key, commit)
