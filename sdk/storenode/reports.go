@@ -174,11 +174,12 @@ func (n *Node) rollCall(ctx context.Context) (kept []region.Region, err error) {
 			if _, seen := before[r]; !seen {
 				before[r] = r.counter.Load()
 			}
-			if r.judged.Load() <= before[r] {
+			switch {
+			case r.judged.Load() <= before[r]:
 				unjudged = append(unjudged, r)
-			} else if r.refused.Load() {
+			case r.refused.Load():
 				kept = append(kept, r.Region)
-			} else {
+			default:
 				saved = append(saved, r)
 			}
 		}
