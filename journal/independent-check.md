@@ -380,7 +380,7 @@ called behind, floors after a restore, or how many servers capture a key. What s
 
 Findings 8 to 10 were fixed in the product, and `TestDetours` passes unchanged. After one silent gateway a client now goes to the replicas,
 and tries the gateways off the requests' path: with eight, its first call took 1.3 s. A connection to a gateway has a protocol name of its own, on which
-a replica hangs up. `--advertise` is checked. Finding 11 is left.
+a replica hangs up. `--advertise` is checked. Finding 11 was [fixed later](bugs/KB23.md).
 
 12. **Calls stayed on a frozen follower until their time was up**, while later ones were answered by another. One clock served all of a lane's
     connections, so once another kind of call had changed the way, each answer there hid the silence of the old one.
@@ -534,6 +534,7 @@ Run and reviewed by another language model that wrote none of the service. The l
       better, which takes an answered ping. So starved processes can pass 5 s with either client.
     - **One change could have added to it**: pings' answers now pass through one event loop for the whole process (cda67b9), which the parallel
       tests' clients share, with `TestGoClient`'s flood. Old and new were not compared under that load.
+    - It was [measured later](bugs/KB11.md): the test's own process stands still.
 
 ## Two failures under the race detector
 

@@ -99,7 +99,7 @@ With no reports, at 100,000 regions and two seconds a load, a second:
 
 ## Left open
 
-- A gateway is one client, so a greedy router delays the lookups of others behind the same gateway.
+- A gateway is one client, whose share [its own clients divide](bugs/KB15.md).
 - Without TLS a connection is known as a store's only once it has written. While readers are being evicted,
   connections are accepted at 1,000 a second, and a store that dials then waits in the same backlog.
 - Any report in the last second turns the shares on, however few there are.

@@ -37,6 +37,7 @@ type link struct {
 	afterSweep, overdue *poll.Timer
 	// answered belongs to conn's reader, and holds those who have been given answers that arrived together.
 	answered []framedserver.Replier
+	turns    turns
 
 	// The counts are of what the replica has not answered: on conn, in long batches, and by store.
 	mu           sync.Mutex
@@ -112,7 +113,7 @@ func (l *link) count(r *request, sign int) {
 }
 
 func dialLink(ctx context.Context, address string, config Config) *link {
-	l := &link{stores: map[uint64]int{}}
+	l := &link{stores: map[uint64]int{}, turns: turns{waiting: map[*session][]heldLookup{}}}
 	l.afterSweep, l.overdue = poll.Main.NewTimer(l.write), poll.Main.NewTimer(func() {
 		l.mu.Lock()
 		l.awaited = 0
@@ -163,6 +164,11 @@ func (r *request) Answered(from *framed.Conn, body []byte, err error) {
 	r.finish(body, err)
 	if r.op == wire.OpReport {
 		r.session.reports.answered()
+	}
+	if r.op == wire.OpLookup {
+		for _, next := range l.turns.answered(r) {
+			l.send(next.request, next.body)
+		}
 	}
 	if r.hangUp != nil {
 		r.hangUp()

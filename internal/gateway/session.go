@@ -102,7 +102,7 @@ func (c *session) forward(ctx context.Context, frame wire.Frame, to framedserver
 	}
 	if r.op == wire.OpReport {
 		c.reports.send(ctx, r, frame.Body)
-	} else {
+	} else if r.op != wire.OpLookup || !c.link.turns.hold(r, frame.Body) {
 		c.link.send(r, frame.Body)
 	}
 }

@@ -30,6 +30,8 @@ type gateways struct {
 type gateway struct {
 	address string
 	session *session
+	// ready says that it has been told who this replica is, without which it can carry nothing here.
+	ready bool
 	// silent counts periods in which this replica ran. By the clock, one that was frozen would
 	// find every gateway gone, and send all their clients to itself.
 	silent int
@@ -43,7 +45,7 @@ func (g *gateways) announce(from *session, announcement string) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	entry := gateway{address: address, session: from}
+	entry := gateway{address: address, session: from, ready: from.introduced}
 	switch i := slices.IndexFunc(g.entries, func(e gateway) bool { return e.session == from }); {
 	case i >= 0:
 		g.entries[i] = entry
@@ -78,7 +80,9 @@ func (g *gateways) list() (addresses []string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, e := range g.entries {
-		addresses = append(addresses, e.address)
+		if e.ready {
+			addresses = append(addresses, e.address)
+		}
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)

@@ -28,6 +28,8 @@ type session struct {
 	sender writing.Sender
 	// writer says that the budget knows the connection for a store's or a gateway's.
 	writer bool
+	// introduced says that a gateway's last announcement was answered with this replica's ID.
+	introduced bool
 }
 
 func (s *Server) serveFrames(ctx context.Context, accepted net.Conn) {
@@ -87,7 +89,7 @@ func (c *session) start(ctx context.Context, frame wire.Frame, ticket framedserv
 		if err := s.gateways.announce(c, string(frame.Body)); err != nil {
 			return err
 		}
-		c.sender.Gateway = true
+		c.sender.Gateway, c.introduced = true, s.topology.namesSelf()
 		c.conn.CarriesOthers()
 		frame.Op, frame.Body = wire.OpStatus, nil
 	default:

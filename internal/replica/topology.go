@@ -30,6 +30,7 @@ type topology struct {
 	taken    time.Time
 	digest   uint64
 	status   []byte
+	self     uint64
 	watchers map[*framedserver.Conn]framedserver.Ticket
 }
 
@@ -69,7 +70,7 @@ func (t *topology) refresh() {
 		return
 	}
 	t.status, _ = proto.Marshal(status)
-	t.digest = status.Topology
+	t.digest, t.self = status.Topology, status.GetId()
 	var told []framedserver.Replier
 	for conn, ticket := range t.watchers {
 		conn.Reply(ticket, t.status, nil)
@@ -97,6 +98,13 @@ func (t *topology) ask(conn *framedserver.Conn, ticket framedserver.Ticket, body
 		}
 	}
 	conn.Reply(ticket, t.status, nil)
+}
+
+// namesSelf reports whether answers have the replica's ID, which they lack until it has joined a cluster.
+func (t *topology) namesSelf() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.self != 0
 }
 
 func (t *topology) leave(conn *framedserver.Conn) {

@@ -7,7 +7,8 @@
 **Cause.** Reports that came back went behind those that had come back before. One without a size then overtook the last that had one, and outdated it.
 
 **Fix.** Each report has a number, by which the backlog is put in order before anything is sent after a failure. That is 8 bytes for each waiting report.
+Two goroutines that sent at once could also swap their messages, so only one sends at a time.
 
-**Test.** `TestReportsThatComeBackKeepTheirOrder`.
+**Test.** `TestReportsThatComeBackKeepTheirOrder`, and `TestMessagesLeaveInOrderWhoeverFlushes`, which is a race: at four times its length it caught the swap in 4 runs of 10.
 
 **Rejected.** Putting them at the very front would reverse two messages that fail together.

@@ -6,6 +6,6 @@
 
 **Cause.** The way looked silent while the split was being sent, so the call moved to another, and back. Each abandoned copy made the next wait for the store's share.
 
-**Fix.** No call moves from a connection while a long request on it still has its time. A failover under such a request is up to a second later for each MiB.
+**Fix.** No call moves from a connection while a long request on it still has its time. [TL3](TL3.md) ends that at its answer, or at a change of leader.
 
 **Test.** `TestALongSplitStaysWithAGatewayThatIsStillReceivingIt`.

@@ -78,7 +78,7 @@ type lane struct {
 	// waited for nothing but room in the window, while others were answered.
 	heardOn               *framed.Conn
 	heardAt, crowdedSince time.Time
-	// redials counts the lane's own connections that have failed since that answer.
+	// redials counts the lane's own connections that were given up for silence since that answer.
 	own     map[*link]*framed.Conn
 	redials int
 	// The lane is checked by its timer, which is due at checkAt unless that is zero, and when awaited ends.
@@ -255,7 +255,7 @@ func (l *lane) connOn(to *link) *framed.Conn {
 		return to.Conn
 	}
 	if conn := l.own[to]; conn == nil || conn.Err() != nil {
-		if conn != nil {
+		if conn != nil && conn.GivenUp() {
 			l.redials++
 		}
 		if l.own == nil {

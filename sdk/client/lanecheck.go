@@ -61,9 +61,10 @@ func (l *lane) checkStall(now time.Time) {
 	}
 	l.pool.doubt(wayOf(conn.Target))
 	v, to, err := l.route(now)
+	// A way looks silent while a long request is on it, and each copy that is abandoned holds up the next. But nothing is to be had from a deposed leader.
+	sending := now.Before(conn.ArrivedBy()) && (l.audience != leaderOnly || v.Leader.Direct.ID == oldest.replica)
 	switch {
-	// A way looks silent while a long request is on it, and each copy that is abandoned holds up the next.
-	case err == nil && wayOf(to.Target) != wayOf(conn.Target) && quiet >= l.retry.Patience(topology.StallAfter) && now.After(conn.ArrivedBy()):
+	case err == nil && wayOf(to.Target) != wayOf(conn.Target) && quiet >= l.retry.Patience(topology.StallAfter) && !sending:
 		stalled := slices.DeleteFunc(slices.Clone(l.sent), func(c *call) bool { return c.on != conn })
 		l.retry.Moved(len(stalled))
 		for _, c := range slices.SortedFunc(slices.Values(stalled), inOrder) {

@@ -86,10 +86,11 @@ func (c *Client) tryOnce(ctx context.Context, who audience, replica framed.Targe
 			if next > 0 {
 				continue
 			}
-			if better := c.pool.doubt(wayOf(replica)).choice(who); better.Err == nil && better.Direct.Address != replica.Address {
+			v := c.pool.doubt(wayOf(replica))
+			if better := v.choice(who); better.Err == nil && better.Direct.Address != replica.Address {
 				cancel()
 			}
-			c.grpc.ping(c.life, replica.Address, c.config.Timeout)
+			c.grpc.ping(c.life, replica.Address, c.config.Timeout, v.links[wayOf(replica)])
 			next = topology.StallAfter / 2
 		}
 	}()

@@ -48,6 +48,8 @@ type link struct {
 	// apart is the life of those others, or nil while there are none. The pool's lock guards it.
 	apart      context.Context
 	closeApart context.CancelCauseFunc
+	// answersAtPing is how many it had had when its last ping was sent. The same lock guards it.
+	answersAtPing uint64
 }
 
 var errIdle = refusal.Unavailable.Because("the connection was idle")
@@ -157,8 +159,14 @@ func (p *pool) step(event func(now time.Time)) *view {
 		var body []byte
 		if ask.Watch {
 			body = wire.AppendUints(nil, ask.Topology)
+		} else {
+			p.links[ask.Way].answersAtPing = p.links[ask.Way].Answers()
 		}
 		go p.links[ask.Way].Send(wire.OpStatus, body, &statusCall{pool: p, ask: ask})
+	}
+	for _, target := range orders.Probes {
+		l := p.links[wayOf(target)]
+		go p.probe(l, target, l.answersAtPing)
 	}
 	if !orders.Next.IsZero() {
 		p.timer.Reset(orders.Next.Sub(now))

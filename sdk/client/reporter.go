@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/transport/framed"
@@ -49,6 +50,8 @@ type Reporter struct {
 	client *Client
 	lane   *lane
 	stop   context.CancelCauseFunc
+	// pumps counts the calls of pump whose work is not done.
+	pumps atomic.Int32
 
 	mu      sync.Mutex
 	backlog backlog
@@ -232,9 +235,15 @@ func (r *Reporter) answerReleased() {
 
 // pump sends the backlog, if it is due, as far as there is room.
 func (r *Reporter) pump() {
-	for f := r.nextFrame(); f != nil; f = r.nextFrame() {
-		f.call = &call{ctx: r.lane.life, op: wire.OpReport, body: f.encode(), done: f.answered}
-		r.lane.add(f.call)
+	// Two callers could swap their messages, so the first does the work of any that come meanwhile.
+	if r.pumps.Add(1) > 1 {
+		return
+	}
+	for done := int32(1); done > 0; done = r.pumps.Add(-done) {
+		for f := r.nextFrame(); f != nil; f = r.nextFrame() {
+			f.call = &call{ctx: r.lane.life, op: wire.OpReport, body: f.encode(), done: f.answered}
+			r.lane.add(f.call)
+		}
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 type heldRequest struct {
 	op      wire.Op
 	reports int
+	first   uint64
 	conn    net.Conn
 	id      uint32
 }
@@ -51,7 +52,11 @@ func (held heldRequests) serve(conn net.Conn) {
 			_ = batch.Decode(frame.Body) // The count would be wrong.
 			fallthrough
 		case wire.OpSize, wire.OpTimestamps:
-			held <- heldRequest{op: frame.Op, reports: len(batch.Reports), conn: conn, id: frame.ID}
+			request := heldRequest{op: frame.Op, reports: len(batch.Reports), conn: conn, id: frame.ID}
+			if request.reports > 0 {
+				request.first = batch.Reports[0].ID
+			}
+			held <- request
 		default:
 		}
 	}
@@ -137,4 +142,26 @@ func TestPipelinedReadsWaitForTheLastMessageAndCallersThatWaitDoNot(t *testing.T
 	}
 	go func() { _, _ = c.Size(t.Context(), region.Range{}) }()
 	require.Equal(t, wire.OpSize, (<-held).op)
+}
+
+func TestMessagesLeaveInOrderWhoeverFlushes(t *testing.T) {
+	const messages = 500
+	held, c := startHoldingReplica(t)
+	reporter := c.NewReporter(client.ReporterConfig{MaxPending: messages * wire.WholeBatchReports})
+	for id := range uint64(messages * wire.WholeBatchReports) {
+		require.NoError(t, reporter.Heartbeat(&region.Report{Region: region.Region{ID: id + 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}, 0))
+	}
+	for range 4 {
+		go func() {
+			for t.Context().Err() == nil {
+				reporter.Flush()
+			}
+		}()
+	}
+	for next := uint64(1); next <= messages*wire.WholeBatchReports; {
+		request := <-held
+		require.Equal(t, next, request.first)
+		next += uint64(request.reports)
+		request.answer(t)
+	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"sync"
 	"time"
@@ -44,8 +45,8 @@ type grpcConn struct {
 }
 
 // ping closes a replica's connection unless it answers a health check in time, so that the next call makes another.
-// It does not wait, and does nothing while one is unanswered.
-func (p *grpcConns) ping(life context.Context, address string, timeout time.Duration) {
+// Its time is also up if the link beside it, which may be nil, proves dead. It does not wait, and does nothing while one is unanswered.
+func (p *grpcConns) ping(life context.Context, address string, timeout time.Duration, beside *link) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	conn := p.conns[address]
@@ -57,6 +58,13 @@ func (p *grpcConns) ping(life context.Context, address string, timeout time.Dura
 	go func() {
 		ctx, cancel := context.WithTimeout(life, patience)
 		defer cancel()
+		if beside != nil {
+			defer context.AfterFunc(beside.life, func() {
+				if errors.Is(context.Cause(beside.life), errDeadLink) {
+					cancel()
+				}
+			})()
+		}
 		_, err := healthpb.NewHealthClient(conn).Check(ctx, new(healthpb.HealthCheckRequest))
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -64,7 +72,7 @@ func (p *grpcConns) ping(life context.Context, address string, timeout time.Dura
 		switch status.Code(err) {
 		case codes.OK:
 			p.givenUp = 0
-		case codes.DeadlineExceeded:
+		case codes.DeadlineExceeded, codes.Canceled:
 			p.givenUp++
 			delete(p.conns, address)
 			_ = conn.Close()

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/region"
 )
 
@@ -38,30 +41,94 @@ func forgetfulProxy(t *testing.T, replica string) (address string, forget func()
 	return listener.Addr().String(), func() { era.Add(1) }
 }
 
+// kindsOfCall travel on the shared connection, on one apart, and over gRPC.
+var kindsOfCall = map[string]func(context.Context, *client.Client) error{
+	"lookup":    func(ctx context.Context, c *client.Client) error { _, err := c.Locate(ctx, nil); return err },
+	"timestamp": func(ctx context.Context, c *client.Client) error { _, err := c.Timestamp(ctx); return err },
+	"scan": func(ctx context.Context, c *client.Client) error {
+		_, err := c.ScanPage(ctx, region.Range{}, region.Filter{}, 0)
+		return err
+	},
+	"gRPC": func(ctx context.Context, c *client.Client) error { _, err := c.Stores(ctx); return err },
+}
+
+func clientAt(t *testing.T, address string, timeout time.Duration) *client.Client {
+	c, err := client.New(client.Config{Endpoints: []string{address}, OnlyEndpoints: true, Timeout: timeout})
+	require.NoError(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
 func TestACallOutlivesAConnectionThatCarriesNothing(t *testing.T) {
 	s := newStore(t, 1)
 	s.save(tiles(4)...)
-	calls := map[string]func(*client.Client) error{
-		"lookup":    func(c *client.Client) error { _, err := c.Locate(t.Context(), nil); return err },
-		"timestamp": func(c *client.Client) error { _, err := c.Timestamp(t.Context()); return err },
-		"scan": func(c *client.Client) error {
-			_, err := c.ScanPage(t.Context(), region.Range{}, region.Filter{}, 0)
-			return err
-		},
-		"gRPC": func(c *client.Client) error { _, err := c.Stores(t.Context()); return err },
-	}
-	for name, call := range calls {
+	for name, call := range kindsOfCall {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
-			c, err := client.New(client.Config{Endpoints: []string{address}, OnlyEndpoints: true, Timeout: 10 * time.Second})
-			require.NoError(t, err)
-			defer c.Close()
+			c := clientAt(t, address, 10*time.Second)
 			for range 2 { // Giving up one connection must not lengthen the wait for the next.
-				require.NoError(t, call(c))
+				require.NoError(t, call(t.Context(), c))
 				forget()
-				require.NoError(t, call(c))
+				require.NoError(t, call(t.Context(), c))
 			}
+		})
+	}
+}
+
+func TestASilentConnectionIsReplacedOnceANewOneIsAnswered(t *testing.T) {
+	s := newStore(t, 1)
+	for name, call := range kindsOfCall {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
+			c := clientAt(t, address, time.Minute)
+			require.NoError(t, call(t.Context(), c))
+			forget()
+			// Silence alone would end the connection just after this.
+			ctx, cancel := context.WithTimeout(t.Context(), framed.DeadAfter)
+			defer cancel()
+			require.NoError(t, call(ctx, c))
+		})
+	}
+}
+
+// ailingProxy carries a client's first connection, hangs up on the next two, leaves the fourth silent, and carries the rest.
+// With handshake, the fourth goes silent after the replica's first words.
+func ailingProxy(t *testing.T, replica string, handshake bool) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for count := 1; ; count++ {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			context.AfterFunc(t.Context(), func() { _ = near.Close() })
+			if count == 2 || count == 3 {
+				_ = near.Close()
+			} else if far, err := net.Dial("tcp", replica); err == nil {
+				go func() { _, _ = io.Copy(far, near); far.Close() }()
+				if count != 4 {
+					go func() { _, _ = io.Copy(near, far) }()
+				} else if handshake {
+					settings := make([]byte, 1<<10)
+					n, _ := far.Read(settings)
+					_, _ = near.Write(settings[:n])
+				}
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection(t *testing.T) {
+	s := newStore(t, 1)
+	for _, name := range []string{"scan", "gRPC"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, kindsOfCall[name](t.Context(), clientAt(t, ailingProxy(t, s.cluster.Endpoints[0], name == "gRPC"), 10*time.Second)))
 		})
 	}
 }

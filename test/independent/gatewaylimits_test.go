@@ -21,23 +21,21 @@ import (
 // A connection with connectionCredit bytes of reads unanswered is not read, and each counts as creditPerRead more.
 const connectionCredit, creditPerRead = 128 << 10, 192
 
-// TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants.
+// TestGatewayLimits takes its numbers from docs/api.md, not from the code's constants. It runs alone, since a
+// client that the other tests' floods hold up goes round the gateway.
 func TestGatewayLimits(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 1, 1)
 	r, g := c.members()[0], c.gateways[0]
 	lookup := func(keyBytes int) []byte {
 		return wire.AppendQuery(nil, region.Query{By: region.ByKey, Key: bytes.Repeat([]byte{'k'}, keyBytes)})
 	}
-	// Being listed is not enough: the gateway learns who the replica is only from its next answer.
-	c.await("the gateway carries a lookup", func() bool { return errorOf(g.ask(c.ctx, r, wire.OpLookup, lookup(1))) == nil })
+	c.awaitListing(c.members(), c.gateways, true)
 
 	assert.Equal(t, 16384, g.holds(r, lookup(1), 17000), "unanswered requests")
 	assert.Equal(t, 16<<20/len(lookup(16000)), g.holds(r, lookup(16000), 1100), "unanswered bytes")
 	g.requireCredit(r, lookup(16000))
 
 	// The Go client must send each of these where it will be answered.
-	c.awaitListing(c.members(), c.gateways, true)
 	fresh := c.newClient()
 	for _, test := range []struct {
 		keys, keyBytes int

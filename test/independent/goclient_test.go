@@ -215,8 +215,8 @@ func TestAllocationsEndWithinTheirTimeout(t *testing.T) {
 }
 
 // TestAWatchLeavesEveryFrozenFollower has one watch outlive many faults, which must not make it slower to move.
+// It runs alone, since under the race detector the other tests can hold up this process for most of the time allowed.
 func TestAWatchLeavesEveryFrozenFollower(t *testing.T) {
-	t.Parallel()
 	c := startCluster(t, 3, 0)
 	var updates atomic.Int64
 	watching := newCrowd(c.ctx, t)

@@ -76,6 +76,8 @@ type path struct {
 	trip   time.Duration
 	// arrivedBy is when a long request that a ping may be behind has had its time.
 	arrivedBy time.Time
+	// probed is when a second connection was last tried.
+	probed time.Time
 	// givenUp counts the connections in a row whose ping had no answer.
 	givenUp int
 	// doubted asks for a ping, and trial for a connection to a gateway.

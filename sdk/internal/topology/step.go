@@ -24,6 +24,9 @@ type Orders struct {
 	Open []Way
 	Dial []framed.Target
 	Asks []Ask
+	// Probes are open ways whose ping is long overdue, though calls have no better one. Each is to be asked on a
+	// second connection, and the first closed if only the second answers.
+	Probes []framed.Target
 	// Idle says that the client has stopped making framed calls, and needs no second connection on any way.
 	Idle bool
 	// Next is when to call Step again, if nothing happens before. It may be zero.
@@ -58,6 +61,7 @@ func (s *State) Step(now time.Time) Orders {
 		}
 		if p.open {
 			o.Open = append(o.Open, p.way())
+			s.probe(p, &o, now)
 		}
 		if p.Address != s.reader {
 			p.keptUntil = time.Time{}
@@ -83,6 +87,19 @@ func (s *State) forget(now time.Time) {
 		replica := s.find(Way{Address: p.Address})
 		return replica == nil || replica.ID != p.ID || !slices.Contains(replica.status.GetGateways(), p.Gateway)
 	})
+}
+
+// probe is rare, since a server that is overloaded also leaves a connection unread, and a new one loses its turn.
+func (s *State) probe(p *path, o *Orders, now time.Time) {
+	if p.pinged.IsZero() || p.Gateway != "" || p.Address != s.reader && p.Address != o.Leader.Direct.Address {
+		return
+	}
+	due := slices.MaxFunc([]time.Time{p.pinged.Add(lostAfter), p.arrivedBy, p.probed.Add(framed.DeadAfter)}, time.Time.Compare)
+	if o.wakeAt(due, now); !now.Before(due) {
+		target := p.Target
+		target.ClusterID = s.config.ClusterID
+		p.probed, o.Probes = now, append(o.Probes, target)
+	}
 }
 
 func silence(p *path) error { return refusal.Unavailable.Because("%s has not answered", p.Target) }

@@ -53,3 +53,20 @@ func TestAClusterIsReplacedOnceMostAddressesAreAnothersAndTheRestFail(t *testing
 		require.Equal(t, want, errors.Is(s.Step(now).Leader.Err, refusal.WrongCluster), replicas)
 	}
 }
+
+func TestARetiredEndpointDoesNotCountForOrAgainstAReplacement(t *testing.T) {
+	// The first three are endpoints that are no longer members.
+	for replicas, want := range map[string]bool{"dddssd": true, "ssssdd": false} {
+		s, now := New(Config{Endpoints: []string{"0", "1", "2", "3"}, ClusterID: 7, Timeout: time.Minute}), time.Unix(1e9, 0)
+		s.Use(now)
+		s.Step(now)
+		members := []*quarryv1.Member{{Id: 3, Address: "3"}, {Id: 4, Address: "4"}, {Id: 5, Address: "5"}}
+		s.Answered(Ask{Way: Way{Address: "3"}}, &quarryv1.StatusResponse{ClusterId: 7, Id: 3, Leader: 3, Serving: true, Members: members}, nil, now)
+		s.Step(now)
+		for i, replica := range replicas {
+			reason := map[rune]refusal.Reason{'s': refusal.WrongCluster, 'd': refusal.Unavailable}[replica]
+			s.Answered(Ask{Way: Way{Address: strconv.Itoa(i)}}, nil, reason.Because("refused"), now)
+		}
+		require.Equal(t, want, errors.Is(s.Step(now).Leader.Err, refusal.WrongCluster), replicas)
+	}
+}

@@ -212,3 +212,16 @@ func TestAClientThatIsCutFromTheLeaderGoesOnThroughItsGateway(t *testing.T) {
 	w.run(time.Second, nil)
 	require.Zero(t, w.orders.Leader.way())
 }
+
+func TestOnlyASilentReplicaThatCallsWaitForIsProbedAndRarely(t *testing.T) {
+	w := newWorld(Config{Endpoints: []string{"r1"}}, 3, 2)
+	w.run(time.Second, nil)
+	w.servers[w.orders.Reader.Direct.Address].health = frozen
+	w.run(3*lostAfter, nil)
+	require.Empty(t, w.probed)
+	w.servers["r1"].health = frozen
+	w.run(lostAfter, nil)
+	require.Empty(t, w.probed)
+	w.run(8*lostAfter, nil)
+	require.Equal(t, []string{"r1"}, w.probed)
+}

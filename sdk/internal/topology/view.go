@@ -227,13 +227,16 @@ func summarize(replicas []*path) error {
 }
 
 // replaced says that no replica answers as the client's own, and that most of their addresses are another cluster's.
-// After a restore, the rest may never answer again.
+// After a restore, the rest may never answer again. Once the members are known, an endpoint that is none of them does not count.
 func replaced(replicas []*path) bool {
+	if slices.ContainsFunc(replicas, func(p *path) bool { return p.failure == nil }) {
+		return false
+	}
+	if members := slices.DeleteFunc(slices.Clone(replicas), func(p *path) bool { return !p.listed }); len(members) > 0 {
+		replicas = members
+	}
 	strangers := 0
 	for _, p := range replicas {
-		if p.failure == nil {
-			return false
-		}
 		if errors.Is(p.failure, refusal.WrongCluster) {
 			strangers++
 		}

@@ -42,6 +42,7 @@ type world struct {
 	orders Orders
 	asked  []Ask
 	asks   int
+	probed []string
 	// calling says that the client makes framed calls.
 	calling bool
 }
@@ -110,6 +111,9 @@ func (w *world) step() {
 		if target.Address == "balancer" {
 			w.balanced = w.members[w.random.IntN(len(w.members))]
 		}
+	}
+	for _, target := range w.orders.Probes {
+		w.probed = append(w.probed, target.Address)
 	}
 	w.asked, w.asks = append(w.asked, w.orders.Asks...), w.asks+len(w.orders.Asks)
 }

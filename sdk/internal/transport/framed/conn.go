@@ -60,6 +60,9 @@ type Conn struct {
 	pinging atomic.Bool
 	// writes counts the messages that have been written.
 	writes atomic.Uint64
+	// answers counts those that have come, and silent says that it was given up.
+	answers atomic.Uint64
+	silent  atomic.Bool
 
 	mu sync.Mutex
 	// socket is nil until the connection is made, and held says that a flush is about to follow.
@@ -69,8 +72,9 @@ type Conn struct {
 	out     []byte
 	nextID  uint32
 	pending map[uint32]Exchange
-	// arrivedBy is when the last long request has had its time to reach the server.
+	// arrivedBy is when the last long request, longID, has had its time to reach the server. Its answer clears it.
 	arrivedBy time.Time
+	longID    uint32
 }
 
 // SendingTime is how long a request of this length takes over the slowest link that servers wait for.
@@ -130,7 +134,11 @@ func (c *Conn) deliver(frames []wire.Frame, waiting []Exchange) []Exchange {
 	for _, frame := range frames {
 		waiting = append(waiting, c.pending[frame.ID])
 		delete(c.pending, frame.ID)
+		if frame.ID == c.longID {
+			c.arrivedBy = time.Time{}
+		}
 	}
+	c.answers.Add(uint64(len(frames)))
 	c.held = c.options.AfterAnswers == nil
 	c.mu.Unlock()
 	for i, frame := range frames {
@@ -162,7 +170,7 @@ func (c *Conn) Queue(op wire.Op, body []byte, e Exchange) (message uint64, err e
 		}
 		c.pending[c.nextID], c.out = e, wire.AppendFrame(c.out, c.nextID, op, body)
 		if len(body) > wire.WholeBatchBytes {
-			c.arrivedBy = time.Now().Add(SendingTime(len(body)))
+			c.arrivedBy, c.longID = time.Now().Add(SendingTime(len(body))), c.nextID
 		}
 	}
 	return c.writes.Load() + 1, c.err
@@ -179,6 +187,9 @@ func (c *Conn) ArrivedBy() time.Time {
 func (c *Conn) giveUpAfter(silence time.Duration) *time.Timer {
 	return time.AfterFunc(silence+max(time.Until(c.ArrivedBy()), 0), c.GiveUp)
 }
+
+// Answers returns how many have come.
+func (c *Conn) Answers() uint64 { return c.answers.Load() }
 
 // Written returns the number of the last message that was written.
 func (c *Conn) Written() uint64 { return c.writes.Load() }
@@ -240,8 +251,12 @@ func (c *Conn) Ping(patience time.Duration) {
 
 // GiveUp is Fail for a connection that has been silent for too long.
 func (c *Conn) GiveUp() {
+	c.silent.Store(true)
 	c.Fail(refusal.Unavailable.Because("%s has stopped answering", c.Target))
 }
+
+// GivenUp reports whether GiveUp has been called.
+func (c *Conn) GivenUp() bool { return c.silent.Load() }
 
 // Fail closes the connection, and gives err to every exchange that waits or comes later.
 func (c *Conn) Fail(err error) {
