@@ -1327,7 +1327,7 @@ func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
 
 type GetRetentionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stores keep every change after this timestamp. Only a restore lowers it.
+	// Stores keep every change after this timestamp. Only a restore or a forced recovery lowers it.
 	Point uint64 `protobuf:"varint,1,opt,name=point,proto3" json:"point,omitempty"`
 	// The least history that is kept.
 	WindowMillis int64 `protobuf:"varint,2,opt,name=window_millis,json=windowMillis,proto3" json:"window_millis,omitempty"`

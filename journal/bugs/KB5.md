@@ -1,0 +1,22 @@
+# KB5: thousands of TLS handshakes took heartbeats past 20 ms
+
+**Found by** a model reading the project's records.
+
+**How it showed.** `quarry sim run rated --secure` had a heartbeat p99 of 60 to 190 ms in the seconds in which its clients connect.
+
+**Cause.** Each connection had a goroutine that computed its handshake at once, so thousands stood in the scheduler's queue with the work of connected stores.
+
+**Fix.** A handshake takes a turn when bytes have come, and gives it back before it waits for more. A process has one turn for each eight cores. A caller that stalls has none.
+
+**Test.** `TestHandshakesComputeInTurnsAndOneThatWaitsHasNone`.
+
+**Result.** The worst window's p99 in ms, in alternate runs on a 32-core machine that ran nothing else. All were void, with the simulator 3 to 5 ms late.
+
+| Build | Heartbeats | Lookups | Delivery |
+|---|---|---|---|
+| No bound, 12 s | 133, 31.9, 52.7 | 297, 157, 187 | 1,196, 222, 221 |
+| A turn for four cores | 36.1, 35.3, 24.4 | 59.1, 66.6, 85.5 | 360, 414, 291 |
+| 94ca7c1, 20 s | 116, 186, 71.7 | 279, 295, 338 | 999, 248, 229 |
+| A turn for eight cores | 26.4, 30.3, 27.4 | 29.1, 36.9, 66.6 | 197, 243, 180 |
+
+**Still open.** That is over 20 ms. The five servers share the machine with the clients, whose own halves of the handshakes have no bound, and that was not measured apart.
