@@ -35,9 +35,9 @@ type Routes interface {
 	// Follow passes on a store's batches, from a cursor if it can, until the path fails, deliver does,
 	// or ctx ends. A batch is only lent. One may overlap those before it; a gap is safe, but costly.
 	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
-	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer. It waits for as
-	// long as the store is alive and ctx lasts.
-	Scan(ctx context.Context, store uint64, request []byte) (answer []byte, err error)
+	// Scan takes an encoded storewire.Scan to a store, and returns its encoded Answer, which it receives
+	// only once that fits the room. It waits for as long as the store is alive and ctx lasts.
+	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) (answer []byte, err error)
 	// Want says which keys' events are needed from now on. It must not block. A batch that leaves
 	// others out must have the version that it went by as its Filter.
 	Want(version uint64, keys []region.Range)

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -35,8 +36,6 @@ const (
 	// slowestDial is the longest that a store is left alone after a dial has failed.
 	slowestDial = time.Second
 )
-
-var errAnswered = errors.New("the scan has been answered")
 
 // Direct is the Routes that connect straight to each store. It must be closed.
 type Direct struct {
@@ -99,25 +98,30 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 	defer conn.Close()
 	conn.reader.BacklogBytes = 64 << 10
 	var batch storewire.Batch
-	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func(frame wire.Frame) error {
-		if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
-			return wire.ErrMalformed
-		}
-		return deliver(&batch)
+	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func() error {
+		return conn.reader.Each(func(frame wire.Frame) error {
+			if err := frame.Err(); err != nil {
+				return err
+			}
+			if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
+				return wire.ErrMalformed
+			}
+			return deliver(&batch)
+		})
 	})
 }
 
 // Scan implements Routes. Each scan has a connection to itself, so it delays no other, nor any event.
-func (d *Direct) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
-	return d.scan(ctx, store, request, silenceLimit)
+func (d *Direct) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
+	return d.scan(ctx, store, request, room, silenceLimit)
 }
 
 // TryScan is Scan, but gives a silent store up much sooner.
-func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
-	return d.scan(ctx, store, request, shortSilence)
+func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
+	return d.scan(ctx, store, request, room, shortSilence)
 }
 
-func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence time.Duration) (answer []byte, err error) {
+func (d *Direct) scan(ctx context.Context, store uint64, request []byte, room storewire.Room, silence time.Duration) (answer []byte, err error) {
 	for {
 		conn := d.takeIdle(store)
 		fresh := conn == nil
@@ -127,14 +131,12 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence
 			}
 		}
 		conn.Limit = silence
-		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func(frame wire.Frame) error {
-			if answer = bytes.Clone(frame.Body); frame.Op == storewire.OpAnswer {
-				return errAnswered
-			}
-			return nil
+		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func() (err error) {
+			answer, err = conn.receiveAnswer(ctx, room)
+			return err
 		})
-		if errors.Is(err, errAnswered) {
-			d.keepIdle(store, conn, len(answer))
+		if err == nil {
+			d.keepIdle(store, conn)
 			return answer, nil
 		}
 		_ = conn.Close()
@@ -145,8 +147,8 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence
 	}
 }
 
-// exchange sends a request, and passes on frames until take fails. Unless that is with errAnswered, c is then unusable.
-func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire.Frame) error) (err error) {
+// exchange sends a request, and calls receive. After an error, c is unusable.
+func (c *storeConn) exchange(ctx context.Context, request []byte, receive func() error) (err error) {
 	hangUp := func() { _ = c.Close() }
 	defer context.AfterFunc(c.listed, hangUp)()
 	detach := context.AfterFunc(ctx, hangUp)
@@ -158,12 +160,29 @@ func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire
 	_ = c.SetWriteDeadline(time.Now().Add(c.Limit))
 	// A store that refuses closes the connection, so a failed write leaves the read to find the cause.
 	_, _ = c.Write(request)
-	return c.reader.Each(func(frame wire.Frame) error {
-		if err := frame.Err(); err != nil {
-			return err
+	return receive()
+}
+
+func (c *storeConn) receiveAnswer(ctx context.Context, room storewire.Room) ([]byte, error) {
+	for {
+		_, length, err := c.reader.Peek()
+		if err == nil {
+			err = room.Fit(ctx, length)
 		}
-		return take(frame)
-	})
+		if err != nil {
+			return nil, err
+		}
+		switch frame, err := c.reader.One(); {
+		case err != nil || frame.Err() != nil:
+			return nil, cmp.Or(err, frame.Err())
+		case frame.Op != storewire.OpAnswer:
+		case length <= leastBytes:
+			return bytes.Clone(frame.Body), nil
+		default:
+			c.reader = wire.NewFrameReader(c) // The buffer that grew goes with the answer.
+			return frame.Body, nil
+		}
+	}
 }
 
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.
@@ -279,10 +298,7 @@ func (d *Direct) takeIdle(store uint64) *storeConn {
 	return conn
 }
 
-func (d *Direct) keepIdle(store uint64, conn *storeConn, lastBytes int) {
-	if lastBytes > 4<<10 {
-		conn.reader = wire.NewFrameReader(conn) // frees the buffer that grew
-	}
+func (d *Direct) keepIdle(store uint64, conn *storeConn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if a := d.stores[store]; !d.closed && a != nil && a.listed == conn.listed && len(a.idle) < maxIdleConns {

@@ -18,11 +18,11 @@ import (
 const (
 	// regionBytes is about what a region costs in a fetch, its changes apart.
 	regionBytes = 512
+	// partBytes is about what a part of an answer takes, its keys and changes apart.
+	partBytes = 16
 	// recheckEvery is how often a fetch that waits for a store looks whether it should go on waiting.
 	recheckEvery = 200 * time.Millisecond
 )
-
-var errNoRoom = errors.New("the reader's memory is short")
 
 // fetch reads some regions from all their stores side by side, and takes the answers in key order. It reads
 // ahead only while it waits for a store, so little is wasted on a subscriber that stalls.
@@ -31,10 +31,10 @@ type fetch struct {
 	stretches []stretch
 	// idle are the visits that may have more to ask, and answered brings back the others.
 	idle     []*visit
-	answered chan *visit
+	answered chan *call
 	asking   sync.WaitGroup
-	// held is the fetch's share of the reader's memory.
-	held int
+	// held is the fetch's share of the reader's memory, and heldLong of that for long answers.
+	held, heldLong int
 }
 
 // visit is what is read from one store.
@@ -48,10 +48,10 @@ type visit struct {
 	failure  string
 	// err says why no more will come.
 	err error
-	// A scan that is under way holds reserved bytes, and ends with answer or scanErr.
-	reserved int
-	answer   *storewire.Answer
-	scanErr  error
+	// unanswered says that the last scan got no answer.
+	unanswered bool
+	// partsLong is what parts hold of the memory for long answers.
+	partsLong int
 }
 
 // stretch is some keys of one store.
@@ -70,8 +70,9 @@ func (r *fetch) run(ctx context.Context, regions int) error {
 	defer func() {
 		cancel()
 		for r.asking.Wait(); len(r.answered) > 0; {
-			r.held += (<-r.answered).reserved
+			r.receive(<-r.answered)
 		}
+		r.longMemory.Release(int64(r.heldLong))
 		r.memory.Release(int64(r.held))
 	}()
 	spans, err := r.locate(ctx, regions)
@@ -123,7 +124,7 @@ func (r *fetch) plan(spans []region.Span) {
 	for _, v := range r.idle {
 		v.request.MaxBytes = max(firstFetchBytes/len(visits), leastBytes)
 	}
-	if r.answered = make(chan *visit, len(visits)); len(visits) > 0 && r.resumeAfter != 0 {
+	if r.answered = make(chan *call, len(visits)); len(visits) > 0 && r.resumeAfter != 0 {
 		r.idle[0].resume(r.resumeAfter)
 	}
 }
@@ -149,10 +150,10 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 	for recheck := time.After(wait); len(head.parts) == 0 && head.err == nil; {
 		r.idle = slices.DeleteFunc(r.idle, func(v *visit) bool { return v.err != nil || r.start(ctx, v, v == head) })
 		select {
-		case v := <-r.answered:
-			r.receive(v)
+		case c := <-r.answered:
+			r.receive(c)
 		case <-recheck:
-			if r.held > 0 && (r.stopped.Load() > 0 || len(r.stretches) > 1 && r.shortages.Load() != shortages) {
+			if r.held > 0 && (r.stopped.Load() > 0 || len(r.stretches) > 1 && r.shortages.Load() != shortages) || r.heldLong > 0 && r.longWaiters.Load() > 0 {
 				return errNoRoom
 			}
 			asking, cancel := context.WithTimeout(ctx, wait)
@@ -169,65 +170,41 @@ func (r *fetch) await(ctx context.Context, head *visit) error {
 
 // start makes a visit's next scan if there is memory for it. The head needs none, for leastBytes.
 func (r *fetch) start(ctx context.Context, v *visit, head bool) bool {
+	visits := cap(r.answered)
+	c := &call{Reader: r.Reader, visit: v, head: head, alone: visits == 1 && r.held == 0, most: min((readerBytes/2-r.held)/visits, longAnswerBytes)}
 	if !head {
-		v.request.MaxBytes = min(v.request.MaxBytes, max(maxFetchBytes/cap(r.answered), leastBytes))
+		if v.share.lastExcess.Load() > int64(c.most) {
+			return false
+		}
+		v.request.MaxBytes = min(v.request.MaxBytes, max(maxFetchBytes/visits, leastBytes))
 	}
-	switch v.reserved = r.allow(v.share, v.request.MaxBytes); {
-	case v.reserved > 0 && head && r.reserve(v.reserved),
-		v.reserved > 0 && !head && r.held <= readerBytes/2 && r.memory.TryAcquire(int64(v.reserved)):
-		v.request.MaxBytes = v.reserved
+	switch c.reserved = r.allow(v.share, v.request.MaxBytes); {
+	case c.reserved > 0 && head && r.reserve(c.reserved),
+		c.reserved > 0 && !head && r.held <= readerBytes/2 && r.memory.TryAcquire(int64(c.reserved)):
+		v.request.MaxBytes = c.reserved
 	default:
-		r.settle(v.share, v.reserved)
-		if v.reserved = 0; !head {
+		r.settle(v.share, c.reserved)
+		if c.reserved = 0; !head {
 			return false
 		}
 		v.request.MaxBytes = leastBytes
 	}
-	alone := cap(r.answered) == 1 && r.held == 0
 	r.asking.Go(func() {
-		v.answer, v.scanErr = r.call(ctx, v, alone)
-		r.answered <- v
+		c.run(ctx)
+		r.answered <- c
 	})
 	return true
 }
 
-// call makes a scan within the store's budget, and leaves reserved what the answer holds.
-func (r *fetch) call(ctx context.Context, v *visit, alone bool) (*storewire.Answer, error) {
-	defer r.settle(v.share, v.reserved)
-	if err := v.share.slots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer v.share.slots.Release(1)
-	answer, err := ask(ctx, r.routes, r.retention, v.store, &v.request)
-	used := 0
-	for i := 0; err == nil && i < len(answer.Parts); i++ {
-		used += len(answer.Parts[i].Changes)
-	}
-	switch {
-	case used <= v.reserved:
-		r.memory.Release(int64(v.reserved - used))
-	case v.reserved == 0 && used <= 2*leastBytes:
-		used = 0
-	case r.reserve(used - v.reserved):
-	// One change is larger than was asked for. Only a fetch that holds nothing else may wait for room.
-	case !alone:
-		return nil, errNoRoom
-	default:
-		r.memory.Release(int64(v.reserved))
-		r.stopped.Add(1)
-		defer r.stopped.Add(-1)
-		if v.reserved = 0; r.memory.Acquire(ctx, int64(used)) != nil {
-			return nil, ctx.Err()
-		}
-	}
-	v.reserved = used
-	return answer, err
-}
-
 // receive takes in the end of a scan.
-func (r *fetch) receive(v *visit) {
-	answer := v.answer
-	if r.held, v.answer, v.err = r.held+v.reserved, nil, v.scanErr; v.err != nil {
+func (r *fetch) receive(c *call) {
+	v, answer := c.visit, c.answer
+	r.held, r.heldLong, v.partsLong = r.held+c.reserved, r.heldLong+c.long, v.partsLong+c.long
+	if errors.Is(c.failed, errTooEarly) {
+		r.idle = append(r.idle, v)
+		return
+	}
+	if v.err, v.unanswered = c.failed, c.failed != nil; v.unanswered {
 		return
 	}
 	v.parts, v.failure = append(v.parts, answer.Parts...), cmp.Or(answer.Failure, v.failure)
@@ -251,7 +228,7 @@ func (r *fetch) take(s stretch) error {
 	if len(s.parts) == 0 || !bytes.Equal(s.parts[0].Keys.Start, r.left.Keys.Start) {
 		if len(s.parts) > 0 && s.keys.Contains(s.parts[0].Keys.Start) {
 			s.keys.End = s.parts[0].Keys.Start
-		} else if r.skip != nil && s.scanErr != nil && !errors.Is(s.err, errNoRoom) {
+		} else if r.skip != nil && s.unanswered && !errors.Is(s.err, errNoRoom) {
 			r.lost[s.store] = true
 		}
 		return r.miss(s.keys.End, cmp.Or(s.err, errMissed))
@@ -264,8 +241,14 @@ func (r *fetch) take(s stretch) error {
 	case part.Outcome > storewire.Partial:
 		return r.miss(part.Keys.End, errMissed)
 	}
-	freed := min(len(part.Changes), r.held)
-	defer r.memory.Release(int64(freed))
-	r.held -= freed
+	switch {
+	case s.partsLong == 0:
+		freed := min(len(part.Changes), r.held)
+		defer r.memory.Release(int64(freed))
+		r.held -= freed
+	case len(s.parts) == 0:
+		defer r.longMemory.Release(int64(s.partsLong))
+		r.heldLong, s.partsLong = r.heldLong-s.partsLong, 0
+	}
 	return r.pass(&part)
 }

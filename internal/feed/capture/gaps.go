@@ -66,7 +66,7 @@ func (r *Reader) survey(ctx context.Context, keys region.Range) (*keymap.Map[uin
 	asking, ctx := errgroup.WithContext(ctx)
 	for _, store := range stores {
 		asking.Go(func() error {
-			answer, err := ask(ctx, r.routes, r.retention, store.ID, request)
+			answer, err := ask(ctx, r.routes, r.retention, store.ID, request, storewire.Room{})
 			if err != nil {
 				return err
 			}

@@ -154,7 +154,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 		defer l.unlock()
 		l.stream.Overdue(scan)
 	})
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan)
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{})
 	if overdue.Stop(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
@@ -201,8 +201,8 @@ func (l *link) separateFailed(p *path, parts []storewire.Part) {
 }
 
 // ask makes one scan. With an error, the answer is nil.
-func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan) (*storewire.Answer, error) {
-	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request))
+func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan, room storewire.Room) (*storewire.Answer, error) {
+	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request), room)
 	answer := new(storewire.Answer)
 	if err == nil {
 		err = answer.Decode(body, request)

@@ -24,6 +24,9 @@ const (
 	// askingBytes is how much of it may be set aside for answers that have yet to come, and storeBytes how
 	// much for one store's. So stores that hang leave room for the longest change, and one alone slows no other.
 	askingBytes, storeBytes = 48 << 20, 32 << 20
+	// An answer that is longer than was asked for, and than longAnswerBytes, has longBytes instead, and waits its turn
+	// for that. So no short one waits behind it. storeLongs of one store's may be waiting or arriving.
+	longAnswerBytes, longBytes, storeLongs = 1 << 20, 32 << 20, 2
 	// storeScans is how many scans a Reader makes of one store at once: as many as a store serves.
 	storeScans = 32
 	// A read goes in fetches, which grow in regions, as each store's scans do in bytes.
@@ -42,24 +45,29 @@ type Reader struct {
 	routes    Routes
 	retention *retention
 	shares    sync.Map // store ID to *storeShare
-	// memory is readerBytes, and unanswered is askingBytes.
-	memory, unanswered *semaphore.Weighted
+	// memory is readerBytes, unanswered is askingBytes, and longMemory is longBytes.
+	memory, unanswered, longMemory *semaphore.Weighted
 	// shortages counts the times that memory was wanted and not to be had.
 	shortages atomic.Uint64
-	// stopped counts the reads that cannot go on until there is some.
-	stopped atomic.Int64
+	// stopped counts the reads that cannot go on until there is some, and longWaiters those that want longMemory.
+	stopped, longWaiters atomic.Int64
 	// surveying lets one survey of the stores be made at a time.
 	surveying *semaphore.Weighted
 }
 
-// storeShare is what is left of one store's storeScans and storeBytes.
-type storeShare struct{ slots, unanswered *semaphore.Weighted }
+// storeShare is what is left of one store's storeScans, storeBytes and storeLongs.
+type storeShare struct {
+	slots, unanswered, longs *semaphore.Weighted
+	// lastExcess is the length of its last answer, if that was longer than was asked for. The next may be
+	// too, and a store that is asked for one too early reads it for nothing.
+	lastExcess atomic.Int64
+}
 
 // NewReader returns a reader.
 func NewReader(cluster Cluster, routes Routes) *Reader {
 	return &Reader{
 		cluster: cluster, routes: routes, retention: newRetention(cluster, false), surveying: semaphore.NewWeighted(1),
-		memory: semaphore.NewWeighted(readerBytes), unanswered: semaphore.NewWeighted(askingBytes),
+		memory: semaphore.NewWeighted(readerBytes), unanswered: semaphore.NewWeighted(askingBytes), longMemory: semaphore.NewWeighted(longBytes),
 	}
 }
 
@@ -198,7 +206,9 @@ func (r *Reader) reserve(size int) bool {
 }
 
 func (r *Reader) shareOf(store uint64) *storeShare {
-	found, _ := r.shares.LoadOrStore(store, &storeShare{semaphore.NewWeighted(storeScans), semaphore.NewWeighted(storeBytes)})
+	found, _ := r.shares.LoadOrStore(store, &storeShare{
+		slots: semaphore.NewWeighted(storeScans), unanswered: semaphore.NewWeighted(storeBytes), longs: semaphore.NewWeighted(storeLongs),
+	})
 	return found.(*storeShare)
 }
 

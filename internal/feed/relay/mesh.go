@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -28,12 +30,15 @@ import (
 // Stores is the direct way to the stores, as capture.Direct describes it.
 type Stores interface {
 	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
-	Scan(ctx context.Context, store uint64, request []byte) ([]byte, error)
-	TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error)
+	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
+	TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
 }
 
 // detourTime is how long scans go through relays, once one has got through only that way.
 const detourTime = time.Minute
+
+// relayingBytes is for the answers to other servers' scans, while they arrive, but those of up to shortAnswerBytes.
+const relayingBytes, shortAnswerBytes = 32 << 20, 8 << 10
 
 // Config sets up a Mesh.
 type Config struct {
@@ -62,6 +67,8 @@ type Mesh struct {
 	heard atomic.Int64
 	// detourUntil is the clock at which scans go straight to the stores again.
 	detourUntil atomic.Int64
+	// relaying is what is left of relayingBytes.
+	relaying *semaphore.Weighted
 
 	mu sync.Mutex
 	// want is the last opWant frame.
@@ -98,7 +105,7 @@ type path struct {
 
 // New returns a mesh that has yet to Run.
 func New(config Config) *Mesh {
-	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}}
+	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}, relaying: semaphore.NewWeighted(relayingBytes)}
 	m.hub.stores, m.hub.streams = config.Stores, map[uint64]*stream{}
 	m.members.Store(&members{changed: make(chan struct{})})
 	return m
@@ -227,35 +234,35 @@ func (m *Mesh) pathLocked(store uint64) *path {
 
 // Scan goes straight to the store, which costs a third as much as a relay. Failing that it takes the path
 // of the store's events, and then any other. It starts again if the events' path fails them.
-func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
+func (m *Mesh) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
 	for {
 		m.mu.Lock()
 		p := m.pathLocked(store)
 		m.mu.Unlock()
-		answer, err := m.scanOn(ctx, p, store, request)
+		answer, err := m.scanOn(ctx, p, store, request, room)
 		if err == nil || ctx.Err() != nil || p.inUse.Err() == nil {
 			return answer, err
 		}
 	}
 }
 
-func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte) ([]byte, error) {
+func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte, room storewire.Room) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(p.inUse, cancel)()
 	if p.via == nil {
-		return m.config.Stores.Scan(ctx, store, request)
+		return m.config.Stores.Scan(ctx, store, request, room)
 	}
 	if err := p.via.awaitFilter(ctx); err != nil {
 		return nil, err
 	}
 	mayDetour := p.via.scans != nil && m.clock() >= time.Duration(m.detourUntil.Load())
 	if mayDetour {
-		if answer, err := m.config.Stores.TryScan(ctx, store, request); err == nil {
+		if answer, err := m.config.Stores.TryScan(ctx, store, request, room); err == nil {
 			return answer, nil
 		}
 	}
-	answer, err := m.scanThrough(ctx, p.via, store, request)
+	answer, err := m.scanThrough(ctx, p.via, store, request, room)
 	if err == nil {
 		if mayDetour {
 			m.detourUntil.Store(int64(m.clock() + detourTime))
@@ -265,7 +272,7 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	// A relay may keep a store's stream, and yet be unable to open another connection to it.
 	for _, other := range m.members.Load().ranked(store) {
 		if other != p.via && !other.quiet.Load() && ctx.Err() == nil {
-			if answer, err := m.scanThrough(ctx, other, store, request); err == nil {
+			if answer, err := m.scanThrough(ctx, other, store, request, room); err == nil {
 				return answer, nil
 			}
 		}
@@ -273,15 +280,25 @@ func (m *Mesh) scanOn(ctx context.Context, p *path, store uint64, request []byte
 	return nil, err
 }
 
-func (m *Mesh) scanThrough(ctx context.Context, relay *link, store uint64, request []byte) ([]byte, error) {
+func (m *Mesh) scanThrough(ctx context.Context, relay *link, store uint64, request []byte, room storewire.Room) ([]byte, error) {
 	if relay.scans == nil {
-		return m.config.Stores.Scan(ctx, store, request)
+		return m.config.Stores.Scan(ctx, store, request, room)
 	}
-	response, err := relay.scans.RelayScan(ctx, &quarryv1.RelayScanRequest{Store: store, Request: request})
-	if err != nil {
-		return nil, refusal.From(err)
+	asked := &quarryv1.RelayScanRequest{Store: store, Request: request, MaxAnswerBytes: uint32(room.Bytes)}
+	for {
+		response, err := relay.scans.RelayScan(ctx, asked)
+		if err != nil {
+			return nil, refusal.From(err)
+		}
+		if asked.MaxAnswerBytes = response.GetAnswerBytes(); asked.GetMaxAnswerBytes() == 0 {
+			return response.GetAnswer(), nil
+		}
+		if err := room.Fit(ctx, int(asked.GetMaxAnswerBytes())); err != nil {
+			return nil, err
+		}
+		// The next answer begins with other numbers, which may be longer.
+		asked.MaxAnswerBytes += shortAnswerBytes
 	}
-	return response.GetAnswer(), nil
 }
 
 // Status is what a mesh is doing.

@@ -133,7 +133,27 @@ func (p *peer) forget(id uint32) {
 
 // RelayScan implements quarryv1.FeedRelayServiceServer.
 func (m *Mesh) RelayScan(ctx context.Context, request *quarryv1.RelayScanRequest) (*quarryv1.RelayScanResponse, error) {
-	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest())
+	ctx, refuse := context.WithCancel(ctx)
+	defer refuse()
+	var held int64
+	var tooLong uint32
+	defer func() { m.relaying.Release(held) }()
+	room := storewire.Room{Bytes: shortAnswerBytes, Grow: func(ctx context.Context, length int) error {
+		m.relaying.Release(held)
+		if held = 0; request.GetMaxAnswerBytes() != 0 && uint32(length) > request.GetMaxAnswerBytes() {
+			tooLong = uint32(length)
+			refuse()
+		}
+		err := m.relaying.Acquire(ctx, int64(length))
+		if err == nil {
+			held = int64(length)
+		}
+		return err
+	}}
+	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest(), room)
+	if tooLong > 0 {
+		return &quarryv1.RelayScanResponse{AnswerBytes: tooLong}, nil
+	}
 	if err != nil {
 		return nil, refusal.From(err)
 	}

@@ -136,7 +136,7 @@ func (d direct) Follow(ctx context.Context, _ uint64, from storewire.Cursor, del
 	return ctx.Err()
 }
 
-func (d direct) Scan(ctx context.Context, _ uint64, request []byte) ([]byte, error) {
+func (d direct) Scan(ctx context.Context, _ uint64, request []byte, room storewire.Room) ([]byte, error) {
 	if d.cut.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -148,13 +148,13 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte) ([]byte, err
 	if len(request) == 0 {
 		return nil, refusal.Expired.Because("discarded")
 	}
-	return request, nil
+	return request, room.Fit(ctx, len(request))
 }
 
-func (d direct) TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
+func (d direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
 	defer cancel()
-	return d.Scan(ctx, store, request)
+	return d.Scan(ctx, store, request, room)
 }
 
 func (w *world) after(at *storewire.Cursor) storewire.Batch {
@@ -262,7 +262,7 @@ func TestAFailedRelayCostsNoEventAndGetsItsStoresBack(t *testing.T) {
 				trouble(s).Store(true)
 				w.expect(w.servers...)
 				for store := range uint64(testStores) {
-					answer, err := s.Scan(t.Context(), store, []byte("x"))
+					answer, err := s.Scan(t.Context(), store, []byte("x"), storewire.Room{})
 					require.NoError(t, err)
 					require.Equal(t, "x", string(answer))
 				}
@@ -287,11 +287,28 @@ func TestAScanGoesThroughAnyServerThatCanDialItsStore(t *testing.T) {
 	for _, s := range w.servers {
 		for store := range uint64(testStores) {
 			w.await(func() bool {
-				answer, err := s.Scan(t.Context(), store, []byte("x"))
+				answer, err := s.Scan(t.Context(), store, []byte("x"), storewire.Room{})
 				return err == nil && string(answer) == "x"
 			})
 		}
 	}
+}
+
+func TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	w.follow()
+	w.expect(w.servers...)
+	w.servers[0].shutOut.Store(true)
+	long := make([]byte, 32<<10)
+	w.await(func() bool {
+		granted := 0
+		answer, err := w.servers[0].Scan(t.Context(), 1, long, storewire.Room{Bytes: 1 << 10, Grow: func(_ context.Context, length int) error {
+			granted = length
+			return nil
+		}})
+		return err == nil && len(answer) == len(long) && granted == len(long)
+	})
 }
 
 func TestAServerWhoseLeaseHasLapsedRelaysNothing(t *testing.T) {
@@ -375,7 +392,7 @@ func TestAScanNeverOvertakesTheFilterBeforeIt(t *testing.T) {
 	})
 	for version := uint64(1); version < 50; version++ {
 		s.Want(version, []region.Range{{Start: []byte("b")}})
-		_, err := s.Scan(t.Context(), 1, []byte("x"))
+		_, err := s.Scan(t.Context(), 1, []byte("x"), storewire.Room{})
 		require.NoError(t, err)
 		require.Equal(t, version, followed.peer.filter.Load().version)
 	}
@@ -388,7 +405,7 @@ func TestAFollowEndsOnlyWhenEveryRelayHasLostTheStore(t *testing.T) {
 	w.servers[0].dead.Store(true)
 	w.servers[1].dead.Store(true)
 	w.expect(w.servers...)
-	_, err := w.servers[0].Scan(t.Context(), 1, nil)
+	_, err := w.servers[0].Scan(t.Context(), 1, nil, storewire.Room{})
 	require.ErrorIs(t, err, refusal.Expired)
 	w.servers[2].dead.Store(true)
 	for range testStores {

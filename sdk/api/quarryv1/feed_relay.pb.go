@@ -25,9 +25,11 @@ type RelayScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	// In the stores' own encoding, as is the answer.
-	Request       []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Request []byte `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// If not 0, the longest answer that the caller has memory for.
+	MaxAnswerBytes uint32 `protobuf:"varint,3,opt,name=max_answer_bytes,json=maxAnswerBytes,proto3" json:"max_answer_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayScanRequest) Reset() {
@@ -74,9 +76,18 @@ func (x *RelayScanRequest) GetRequest() []byte {
 	return nil
 }
 
+func (x *RelayScanRequest) GetMaxAnswerBytes() uint32 {
+	if x != nil {
+		return x.MaxAnswerBytes
+	}
+	return 0
+}
+
 type RelayScanResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answer        []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Answer []byte                 `protobuf:"bytes,1,opt,name=answer,proto3" json:"answer,omitempty"`
+	// If not 0, the answer is left out, because it is this long.
+	AnswerBytes   uint32 `protobuf:"varint,2,opt,name=answer_bytes,json=answerBytes,proto3" json:"answer_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,16 +129,25 @@ func (x *RelayScanResponse) GetAnswer() []byte {
 	return nil
 }
 
+func (x *RelayScanResponse) GetAnswerBytes() uint32 {
+	if x != nil {
+		return x.AnswerBytes
+	}
+	return 0
+}
+
 var File_quarry_v1_feed_relay_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_feed_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1aquarry/v1/feed_relay.proto\x12\tquarry.v1\"B\n" +
+	"\x1aquarry/v1/feed_relay.proto\x12\tquarry.v1\"l\n" +
 	"\x10RelayScanRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"+\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12(\n" +
+	"\x10max_answer_bytes\x18\x03 \x01(\rR\x0emaxAnswerBytes\"N\n" +
 	"\x11RelayScanResponse\x12\x16\n" +
-	"\x06answer\x18\x01 \x01(\fR\x06answer2Z\n" +
+	"\x06answer\x18\x01 \x01(\fR\x06answer\x12!\n" +
+	"\fanswer_bytes\x18\x02 \x01(\rR\vanswerBytes2Z\n" +
 	"\x10FeedRelayService\x12F\n" +
 	"\tRelayScan\x12\x1b.quarry.v1.RelayScanRequest\x1a\x1c.quarry.v1.RelayScanResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 

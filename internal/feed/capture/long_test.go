@@ -1,0 +1,103 @@
+package capture
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/region"
+)
+
+const longValueBytes = 2 * longAnswerBytes
+
+// countedRoutes counts the bytes of the answers that have been received.
+type countedRoutes struct {
+	Routes
+	received atomic.Int64
+}
+
+func (r *countedRoutes) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
+	answer, err := r.Routes.Scan(ctx, store, request, room)
+	r.received.Add(int64(len(answer)))
+	return answer, err
+}
+
+func requireAllGivenBack(t *testing.T, r *Reader) {
+	require.True(t, r.memory.TryAcquire(readerBytes))
+	require.True(t, r.unanswered.TryAcquire(askingBytes))
+	require.True(t, r.longMemory.TryAcquire(longBytes))
+}
+
+func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 2 * storeScans
+		c, value := newCluster(t, 1, crowd+1, true), make([]byte, longValueBytes)
+		for i := range crowd {
+			c.open(i, value)()
+		}
+		want := []region.Change{c.open(crowd, value[:100<<10])()}
+		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c)}
+		r, goOn := NewReader(c, routes), make(chan struct{})
+		letGo := sync.OnceFunc(func() { close(goOn) })
+		var reading sync.WaitGroup
+		var yielded atomic.Int64
+		defer reading.Wait()
+		defer letGo()
+		for i := range crowd {
+			reading.Go(func() {
+				_ = r.Contents(t.Context(), c.regions(i, i+1), now, func(*region.Change) error {
+					<-goOn
+					yielded.Add(1)
+					return nil
+				})
+			})
+		}
+		synctest.Wait()
+		require.LessOrEqual(t, routes.received.Load(), int64(longBytes))
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		var got []region.Change
+		require.NoError(t, r.Contents(ctx, c.regions(crowd, crowd+1), now, collect(&got)))
+		require.Equal(t, want, got)
+		letGo()
+		reading.Wait()
+		require.EqualValues(t, crowd, yielded.Load())
+		requireAllGivenBack(t, r)
+	})
+}
+
+func TestLongChangesOnManyStoresAreReceivedOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stores = 48
+		c, value := newCluster(t, stores, stores, true), make([]byte, longValueBytes)
+		for i := range stores {
+			c.leaders[i] = uint16(i)
+		}
+		c.start()
+		for i := range stores {
+			c.open(i, value)()
+		}
+		var read atomic.Int64
+		c.onYield = func(region.Change) { read.Add(1) }
+		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c)}
+		r, next := NewReader(c, routes), 0
+		require.NoError(t, r.Contents(t.Context(), region.Range{}, now, func(change *region.Change) error {
+			require.Equal(t, keyOf(next), change.Key)
+			next++
+			require.Equal(t, next, int(routes.received.Load()/longValueBytes), "none is received before its turn")
+			return nil
+		}))
+		require.Equal(t, stores, next)
+		require.LessOrEqual(t, read.Load(), int64(2*stores))
+		requireAllGivenBack(t, r)
+	})
+}
