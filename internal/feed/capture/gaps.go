@@ -2,11 +2,11 @@ package capture
 
 import (
 	"context"
+	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
@@ -17,74 +17,121 @@ const (
 	// surveyTime is how long a read waits for the stores to say what they own, before it turns to the map
 	// again. After a survey that found no owner it makes no other for as long.
 	surveyTime = 2 * time.Second
-	// surveyParts is how many ranges each store names in one survey.
+	// A store that leaves a survey unanswered is not waited for during silentTime, if another has the keys.
+	silentTime = 5 * surveyTime
+	// surveyParts is the fewest ranges that each store may name in one survey.
 	surveyParts = 64
 	// inDoubt stands for the owner of keys that more than one store has, or may have.
 	inDoubt = math.MaxUint64
 )
 
-// bridge returns spans, unless they begin with a gap in the map whose first keys one store owns. Then it
-// returns up to limit of the stretches that have an owner. A read that may skip keys does not wait for this.
+// bridge returns up to limit spans that have no gap in the map, or else those given. Where they begin
+// with a gap, the gaps are given to the stores that own them. A read that may skip keys does not wait for this.
 func (rd *reading) bridge(ctx context.Context, spans []region.Span, limit int) []region.Span {
-	if len(spans) == 0 || !spans[0].IsGap() || rd.skip != nil || time.Now().Before(rd.nextSurvey) {
+	switch first := slices.IndexFunc(spans, func(s region.Span) bool { return s.IsGap() }); {
+	case first < 0 || rd.skip != nil:
+		return spans
+	case first > 0:
+		return spans[:first]
+	case time.Now().Before(rd.nextSurvey):
 		return spans
 	}
-	gap := keymap.Clip(rd.left.Keys, spans[0].Range)
-	var owned []region.Span
-	if owners, err := rd.survey(ctx, gap); err == nil {
-		for keys, store := range owners.Pieces(gap) {
-			if store == 0 || store == inDoubt || len(owned) == limit {
-				break
-			}
-			// Stores do not know their regions' IDs, and a span without one would be a gap.
-			owned = append(owned, region.Span{Region: region.Region{ID: math.MaxUint64, Range: keys, Leader: store}})
-		}
+	keys := keymap.Clip(rd.left.Keys, region.Range{End: spans[len(spans)-1].Range.End})
+	owners, whole := rd.survey(ctx, keys, limit)
+	bridged := fillGaps(spans, keys, owners, limit)
+	// A store that has keys wrongly lacks their history, and only the true owner's claim shows that. Live
+	// capture hears every claim as it is made, so where it goes on, a silent store is making none.
+	if n := len(bridged); n > 0 && (whole || rd.isLive(ctx, keymap.Clip(keys, region.Range{End: bridged[n-1].Range.End}))) {
+		return bridged
 	}
-	if len(owned) == 0 {
-		rd.nextSurvey = time.Now().Add(surveyTime)
-		return spans
-	}
-	return owned
+	rd.nextSurvey = time.Now().Add(surveyTime)
+	return spans
 }
 
-// survey asks the stores which of keys they own. All must answer: a store that has keys wrongly lacks their
-// history, and only the true owner's claim shows that.
-func (r *Reader) survey(ctx context.Context, keys region.Range) (*keymap.Map[uint64], error) {
+func (r *Reader) isLive(ctx context.Context, keys region.Range) bool {
 	ctx, cancel := context.WithTimeout(ctx, surveyTime)
 	defer cancel()
-	if err := r.surveying.Acquire(ctx, 1); err != nil {
-		return nil, err
+	return r.Live != nil && r.Live(ctx, keys)
+}
+
+// fillGaps returns spans with owners in place of their gaps, as far as the first key that has none.
+func fillGaps(spans []region.Span, keys region.Range, owners *keymap.Map[uint64], limit int) (filled []region.Span) {
+	for _, span := range spans {
+		if !span.IsGap() {
+			filled = append(filled, span)
+			continue
+		}
+		for owned, store := range owners.Pieces(keymap.Clip(keys, span.Range)) {
+			if store == 0 || store == inDoubt || len(filled) >= limit {
+				return filled
+			}
+			// Stores do not know their regions' IDs, and a span without one would be a gap.
+			filled = append(filled, region.Span{Region: region.Region{ID: math.MaxUint64, Range: owned, Leader: store}})
+		}
+	}
+	return filled[:min(len(filled), limit)]
+}
+
+// survey asks the stores which of keys they own, as far as about so many regions. It reports whether all answered.
+func (r *Reader) survey(ctx context.Context, keys region.Range, regions int) (owners *keymap.Map[uint64], whole bool) {
+	owners = keymap.New[uint64](0, nil)
+	queueing, cancel := context.WithTimeout(ctx, surveyTime)
+	defer cancel()
+	if r.surveying.Acquire(queueing, 1) != nil {
+		return owners, false
 	}
 	defer r.surveying.Release(1)
-	stores, err := r.routes.Stores(ctx)
-	if err != nil {
-		return nil, err
+	asking, stop := context.WithTimeout(ctx, surveyTime)
+	defer stop()
+	stores, err := r.routes.Stores(asking)
+	if err != nil || len(stores) == 0 {
+		return owners, false
 	}
-	request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: keys, Purpose: storewire.List}}, MaxBytes: leastBytes, MaxParts: surveyParts}
-	owners := keymap.New[uint64](0, nil)
+	request := &storewire.Scan{
+		Ranges:   []storewire.Asked{{Keys: keys, Purpose: storewire.List}},
+		MaxBytes: leastBytes, MaxParts: min(max(2*regions/len(stores), surveyParts), storewire.MaxRanges),
+	}
 	var mu sync.Mutex
-	asking, ctx := errgroup.WithContext(ctx)
+	var awaited, others sync.WaitGroup
+	answered := 0
 	for _, store := range stores {
-		asking.Go(func() error {
-			answer, err := ask(ctx, r.routes, r.retention, store.ID, request, storewire.Room{})
-			if err != nil {
-				return err
-			}
+		share, group := r.shareOf(store.ID), &awaited
+		if time.Now().Before(share.silentUntil) {
+			group = &others
+		}
+		group.Go(func() {
+			answer, err := ask(asking, r.routes, r.retention, store.ID, request, storewire.Room{})
 			mu.Lock()
 			defer mu.Unlock()
-			for i := range answer.Parts {
-				owners.Update(answer.Parts[i].Keys, func(other uint64) uint64 {
-					if other != 0 {
-						return inDoubt
-					}
-					return store.ID
-				})
+			switch {
+			case err == nil:
+				answered, share.silentUntil = answered+1, time.Time{}
+				noteOwner(owners, store.ID, answer)
+			case group == &awaited && errors.Is(asking.Err(), context.DeadlineExceeded) && ctx.Err() == nil:
+				share.silentUntil = time.Now().Add(silentTime)
 			}
-			if answer.Covered == 0 {
-				owners.Set(region.Range{Start: answer.Next}, inDoubt)
-			}
-			return nil
 		})
 	}
-	return owners, asking.Wait()
+	awaited.Wait()
+	mu.Lock()
+	if owners.At(keys.Start) != 0 {
+		stop()
+	}
+	mu.Unlock()
+	others.Wait()
+	return owners, answered == len(stores)
+}
+
+func noteOwner(owners *keymap.Map[uint64], store uint64, answer *storewire.Answer) {
+	for i := range answer.Parts {
+		owners.Update(answer.Parts[i].Keys, func(other uint64) uint64 {
+			if other != 0 {
+				return inDoubt
+			}
+			return store
+		})
+	}
+	if answer.Covered == 0 {
+		owners.Set(region.Range{Start: answer.Next}, inDoubt)
+	}
 }

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +67,54 @@ func TestAGapIsNotReadFromAStoreThatMayOwnItWrongly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// patchyMap is a cluster in whose map only the first store's regions are back. It counts its pages.
+type patchyMap struct {
+	*testCluster
+	pages *atomic.Int64
+}
+
+func (m patchyMap) ScanPage(ctx context.Context, keys region.Range, filter region.Filter, limit int) (client.Page, error) {
+	m.pages.Add(1)
+	page, err := m.testCluster.ScanPage(ctx, keys, filter, limit)
+	for i, span := range page.Spans {
+		if span.Leader != 1 {
+			page.Spans[i] = region.Span{Region: region.Region{Range: span.Range}}
+		}
+	}
+	return page, err
+}
+
+func TestManyGapsAreBridgedAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1000, true)
+		for i := range 1000 {
+			c.put(i, "value")
+		}
+		patchy := patchyMap{c, new(atomic.Int64)}
+		var got []region.Change
+		require.NoError(t, NewReader(patchy, newTestRoutes(t, c)).Contents(t.Context(), region.Range{}, c.tick(), collect(&got)))
+		require.Equal(t, c.history, got)
+		require.Less(t, patchy.pages.Load(), int64(10))
+	})
+}
+
+func TestAStoreThatIsSilentIsWaitedForOnceWhereTheKeysAreLive(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 10, true)
+		want := []region.Change{c.put(0, "value")}
+		c.dead = uint64(2 - c.leaders[0])
+		ctx, r := readerOfEmptyMap(t, c)
+		r.Live = func(context.Context, region.Range) bool { return true }
+		began := time.Now()
+		for range 3 {
+			var got []region.Change
+			require.NoError(t, r.History(ctx, c.regions(0, 1), 0, c.tick(), collect(&got)))
+			require.Equal(t, want, got)
+		}
+		require.Equal(t, surveyTime, time.Since(began))
+	})
 }

@@ -41,6 +41,9 @@ var errMissed = errors.New("the range has no store that has resolved it yet")
 // Reader reads the past from the stores that the map names, or in its gaps from those that own the keys. It is safe
 // for concurrent use. Each store has a budget of its own, so a dead or slow one delays only the reads that need it.
 type Reader struct {
+	// Live, if set, waits for live capture to resolve keys past the present, and reports whether it did before ctx ended.
+	Live func(ctx context.Context, keys region.Range) bool
+
 	cluster   Cluster
 	routes    Routes
 	retention *retention
@@ -61,6 +64,8 @@ type storeShare struct {
 	// lastExcess is the length of its last answer, if that was longer than was asked for. The next may be
 	// too, and a store that is asked for one too early reads it for nothing.
 	lastExcess atomic.Int64
+	// silentUntil is guarded by the reader's surveying.
+	silentUntil time.Time
 }
 
 // NewReader returns a reader.

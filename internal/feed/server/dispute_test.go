@@ -11,7 +11,9 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
+	"quarry.example/quarry/server/internal/feed/server"
 )
 
 // usurp starts a third store, which owns keys that the map gives to others and has none of their changes.
@@ -54,4 +56,43 @@ func TestFeedsFollowTheMapWhereTwoStoresOfferTheSameKeys(t *testing.T) {
 	usurper.feed.Release(region.Range{})
 	f.await("its end", func() bool { return !s.disputes(region.Range{}) })
 	all.expect(f.stores[0].put(4999, 1))
+}
+
+// beforeAReset returns a fleet with a change that only history has, and a server that has all keys live.
+func beforeAReset(t *testing.T) (*fleet, *feedServer, region.Timestamp) {
+	f := newFleet(t)
+	old := f.stores[0].put(0, 1)
+	s := f.serveWith(server.Config{Cluster: f.client, Limits: changelog.Limits{MemoryBytes: 1, DiskBytes: 1}})
+	s.awaitResolved(old)
+	s.await("dropping the change", func(s *quarryv1.FeedStatusResponse) bool { return s.GetLogAfter() >= uint64(old) })
+	return f, s, old
+}
+
+func (f *fleet) reset() {
+	_, _, err := f.client.ResetRange(f.ctx, region.Range{})
+	require.NoError(f.t, err)
+}
+
+func TestAGapInTheMapIsReadWhileAnotherStoreIsDown(t *testing.T) {
+	t.Parallel()
+	f, _, old := beforeAReset(t)
+	f.stores[1].disconnect()
+	f.reset()
+	f.follow(client.SubscribeOptions{Range: left}).expect(old)
+}
+
+func TestAGapInTheMapIsNotReadFromAUsurperWhileItsOwnerIsDown(t *testing.T) {
+	t.Parallel()
+	f, s, old := beforeAReset(t)
+	usurper := f.usurp(left)
+	f.await("the dispute", func() bool { return s.disputes(left) })
+	s.awaitResolved(f.timestamp())
+	f.stores[0].disconnect()
+	f.reset()
+	reader := f.follow(client.SubscribeOptions{Range: left})
+	// It is time for a survey, and for a read of the usurper's empty history.
+	f.follow(client.SubscribeOptions{Range: right, After: f.timestamp()}).expect(later(f.timestamp(), 3*time.Second))
+	usurper.feed.Release(region.Range{})
+	f.stores[0].restart()
+	reader.expect(old)
 }

@@ -150,7 +150,9 @@ func newServer(config Config) *Server {
 	s.mesh = relay.New(relay.Config{Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Logger: config.Logger})
 	if config.Stores == nil {
 		ways := routes{s.mesh, s.direct}
-		config.Stores = realStores{capture.NewReader(s.cluster, ways), capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger}}
+		reader := capture.NewReader(s.cluster, ways)
+		reader.Live = s.isLive
+		config.Stores = realStores{reader, capture.Config{Cluster: s.cluster, Routes: ways, Logger: config.Logger}}
 	}
 	var life context.Context
 	life, s.hangUp = context.WithCancel(context.Background())

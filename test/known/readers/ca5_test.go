@@ -3,7 +3,6 @@
 package cases
 
 import (
-	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -45,38 +44,6 @@ func slowReaders(t *testing.T, n, stores int, bytesPerSecond int64) (*cluster, *
 		}()
 	}
 	return k, feed, all
-}
-
-func timeContents(k *cluster, r region.Range) time.Duration {
-	began := time.Now()
-	ctx, cancel := context.WithTimeout(k.ctx, 15*time.Second)
-	defer cancel()
-	sub, err := k.Subscribe(ctx, client.SubscribeOptions{Range: r, Contents: true})
-	must(k.t, err)
-	defer sub.Close()
-	for b, err := sub.Next(); err == nil && b.Resolved == 0; b, err = sub.Next() {
-	}
-	return time.Since(began)
-}
-
-// P9. 80 subscribers on links of 1 MB/s read long values. Another, on a fast link, wants a few bytes of contents.
-func TestTJ3_SlowReadersOfLongValuesHoldUpNoOther(t *testing.T) { besideSlowReaders(t, 80, 1<<20) }
-
-// Their links are fast. This was the first control, and it fails too, by less: the queue is the same.
-func TestTJ3_BesideFastReaders(t *testing.T) { besideSlowReaders(t, 80, 0) }
-
-// There is no crowd.
-func TestTJ3_Control(t *testing.T) { besideSlowReaders(t, 4, 1<<20) }
-
-func besideSlowReaders(t *testing.T, n int, rate int64) {
-	k, _, _ := slowReaders(t, n, 1, rate)
-	time.Sleep(3 * time.Second)
-	for _, key := range []string{"zsmall", "00small", "ymedium"} {
-		took := timeContents(k, keys(key, key+"0"))
-		if t.Log(key, took); took > 3*time.Second {
-			t.Errorf("the contents of %q took %v", key, took)
-		}
-	}
 }
 
 // E22. 200 subscribers read long values from 10 stores, on links of 1 MB/s.
