@@ -57,7 +57,8 @@ type Capture struct {
 	config    Config
 	retention *retention
 	// askingMap bounds the parts whose leaders are being looked up.
-	askingMap *semaphore.Weighted
+	askingMap   *semaphore.Weighted
+	longAnswers *storewire.Pool
 	// turns bounds the goroutines that work in each lane. Go's scheduler has no priorities, so otherwise
 	// live events and the more urgent lanes would queue behind every store's backlog.
 	turns [frontier.Lanes]chan struct{}
@@ -70,6 +71,7 @@ type Capture struct {
 // New returns a capture that has no keys, and has yet to Run.
 func New(config Config) *Capture {
 	c := &Capture{Frontier: frontier.New(config.Output), config: config, retention: newRetention(config.Cluster, true), askingMap: semaphore.NewWeighted(askedParts)}
+	c.longAnswers = storewire.NewPool(longBytes)
 	for lane := range c.turns {
 		c.turns[lane] = make(chan struct{}, max(runtime.GOMAXPROCS(0)*3/4, 1))
 	}

@@ -2,7 +2,6 @@ package capture
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -91,6 +90,11 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
+	return d.FollowWithin(ctx, store, from, nil, deliver)
+}
+
+// FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
+func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, deliver func(*storewire.Batch) error) error {
 	conn, err := d.dial(ctx, store, silenceLimit)
 	if err != nil {
 		return err
@@ -98,16 +102,27 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 	defer conn.Close()
 	conn.reader.BacklogBytes = 64 << 10
 	var batch storewire.Batch
+	charge := storewire.Charge{Pools: memory}
+	defer charge.Release()
+	room := storewire.Room{Bytes: storewire.ShortBytes, Grow: charge.Grow}
 	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func() error {
-		return conn.reader.Each(func(frame wire.Frame) error {
-			if err := frame.Err(); err != nil {
+		for {
+			frame, err := conn.next(ctx, room)
+			if err != nil {
 				return err
 			}
 			if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
 				return wire.ErrMalformed
 			}
-			return deliver(&batch)
-		})
+			if err := deliver(&batch); err != nil {
+				return err
+			}
+			if len(frame.Body) > room.Bytes {
+				batch = storewire.Batch{}
+				conn.reader.Shrink()
+				charge.Release()
+			}
+		}
 	})
 }
 
@@ -163,20 +178,29 @@ func (c *storeConn) exchange(ctx context.Context, request []byte, receive func()
 	return receive()
 }
 
+// next receives a frame once there is room for it. A refusal is an error.
+func (c *storeConn) next(ctx context.Context, room storewire.Room) (wire.Frame, error) {
+	_, length, err := c.reader.Peek()
+	if err == nil {
+		err = room.Fit(ctx, length)
+	}
+	if err != nil {
+		return wire.Frame{}, err
+	}
+	frame, err := c.reader.One()
+	if err == nil {
+		err = frame.Err()
+	}
+	return frame, err
+}
+
 func (c *storeConn) receiveAnswer(ctx context.Context, room storewire.Room) ([]byte, error) {
 	for {
-		_, length, err := c.reader.Peek()
-		if err == nil {
-			err = room.Fit(ctx, length)
-		}
-		if err != nil {
+		switch frame, err := c.next(ctx, room); {
+		case err != nil:
 			return nil, err
-		}
-		switch frame, err := c.reader.One(); {
-		case err != nil || frame.Err() != nil:
-			return nil, cmp.Or(err, frame.Err())
 		case frame.Op != storewire.OpAnswer:
-		case length <= leastBytes:
+		case len(frame.Body) <= leastBytes:
 			return bytes.Clone(frame.Body), nil
 		default:
 			c.reader = wire.NewFrameReader(c) // The buffer that grew goes with the answer.

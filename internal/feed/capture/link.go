@@ -23,6 +23,10 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
+// An answer that is over spareAnswerBytes longer than was asked for waits its turn for longBytes, which are not
+// the Reader's. One store's answers may have as much of that as one change takes.
+const spareAnswerBytes = 32 << 10
+
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
@@ -38,7 +42,8 @@ type link struct {
 	costly atomic.Bool
 	mail   chan *storewire.Batch
 	// separating is set while the map is asked for the regions of a part that failed.
-	separating atomic.Bool
+	separating  atomic.Bool
+	longAnswers *storewire.Pool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
@@ -154,7 +159,8 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 		defer l.unlock()
 		l.stream.Overdue(scan)
 	})
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{})
+	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{Bytes: scan.MaxBytes + spareAnswerBytes, Grow: charge.Grow})
 	if overdue.Stop(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
@@ -174,6 +180,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
+	l.stream.AfterFinish(scan, charge.Release)
 	l.stream.Answer(scan, answer)
 }
 

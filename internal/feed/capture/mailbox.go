@@ -17,8 +17,13 @@ const (
 )
 
 // receive applies a batch at once if that is quick. Otherwise another goroutine does, beside other stores'.
+// A long one is not posted, since the mail is not charged for.
 func (l *link) receive(batch *storewire.Batch) {
-	if !l.costly.Load() && l.mu.TryLock() {
+	long := len(batch.Events) > storewire.ShortBytes
+	if long {
+		l.mu.Lock()
+	}
+	if long || !l.costly.Load() && l.mu.TryLock() {
 		l.applyMail()
 		l.apply(batch)
 		l.unlock()

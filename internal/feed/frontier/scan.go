@@ -55,6 +55,8 @@ type Scan struct {
 	void rangeSet
 	// answer waits here until the stream has reached its position.
 	answer *storewire.Answer
+	// finished, unless it is nil, is called once the answer is no longer held.
+	finished func()
 }
 
 // NextScan returns a scan to make, or nil if the lane has none to make now.
@@ -238,6 +240,13 @@ func (s *Stream) Answer(scan *Scan, answer *storewire.Answer) {
 	}
 }
 
+// AfterFinish calls f once the scan has been applied or given up, or now if it has been.
+func (s *Stream) AfterFinish(scan *Scan, f func()) {
+	if scan.finished = f; !slices.Contains(s.scans, scan) {
+		f()
+	}
+}
+
 func (s *Stream) ready(scan *Scan) bool {
 	return scan.answer != nil && scan.answer.Position <= s.cursor.Position
 }
@@ -260,6 +269,9 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		s.want(scan.lane, keys, scan.needs[i])
 	}
 	s.scans = slices.DeleteFunc(s.scans, func(other *Scan) bool { return other == scan })
+	if scan.finished != nil {
+		scan.finished()
+	}
 	if scan.overdue {
 		s.overdue--
 	} else {

@@ -11,6 +11,9 @@ import (
 	"quarry.example/quarry/internal/wake"
 )
 
+// arrivingBytes is for the long batches of all live streams, while they arrive.
+const arrivingBytes = 32 << 20
+
 var errCaughtUp = errors.New("the follower has joined the live stream")
 
 // hub shares one live stream from each store among the servers that follow it through this relay.
@@ -18,8 +21,9 @@ var errCaughtUp = errors.New("the follower has joined the live stream")
 // A live stream waits for nobody. A follower that is behind it, or whose queue is full, reads from the
 // store's ring on a connection of its own, at its own pace, and joins again once it has caught up.
 type hub struct {
-	stores  Stores
-	running sync.WaitGroup
+	stores   Stores
+	arriving *storewire.Pool
+	running  sync.WaitGroup
 
 	mu      sync.Mutex
 	streams map[uint64]*stream
@@ -82,7 +86,7 @@ func (h *hub) catchUp(ctx context.Context, s *stream, f *follower) error {
 	}
 	defer f.peer.catchUps.Release(1)
 	var space scratch
-	return h.stores.Follow(ctx, s.store, f.at, func(batch *storewire.Batch) error {
+	return h.stores.FollowWithin(ctx, s.store, f.at, []*storewire.Pool{f.peer.arriving}, func(batch *storewire.Batch) error {
 		for {
 			sent, err := f.send(batch, &space, f.peer.catchUpLimit())
 			if err == nil && !sent {
@@ -108,7 +112,7 @@ func (h *hub) acquire(store uint64, f *follower) *stream {
 		s = &stream{store: store, heard: make(chan struct{}), followers: map[*follower]bool{}}
 		s.life, s.stop = context.WithCancelCause(context.Background())
 		h.streams[store] = s
-		h.running.Go(func() { s.stop(s.run(h.stores)) })
+		h.running.Go(func() { s.stop(s.run(h)) })
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -144,12 +148,12 @@ func (h *hub) liveStreams() (count int) {
 	return count
 }
 
-func (s *stream) run(stores Stores) error {
+func (s *stream) run(h *hub) error {
 	var space scratch
 	hear := sync.OnceFunc(func() { close(s.heard) })
 	watchdog := time.AfterFunc(hedgeAfter, s.warn)
 	defer watchdog.Stop()
-	return stores.Follow(s.life, s.store, storewire.Cursor{}, func(batch *storewire.Batch) error {
+	return h.stores.FollowWithin(s.life, s.store, storewire.Cursor{}, []*storewire.Pool{h.arriving}, func(batch *storewire.Batch) error {
 		defer hear()
 		watchdog.Reset(hedgeAfter)
 		return s.broadcast(batch, &space)
@@ -202,6 +206,9 @@ func (s *stream) join(f *follower) bool {
 // send queues the peer's part of a batch, unless limit bytes are waiting already.
 func (f *follower) send(batch *storewire.Batch, space *scratch, limit int) (sent bool, err error) {
 	part := *batch
+	if len(batch.Events) > storewire.ShortBytes {
+		space = new(scratch) // A stream keeps nothing of a long batch.
+	}
 	if want := f.peer.filter.Load(); want.version != 0 {
 		if space.events, err = storewire.AppendWanted(wire.Recycle(space.events), batch.Events, want.wants); err != nil {
 			return false, err

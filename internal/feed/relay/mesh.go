@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -29,7 +27,7 @@ import (
 
 // Stores is the direct way to the stores, as capture.Direct describes it.
 type Stores interface {
-	Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error
+	FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, deliver func(*storewire.Batch) error) error
 	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
 	TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
 }
@@ -38,7 +36,7 @@ type Stores interface {
 const detourTime = time.Minute
 
 // relayingBytes is for the answers to other servers' scans, while they arrive, but those of up to shortAnswerBytes.
-const relayingBytes, shortAnswerBytes = 32 << 20, 8 << 10
+const relayingBytes, shortAnswerBytes = 16 << 20, 8 << 10
 
 // Config sets up a Mesh.
 type Config struct {
@@ -67,8 +65,7 @@ type Mesh struct {
 	heard atomic.Int64
 	// detourUntil is the clock at which scans go straight to the stores again.
 	detourUntil atomic.Int64
-	// relaying is what is left of relayingBytes.
-	relaying *semaphore.Weighted
+	relaying    *storewire.Pool
 
 	mu sync.Mutex
 	// want is the last opWant frame.
@@ -105,8 +102,8 @@ type path struct {
 
 // New returns a mesh that has yet to Run.
 func New(config Config) *Mesh {
-	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}, relaying: semaphore.NewWeighted(relayingBytes)}
-	m.hub.stores, m.hub.streams = config.Stores, map[uint64]*stream{}
+	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}, relaying: storewire.NewPool(relayingBytes)}
+	m.hub.stores, m.hub.streams, m.hub.arriving = config.Stores, map[uint64]*stream{}, storewire.NewPool(arrivingBytes)
 	m.members.Store(&members{changed: make(chan struct{})})
 	return m
 }

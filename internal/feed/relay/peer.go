@@ -36,6 +36,8 @@ type peer struct {
 	out      *outbox
 	filter   atomic.Pointer[filter]
 	catchUps *semaphore.Weighted
+	// arriving is for the long batches of its catch-ups, which wait for the peer.
+	arriving *storewire.Pool
 
 	greeted bool
 	running sync.WaitGroup
@@ -61,6 +63,7 @@ func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 	m.peers.Add(1)
 	defer m.peers.Add(-1)
 	p := &peer{mesh: m, out: newOutbox(), catchUps: semaphore.NewWeighted(maxCatchUps), follows: map[uint32]context.CancelFunc{}}
+	p.arriving = storewire.NewPool(storewire.MaxChangeBytes)
 	p.filter.Store(new(filter))
 	defer p.running.Wait()
 	defer conn.Close()
@@ -135,20 +138,15 @@ func (p *peer) forget(id uint32) {
 func (m *Mesh) RelayScan(ctx context.Context, request *quarryv1.RelayScanRequest) (*quarryv1.RelayScanResponse, error) {
 	ctx, refuse := context.WithCancel(ctx)
 	defer refuse()
-	var held int64
+	charge := storewire.Charge{Pools: []*storewire.Pool{m.relaying}}
+	defer charge.Release()
 	var tooLong uint32
-	defer func() { m.relaying.Release(held) }()
 	room := storewire.Room{Bytes: shortAnswerBytes, Grow: func(ctx context.Context, length int) error {
-		m.relaying.Release(held)
-		if held = 0; request.GetMaxAnswerBytes() != 0 && uint32(length) > request.GetMaxAnswerBytes() {
+		if most := request.GetMaxAnswerBytes(); most != 0 && uint32(length) > most {
 			tooLong = uint32(length)
 			refuse()
 		}
-		err := m.relaying.Acquire(ctx, int64(length))
-		if err == nil {
-			held = int64(length)
-		}
-		return err
+		return charge.Grow(ctx, length)
 	}}
 	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest(), room)
 	if tooLong > 0 {

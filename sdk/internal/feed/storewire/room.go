@@ -1,6 +1,10 @@
 package storewire
 
-import "context"
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+)
 
 // Room is the memory that a feed server has for an answer. A store gives one change however little it is asked
 // for, so only the answer's length says what it takes. The zero value is room for any.
@@ -18,4 +22,44 @@ func (r Room) Fit(ctx context.Context, length int) error {
 		return nil
 	}
 	return r.Grow(ctx, length)
+}
+
+// ShortBytes is the longest frame that a feed server receives from a store's stream without charging it.
+const ShortBytes = 128 << 10
+
+// Pool is memory for long frames, which is given in turn. A frame that is longer than the pool takes it all.
+type Pool struct {
+	size int64
+	left *semaphore.Weighted
+}
+
+// NewPool returns a pool of size bytes.
+func NewPool(size int64) *Pool { return &Pool{size, semaphore.NewWeighted(size)} }
+
+// Charge is what one frame at a time has of some pools. The caller must Release it.
+type Charge struct {
+	// Pools are taken from in order, so a holder's own share comes before that of all.
+	Pools  []*Pool
+	taken  int
+	length int64
+}
+
+// Grow is a Room's. It waits for the memory for a frame, in place of the last one's.
+func (c *Charge) Grow(ctx context.Context, length int) error {
+	c.Release()
+	for c.length = int64(length); c.taken < len(c.Pools); c.taken++ {
+		pool := c.Pools[c.taken]
+		if err := pool.left.Acquire(ctx, min(c.length, pool.size)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release gives back whatever is held.
+func (c *Charge) Release() {
+	for _, pool := range c.Pools[:c.taken] {
+		pool.left.Release(min(c.length, pool.size))
+	}
+	c.taken = 0
 }
