@@ -21,14 +21,22 @@ answer and one of its store's 32 slots, or were thrown away with all that had be
 - Only a fetch's next keys get such an answer. A store whose last answer was too long to read ahead is not asked ahead.
 - Values that were dropped half sent are read again at a bounded rate, and a slow link keeps a page for 150 ms ([SU1](SU1-CA9-SU6.md)).
 
-The peaks are now 613 and 155 MiB, and the short read takes 0.15 s. Long values on many stores are read one after another, and a store may read one twice.
+One case still failed then, before its first reader came: **live capture had the same fault.** Each store's stream kept three copies of a long batch, its mailbox up to 16 more,
+and each scan to attach keys one change of any length. Batches of over 128 KiB and such answers now wait their turn for a `storewire.Pool`, of which a store or a peer that is catching up
+has one change's worth. A long batch is not posted. With 64 stores that each commit 32 MiB at once, a server of 512 MiB peaks at 497.
+Four stores that stop in the middle of a long value can delay other stores' long values, for the 3 s until they count as silent.
+
+The testers' peaks are now 613 and 155 MiB, and the short read takes 0.15 s. Long values on many stores are read one after another, and a store may read one twice.
 A first read of a value of over 1 MiB still waits behind other first reads of such values, for 150 ms each time that they fill the pages.
 
 ## Tests
 
-`TestLongChangesWaitUnreceivedAndHoldUpNoShortOne`, `TestLongChangesOnManyStoresAreReceivedOnce` and `TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt`.
+`TestLongChangesWaitUnreceivedAndHoldUpNoShortOne`, `TestLongChangesOnManyStoresAreReceivedOnce`, `TestLongChangesOfKeysThatAreAttachedWaitUnreceived`,
+`TestLongLiveBatchesWaitUnreceived` and `TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt`.
 
 ## What failed
 
 Two ways were dropped on paper. Setting 8 MiB aside before a store is asked lets stores that hang keep it all. Having a scan put its change down until there is a page for it
 never ends, if the store is slower than the page's room is kept.
+
+An answer's `Next` key pointed into its frame, so whoever kept the key for the following scan kept 8 MiB that nothing charged. Only a heap profile showed it.

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/frontier"
 )
 
 const longValueBytes = 2 * longAnswerBytes
@@ -74,18 +76,23 @@ func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 	})
 }
 
+func newLongValueOnEachStore(t *testing.T, stores int) *testCluster {
+	c, value := newCluster(t, stores, stores, true), make([]byte, longValueBytes)
+	for i := range stores {
+		c.leaders[i] = uint16(i)
+	}
+	c.start()
+	for i := range stores {
+		c.open(i, value)()
+	}
+	return c
+}
+
 func TestLongChangesOnManyStoresAreReceivedOnce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const stores = 48
-		c, value := newCluster(t, stores, stores, true), make([]byte, longValueBytes)
-		for i := range stores {
-			c.leaders[i] = uint16(i)
-		}
-		c.start()
-		for i := range stores {
-			c.open(i, value)()
-		}
+		c := newLongValueOnEachStore(t, stores)
 		var read atomic.Int64
 		c.onYield = func(region.Change) { read.Add(1) }
 		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c)}
@@ -99,5 +106,74 @@ func TestLongChangesOnManyStoresAreReceivedOnce(t *testing.T) {
 		require.Equal(t, stores, next)
 		require.LessOrEqual(t, read.Load(), int64(2*stores))
 		requireAllGivenBack(t, r)
+	})
+}
+
+// slowRetention is a cluster that does not tell its retention point, which every answer waits for, until goOn is closed.
+type slowRetention struct {
+	*testCluster
+	goOn chan struct{}
+}
+
+func (c slowRetention) WholeAfter(ctx context.Context) (region.Timestamp, bool, error) {
+	select {
+	case <-c.goOn:
+	case <-ctx.Done():
+	}
+	return 0, false, ctx.Err()
+}
+
+func TestLongChangesOfKeysThatAreAttachedWaitUnreceived(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stores, askedForInFull = 48, 8
+		c := slowRetention{newLongValueOnEachStore(t, stores), make(chan struct{})}
+		now, routes := c.tick(), &countedRoutes{Routes: newTestRoutes(t, c.testCluster)}
+		var given atomic.Int64
+		capture := New(Config{Cluster: c, Routes: routes, Logger: slog.New(slog.DiscardHandler), Output: frontier.Output{
+			Changes: func(encoded []byte) { given.Add(int64(len(encoded) / longValueBytes)) },
+		}})
+		capture.Start(region.Range{}, 1)
+		var running sync.WaitGroup
+		running.Go(func() { _ = capture.Run(t.Context()) })
+		t.Cleanup(running.Wait)
+		time.Sleep(time.Second)
+		require.Greater(t, routes.received.Load(), int64(longBytes/2))
+		require.Less(t, routes.received.Load(), int64(longBytes+(askedForInFull+1)*longValueBytes))
+		close(c.goOn)
+		require.Eventually(t, func() bool { return capture.Advance() >= now }, time.Minute, 10*time.Millisecond)
+		require.GreaterOrEqual(t, given.Load(), int64(stores))
+	})
+}
+
+func TestLongLiveBatchesWaitUnreceived(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const stores = 4
+		c := newLongValueOnEachStore(t, stores)
+		direct, memory, goOn := newTestRoutes(t, c), storewire.NewPool(longValueBytes*5/2), make(chan struct{})
+		var delivered atomic.Int64
+		var following sync.WaitGroup
+		t.Cleanup(following.Wait)
+		for store := range uint64(stores) {
+			following.Go(func() {
+				_ = direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, func(batch *storewire.Batch) error {
+					if len(batch.Events) > longValueBytes {
+						delivered.Add(1)
+						<-goOn
+					}
+					return nil
+				})
+			})
+		}
+		synctest.Wait()
+		for i := range stores {
+			c.open(i, make([]byte, longValueBytes))()
+		}
+		time.Sleep(time.Second)
+		before := delivered.Load()
+		close(goOn)
+		synctest.Wait()
+		require.Equal(t, [2]int64{2, stores}, [2]int64{before, delivered.Load()})
 	})
 }

@@ -152,7 +152,8 @@ func (a *Answer) Decode(body []byte, s *Scan) error {
 	*a = Answer{Cursor: Cursor{d.Uint(), d.Uint()}, Tick: region.Timestamp(d.Uint())}
 	a.Covered, a.Full = int(min(d.Uint(), uint64(len(s.Ranges)))), d.Uint() != 0
 	a.Parts = make([]Part, 0, min(d.Uint(), 2*MaxRanges))
-	a.Next, a.Failure = d.Bytes(), string(d.Bytes())
+	// Next is kept for the following scan, and must not keep the changes in memory.
+	a.Next, a.Failure = bytes.Clone(d.Bytes()), string(d.Bytes())
 	if a.Covered < len(s.Ranges) && !s.Ranges[a.Covered].Keys.Contains(a.Next) {
 		d.Fail()
 	}
