@@ -14,6 +14,8 @@ type RecoveryRequest struct {
 	Nonce uint64
 	// Term is a term to move to, and save, before answering.
 	Term uint64
+	// Fencing says that this is the last round. Otherwise the sender may be fenced one term further.
+	Fencing bool `json:",omitempty"`
 	// Force comes from an earlier release under force-recover. It gets no answer.
 	Force bool `json:"AcceptRisk"`
 	// Incarnation is the sender's.
@@ -30,7 +32,7 @@ type RecoveryRequest struct {
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
-// Gossip uses it too, with only Membership set. It travels as JSON.
+// Gossip uses it too, with only Membership and Prevailing set. It travels as JSON.
 type RecoveryResponse struct {
 	Nonce, Term uint64
 	Incarnation uint64 `json:"Life"`
@@ -57,6 +59,8 @@ type RecoveryResponse struct {
 	// Serves says that it has completed a linearizable read since the request.
 	Serves  bool     `json:",omitempty"`
 	History *History `json:",omitempty"`
+	// Prevailing reaches those who do not call the sender, as Core.Prevailing does those who do.
+	Prevailing Lineage `json:",omitempty"`
 }
 
 // recoveryAttempt is one try at learning what earlier incarnations of this replica
@@ -71,7 +75,6 @@ type RecoveryResponse struct {
 type recoveryAttempt struct {
 	request  RecoveryRequest
 	base     wal.Position                // of the lineage
-	fencing  bool                        // this is the last round
 	began    int                         // when this round began
 	previous map[uint64]RecoveryResponse // nil in the first round
 	answers  map[uint64]RecoveryResponse
@@ -112,7 +115,7 @@ func (a *recoveryAttempt) minLog(committed Membership) (last wal.Position) {
 func (a *recoveryAttempt) nextRound(nonce uint64, now int) {
 	term := a.highestTerm()
 	if a.previous != nil && term <= a.request.Term {
-		a.fencing, term = true, a.request.Term+1
+		a.request.Fencing, term = true, a.request.Term+1
 	}
 	a.request.Nonce, a.request.Term, a.began = nonce, term, now
 	a.previous, a.answers = a.answers, map[uint64]RecoveryResponse{}

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,30 +24,16 @@ func (r *replica) shutDown(sealed func()) {
 	p.later(0, poll)
 }
 
-// eachSeed runs a story that depends on chance with the seeds of the storms.
-func eachSeed(t *testing.T, story func(t *testing.T, seed uint64)) {
-	for seed := *firstFlag; seed < *firstFlag+*seedsFlag; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			story(t, seed)
-		})
-	}
-}
-
 func TestSeedsWithStopsAtAnyStepOfAStart(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		w := newServingWorld(t, seed, 3)
-		left := slices.Clone(w.replicas)
-		w.random.Shuffle(3, func(i, j int) { left[i], left[j] = left[j], left[i] })
-		left[2].losePower()
-		left = left[:2]
+		left := w.loseAMinority()
 		// The rounds of a start then take long enough to be cut short.
 		w.network.queues = func(_, _ *replica) time.Duration { return 3 * ms }
 		w.converge(left...)
 		for range 8 {
 			r := pick(w, left)
-			r.shutDown(func() {})
-			w.await("the stop", func() bool { return r.process == nil })
+			w.stopAll(true, r)
 			w.run(10 * ms)
 			r.start()
 			w.run(w.upTo(pick(w, []time.Duration{40 * ms, 100 * ms})))
@@ -71,6 +56,63 @@ func TestSeedsWithAShutdownOfAllAtOnce(t *testing.T) {
 		start(stopped[1:]...)
 		w.converge(stopped[1:]...)
 	})
+}
+
+// stopAll stops those that run, at once or in turn.
+func (w *world) stopAll(together bool, replicas ...*replica) {
+	running := func(r *replica) bool { return r.process != nil }
+	for _, r := range w.shuffled(replicas) {
+		if running(r) {
+			r.shutDown(func() {})
+		}
+		w.await("the stop", func() bool { return together || !running(r) })
+	}
+	w.await("the stops", func() bool { return !slices.ContainsFunc(replicas, running) })
+}
+
+func TestSeedsWithAnyFourOfFiveAfterCleanStops(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		w := newServingWorld(t, seed, 5)
+		voters := w.shuffled(w.replicas)
+		far := map[*replica]time.Duration{}
+		for _, r := range voters {
+			far[r] = pick(w, []time.Duration{0, 3 * ms, 10 * ms})
+		}
+		w.network.queues = func(from, to *replica) time.Duration { return far[from] + far[to] }
+		for range w.random.IntN(12) {
+			r := pick(w, voters)
+			down := len(slices.DeleteFunc(slices.Clone(voters), func(r *replica) bool { return r.process != nil }))
+			w.stopAll(true, r)
+			w.run(50 * ms)
+			if down == 2 || w.chance(0.6) {
+				r.start()
+			}
+			w.run(w.upTo(pick(w, []time.Duration{150 * ms, time.Second})))
+			if w.findLeader() != nil && w.chance(0.1) {
+				w.addLearner()
+			}
+		}
+		w.stopAll(w.chance(0.5), w.replicas...)
+		w.run(50 * ms)
+		back := w.shuffled(voters)[:4]
+		start(back...)
+		w.converge(back...)
+	})
+}
+
+func TestFourOfFiveComeBackThoughTheVotersChangedAfterTheFirstStop(t *testing.T) {
+	for absent := range 4 {
+		scenario(t, 5, func(_ *testing.T, w *world) {
+			first, replaced, rest := w.replicas[0], w.replicas[1], slices.Clone(w.replicas[2:])
+			w.stopAll(true, first)
+			rest = append(rest, w.replace(replaced))
+			w.converge(rest...)
+			w.stopAll(false, w.replicas...)
+			back := append(slices.Delete(rest, absent, absent+1), first)
+			start(back...)
+			w.converge(back...)
+		})
+	}
 }
 
 // The leader alone holds the entry that becomes the floor.
@@ -113,16 +155,7 @@ func TestACopyOfASealThatWasPassedOnCannotEraseACommit(t *testing.T) {
 		a.start()
 		w.converge(a, b)
 		w.reconnect()
-		w.converge(w.replicas...)
-		w.isolate(b)
-		w.commit()
-		w.run(50 * ms)
-		c.pause(8 * time.Second)
-		w.reconnect()
-		a.replaceDisk(passedOn)
-		a.start()
-		w.requireNoService()
-		w.converge(w.replicas...)
+		w.requireCopyRefused(passedOn, a, b, c)
 	})
 }
 

@@ -57,10 +57,12 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	writes pastWrites
-	// opened is where the last lineage began.
-	opened struct{ rank, position uint64 }
+	// opened is the rank at which the last lineage began.
+	opened uint64
 	ranks  ranks
 	roll   rollTable
+	// lastReset is the roll call that followed the last reset.
+	lastReset uint64
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first. It is from version 5 on.
 	ancestors []uint64
 }
@@ -101,14 +103,11 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	}
 	m.enterVersion(version)
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
-	s := step{position: position, rank: add(m.opened.rank, position), version: version, now: now, explain: explain}
+	s := step{position: position, rank: add(m.opened, position), version: version, now: now, explain: explain}
 	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
 	// ends the map's rounds by the clock of any entry.
 	if forMap := m.runOnTables(s); forMap || version == Version1 {
-		m.Map.Apply(position, now, func(w *regionmap.Writer) {
-			s.writer = w
-			m.runOnMap(s)
-		})
+		m.changeMap(s)
 	} else {
 		m.Map.Pass(position)
 	}
@@ -157,6 +156,20 @@ func (m *Machine) runOnTables(s step) (forMap bool) {
 		}
 	}
 	return forMap
+}
+
+// changeMap runs the rest of an entry under the map's lock, and then tells the tables what that has taken from stores.
+func (m *Machine) changeMap(s step) {
+	var displaced []region.Region
+	reset := false
+	m.Map.Apply(s.position, s.now, func(w *regionmap.Writer) {
+		s.writer = w
+		m.runOnMap(s)
+		displaced, reset = w.Displaced()
+	})
+	if len(displaced) > 0 || reset && s.version >= Version5 {
+		m.noteDisplaced(displaced, reset)
+	}
 }
 
 func (m *Machine) runOnMap(s step) {
