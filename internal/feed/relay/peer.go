@@ -36,6 +36,8 @@ type peer struct {
 	out      *outbox
 	filter   atomic.Pointer[filter]
 	catchUps *semaphore.Weighted
+	// arriving is for the long batches of its catch-ups, which wait for the peer.
+	arriving *storewire.Pool
 
 	greeted bool
 	running sync.WaitGroup
@@ -61,6 +63,7 @@ func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 	m.peers.Add(1)
 	defer m.peers.Add(-1)
 	p := &peer{mesh: m, out: newOutbox(), catchUps: semaphore.NewWeighted(maxCatchUps), follows: map[uint32]context.CancelFunc{}}
+	p.arriving = storewire.NewPool(storewire.MaxChangeBytes)
 	p.filter.Store(new(filter))
 	defer p.running.Wait()
 	defer conn.Close()
@@ -133,7 +136,22 @@ func (p *peer) forget(id uint32) {
 
 // RelayScan implements quarryv1.FeedRelayServiceServer.
 func (m *Mesh) RelayScan(ctx context.Context, request *quarryv1.RelayScanRequest) (*quarryv1.RelayScanResponse, error) {
-	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest())
+	ctx, refuse := context.WithCancel(ctx)
+	defer refuse()
+	charge := storewire.Charge{Pools: []*storewire.Pool{m.relaying}}
+	defer charge.Release()
+	var tooLong uint32
+	room := storewire.Room{Bytes: shortAnswerBytes, Grow: func(ctx context.Context, length int) error {
+		if most := request.GetMaxAnswerBytes(); most != 0 && uint32(length) > most {
+			tooLong = uint32(length)
+			refuse()
+		}
+		return charge.Grow(ctx, length)
+	}}
+	answer, err := m.config.Stores.Scan(ctx, request.GetStore(), request.GetRequest(), room)
+	if tooLong > 0 {
+		return &quarryv1.RelayScanResponse{AnswerBytes: tooLong}, nil
+	}
 	if err != nil {
 		return nil, refusal.From(err)
 	}
