@@ -20,7 +20,7 @@ on the write path is one atomic load an entry.
 
 Replicas learn each other's newest version from the greeting on their connections, where the old
 binary ignores the field and sends none. Learners count, since they apply the log too. A member that
-has not been heard from counts as old, so a dead one holds the upgrade until it is removed.
+has not been heard from counts as old, and one that is lost for what all knew then, so a dead one holds the upgrade until it is removed.
 
 The version in force is the highest in the log so far, not the last entry's. A new leader may not
 yet have applied its predecessor's entries or heard from every member, and then stamps a lower one.

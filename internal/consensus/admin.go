@@ -112,8 +112,7 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 	if err != nil {
 		return 0, err
 	}
-	known := func(m Member) bool { return r.Cluster == n.ClusterID() && m.ID == r.ID && m.Address == addr }
-	if r.Seeded || r.Cluster != 0 && !slices.ContainsFunc(n.Status().Members, known) {
+	if r.Seeded || r.Cluster != 0 && !n.mayKeepFolder(r, addr) {
 		return 0, core.Refused("the data folder of %s is not empty (replica %d of cluster %d)", addr, r.ID, r.Cluster)
 	}
 	if max(r.Newest, firstVersion) < n.config.NewestVersion {
@@ -130,6 +129,14 @@ func (n *Node) AddMember(ctx context.Context, addr string, learner bool) (uint64
 		return 0, err
 	}
 	return id, nil
+}
+
+// mayKeepFolder reports whether a replica that has an ID can be added at addr. It can if it is the member
+// there, or if an outdated greeting gave it the ID of none: it gives that up when it is greeted again.
+func (n *Node) mayKeepFolder(r reply, addr string) bool {
+	members := n.Status().Members
+	i := slices.IndexFunc(members, func(m Member) bool { return m.ID == r.ID })
+	return r.Cluster == n.ClusterID() && (i < 0 && r.Empty || i >= 0 && members[i].Address == addr)
 }
 
 // MoveMember records that replica id, with its folder, now runs at addr. Only the

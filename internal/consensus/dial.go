@@ -87,6 +87,9 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 				n.config.Logger.Info("no connection to a replica", "replica", l.id, "address", l.address, "error", err)
 			}
 			l.failure = err
+			if n.links[l.id] == l {
+				n.loseVersion(l.id)
+			}
 			n.core.Unreachable(l.id)
 		})
 		select {

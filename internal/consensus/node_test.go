@@ -366,3 +366,26 @@ func TestJSONBetweenReplicasKeepsItsReleasedNames(t *testing.T) {
 	require.EqualValues(t, 7, response.Incarnation)
 	require.EqualValues(t, 7, handshake.Incarnation)
 }
+
+func TestAnEmptyReplicaThatWasTakenForARemovedMemberCanBeAdded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	leader, reused := c.leader(), c.followers()[0]
+	var outdated core.Greeting
+	leader.node.notify(func() { outdated = leader.node.core.Greeting(reused.node.Status().ID) })
+	require.NoError(t, leader.node.RemoveMember(t.Context(), outdated.To))
+	_, err := leader.node.AddMember(t.Context(), reused.address, false)
+	require.ErrorContains(t, err, "is not empty")
+
+	reused.wipe()
+	reused.start()
+	require.NoError(t, reused.node.do(func() { err = reused.node.core.Handshake(outdated) }))
+	require.NoError(t, err)
+	written := cluster{leader}.fill()
+	id, err := leader.node.AddMember(t.Context(), reused.address, false)
+	require.NoError(t, err)
+	eventually(t, func() bool { return reused.node.alive.Err() != nil })
+	require.ErrorIs(t, reused.stop(), ErrSetAside)
+	require.Equal(t, written, reused.start().read())
+	require.Equal(t, id, reused.node.Status().ID)
+}

@@ -61,6 +61,8 @@ type reply struct {
 	Phase       Phase
 	Seeded      bool
 	Newest      int // as in hello
+	// Empty says that it holds no state, even if it has been given an ID.
+	Empty bool
 	// KnowsLineages is false for a release that would take any lineage's log for its own.
 	KnowsLineages bool
 }

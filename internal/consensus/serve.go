@@ -76,6 +76,7 @@ func (n *Node) handshake(h hello) error {
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
 	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KnowsLineages: true}
+	r.Empty = s.SnapshotIndex == 0
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}

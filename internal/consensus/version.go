@@ -16,7 +16,7 @@ const (
 // versions is what this replica has heard of the other members' binaries.
 type versions struct {
 	// newest is, by member, the last cluster version that it knew when it last
-	// connected. The Node's lock guards it.
+	// connected, or that all knew when it was lost. The Node's lock guards it.
 	newest map[uint64]int
 	agreed atomic.Int64
 }
@@ -31,18 +31,26 @@ func (n *Node) meetVersion(id uint64, newest int) error {
 	return nil
 }
 
-// agreeVersion raises the agreed version, on a leader, to what every member knows.
-func (n *Node) agreeVersion() {
-	common, view := n.config.NewestVersion, n.view.Load()
-	if n.AgreedVersion() == common || view.Leader == 0 || view.Leader != view.ID {
-		return
-	}
+// loseVersion follows the loss of a member. Its new binary may be what killed it, so from then
+// on it counts only for what all of them knew, and can go back.
+func (n *Node) loseVersion(id uint64) { n.versions.newest[id] = n.commonVersion() }
+
+// commonVersion is what every member knows.
+func (n *Node) commonVersion() int {
+	common, self := n.config.NewestVersion, n.view.Load().ID
 	for _, m := range n.core.Membership().Members {
-		if m.ID != view.ID {
+		if m.ID != self {
 			common = min(common, n.versions.newest[m.ID])
 		}
 	}
-	n.versions.agreed.Store(int64(max(common, n.AgreedVersion())))
+	return common
+}
+
+// agreeVersion raises the agreed version, on a leader, to what every member knows.
+func (n *Node) agreeVersion() {
+	if view := n.view.Load(); n.AgreedVersion() != n.config.NewestVersion && view.Leader != 0 && view.Leader == view.ID {
+		n.versions.agreed.Store(int64(max(n.commonVersion(), n.AgreedVersion())))
+	}
 }
 
 // AgreedVersion is the newest cluster version that every member has been found

@@ -67,3 +67,29 @@ func TestAReplicaTooOldForTheLogIsToldSo(t *testing.T) {
 	})
 	require.NotEqual(t, Serving, c[0].node.Phase())
 }
+
+func TestAMemberThatDiedDuringAnUpgradeHoldsTheVersionBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	reaches := func(r *replica, unreachable int) {
+		eventually(t, func() bool {
+			health := r.node.CheckHealth(t.Context())
+			return health.Serving && len(health.Unreachable) == unreachable
+		})
+	}
+	for _, r := range c[:2] {
+		r.restartAt(2, 1)
+		r.read()
+	}
+	reaches(c[0], 0)
+	require.NoError(t, c[1].stop())
+	reaches(c[0], 1)
+	c[2].restartAt(2, 1)
+	c[2].read()
+	eventually(t, func() bool { return c[2].node.TransferLeadership(t.Context(), 1) == nil })
+	c[0].read()
+	require.LessOrEqual(t, c[0].node.AgreedVersion(), 1)
+
+	c[1].start()
+	eventually(t, func() bool { return c.leader().node.AgreedVersion() == 2 })
+}

@@ -156,11 +156,11 @@ func (g Greeting) addressee() identity {
 }
 
 // claimedInError reports whether this replica still holds nothing, and has its ID from an older membership
-// than the greeting's. Whoever greeted it first may have had an old disk, or a log yet to replay.
+// than the greeting's, or one that has been given up. Whoever greeted it first may have had an old disk, or a log yet to replay.
 func (c *Core) claimedInError(g Greeting) bool {
 	_, member := g.Membership.Member(g.To)
 	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
-	return member && newer && c.inLineage(g.Lineage) && c.raft.log.last.Index == 0
+	return member && (newer && c.inLineage(g.Lineage) || g.Lineage.descendsFrom(c.identity.Lineage)) && c.raft.log.last.Index == 0
 }
 
 // reclaim takes the ID that the greeting expects. As after setting a history aside, the replica is opened again, empty.

@@ -29,6 +29,8 @@ type Folder interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenForReading opens a file that may be another user's. The caller must not write to it.
+	OpenForReading(name string) (File, error)
 	Rename(from, to string) error
 	// MoveOut renames a file to a path in a subdirectory, which it makes if need be. The new name is durable.
 	MoveOut(name, path string) error
@@ -97,13 +99,16 @@ func (d *Dir) take(try func() (bool, error)) error {
 func (d *Dir) Unlock() error { return d.lock.Unlock() }
 
 // Create implements Folder.
-func (d *Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d *Dir) Create(name string) (File, error) { return d.open(name, d.access|os.O_CREATE|os.O_TRUNC) }
 
 // Open implements Folder.
-func (d *Dir) Open(name string) (File, error) { return d.open(name, 0) }
+func (d *Dir) Open(name string) (File, error) { return d.open(name, d.access) }
+
+// OpenForReading implements Folder.
+func (d *Dir) OpenForReading(name string) (File, error) { return d.open(name, os.O_RDONLY) }
 
 func (d *Dir) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(filepath.Join(d.path, name), d.access|flags, 0o600)
+	f, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o600)
 	if err != nil {
 		return nil, err
 	}

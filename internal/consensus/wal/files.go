@@ -25,7 +25,7 @@ func Files(folder disk.Folder, names []string) (files []string, err error) {
 		ours := fileDigits.MatchString(name)
 		if ours && len(name) > len(fileName(0)) {
 			if ours, err = beginsAsSegment(folder, name); err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%s may be part of the log, so make it readable, or move it away if it is not the replica's: %w", name, err)
 			}
 		}
 		if ours {
@@ -36,7 +36,7 @@ func Files(folder disk.Folder, names []string) (files []string, err error) {
 }
 
 func beginsAsSegment(folder disk.Folder, name string) (bool, error) {
-	file, err := folder.Open(name)
+	file, err := folder.OpenForReading(name)
 	if err != nil {
 		return false, err
 	}

@@ -1,9 +1,13 @@
 package wal
 
 import (
+	"io/fs"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/server/internal/consensus/disk"
+	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
 
 func TestOthersFilesAreLeftAlone(t *testing.T) {
@@ -27,6 +31,28 @@ func TestOthersFilesAreLeftAlone(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, len(text), size, name)
 	}
+}
+
+// readOnly is a folder in which one file is another user's.
+type readOnly struct {
+	disk.Folder
+	name string
+}
+
+func (r readOnly) Open(name string) (disk.File, error) {
+	if name == r.name {
+		return nil, fs.ErrPermission
+	}
+	return r.Folder.Open(name)
+}
+
+func TestAnotherUsersFileIsOnlyRead(t *testing.T) {
+	folder := readOnly{memdisk.New(), "log-20270106"}
+	_, err := folder.Create(folder.name)
+	require.NoError(t, err)
+	files, err := Files(folder, []string{folder.name})
+	require.NoError(t, err)
+	require.Empty(t, files)
 }
 
 // Earlier releases numbered their files on from any such name that they had seen.

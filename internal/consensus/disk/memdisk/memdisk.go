@@ -160,6 +160,9 @@ func (d *Disk) Open(name string) (disk.File, error) {
 	return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 }
 
+// OpenForReading implements disk.Folder.
+func (d *Disk) OpenForReading(name string) (disk.File, error) { return d.Open(name) }
+
 // List implements disk.Folder.
 func (d *Disk) List() ([]string, error) {
 	d.mu.Lock()
