@@ -2,12 +2,14 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/ops/keytext"
 )
 
 // downAfter is how much uptime a store can be silent for and still be up.
@@ -78,6 +80,9 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	if at.version >= Version5 {
 		s.status.tookOrders, s.roll.answers = request.GetTakesOrders(), request.GetAnswersRollCalls()
 		m.takeAnswer(s, request.GetAnswer())
+		if slices.Contains(s.sessions, request.GetSession()) {
+			m.stores.renew(request.GetSession())
+		}
 	}
 	response := &quarryv1.ReportStoreResponse{Draining: s.record.GetDraining(), RollCall: m.roll.due(s)}
 	m.settleOrdersOf(at, id, request.GetDeclined())
@@ -132,6 +137,9 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 	switch {
 	case s == nil:
 		err = m.removeUnknown(at, id, givesUp)
+	case !givesUp && m.stores.isDown(s) && len(s.displaced.regions) > 0:
+		err = refusal.Invalid.Because("store %d may have the last copy of keys such as %s, which a reset or another store's report took from it before it could be asked: "+
+			"start it, or if it is gone for good, accept the loss of their keys with --give-up-keys", id, keytext.Range(s.displaced.regions[0].Range))
 	case !s.record.GetRemoved():
 		err = m.removeKnown(at, s, request.GetOnlyIfDown() && at.version >= Version5)
 	}
@@ -153,7 +161,7 @@ func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
-	s.roll.kept = nil
+	s.roll.kept, s.displaced = nil, displacement{}
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
 	return nil

@@ -41,12 +41,15 @@ type store struct {
 	// sessions have registered it at its present address, oldest first. Only setOwner changes them.
 	sessions []uint64
 	owner    ownership
-	// copiers are sessions that registered it with a record from a list, as a tool would.
-	copiers []uint64
+	// labelled is the rank at which a tool last set its labels, from version 5 on.
+	labelled uint64
+	// tools are the sessions that registered it as a tool would, each with the signs of that.
+	tools map[uint64]toolSigns
 	// boundsKnown says that the counters are past all that the store has used. A restore clears it.
 	boundsKnown bool
 	status      storeStatus
 	roll        attendance
+	displaced   displacement
 }
 
 func newStoreTable() storeTable {
@@ -270,7 +273,7 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 		}
 		record := m.list(s)
 		if withRemoved && changedAfter == 0 {
-			record.Kept = s.roll.kept
+			record.Kept, record.Displaced, record.ForgottenAt = s.roll.kept, m.listDisplaced(s), m.roll.forgot
 		}
 		page = append(page, record)
 	}

@@ -38,8 +38,6 @@ type proposals struct {
 	wake    func()
 	// version returns what to stamp entries with. It never falls.
 	version func() state.Version
-	// leaderAhead is the most milliseconds by which an entry was stamped later than this process applied it.
-	leaderAhead atomic.Int64
 	// bytes is the memory of the commands that bypassed the fair queue and are not yet answered.
 	bytes atomic.Int64
 
@@ -74,7 +72,7 @@ type asker struct {
 
 var errOverloaded = refusal.Overloaded.Because("the leader has more than %d MiB of writes waiting", reportQueueBytes>>20)
 
-// submit queues a command other than reports, copying its payload. Unless it is refused, the
+// submit queues a short command other than reports, copying its payload. Unless it is refused, the
 // replier gets exactly one reply.
 func (p *proposals) submit(kind state.Kind, payload []byte, to replier, ticket framedserver.Ticket) error {
 	if p.bytes.Load() > 2*reportQueueBytes {
@@ -110,7 +108,7 @@ func (p *proposals) Next() (data []byte, waiter any) {
 	}
 	// A step may be 16 MiB, so they are copied without the lock.
 	for _, step := range steps {
-		b.entry = state.AppendCommand(b.entry, state.Reports, step.Item.payload)
+		b.entry = state.AppendCommand(b.entry, step.Item.kind, step.Item.payload)
 		b.askers, b.heavyCost = append(b.askers, step.Item.asker), b.heavyCost+step.Cost
 	}
 	if b == nil {
@@ -156,7 +154,6 @@ func (p *proposals) Apply(index uint64, data []byte, waiter any) error {
 	b, mine := waiter.(*batch)
 	results, err := p.state.Apply(index, data, mine)
 	if !mine {
-		p.leaderAhead.Store(max(p.leaderAhead.Load(), state.EntryClock(data)-time.Now().UnixMilli()))
 		return err
 	}
 	if err != nil {
