@@ -111,10 +111,7 @@ func (b *Block) read(out *Batch, w Window, gate region.Timestamp, from int) (nex
 	if b.newest <= w.After {
 		return from, true
 	}
-	next, end := b.seek(from, w.Keys.Start), b.len()
-	if len(w.Keys.End) > 0 {
-		end = b.seek(next, w.Keys.End)
-	}
+	next, end := b.share(w.Keys, from)
 	if b.oldest > w.After && b.newest <= w.Through && next >= len(b.gates) && out.Withhold == nil {
 		next += b.copyOut(out, next, end)
 		return next, next == end
@@ -127,6 +124,14 @@ func (b *Block) read(out *Batch, w Window, gate region.Timestamp, from int) (nex
 		}
 	}
 	return next, next == end
+}
+
+// share returns where the changes to keys begin and end, from index from on.
+func (b *Block) share(keys region.Range, from int) (first, end int) {
+	if first = b.seek(from, keys.Start); len(keys.End) == 0 {
+		return first, b.len()
+	}
+	return first, b.seek(first, keys.End)
 }
 
 // copyOut gives out as many as it takes of the changes from index first up to end.

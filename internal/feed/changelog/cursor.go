@@ -24,6 +24,13 @@ type Cursor struct {
 	dropped, started region.Timestamp
 	required         region.Timestamp
 	rebased          uint64
+
+	// The last Read or Skip passed lastRead blocks, and saw the log's tail at end. reached is the newest
+	// timestamp up to the cursor's next block, or Never if there was none.
+	lastRead int
+	end      uint64
+	reached  region.Timestamp
+	survey   survey
 }
 
 // Open returns a cursor for the changes to keys that are later than after.
@@ -44,7 +51,7 @@ func (c *Cursor) place(after region.Timestamp) {
 	l := c.log
 	next := l.first + uint64(sort.Search(len(l.entries), func(i int) bool { return l.entries[i].ceiling > after }))
 	c.next.Store(next)
-	c.index, c.dropped = 0, l.dropped
+	c.index, c.dropped, c.survey = 0, l.dropped, survey{}
 	l.cursors.placed(next)
 }
 
@@ -105,10 +112,11 @@ func (c *Cursor) Read(out *Batch, after region.Timestamp) Progress {
 		c.index = 0
 	}
 	c.next.Add(uint64(read))
-	if read == len(ahead) {
+	if c.lastRead, c.reached = read, Never; read == len(ahead) {
 		return Progress{Through: before(openOldest)}
 	}
 	next := &ahead[read]
+	c.reached = next.ceiling
 	return Progress{Through: before(min(openOldest, next.lowest)), More: true, Blocked: read == 0 && out.Size() == 0, Since: next.sealed}
 }
 
@@ -116,10 +124,10 @@ func before(ts region.Timestamp) region.Timestamp { return max(ts, 1) - 1 }
 
 // upcoming is what a reader needs of an entry.
 type upcoming struct {
-	block  *Block
-	spill  *spill
-	lowest region.Timestamp
-	sealed time.Time
+	block           *Block
+	spill           *spill
+	ceiling, lowest region.Timestamp
+	sealed          time.Time
 }
 
 func (u upcoming) load(d *disk) (*Block, error) {
@@ -144,7 +152,9 @@ func (c *Cursor) peek(room []upcoming, after region.Timestamp) ([]upcoming, regi
 	entries := l.entries[c.next.Load()-l.first:]
 	room = room[:min(len(room), len(entries))]
 	for i := range room {
-		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].lowest, entries[i].sealed}
+		room[i] = upcoming{entries[i].block, entries[i].spill, entries[i].ceiling, entries[i].lowest, entries[i].sealed}
 	}
-	return room, region.Timestamp(l.openOldest.Load())
+	openOldest, end := l.tail()
+	c.end = end
+	return room, openOldest
 }

@@ -67,9 +67,9 @@ type entry struct {
 	block *Block
 	spill *spill
 	// ceiling is the newest timestamp in this block and all before it. lowest is the oldest in this
-	// block and all after it. Neither falls from one entry to the next.
-	ceiling, lowest region.Timestamp
-	sealed          time.Time
+	// block and all after it. Neither falls from one entry to the next. oldest is this block's alone.
+	ceiling, lowest, oldest region.Timestamp
+	sealed                  time.Time
 }
 
 // New returns an empty log of the changes later than base, which spills into dir. With a base
@@ -123,7 +123,7 @@ func (l *Log) seal() {
 	block := l.open.seal()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	added := entry{block: block, ceiling: block.newest, lowest: block.oldest, sealed: time.Now()}
+	added := entry{block: block, ceiling: block.newest, lowest: block.oldest, oldest: block.oldest, sealed: time.Now()}
 	if n := len(l.entries); n > 0 {
 		added.ceiling = max(added.ceiling, l.entries[n-1].ceiling)
 	}
@@ -143,6 +143,15 @@ func (l *Log) seal() {
 	for len(l.entries) > 1 && (l.memory > l.limits.MemoryBytes*3/2 || len(l.entries) > maxBlocks) {
 		l.dropFront(1)
 	}
+}
+
+// tail returns the oldest timestamp that is in no entry yet, and the number after the last block that has anything
+// appended so far, sealed or not. The caller holds mu.
+func (l *Log) tail() (openOldest region.Timestamp, end uint64) {
+	if openOldest, end = region.Timestamp(l.openOldest.Load()), l.first+uint64(len(l.entries)); openOldest != Never {
+		end++
+	}
+	return openOldest, end
 }
 
 func (l *Log) dropFront(n int) {

@@ -12,11 +12,11 @@ const sweptBlocks = 256
 // Sweep moves cursors past the newest blocks if those hold nothing for them. It merges the cursors
 // with the blocks in key order, so an idle cursor costs two comparisons of keys, and no lock.
 type Sweep struct {
-	// The blocks are those numbered from first up to end.
-	first, end uint64
-	blocks     []sweptBlock
-	through    region.Timestamp
-	rebased    uint64
+	// The blocks are those numbered from first up to end. tail is the log's.
+	first, end, tail uint64
+	blocks           []sweptBlock
+	through          region.Timestamp
+	rebased          uint64
 	// key is the lowest in any block that is not before the last cursor's start, unless exhausted.
 	key       []byte
 	exhausted bool
@@ -37,7 +37,8 @@ func (s *Sweep) Begin(l *Log) {
 	for _, e := range l.entries[s.first-l.first:] {
 		s.blocks = append(s.blocks, sweptBlock{Block: e.block})
 	}
-	s.through, s.rebased = before(region.Timestamp(l.openOldest.Load())), l.rebased
+	openOldest, tail := l.tail()
+	s.through, s.tail, s.rebased = before(openOldest), tail, l.rebased
 	s.seek(nil)
 }
 
@@ -60,6 +61,7 @@ func (s *Sweep) Skip(c *Cursor, after region.Timestamp) (through region.Timestam
 		return 0, false
 	}
 	c.next.Store(s.end)
+	c.lastRead, c.end, c.reached = 0, s.tail, Never
 	return s.through, true
 }
 

@@ -128,7 +128,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			s.releaseScan()
 			s.dropAhead()
 			s.dropOverdue()
-			s.floor = max(s.floor, min(available, progress.Through))
+			s.floor = max(s.floor, s.cursor.Resolve(available, progress.Through, s.floor))
 			if s.phase.Store(&phaseLive); progress.More {
 				s.phase.Store(&phaseBehind)
 			}
@@ -165,7 +165,9 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 	}
 	s.cursor.Require(s.span.plan.Load().gate, s.floor)
 	through, skipped := sweep.Skip(s.cursor, s.floor)
-	s.floor = max(s.floor, min(available, through))
+	if skipped {
+		s.floor = max(s.floor, s.cursor.Resolve(available, through, s.floor))
+	}
 	return skipped
 }
 
