@@ -31,7 +31,7 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 			a.missed = a.missed || withheld
 			return withheld
 		}
-		a.cursor.Require(s.span.plan.Load().gate, max(a.base, s.floor))
+		a.cursor.Require(s.span.gate(), max(a.base, s.floor))
 		progress := a.cursor.Read(out, max(a.base, s.floor))
 		if s.late = progress.More && time.Since(progress.Since) > lateAfter; progress.Base == 0 {
 			return progress.More && !progress.Blocked

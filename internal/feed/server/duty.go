@@ -208,7 +208,7 @@ func (s *source) noteImported(next []region.Range) {
 		s.spans.Scan(func(sp *span) bool {
 			// What came by a gated import, in this plan or an earlier one, is not in the log for every reader.
 			for _, p := range sp.plan.Load().parts {
-				if p.keys.Overlaps(keys) && p.gate == 0 {
+				if p.keys.Overlaps(keys) && p.gate() == 0 {
 					s.raiseImported(keymap.Clip(p.keys, keys), p.Resolved())
 				}
 			}

@@ -49,7 +49,7 @@ func TestAReaderThatIsBehindMissesNothingWhenKeysOfAGatedImportChangeHands(t *te
 				}
 
 				behind, gated := subscribe("z", held), subscribe("y", ahead)
-				require.Equal(t, ahead, gated.plan.Load().gate)
+				require.Equal(t, ahead, gated.gate())
 				catchUp(gated, now)
 				s.attach(region.Range{}, held)
 				if b.resolve(held); caughtUp {
@@ -62,7 +62,7 @@ func TestAReaderThatIsBehindMissesNothingWhenKeysOfAGatedImportChangeHands(t *te
 
 				cursor := s.log.Open(behind.keys, held)
 				defer cursor.Close()
-				cursor.Require(behind.plan.Load().gate, held)
+				cursor.Require(behind.gate(), held)
 				batch := changelog.Batch{Changes: make([]byte, 0, 1<<10)}
 				require.Zero(t, cursor.Read(&batch, held).Base)
 				// A subscriber takes a change that is no later than its key's last for a repeat.

@@ -30,9 +30,8 @@ const (
 type importer struct {
 	source *source
 	keys   region.Range
-	// gate is that of its changes in the log.
-	gate     region.Timestamp
-	resolved atomic.Uint64
+	// gate is that of its changes in the log. It rises only under the source's lock.
+	gate, resolved atomic.Uint64
 
 	// The source's lock guards the rest.
 	users int
@@ -53,9 +52,10 @@ type importAttempt struct {
 	server       string
 	subscription feedconn.Subscription
 	opened       chan struct{}
-	accepted     bool
-	parts        feedwire.Parts
-	owed         int
+	// abandoned says that it skipped changes after it was closed, so nothing more of it may be used.
+	accepted, abandoned bool
+	parts               feedwire.Parts
+	owed                int
 }
 
 // through returns how far the log has every change to the keys.
@@ -65,7 +65,7 @@ func (i *importer) through() region.Timestamp {
 
 // covered is through, as far as every reader of the log is concerned.
 func (i *importer) covered() region.Timestamp {
-	if i.gate != 0 {
+	if i.gate.Load() != 0 {
 		return 1
 	}
 	return i.through()
@@ -85,7 +85,7 @@ func (s *source) importKeys(keys region.Range, shard placedShard, from region.Ti
 		i.lastResort = false
 		i.connect()
 	}
-	return part{keys, i.gate, Watch{Resolved: func() region.Timestamp { return region.Timestamp(i.resolved.Load()) }, Close: func() {
+	return part{keys, &i.gate, Watch{Resolved: func() region.Timestamp { return region.Timestamp(i.resolved.Load()) }, Close: func() {
 		if i.users--; i.users == 0 {
 			i.disconnect()
 			delete(s.imports, name)
@@ -110,7 +110,9 @@ func (s *source) newImporter(keys region.Range, from region.Timestamp) *importer
 			s.log.Start(part, from)
 		}
 	}
-	return &importer{source: s, keys: keys, from: from, gate: from}
+	i := &importer{source: s, keys: keys, from: from}
+	i.gate.Store(uint64(from))
+	return i
 }
 
 // TakeBack implements feedconn.Receiver. An import does not allow it.
@@ -138,7 +140,7 @@ func (i *importer) connect() {
 	// Only text that is not UTF-8 fails to encode.
 	request, _ := proto.Marshal(&quarryv1.SubscribeRequest{
 		Range: wire.RangeToProto(i.keys), After: uint64(i.through()), Peer: true, ClusterId: s.clusterID(), Label: "feed server",
-		LastResort: i.lastResort,
+		LastResort: i.lastResort, LogOnly: true,
 	})
 	a.subscription, i.attempt = s.peers.Open(a.server, request, a), a
 	a.subscription.Grant(importCredit)
@@ -171,8 +173,11 @@ func (i *importer) fallBack() {
 
 // Receive implements feedconn.Receiver.
 func (a *importAttempt) Receive(changes []byte, resolved region.Timestamp, part bool) {
+	if a.abandoned {
+		return
+	}
 	a.accepted = true
-	a.source.appendImported(a.parts.Join(changes, part), a.gate)
+	a.source.appendImported(a.parts.Join(changes, part), region.Timestamp(a.gate.Load()))
 	// An earlier attempt may still be running, and any promise is as good as another.
 	if uint64(resolved) > a.resolved.Load() {
 		a.resolved.Store(uint64(resolved))
@@ -182,6 +187,22 @@ func (a *importAttempt) Receive(changes []byte, resolved region.Timestamp, part 
 		a.subscription.Grant(a.owed)
 		a.owed = 0
 	}
+}
+
+// Skip implements feedconn.Skipper.
+func (a *importAttempt) Skip(through region.Timestamp) {
+	a.source.mu.Lock()
+	defer a.source.mu.Unlock()
+	if a.abandoned = a.attempt != a; !a.abandoned {
+		a.resumeAfter(through)
+	}
+}
+
+// resumeAfter has the import go on as a gated one. Those of its subscribers that are further back
+// then read the stores' history themselves, and the others do not wait for that.
+func (i *importer) resumeAfter(skipped region.Timestamp) {
+	i.from = max(i.from, skipped)
+	i.gate.Store(max(i.gate.Load(), uint64(skipped)))
 }
 
 // Fail implements feedconn.Receiver.

@@ -120,6 +120,37 @@ func TestAnOpenWriteHoldsOnlyTheImportsThatCoverIt(t *testing.T) {
 	held.expectAt(others[0], last)
 }
 
+func TestASubscriberThatNeedsHistoryHoldsUpNoLaterOneToItsImport(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	_, others := w.settle(3)
+	// The logs of holder and standby begin after these, which the stores still have.
+	before := w.last()
+	dropped := w.write(10, 10, 10)
+	w.mu.Lock()
+	for c := range w.captures {
+		if c.after.At(key(0)) != 0 {
+			c.onExpired(keys(0, 10), dropped)
+		}
+	}
+	w.mu.Unlock()
+
+	w.historyGate.Lock()
+	letHistoryGo := sync.OnceFunc(w.historyGate.Unlock)
+	defer letHistoryGo()
+	early := w.anywhere(keys(0, 10), before)
+	var reading errgroup.Group
+	reading.Go(func() error { return early.readAt(others[0], func() bool { return early.resolved >= dropped }) })
+	others[0].await("importing", func(s *quarryv1.FeedStatusResponse) bool { return s.GetImportedRanges() > 0 })
+	live := w.anywhere(keys(0, 10), w.last())
+	last := w.write(10, 10, 10)
+	live.expectAt(others[0], last)
+
+	letHistoryGo()
+	require.NoError(t, reading.Wait())
+	early.expectAt(others[0], last)
+}
+
 func TestOverlappingImportsRepeatNothing(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

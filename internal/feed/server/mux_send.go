@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
@@ -47,7 +48,12 @@ func (m *mux) sendBatch(sub *subscription, room []byte, now time.Time) (more boo
 	}
 	batch := changelog.Batch{Changes: room, Pin: sub.offerLarge}
 	more, err = sub.produce(&batch)
+	base, skips := errors.AsType[beforeLog](err)
 	switch {
+	case skips && sub.large == nil && region.Timestamp(base) != changelog.Never:
+		sub.floor = region.Timestamp(base)
+		m.send(sub.id, feedwire.OpSkip, nil, sub.floor)
+		return true, nil
 	case err != nil:
 		return false, err
 	case sub.large != nil && sub.large.lost:

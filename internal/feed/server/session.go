@@ -31,6 +31,8 @@ type session struct {
 	cursor *changelog.Cursor
 	// wake asks for a step soon. It is called on other goroutines, and must not wait.
 	wake func()
+	// logOnly says that it reads no history. next then fails with a beforeLog.
+	logOnly bool
 
 	// query is what is left of the contents or of a window of history, or nil. page begins it.
 	query *query
@@ -55,6 +57,11 @@ type session struct {
 	// phase is for Lag.
 	phase atomic.Pointer[string]
 }
+
+// beforeLog says that the log has only the changes later than this.
+type beforeLog region.Timestamp
+
+func (beforeLog) Error() string { return "the feed server's log does not reach back far enough" }
 
 var (
 	phaseContents = "reading the contents"
@@ -121,7 +128,7 @@ func (s *session) available() region.Timestamp { return s.span.resolved() }
 func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	available := s.available()
 	if s.query == nil {
-		s.cursor.Require(s.span.plan.Load().gate, s.floor)
+		s.cursor.Require(s.span.gate(), s.floor)
 		progress := s.cursor.Read(out, s.floor)
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
 		if progress.Base == 0 {
@@ -133,6 +140,9 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 				s.phase.Store(&phaseBehind)
 			}
 			return progress.More && !progress.Blocked, nil
+		}
+		if s.logOnly {
+			return false, beforeLog(progress.Base)
 		}
 		if !s.reserveScan() {
 			return false, errFull
@@ -163,7 +173,7 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 	if s.query != nil {
 		return false
 	}
-	s.cursor.Require(s.span.plan.Load().gate, s.floor)
+	s.cursor.Require(s.span.gate(), s.floor)
 	through, skipped := sweep.Skip(s.cursor, s.floor)
 	if skipped {
 		s.floor = max(s.floor, s.cursor.Resolve(available, through, s.floor))

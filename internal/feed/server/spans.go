@@ -24,8 +24,8 @@ type plan struct {
 	parts []part
 	// resolved is how far the plans before it came.
 	resolved region.Timestamp
-	// gate is the latest of any part, in this plan or an earlier one.
-	gate region.Timestamp
+	// earlierGate is the latest gate that they had.
+	earlierGate region.Timestamp
 	// from is where the first plan began.
 	from    region.Timestamp
 	imports bool
@@ -34,18 +34,41 @@ type plan struct {
 // part is some keys that are all captured, or all imported from one shard.
 type part struct {
 	keys region.Range
-	gate region.Timestamp
+	// importGate is nil if they are captured.
+	importGate *atomic.Uint64
 	Watch
+}
+
+func (p *part) gate() region.Timestamp {
+	if p.importGate == nil {
+		return 0
+	}
+	return region.Timestamp(p.importGate.Load())
+}
+
+// gate returns what a cursor must Require, to be given all that an earlier call of resolved has promised.
+func (sp *span) gate() region.Timestamp {
+	plan := sp.plan.Load()
+	latest := plan.earlierGate
+	for i := range plan.parts {
+		latest = max(latest, plan.parts[i].gate())
+	}
+	return latest
 }
 
 // resolved returns a timestamp up to which every change to the span has been appended to the log, or is no
 // later than the log's base. It is 0 until the stores have promised one, and takes no lock.
 func (sp *span) resolved() region.Timestamp {
-	plan, least := sp.plan.Load(), changelog.Never
-	for i := range plan.parts {
-		least = min(least, plan.parts[i].Resolved())
+	for {
+		plan, least := sp.plan.Load(), changelog.Never
+		for i := range plan.parts {
+			least = min(least, plan.parts[i].Resolved())
+		}
+		// An import that the span has left may since have gone on behind a gate that the span will not have.
+		if sp.plan.Load() == plan {
+			return max(plan.resolved, least)
+		}
 	}
-	return max(plan.resolved, least)
 }
 
 func (sp *span) before(other *span) bool {
@@ -114,7 +137,7 @@ func (s *source) allCaptured(keys region.Range) bool {
 func (s *source) newPlan(keys region.Range, p *plan, earlier []part) *plan {
 	for stretch, d := range s.duties.Pieces(keys) {
 		if d == captured {
-			p.parts = append(p.parts, part{stretch, 0, s.capture.Follow(stretch)})
+			p.parts = append(p.parts, part{stretch, nil, s.capture.Follow(stretch)})
 			continue
 		}
 		for _, shard := range s.routing.shards {
@@ -126,8 +149,7 @@ func (s *source) newPlan(keys region.Range, p *plan, earlier []part) *plan {
 						stood = min(cmp.Or(stood, resolved), resolved)
 					}
 				}
-				imported := s.importKeys(wanted, shard, cmp.Or(stood, p.from))
-				p.parts, p.gate, p.imports = append(p.parts, imported), max(p.gate, imported.gate), true
+				p.parts, p.imports = append(p.parts, s.importKeys(wanted, shard, cmp.Or(stood, p.from))), true
 			}
 		}
 	}
@@ -138,7 +160,7 @@ func (s *source) newPlan(keys region.Range, p *plan, earlier []part) *plan {
 func (s *source) replan() {
 	s.spans.Scan(func(sp *span) bool {
 		if old := sp.plan.Load(); old.imports || !s.allCaptured(sp.keys) {
-			sp.plan.Store(s.newPlan(sp.keys, &plan{resolved: sp.resolved(), gate: old.gate, from: old.from}, old.parts))
+			sp.plan.Store(s.newPlan(sp.keys, &plan{resolved: sp.resolved(), earlierGate: sp.gate(), from: old.from}, old.parts))
 			old.close()
 		}
 		return true

@@ -92,7 +92,7 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge, peer: request.GetPeer(), movedAt: time.Now(),
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
-	if request.GetContents() {
+	if sub.logOnly = sub.peer && request.GetLogOnly(); request.GetContents() {
 		sub.startContents(slices.MaxFunc([][]byte{keys.Start, request.GetContentsFrom()}, bytes.Compare))
 	} else if sub.told = after; sub.peer {
 		// Its own subscribers may be further back, and need to know how far history is whole.
@@ -102,7 +102,7 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 	if s.subscribers.Store(sub, nil); !sub.peer {
 		s.subscriberCount.Add(1)
 	}
-	if (request.GetContents() || s.log.Base(keys) > after) && !sub.reserveScan() {
+	if (request.GetContents() || !sub.logOnly && s.log.Base(keys) > after) && !sub.reserveScan() {
 		s.dismiss(sub)
 		return nil, errFull
 	}

@@ -117,7 +117,10 @@ type SubscribeRequest struct {
 	TakesCreditBack bool `protobuf:"varint,9,opt,name=takes_credit_back,json=takesCreditBack,proto3" json:"takes_credit_back,omitempty"`
 	// With peer: the shard's holder and standby have both refused, so one that is still catching up
 	// should give what it has.
-	LastResort    bool `protobuf:"varint,100,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	LastResort bool `protobuf:"varint,100,opt,name=last_resort,json=lastResort,proto3" json:"last_resort,omitempty"`
+	// With peer, on a framed connection: read no history. Where the server's log does not reach back far enough, it
+	// says so, and goes on from where the log begins.
+	LogOnly       bool `protobuf:"varint,45,opt,name=log_only,json=logOnly,proto3" json:"log_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +221,13 @@ func (x *SubscribeRequest) GetTakesCreditBack() bool {
 func (x *SubscribeRequest) GetLastResort() bool {
 	if x != nil {
 		return x.LastResort
+	}
+	return false
+}
+
+func (x *SubscribeRequest) GetLogOnly() bool {
+	if x != nil {
+		return x.LogOnly
 	}
 	return false
 }
@@ -843,7 +853,7 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xde\x02\n" +
+	"\adeleted\x18\x04 \x01(\bR\adeleted\"\xf9\x02\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x122\n" +
@@ -856,7 +866,8 @@ const file_quarry_v1_feed_proto_rawDesc = "" +
 	"\x04peer\x18\b \x01(\bR\x04peer\x12*\n" +
 	"\x11takes_credit_back\x18\t \x01(\bR\x0ftakesCreditBack\x12\x1f\n" +
 	"\vlast_resort\x18d \x01(\bR\n" +
-	"lastResort\"\x93\x01\n" +
+	"lastResort\x12\x19\n" +
+	"\blog_only\x18- \x01(\bR\alogOnly\"\x93\x01\n" +
 	"\x11SubscribeResponse\x12+\n" +
 	"\achanges\x18\x01 \x03(\v2\x11.quarry.v1.ChangeR\achanges\x12\x1a\n" +
 	"\bresolved\x18\x02 \x01(\x04R\bresolved\x12\x14\n" +

@@ -45,6 +45,12 @@ type Receiver interface {
 	Fail(err error)
 }
 
+// Skipper is a Receiver whose request is log_only.
+type Skipper interface {
+	// Skip says that the batches which follow may leave out changes at or before through.
+	Skip(through region.Timestamp)
+}
+
 // Pool is safe for concurrent use.
 type Pool struct {
 	life context.Context
@@ -195,6 +201,10 @@ func (c *conn) deliver(frame wire.Frame) {
 	}
 	c.mu.Lock()
 	to := c.receivers[frame.ID]
+	skipper, skips := to.(Skipper)
+	if frame.Op == feedwire.OpSkip && !skips {
+		err = wire.ErrMalformed
+	}
 	if err != nil {
 		delete(c.receivers, frame.ID)
 	}
@@ -205,6 +215,8 @@ func (c *conn) deliver(frame wire.Frame) {
 		to.Fail(err)
 	case frame.Op == feedwire.OpCredit:
 		to.TakeBack(int(credit))
+	case frame.Op == feedwire.OpSkip:
+		skipper.Skip(resolved)
 	default:
 		to.Receive(changes, resolved, frame.Op == feedwire.OpPart)
 	}
