@@ -88,12 +88,12 @@ func (c *scan) attaches() bool {
 	return len(c.request.Ranges) > 0 && c.request.Ranges[0].Purpose <= storewire.Attach
 }
 
-// skipSlowPart ends a scan to attach several parts, if one has been read since the last call, and
-// returns its answer. That part is left for a scan of its own, so that the others need not wait.
+// skipSlowPart ends a scan to attach keys, if one part has been read since the last call, and returns its answer.
+// That part is left for a scan of its own, unless this is one, so that the others need not wait.
 func (c *scan) skipSlowPart() (*storewire.Answer, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.ended || c.reading == 0 || c.reading != c.noticed || len(c.planned) == 1 || !c.attaches() {
+	if c.ended || c.reading == 0 || c.reading != c.noticed || !c.attaches() || c.asksForOnePart() {
 		c.noticed = c.reading
 		return nil, nil
 	}
@@ -103,6 +103,10 @@ func (c *scan) skipSlowPart() (*storewire.Answer, error) {
 		c.stopAt(c.planned[c.reading].Asked, c.planned[c.reading].Keys.Start)
 	}
 	return &c.answer, c.end()
+}
+
+func (c *scan) asksForOnePart() bool {
+	return c.request.MaxParts == 1 || len(c.request.Ranges) == 1 && c.planned[0].Keys.Equal(c.request.Ranges[0].Keys)
 }
 
 func (c *scan) stopAt(asked int, key []byte) { c.answer.Covered, c.answer.Next = asked, key }

@@ -45,6 +45,8 @@ type testCluster struct {
 	lookupTakes time.Duration
 	// onYield, if set, is called for each change that a store reads.
 	onYield func(region.Change)
+	// onRead, if set, is called for each read of history.
+	onRead func(region.Range)
 	// damaged are keys whose history cannot be read.
 	damaged [][]byte
 	// inMemory replaces the sockets with pipes, for a test with a fake clock. dead is then a store that
@@ -160,6 +162,9 @@ func (c *testCluster) between(keys region.Range, after, through region.Timestamp
 }
 
 func (c *testCluster) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	if c.onRead != nil {
+		c.onRead(keys)
+	}
 	if slices.ContainsFunc(c.damaged, keys.Contains) {
 		return errors.New("a block fails its checksum")
 	}

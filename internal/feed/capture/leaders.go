@@ -43,7 +43,7 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []store
 	}
 	for calls := 0; len(left) > calls/listingCalls; calls++ {
 		for i, keys := range left {
-			queries[i] = region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
+			queries[i] = firstKey(keys)
 		}
 		spans, err := c.config.Cluster.Lookup(ctx, queries[:len(left)])
 		if err != nil {
@@ -67,6 +67,10 @@ func (c *Capture) lookUp(ctx context.Context, scan *frontier.Scan, parts []store
 		}
 	}
 	return nil
+}
+
+func firstKey(keys region.Range) region.Query {
+	return region.Query{By: region.ByKey, Key: keys.Start[:min(len(keys.Start), region.MaxKeyBytes)]}
 }
 
 // noteLeaders returns the keys that follow spans, if there are any.

@@ -11,6 +11,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -149,13 +150,11 @@ func (l *link) serve(lane frontier.Lane) {
 func (l *link) scan(p *path, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
-	overdue := time.AfterFunc(overdueAfter, func() {
-		l.mu.Lock()
-		defer l.unlock()
-		l.stream.Overdue(scan)
-	})
+	asking, answered := context.WithCancel(p.ctx)
+	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan)
-	if overdue.Stop(); err == nil && scan.AskMap {
+	overdue.Stop()
+	if answered(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
 		}
@@ -175,6 +174,30 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	l.mu.Lock()
 	defer l.unlock()
 	l.stream.Answer(scan, answer)
+}
+
+// overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too.
+func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
+	l.mu.Lock()
+	divides := l.stream.Overdue(scan)
+	l.unlock()
+	cluster, keys := l.capture.config.Cluster, scan.Ranges[0].Keys
+	for ; divides; divides = wake.Sleep(ctx, slowestRetry) {
+		// Most scans are of one region, or of more than the store has. A lookup tells, for less than a listing.
+		first, err := cluster.Lookup(ctx, []region.Query{firstKey(keys)})
+		if err == nil && keymap.Clip(keys, first[0].Range).Equal(keys) {
+			return
+		}
+		if err != nil || first[0].Leader != l.store {
+			continue
+		}
+		if regions, err := firstRegions(ctx, cluster, keys, pageRegions); err == nil {
+			l.mu.Lock()
+			l.stream.Divide(scan, regions)
+			l.unlock()
+			return
+		}
+	}
 }
 
 // separateFailed has the regions of a part that failed read apart, once the map has named them. Failed parts

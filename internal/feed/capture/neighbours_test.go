@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -61,5 +62,66 @@ func TestStalledMovesHoldUpNoOtherMoveToTheirStore(t *testing.T) {
 		close(mended)
 		require.Equal(t, now, got)
 		require.Equal(t, c.history, r.through(now))
+	})
+}
+
+func TestAStalledRegionHoldsUpNoNeighbour(t *testing.T) {
+	const regions, sick = 1500, 1200
+	for name, others := range map[string]int{"the store has all keys": 0, "another has the first": 10} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, 2, regions, true)
+				clear(c.leaders)
+				for i := range others {
+					c.leaders[i] = 1
+				}
+				c.start()
+				for i := sick - 1; i <= sick+1; i++ {
+					c.put(i, "history")
+				}
+				mended := make(chan struct{})
+				var stalled atomic.Int64
+				c.onRead = func(keys region.Range) {
+					if keys.Contains(keyOf(sick)) {
+						stalled.Add(1)
+						<-mended
+					}
+				}
+				r := startCapture(t, c, 1)
+				before, after := r.Watch(c.regions(0, sick)), r.Watch(c.regions(sick+1, regions))
+				var now region.Timestamp
+				for range 50 {
+					now = c.tick()
+					time.Sleep(100 * time.Millisecond)
+					r.Advance()
+				}
+				got, calls := min(before.Resolved(), after.Resolved()), stalled.Load()
+				close(mended)
+				require.Equal(t, now, got)
+				require.Less(t, calls, int64(8), "each takes one of the store's turns")
+				require.Equal(t, c.history, r.through(now))
+			})
+		})
+	}
+}
+
+func TestALongBacklogHoldsUpNoLaterWatchInItsRegion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keys = 100
+		c := newCluster(t, 1, 1, true)
+		value := make([]byte, 1<<20)
+		for i := range keys {
+			c.history = append(c.history, region.Change{Key: keyOf(i), Value: value, Timestamp: c.tick()})
+		}
+		// No scan is overdue, but the backlog takes a second.
+		var reads atomic.Int64
+		c.onYield = func(region.Change) { reads.Add(1); time.Sleep(10 * time.Millisecond) }
+		now := c.tick()
+		r := startCapture(t, c, 1)
+		r.Watch(region.Range{})
+		later := r.Watch(region.Range{Start: keyOf(keys)})
+		r.await(func() bool { return later.Resolved() == now })
+		require.Less(t, reads.Load(), int64(keys/2))
+		require.Len(t, r.through(now), keys)
 	})
 }

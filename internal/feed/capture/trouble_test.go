@@ -71,6 +71,7 @@ func TestASlowRangeHoldsUpNoOtherOfItsStore(t *testing.T) {
 		require.Less(t, time.Since(began), 250*time.Millisecond)
 		require.Equal(t, c.history, r.through(now))
 		require.Less(t, time.Since(began), 17*time.Second)
+		time.Sleep(time.Minute) // The slow region was also read apart from its neighbours, and those calls must end.
 	})
 }
 

@@ -84,8 +84,12 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}
+	l := &s.lanes[lane]
+	if endsInAPart(answer) {
+		s.passOver(l, answer.Next)
+	}
 	// Disputed keys are wanted again at every tick, and must not keep the answers from reaching those after them.
-	if l := &s.lanes[lane]; scan.AskMap && len(l.next) == 0 && answer.Covered < len(scan.Ranges) {
+	if scan.AskMap && len(l.next) == 0 && answer.Covered < len(scan.Ranges) {
 		l.next = bytes.Clone(answer.Next)
 	}
 	return true

@@ -366,6 +366,31 @@ func TestProgressGathersFewMarksWhenManyStoresLag(t *testing.T) {
 	}
 }
 
+func TestProgressDoesNotLookAtEachHoldOfALargeTransaction(t *testing.T) {
+	const holds = 20_000
+	c := newCluster(t, 1, 10)
+	c.settle()
+	hold := func(key []byte) region.Timestamp {
+		c.apply(c.stores[0], storewire.Event{Kind: storewire.Hold, Txn: 1, Change: region.Change{Key: key}})
+		return c.stores[0].source.tick.get()
+	}
+	var began region.Timestamp
+	for i := range uint32(holds) {
+		began = hold(binary.BigEndian.AppendUint32(c.boundary(2), i))
+	}
+	c.tick()
+	later := hold(c.boundary(8))
+	c.tick()
+	c.tick()
+	at := func(key []byte, givenUp region.Timestamp) region.Timestamp {
+		marks := c.Progress(region.Range{}, givenUp, c.now-1000, 1<<20)
+		return marks[slices.IndexFunc(marks, func(mark Mark) bool { return mark.Keys.Contains(key) })].Resolved
+	}
+	require.Less(t, testing.AllocsPerRun(1, func() { at(nil, 0) }), float64(holds/10))
+	require.Equal(t, began, at(binary.BigEndian.AppendUint32(c.boundary(2), holds-1), 0))
+	require.Equal(t, later, at(c.boundary(8), began+1), "a transaction that has been given up hides no other")
+}
+
 func TestAHoldThatSaysNothingKeepsItsKeyAtTheLastTick(t *testing.T) {
 	c := newCluster(t, 1, 10)
 	c.settle()

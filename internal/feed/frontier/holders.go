@@ -64,6 +64,9 @@ func (f *Frontier) Holders(keys region.Range, limit int) (holders []Holder) {
 			if bound <= lowest {
 				break
 			}
+			if hold.After >= bound {
+				continue
+			}
 			point := keymap.Point([]byte(hold.Key))
 			if s := f.sources.at(z.pieces.At(point.Start).source); hold.After < s.tick.get() {
 				add(Holder{OpenWrite, hold.After, point, s.store, hold.Txn})

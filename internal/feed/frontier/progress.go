@@ -3,7 +3,6 @@ package frontier
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -58,7 +57,11 @@ func (f *Frontier) Progress(keys region.Range, givenUp, cutoff region.Timestamp,
 			continue
 		}
 		first := len(p.marks)
-		found = z.standings(found, keys, cutoff, math.MaxInt)
+		// A large transaction's holds are not told apart: their marks would only be joined.
+		found = z.standings(found, keys, cutoff, z.size+4*finelyLagging)
+		if rest, some := after(keys, found[len(found)-1].keys); some {
+			found = z.appendWholePieces(found, rest, givenUp)
+		}
 		for _, at := range found {
 			if at.source != stopped {
 				p.add(Mark{at.keys, at.stood}, 1)
@@ -73,6 +76,23 @@ func (f *Frontier) Progress(keys region.Range, givenUp, cutoff region.Timestamp,
 		marks = append(marks, mark.Mark)
 	}
 	return marks
+}
+
+// appendWholePieces has each piece of keys stand at the lowest of its holds that have not been given up.
+func (z *zone) appendWholePieces(found []standing, keys region.Range, givenUp region.Timestamp) []standing {
+	for part, p := range z.pieces.Pieces(keys) {
+		tick, held := z.frontier.sources.at(p.source).tick.get(), z.holds.Lowest(part)
+		if max(p.floor, held) < givenUp {
+			held = never
+			for hold := range z.holds.Before(part, tick) {
+				if hold.After >= givenUp {
+					held = min(held, hold.After)
+				}
+			}
+		}
+		found = append(found, standing{keys: part, piece: p, stood: max(p.floor, min(tick, held))})
+	}
+	return found
 }
 
 func (p *progress) add(mark Mark, weight int) {

@@ -139,7 +139,11 @@ func (s *Stream) restart(at storewire.Cursor) {
 	s.disconnect()
 	s.source.retire()
 	s.transit.retire()
-	s.cursor, s.filter, s.transit, s.offers, s.lanes = at, 0, nil, nil, [Lanes]lane{}
+	s.cursor, s.filter, s.transit, s.offers = at, 0, nil, nil
+	// A lane keeps its place, or a store that keeps overrunning its stream might never be read past its first keys.
+	for i := range s.lanes {
+		s.lanes[i].wanted = rangeSet{}
+	}
 	s.source = s.frontier.sources.add(s.store, Ticking, 0, s.wake)
 	s.want(Backlog, region.Range{}, survey)
 }

@@ -5,18 +5,51 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
 // Overdue says that a scan's store is taking long. The scan goes on, but one of a single range makes room in its
 // lane for another. The store itself ends a scan of several, without the part that is slow.
-func (s *Stream) Overdue(scan *Scan) {
-	if len(scan.Ranges) == 1 && !scan.overdue && s.overdue < maxOverdue && slices.Contains(s.scans, scan) {
-		scan.overdue = true
-		s.overdue++
-		s.lanes[scan.lane].scans--
-		s.wake(scan.lane)
+// It reports whether the scan is one to Divide.
+func (s *Stream) Overdue(scan *Scan) bool {
+	if len(scan.Ranges) > 1 || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
+		return false
 	}
+	scan.overdue = true
+	s.overdue++
+	s.lanes[scan.lane].scans--
+	s.wake(scan.lane)
+	return scan.Ranges[0].Purpose == storewire.Attach
+}
+
+// Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.
+func (s *Stream) Divide(scan *Scan, regions []region.Span) {
+	if scan.answer != nil || !slices.Contains(s.scans, scan) {
+		return
+	}
+	if s.ReadApart(regions); scan.lane == Slow {
+		s.offer(scan.Ranges[0].Keys)
+	} else {
+		s.want(scan.lane, scan.Ranges[0].Keys, scan.needs[0])
+	}
+}
+
+// endsInAPart reports whether an answer had no room for all the changes or holds of some keys.
+func endsInAPart(answer *storewire.Answer) bool {
+	holds := 0
+	for i := range answer.Parts {
+		holds += len(answer.Parts[i].Holds)
+	}
+	return answer.Full || holds >= storewire.MaxHolds
+}
+
+// passOver has a lane go on after the zone of a key that has much to read, and come back to it in turn. Zones
+// end where watches do, so a watch waits for one answer of each backlog that is not its own, and not for all of it.
+func (s *Stream) passOver(l *lane, key []byte) {
+	z := s.frontier.lockZone(key)
+	defer z.mu.Unlock()
+	l.next = z.keys.End
 }
 
 // ReadApart has each of some regions read by itself, until all of the store's keys are attached. A store

@@ -282,7 +282,13 @@ func TestScanInterruptedTwiceLosesNothing(t *testing.T) {
 		reconnect()
 		s.feed.roundTrip(s.a)
 		reconnect = s.disconnect(s.a)
-		require.NotEqual(t, s.committed[middle-1][0].Timestamp, s.feed.keys[middle-1].delivered)
+		unread := 0
+		for key := range middle {
+			if s.feed.keys[key].delivered != s.committed[key][0].Timestamp {
+				unread++
+			}
+		}
+		require.Positive(t, unread)
 	}
 	require.Equal(t, s.step(), s.whole.Resolved())
 }
