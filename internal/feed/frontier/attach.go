@@ -84,21 +84,11 @@ func (s *Stream) ApplyAnswer(lane Lane) bool {
 	if s.finish(scan, answer.Covered, answer.Next); a.declined != nil {
 		s.forget(a.declined.Keys)
 	}
-	l := &s.lanes[lane]
-	if endsInAPart(answer) {
-		s.passOver(l, answer.Next)
-	}
-	// Disputed keys are wanted again at every tick, and must not keep the answers from reaching those after them.
-	if scan.AskMap && len(l.next) == 0 && answer.Covered < len(scan.Ranges) {
-		l.next = bytes.Clone(answer.Next)
-	}
+	s.moveOn(scan)
 	return true
 }
 
 func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
-	if a.to.cause() != InTransit {
-		a.claim(keys)
-	}
 	switch {
 	case a.scan.Ranges[part.Asked].Purpose == storewire.List:
 		a.offer(keys)
@@ -110,6 +100,9 @@ func (a *attaching) applyPart(part *storewire.Part, keys region.Range) {
 		a.source.postpone(keys)
 	default:
 		a.applyRead(part, keys)
+	}
+	if a.to.cause() != InTransit {
+		a.claim(keys)
 	}
 }
 
@@ -162,12 +155,16 @@ func (s *Stream) outranked(other *source) bool {
 func (s *Stream) lacks(p piece) bool { return p.source != stopped && p.source != s.source.slot }
 
 // mayTake reports whether the store should have a piece of keys that it owns. If not yet, it defers keys.
-func (a *attaching) mayTake(p piece, keys region.Range) bool {
-	if !a.lacks(p) {
+func (a *attaching) mayTake(z *zone, at *standing, keys region.Range) bool {
+	if !a.lacks(at.piece) {
 		return false
 	}
-	had := a.frontier.sources.at(p.source)
-	doubted := had.cause() == Ticking || a.claimants.needMap(a.store) || p.source == unclaimed && a.leader != 0
+	had := a.frontier.sources.at(at.source)
+	// The owner of keys that have had none may have yet to be heard, however long ago they were started.
+	doubted := had.cause() == Ticking || a.claimants.needMap(a.store) || at.source == unclaimed && a.leader != 0
+	if doubted && a.leader != a.store && a.leader != 0 && a.to.cause() != InTransit {
+		z.addClaim(at.keys, a.source, max(a.frontier.newest.get(), 1))
+	}
 	if a.outranked(had) || doubted && a.leader != a.store {
 		if a.source.postpone(keys); had.cause() == Ticking {
 			a.source.await(had)
@@ -186,10 +183,10 @@ func (a *attaching) attach(z *zone, keys region.Range, part *storewire.Part) {
 	}
 	for _, t := range a.found {
 		had := a.frontier.sources.at(t.source)
-		if a.to.cause() == InTransit && (had.cause() == Ticking || had.tick.get() >= a.to.tick.get()) || !a.mayTake(t.piece, keys) {
+		if a.to.cause() == InTransit && (had.cause() == Ticking || had.tick.get() >= a.to.tick.get()) || !a.mayTake(z, &t, keys) {
 			continue
 		}
-		if len(a.claimants) > 0 && a.to.cause() != InTransit {
+		if a.frontier.claimedRanges.Load() > 0 && a.to.cause() != InTransit {
 			z.award(t.keys, a.source, a.to != a.source)
 		}
 		a.replay(part, t.keys, t.stood)
@@ -242,7 +239,7 @@ func (a *attaching) replay(part *storewire.Part, keys region.Range, after region
 // raise takes in the earliest changes of one key, which are all that fitted in the answer.
 func (a *attaching) raise(z *zone, part *storewire.Part) {
 	at, newest := a.found[0], part.Newest()
-	if !a.mayTake(at.piece, at.keys) {
+	if !a.mayTake(z, &at, at.keys) {
 		a.declined = part
 		return
 	}
@@ -268,7 +265,7 @@ func (a *attaching) expire(z *zone, keys region.Range, after region.Timestamp) {
 		a.want(a.scan.lane, keys, exact)
 		return
 	}
-	if !a.mayTake(a.found[0].piece, keys) {
+	if !a.mayTake(z, &a.found[0], keys) {
 		return
 	}
 	if through <= after {

@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"cmp"
 	"slices"
 
 	"quarry.example/quarry/internal/feed/keymap"
@@ -10,13 +11,17 @@ import (
 // A store that offers keys which a connected store has may be its successor, heard early. Or one of
 // the two owns them wrongly, and its ticks would pass the other's writes. So the offer is a claim: the keys
 // stop before their source's next tick, and until only one store is left they go as far as each answer of the
-// store that the map, asked afterwards, names as their leader.
+// store that the map, asked afterwards, names as their leader. Keys that no connected store has are no different:
+// every offer is a claim until its store has the keys, so the first of two to answer is not taken to be alone.
 
-// claimant is a store that has offered some keys while another had them, and has not left them.
+// claimant is a store that has offered some keys, and is neither attached to them nor has left them.
 type claimant struct {
 	*source
 	// overruled says that the map has preferred another. Even alone, it then gets the keys only by the map's word.
 	overruled bool
+	// refused, unless 0, is the newest tick when the map first named another. That counts the same, but lapses if the
+	// keys' store leaves them without a later tick: then this may be its heir, heard early.
+	refused region.Timestamp
 }
 
 // claimants has each store once. It is replaced, never changed.
@@ -34,12 +39,23 @@ func (c claimants) rival(store uint64) *source {
 
 // needMap reports whether a store's own word is not enough.
 func (c claimants) needMap(store uint64) bool {
-	return c.rival(store) != nil || slices.ContainsFunc(c, func(one claimant) bool { return one.overruled == (one.store == store) })
+	return c.rival(store) != nil || slices.ContainsFunc(c, func(one claimant) bool {
+		if one.store == store {
+			return one.overruled || one.refused != 0
+		}
+		return !one.overruled
+	})
 }
 
-func (c claimants) with(s *source) claimants {
-	overruled := slices.ContainsFunc(c, func(one claimant) bool { return one.store == s.store && one.overruled })
-	return append(c.without(s.store), claimant{s, overruled})
+// with keeps what the map has said of the store before.
+func (c claimants) with(s *source, refused region.Timestamp) claimants {
+	i := slices.IndexFunc(c, func(one claimant) bool { return one.store == s.store })
+	if i < 0 {
+		return append(slices.Clip(c), claimant{source: s, refused: refused})
+	}
+	next := slices.Clone(c)
+	next[i].source, next[i].refused = s, cmp.Or(next[i].refused, refused)
+	return next
 }
 
 func (c claimants) without(store uint64) claimants {
@@ -90,14 +106,40 @@ func (z *zone) updateClaims(keys region.Range, change func(claimants) claimants)
 			return nil
 		case old != nil && slices.Equal(*old, next):
 			return old
+		case len(next) == 1 && next[0] == next[0].alone[0]:
+			return &next[0].alone
 		default:
 			return &next
 		}
 	})
 }
 
-func (z *zone) addClaim(keys region.Range, s *source) {
-	z.updateClaims(keys, func(old claimants) claimants { return old.with(s) })
+func (z *zone) addClaim(keys region.Range, s *source, refused region.Timestamp) {
+	z.updateClaims(keys, func(old claimants) claimants {
+		if old == nil && refused == 0 {
+			return s.alone
+		}
+		return old.with(s, refused)
+	})
+}
+
+// excuse is for a store that leaves keys.
+func (z *zone) excuse(keys region.Range, giver *source) {
+	last := giver.tick.get()
+	for part, p := range z.pieces.Pieces(keys) {
+		if last == 0 || z.frontier.sources.at(p.source).store != giver.store {
+			continue
+		}
+		z.updateClaims(part, func(old claimants) claimants {
+			next := slices.Clone(old)
+			for i := range next {
+				if next[i].refused >= last {
+					next[i].refused = 0
+				}
+			}
+			return next
+		})
+	}
 }
 
 // withdraw ends the store's claims to keys.
@@ -107,6 +149,7 @@ func (s *Stream) withdraw(keys region.Range) {
 	}
 	for z, keys := range s.frontier.zonesIn(keys) {
 		z.updateClaims(keys, func(old claimants) claimants { return old.without(s.store) })
+		z.excuse(keys, s.source)
 	}
 }
 
@@ -119,6 +162,8 @@ func (z *zone) award(keys region.Range, s *source, disputed bool) {
 		}
 		if disputed {
 			next = append(next, claimant{source: s})
+		} else if next.rival(s.store) != nil {
+			s.challenge(keys) // The rival has come since the stream looked.
 		}
 		return next
 	})
@@ -129,11 +174,11 @@ func (s *Stream) claim(keys region.Range) {
 	f := s.frontier
 	for z, keys := range f.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
-			switch had := f.sources.at(p.source); {
-			case had.cause() == Disputed:
-				z.addClaim(part, s.source)
-			case had.cause() == Ticking && had != s.source:
-				z.addClaim(part, s.source)
+			if !s.lacks(p) {
+				continue
+			}
+			z.addClaim(part, s.source, 0)
+			if had := f.sources.at(p.source); had.cause() == Ticking {
 				had.challenge(part)
 			}
 		}
@@ -180,7 +225,7 @@ func (s *Stream) hold(keys region.Range, held *source) {
 	for z, keys := range s.frontier.zonesIn(keys) {
 		for part, p := range z.pieces.Pieces(keys) {
 			if p.source == s.source.slot {
-				z.addClaim(part, s.source)
+				z.addClaim(part, s.source, 0)
 				s.source.postpone(part)
 			}
 		}
@@ -192,7 +237,7 @@ func (s *Stream) hold(keys region.Range, held *source) {
 func (s *Stream) doubted(z *zone, at *standing) bool {
 	f := s.frontier
 	var room [1]claimed
-	return f.sources.at(at.source).cause() == Ticking || at.source == unclaimed && f.justStarted(f.captured.At(at.keys.Start)) ||
+	return f.sources.at(at.source).cause() == Ticking || at.source == unclaimed ||
 		slices.ContainsFunc(z.claimsIn(room[:0], at.keys), func(c claimed) bool { return c.needMap(s.store) })
 }
 

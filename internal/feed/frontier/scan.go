@@ -30,7 +30,6 @@ const (
 const (
 	// freshStart is for how long after keys start a store is asked for their history from the starting
 	// point. Later it lists its ranges first, which is twice the work, but replays nothing captured.
-	// Until then a rival may have yet to be heard, so no store gets keys that the map gives to another.
 	freshStart = 5 * time.Second
 	// sameStanding is how far apart neighbours may stand and still be read as one range.
 	sameStanding = time.Second
@@ -105,7 +104,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 					return part.Start
 				case !began.captured:
 				case n == fresh || f.justStarted(began):
-					scan.AskMap = scan.AskMap || f.justStarted(began)
+					scan.AskMap = true
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)

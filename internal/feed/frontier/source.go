@@ -57,6 +57,8 @@ type source struct {
 	// challenged are keys that others have claimed since the last tick.
 	challenged   *keymap.Map[bool]
 	isChallenged atomic.Bool
+	// alone is shared by all the keys that only this source claims.
+	alone claimants
 }
 
 func (s *source) cause() Cause { return Cause(s.state.Load()) }
@@ -117,6 +119,7 @@ func (t *sources) at(slot uint32) *source { return (*t.all.Load())[slot] }
 // add must not be called with a zone locked.
 func (t *sources) add(store uint64, state Cause, tick region.Timestamp, wake func(Lane)) *source {
 	s := &source{store: store, wake: wake}
+	s.alone = claimants{{source: s}}
 	s.state.Store(uint32(state))
 	s.tick.raise(tick)
 	t.mu.Lock()

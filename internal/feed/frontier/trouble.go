@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -44,12 +45,23 @@ func endsInAPart(answer *storewire.Answer) bool {
 	return answer.Full || holds >= storewire.MaxHolds
 }
 
-// passOver has a lane go on after the zone of a key that has much to read, and come back to it in turn. Zones
-// end where watches do, so a watch waits for one answer of each backlog that is not its own, and not for all of it.
-func (s *Stream) passOver(l *lane, key []byte) {
-	z := s.frontier.lockZone(key)
-	defer z.mu.Unlock()
-	l.next = z.keys.End
+// moveOn keeps a lane from starting again with the keys that cut an answer short, and never reaching those after them.
+// It only moves forward, or the lane's other scan could take it back each time.
+func (s *Stream) moveOn(scan *Scan) {
+	var next []byte
+	if endsInAPart(scan.answer) {
+		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.
+		z := s.frontier.lockZone(scan.answer.Next)
+		next = z.keys.End
+		z.mu.Unlock()
+	}
+	// Disputed keys are wanted again at every tick.
+	if len(next) == 0 && scan.AskMap && scan.answer.Covered < len(scan.Ranges) {
+		next = bytes.Clone(scan.answer.Next)
+	}
+	if l := &s.lanes[scan.lane]; bytes.Compare(next, l.next) > 0 {
+		l.next = next
+	}
 }
 
 // ReadApart has each of some regions read by itself, until all of the store's keys are attached. A store

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,6 +143,101 @@ func TestAStoreThatWasOverruledNeverGetsTheKeys(t *testing.T) {
 			now := s.tick()
 			f.sync()
 			require.Equal(t, now, f.watches[0].Resolved())
+		})
+	}
+}
+
+// outlast has a usurper tick for longer than a capture counts as new, while the feed hears no other store.
+func (s *scene) outlast(usurper *node) {
+	s.pace = region.TimestampAt(time.UnixMilli(100))
+	for range 100 {
+		s.write(leftKey, usurper)
+	}
+}
+
+// requireRecovery lets every store be heard again. The model has checked that no write was passed meanwhile.
+func (s *scene) requireRecovery(w watch) {
+	s.t.Helper()
+	s.leaderOf = s.ownerOf
+	s.step()
+	written := s.write(leftKey, s.a, s.b, s.c)
+	s.step()
+	require.Equal(s.t, written, s.feed.keys[leftKey].delivered)
+	require.Greater(s.t, w.Resolved(), written)
+}
+
+func TestANewFeedGivesNoKeysAgainstTheMapHoweverLongTheirLeaderTakes(t *testing.T) {
+	for name, meanwhile := range map[string]func(*scene){
+		"the usurper is heard at once": func(s *scene) { s.write(leftKey, s.c) },
+		"it is heard late":             func(s *scene) { s.outlast(s.b) },
+		"the map is then reset": func(s *scene) {
+			s.write(leftKey, s.c)
+			s.leaderOf = func(int) uint64 { return 0 }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.c.usurp(s.left.span)
+			s.feed = s.addFeed().start(region.Range{}, s.clock)
+			left := s.feed.watch(s.left.span)
+			meanwhile(s)
+			s.outlast(s.c)
+			s.requireRecovery(left)
+		})
+	}
+}
+
+func TestAStoreThatTheMapRefusedGetsNoKeysWhenTheirLeaderIsOutOfReach(t *testing.T) {
+	s := newScene(t)
+	s.outlast(s.b)
+	s.c.usurp(s.left.span)
+	s.write(leftKey, s.c)
+	s.feed.links[0].drop()
+	s.outlast(s.c)
+	s.requireRecovery(s.left)
+}
+
+func TestAStoreThatTheMapRefusedIsNotTakenForTheHeirOfALeaderThatIsHeardLate(t *testing.T) {
+	s := newScene(t)
+	s.outlast(s.b)
+	s.c.usurp(s.left.span)
+	s.write(leftKey, s.c)
+	s.tick(s.a)
+	s.move(s.regionOf(leftKey), s.b)
+	s.feed.sync(s.a)
+	s.outlast(s.c)
+	s.requireRecovery(s.left)
+}
+
+func TestAnOfferIsAClaimBeforeItsStoreHasAnswered(t *testing.T) {
+	// Each case returns the true leader.
+	for name, interrupt := range map[string]func(*scene) *node{
+		"in transit": func(s *scene) *node {
+			s.move(s.regionOf(leftKey), s.b)
+			s.feed.sync(s.a)
+			return s.b
+		},
+		"taken over": func(s *scene) *node {
+			s.feed.links[0].drop()
+			s.move(s.regionOf(leftKey), s.b)
+			return s.b
+		},
+		"after a gap in the leader's stream": func(s *scene) *node {
+			s.disconnect(s.a)()
+			s.feed.roundTrip(s.a) // It lists its keys.
+			return s.a
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.outlast(s.b)
+			s.step()
+			l := s.feed.links[interrupt(s).id-1]
+			l.flush()
+			l.receive(len(l.batches))
+			s.c.usurp(s.left.span)
+			s.outlast(s.c)
+			s.requireRecovery(s.left)
 		})
 	}
 }
