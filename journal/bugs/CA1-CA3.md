@@ -15,5 +15,9 @@ the map for its regions, and reads each by itself until all of the store's keys 
 
 **Tests.** `TestStalledMovesHoldUpNoOtherMoveToTheirStore` and `TestADamagedRegionHoldsUpNoNeighbour` in internal/feed/capture.
 
+**A call that stalls** held its neighbours too, and was fixed later. When a scan of one range is overdue, and the map has several regions there and the first on that store, they are read apart
+beside it. A store now also answers `Slow` for its only part, unless that is all that was asked for, so that the feed server learns which keys to divide. That costs a lookup for each overdue scan, and a
+stalled region takes four or five of its store's 32 turns for each feed server, where it took one or two. `TestAStalledRegionHoldsUpNoNeighbour` shows it.
+
 **Left out.** Scans of several ranges stay in their lanes: on a feed server that is merely overloaded all would be overdue, and each would open another connection.
-A call that *stalls* still holds the neighbours that were asked for in the same part. Only a part that fails is cut, and only where the map has regions.
+A part is cut only where the map has regions. Cutting at watches was dropped on paper: a stalled region with many subscribers would take all the store's turns.

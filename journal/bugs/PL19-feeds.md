@@ -19,8 +19,8 @@ The frontier gave keys to whichever store had ticked last. That is safe only if 
 
 An offer of keys that a connected store has is a claim (`frontier/claims.go`). The keys stop before that store's next tick. While two
 connected stores claim them, they advance only as far as the answer to a scan, and only if the map, asked after that answer, names its store.
-A store that was overruled needs the map's word even when it is alone, or the leader's restart would hand it the keys. In a capture's first 5 s
-no offer is known to be alone, so the map must not contradict it.
+A store that was overruled needs the map's word even when it is alone, or the leader's restart would hand it the keys. A capture's first
+offer is not known to be alone, so the map must not contradict it. [TL1 and TL2](TL1-TL2.md) were holes in this.
 
 Disputed keys cost scans and lookups at every tick. A takeover from a frozen store waits for the heir's report, a move that is heard
 out of order costs a lookup, and so does each range when a capture starts. With 500,000 regions on 100 stores, a new server caught up in

@@ -49,15 +49,16 @@ func endsInAPart(answer *storewire.Answer) bool {
 // It only moves forward, or the lane's other scan could take it back each time.
 func (s *Stream) moveOn(scan *Scan) {
 	var next []byte
-	if endsInAPart(scan.answer) {
+	switch {
+	case scan.answer.Covered == len(scan.Ranges):
+	case scan.AskMap && s.source.deferrals.Load() > 0:
+		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
+		next = bytes.Clone(scan.answer.Next)
+	case endsInAPart(scan.answer):
 		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.
 		z := s.frontier.lockZone(scan.answer.Next)
 		next = z.keys.End
 		z.mu.Unlock()
-	}
-	// Disputed keys are wanted again at every tick.
-	if len(next) == 0 && scan.AskMap && scan.answer.Covered < len(scan.Ranges) {
-		next = bytes.Clone(scan.answer.Next)
 	}
 	if l := &s.lanes[scan.lane]; bytes.Compare(next, l.next) > 0 {
 		l.next = next
