@@ -17,10 +17,12 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	}
 	room := m.room()
 	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
-	var err error
-	more := true
-	if len(sub.large.unsent()) == 0 {
-		more, err = m.sendBatch(sub, room, now)
+	changes, more, err := sub.nextBatch(room)
+	if base, skips := errors.AsType[beforeLog](err); skips && sub.large == nil && region.Timestamp(base) != changelog.Never {
+		sub.floor, more, err = region.Timestamp(base), true, nil
+		m.send(sub.id, feedwire.OpSkip, nil, sub.floor)
+	} else if err == nil && sub.large.left() == 0 {
+		m.finishBatch(sub, changes, now)
 	}
 	// A part goes as soon as its change is found, since the block may not stay until the next step.
 	// A peer gets the parts together, or it might have to hold one such change for each import.
@@ -41,29 +43,6 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	}
 }
 
-func (m *mux) sendBatch(sub *subscription, room []byte, now time.Time) (more bool, err error) {
-	before := sub.large
-	if before != nil {
-		room = room[:0:0] // so that the next change is offered, whatever its length
-	}
-	batch := changelog.Batch{Changes: room, Pin: sub.offerLarge}
-	more, err = sub.produce(&batch)
-	base, skips := errors.AsType[beforeLog](err)
-	switch {
-	case skips && sub.large == nil && region.Timestamp(base) != changelog.Never:
-		sub.floor = region.Timestamp(base)
-		m.send(sub.id, feedwire.OpSkip, nil, sub.floor)
-		return true, nil
-	case err != nil:
-		return false, err
-	case sub.large != nil && sub.large.lost:
-		return false, errLargeLost
-	case sub.large == nil || sub.large.finished():
-		m.finishBatch(sub, batch.Changes, now)
-	}
-	return more || sub.large != before, nil
-}
-
 func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
 	if resolved := sub.resolve(now); resolved != 0 || len(changes) > 0 {
 		sub.credit, sub.spent = sub.credit-int64(len(changes)), sub.spent+int64(len(changes))
@@ -73,19 +52,14 @@ func (m *mux) finishBatch(sub *subscription, changes []byte, now time.Time) {
 
 // sendPart sends some more of a large change, and reports whether any was at hand.
 func (m *mux) sendPart(sub *subscription, room []byte, now time.Time) bool {
-	rest := sub.large.unsent()
-	if len(rest) == 0 {
+	part, op := sub.nextPart(room, now), feedwire.OpPart
+	if len(part) == 0 {
 		return false
 	}
-	part, op := room[:copy(room[:cap(room)], rest)], feedwire.OpPart
-	if sub.keepPage(now); sub.large.pin != nil {
-		sub.large.pin.touch()
-	}
-	if sub.large.sent += len(part); sub.large.finished() {
-		sub.large.letGo()
+	if sub.large.left() == 0 {
 		op = feedwire.OpBatch
 	}
-	sub.credit, sub.spent, sub.movedAt = sub.credit-int64(len(part)), sub.spent+int64(len(part)), now
+	sub.credit, sub.spent = sub.credit-int64(len(part)), sub.spent+int64(len(part))
 	m.send(sub.id, op, part, 0)
 	return true
 }
