@@ -18,7 +18,7 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	room := m.room()
 	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
 	changes, more, err := sub.nextBatch(room)
-	if base, skips := errors.AsType[beforeLog](err); skips && sub.large == nil && region.Timestamp(base) != changelog.Never {
+	if base, skips := errors.AsType[beforeLogError](err); skips && sub.large == nil && region.Timestamp(base) != changelog.Never {
 		sub.floor, more, err = region.Timestamp(base), true, nil
 		m.send(sub.id, feedwire.OpSkip, nil, sub.floor)
 	} else if err == nil && sub.large.left() == 0 {

@@ -31,7 +31,7 @@ type session struct {
 	cursor *changelog.Cursor
 	// wake asks for a step soon. It is called on other goroutines, and must not wait.
 	wake func()
-	// logOnly says that it reads no history. next then fails with a beforeLog.
+	// logOnly says that it reads no history. next then fails with a beforeLogError.
 	logOnly bool
 
 	// query is what is left of the contents or of a window of history, or nil. page begins it.
@@ -60,10 +60,10 @@ type session struct {
 	phase atomic.Pointer[string]
 }
 
-// beforeLog says that the log has only the changes later than this.
-type beforeLog region.Timestamp
+// beforeLogError says that the log has only the changes later than this.
+type beforeLogError region.Timestamp
 
-func (beforeLog) Error() string { return "the feed server's log does not reach back far enough" }
+func (beforeLogError) Error() string { return "the feed server's log does not reach back far enough" }
 
 var (
 	phaseContents = "reading the contents"
@@ -144,7 +144,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			return progress.More && !progress.Blocked, nil
 		}
 		if s.logOnly {
-			return false, beforeLog(progress.Base)
+			return false, beforeLogError(progress.Base)
 		}
 		if !s.reserveScan() {
 			return false, errFull
