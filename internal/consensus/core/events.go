@@ -14,6 +14,9 @@ func (c *Core) Receive(m Message) {
 	if !c.raft.started() || m.To != c.identity.ID || c.stopped != nil || c.forcing.receive(m) || c.yielder.receive(m) {
 		return
 	}
+	if m.RecoveryResponse != nil {
+		c.HearOf(m.RecoveryResponse.Prevailing)
+	}
 	own := c.inLineage(m.Lineage)
 	if own {
 		c.rollCall.observe(m)
@@ -74,7 +77,7 @@ func (c *Core) receiveRaft(m *pb.Message) {
 	}
 }
 
-// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term in a lineage.
+// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term in a lineage. That term may have ended since.
 func (c *Core) ReceiveSnapshot(leader, term uint64, lineage Lineage, file SnapshotFile) error {
 	if !c.inLineage(lineage) {
 		c.snapshots.remove(file.name)

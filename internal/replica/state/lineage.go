@@ -4,17 +4,11 @@ import "quarry.example/quarry/internal/transport/wire"
 
 // Opening returns the first entry of the lineage that a forced recovery begins. Like a restore, it
 // raises the cluster version: the consensus node lets no earlier release into a lineage.
-// aheadMillis is how far a leader's clock has been seen to be ahead of the one given.
+// aheadMillis is how far another member's clock has been seen to be ahead of the one given.
 func Opening(lineage uint64, nowMillis int64, aheadMillis uint64) []byte {
 	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage, aheadMillis))
 	Stamp(entry, Version5, nowMillis)
 	return entry
-}
-
-// EntryClock returns the leader's clock in an entry, in Unix milliseconds, or 0.
-func EntryClock(entry []byte) int64 {
-	_, now, _, _ := openEntry(entry) // Apply reports an entry that cannot be read.
-	return now
 }
 
 // openLineage allows for whatever the forced recovery has lost. Unlike after a restore, clients go on running.
@@ -28,7 +22,7 @@ func (m *Machine) openLineage(s step, payload []byte) error {
 	lead := int64(d.Uint())
 	m.allowForLoss(m.safeFloors(Floors{}, floorLead, s.now+lead), s.now)
 	// Ranks count positions from here. No log grows as fast as this clock, so they are above all that were lost.
-	m.opened.rank, m.opened.position = max(s.rank, uint64(timestampAt(s.now+lead))), s.position
+	m.opened = max(s.rank, uint64(timestampAt(s.now+lead)))
 	return nil
 }
 

@@ -37,9 +37,11 @@ var sections = map[uint64]struct {
 	42: {Version4, saveOrders, loadOrders},
 	50: {Version4, saveMissingServers, loadMissingServers},
 	60: {Version5, saveRanks, loadRanks},
+	61: {Version5, saveAhead, loadAhead},
 	65: {Version5, saveRoll, loadRoll},
-	66: {Version5, saveCopiers, loadCopiers},
+	66: {Version5, saveTools, loadTools},
 	67: {Version5, saveTookOrders, loadTookOrders},
+	68: {Version5, saveDisplaced, loadDisplaced},
 	75: {Version5, savePastWrites, loadPastWrites},
 	81: {Version5, saveAncestors, loadAncestors},
 }
