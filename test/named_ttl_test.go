@@ -20,12 +20,12 @@ func TestASubscriberKeepsUpWithAShorterTTLThatItsCheckpointLearnsOf(t *testing.T
 	feed, err := c.Client.Subscribe(t.Context(), client.SubscribeOptions{Name: "audit"})
 	require.NoError(t, err)
 	defer feed.Close()
-	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "audit", TTL: 2 * time.Second})
+	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "audit", TTL: 3 * time.Second})
 	require.NoError(t, err)
 	require.NoError(t, feed.Checkpoint(t.Context()))
 
-	// This one, which has no subscriber, shows when the cluster has served for longer than that.
-	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "idle", TTL: 3 * time.Second})
+	// This one, which has no subscriber, shows when the cluster has served for longer than that and the 5 s of notice.
+	_, err = c.Client.RenewSubscription(t.Context(), client.NamedSubscription{Name: "idle", TTL: 9 * time.Second})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { _, err := c.Client.Subscription(t.Context(), "idle"); return err != nil }, patience, 50*time.Millisecond)
 	_, err = c.Client.Subscription(t.Context(), "audit")

@@ -10,7 +10,7 @@
 when it changes by 2 s. The opening entry and `recover` add the largest. Clocks that agree cost no write. A member whose clock is a day ahead now moves timestamps
 as far at a forced recovery even if it never led, since nobody can know that it did not.
 
-**Test.** `TestAMembersLeadOutlastsARestartUntilItsClockIsSeenToBeRight`, `TestAnOpeningAllowsForTheLostLeadersClock`.
+**Test.** `TestAMembersLeadOutlastsARestartUntilItsClockIsSeenToBeRight`, `TestAnOpeningAllowsForTheLostLeadersClock`, `TestAForcedRecoveryAllowsForAClockThatTheSurvivorHeard`.
 
 **What failed, and wrong guesses.** The dates of a running replica's files say nothing, since recovery itself writes to them. The first fix kept, in memory, the most by which an entry's
 stamp had led the clock. A restart lost that, it missed a member that led only after the survivor was cut off, and it never fell, since a late entry looks like a slow clock.

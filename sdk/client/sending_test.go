@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net"
 	"testing"
@@ -24,13 +26,15 @@ type heldRequest struct {
 	id      uint32
 }
 
-func (r heldRequest) answer(t *testing.T) {
+func (r heldRequest) answer(t *testing.T) { require.NoError(t, r.tryAnswer()) }
+
+func (r heldRequest) tryAnswer() error {
 	body := wire.AppendUints(nil, 7)
 	if r.op == wire.OpSize {
 		body = wire.AppendSize(nil, region.Size{})
 	}
 	_, err := r.conn.Write(wire.AppendFrame(nil, r.id, wire.OpDone, body))
-	require.NoError(t, err)
+	return err
 }
 
 type heldRequests chan heldRequest
@@ -145,23 +149,39 @@ func TestPipelinedReadsWaitForTheLastMessageAndCallersThatWaitDoNot(t *testing.T
 }
 
 func TestMessagesLeaveInOrderWhoeverFlushes(t *testing.T) {
+	// A stall of the machine can cost the connection, and order holds only on one.
+	if !requireOrderWhileConnected(t) {
+		require.True(t, requireOrderWhileConnected(t), "the connection was lost twice")
+	}
+}
+
+func requireOrderWhileConnected(t *testing.T) (lasted bool) {
 	const messages = 500
 	held, c := startHoldingReplica(t)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	reporter := c.NewReporter(client.ReporterConfig{MaxPending: messages * wire.WholeBatchReports})
 	for id := range uint64(messages * wire.WholeBatchReports) {
 		require.NoError(t, reporter.Heartbeat(&region.Report{Region: region.Region{ID: id + 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Peers: []uint64{1}}}, 0))
 	}
 	for range 4 {
 		go func() {
-			for t.Context().Err() == nil {
+			for ctx.Err() == nil {
 				reporter.Flush()
 			}
 		}()
 	}
+	var conn net.Conn
 	for next := uint64(1); next <= messages*wire.WholeBatchReports; {
 		request := <-held
+		if conn = cmp.Or(conn, request.conn); conn != request.conn {
+			return false
+		}
 		require.Equal(t, next, request.first)
 		next += uint64(request.reports)
-		request.answer(t)
+		if request.tryAnswer() != nil {
+			return false
+		}
 	}
+	return true
 }

@@ -86,6 +86,10 @@ tests:
       - {series: 'quarry_network_wait_seconds{instance="burst"}', values: 0.003x5 0.01 0.003x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m30s
+        exp_samples:
+          - {labels: '{alertname="QuarryNeedsGateways", instance="crowded"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="QuarryNeedsGateways", instance="crowded"}', value: 1}

@@ -144,7 +144,7 @@ func TestEmptyStoresFillWithLittleMoreThanTheLeastBytes(t *testing.T) {
 		w.settle(usual)
 		w.join(6, zones)
 		copied := w.settle(usual)
-		require.Less(t, float64(copied), 1.1*6*0.95*w.requireEven())
+		require.Less(t, float64(copied), 1.05*6*0.95*w.requireEven())
 		w.requirePlaced(max(min(zones, 3), 1))
 	}
 }

@@ -120,7 +120,26 @@ func (c *cluster) workFor(more uint64) {
 	}
 }
 
+// endLoad has nothing more fall due, and waits until the hosts have begun all that did.
+// A halt would count that as not done, if the machine had held a host up just then.
+func (c *cluster) endLoad() {
+	end := time.Since(c.zero)
+	for _, h := range c.hosts {
+		h.run.locked(func() {
+			for _, s := range h.generator.streams {
+				s.until = min(s.until, end)
+			}
+		})
+	}
+	for _, h := range c.hosts {
+		require.NoError(c.t, h.run.await(c.ctx, func() bool {
+			return !slices.ContainsFunc(h.generator.streams, func(s *stream) bool { return s.next < s.until })
+		}))
+	}
+}
+
 func (c *cluster) quiesce() {
+	c.endLoad()
 	for _, h := range c.hosts {
 		h.Halt()
 	}
