@@ -388,7 +388,7 @@ a replica hangs up. `--advertise` is checked. Finding 11 was [fixed later](bugs/
 14. **A watch took twice as long to leave each frozen follower as the one before**: 8.6 s at the sixth freeze. A move cost ten successes, and a whole stream counted as one.
 15. **A client dialled a dead replica six times a second**, where the deleted test allowed five.
 16. **One search for a linearization did not end in its minute**: lane 1 of `TestGateways/5`, seed 13001, with the machine's load at up to 70. The result was *unknown*, not *illegal*.
-    The other lanes passed, and so did that lane's `epoch`, `position` and `minority`. A wrong history can also take that long, and the record is not kept, so **it stays undecided**.
+    The other lanes passed, and so did that lane's `epoch`, `position` and `minority`. A wrong history can also take that long, and the record is not kept, so **it stays undecided**. [KB13](bugs/KB13.md) has what followed.
 
 Findings 12 to 15 were fixed in 9b71b39, and their tests pass unchanged.
 

@@ -63,8 +63,7 @@ type call struct {
 
 	// pipelined says that an earlier lookup on its stream was still unanswered.
 	pipelined bool
-	// unsearched keeps a lookup out of the search for a linearization, which each one that is open
-	// at once can double. Its epoch is checked all the same.
+	// unsearched keeps a lookup out of the search for a linearization. Its epoch is checked all the same.
 	unsearched bool
 }
 
@@ -121,7 +120,8 @@ var laneModel = porcupine.Model{
 
 // counterModel hands out numbers above all earlier ones. A call that failed only skips some.
 var counterModel = porcupine.Model{
-	Init: func() any { return uint64(0) },
+	Init:  func() any { return uint64(0) },
+	Equal: func(a, b any) bool { return a == b },
 	Step: func(highest, input, _ any) (bool, any) {
 		c := input.(*call)
 		return c.first > highest.(uint64), c.first + c.count - 1
@@ -129,7 +129,7 @@ var counterModel = porcupine.Model{
 }
 
 func (r mapRecord) checkLinearizable(f findings) {
-	histories := map[string][]porcupine.Operation{}
+	histories := map[string][]call{}
 	for i := range r.calls {
 		c := &r.calls[i]
 		var name string
@@ -142,7 +142,7 @@ func (r mapRecord) checkLinearizable(f findings) {
 			continue
 		}
 		if !c.unsearched {
-			histories[name] = append(histories[name], porcupine.Operation{Input: c, Call: int64(c.sent), Return: int64(c.back)})
+			histories[name] = append(histories[name], *c)
 		}
 	}
 	for name, history := range histories {
@@ -150,8 +150,8 @@ func (r mapRecord) checkLinearizable(f findings) {
 		if name == string(idCall) || name == string(stampCall) {
 			model = counterModel
 		}
-		if result := porcupine.CheckOperationsTimeout(model, history, patience); result != porcupine.Ok {
-			f.add("linearizable", "%s: %s", name, result)
+		if c := firstUnexplained(model, history); c != nil {
+			f.add("linearizable", "%s: no order explains %+v", name, *c)
 		}
 	}
 }
@@ -169,6 +169,9 @@ func inRealTime(calls []call, finished, begun func(*call)) {
 			finished(byBack[0])
 		}
 		begun(c)
+	}
+	for _, c := range byBack {
+		finished(c)
 	}
 }
 
