@@ -17,8 +17,8 @@ type moment region.Timestamp
 func (m *moment) UnmarshalText(typed []byte) error {
 	word := strings.TrimSpace(string(typed))
 	if n, err := strconv.ParseUint(word, 10, 64); err == nil {
-		if at := region.Timestamp(n).Time(); n != 0 && (at.Year() < 2000 || at.After(time.Now().AddDate(10, 0, 0))) {
-			return fmt.Errorf("%d as a timestamp is in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", n, at.UTC().Year())
+		if n != 0 && region.Timestamp(n).Time().Year() < 2000 {
+			return moment(n).slip()
 		}
 		// As an option, timestamp 0 would mean now.
 		*m = moment(max(n, 1))
@@ -30,6 +30,28 @@ func (m *moment) UnmarshalText(typed []byte) error {
 		return fmt.Errorf("%q is not a timestamp, a time such as 2027-01-02T15:04:05Z, or a duration such as 5m", typed)
 	}
 	return nil
+}
+
+func (m moment) slip() error {
+	return fmt.Errorf("the timestamp %d is in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m, region.Timestamp(m).Time().UTC().Year())
+}
+
+// timestamper is a client.
+type timestamper interface {
+	Timestamp(ctx context.Context) (region.Timestamp, error)
+}
+
+// check refuses a moment that is far ahead of both this machine's clock and the cluster's timestamps.
+func (m moment) check(ctx context.Context, c timestamper) error {
+	at := region.Timestamp(m).Time()
+	if time.Until(at) <= tooFarAhead {
+		return nil
+	}
+	now, err := c.Timestamp(ctx)
+	if err == nil && at.Sub(now.Time()) > tooFarAhead {
+		return m.slip()
+	}
+	return err
 }
 
 // ending is a moment up to which nothing may be missed. So a duration counts back from the cluster's timestamps,

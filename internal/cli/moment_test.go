@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,4 +31,18 @@ func TestAnEndFromWhenTimestampsWereAheadIsRefused(t *testing.T) {
 			}
 		}
 	})
+}
+
+type timestampsAt time.Time
+
+func (at timestampsAt) Timestamp(context.Context) (region.Timestamp, error) {
+	return region.TimestampAt(time.Time(at)), nil
+}
+
+func TestAFarTimestampIsASlipOnlyIfTheClusterIsNowhereNear(t *testing.T) {
+	far := time.Now().AddDate(11, 0, 0)
+	var typed moment
+	require.NoError(t, typed.UnmarshalText(fmt.Append(nil, uint64(region.TimestampAt(far)))))
+	require.NoError(t, typed.check(t.Context(), timestampsAt(far)))
+	require.ErrorContains(t, typed.check(t.Context(), timestampsAt(time.Now())), "Unix time")
 }

@@ -50,6 +50,9 @@ func (cmd *subscriptionCreateCmd) Run(ctx context.Context, env *Env) error {
 		return err
 	}
 	return cmd.withClient(env, func(c *client.Client) error {
+		if err := cmd.After.check(ctx, c); err != nil {
+			return err
+		}
 		saved, err := c.CreateSubscription(ctx, client.NamedSubscription{
 			Name: cmd.Name, Range: keys, Checkpoint: region.Timestamp(cmd.After), TTL: cmd.TTL, Owner: cmd.Owner,
 		})
@@ -159,6 +162,9 @@ type subscriptionRetentionCmd struct {
 }
 
 func (cmd *subscriptionRetentionCmd) set(ctx context.Context, c *client.Client) error {
+	if err := cmd.LostPoint.check(ctx, c); err != nil {
+		return err
+	}
 	if cmd.LostPoint != 0 {
 		if err := c.SetLostPoint(ctx, region.Timestamp(cmd.LostPoint)); err != nil {
 			return err

@@ -95,6 +95,9 @@ func (cmd *watchCmd) Run(ctx context.Context, env *Env) error {
 
 // subscribe also returns the timestamp at which to stop.
 func (cmd *watchCmd) subscribe(ctx context.Context, c *client.Client, options client.SubscribeOptions) (*client.Subscription, region.Timestamp, error) {
+	if err := max(cmd.After, cmd.Until.at).check(ctx, c); err != nil {
+		return nil, 0, err
+	}
 	until := region.Timestamp(math.MaxUint64)
 	if cmd.Until.at != 0 {
 		now, err := c.Timestamp(ctx)

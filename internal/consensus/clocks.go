@@ -23,13 +23,15 @@ type clocks struct {
 	mu      sync.Mutex
 	leads   map[uint64]time.Duration
 	changed wake.Signal
+	// read is a reading of the own clock, against which the leads hold.
+	read time.Time
 }
 
 type clocksHeader struct{ Leads map[uint64]time.Duration }
 
 // loadClocks returns what is usable even with an error.
 func loadClocks(folder disk.Folder) (*clocks, error) {
-	c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal()}
+	c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
 	var saved clocksHeader
 	_, err := blockfile.Check(folder, core.ClocksFile, &saved)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -39,9 +41,26 @@ func loadClocks(folder disk.Folder) (*clocks, error) {
 	return c, nil
 }
 
+// followOwn allows for steps of the own clock, since a member that has gone is not measured again. The caller holds mu.
+func (c *clocks) followOwn() {
+	now := time.Now()
+	if step := now.Round(0).Sub(c.read) - now.Sub(c.read); step.Abs() >= clockGrain {
+		c.read = now
+		c.stepOwn(step)
+	}
+}
+
+func (c *clocks) stepOwn(step time.Duration) {
+	for member := range c.leads {
+		c.leads[member] -= step
+		c.changed.Raise()
+	}
+}
+
 func (c *clocks) note(member uint64, lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.followOwn()
 	switch known := c.leads[member]; {
 	case (max(lead, 0) - known).Abs() < clockGrain:
 		return
@@ -56,6 +75,7 @@ func (c *clocks) note(member uint64, lead time.Duration) {
 func (c *clocks) furthest() (lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.followOwn()
 	for _, each := range c.leads {
 		lead = max(lead, each)
 	}
@@ -72,8 +92,11 @@ func (c *clocks) save(folder disk.Folder) error {
 
 // runClocks saves each change, off the path of pings.
 func (n *Node) runClocks() {
-	for {
+	for tick := time.Tick(clockGrain); ; {
 		select {
+		case <-tick:
+			n.clocks.furthest() // It notices a step of the own clock.
+			continue
 		case <-n.clocks.changed:
 		case <-n.alive.Done():
 			if len(n.clocks.changed) == 0 {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/wake"
 )
 
 // fastPeer returns a connection on which a member whose clock is an hour ahead pings.
@@ -18,6 +20,16 @@ func fastPeer(t *testing.T) *peerConn {
 		}
 	}()
 	return newPeerConn(context.WithoutCancel(t.Context()), near)
+}
+
+func TestALeadThatWasTheOwnClocksErrorEndsWithIt(t *testing.T) {
+	t.Parallel()
+	c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
+	c.note(2, time.Minute)
+	c.stepOwn(-time.Hour)
+	c.note(3, time.Hour)
+	c.stepOwn(time.Hour)
+	require.Equal(t, time.Minute, c.furthest())
 }
 
 func TestAMembersLeadOutlastsARestartUntilItsClockIsSeenToBeRight(t *testing.T) {

@@ -86,11 +86,14 @@ func (w *write) try(ctx context.Context, conn *grpc.ClientConn) error {
 			w.ids.hear(trailer)
 			return nil
 		}
-		switch reason := refusal.From(err).Reason; {
-		case reason == refusal.Unavailable:
+		switch refused := refusal.From(err); {
+		case refused.Reason == refusal.Unavailable:
 			w.inDoubt, w.bound = true, w.id.After != 0
 			return err
-		case reason != refusal.Forgotten || w.bound:
+		case w.bound && refused.Cause == refusal.From(wire.ErrPositionAhead).Cause:
+			// Another try may still be on its way, so the ID stays. Each try brings the log nearer.
+			return refusal.Unavailable.Because("%s", refused.Cause)
+		case refused.Reason != refusal.Forgotten || w.bound:
 			return err
 		}
 		w.ids.hear(trailer)

@@ -14,6 +14,14 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
+func TestAWriteInDoubtIsRepeatedUntilTheLogReachesItsPosition(t *testing.T) {
+	w := &write{ids: new(writeIDs), id: wire.WriteID{After: 200}, inDoubt: true, bound: true, send: func(context.Context, *grpc.ClientConn) (metadata.MD, error) {
+		return nil, wire.ErrPositionAhead
+	}}
+	require.True(t, retryable(w.try(t.Context(), nil)))
+	require.EqualValues(t, 200, w.id.After)
+}
+
 func TestAnErrorSaysWhetherAnyTryMayHaveBeenSaved(t *testing.T) {
 	full, lost, forgotten := refusal.Overloaded.Because("full"), refusal.Unavailable.Because("lost"), refusal.Forgotten.Because("long ago")
 	denied, settled := refusal.Denied.Because("no"), refusal.NotFound.Because("for every try")

@@ -91,7 +91,9 @@ func (t *pastWrites) insteadOf(w *Write, position uint64) []byte {
 	case earlier != nil && len(earlier.outcome) > 0:
 		return earlier.outcome
 	// Every try that runs does so past w.after, so what is remembered from there on is all of them.
-	case earlier != nil || w.after >= position || w.after < t.forgottenOf(w.caller):
+	case w.after >= position:
+		return Outcome(nil, wire.ErrPositionAhead)
+	case earlier != nil || w.after < t.forgottenOf(w.caller):
 		return Outcome(nil, ErrForgotten)
 	default:
 		return nil

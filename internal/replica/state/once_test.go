@@ -99,7 +99,10 @@ func TestAForgottenWriteDoesNotRunAgain(t *testing.T) {
 	l.requireForgotten(w)
 	l.mustAllocate(l.newWrite("ann", 2))
 	l.requireForgotten(w)
-	l.requireForgotten(NameWrite("ann", "method", wire.WriteID{After: l.position + 100}))
+	ahead := NameWrite("ann", "method", wire.WriteID{After: l.position + 100})
+	l.requireForgotten(ahead)
+	_, err := l.tryAllocating(ahead)
+	require.Equal(t, wire.ErrPositionAhead, err)
 }
 
 func TestAFloodOfWritesPushesOutOnlyItsOwn(t *testing.T) {

@@ -18,6 +18,9 @@ const (
 	SettledTrailer = "quarry-write-settled"
 )
 
+// ErrPositionAhead refuses a try whose ID has a position that the log has yet to reach, as after a forced recovery.
+var ErrPositionAhead = refusal.Forgotten.Because("the log has not reached the position in this write's ID")
+
 // WriteID names a write.
 type WriteID struct {
 	// After is a log position that the cluster had reached before the first try. It shows whether a write
