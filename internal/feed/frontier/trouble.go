@@ -1,21 +1,67 @@
 package frontier
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
 	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
 // Overdue says that a scan's store is taking long. The scan goes on, but one of a single range makes room in its
 // lane for another. The store itself ends a scan of several, without the part that is slow.
-func (s *Stream) Overdue(scan *Scan) {
-	if len(scan.Ranges) == 1 && !scan.overdue && s.overdue < maxOverdue && slices.Contains(s.scans, scan) {
-		scan.overdue = true
-		s.overdue++
-		s.lanes[scan.lane].scans--
-		s.wake(scan.lane)
+// It reports whether the scan is one to Divide.
+func (s *Stream) Overdue(scan *Scan) bool {
+	if len(scan.Ranges) > 1 || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
+		return false
+	}
+	scan.overdue = true
+	s.overdue++
+	s.lanes[scan.lane].scans--
+	s.wake(scan.lane)
+	return scan.Ranges[0].Purpose == storewire.Attach
+}
+
+// Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.
+func (s *Stream) Divide(scan *Scan, regions []region.Span) {
+	if scan.answer != nil || !slices.Contains(s.scans, scan) {
+		return
+	}
+	if s.ReadApart(regions); scan.lane == Slow {
+		s.offer(scan.Ranges[0].Keys)
+	} else {
+		s.want(scan.lane, scan.Ranges[0].Keys, scan.needs[0])
+	}
+}
+
+// endsInAPart reports whether an answer had no room for all the changes or holds of some keys.
+func endsInAPart(answer *storewire.Answer) bool {
+	holds := 0
+	for i := range answer.Parts {
+		holds += len(answer.Parts[i].Holds)
+	}
+	return answer.Full || holds >= storewire.MaxHolds
+}
+
+// moveOn keeps a lane from starting again with the keys that cut an answer short, and never reaching those after them.
+// It only moves forward, or the lane's other scan could take it back each time.
+func (s *Stream) moveOn(scan *Scan) {
+	var next []byte
+	switch {
+	case scan.answer.Covered == len(scan.Ranges):
+	case scan.AskMap && s.source.deferrals.Load() > 0:
+		// Disputed keys are wanted again at every tick, so keys that were passed over might never have their turn.
+		next = bytes.Clone(scan.answer.Next)
+	case endsInAPart(scan.answer):
+		// Zones end where watches do. So a watch waits for one answer of each backlog that is not its own, and not for all of it.
+		z := s.frontier.lockZone(scan.answer.Next)
+		next = z.keys.End
+		z.mu.Unlock()
+	}
+	if l := &s.lanes[scan.lane]; bytes.Compare(next, l.next) > 0 {
+		l.next = next
 	}
 }
 
