@@ -7,6 +7,12 @@ stores, routers and subscribers. Figures are the worst window's p99, in millisec
 |---|---|---|---|---|---|
 | `rated`, 15 s | 94ca7c1 | 10.4, 9.0, 12.0 | 7.8, 7.2, 8.3 | 92, 90, 91 | 201, 201, 201 |
 | | cd1850f | 11.3, 11.1, 10.2 | 7.8, 7.9, 7.5 | 92, 92, 92 | 204, 203, 202 |
+| `rated`, 10 s | 94ca7c1 | 9.0, 8.3, 9.5 | 6.8, 6.4, 7.2 | 91, 90, 91 | 203, 201, 197 |
+| | 6eb08c9 | 9.0, 8.3, 8.6 | 6.6, 6.5, 6.7 | 91, 90, 90 | 201, 202, 200 |
+| `firehose`, 10 s | 94ca7c1 | 5.9, 5.3, 6.4 | 7.4, 6.9, 7.7 | 104, 102, 100 | 234, 220, 242 |
+| | 6eb08c9 | 5.6, 5.3, 5.6 | 7.4, 7.2, 7.3 | 101, 100, 101 | 236, 225, 225 |
+| `routers` through two gateways, 10 s | 94ca7c1 | 12.6, 11.2, 11.2 | 14.8, 15.0, 15.0 | | |
+| | 6eb08c9 | 11.5, 11.3, 11.5 | 19.7, 15.8, 14.8 | | |
 | `routers`, 10 s | 94ca7c1 | 7.6*, 4.4, 4.9 | 11.3*, 9.2, 9.8 | | |
 | | e21d400 | 4.7, 4.4, 4.4 | 9.6, 9.3, 9.4 | | |
 | `takeover` | 94ca7c1 | 60.4*, 17.8, 19.3* | 45.3*, 17.7, 23.4* | 137*, 105, 108* | 6,193*, 6,160, 6,128* |
@@ -15,3 +21,14 @@ stores, routers and subscribers. Figures are the worst window's p99, in millisec
 | | 0b0de8a | 28.4*, 23.3*, 23.9* | 42.0*, 32.6*, 40.2* | 381*, 234*, 247* | 12,517*, 11,665*, 12,321* |
 
 `takeover` allows a lag of 8,000. It is missed because keys that two stores offer now wait for a report, and the workload delays reports by up to 8 s: see [TH1](bugs/TH1.md).
+
+Through gateways both builds miss `routers`' limit of 10 for lookups. At 6eb08c9 the three workloads' runs, with their set-up, took 86 to 87 s against 77 to 82, and a feed server under `firehose` 797 to 807 MiB against 736 to 792.
+
+These are whole workloads, at f010297. [KB5](bugs/KB5.md) has `rated --secure`.
+
+| Workload | Build | Heartbeats | Lookups | A replica's MiB |
+|---|---|---|---|---|
+| `crowd`, 15 s | 94ca7c1 | 79.4*, 94.2*, 89.1* | 35.6*, 33.0*, 344* | 1,591, 1,764, 1,611 |
+| | f010297 | 123*, 97.8*, 97.8* | 754*, 41.2*, 606* | 1,669, 1,575, 1,652 |
+| `bench/crowd/grpc-single.json`, 10 s | 94ca7c1 | 20.0, 22.9, 19.2 | 11.9, 13.3, 12.1 | 667, 665, 663 |
+| | f010297 | 30.5, 26.9, 24.8 | 20.0, 13.9, 15.8 | 680, 670, 670 |
