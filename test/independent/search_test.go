@@ -61,7 +61,7 @@ func firstUnexplained(model porcupine.Model, calls []call) (unexplained *call) {
 	}, func(begun *call) {
 		for i, g := range guesses {
 			if !fits(g.state, begun) {
-				guesses[i].pending = append(g.pending, begun)
+				guesses[i].pending = append(guesses[i].pending, begun)
 			}
 		}
 	})
