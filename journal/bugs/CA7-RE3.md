@@ -15,15 +15,15 @@ A server refused every import until all that it captures had caught up, or 8 s h
 
 ## The fix, and its cost
 
-Once both have refused, the importer asks again with `last_resort`. A server that is still catching up then serves the shard as it stands, which it already did for
-a subscriber of its own. The import then waits only for its own keys. A server of the last release ignores the field, and refuses as before.
+Once both have refused, the importer asks again with `last_resort`. A server that is still catching up then serves the import from its own capture as it stands,
+so the import waits only for its own keys. A server of the last release ignores the field, and refuses as before.
 
-**Not cured:** a server does this only if the layout that it imports by names it for those keys, since otherwise its own subscribers would lose the old servers in the middle of a handover.
-So a newly started server, which goes by the newest layout, can still wait for keys that are moving between two others.
+At first the server switched its own subscribers over too. It could do that only where the layout that it imports by names it, or they would have lost the old servers in the middle of a handover.
+So a newly started server still waited for keys that were moving between two others. Such an import now has a span of its own, and the server's own subscribers are left as they are.
 
 ## Tests
 
-`TestAnImportGoesOnWhileBothItsServersCatchUpWithOtherKeys`.
+`TestAnImportGoesOnWhileBothItsServersCatchUpWithOtherKeys` and `TestKeysThatAreChangingHandsAreGivenAsALastResort`. The model of [KB14](KB14.md) has such spans.
 
 ## What failed
 

@@ -66,13 +66,15 @@ func (d *disk) close() {
 	}
 }
 
+func (b *Block) spilledBytes() int { return len(b.data) + 8*len(b.gates) }
+
 // write saves a block. The caller releases the spill's file once.
 func (d *disk) write(block *Block) (*spill, error) {
 	data, err := binary.Append(slices.Clip(block.data), binary.NativeEndian, block.gates)
 	if err != nil {
 		return nil, err
 	}
-	if d.current == nil || d.current.size >= d.fileBytes {
+	if d.current == nil || d.current.size+int64(len(data)) > d.fileBytes {
 		d.close()
 		created, err := os.CreateTemp(d.dir, "changes-*")
 		if err != nil {

@@ -31,7 +31,7 @@ const (
 type Limits struct {
 	// MemoryBytes is the most kept in memory. While the disk is slow it may be half as much again.
 	MemoryBytes int64
-	// DiskBytes is the most kept on disk, give or take an eighth.
+	// DiskBytes is the most kept on disk. Its files may take an eighth more.
 	DiskBytes int64
 }
 
@@ -206,14 +206,15 @@ func (l *Log) Trim() error {
 func (l *Log) nextToSpill(needed uint64) (uint64, *Block) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.diskUsed > l.limits.DiskBytes {
-		l.dropFront(1)
-	}
 	for l.memory > l.limits.MemoryBytes {
-		if number := l.first + uint64(l.onDisk); number >= needed {
-			return number, l.entries[l.onDisk].block
+		switch number, block := l.first+uint64(l.onDisk), l.entries[l.onDisk].block; {
+		case number < needed:
+			l.dropFront(l.onDisk + 1)
+		case l.diskUsed+int64(block.spilledBytes()) > l.limits.DiskBytes:
+			l.dropFront(1)
+		default:
+			return number, block
 		}
-		l.dropFront(l.onDisk + 1)
 	}
 	return 0, nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
@@ -27,7 +28,7 @@ func TestAReaderThatIsBehindMissesNothingWhenKeysOfAGatedImportChangeHands(t *te
 				s.view.Store(&view{now: now, cutoff: ahead})
 				subscribe := func(end string, from region.Timestamp) *span {
 					sp := &span{keys: region.Range{Start: key, End: []byte(end)}}
-					sp.plan.Store(s.newPlan(sp.keys, &plan{from: from}, nil))
+					sp.plan.Store(s.newPlan(sp, &plan{from: from}, nil))
 					s.spans.Set(sp)
 					return sp
 				}
@@ -76,4 +77,23 @@ func TestAReaderThatIsBehindMissesNothingWhenKeysOfAGatedImportChangeHands(t *te
 			})
 		})
 	}
+}
+
+// The server goes by a layout that gives the keys to others, as in a handover. An importer that has just started knows only the new one.
+func TestKeysThatAreChangingHandsAreGivenAsALastResort(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		s, keys := b.source, region.Range{Start: []byte("a"), End: []byte("b")}
+		s.mu.Lock()
+		s.detach([]region.Range{{}})
+		s.attach(region.Range{}, logBase)
+		s.routing.shards[0].servers = []string{"the old holder"}
+		s.mu.Unlock()
+
+		require.ErrorIs(t, s.mayExport(keys, false), refusal.NotReady)
+		require.NoError(t, s.mayExport(keys, true))
+		exported := s.acquire(keys, logBase, true)
+		defer s.release(exported)
+		require.EqualValues(t, logBase, exported.resolved())
+		require.ErrorIs(t, s.mayExport(keys, false), refusal.NotReady, "its own subscribers keep the old holder")
+	})
 }

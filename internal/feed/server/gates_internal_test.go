@@ -145,14 +145,7 @@ func (m *importModel) feed(i *importer) {
 func (m *importModel) subscribe() {
 	s, keys := m.source, m.someKeys()
 	after := s.view.Load().ago(time.Duration(m.rng.IntN(3)*m.rng.IntN(4)) * time.Second)
-	sp := &span{keys: keys}
-	if old, found := s.spans.Get(sp); found {
-		sp = old
-	} else {
-		sp.plan.Store(s.newPlan(keys, &plan{from: s.view.Load().startPoint(after)}, nil))
-		s.spans.Set(sp)
-	}
-	sp.users.Add(1)
+	sp := s.join(keys, after, len(s.having(keys, uncaptured)) == 0 && m.rng.IntN(2) == 0)
 	m.readers = append(m.readers, &modelReader{span: sp, cursor: s.log.Open(keys, after), floor: after, taken: everyKeyAt(after)})
 }
 

@@ -73,8 +73,8 @@ var (
 	phaseStalled  = "not reading fast enough"
 )
 
-func (s *Server) newSession(keys region.Range, after region.Timestamp, wake func()) *session {
-	n := &session{server: s, span: s.source.acquire(keys, after), floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
+func (s *Server) newSession(keys region.Range, after region.Timestamp, early bool, wake func()) *session {
+	n := &session{server: s, span: s.source.acquire(keys, after, early), floor: after, wake: wake, reach: longestReach, waitingSince: time.Now()}
 	n.phase.Store(&phaseLive)
 	// The cursor is opened even while history is read, so that the log keeps what will come next.
 	n.cursor = s.log.Open(n.span.keys, after)

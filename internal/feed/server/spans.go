@@ -14,7 +14,9 @@ import (
 
 // span is a range that someone subscribes to.
 type span struct {
-	keys  region.Range
+	keys region.Range
+	// early says that it goes by this server's capture of keys that are still attaching, which others import.
+	early bool
 	users atomic.Int64
 	plan  atomic.Pointer[plan]
 }
@@ -72,17 +74,23 @@ func (sp *span) resolved() region.Timestamp {
 }
 
 func (sp *span) before(other *span) bool {
-	return cmp.Or(bytes.Compare(sp.keys.Start, other.keys.Start), bytes.Compare(sp.keys.End, other.keys.End)) < 0
+	order := cmp.Or(bytes.Compare(sp.keys.Start, other.keys.Start), bytes.Compare(sp.keys.End, other.keys.End))
+	return order < 0 || order == 0 && !sp.early && other.early
 }
 
 // acquire has the log filled with keys, from about after if it is not yet. The caller must release the span.
-func (s *source) acquire(keys region.Range, after region.Timestamp) *span {
+func (s *source) acquire(keys region.Range, after region.Timestamp, early bool) *span {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sp, found := s.spans.Get(&span{keys: keys})
+	return s.join(keys, after, early)
+}
+
+// join is acquire for a caller that holds mu.
+func (s *source) join(keys region.Range, after region.Timestamp, early bool) *span {
+	sp, found := s.spans.Get(&span{keys: keys, early: early})
 	if !found {
-		sp = &span{keys: keys.Clone()}
-		sp.plan.Store(s.newPlan(sp.keys, &plan{from: s.view.Load().startPoint(after)}, nil))
+		sp = &span{keys: keys.Clone(), early: early}
+		sp.plan.Store(s.newPlan(sp, &plan{from: s.view.Load().startPoint(after)}, nil))
 		s.spans.Set(sp)
 	}
 	sp.users.Add(1)
@@ -108,23 +116,17 @@ func (s *source) listSpans() []*span {
 
 // mayExport refuses a peer, unless this server's own capture serves all of keys. So imports make no cycle.
 //
-// One that has no other source does not wait for the rest of the shard to catch up, as this server's own
-// subscribers would not. But those must not lose the old servers of keys that are changing hands.
+// One that has no other source does not wait for the rest of the shard to catch up, and is given an early span.
 func (s *source) mayExport(keys region.Range, lastResort bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, shard := range s.routing.shards {
-		if lastResort && shard.keys.Overlaps(keys) && slices.Contains(shard.servers, s.address) {
-			s.serve(shard.keys)
-		}
-	}
 	switch {
-	case s.allCaptured(keys):
-		return nil
-	case len(s.having(keys, uncaptured)) == 0:
-		return refusal.NotReady.Because("the feed server at %s is still catching up with these keys", s.address)
-	default:
+	case len(s.having(keys, uncaptured)) > 0:
 		return refusal.Unavailable.Because("the feed server at %s does not capture these keys", s.address)
+	case lastResort || s.allCaptured(keys):
+		return nil
+	default:
+		return refusal.NotReady.Because("the feed server at %s is still catching up with these keys", s.address)
 	}
 }
 
@@ -134,9 +136,9 @@ func (s *source) allCaptured(keys region.Range) bool {
 }
 
 // newPlan gives p its parts, which go on from where the earlier ones stand.
-func (s *source) newPlan(keys region.Range, p *plan, earlier []part) *plan {
-	for stretch, d := range s.duties.Pieces(keys) {
-		if d == captured {
+func (s *source) newPlan(sp *span, p *plan, earlier []part) *plan {
+	for stretch, d := range s.duties.Pieces(sp.keys) {
+		if d == captured || d == attaching && sp.early {
 			p.parts = append(p.parts, part{stretch, nil, s.capture.Follow(stretch)})
 			continue
 		}
@@ -160,7 +162,7 @@ func (s *source) newPlan(keys region.Range, p *plan, earlier []part) *plan {
 func (s *source) replan() {
 	s.spans.Scan(func(sp *span) bool {
 		if old := sp.plan.Load(); old.imports || !s.allCaptured(sp.keys) {
-			sp.plan.Store(s.newPlan(sp.keys, &plan{resolved: sp.resolved(), earlierGate: sp.gate(), from: old.from}, old.parts))
+			sp.plan.Store(s.newPlan(sp, &plan{resolved: sp.resolved(), earlierGate: sp.gate(), from: old.from}, old.parts))
 			old.close()
 		}
 		return true

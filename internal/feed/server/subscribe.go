@@ -91,7 +91,8 @@ func (s *Server) admit(ctx context.Context, request *quarryv1.SubscribeRequest, 
 		return nil, errFull
 	}
 	sub := &subscriber{
-		session: s.newSession(keys, after, wake), label: request.GetLabel(), sender: sender, charged: charge, peer: request.GetPeer(), movedAt: time.Now(),
+		session: s.newSession(keys, after, request.GetPeer() && request.GetLastResort(), wake),
+		label:   request.GetLabel(), sender: sender, charged: charge, peer: request.GetPeer(), movedAt: time.Now(),
 		resolvedEvery: time.Duration(request.GetResolvedEveryMillis()) * time.Millisecond,
 	}
 	if sub.logOnly = sub.peer && request.GetLogOnly(); request.GetContents() {
