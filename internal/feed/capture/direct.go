@@ -36,8 +36,6 @@ const (
 	slowestDial = time.Second
 )
 
-var errAnswered = errors.New("the scan has been answered")
-
 // Direct is the Routes that connect straight to each store. It must be closed.
 type Direct struct {
 	cluster Cluster
@@ -92,6 +90,11 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
+	return d.FollowWithin(ctx, store, from, nil, deliver)
+}
+
+// FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
+func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, deliver func(*storewire.Batch) error) error {
 	conn, err := d.dial(ctx, store, silenceLimit)
 	if err != nil {
 		return err
@@ -99,25 +102,41 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 	defer conn.Close()
 	conn.reader.BacklogBytes = 64 << 10
 	var batch storewire.Batch
-	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func(frame wire.Frame) error {
-		if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
-			return wire.ErrMalformed
+	charge := storewire.Charge{Pools: memory}
+	defer charge.Release()
+	room := storewire.Room{Bytes: storewire.ShortBytes, Grow: charge.Grow}
+	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func() error {
+		for {
+			frame, err := conn.next(ctx, room)
+			if err != nil {
+				return err
+			}
+			if frame.Op != storewire.OpBatch || batch.Decode(frame.Body) != nil {
+				return wire.ErrMalformed
+			}
+			if err := deliver(&batch); err != nil {
+				return err
+			}
+			if len(frame.Body) > room.Bytes {
+				batch = storewire.Batch{}
+				conn.reader.Shrink()
+				charge.Release()
+			}
 		}
-		return deliver(&batch)
 	})
 }
 
 // Scan implements Routes. Each scan has a connection to itself, so it delays no other, nor any event.
-func (d *Direct) Scan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
-	return d.scan(ctx, store, request, silenceLimit)
+func (d *Direct) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
+	return d.scan(ctx, store, request, room, silenceLimit)
 }
 
 // TryScan is Scan, but gives a silent store up much sooner.
-func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte) ([]byte, error) {
-	return d.scan(ctx, store, request, shortSilence)
+func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
+	return d.scan(ctx, store, request, room, shortSilence)
 }
 
-func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence time.Duration) (answer []byte, err error) {
+func (d *Direct) scan(ctx context.Context, store uint64, request []byte, room storewire.Room, silence time.Duration) (answer []byte, err error) {
 	for {
 		conn := d.takeIdle(store)
 		fresh := conn == nil
@@ -127,14 +146,12 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence
 			}
 		}
 		conn.Limit = silence
-		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func(frame wire.Frame) error {
-			if answer = bytes.Clone(frame.Body); frame.Op == storewire.OpAnswer {
-				return errAnswered
-			}
-			return nil
+		err = conn.exchange(ctx, wire.AppendFrame(nil, 0, storewire.OpScan, request), func() (err error) {
+			answer, err = conn.receiveAnswer(ctx, room)
+			return err
 		})
-		if errors.Is(err, errAnswered) {
-			d.keepIdle(store, conn, len(answer))
+		if err == nil {
+			d.keepIdle(store, conn)
 			return answer, nil
 		}
 		_ = conn.Close()
@@ -145,8 +162,8 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, silence
 	}
 }
 
-// exchange sends a request, and passes on frames until take fails. Unless that is with errAnswered, c is then unusable.
-func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire.Frame) error) (err error) {
+// exchange sends a request, and calls receive. After an error, c is unusable.
+func (c *storeConn) exchange(ctx context.Context, request []byte, receive func() error) (err error) {
 	hangUp := func() { _ = c.Close() }
 	defer context.AfterFunc(c.listed, hangUp)()
 	detach := context.AfterFunc(ctx, hangUp)
@@ -158,12 +175,38 @@ func (c *storeConn) exchange(ctx context.Context, request []byte, take func(wire
 	_ = c.SetWriteDeadline(time.Now().Add(c.Limit))
 	// A store that refuses closes the connection, so a failed write leaves the read to find the cause.
 	_, _ = c.Write(request)
-	return c.reader.Each(func(frame wire.Frame) error {
-		if err := frame.Err(); err != nil {
-			return err
+	return receive()
+}
+
+// next receives a frame once there is room for it. A refusal is an error.
+func (c *storeConn) next(ctx context.Context, room storewire.Room) (wire.Frame, error) {
+	_, length, err := c.reader.Peek()
+	if err == nil {
+		err = room.Fit(ctx, length)
+	}
+	if err != nil {
+		return wire.Frame{}, err
+	}
+	frame, err := c.reader.One()
+	if err == nil {
+		err = frame.Err()
+	}
+	return frame, err
+}
+
+func (c *storeConn) receiveAnswer(ctx context.Context, room storewire.Room) ([]byte, error) {
+	for {
+		switch frame, err := c.next(ctx, room); {
+		case err != nil:
+			return nil, err
+		case frame.Op != storewire.OpAnswer:
+		case len(frame.Body) <= leastBytes:
+			return bytes.Clone(frame.Body), nil
+		default:
+			c.reader = wire.NewFrameReader(c) // The buffer that grew goes with the answer.
+			return frame.Body, nil
 		}
-		return take(frame)
-	})
+	}
 }
 
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.
@@ -279,10 +322,7 @@ func (d *Direct) takeIdle(store uint64) *storeConn {
 	return conn
 }
 
-func (d *Direct) keepIdle(store uint64, conn *storeConn, lastBytes int) {
-	if lastBytes > 4<<10 {
-		conn.reader = wire.NewFrameReader(conn) // frees the buffer that grew
-	}
+func (d *Direct) keepIdle(store uint64, conn *storeConn) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if a := d.stores[store]; !d.closed && a != nil && a.listed == conn.listed && len(a.idle) < maxIdleConns {
