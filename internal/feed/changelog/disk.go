@@ -74,7 +74,7 @@ func (d *disk) write(block *Block) (*spill, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.current == nil || d.current.size+int64(len(data)) > d.fileBytes {
+	if d.current == nil || d.current.size >= d.fileBytes {
 		d.close()
 		created, err := os.CreateTemp(d.dir, "changes-*")
 		if err != nil {

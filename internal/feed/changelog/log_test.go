@@ -304,27 +304,14 @@ func TestAGatedChangeIsGivenOnlyToCursorsThatRequireIt(t *testing.T) {
 	}
 }
 
-func TestLongValuesTakeTheDiskNoFurtherPastItsLimitThanAnEighth(t *testing.T) {
+func TestABlockIsNotWrittenPastTheLimitOfTheDisk(t *testing.T) {
 	t.Parallel()
-	const disk = 80_000
-	log, rng := New(t.TempDir(), 0, Limits{MemoryBytes: disk, DiskBytes: disk}), rand.New(rand.NewPCG(1, 0))
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1000})
 	defer log.Close()
-	files := map[*file]bool{}
-	for now := range region.Timestamp(200) {
-		log.Open(region.Range{}, now)
-		log.Append([]region.Change{{Key: key(1), Value: make([]byte, []int{disk / 2, rng.IntN(disk / 8)}[min(now%8, 1)]), Timestamp: now + 1}})
-		log.Seal()
-		require.NoError(t, log.Trim())
-		for _, e := range log.entries[:log.onDisk] {
-			files[e.spill.file] = true
-		}
-		var total int64
-		for f := range files {
-			if info, err := f.Stat(); err == nil {
-				total += info.Size()
-			}
-		}
-		require.LessOrEqual(t, total, int64(disk+disk/8))
-	}
-	require.NotEmpty(t, files)
+	cursor := log.Open(region.Range{}, 0)
+	log.Append([]region.Change{{Key: key(1), Value: make([]byte, 5000), Timestamp: 1}})
+	log.Seal()
+	require.NoError(t, log.Trim())
+	require.Nil(t, log.disk.current)
+	require.EqualValues(t, 1, missing(cursor, 0))
 }

@@ -147,3 +147,19 @@ func joinMarks(all []weighedMark, limit int) (marks []weighedMark) {
 	}
 	return marks
 }
+
+// Stretches returns about how many stretches of keys the frontier keeps apart, and the first keys of up to n parts
+// that have equally many. Its memory grows with them.
+func (f *Frontier) Stretches(keys region.Range, n int) (total int, starts [][]byte) {
+	var zones []weighedMark
+	for z, keys := range f.zonesIn(keys) {
+		zones, total = append(zones, weighedMark{Mark{Keys: keys}, z.size}), total+z.size
+	}
+	passed := 0
+	for _, z := range zones {
+		for passed += z.weight; len(starts)*total < passed*n; {
+			starts = append(starts, z.Keys.Start)
+		}
+	}
+	return total, starts
+}

@@ -43,6 +43,7 @@ type measurement struct {
 	shard       *region.Range
 	now, cutoff region.Timestamp
 	marks       []frontier.Mark
+	stretches   *quarryv1.KeyLoad
 }
 
 // measure is apart from renew, since it visits every zone of the frontier, and a busy server must keep its lease.
@@ -50,7 +51,7 @@ func (s *Server) measure(context.Context) error {
 	v := s.source.view.Load()
 	if held := s.source.shard.Load(); held != nil {
 		marks := s.source.capture.Progress(*held, region.Timestamp(s.lease.givenUp.Load()), v.cutoff, progressMarks)
-		s.measured.Store(&measurement{held, v.now, v.cutoff, marks})
+		s.measured.Store(&measurement{held, v.now, v.cutoff, marks, stretchLoad(s.source.capture, *held)})
 	}
 	return nil
 }
@@ -67,6 +68,7 @@ func (s *Server) renew(ctx context.Context) error {
 	request := &quarryv1.RenewFeedLeaseRequest{Address: s.Address(), Generation: s.lease.generation, Writes: s.source.writes.load(held)}
 	request.Subscriptions, request.Subscribers = subscriptionLoad(s.source.listSpans(), v)
 	if measured := s.measured.Load(); measured != nil && measured.shard == held {
+		request.Stretches = measured.stretches
 		s.lease.report(request, measured, region.Timestamp(s.source.resolved.Load()))
 	}
 	if request.GetCaughtUp() {

@@ -75,6 +75,14 @@ func subscriptionLoad(spans []*span, v *view) (narrow *quarryv1.KeyLoad, all uin
 	return keyLoad(starts, 1), all
 }
 
+func stretchLoad(capture Capture, keys region.Range) *quarryv1.KeyLoad {
+	total, starts := capture.Stretches(keys, shard.MaxQuantiles)
+	for i, start := range starts {
+		starts[i] = start[:min(len(start), shard.MaxBoundaryBytes)]
+	}
+	return &quarryv1.KeyLoad{Total: float64(total), Quantiles: starts}
+}
+
 // keyLoad describes sorted keys that each stand for the same load.
 func keyLoad(keys [][]byte, each float64) *quarryv1.KeyLoad {
 	load, n := &quarryv1.KeyLoad{Total: each * float64(len(keys))}, min(len(keys), shard.MaxQuantiles)

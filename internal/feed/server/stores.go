@@ -30,6 +30,7 @@ type Capture interface {
 	Advance() region.Timestamp
 	Newest() region.Timestamp
 	Progress(keys region.Range, floor, cutoff region.Timestamp, limit int) []frontier.Mark
+	Stretches(keys region.Range, n int) (total int, starts [][]byte)
 	Holders(keys region.Range, limit int) []frontier.Holder
 	Follow(keys region.Range) Watch
 }

@@ -263,6 +263,8 @@ func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) 
 	return []frontier.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
 }
 
+func (*fakeCapture) Stretches(region.Range, int) (int, [][]byte) { return 0, nil }
+
 func (c *fakeCapture) Follow(keys region.Range) server.Watch {
 	watch := &fakeWatch{keys: keys}
 	c.mu.Lock()

@@ -2,6 +2,7 @@ package shardplan
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -31,25 +32,39 @@ type point struct {
 	weight float64
 }
 
+// demand is the work that servers have reported, and the stretches of keys that take their memory.
+type demand struct{ work, stretches []point }
+
 // Report is what one server said of its load.
 type Report struct {
 	generation uint64
-	points     []point
+	demand
 }
 
 // ReadReport takes the load out of a renewal.
 func ReadReport(request *quarryv1.RenewFeedLeaseRequest) (Report, error) {
-	report := Report{generation: request.GetGeneration()}
-	for i, load := range []*quarryv1.KeyLoad{request.GetWrites(), request.GetSubscriptions()} {
-		keys, total := load.GetQuantiles(), load.GetTotal()
-		if inRange := total >= 0 && total <= maxTotal; !inRange || len(keys) > shard.MaxQuantiles {
-			return report, refusal.Invalid.Because("a load is 0 to %g, with at most %d quantiles, not %g with %d", maxTotal, shard.MaxQuantiles, total, len(keys))
-		}
-		for _, key := range keys {
-			report.points = append(report.points, newPoint(key, []float64{1, subscriptionCost}[i]*total/float64(len(keys))))
-		}
+	writes, badWrites := pointsOf(request.GetWrites(), 1)
+	subscriptions, badSubscriptions := pointsOf(request.GetSubscriptions(), subscriptionCost)
+	stretches, badStretches := pointsOf(request.GetStretches(), regionCost)
+	return Report{request.GetGeneration(), demand{append(writes, subscriptions...), stretches}}, cmp.Or(badWrites, badSubscriptions, badStretches)
+}
+
+func pointsOf(load *quarryv1.KeyLoad, cost float64) (points []point, err error) {
+	keys, total := load.GetQuantiles(), load.GetTotal()
+	if inRange := total >= 0 && total <= maxTotal; !inRange || len(keys) > shard.MaxQuantiles {
+		return nil, refusal.Invalid.Because("a load is 0 to %g, with at most %d quantiles, not %g with %d", maxTotal, shard.MaxQuantiles, total, len(keys))
 	}
-	return report, nil
+	for _, key := range keys {
+		points = append(points, newPoint(key, cost*total/float64(len(keys))))
+	}
+	return points, nil
+}
+
+func weightOf(points []point) (total float64) {
+	for _, p := range points {
+		total += p.weight
+	}
+	return total
 }
 
 func newPoint(key []byte, weight float64) point {
@@ -59,11 +74,16 @@ func newPoint(key []byte, weight float64) point {
 // profile is the load on all keys, in key order and with no key twice.
 type profile []point
 
-func newProfile(points []point, regions []region.Part) (merged profile) {
-	points = slices.Clone(points)
+func newProfile(load demand, regions []region.Part) (merged profile) {
+	var points []point
 	for _, part := range regions {
 		points = append(points, newPoint(part.Range.Start, regionCost*float64(part.Regions)))
 	}
+	// Servers follow the regions that stores own, and a map that is still being reported has only some of them.
+	if weightOf(load.stretches) > weightOf(points)+leastGain {
+		points = slices.Clone(load.stretches)
+	}
+	points = append(points, load.work...)
 	for i := range shard.MaxShards {
 		points = append(points, point{[]byte{byte(i*256/shard.MaxShards + 1)}, fillerCost})
 	}
@@ -81,10 +101,7 @@ func newProfile(points []point, regions []region.Part) (merged profile) {
 // cut returns the first keys of n parts of nearly equal load. Each part aims at an equal share
 // of what is left, so that one hot key does not leave other servers idle.
 func (p profile) cut(n int) [][]byte {
-	var left, part float64
-	for _, next := range p {
-		left += next.weight
-	}
+	left, part := weightOf(p), 0.0
 	starts := [][]byte{nil}
 	for i, next := range p {
 		open := n - len(starts) + 1

@@ -28,7 +28,7 @@ type Planner struct {
 	mu      sync.Mutex
 	reports map[string]Report
 	// load is from the last time that every holder had reported on the present shards.
-	load []point
+	load demand
 	// candidate is the first keys of the plan on trial, and wins is how often it has won.
 	candidate [][]byte
 	wins      int
@@ -106,7 +106,7 @@ func lineUp(directory *quarryv1.ListFeedServersResponse) (servers []string, vaca
 // gather updates p.load, if every holder has reported on the present shards.
 func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete bool) {
 	maps.DeleteFunc(p.reports, func(_ string, r Report) bool { return r.generation != table.GetGeneration() })
-	var load []point
+	var load demand
 	for _, held := range table.GetShards() {
 		if _, reported := p.reports[held.GetServer()]; !reported {
 			return false
@@ -115,7 +115,7 @@ func (p *Planner) gather(table *quarryv1.FeedShards, servers []string) (complete
 	for address, report := range p.reports {
 		holds := slices.ContainsFunc(table.GetShards(), func(s *quarryv1.FeedShard) bool { return s.GetServer() == address })
 		if holds || slices.Contains(servers, address) {
-			load = append(load, report.points...)
+			load.work, load.stretches = append(load.work, report.work...), append(load.stretches, report.stretches...)
 		} else {
 			delete(p.reports, address)
 		}

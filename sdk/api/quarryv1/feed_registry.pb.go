@@ -411,7 +411,10 @@ type RenewFeedLeaseRequest struct {
 	// All its subscriptions.
 	Subscribers uint32 `protobuf:"varint,6,opt,name=subscribers,proto3" json:"subscribers,omitempty"`
 	// It has caught up with its shard, as far as the stores allow.
-	CaughtUp      bool `protobuf:"varint,7,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,7,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The stretches of its shard that it keeps apart, by first key. There is about one for each region that the stores
+	// own, whether or not the map has it yet.
+	Stretches     *KeyLoad `protobuf:"bytes,45,opt,name=stretches,proto3" json:"stretches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +496,13 @@ func (x *RenewFeedLeaseRequest) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *RenewFeedLeaseRequest) GetStretches() *KeyLoad {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
 }
 
 type RenewFeedLeaseResponse struct {
@@ -1567,7 +1577,7 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\v2\x14.quarry.v1.FeedShardR\x06shards\"=\n" +
 	"\aKeyLoad\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x01R\x05total\x12\x1c\n" +
-	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\xae\x02\n" +
+	"\tquantiles\x18\x02 \x03(\fR\tquantiles\"\xe0\x02\n" +
 	"\x15RenewFeedLeaseRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1e\n" +
 	"\n" +
@@ -1577,7 +1587,8 @@ const file_quarry_v1_feed_registry_proto_rawDesc = "" +
 	"\x06writes\x18\x04 \x01(\v2\x12.quarry.v1.KeyLoadR\x06writes\x128\n" +
 	"\rsubscriptions\x18\x05 \x01(\v2\x12.quarry.v1.KeyLoadR\rsubscriptions\x12 \n" +
 	"\vsubscribers\x18\x06 \x01(\rR\vsubscribers\x12\x1b\n" +
-	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\"\x7f\n" +
+	"\tcaught_up\x18\a \x01(\bR\bcaughtUp\x120\n" +
+	"\tstretches\x18- \x01(\v2\x12.quarry.v1.KeyLoadR\tstretches\"\x7f\n" +
 	"\x16RenewFeedLeaseResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1711,37 +1722,38 @@ var file_quarry_v1_feed_registry_proto_depIdxs = []int32{
 	2,  // 5: quarry.v1.RenewFeedLeaseRequest.progress:type_name -> quarry.v1.CaptureProgress
 	5,  // 6: quarry.v1.RenewFeedLeaseRequest.writes:type_name -> quarry.v1.KeyLoad
 	5,  // 7: quarry.v1.RenewFeedLeaseRequest.subscriptions:type_name -> quarry.v1.KeyLoad
-	1,  // 8: quarry.v1.RenewFeedLeaseResponse.shard:type_name -> quarry.v1.FeedShard
-	0,  // 9: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
-	4,  // 10: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
-	0,  // 11: quarry.v1.ListFeedServersResponse.missing:type_name -> quarry.v1.FeedServer
-	25, // 12: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
-	14, // 13: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
-	14, // 14: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
-	14, // 15: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
-	8,  // 16: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
-	6,  // 17: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
-	10, // 18: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
-	12, // 19: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
-	15, // 20: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
-	17, // 21: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
-	19, // 22: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
-	21, // 23: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
-	23, // 24: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
-	9,  // 25: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
-	7,  // 26: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
-	11, // 27: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
-	13, // 28: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
-	16, // 29: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
-	18, // 30: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
-	20, // 31: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
-	22, // 32: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
-	24, // 33: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 8: quarry.v1.RenewFeedLeaseRequest.stretches:type_name -> quarry.v1.KeyLoad
+	1,  // 9: quarry.v1.RenewFeedLeaseResponse.shard:type_name -> quarry.v1.FeedShard
+	0,  // 10: quarry.v1.ListFeedServersResponse.servers:type_name -> quarry.v1.FeedServer
+	4,  // 11: quarry.v1.ListFeedServersResponse.shards:type_name -> quarry.v1.FeedShards
+	0,  // 12: quarry.v1.ListFeedServersResponse.missing:type_name -> quarry.v1.FeedServer
+	25, // 13: quarry.v1.Subscription.range:type_name -> quarry.v1.KeyRange
+	14, // 14: quarry.v1.SaveSubscriptionRequest.subscription:type_name -> quarry.v1.Subscription
+	14, // 15: quarry.v1.SaveSubscriptionResponse.subscription:type_name -> quarry.v1.Subscription
+	14, // 16: quarry.v1.ListSubscriptionsResponse.subscriptions:type_name -> quarry.v1.Subscription
+	8,  // 17: quarry.v1.FeedRegistryService.RegisterFeedServer:input_type -> quarry.v1.RegisterFeedServerRequest
+	6,  // 18: quarry.v1.FeedRegistryService.RenewFeedLease:input_type -> quarry.v1.RenewFeedLeaseRequest
+	10, // 19: quarry.v1.FeedRegistryService.DismissFeedServer:input_type -> quarry.v1.DismissFeedServerRequest
+	12, // 20: quarry.v1.FeedRegistryService.ListFeedServers:input_type -> quarry.v1.ListFeedServersRequest
+	15, // 21: quarry.v1.FeedRegistryService.SaveSubscription:input_type -> quarry.v1.SaveSubscriptionRequest
+	17, // 22: quarry.v1.FeedRegistryService.ListSubscriptions:input_type -> quarry.v1.ListSubscriptionsRequest
+	19, // 23: quarry.v1.FeedRegistryService.DropSubscription:input_type -> quarry.v1.DropSubscriptionRequest
+	21, // 24: quarry.v1.FeedRegistryService.GetRetention:input_type -> quarry.v1.GetRetentionRequest
+	23, // 25: quarry.v1.FeedRegistryService.SetRetention:input_type -> quarry.v1.SetRetentionRequest
+	9,  // 26: quarry.v1.FeedRegistryService.RegisterFeedServer:output_type -> quarry.v1.RegisterFeedServerResponse
+	7,  // 27: quarry.v1.FeedRegistryService.RenewFeedLease:output_type -> quarry.v1.RenewFeedLeaseResponse
+	11, // 28: quarry.v1.FeedRegistryService.DismissFeedServer:output_type -> quarry.v1.DismissFeedServerResponse
+	13, // 29: quarry.v1.FeedRegistryService.ListFeedServers:output_type -> quarry.v1.ListFeedServersResponse
+	16, // 30: quarry.v1.FeedRegistryService.SaveSubscription:output_type -> quarry.v1.SaveSubscriptionResponse
+	18, // 31: quarry.v1.FeedRegistryService.ListSubscriptions:output_type -> quarry.v1.ListSubscriptionsResponse
+	20, // 32: quarry.v1.FeedRegistryService.DropSubscription:output_type -> quarry.v1.DropSubscriptionResponse
+	22, // 33: quarry.v1.FeedRegistryService.GetRetention:output_type -> quarry.v1.GetRetentionResponse
+	24, // 34: quarry.v1.FeedRegistryService.SetRetention:output_type -> quarry.v1.SetRetentionResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_feed_registry_proto_init() }
