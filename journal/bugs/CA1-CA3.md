@@ -21,3 +21,6 @@ stalled region takes four or five of its store's 32 turns for each feed server, 
 
 **Left out.** Scans of several ranges stay in their lanes: on a feed server that is merely overloaded all would be overdue, and each would open another connection.
 A part is cut only where the map has regions. Cutting at watches was dropped on paper: a stalled region with many subscribers would take all the store's turns.
+
+A stalled call that nobody waits for keeps its turn, so each new connection from a feed server takes about two more for each stalled region. Two cures were dropped on paper. Failing a part that
+covers such calls would let a holder and its standby fail each other's reads of a slow region for ever. Making it wait would never try again after calls that hang for good.

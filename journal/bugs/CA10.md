@@ -11,7 +11,7 @@ A slow scan is also [divided at regions](CA1-CA3.md).
 
 **Cost.** One more `History` call for each such answer. A subscriber to other keys of the store still waits for one answer after each overrun.
 
-**Test.** `TestALongBacklogHoldsUpNoLaterWatchInItsRegion`.
+**Tests.** `TestALongBacklogHoldsUpNoLaterWatchInItsRegion`, and `TestALargeOpenTransactionHoldsUpNoLaterWatchThatIsBeingAttached` for holds.
 
 **What failed**, both in `TestAnyInterleaving`, where some keys never caught up:
 - A lane has two scans, and the one that had wrapped round took its place back each time. The place now only moves forward.

@@ -2,6 +2,7 @@ package capture
 
 import (
 	"bytes"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
 )
 
@@ -123,5 +125,22 @@ func TestALongBacklogHoldsUpNoLaterWatchInItsRegion(t *testing.T) {
 		r.await(func() bool { return later.Resolved() == now })
 		require.Less(t, reads.Load(), int64(keys/2))
 		require.Len(t, r.through(now), keys)
+	})
+}
+
+func TestALargeOpenTransactionHoldsUpNoLaterWatchThatIsBeingAttached(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const answers = 20
+		c := newCluster(t, 1, 2, true)
+		for i := range answers * storewire.MaxHolds {
+			require.NoError(t, c.stores[0].Begin(1, fmt.Appendf(keyOf(0), "%06d", i)))
+		}
+		var reads atomic.Int64
+		c.onRead = func(region.Range) { reads.Add(1) }
+		now := c.tick()
+		r := startCapture(t, c, 1)
+		later := r.Watch(c.regions(1, 2))
+		r.await(func() bool { return later.Resolved() == now })
+		require.Less(t, reads.Load(), int64(answers/2))
 	})
 }

@@ -391,6 +391,18 @@ func TestProgressDoesNotLookAtEachHoldOfALargeTransaction(t *testing.T) {
 	require.Equal(t, later, at(c.boundary(8), began+1), "a transaction that has been given up hides no other")
 }
 
+func TestStretchesAreCountedAndCutEvenly(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 50, 100_000)
+	c.settle()
+	total, starts := c.Stretches(c.regions(20_000, 100_000), 4)
+	require.InEpsilon(t, 80_000, total, 0.1)
+	require.Len(t, starts, 4)
+	for i, start := range starts {
+		require.True(t, c.regions(20_000*(i+1)-2*zonePieces, 20_000*(i+1)+zonePieces).Contains(start))
+	}
+}
+
 func TestAHoldThatSaysNothingKeepsItsKeyAtTheLastTick(t *testing.T) {
 	c := newCluster(t, 1, 10)
 	c.settle()

@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
-	"quarry.example/quarry/storefeed"
 )
 
 // awaitSaved waits until the healthy keys of every shard are saved as captured past ts.
@@ -183,26 +181,6 @@ func TestShardsFollowWritesAndSubscribersFollowShards(t *testing.T) {
 		}
 		boundary := f.shards()[1].GetRange().GetStart()
 		return keys(100, 300).Contains(boundary) && servers[0].status().GetSubscribers() == 1 && servers[1].status().GetSubscribers() == 1
-	})
-}
-
-func TestShardsFollowRegionsThatTheMapHasYetToBeToldOf(t *testing.T) {
-	t.Parallel()
-	const regions = 60_000
-	border := func(i int) []byte { return fmt.Appendf(nil, "table/%06d", i) }
-	f := &fleet{world: newWorld(t)}
-	for i, keys := range []region.Range{{End: border(0)}, {Start: border(regions)}} {
-		f.stores[i] = &store{fleet: f, id: uint64(i + 1), keys: keys}
-		f.stores[i].restart()
-	}
-	for i := range regions {
-		require.NoError(t, f.stores[i%2].feed.Adopt(storefeed.Handover{Range: region.Range{Start: border(i), End: border(i + 1)}}))
-	}
-	f.serve()
-	f.serve()
-	f.await("halving the regions", func() bool {
-		shards, middle := f.shards(), region.Range{Start: border(regions / 4), End: border(regions * 3 / 4)}
-		return len(shards) == 2 && middle.Contains(shards[1].GetRange().GetStart())
 	})
 }
 

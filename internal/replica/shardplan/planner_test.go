@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,6 +98,42 @@ func TestAMildImbalanceIsMendedInStepsAndOnlyOnceHoldersHaveCaughtUp(t *testing.
 	c.directory.Servers[1].CaughtUp = true
 	require.GreaterOrEqual(t, c.run(20), 2)
 	require.Less(t, slices.Max(c.shares), 0.31)
+}
+
+func TestShardsFollowRegionsThatTheMapHasYetToBeToldOf(t *testing.T) {
+	t.Parallel()
+	const regions, reported = 20_000_000, 5_000_000
+	key := func(i uint64) []byte { return binary.BigEndian.AppendUint64([]byte("table/"), i) }
+	var parts []region.Part
+	for i := range uint64(64) {
+		parts = append(parts, region.Part{Range: region.Range{Start: key(i * reported / 64)}, Regions: reported / 64})
+	}
+	c, largest := newCluster(t, 8, nil), 0
+	for range 20 {
+		largest = 0
+		for _, held := range c.directory.GetShards().GetShards() {
+			before := func(border []byte) int {
+				return sort.Search(regions, func(i int) bool { return bytes.Compare(key(uint64(i)), border) >= 0 })
+			}
+			first, end := before(held.GetRange().GetStart()), regions
+			if border := held.GetRange().GetEnd(); len(border) > 0 {
+				end = before(border)
+			}
+			load := &quarryv1.KeyLoad{Total: float64(end - first)}
+			for i := range shard.MaxQuantiles {
+				load.Quantiles = append(load.Quantiles, key(uint64(first+i*(end-first)/shard.MaxQuantiles)))
+			}
+			report, err := shardplan.ReadReport(&quarryv1.RenewFeedLeaseRequest{Generation: c.directory.GetShards().GetGeneration(), Stretches: load})
+			require.NoError(t, err)
+			c.planner.Note(held.GetServer(), report)
+			largest = max(largest, end-first)
+		}
+		if plan := c.planner.Plan(c.directory, parts); plan != nil {
+			plan.Generation++
+			c.directory.Shards = plan
+		}
+	}
+	require.InEpsilon(t, regions/8, largest, 0.25)
 }
 
 func TestAHotKeyLeavesNoServerIdle(t *testing.T) {
