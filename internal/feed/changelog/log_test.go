@@ -303,3 +303,15 @@ func TestAGatedChangeIsGivenOnlyToCursorsThatRequireIt(t *testing.T) {
 		log.Close()
 	}
 }
+
+func TestABlockIsNotWrittenPastTheLimitOfTheDisk(t *testing.T) {
+	t.Parallel()
+	log := New(t.TempDir(), 0, Limits{MemoryBytes: 1000, DiskBytes: 1000})
+	defer log.Close()
+	cursor := log.Open(region.Range{}, 0)
+	log.Append([]region.Change{{Key: key(1), Value: make([]byte, 5000), Timestamp: 1}})
+	log.Seal()
+	require.NoError(t, log.Trim())
+	require.Nil(t, log.disk.current)
+	require.EqualValues(t, 1, missing(cursor, 0))
+}
