@@ -147,3 +147,21 @@ func TestSlowLinksTakeTurnsWithThePages(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerGivesWayOnlyForTimeInWhichItRan(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		peer := &quarryv1.FeedServer{Address: "peer", Leased: true}
+		b.source.view.Store(&view{directory: &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{peer}}})
+		// None of its goroutines gets a core.
+		time.Sleep(time.Minute)
+		require.True(t, b.source.healthy())
+
+		b.serving.Go(func() { b.source.watch(b.ctx) })
+		time.Sleep(700 * time.Millisecond)
+		require.True(t, b.source.healthy())
+		time.Sleep(60 * time.Millisecond)
+		require.False(t, b.source.healthy())
+		b.source.append(nil)
+		require.True(t, b.source.healthy())
+	})
+}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"hash/maphash"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,9 +24,10 @@ import (
 )
 
 const (
-	// stuckAfter is how long a server may go without a seal or a change, or without a word from any
-	// store or peer, before it gives way to the others. One that is only busy would pass its overload on.
-	stuckAfter = 750 * time.Millisecond
+	// stuckBeats is how long a server may go without a seal or a change, or without a word from any store
+	// or peer, before it gives way to the others: 750 ms, of its own running time. One that is only busy
+	// would pass its overload on, and one that was paused is well again.
+	stuckBeats = 50
 	// A server is cut off after so many checks in a row. A peer that has died is listed until its lease lapses.
 	noReplicaChecks, noPeerChecks = 3, 6
 )
@@ -50,9 +52,8 @@ type source struct {
 	writes writeSample
 	// resolved is of all the keys captured.
 	resolved atomic.Uint64
-	// worked is how long after began the last seal was, or the last change came.
-	began  time.Time
-	worked atomic.Int64
+	// idle and deaf count the beats watched since the last seal or change, and since the last word.
+	idle, deaf atomic.Int64
 	// noReplicas and noPeers count the checks in a row that found those out of reach.
 	noReplicas, noPeers atomic.Int64
 	checkedView         *view
@@ -89,7 +90,7 @@ func (v *view) ago(d time.Duration) region.Timestamp {
 
 func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedconn.Pool) *source {
 	s := &source{
-		address: config.Advertise, clusterID: config.Cluster.ClusterID, log: log, mesh: mesh, peers: peers, began: time.Now(),
+		address: config.Advertise, clusterID: config.Cluster.ClusterID, log: log, mesh: mesh, peers: peers,
 		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
 		imported: keymap.New[region.Timestamp](0, nil), imports: map[[2]string]*importer{}, routing: newLayout(nil),
 	}
@@ -103,7 +104,7 @@ func (s *source) append(encoded []byte) {
 	count := s.log.AppendEncoded(encoded, 0)
 	s.changes.Add(uint64(count))
 	s.writes.add(encoded, count)
-	s.worked.Store(int64(time.Since(s.began)))
+	s.idle.Store(0)
 }
 
 func (s *source) appendImported(encoded []byte, gate region.Timestamp) {
@@ -121,15 +122,26 @@ func (s *source) advance(ctx context.Context) {
 	for wake.Sleep(ctx, beat.Until(time.Now(), beat.Seal, beat.Every)) {
 		s.resolved.Store(uint64(s.capture.Advance()))
 		s.log.Seal()
-		s.worked.Store(int64(time.Since(s.began)))
+		s.idle.Store(0)
 	}
 }
 
 // healthy is false while this server cannot serve and another may: its capture is stuck, or it hears
 // neither stores nor peers. It then stops renewing its lease, and subscribers should be sent away.
 func (s *source) healthy() bool {
-	stuck := time.Since(s.began)-time.Duration(s.worked.Load()) > stuckAfter
-	return !stuck && !s.mesh.Isolated(stuckAfter) || !s.hasPeers()
+	return max(s.idle.Load(), s.deaf.Load()) < stuckBeats || !s.hasPeers()
+}
+
+// watch counts beats until ctx ends. It queues for a core before each, as the work that it watches must,
+// and so misses those that a busy process has no time for.
+func (s *source) watch(ctx context.Context) {
+	for last := time.Now(); wake.Sleep(ctx, beat.Until(last, beat.Seal, beat.Every)); last = time.Now() {
+		runtime.Gosched()
+		s.idle.Add(1)
+		if s.deaf.Add(1); !s.mesh.Isolated(time.Since(last)) {
+			s.deaf.Store(0)
+		}
+	}
 }
 
 func (s *source) hasPeers() bool {
