@@ -545,4 +545,4 @@ At 8eb6113, with a load average of about 50 on 22 cores, two tests failed in the
 
 The step now runs these packages one at a time. That lightens the machine, and changes nothing in the servers.
 
-The second guess, that other packages were to blame, was wrong too. On a quiet machine the first test failed again, and named this cause. It shared its process with 45 other parallel tests, and now runs before them. Which of the two conditions for giving way was met, a stuck beat or silent peers, was not established.
+The second guess, that other packages were to blame, was wrong too. On a quiet machine the first test failed again, and named this cause. It shared its process with 45 other parallel tests, and now runs before them. Which of the two conditions for giving way was met, a stuck beat or silent peers, was not established then; [KB12](bugs/KB12.md) has the cause.

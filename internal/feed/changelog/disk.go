@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 	"weak"
 
 	"golang.org/x/sync/semaphore"
@@ -17,10 +19,15 @@ import (
 // diskReaders is how many cursors read from disk at once. Each reads one block.
 const diskReaders = 2
 
+// hungAfter is how long a read may take before its block counts as unreadable. Its cursor's goroutine serves
+// other subscribers too, and the stores have the same changes.
+const hungAfter = 3 * time.Second
+
 var (
 	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
 	errDamaged   = errors.New("a block on disk fails its checksum")
 	errDiskTaken = errors.New("other cursors are reading the disk")
+	errDiskHung  = errors.New("a read of the disk has not returned")
 )
 
 // disk holds blocks in files that have no name, so that they vanish however the process ends. No
@@ -30,11 +37,21 @@ type disk struct {
 	fileBytes int64
 	current   *file
 	readers   *semaphore.Weighted
+	// hung counts the readers that have been given up, and still have their places.
+	hung atomic.Int64
+}
+
+// storage is an *os.File.
+type storage interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Stat() (os.FileInfo, error)
 }
 
 // file is closed when the last block in it is dropped.
 type file struct {
-	*os.File
+	storage
 	size  int64
 	users atomic.Int64
 }
@@ -78,7 +95,7 @@ func (d *disk) write(block *Block) (*spill, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.current = &file{File: created}
+		d.current = &file{storage: created}
 		d.current.users.Add(1)
 		if err := os.Remove(created.Name()); err != nil {
 			return nil, err
@@ -101,10 +118,34 @@ func (d *disk) read(s *spill) (*Block, error) {
 	if block := s.loaded.Load().Value(); block != nil {
 		return block, nil
 	}
+	if d.hung.Load() == diskReaders {
+		return nil, errDiskHung
+	}
 	if !d.readers.TryAcquire(1) {
 		return nil, errDiskTaken
 	}
-	defer d.readers.Release(1)
+	var block *Block
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		block, err = s.read()
+		d.readers.Release(1)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return block, err
+	case <-time.After(hungAfter):
+		d.hung.Add(1)
+		go func() {
+			<-done
+			d.hung.Add(-1)
+		}()
+		return nil, errDiskHung
+	}
+}
+
+func (s *spill) read() (*Block, error) {
 	data := make([]byte, s.size)
 	if _, err := s.file.ReadAt(data, s.offset); err != nil {
 		return nil, err

@@ -42,6 +42,8 @@ type world struct {
 
 	// memoryBytes is the limit of the servers started, or 0 for the default.
 	memoryBytes int64
+	// logBytes is the log's share in those that settle starts, or 0 for the default.
+	logBytes int64
 	// historyGate, while write-locked, stalls every read of history.
 	historyGate sync.RWMutex
 	// starts counts the ranges that captures have started.
