@@ -138,7 +138,7 @@ func (d *disk) read(s *spill) (*Block, error) {
 	case <-time.After(hungAfter):
 		d.hung.Add(1)
 		go func() {
-			<-done
+			<-done //nolint:errcheck // Its block has been dropped.
 			d.hung.Add(-1)
 		}()
 		return nil, errDiskHung
