@@ -32,7 +32,7 @@ A first read of a value of over 1 MiB still waits behind other first reads of su
 ## Tests
 
 `TestLongChangesWaitUnreceivedAndHoldUpNoShortOne`, `TestLongChangesOnManyStoresAreReceivedOnce`, `TestLongChangesOfKeysThatAreAttachedWaitUnreceived`,
-`TestLongLiveBatchesWaitUnreceived` and `TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt`.
+`TestLongLiveBatchesWaitUnreceived`, `TestValuesAreReadAgainInTurnButFirstReadersDoNotWait` and `TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt`.
 
 ## What failed
 

@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // longBytes is longer than any send buffer, and than an ordinary page.
@@ -163,5 +164,25 @@ func TestAServerGivesWayOnlyForTimeInWhichItRan(t *testing.T) {
 		require.False(t, b.source.healthy())
 		b.source.append(nil)
 		require.True(t, b.source.healthy())
+	})
+}
+
+func TestValuesAreReadAgainInTurnButFirstReadersDoNotWait(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(3, 1, 10)
+		ask := func(key byte, againBytes int64) *page {
+			keys := region.Range{Start: []byte{key}, End: []byte{key + 1}}
+			q := query{Window: changelog.Window{Keys: keys, Through: logBase}, from: changelog.Position{Key: keys.Start}}
+			defer synctest.Wait()
+			return b.past.request(q, &session{wake: func() {}, againBytes: int(againBytes)})
+		}
+		all := b.memory.pages.size
+		first, second, third := ask(0, all), ask(1, all), ask(2, all)
+		ready := func() []bool { return []bool{first.ready.Load(), second.ready.Load(), third.ready.Load()} }
+		require.Equal(t, []bool{true, false, false}, ready())
+		ask(2, 0)
+		require.Equal(t, []bool{true, false, true}, ready())
+		time.Sleep(pageTurn + time.Millisecond)
+		require.Equal(t, []bool{true, true, true}, ready())
 	})
 }
