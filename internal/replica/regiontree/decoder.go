@@ -35,6 +35,7 @@ type decoder struct {
 	debt                       uint64
 	lingering                  loads
 	accounts                   accounts
+	refunds                    refunds
 
 	// lastID is where the last run read ends.
 	lastID uint64
@@ -91,6 +92,14 @@ func (d *decoder) header() error {
 		var store, added, millis uint64
 		err = d.numbers(&store, &added, &millis)
 		d.accounts[store] = account{bytes: added, millis: int64(millis)}
+	}
+	if err == nil && d.rules >= Rules5 {
+		err = d.numbers(&stores)
+	}
+	for ; stores > 0 && err == nil; stores-- {
+		var store, bytes uint64
+		err = d.numbers(&store, &bytes)
+		d.refunds.add(store, bytes)
 	}
 	return err
 }

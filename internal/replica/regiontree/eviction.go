@@ -26,7 +26,7 @@ func (t *Tree) evict(r *region.Report) {
 	o, before := &t.overlap, t.total.Regions
 	for i, slot := range o.slots {
 		if i > 0 && o.wide {
-			t.detach(r.Range, o.slots[0], slot)
+			t.detach(r, o.slots[0], slot)
 		}
 		if evicted := t.records.At(slot); evicted.kind() == Region {
 			partial := i == 0 && !o.sameStart || i == len(o.slots)-1 && !o.sameEnd

@@ -12,7 +12,8 @@ import (
 //	header     format, cycle, base time, older tombstones, recent tombstones, spans, and from
 //	           format 2: runs, the trusted version, tombstones before this cycle and before the last,
 //	           the debt of sweeping, and a counted list of lingering loads: store, bytes, keys,
-//	           and from format 4 a counted list of accounts: store, bytes, time
+//	           and from format 4 a counted list of accounts: store, bytes, time,
+//	           and from format 5 one of refunds: store, bytes
 //	tombstone  ID, version, and from format 2: 1 if it is partial
 //	run        first ID (from format 3, less the last ID of the run before), last ID less the
 //	           first, version
@@ -47,6 +48,9 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 	}
 	if c.rules >= Rules4 {
 		dst = c.accounts.appendTo(dst)
+	}
+	if c.rules >= Rules5 {
+		dst = c.refunds.appendTo(dst)
 	}
 	return dst
 }

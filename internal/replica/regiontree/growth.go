@@ -90,12 +90,57 @@ func (t *Tree) chargeGrowth(store, spansBefore uint64) {
 		return
 	}
 	g := &t.growth
-	owed, freed := t.accounts.at(store, t.now)+g.bytes, g.freedBytes+(spansBefore+g.spans-t.spans())*spanPrice
-	if owed > freed {
+	t.enter(store, g.bytes, g.freedBytes+(spansBefore+g.spans-t.spans())*spanPrice)
+}
+
+func (t *Tree) enter(store, added, freed uint64) {
+	if owed := t.accounts.at(store, t.now) + added; owed > freed {
 		t.accounts[store] = account{bytes: owed - freed, millis: t.now}
 	} else {
 		delete(t.accounts, store)
 	}
+}
+
+// refunds has, by store, the price of keys that its wide reports have detached. Only the sweep sees those, so they are paid
+// when the debt ends, which is when every replica has seen them all.
+type refunds map[uint64]uint64
+
+func (r *refunds) add(store, bytes uint64) {
+	if *r == nil {
+		*r = refunds{}
+	}
+	(*r)[store] += bytes
+}
+
+func (r *refunds) appendTo(dst []byte) []byte {
+	dst = appendNumbers(dst, uint64(len(*r)))
+	for _, store := range slices.Sorted(maps.Keys(*r)) {
+		dst = appendNumbers(dst, store, (*r)[store])
+	}
+	return dst
+}
+
+// noteRefund is for the first leaf of a list, which is about to be swept.
+func (t *Tree) noteRefund(list *detachedList) {
+	if list.store == 0 {
+		return
+	}
+	c, price := &t.sweeper.cursor, uint64(0)
+	c.First(t.order, list.head)
+	for more := true; more && c.Leaf == list.head; more = c.Next() {
+		price += t.keyPrice(c.Key)
+	}
+	t.sweeper.refunds.add(list.store, price)
+	if s := t.snapshotter; s != nil && s != list.snapshotter {
+		s.refunds.add(list.store, price)
+	}
+}
+
+func (t *Tree) payRefunds() {
+	for store, bytes := range t.sweeper.refunds {
+		t.enter(store, 0, bytes)
+	}
+	t.sweeper.refunds = nil
 }
 
 // wasUsed reports whether an ID is in the map or has left it.

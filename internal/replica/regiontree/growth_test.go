@@ -103,3 +103,29 @@ func TestALongKeyIsChargedForBothItsCopiesAndRefundedInFull(t *testing.T) {
 	s.expect("saved", at(1, "-", 3))
 	require.Empty(t, s.tree.accounts)
 }
+
+func TestAWideMergeIsRefundedInFullWhateverTheSweepsPace(t *testing.T) {
+	const count = 600
+	key := func(i int) string { return fmt.Sprintf("%03d%s", i, strings.Repeat("k", i)) }
+	for name, meanwhile := range map[string]func(*scene){
+		"it sweeps as late as it may": func(*scene) {},
+		"it sweeps a little":          func(s *scene) { s.tree.Sweep() },
+		"it restarts":                 (*scene).restart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			s.expect("saved, saved", at(1, "-z", 1), at(2, "z-", 1))
+			owed := s.tree.accounts[1].bytes
+			for i := range count {
+				s.expect("saved", at(uint64(3+i), key(i)+"-z", uint64(2+i)))
+			}
+			s.expect("saved", at(1, "-z", 2+count))
+			require.True(t, s.tree.Sweeping())
+			for s.tree.sweeper.debt > 0 {
+				meanwhile(s)
+				s.expect("saved", at(2, "z-", 1))
+			}
+			require.Equal(t, owed, s.tree.accounts[1].bytes)
+		})
+	}
+}

@@ -17,7 +17,7 @@ type overlap struct {
 	sameStart, sameEnd bool
 	// highest is the highest of their versions and floors.
 	highest uint64
-	// innerKeyBytes is the price of the start keys after the first, as far as a narrow report reaches.
+	// innerKeyBytes is the price of the start keys after the first, that are not left to the sweep.
 	innerKeyBytes uint64
 }
 
@@ -50,6 +50,10 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 	o.wide = len(o.slots) > t.limits.narrow
 	if o.wide {
 		o.slots = append(o.slots[:1], o.slots[len(o.slots)-1])
+	}
+	if o.wide && t.rules >= Rules5 {
+		t.last.Find(t.order, t.records.At(o.slots[1]).leaf, o.slots[1])
+		o.innerKeyBytes = t.keyPrice(t.last.Key)
 	}
 	return 0
 }

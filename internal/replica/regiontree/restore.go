@@ -28,7 +28,7 @@ func (t *Tree) restore(d *decoder) error {
 		return err
 	}
 	t.rules, t.trusted, t.accounts = d.rules, d.trusted, d.accounts
-	t.sweeper.debt, t.sweeper.lingering = d.debt, d.lingering
+	t.sweeper.debt, t.sweeper.lingering, t.sweeper.refunds = d.debt, d.lingering, d.refunds
 	if err := t.tombstones.restore(d); err != nil {
 		return err
 	}

@@ -37,8 +37,9 @@ type Snapshotter struct {
 	trusted, spans uint64
 	debt           uint64
 	accounts       accounts
-	// lingering and census are complete once the spans detached before the start have been swept.
+	// lingering, refunds and census are complete once the spans detached before the start have been swept.
 	lingering loads
+	refunds   refunds
 	census    census
 	// departures counts those written, and written the spans. lastID is where the last run written ends.
 	departures int
@@ -85,7 +86,7 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 		t.lastMark = 0
 	}
 	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, rules: t.rules, trusted: t.trusted, spans: t.spans()}
-	c.debt, c.accounts = t.sweeper.debt, maps.Clone(t.accounts)
+	c.debt, c.accounts, c.refunds = t.sweeper.debt, maps.Clone(t.accounts), maps.Clone(t.sweeper.refunds)
 	for store, lingering := range t.sweeper.lingering {
 		c.lingering.add(store, lingering)
 	}
