@@ -43,6 +43,13 @@ func TestTheExampleNodeKeepsAKeyAsItIsNamed(t *testing.T) {
 
 func TestTheFirstExampleNodeMakesNoRegionAfterAReset(t *testing.T) {
 	t.Parallel()
+	for name, wiped := range map[string]bool{"on its own folder": false, "on a new one": true} {
+		t.Run(name, func(t *testing.T) { firstNodeAfterAReset(t, wiped) })
+	}
+}
+
+func firstNodeAfterAReset(t *testing.T, wiped bool) {
+	t.Parallel()
 	o := startOwners(t, buildExample(t, "node"), 0)
 	o.await("node 2 to have the region", func() bool {
 		spans := o.spans()
@@ -57,6 +64,9 @@ func TestTheFirstExampleNodeMakesNoRegionAfterAReset(t *testing.T) {
 	o.nodes[2].Kill()
 	_, _, err := o.client().ResetRange(t.Context(), region.Range{})
 	require.NoError(t, err)
+	if wiped {
+		o.dirs[1] = t.TempDir()
+	}
 	o.startNode(1)
 	require.Never(t, func() bool { spans := o.spans(); return len(spans) > 0 && !spans[0].IsGap() }, 2*time.Second, 50*time.Millisecond)
 	o.startNode(2)

@@ -25,7 +25,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 	"quarry.example/quarry/storenode"
 	"quarry.example/quarry/tlsfolder"
@@ -34,7 +33,7 @@ import (
 type settings struct {
 	id                                      uint64
 	endpoints, tls, dir, listen, http, zone string
-	// first makes the region that holds every key, if the folder is new and the map is empty.
+	// first makes the region that holds every key, if the folder is new and no store has any.
 	first        bool
 	discardEvery time.Duration
 	aroundWrite  func(written bool) error
@@ -130,31 +129,6 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 		return n, n.makeFirstRegion()
 	}
 	return n, nil
-}
-
-// makeFirstRegion acts only at the folder's first start. Later, an empty map is one that has been reset.
-func (n *node) makeFirstRegion() error {
-	used := false
-	err := n.engine.each([]byte{receiptPrefix}, []byte{receiptPrefix + 1}, func(_, _ []byte) error {
-		used = true
-		return nil
-	})
-	if err != nil || used {
-		return err
-	}
-	size, err := n.cluster.Size(n.life, region.Range{})
-	if err != nil {
-		return err
-	}
-	if size.Regions > 0 {
-		return n.engine.write(func(b *batch) { b.put([]byte{receiptPrefix}, true) })
-	}
-	id, err := n.cluster.AllocateIDs(n.life, 1)
-	if err != nil {
-		return err
-	}
-	first := region.Region{ID: id, Epoch: region.Epoch{Version: 1}, Leader: n.id, Term: 1, Peers: []uint64{n.id}}
-	return n.take(n.life, &parcel{Record: record{Region: first}})
 }
 
 // claim refuses the data folder of another store.

@@ -9,3 +9,6 @@
 **Fix.** `-first` acts only at a folder's first start.
 
 **Test.** `TestTheFirstExampleNodeMakesNoRegionAfterAReset`.
+
+**Found later, by reading.** A new folder still did so, and claimed to have all history. It now waits until every store has answered the roll call, and leaves keys that are named or
+given up alone. After a reset or restore its history begins then. The same test has a row for it.

@@ -17,9 +17,11 @@ Each plan granted the room of the store's last report again, whatever had arrive
 The planner counts the copies of pending orders against a store's room, and from version 5 the replicas deduct those of ended orders until its next report ([TG7](TG7.md) made that the second). What leaves a store makes no room until
 it has reported that. A copy can be counted twice for one period, which only delays moves to a store that is nearly full.
 
+At first only an order that the map ended was deducted. One that was declined or cancelled after a copy, or whose store was removed, gave the room back. That was found by reading.
+
 ## Test
 
-`TestACopyCountsAgainstAStoresRoomUntilItsNextReport`, `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate`.
+`TestACopyCountsHoweverItsOrderEnds`, `TestACopyCountsAgainstAStoresRoomUntilItsNextReport`, `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate`.
 
 ## What was rejected, and what is left
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,31 @@ func TestACancelledMoveBeforeAMergeFreesTheNeighbour(t *testing.T) {
 	next := l.orderSteps(right, stepOf(dropPeer, 3))
 	require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: added.GetId()}))
 	require.Equal(t, next, l.orders.byRegion[right.ID])
+}
+
+func TestACopyCountsHoweverItsOrderEnds(t *testing.T) {
+	for name, end := range map[string]func(l *log, o *quarryv1.Order) error{
+		"cancelled": func(l *log, o *quarryv1.Order) error {
+			return l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: o.GetId()})
+		},
+		"declined": func(l *log, o *quarryv1.Order) error {
+			return l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 1, Declined: []*quarryv1.Declined{{Order: o.GetId(), Serial: o.GetSerial()}}})
+		},
+		"its store is removed": func(l *log, _ *quarryv1.Order) error {
+			l.serve(30 * time.Second)
+			return l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 1})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, left, _ := newOrderedLog(t)
+			require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 3, TakesOrders: true, CapacityBytes: 1000, AvailableBytes: 900}))
+			l.orderSteps(left, stepOf(addPeer, 3), stepOf(dropPeer, 2))
+			left.Peers, left.Epoch.ConfVer, left.Bytes = []uint64{1, 2, 3}, left.Epoch.ConfVer+1, 100
+			l.announce(left)
+			l.serve(time.Second)
+			pending, _ := l.Orders(0, 1)
+			require.NoError(t, end(l, pending[0]))
+			require.EqualValues(t, 800, l.listed(3).GetAvailableBytes())
+		})
+	}
 }

@@ -184,7 +184,7 @@ func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*qu
 		o.Cancelled = true
 		m.orders.put(o)
 	default:
-		m.orders.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+		m.abandon(o, quarryv1.Order_OUTCOME_CANCELLED, "")
 	}
 	return &quarryv1.CancelOrderResponse{}, nil
 }
@@ -214,9 +214,9 @@ func (m *Machine) settleOrdersOf(at step, id uint64, declined []*quarryv1.Declin
 		switch o, _ := t.pending.Get(d.GetOrder()); {
 		case o.GetStore() != id || o.GetSerial() != d.GetSerial():
 		case o.GetCancelled():
-			t.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+			m.abandon(o, quarryv1.Order_OUTCOME_CANCELLED, "")
 		default:
-			t.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d: %.200s", id, d.GetCause()))
+			m.abandon(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d: %.200s", id, d.GetCause()))
 		}
 	}
 }

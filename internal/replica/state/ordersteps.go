@@ -180,7 +180,7 @@ func (m *Machine) settle(o *quarryv1.Order) {
 	kind := presentStep(o).GetKind()
 	if m.stands(o) {
 		if !m.stores.exists(o.GetStore()) {
-			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
+			m.abandon(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
 		}
 		return
 	}

@@ -103,6 +103,12 @@ func (m *Machine) drainStore(at step, request *quarryv1.DrainStoreRequest) (*qua
 	return &quarryv1.DrainStoreResponse{}, nil
 }
 
+// abandon ends an order whose present step has not happened. The copies that its earlier steps made stay.
+func (m *Machine) abandon(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail string) {
+	m.orders.end(o, outcome, detail)
+	m.takeRoom(o)
+}
+
 // takeRoom counts the copies that an order has made against their stores' room, until those have reported twice.
 func (m *Machine) takeRoom(o *quarryv1.Order) {
 	if m.version < Version5 {
@@ -120,7 +126,7 @@ func (m *Machine) takeRoom(o *quarryv1.Order) {
 func (m *Machine) endArrivals(store uint64) {
 	for _, o := range m.orders.pending.Values() {
 		if s := presentStep(o); !o.GetDelivered() && s.GetStore() == store && (s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER || isRecreation(o)) {
-			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
+			m.abandon(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
 		}
 	}
 }
