@@ -3,10 +3,12 @@ package test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
@@ -151,5 +153,22 @@ func TestAnOutdatedCopyWaitsForItsRivalAfterAReset(t *testing.T) {
 	require.Never(t, serves, timeToErr, 10*time.Millisecond)
 	// The rival turns out to have nothing.
 	c.startIdleStore(2)
+	awaitWrite(t, n)
+}
+
+func TestARegionIsTakenBackIfOnlyABackupShowsItsMove(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), filepath.Join(t.TempDir(), "backup")
+	c.withRemovedStore(2)
+	c.startIdleStore(3)()
+	c.claim(region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 4}, Leader: 3, Term: 3, Peers: []uint64{3}})
+	c.quarry("backup", backup)
+	c = restored(t, backup)
+	disk := leavingFor(1, 2, 1)
+	disk.takeBack = func(_ region.Region, lost region.Timestamp) { assert.NotZero(t, lost, "it has been served elsewhere") }
+	n, _ := c.startStorenode(disk)
+	c.startIdleStore(3)
+	require.Never(t, disk.tookBack.Load, timeToErr, 10*time.Millisecond)
+	c.quarry("store", "remove", "2", "--give-up-keys")
 	awaitWrite(t, n)
 }

@@ -68,10 +68,13 @@ func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
 	case receipt && (shown.later || !removed):
 		// The taker has served it, and whoever had the missing keys last has been given up.
 		return handedOver, nil
-	case shown.later:
+	case shown.current:
 		return undecided, errUnproven
 	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp }):
 		back = maybeServed
+	case shown.later:
+		// They may be on a store that the backup does not know.
+		return undecided, errors.New("a backup shows that it moved, and no store has reported it since: start the stores that are left, or give up the one that is lost")
 	}
 	if err := n.checkNewest(r, stores); err != nil {
 		return undecided, err
@@ -119,9 +122,9 @@ func errNewerCopy(store uint64) error {
 type showing struct {
 	// unmoved says that it has the region as it was before its release, and knows that to be current.
 	unmoved bool
-	// later says that it has seen some of them in the state that was handed over, or a later one, and confirmed that
-	// a store has reported them so since any restore. A wrong report can do both.
-	later, confirmed bool
+	// later says that it has seen some of them in the state that was handed over, or a later one. current says that not
+	// only an unconfirmed region shows that, and confirmed that a store has reported them so. A wrong report can do all three.
+	later, current, confirmed bool
 	// descendant says that such a report had the region's own ID, or was the taker's.
 	descendant bool
 	// forgotten says that a reset or restore has left some without a report. behind says that others are in an
@@ -138,7 +141,7 @@ func (n *Node) lookFor(r *region.Region) (shown showing, _ error) {
 		}
 		later := span.Epoch.Version > r.Epoch.Version || span.IsGap() && span.Epoch.Version == r.Epoch.Version ||
 			span.ID == r.ID && span.CompareState(r) >= 0
-		shown.later = shown.later || later
+		shown.later, shown.current = shown.later || later, shown.current || later && !span.Unconfirmed()
 		switch {
 		case span.Unconfirmed() || span.IsGap() && span.Epoch.Version == 0:
 			shown.forgotten = true
