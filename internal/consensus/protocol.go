@@ -61,12 +61,16 @@ type reply struct {
 	Phase       Phase
 	Seeded      bool
 	Newest      int // as in hello
+	// Empty says that it holds no state, even if it has been given an ID.
+	Empty bool
 	// KnowsLineages is false for a release that would take any lineage's log for its own.
 	KnowsLineages bool
 }
 
 type ping struct {
 	Prevailing core.Lineage `json:",omitempty"`
+	// Clock is the sender's, or zero from an earlier release.
+	Clock time.Time
 }
 
 func appendJSON(b []byte, op wire.Op, body any) ([]byte, error) {

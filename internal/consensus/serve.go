@@ -76,6 +76,7 @@ func (n *Node) handshake(h hello) error {
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
 	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KnowsLineages: true}
+	r.Empty = s.SnapshotIndex == 0
 	if refused != nil {
 		r.Refusal = refused.Error()
 	}
@@ -120,6 +121,7 @@ func (n *Node) ping(c *peerConn) {
 	defer c.close()
 	next := func() (p ping) {
 		n.notify(func() { p.Prevailing = n.core.Prevailing() })
+		p.Clock = time.Now().UTC()
 		return p
 	}
 	for c.say(opPing, next()) == nil {

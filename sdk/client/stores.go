@@ -47,7 +47,7 @@ type Store struct {
 	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
 	Kept []region.Region
 	// Displaced is likewise what the map showed it to lead, and dropped without its word, until it has answered since the
-	// last reset. One may stand for several, or for any store's.
+	// last reset. One may stand for several, or with term 0 for any store's.
 	Displaced []region.Region
 	// ForgottenAt is set only by AllStores too, and the same for every store. It changes with each reset, restore or forced recovery.
 	ForgottenAt uint64
@@ -93,8 +93,8 @@ type registrar struct {
 // This client owns the store from the next timestamp that it takes. Whichever had it before is fenced by
 // then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
 // and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
-// ErrUnavailable if the store stays live. With a record that Stores returned, this client's timestamps wait likewise.
-// After a forced recovery the client repeats the registration by itself.
+// ErrUnavailable if the store stays live. With a record that Stores returned, or an administrator's certificate, this
+// client's timestamps wait likewise. After a forced recovery the client repeats the registration by itself, once it reports or takes a timestamp.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
 	r := &c.timestamps.registrar
 	r.token.CompareAndSwap(0, newToken())

@@ -137,10 +137,16 @@ func (c *Core) Handshake(g Greeting) error {
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
 	}
-	if c.inLineage(g.Lineage) {
+	own := c.inLineage(g.Lineage)
+	if own {
 		c.members.learn(g.Membership)
-	} else if dialler, ok := g.Membership.Member(g.From); ok {
+	}
+	switch dialler, ok := g.Membership.Member(g.From); {
+	case ok && !own:
 		c.members.borrow(dialler)
+	case ok && c.members.newest.Removed(g.From):
+		// It must be told, or it could be forced, and serve beside a cluster that has forgotten its address.
+		c.members.addPeer(dialler)
 	}
 	return nil
 }
@@ -150,11 +156,11 @@ func (g Greeting) addressee() identity {
 }
 
 // claimedInError reports whether this replica still holds nothing, and has its ID from an older membership
-// than the greeting's. Whoever greeted it first may have had an old disk, or a log yet to replay.
+// than the greeting's, or one that has been given up. Whoever greeted it first may have had an old disk, or a log yet to replay.
 func (c *Core) claimedInError(g Greeting) bool {
 	_, member := g.Membership.Member(g.To)
 	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
-	return member && newer && c.inLineage(g.Lineage) && c.raft.log.last.Index == 0
+	return member && (newer && c.inLineage(g.Lineage) || g.Lineage.descendsFrom(c.identity.Lineage)) && c.raft.log.last.Index == 0
 }
 
 // reclaim takes the ID that the greeting expects. As after setting a history aside, the replica is opened again, empty.

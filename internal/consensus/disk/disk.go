@@ -29,11 +29,13 @@ type Folder interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenForReading opens a file that may be another user's. The caller must not write to it.
+	OpenForReading(name string) (File, error)
 	Rename(from, to string) error
 	// MoveOut renames a file to a path in a subdirectory, which it makes if need be. The new name is durable.
 	MoveOut(name, path string) error
 	Remove(name string) error
-	// List returns the files' names in order.
+	// List returns the names in order. A subdirectory's ends in a slash, so it is never taken for a file's.
 	List() ([]string, error)
 	Sync() error
 }
@@ -97,13 +99,16 @@ func (d *Dir) take(try func() (bool, error)) error {
 func (d *Dir) Unlock() error { return d.lock.Unlock() }
 
 // Create implements Folder.
-func (d *Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d *Dir) Create(name string) (File, error) { return d.open(name, d.access|os.O_CREATE|os.O_TRUNC) }
 
 // Open implements Folder.
-func (d *Dir) Open(name string) (File, error) { return d.open(name, 0) }
+func (d *Dir) Open(name string) (File, error) { return d.open(name, d.access) }
+
+// OpenForReading implements Folder.
+func (d *Dir) OpenForReading(name string) (File, error) { return d.open(name, os.O_RDONLY) }
 
 func (d *Dir) open(name string, flags int) (File, error) {
-	f, err := os.OpenFile(filepath.Join(d.path, name), d.access|flags, 0o600)
+	f, err := os.OpenFile(filepath.Join(d.path, name), flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -136,6 +141,9 @@ func (d *Dir) List() ([]string, error) {
 	names := make([]string, len(entries))
 	for i, entry := range entries {
 		names[i] = entry.Name()
+		if info, err := os.Stat(filepath.Join(d.path, names[i])); err == nil && info.IsDir() {
+			names[i] += "/"
+		}
 	}
 	return names, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
@@ -22,6 +23,10 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
+
+// An answer that is over spareAnswerBytes longer than was asked for waits its turn for longBytes, which are not
+// the Reader's. One store's answers may have as much of that as one change takes.
+const spareAnswerBytes = 32 << 10
 
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
@@ -38,7 +43,8 @@ type link struct {
 	costly atomic.Bool
 	mail   chan *storewire.Batch
 	// separating is set while the map is asked for the regions of a part that failed.
-	separating atomic.Bool
+	separating  atomic.Bool
+	longAnswers *storewire.Pool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
 	mu     sync.Mutex
@@ -149,13 +155,12 @@ func (l *link) serve(lane frontier.Lane) {
 func (l *link) scan(p *path, scan *frontier.Scan) {
 	c := l.capture
 	c.announce()
-	overdue := time.AfterFunc(overdueAfter, func() {
-		l.mu.Lock()
-		defer l.unlock()
-		l.stream.Overdue(scan)
-	})
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan)
-	if overdue.Stop(); err == nil && scan.AskMap {
+	asking, answered := context.WithCancel(p.ctx)
+	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
+	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{Bytes: scan.MaxBytes + spareAnswerBytes, Grow: charge.Grow})
+	overdue.Stop()
+	if answered(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
 			answer = nil
 		}
@@ -174,7 +179,32 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
+	l.stream.AfterFinish(scan, charge.Release)
 	l.stream.Answer(scan, answer)
+}
+
+// overdue takes a scan out of its lane. If it reads several regions as one part, it has them read apart too.
+func (l *link) overdue(ctx context.Context, scan *frontier.Scan) {
+	l.mu.Lock()
+	divides := l.stream.Overdue(scan)
+	l.unlock()
+	cluster, keys := l.capture.config.Cluster, scan.Ranges[0].Keys
+	for ; divides; divides = wake.Sleep(ctx, slowestRetry) {
+		// Most scans are of one region, or of more than the store has. A lookup tells, for less than a listing.
+		first, err := cluster.Lookup(ctx, []region.Query{firstKey(keys)})
+		if err == nil && keymap.Clip(keys, first[0].Range).Equal(keys) {
+			return
+		}
+		if err != nil || first[0].Leader != l.store {
+			continue
+		}
+		if regions, err := firstRegions(ctx, cluster, keys, pageRegions); err == nil {
+			l.mu.Lock()
+			l.stream.Divide(scan, regions)
+			l.unlock()
+			return
+		}
+	}
 }
 
 // separateFailed has the regions of a part that failed read apart, once the map has named them. Failed parts
@@ -201,8 +231,8 @@ func (l *link) separateFailed(p *path, parts []storewire.Part) {
 }
 
 // ask makes one scan. With an error, the answer is nil.
-func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan) (*storewire.Answer, error) {
-	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request))
+func ask(ctx context.Context, routes Routes, kept *retention, store uint64, request *storewire.Scan, room storewire.Room) (*storewire.Answer, error) {
+	body, err := routes.Scan(ctx, store, storewire.AppendScan(nil, request), room)
 	answer := new(storewire.Answer)
 	if err == nil {
 		err = answer.Decode(body, request)

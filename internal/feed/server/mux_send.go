@@ -1,11 +1,13 @@
 package server
 
 import (
+	"errors"
 	"time"
 
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/changelog"
 )
 
 // step sends a subscription its next message, if it has one and the credit for it.
@@ -16,7 +18,10 @@ func (m *mux) step(sub *subscription, now time.Time) {
 	room := m.room()
 	room = room[:0:min(int64(cap(room)), max(sub.credit, feedwire.Overdraft))]
 	changes, more, err := sub.nextBatch(room)
-	if err == nil && sub.large.left() == 0 {
+	if base, skips := errors.AsType[beforeLogError](err); skips && sub.large == nil && region.Timestamp(base) != changelog.Never {
+		sub.floor, more, err = region.Timestamp(base), true, nil
+		m.send(sub.id, feedwire.OpSkip, nil, sub.floor)
+	} else if err == nil && sub.large.left() == 0 {
 		m.finishBatch(sub, changes, now)
 	}
 	// A part goes as soon as its change is found, since the block may not stay until the next step.

@@ -92,3 +92,19 @@ func TestManyDisplacedRegionsAreJoined(t *testing.T) {
 	require.Len(t, l.listed(2).GetDisplaced(), 1)
 	require.Equal(t, all, wire.RegionFromProto(l.listed(2).GetDisplaced()[0]))
 }
+
+func TestADisplacedRegionReturnsHoweverOftenAnOlderCopyWasReported(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	piece := report(9, "m", "x", ledBy(2), newer)
+	l.announce(piece, report(2, "x", "", ledBy(2), newer))
+	l.resetKeys("m", "")
+	for counter := range uint64(3) {
+		l.announce(report(2, "m", "", ledBy(3), func(r *region.Report) { r.Counter = counter }))
+	}
+	stranger := piece
+	ledBy(1)(&stranger)
+	l.announce(stranger)
+	require.EqualValues(t, 3, l.spanAt([]byte("m")).Leader)
+	l.announce(piece)
+	require.EqualValues(t, 2, l.spanAt([]byte("m")).Leader)
+}

@@ -32,6 +32,9 @@ type Machine struct {
 	mu sync.RWMutex
 	tables
 
+	// pardons is returnsDisplaced, which no entry need allocate.
+	pardons func(*region.Report) bool
+
 	reportCount atomic.Uint64
 	// publishedVersion is the tables' version, for other goroutines.
 	publishedVersion atomic.Uint32
@@ -57,8 +60,8 @@ type tables struct {
 	feeds  feedTable
 	orders orderTable
 	writes pastWrites
-	// opened is where the last lineage began.
-	opened struct{ rank, position uint64 }
+	// opened is the rank at which the last lineage began.
+	opened uint64
 	ranks  ranks
 	roll   rollTable
 	// lastReset is the roll call that followed the last reset.
@@ -77,7 +80,9 @@ type Result struct {
 
 // New returns the state before the first log entry.
 func New(logger *slog.Logger) *Machine {
-	return &Machine{Map: regionmap.New(logger), tables: newTables()}
+	m := &Machine{Map: regionmap.New(logger), tables: newTables()}
+	m.pardons = m.returnsDisplaced
+	return m
 }
 
 func newTables() tables {
@@ -103,7 +108,7 @@ func (m *Machine) Apply(position uint64, entry []byte, explain bool) ([]Result, 
 	}
 	m.enterVersion(version)
 	m.results = slices.Grow(m.results, len(m.commands))[:len(m.commands)]
-	s := step{position: position, rank: add(m.opened.rank, position), version: version, now: now, explain: explain}
+	s := step{position: position, rank: add(m.opened, position), version: version, now: now, explain: explain}
 	// The tables go first, without the tree's lock, so orders see the map as it was before the entry. Version 1
 	// ends the map's rounds by the clock of any entry.
 	if forMap := m.runOnTables(s); forMap || version == Version1 {
@@ -174,6 +179,7 @@ func (m *Machine) changeMap(s step) {
 
 func (m *Machine) runOnMap(s step) {
 	s.writer.Upgrade(regiontree.Rules(s.version))
+	s.writer.Pardon(m.pardons)
 	for i := range m.commands {
 		if c := &m.commands[i]; c.kind == Reports || c.kind == ResetRange {
 			m.results[i] = m.run(s, c)

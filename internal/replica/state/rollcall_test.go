@@ -312,3 +312,36 @@ func TestACopyOfAListedRecordFencesNoLiveStore(t *testing.T) {
 		require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 	}
 }
+
+func TestAnAdministratorWaitsForTheOwnerButNotForItsOwnReports(t *testing.T) {
+	t.Parallel()
+	const original, admin = 10, 20
+	l := newLog(t)
+	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original)))
+	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: admin, ByAdmin: true}))
+	l.serve(5 * time.Second)
+	require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 1, Session: original}))
+	l.reload()
+	require.ErrorContains(t, l.timestampFor(admin), "SetStoreLabels")
+	require.NoError(t, l.timestampFor(original))
+
+	l.serve(3 * time.Second)
+	require.NoError(t, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 1, Session: admin}))
+	require.NoError(t, l.timestampFor(admin))
+	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
+}
+
+func TestARecreationThatItsStoreKnowsOfOutlastsAResetOfOtherKeys(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	l.giveUp()
+	id := l.recreateAt("z").GetId()
+	told := l.attend(3, 0).GetOrders()
+	require.Len(t, told, 1)
+	l.resetKeys("", "a")
+	l.serve(time.Second)
+	pending, _ := l.Orders(0, 1)
+	require.Len(t, pending, 1, "only the order keeps the keys from being made anew twice")
+	require.Equal(t, id, pending[0].GetId())
+	l.carryOut(told[0])
+	require.Equal(t, quarryv1.Order_OUTCOME_DONE, l.lastOutcome())
+}

@@ -27,6 +27,8 @@ const (
 type View struct {
 	ClusterID      uint64
 	Leader, Reader Choice
+	// Recovery is the last forced recovery that the leader names, or 0.
+	Recovery uint64
 	// settled says that no better reader could turn up.
 	settled bool
 }
@@ -142,7 +144,9 @@ func (s *State) choose(gateways bool, now time.Time) View {
 		return p.ID == id && p.trouble() == nil && (p.status.GetLeader() == id || p.status.GetTerm() < term)
 	})
 	v := View{ClusterID: s.config.ClusterID, Leader: choice(leader), Reader: choice(0), settled: replicas[0].fitness(id, term, now) == prompt}
-	if leader < 0 && gateways && s.mixed == nil {
+	if leader >= 0 {
+		v.Recovery = replicas[leader].status.GetRecovery()
+	} else if gateways && s.mixed == nil {
 		if p := s.wayRound(id, now); p != nil {
 			v.Leader.Direct, v.Leader.Gateway = framed.Target{Address: p.Address, ID: id, ClusterID: v.ClusterID}, p.Gateway
 		}
@@ -223,13 +227,16 @@ func summarize(replicas []*path) error {
 }
 
 // replaced says that no replica answers as the client's own, and that most of their addresses are another cluster's.
-// After a restore, the rest may never answer again.
+// After a restore, the rest may never answer again. Once the members are known, an endpoint that is none of them does not count.
 func replaced(replicas []*path) bool {
+	if slices.ContainsFunc(replicas, func(p *path) bool { return p.failure == nil }) {
+		return false
+	}
+	if members := slices.DeleteFunc(slices.Clone(replicas), func(p *path) bool { return !p.listed }); len(members) > 0 {
+		replicas = members
+	}
 	strangers := 0
 	for _, p := range replicas {
-		if p.failure == nil {
-			return false
-		}
 		if errors.Is(p.failure, refusal.WrongCluster) {
 			strangers++
 		}
