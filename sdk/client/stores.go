@@ -47,7 +47,7 @@ type Store struct {
 	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
 	Kept []region.Region
 	// Displaced is likewise what the map showed it to lead, and dropped without its word, until it has answered since the
-	// last reset. One may stand for several, or for any store's.
+	// last reset. One may stand for several, or with term 0 for any store's.
 	Displaced []region.Region
 	// ForgottenAt is set only by AllStores too, and the same for every store. It changes with each reset, restore or forced recovery.
 	ForgottenAt uint64

@@ -153,10 +153,12 @@ func (n *Node) storesSince(earlier []client.Store) ([]client.Store, error) {
 // checkUnrivalled waits for a store that is down only if something says that it had the keys.
 func (n *Node) checkUnrivalled(r *region.Region, d *doubt, stores []client.Store) error {
 	newer := func(other region.Region) bool { return other.Range.Overlaps(r.Range) && other.CompareState(r) > 0 }
+	// This process knows that it led what it has served, so only a displaced region that is known to be a store's own counts against that.
+	displaced := func(other region.Region) bool { return newer(other) && (d.loaded || other.Term > 0) }
 	for i := range stores {
 		switch s := &stores[i]; {
 		case s.ID == n.config.Store.ID:
-		case d.outdated && s.Awaited && !s.Down, d.awaitsRival(s), d.loaded && slices.ContainsFunc(s.Displaced, newer):
+		case d.outdated && s.Awaited && !s.Down, d.awaitsRival(s), slices.ContainsFunc(s.Displaced, displaced):
 			return fmt.Errorf("store %d may have a newer copy, and has not reported since the reset or restore: start it, or remove it", s.ID)
 		case slices.ContainsFunc(s.Kept, newer):
 			return errNewerCopy(s.ID)

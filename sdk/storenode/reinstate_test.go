@@ -25,3 +25,14 @@ func TestAnOutdatedCopyWaitsForEveryRivalThatIsDown(t *testing.T) {
 		require.ErrorContains(t, err, fmt.Sprintf("store %d may have a newer copy", id))
 	}
 }
+
+func TestAnOutdatedCopyWaitsForALeaderThatItHasNotHeardOf(t *testing.T) {
+	n, r := new(Node), &region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1}
+	check := func(d doubt, displaced region.Region) error {
+		return n.checkUnrivalled(r, &d, []client.Store{{ID: 3, Awaited: true, Down: true, Displaced: []region.Region{displaced}}})
+	}
+	own, anyones := region.Region{Epoch: r.Epoch, Term: 2}, region.Region{Epoch: region.Epoch{Version: 2}}
+	require.Error(t, check(doubt{outdated: true}, own))
+	require.Error(t, check(doubt{loaded: true}, anyones))
+	require.NoError(t, check(doubt{outdated: true}, anyones), "no dead store keeps a wide report's keys unserved")
+}

@@ -51,6 +51,7 @@ type Tree struct {
 	rerouted    []uint64
 	evictions   []Eviction
 	displaced   []region.Region
+	pardons     func(*region.Report) bool
 	invalid     map[reportName]error
 	snapshotter *Snapshotter
 	// lastMark is at least the mark of every record, while no snapshotter is attached.

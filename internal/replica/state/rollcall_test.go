@@ -330,3 +330,18 @@ func TestAnAdministratorWaitsForTheOwnerButNotForItsOwnReports(t *testing.T) {
 	require.NoError(t, l.timestampFor(admin))
 	require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 }
+
+func TestARecreationThatItsStoreKnowsOfOutlastsAResetOfOtherKeys(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	l.giveUp()
+	id := l.recreateAt("z").GetId()
+	told := l.attend(3, 0).GetOrders()
+	require.Len(t, told, 1)
+	l.resetKeys("", "a")
+	l.serve(time.Second)
+	pending, _ := l.Orders(0, 1)
+	require.Len(t, pending, 1, "only the order keeps the keys from being made anew twice")
+	require.Equal(t, id, pending[0].GetId())
+	l.carryOut(told[0])
+	require.Equal(t, quarryv1.Order_OUTCOME_DONE, l.lastOutcome())
+}

@@ -510,7 +510,7 @@ type Store struct {
 	// Only in a list with_removed: the copies that it named in its last answer to a roll call, unless it is removed.
 	Kept []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
 	// Likewise, until it has answered since the last reset: the range, epoch and term of what the map showed it to lead, and
-	// dropped without its word. One may stand for several, or for any store's.
+	// dropped without its word. One may stand for several, or with term 0 for any store's.
 	Displaced []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	// Likewise, and the same for every store: a number that changes with each reset, restore or forced recovery.
 	ForgottenAt   uint64 `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
