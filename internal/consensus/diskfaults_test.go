@@ -5,7 +5,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -64,6 +66,41 @@ func TestAMissingSnapshotIsWrittenAgain(t *testing.T) {
 		require.NoError(t, os.Remove(files[len(files)-1]))
 	}
 	require.Equal(t, total, wiped.start().read())
+}
+
+// guardedFolder has one file that the replica may not open, under whatever name it is given.
+type guardedFolder struct {
+	disk.Folder
+	guarded *atomic.Pointer[disk.File]
+}
+
+func (f guardedFolder) Open(name string) (disk.File, error) {
+	file, err := f.Folder.Open(name)
+	if guarded := f.guarded.Load(); guarded != nil && *guarded == file {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EACCES}
+	}
+	return file, err
+}
+
+func TestASnapshotThatMayNotBeOpenedIsWrittenAgain(t *testing.T) {
+	t.Parallel()
+	r, app, folder := newReplica(t), &counter{}, guardedFolder{memdisk.New(), &atomic.Pointer[disk.File]{}}
+	node, err := open(r.config.withDefaults(), app, folder)
+	require.NoError(t, err)
+	r.run(node, app)
+	cluster{r}.init()
+	names, err := folder.List()
+	require.NoError(t, err)
+	file, err := folder.Open(names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "snapshot-") })])
+	require.NoError(t, err)
+	folder.guarded.Store(&file)
+
+	added := newReplica(t).start()
+	_, err = node.AddMember(t.Context(), added.address, true)
+	require.NoError(t, err)
+	added.read()
+	// Later snapshots must not take over its space.
+	require.Equal(t, cluster{r}.fill(), added.read())
 }
 
 func TestSubfoldersWithTheNamesOfFilesAreLeftAlone(t *testing.T) {

@@ -11,3 +11,6 @@ file had been deleted refilled nobody.
 unreadable as damaged, and writes another. Retiring a file that is already gone is no error: that would have stopped the replica at its next snapshot.
 
 **Tests.** `TestADiskThatCannotTakeTheLeadersSnapshotEndsRun`, `TestAMissingSnapshotIsWrittenAgain`.
+
+**Later (TM7).** A tester model took the snapshot's permissions away, and the leader again refilled nobody. That counts as damage too, and such a file is removed, not kept as
+the spare: the next snapshot would have failed on it. `TestASnapshotThatMayNotBeOpenedIsWrittenAgain` fails without either half.

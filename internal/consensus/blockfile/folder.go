@@ -21,8 +21,20 @@ const SpareFile = "spare"
 
 // Retire disposes of a large file that is no longer read, if it is still there. Calls must not overlap.
 func Retire(folder disk.Folder, name string, pace disk.Pace) error {
+	switch f, err := folder.Open(name); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, fs.ErrPermission): // Its space cannot be written over.
+		return folder.Remove(name)
+	case err != nil:
+		return err
+	default:
+		if err := f.Close(); err != nil {
+			return err
+		}
+	}
 	names, err := folder.List()
-	if err != nil || !slices.Contains(names, name) {
+	if err != nil {
 		return err
 	}
 	if slices.Contains(names, SpareFile) {

@@ -68,7 +68,7 @@ func SaveSnapshot(folder disk.Folder, r io.Reader, index, nonce uint64, pace dis
 func CopySnapshot(folder disk.Folder, name string, w io.Writer) (uint64, error) {
 	var header snapshotHeader
 	_, err := blockfile.Load(folder, name, func(r io.Reader) error { return blockfile.Copy(w, r, &header) })
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) || errors.Is(err, disk.ErrNewerFormat) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EIO) || errors.Is(err, disk.ErrNewerFormat) {
 		err = fmt.Errorf("%w: %w", disk.ErrDamaged, err)
 	}
 	return header.Index, err
