@@ -66,6 +66,8 @@ func (d *disk) close() {
 	}
 }
 
+func (b *Block) spilledBytes() int { return len(b.data) + 8*len(b.gates) }
+
 // write saves a block. The caller releases the spill's file once.
 func (d *disk) write(block *Block) (*spill, error) {
 	data, err := binary.Append(slices.Clip(block.data), binary.NativeEndian, block.gates)
