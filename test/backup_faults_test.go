@@ -64,5 +64,5 @@ func TestFileDatesAloneDoNotPutTimestampsYearsAhead(t *testing.T) {
 	fails(t, "--time-floor", recovering...)
 	succeeds(t, append(recovering, "--time-floor", time.Now().Add(time.Minute).Format(time.RFC3339))...)
 	_, timestamp := startCluster(t, localcluster.Config{Dir: dir, Replicas: 1}).issue()
-	require.Less(t, time.Until(timestamp.Time()), time.Hour)
+	require.Less(t, time.Until(timestamp.Time()), 71*time.Second)
 }

@@ -10,6 +10,7 @@
 | `TestAnOpeningAllowsForTheLostLeadersClock` | It was given the lead by hand, so nothing checked that a replica passes it on. `TestAForcedRecoveryAllowsForAClockThatTheSurvivorHeard` does, and fails if it does not |
 | Both `TestDeposedStores…`, `TestEachWatchIsTheMinimumOverItsOwnStores` | Unchanged. They are exact for today's frontier, which settles a deposed store at its next tick and admits a bounded number of watches in a round. Their old form asserts the old design |
 | `TestAnAttachCostsOtherKeysNoLookup` | **Not restored.** A store with an attach under way does look up each change's piece. That costs time, and no answer |
+| Two tests of how far ahead a restore starts | One allowed an hour, and one followed the code's constant. Both now hold it to the manual's 70 s |
 | `TestGatewayLimits` | Its extra wait went with KB23 |
 | The orders' check, `TestAReplicaMovesWithItsFolder` | Unchanged. An earlier review found that their first forms asked for more than the manual promises, or are as strict |
 | `readAt` resumes when a server gives way | **Not restored.** A machine that stalls for 750 ms gives a server cause, and the test cannot tell. Losses and repeats count across the resume |

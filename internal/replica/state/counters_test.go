@@ -99,7 +99,7 @@ func TestEveryRestoreStartsAboveEveryEarlierLife(t *testing.T) {
 			lost := l.Issued()
 			l = refounded(t, backups[rng.IntN(len(backups))], Floors{}, l.now+10)
 			requireAbove(t, l, lost)
-			require.Less(t, l.lastTimestamp.Time().UnixMilli()-l.now, (floorLead + time.Second).Milliseconds())
+			require.Less(t, l.lastTimestamp.Time().UnixMilli()-l.now, int64(71_000), "the manual says 70 s")
 		}
 	}
 }
