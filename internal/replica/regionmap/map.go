@@ -121,6 +121,9 @@ func (w *Writer) Displaced() (regions []region.Region, reset bool) {
 	return w.tree.Displaced(), len(w.resets) > 0
 }
 
+// Pardon is the tree's.
+func (w *Writer) Pardon(pardons func(*region.Report) bool) { w.tree.Pardon(pardons) }
+
 // Amend returns the verdict to answer with, now that later reports of this entry have been applied.
 func (w *Writer) Amend(r *region.Report, verdict region.Verdict) region.Verdict {
 	return w.tree.Amend(r, verdict)

@@ -13,6 +13,12 @@ import (
 // any store has in its range, at a lower version.
 func (t *Tree) Displaced() []region.Region { return t.displaced }
 
+// Pardon names the reports against which no tombstone stands, though their keys have lost the mark of a reset. It must
+// give the same answers on every replica, and throughout an entry.
+func (t *Tree) Pardon(pardons func(*region.Report) bool) { t.pardons = pardons }
+
+func (t *Tree) pardoned(r *region.Report) bool { return t.pardons != nil && t.pardons(r) }
+
 func (t *Tree) displace(slot uint32) {
 	span, view := new(region.Span), View{tree: t}
 	if view.bySlot(slot, span); span.IsGap() {

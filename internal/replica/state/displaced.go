@@ -40,6 +40,7 @@ func join(regions []region.Region) region.Region {
 	all := slices.MaxFunc(regions, func(a, b region.Region) int { return a.CompareState(&b) })
 	for i := range regions {
 		keys := regions[i].Range
+		all.Term = max(all.Term, regions[i].Term)
 		if bytes.Compare(keys.Start, all.Range.Start) < 0 {
 			all.Range.Start = keys.Start
 		}
@@ -83,6 +84,17 @@ func (m *Machine) listDisplaced(s *store) (regions []*quarryv1.Region) {
 		regions = append(regions, wire.CopyToProto(&s.displaced.regions[i]))
 	}
 	return regions
+}
+
+// returnsDisplaced says whether a report brings back keys of a store that has yet to answer since a reset. An older copy may
+// have used up the reset's mark meanwhile. A store that cannot answer gets no such grace, since its report may be the wrong one again.
+func (m *Machine) returnsDisplaced(r *region.Report) bool {
+	if m.lastReset == 0 {
+		return false
+	}
+	s := m.stores.byID[r.Leader]
+	return s.roll.answers && s.roll.answered < m.lastReset &&
+		slices.ContainsFunc(s.displaced.regions, func(was region.Region) bool { return was.Range.Overlaps(r.Range) })
 }
 
 func saveDisplaced(all *tables) []byte {
