@@ -33,7 +33,7 @@ func (m *moment) UnmarshalText(typed []byte) error {
 }
 
 func (m moment) slip() error {
-	return fmt.Errorf("the timestamp %d is in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m, region.Timestamp(m).Time().UTC().Year())
+	return fmt.Errorf("the timestamp %d is in the future, in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m, region.Timestamp(m).Time().UTC().Year())
 }
 
 // timestamper is a client.
