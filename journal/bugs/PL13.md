@@ -19,7 +19,7 @@ it has reported that. A copy can be counted twice for one period, which only del
 
 ## Test
 
-`TestACopyCountsAgainstAStoresRoomUntilItsNextReport`, `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate`.
+`TestACopyTakesRoomForTwoReportsWhateverEndsItsOrder`, `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate`.
 
 ## What was rejected, and what is left
 

@@ -22,4 +22,4 @@ Lists deduct those copies until the second report, which is measured after the f
 
 ## What was rejected, and what is left
 
-The two counts are in memory only, and no entry depends on them. A replica that has loaded a snapshot since a copy deducts it for one report, as before. Saving them needs a new section.
+At first the two counts were in memory only, so a replica that loaded a snapshot gave the room back a report early. [TM6](TM6.md) saves them.

@@ -14,7 +14,7 @@ Models that acted as testers or read the code suspected these. None had been sho
 | `rebalance --apply` exits with 0 while a drain is held up | Fixed with [PR5](PR5.md) | There |
 | The end of a plan's life is logged as an outage | Fixed: it is a cancellation, not a deadline that a call can meet first | None |
 | A drain or removal waits for another's check past its deadline | Fixed | None |
-| Removed stores lengthen the period of reports | Still so, up to its limit of 10 s. The planner took healthy stores for silent because of it, which is fixed | `TestRemovedStoresLengthenTheSilenceThatIsUsual` |
+| Removed stores lengthen the period of reports | Fixed: only the others count | `TestRemovedStoresDoNotLengthenThePeriodOfReports` |
 
 `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate` checks the copies, the majority and the room after each step. For those to hold when a store dies after
 the plan was made, a queued move waits for a store that has fallen silent, and a pending order that would now do harm is cancelled. That can leave a peer too many.

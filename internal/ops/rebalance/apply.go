@@ -92,7 +92,7 @@ func (a *applier) run(ctx context.Context, progress func(Outcome)) (Outcome, err
 			a.Left = uint64(len(a.queue) + len(a.ours))
 			return a.Outcome, err
 		}
-		a.roster = newRoster(stores, len(a.plan.layout.removed))
+		a.roster = newRoster(stores)
 		if err := a.step(ctx, pending); err != nil {
 			return a.Outcome, err
 		}

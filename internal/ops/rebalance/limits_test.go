@@ -53,12 +53,6 @@ func TestTheLimitOnAStoreCountsTheCopiesThatAreBeingMade(t *testing.T) {
 	require.Len(t, w.applier(w.plan(usual)).choose(w.orders), 1, "nobody carries the order out")
 }
 
-func TestRemovedStoresLengthenTheSilenceThatIsUsual(t *testing.T) {
-	stores := []client.Store{{ID: 1, TakesOrders: true, Silent: 9 * time.Second}}
-	require.True(t, newRoster(stores, 0).isSilent(1))
-	require.False(t, newRoster(stores, 1000).isSilent(1))
-}
-
 func TestASizeThatMayBeUnmeasuredIsNotActedOn(t *testing.T) {
 	w, options := newWorld(t, 1, 0, 0), usual
 	options.SplitAbove, options.MergeBelow = 1<<30, 16<<20

@@ -75,7 +75,7 @@ type planner struct {
 }
 
 func (l *layout) plan(options Options) (*Plan, error) {
-	p := &planner{layout: l, Options: options, roster: newRoster(l.stores, len(l.removed)), zones: map[int32]int{}, loads: make([]load, len(l.ids))}
+	p := &planner{layout: l, Options: options, roster: newRoster(l.stores), zones: map[int32]int{}, loads: make([]load, len(l.ids))}
 	if err := p.judgeStores(); err != nil {
 		return nil, err
 	}

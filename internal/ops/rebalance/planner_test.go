@@ -72,7 +72,7 @@ func (w *world) plan(options Options) *Plan {
 func (w *world) applier(plan *Plan) *applier {
 	limits := Limits{StoreBytes: 1 << 30, PerSecond: 1e9}
 	a := newApplier(nil, plan, limits, limits.newPace())
-	a.roster = newRoster(w.stores, 0)
+	a.roster = newRoster(w.stores)
 	return a
 }
 

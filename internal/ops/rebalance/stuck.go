@@ -11,12 +11,12 @@ import (
 // roster says which stores can be counted on at one moment.
 type roster struct {
 	byID map[uint64]*client.Store
-	// period is how often they are told to report, which the removed ones lengthen too.
+	// period is how often they are told to report.
 	period time.Duration
 }
 
-func newRoster(stores []client.Store, removed int) roster {
-	r := roster{make(map[uint64]*client.Store, len(stores)), wire.StoreReportPeriod(len(stores)+removed, false)}
+func newRoster(stores []client.Store) roster {
+	r := roster{make(map[uint64]*client.Store, len(stores)), wire.StoreReportPeriod(len(stores), false)}
 	for i := range stores {
 		r.byID[stores[i].ID] = &stores[i]
 	}

@@ -9,25 +9,6 @@ import (
 )
 
 // lastOutcome reloads the state, which forgets that a second report is due.
-func TestACopyCountsAgainstAStoresRoomUntilItsNextReport(t *testing.T) {
-	l, left, _ := newOrderedLog(t)
-	status := &quarryv1.ReportStoreRequest{Store: 3, TakesOrders: true, CapacityBytes: 1000, AvailableBytes: 900}
-	available := func() uint64 {
-		stores, _ := l.Stores(0, 0, 3)
-		return stores[2].GetAvailableBytes()
-	}
-	require.NoError(t, l.message(ReportStore, status))
-	left.Bytes, left.Counter = 100, left.Counter+1
-	l.announce(left)
-	l.orderSteps(left, stepOf(addPeer, 3))
-	left.Peers, left.Epoch.ConfVer = []uint64{1, 2, 3}, left.Epoch.ConfVer+1
-	l.announce(left)
-	require.Equal(t, quarryv1.Order_OUTCOME_DONE, l.lastOutcome())
-	require.EqualValues(t, 800, available())
-	require.NoError(t, l.message(ReportStore, status))
-	require.EqualValues(t, 900, available())
-}
-
 func TestAReportThatMayPrecedeACopyGivesNoRoomBack(t *testing.T) {
 	l, left, _ := newOrderedLog(t)
 	availableAfter := func(reported uint64) uint64 {

@@ -80,7 +80,10 @@ func (t *orderTable) reserving(version Version, id uint64) (*quarryv1.Order, boo
 	return held, reserved
 }
 
-func (t *orderTable) end(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail string) {
+// endOrder is the only way in which an order ends.
+func (m *Machine) endOrder(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail string) {
+	m.takeRoom(o)
+	t := &m.orders
 	t.remove(o.GetId())
 	t.endCount++
 	// What is kept has no keys, so that it is small.
@@ -184,7 +187,7 @@ func (m *Machine) cancelOrder(_ step, request *quarryv1.CancelOrderRequest) (*qu
 		o.Cancelled = true
 		m.orders.put(o)
 	default:
-		m.orders.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+		m.endOrder(o, quarryv1.Order_OUTCOME_CANCELLED, "")
 	}
 	return &quarryv1.CancelOrderResponse{}, nil
 }
@@ -214,9 +217,9 @@ func (m *Machine) settleOrdersOf(at step, id uint64, declined []*quarryv1.Declin
 		switch o, _ := t.pending.Get(d.GetOrder()); {
 		case o.GetStore() != id || o.GetSerial() != d.GetSerial():
 		case o.GetCancelled():
-			t.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+			m.endOrder(o, quarryv1.Order_OUTCOME_CANCELLED, "")
 		default:
-			t.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d: %.200s", id, d.GetCause()))
+			m.endOrder(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d: %.200s", id, d.GetCause()))
 		}
 	}
 }
@@ -291,7 +294,7 @@ func (m *Machine) EndedOrders(after uint64, limit int) (page []*quarryv1.Order, 
 	m.mu.RUnlock()
 	decode := func(i int) *quarryv1.Order {
 		o := new(quarryv1.Order)
-		_ = proto.Unmarshal(kept[i], o) // It was encoded by end.
+		_ = proto.Unmarshal(kept[i], o) // It was encoded by endOrder.
 		return o
 	}
 	kept = kept[sort.Search(len(kept), func(i int) bool { return decode(i).GetEndNumber() > after }):]

@@ -180,7 +180,7 @@ func (m *Machine) settle(o *quarryv1.Order) {
 	kind := presentStep(o).GetKind()
 	if m.stands(o) {
 		if !m.stores.exists(o.GetStore()) {
-			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
+			m.endOrder(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
 		}
 		return
 	}
@@ -197,21 +197,18 @@ func (m *Machine) settle(o *quarryv1.Order) {
 	onlyTerms := kind != quarryv1.OrderStep_KIND_TRANSFER_LEADER && sameEpoch(o.GetRegion(), next.GetRegion()) && sameEpoch(o.GetOther(), next.GetOther())
 	switch {
 	case int(next.GetStep()) == len(o.GetSteps()):
-		m.orders.end(o, quarryv1.Order_OUTCOME_DONE, "")
+		m.endOrder(o, quarryv1.Order_OUTCOME_DONE, "")
 	case o.GetCancelled():
-		m.orders.end(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+		m.endOrder(o, quarryv1.Order_OUTCOME_CANCELLED, "")
 	case !done && !onlyTerms, o.GetOther() != nil && (!sameEpoch(o.GetOther(), next.GetOther()) || o.GetRegion().GetEpoch().GetVersion() != next.GetRegion().GetEpoch().GetVersion()):
-		m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "the region changed in another way")
+		m.endOrder(o, quarryv1.Order_OUTCOME_OUTDATED, "the region changed in another way")
 	default:
-		err := m.checkStep(next.GetRegion(), next.GetOther(), presentStep(next))
-		if err == nil {
+		if err := m.checkStep(next.GetRegion(), next.GetOther(), presentStep(next)); err != nil {
+			m.endOrder(next, quarryv1.Order_OUTCOME_DECLINED, err.Error())
+		} else {
 			m.arm(next)
-			return
 		}
-		m.orders.end(next, quarryv1.Order_OUTCOME_DECLINED, err.Error())
 	}
-	next.Region = o.GetRegion()
-	m.takeRoom(next)
 }
 
 // tookEffect says whether the map shows what the order's present step was for. now is its region, or nil.

@@ -139,7 +139,7 @@ func (m *Machine) spareKept(s *store, answer *quarryv1.RollCallAnswer) {
 	for _, o := range m.orders.pending.Values() {
 		overlaps := func(kept *quarryv1.Region) bool { return wire.RangeFromProto(kept.GetRange()).Overlaps(keysOf(o)) }
 		if o.GetId() <= answer.GetRollCall() && asks(o, s.record.GetId()) && slices.ContainsFunc(answer.GetKept(), overlaps) {
-			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d has a copy of some of those keys", s.record.GetId()))
+			m.endOrder(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d has a copy of some of those keys", s.record.GetId()))
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (m *Machine) doubt() {
 	unused := uint64(max(m.lastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000
 	m.orders.lastID, m.orders.endCount = max(m.orders.lastID, unused), max(m.orders.endCount, unused)
 	for _, o := range m.orders.pending.Values() {
-		m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored or recovered: the step may have happened")
+		m.endOrder(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored or recovered: the step may have happened")
 	}
 	m.Map.Unconfirm()
 	m.roll.missingFrom = m.stores.uptime + downAfter
@@ -53,7 +53,7 @@ func (m *Machine) doubt() {
 func (m *Machine) forget() {
 	for _, o := range m.orders.pending.Values() {
 		if isRecreation(o) {
-			m.orders.end(o, quarryv1.Order_OUTCOME_OUTDATED, "a range was reset: the step may have happened")
+			m.endOrder(o, quarryv1.Order_OUTCOME_OUTDATED, "a range was reset: the step may have happened")
 		}
 	}
 	m.orders.lastID++

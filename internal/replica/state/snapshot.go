@@ -42,6 +42,7 @@ var sections = map[uint64]struct {
 	66: {Version5, saveTools, loadTools},
 	67: {Version5, saveTookOrders, loadTookOrders},
 	68: {Version5, saveDisplaced, loadDisplaced},
+	69: {Version5, saveRoomTaken, loadRoomTaken},
 	75: {Version5, savePastWrites, loadPastWrites},
 	81: {Version5, saveAncestors, loadAncestors},
 }

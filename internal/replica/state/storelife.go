@@ -24,7 +24,7 @@ type storeStatus struct {
 	// tookOrders is takesOrders as of its last report, which a new process does not clear.
 	tookOrders bool
 	// taken is the room that orders have taken since its last report, and takenBefore what they took between its last two,
-	// which the last may have been measured without. They are only for lists: no entry reads them, and no snapshot has them.
+	// which the last may have been measured without.
 	taken, takenBefore uint64
 }
 
@@ -89,7 +89,7 @@ func (m *Machine) reportStore(at step, request *quarryv1.ReportStoreRequest) (*q
 	s.status.capacity, s.status.available = request.GetCapacityBytes(), request.GetAvailableBytes()
 	s.status.takenBefore, s.status.taken = s.status.taken, 0
 	response.Orders, response.Cut = m.deliverOrders(at, s)
-	response.NextMillis = wire.StoreReportPeriod(len(m.stores.sorted), m.orders.pending.Len() > 0).Milliseconds()
+	response.NextMillis = wire.StoreReportPeriod(len(m.stores.sorted)-m.stores.removed, m.orders.pending.Len() > 0).Milliseconds()
 	return response, nil
 }
 
@@ -107,24 +107,11 @@ func (m *Machine) drainStore(at step, request *quarryv1.DrainStoreRequest) (*qua
 	return &quarryv1.DrainStoreResponse{}, nil
 }
 
-// takeRoom counts the copies that an order has made against their stores' room, until those have reported twice.
-func (m *Machine) takeRoom(o *quarryv1.Order) {
-	if m.version < Version5 {
-		return
-	}
-	for _, s := range o.GetSteps()[:o.GetStep()] {
-		if taker := m.stores.byID[s.GetStore()]; taker != nil && s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER {
-			taker.status.available -= min(taker.status.available, o.GetRegion().GetBytes())
-			taker.status.taken += o.GetRegion().GetBytes()
-		}
-	}
-}
-
 // endArrivals ends the orders that are about to bring a region to a draining store. Later steps are checked in their turn.
 func (m *Machine) endArrivals(store uint64) {
 	for _, o := range m.orders.pending.Values() {
 		if s := presentStep(o); !o.GetDelivered() && s.GetStore() == store && (s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER || isRecreation(o)) {
-			m.orders.end(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
+			m.endOrder(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
 		}
 	}
 }

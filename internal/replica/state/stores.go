@@ -25,6 +25,8 @@ const (
 type storeTable struct {
 	byID   map[uint64]*store
 	sorted []*store
+	// removed counts those of them that have been removed.
+	removed int
 	// changed is the last position at which any store's address, labels or process changed.
 	changed uint64
 	sessionTable
@@ -185,6 +187,7 @@ func (t *storeTable) put(record *quarryv1.Store) {
 		at, _ := slices.BinarySearchFunc(t.sorted, record.GetId(), func(s *store, id uint64) int { return cmp.Compare(s.record.GetId(), id) })
 		t.sorted = slices.Insert(t.sorted, at, s)
 	}
+	t.removed += int(bit(record.GetRemoved())) - int(bit(s.record.GetRemoved()))
 	s.record, t.changed = record, max(t.changed, record.GetPosition())
 	s.labelBytes = labelBytes(record)
 	s.heard.Store(record.GetHeardMillis())
@@ -281,11 +284,8 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 }
 
 // StoreCount returns how many stores are registered.
-func (m *Machine) StoreCount() (count int) {
+func (m *Machine) StoreCount() int {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for _, s := range m.stores.sorted {
-		count += int(bit(!s.record.GetRemoved()))
-	}
-	return count
+	return len(m.stores.sorted) - m.stores.removed
 }
