@@ -14,14 +14,20 @@ An unmeasured piece keeps the size of its ID, so one half has it all and the oth
 
 ## Fix and cost
 
-A running planner compares each layout with the last. A region with a new version and its old size, or a new one that is empty, is only repaired until its size changes or it has a
-heartbeat. So regions that really are empty merge by one level for each heartbeat. The comparison costs a table of the IDs for each plan, and keeps the last layout in memory.
+From version 5 the map marks a region until a report at its version has a size, and a scan returns the mark if asked. The planner does not split, merge or even out such a region.
+So regions that really are empty merge by one level for each heartbeat, and those of a store that never measures are never merged.
+
+The mark is a spare bit beside the time of the last report, which a heartbeat overwrites anyway, so a record is no larger. Clients of v0.4.0 could not decode it, which is why a scan must ask and lookups lack it.
+
+Repairs, drains and spreading cannot wait for a store that may never measure. They take a piece to need the room of the largest region among its unmeasured neighbours and the two beside those.
 
 ## Test
 
-`TestASizeThatMayBeUnmeasuredIsNotActedOn`.
+`TestARegionIsUnmeasuredUntilAReportAtItsVersionHasASize`, `TestAFirstPlanActsOnlyOnSizesThatHaveBeenMeasured`, `TestAnUnmeasuredPieceIsDrainedToAStoreWithRoomForTheWhole`. The map's model has the mark too.
 
 ## What was rejected, and what is left
 
-A mark in the map would be exact, but changes the snapshot and every encoding of a span. Without it, a planner's first plan takes sizes as they are, and a heartbeat that is
-itself unmeasured ends the doubt. Either can cost a needless split or too large a merge.
+The first fix compared each layout with the last, and guessed. It missed a first plan, an unmeasured heartbeat, and a size that changed just before a split ([TG5](TG5.md)) or merge. It is gone, so
+nothing is marked while the cluster version is 4.
+
+The room for a piece is an estimate. It can be too little for the result of a merge, and once its order has ended the replicas deduct only the size in the map, until the store has reported.

@@ -14,12 +14,8 @@ The fix in [PR1](PR1.md) doubted a piece only if it had exactly the size that th
 
 ## Fix and cost
 
-A region with a new version is also in doubt if it has a new neighbour, and either that is empty or it has grown itself. A measured piece of which that is true waits for its next heartbeat.
-
-## Test
-
-`TestAPieceIsInDoubtThoughItsSizeChangedBeforeTheSplit`.
+The map now says which sizes are unmeasured: see [PR1](PR1.md), which has the tests.
 
 ## What was rejected, and what is left
 
-The result of a merge whose size changed just before is still taken as measured. So is a piece that shrank just before its split, once its neighbour has a size. Only a mark in the map would be exact.
+At first a region was also doubted if it had a new neighbour, and either that was empty or it had grown itself. That missed merges, and a piece that had shrunk.

@@ -87,6 +87,9 @@ type Span struct {
 	Region
 	// HeardMillis is when the region's newest report was saved, in Unix milliseconds, or 0 if it is Unconfirmed.
 	HeardMillis int64
+	// Unmeasured says that every report of the region at its version has been Unmeasured, so its size is left over
+	// from other keys, or 0. Only a scan sets it, from cluster version 5.
+	Unmeasured bool
 }
 
 // IsGap reports whether no region covers the span.
@@ -103,4 +106,6 @@ func (s *Span) MayHide(unaccounted bool) bool {
 }
 
 // CloneSpan returns a copy of s that shares no memory with it. Clone copies only its Region.
-func (s *Span) CloneSpan() Span { return Span{Region: s.Clone(), HeardMillis: s.HeardMillis} }
+func (s *Span) CloneSpan() Span {
+	return Span{Region: s.Clone(), HeardMillis: s.HeardMillis, Unmeasured: s.Unmeasured}
+}

@@ -222,8 +222,8 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 			waiting = append(waiting, m)
 			continue
 		}
-		lacksRoom := func(store uint64) bool { return roomOf(a.roster.byID[store])-arriving[store] < int64(m.Bytes) }
-		if at := slices.IndexFunc(m.joining, lacksRoom); at >= 0 && m.Bytes > 0 {
+		lacksRoom := func(store uint64) bool { return roomOf(a.roster.byID[store])-arriving[store] < int64(m.room) }
+		if at := slices.IndexFunc(m.joining, lacksRoom); at >= 0 && m.room > 0 {
 			if store := m.joining[at]; now.Sub(a.filled[store]) <= a.roster.twoReports() {
 				waiting = append(waiting, m)
 			} else {
@@ -233,7 +233,7 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 		}
 		for _, store := range m.joining {
 			busy.add(m.sender, store, m.Bytes)
-			arriving[store], a.filled[store] = arriving[store]+int64(m.Bytes), now
+			arriving[store], a.filled[store] = arriving[store]+int64(m.room), now
 		}
 		chosen = append(chosen, m)
 	}

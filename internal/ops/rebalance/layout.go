@@ -35,8 +35,9 @@ type place = int32
 // entry is one region.
 type entry struct {
 	id, bytes uint64
-	epoch     region.Epoch
-	heard     int64
+	// room is what a copy needs, which is bytes if that has been measured.
+	room  uint64
+	epoch region.Epoch
 	// Its peers are count items of the layout's, from first.
 	first  uint32
 	leader place
@@ -46,10 +47,8 @@ type entry struct {
 	obstacle Obstacle
 	// follows says that it starts where the one before it ends.
 	follows bool
-	// unconfirmed is as for a span.
-	unconfirmed bool
-	// unmeasured says that bytes may be left over from before a split or merge.
-	unmeasured bool
+	// unconfirmed and unmeasured are as for a span.
+	unconfirmed, unmeasured bool
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
@@ -148,7 +147,7 @@ func (l *layout) scan(ctx context.Context, c *client.Client, part region.Part, f
 		case !span.IsGap():
 			l.add(&span.Region, order == 0)
 			added := &l.regions[len(l.regions)-1]
-			added.unconfirmed, added.heard = span.Unconfirmed(), span.HeardMillis
+			added.unconfirmed, added.unmeasured = span.Unconfirmed(), span.Unmeasured
 			end = append(end[:0], span.Range.End...)
 		case len(l.gaps) < maxGaps:
 			l.gaps = append(l.gaps, span.CloneSpan())

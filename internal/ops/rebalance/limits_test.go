@@ -53,36 +53,6 @@ func TestTheLimitOnAStoreCountsTheCopiesThatAreBeingMade(t *testing.T) {
 	require.Len(t, w.applier(w.plan(usual)).choose(w.orders), 1, "nobody carries the order out")
 }
 
-func TestASizeThatMayBeUnmeasuredIsNotActedOn(t *testing.T) {
-	w, options := newWorld(t, 1, 0, 0), usual
-	options.SplitAbove, options.MergeBelow = 1<<30, 16<<20
-	w.put(1100<<20, 1)
-	last := w.layout()
-	next := func(heard int64) *Plan {
-		l := w.layout()
-		for i := range l.regions {
-			l.regions[i].heard = heard
-		}
-		l.doubtSizes(last)
-		plan, err := l.plan(options)
-		require.NoError(t, err)
-		last = l
-		return plan
-	}
-	w.regions[0].Epoch.Version++
-	w.put(0, 1)
-	w.put(0, 1)
-	for range 2 {
-		plan := next(1)
-		require.Empty(t, plan.Moves)
-		require.Equal(t, []Blocked{{unmeasured, 3, 3}}, plan.Blocked)
-	}
-	require.Len(t, next(2).Moves, 2, "a heartbeat has confirmed the sizes")
-	w.regions[0].Epoch.Version++
-	w.regions[0].Bytes--
-	require.Len(t, next(3).Moves, 2, "a new size has been measured")
-}
-
 func TestAMergeIsDroppedIfTheNeighbourHasChanged(t *testing.T) {
 	w, options := newWorld(t, 1, 0, 0), usual
 	options.MergeBelow = 100
@@ -233,29 +203,6 @@ func TestAMoveNeedsTheRoomThatItsStoreHasNow(t *testing.T) {
 		require.EqualValues(t, 1, a.Declined)
 		require.Contains(t, a.Cause, "store 2 no longer has room")
 	})
-}
-
-func TestAPieceIsInDoubtThoughItsSizeChangedBeforeTheSplit(t *testing.T) {
-	for _, c := range []struct {
-		kept, other uint64
-		splits      int
-	}{{1101, 0, 0}, {1099, 0, 0}, {1101, 90, 0}, {550, 550, 2}} {
-		for _, keepsFirst := range []bool{true, false} {
-			w, options := newWorld(t, 1, 0, 0), usual
-			options.SplitAbove = 100
-			w.put(1100, 1)
-			last := w.layout()
-			w.regions[0].Epoch.Version, w.regions[0].Bytes = 1, c.kept
-			if w.put(c.other, 1); !keepsFirst {
-				slices.Reverse(w.regions)
-			}
-			l := w.layout()
-			l.doubtSizes(last)
-			plan, err := l.plan(options)
-			require.NoError(t, err)
-			require.Len(t, plan.Moves, c.splits, c)
-		}
-	}
 }
 
 func TestANewStoreIsFilledThoughEachRegionsFullestPeerCannotMove(t *testing.T) {

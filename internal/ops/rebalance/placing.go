@@ -10,11 +10,11 @@ import (
 // stride spreads the moves over the keys: taking them from the start would leave the first keys on too few stores.
 const stride = 61
 
-// eachMovable visits the regions that nothing holds up, from all over the range, until visit returns false or the plan is full.
+// eachMovable visits the measured regions that nothing holds up, from all over the range, until visit returns false or the plan is full.
 func (p *planner) eachMovable(visit func(index int, r *entry) bool) {
 	for offset := range stride {
 		for i := offset; i < len(p.regions); i += stride {
-			if r := &p.regions[i]; r.obstacle == noObstacle && (p.cut || !visit(i, r)) {
+			if r := &p.regions[i]; r.obstacle == noObstacle && !r.unmeasured && (p.cut || !visit(i, r)) {
 				return
 			}
 		}
@@ -67,8 +67,6 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = leaderDown
 	case conditions[lost] > 0 || len(peers) != p.peersFor(r):
 		return Repair
-	case r.unmeasured:
-		r.obstacle = unmeasured
 	case conditions[draining] > 0:
 		return Drain
 	case conditions[resting] > 0 && p.holding:
@@ -77,6 +75,8 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		r.obstacle = peerDown
 	case p.isUneven(peers):
 		return Spread
+	case r.unmeasured:
+		r.obstacle = unmeasured
 	case len(peers) > p.Peers:
 		r.obstacle = morePeers
 	}
@@ -186,7 +186,7 @@ func (p *planner) bestTaker(peers []place, bytes int64) place {
 func (p *planner) place(index int, purpose Purpose) {
 	r := &p.regions[index]
 	var space [2 * region.MaxPeers]place
-	old, bytes, wanted := p.peersOf(r), int64(r.bytes), p.peersFor(r)
+	old, bytes, wanted := p.peersOf(r), int64(r.room), p.peersFor(r)
 	peers := append(space[:0], old...)
 	for len(peers) > wanted {
 		peers = without(peers, p.mostSurplus(peers, false))
@@ -218,6 +218,9 @@ func (p *planner) place(index int, purpose Purpose) {
 			break
 		}
 		peers = append(without(peers, p.mostSurplus(peers, true)), store)
+	}
+	if r.obstacle == noTaker && r.unmeasured && p.bestTaker(peers, 0) >= 0 {
+		r.obstacle = unmeasured
 	}
 	leader := p.leaderAmong(peers, r.leader)
 	if leader >= 0 && (leader != r.leader || len(peers) != len(old) || firstMissing(peers, old, -1) >= 0) {

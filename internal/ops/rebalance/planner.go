@@ -79,6 +79,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	if err := p.judgeStores(); err != nil {
 		return nil, err
 	}
+	l.boundSizes()
 	plan := &Plan{Regions: uint64(len(l.regions)), layout: l}
 	for i := range l.regions {
 		r := &l.regions[i]
@@ -225,6 +226,8 @@ func (p *planner) countSteps(r *entry, steps []client.Step) {
 		case s.Kind == client.RemovePeer:
 			peers = without(peers, at)
 		default:
+			// The size in the map is among the arrivals.
+			p.loads[at].room -= int64(r.room - r.bytes)
 			peers = append(without(peers, at), at)
 		}
 	}
@@ -258,20 +261,20 @@ func (p *planner) set(index int, purpose Purpose, peers []place, leader place) *
 		r.change = uint32(len(p.changes))
 	}
 	p.revisions++
-	shift := func(peer place, bytes int64) {
-		if p.shift(peer, bytes); !slices.Contains(p.peersOf(r), peer) {
-			p.loads[peer].room -= bytes
+	bytes := int64(r.bytes)
+	shift := func(peer place, copies int64) {
+		if p.shift(peer, copies*bytes); !slices.Contains(p.peersOf(r), peer) {
+			p.loads[peer].room -= copies * int64(r.room)
 		}
 	}
-	bytes := int64(r.bytes)
 	for _, peer := range old {
 		if !slices.Contains(peers, peer) {
-			shift(peer, -bytes)
+			shift(peer, -1)
 		}
 	}
 	for _, peer := range peers {
 		if !slices.Contains(old, peer) {
-			shift(peer, bytes)
+			shift(peer, 1)
 		}
 	}
 	p.loads[oldLeader].led -= bytes
@@ -342,7 +345,7 @@ func (p *planner) describe(plan *Plan) {
 			}
 			plan.Moves = append(plan.Moves, Move{
 				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
-				epoch: r.epoch, otherEpoch: c.otherEpoch, below: p.small, sender: p.ids[r.leader], joining: ids[first : first+joining],
+				room: r.room, epoch: r.epoch, otherEpoch: c.otherEpoch, below: p.small, sender: p.ids[r.leader], joining: ids[first : first+joining],
 				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
 			})
 		}

@@ -87,7 +87,7 @@ func (o Obstacle) String() string {
 		keeperDown:          "the keys may be on a store that is down: start it, or give it up",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
 		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
-		unmeasured:          "it has been split or merged, and its size is not known until its next heartbeat",
+		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
@@ -106,6 +106,8 @@ type Move struct {
 	// From and To are a store that it leaves and one that it goes to, or else its old and new leaders.
 	From, To uint64
 
+	// room is what it takes on each store that it joins.
+	room uint64
 	// epoch is the one that the plan saw. Its leader then, sender, copies it to the joining stores.
 	epoch   region.Epoch
 	sender  uint64
@@ -151,16 +153,10 @@ type Plan struct {
 
 // Make reads the cluster and returns a plan. It changes nothing.
 func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error) {
-	return makeAfter(ctx, c, options, nil)
-}
-
-// makeAfter is Make with the layout of the plan before, or nil.
-func makeAfter(ctx context.Context, c *client.Client, options Options, last *layout) (*Plan, error) {
 	l, err := readLayout(ctx, c, options.Range)
 	if err != nil {
 		return nil, err
 	}
-	l.doubtSizes(last)
 	return l.plan(options)
 }
 

@@ -52,7 +52,7 @@ func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
 		for chunk := range slices.Chunk(queries, lookupsPerHold/2) {
 			s.Lookups.Add(uint64(len(chunk)))
 			s.state.Map.Read(func(r *regionmap.Reader) {
-				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span) })
+				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span, false) })
 			})
 			if paged && len(out) >= pageBytes {
 				break

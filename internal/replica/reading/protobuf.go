@@ -58,7 +58,7 @@ func (protobufCodec) decodeSize(body []byte) (region.Range, error) {
 	return wire.RangeFromProto(request.GetRange()), err
 }
 
-func (protobufCodec) appendSpan(out []byte, span *region.Span) []byte {
+func (protobufCodec) appendSpan(out []byte, span *region.Span, unmeasured bool) []byte {
 	out, outer := beginField(out, 1)
 	switch {
 	case span == nil:
@@ -67,7 +67,7 @@ func (protobufCodec) appendSpan(out []byte, span *region.Span) []byte {
 		out, gap = beginField(out, 2)
 		out = endField(appendUint(appendRange(out, 1, span.Range), 2, span.Epoch.Version), gap)
 	default:
-		out = appendRegion(out, 1, span)
+		out = appendRegion(out, 1, span, unmeasured)
 	}
 	return endField(out, outer)
 }
@@ -78,13 +78,13 @@ func (protobufCodec) appendSize(out []byte, size region.Size) []byte {
 	return appendUints(out, 1, size.Position, size.Bytes, size.Keys, size.Regions, size.InsideBytes, protowire.EncodeBool(size.HasGaps))
 }
 
-func appendRegion(out []byte, number byte, span *region.Span) []byte {
+func appendRegion(out []byte, number byte, span *region.Span, unmeasured bool) []byte {
 	out, outer := beginField(out, number)
 	out, epoch := beginField(appendRange(appendUint(out, 1, span.ID), 2, span.Range), 3)
 	out = endField(appendUints(out, 1, span.Epoch.Version, span.Epoch.ConfVer), epoch)
 	out, peers := beginField(appendUints(out, 4, span.Leader, span.Term), 6)
 	out = endField(wire.AppendUints(out, span.Peers...), peers)
-	return endField(appendUints(out, 7, span.Bytes, span.Keys, uint64(span.HeardMillis)), outer)
+	return endField(appendUints(out, 7, span.Bytes, span.Keys, uint64(span.HeardMillis), protowire.EncodeBool(unmeasured)), outer)
 }
 
 func appendPart(out []byte, part *region.Part) []byte {

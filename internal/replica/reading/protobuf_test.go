@@ -29,9 +29,12 @@ func TestAnswersAreEncodedAsGeneratedCodeWould(t *testing.T) {
 			ID: n(), Range: keys, Epoch: region.Epoch{Version: n(), ConfVer: n()}, Leader: n(), Term: n(), Peers: []uint64{n(), n()}, Bytes: n(), Keys: n(),
 		}}
 		span.HeardMillis = int64(n())
-		same(&quarryv1.ScanResponse{Spans: []*quarryv1.Span{wire.SpanToProto(span)}, Next: next}, c.endScan(c.appendSpan(nil, span), next))
-		same(&quarryv1.LookupResponse{Spans: []*quarryv1.Span{{}, wire.SpanToProto(span)}}, c.appendSpan(c.appendSpan(nil, nil), span))
-		same(&quarryv1.WatchResponse{Regions: []*quarryv1.Region{wire.RegionToProto(span)}}, appendRegion(nil, watchRegions, span))
+		same(&quarryv1.ScanResponse{Spans: []*quarryv1.Span{wire.SpanToProto(span)}, Next: next}, c.endScan(c.appendSpan(nil, span, false), next))
+		same(&quarryv1.LookupResponse{Spans: []*quarryv1.Span{{}, wire.SpanToProto(span)}}, c.appendSpan(c.appendSpan(nil, nil, false), span, false))
+		same(&quarryv1.WatchResponse{Regions: []*quarryv1.Region{wire.RegionToProto(span)}}, appendRegion(nil, watchRegions, span, false))
+		marked := wire.RegionToProto(span)
+		marked.MarkedUnmeasured = true
+		same(&quarryv1.WatchResponse{Regions: []*quarryv1.Region{marked}}, appendRegion(nil, watchRegions, span, true))
 
 		s := region.Size{Position: n(), Bytes: n(), Keys: n(), Regions: n(), InsideBytes: n(), HasGaps: n()%2 == 0}
 		same(&quarryv1.SizeResponse{Position: s.Position, Bytes: s.Bytes, Keys: s.Keys, Regions: s.Regions, InsideBytes: s.InsideBytes, HasGaps: s.HasGaps},

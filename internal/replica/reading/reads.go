@@ -36,7 +36,7 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 			skips := pageSkips
 			next := s.walk(keys, func(span *region.Span) bool {
 				if filter.Keeps(span) {
-					out, spans = c.appendSpan(out, span), spans-1
+					out, spans = c.appendSpan(out, span, span.Unmeasured && request.GetMarkUnmeasured()), spans-1
 				} else {
 					skips--
 				}

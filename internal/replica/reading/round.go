@@ -64,7 +64,7 @@ func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 	out, ends := w.out, w.ends[:0]
 	ends = append(ends, 0)
 	encode := func(span *region.Span) {
-		out = w.codecs[len(ends)-1].appendSpan(out, span)
+		out = w.codecs[len(ends)-1].appendSpan(out, span, false)
 		ends = append(ends, len(out))
 	}
 	s.Lookups.Add(uint64(len(w.queries)))

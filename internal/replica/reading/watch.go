@@ -157,7 +157,7 @@ func (w *watcher) appendChanged(out []byte) []byte {
 		w.state.Map.Read(func(r *regionmap.Reader) {
 			for held := 0; held < lookupsPerHold && len(round.changed) > 0 && len(out) < pageBytes; held++ {
 				if id := round.changed[0]; r.ByID(id, &span) {
-					out = appendRegion(out, watchRegions, &span)
+					out = appendRegion(out, watchRegions, &span, false)
 				} else {
 					out = protowire.AppendVarint(protowire.AppendTag(out, watchRemoved, protowire.VarintType), id)
 				}
@@ -175,7 +175,7 @@ func (w *watcher) appendMap(out []byte) []byte {
 		if span.IsGap() {
 			skips--
 		} else {
-			out = appendRegion(out, watchRegions, span)
+			out = appendRegion(out, watchRegions, span, false)
 		}
 		return skips > 0 && len(out) < limit
 	})

@@ -113,7 +113,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	} else if slices.ContainsFunc(m.Spans(r.Range), func(s region.Span) bool { return s.Epoch.Version >= r.Epoch.Version }) {
 		return region.Outdated
 	}
-	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis}, !inPlace && m.wasReset(r.Range))
+	spans, reset := m.with(region.Span{Region: r.Clone(), HeardMillis: nowMillis, Unmeasured: r.Unmeasured && (!inPlace || held.Unmeasured)}, !inPlace && m.wasReset(r.Range))
 	if overflows(spans) || m.overgrown(&r, &held) {
 		return region.Invalid
 	}

@@ -137,11 +137,14 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 		t.noteSuccessor(r, slot)
 		t.route(r, slot, held)
 	}
+	unmeasured := r.Unmeasured && held.heard.unmeasured()
 	if !r.Unmeasured {
 		t.resize(slot, held, r.Bytes, r.Keys)
 	}
 	t.charge(held)
-	t.hear(r, held)
+	if t.hear(r, held); unmeasured {
+		held.heard.markUnmeasured(true)
+	}
 }
 
 // route takes in a report's epoch, peers, leader and term.
@@ -210,6 +213,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
 	t.occupy(r, slot, bytes, keys)
 	t.records.At(slot).heard.markReset(reset)
+	t.records.At(slot).heard.markUnmeasured(r.Unmeasured && t.rules >= Rules5)
 	for _, inner := range covered[1:] {
 		t.dropGap(inner)
 	}

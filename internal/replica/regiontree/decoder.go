@@ -177,7 +177,7 @@ func (d *decoder) startKey(first bool) error {
 func (d *decoder) state(r *record) error {
 	f := &d.fields
 	shape := f.number()
-	cycle, count, reset := shape&1 != 0, shape%resetShape/2, shape >= resetShape
+	cycle, count, reset := shape&1 != 0, shape%resetShape/2, shape&resetShape != 0
 	r.heard, r.version, d.peers = heardAt(0, cycle), f.number(), d.peers[:0]
 	if count == 0 {
 		r.heard.markReset(reset)
@@ -188,6 +188,7 @@ func (d *decoder) state(r *record) error {
 	heard, leader := f.number(), f.number()
 	r.heard, r.leader = heardAt(d.began+(int64(heard>>1)^-int64(heard&1)), cycle), uint8(leader)
 	r.heard.markReset(reset)
+	r.heard.markUnmeasured(shape&unmeasuredShape != 0)
 	switch {
 	case r.id == 0 || count > region.MaxPeers || leader >= count:
 		return fmt.Errorf("region %d is led by peer %d of %d", r.id, leader, count)

@@ -18,15 +18,15 @@ import (
 //	           first, version
 //	span       length of the rest, bytes shared with the last start key, length of the key's
 //	           remainder, the remainder, state
-//	state      cycle + 2×peers (a gap has none) + 64 if it was reset, version, and for a region:
-//	           ID, conf_ver, term, counter, bytes, keys, when it was heard (zigzag, from the
-//	           base time), the leader's place, each peer
+//	state      cycle + 2×peers (a gap has none) + 64 if it was reset + from format 5, 128 if it
+//	           is unmeasured; version, and for a region: ID, conf_ver, term, counter, bytes, keys,
+//	           when it was heard (zigzag, from the base time), the leader's place, each peer
 //
 // The format is the tree's Rules. A span may be repeated at once. The repeat is passed over,
 // and the header does not count it.
 const (
-	resetShape   = 64
-	maxSpanBytes = region.MaxKeyBytes + (12+region.MaxPeers)*binary.MaxVarintLen64
+	resetShape, unmeasuredShape = 64, 128
+	maxSpanBytes                = region.MaxKeyBytes + (12+region.MaxPeers)*binary.MaxVarintLen64
 )
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
@@ -77,7 +77,7 @@ func (c *Snapshotter) appendTombstones(dst []byte) []byte {
 
 func appendState(dst []byte, r *record, lists *slab.Arena, began int64) []byte {
 	peers := r.peers.Len()
-	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(peers)+resetShape*bit(r.heard.wasReset()), r.version)
+	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(peers)+resetShape*bit(r.heard.wasReset())+unmeasuredShape*bit(r.heard.unmeasured()), r.version)
 	if r.kind() == Gap {
 		return dst
 	}

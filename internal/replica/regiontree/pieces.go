@@ -11,6 +11,8 @@ import (
 // verdicts. A piece can be outdated by itself, since it may already have split again. From Rules5 on,
 // one that is invalid makes them all so.
 func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
+	// unmeasured lists the pieces that will have a size from another version, or none.
+	var unmeasured []int
 	if slices.ContainsFunc(pieces, func(r region.Report) bool { return r.Unmeasured }) {
 		// A piece may evict the region whose size a later piece is to keep.
 		pieces = slices.Clone(pieces)
@@ -18,6 +20,9 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 			if piece := &pieces[i]; piece.Unmeasured {
 				held := t.records.At(t.slotOf(piece.ID))
 				piece.Bytes, piece.Keys, piece.Unmeasured = held.bytes, held.keys, false
+				if held.version != piece.Epoch.Version || held.heard.unmeasured() {
+					unmeasured = append(unmeasured, i)
+				}
 			}
 		}
 	}
@@ -34,6 +39,11 @@ func (t *Tree) Pieces(pieces []region.Report, verdicts []region.Verdict) {
 	t.admitted = true
 	t.Heartbeats(pieces, verdicts)
 	t.admitted = false
+	for _, i := range unmeasured {
+		if slot := t.slotOf(pieces[i].ID); slot != 0 && verdicts[i] == region.Saved {
+			t.edit(slot).heard.markUnmeasured(true)
+		}
+	}
 }
 
 // judgeWhole says what makes any piece invalid against the map as it is, or all of them together.

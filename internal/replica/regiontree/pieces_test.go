@@ -53,3 +53,30 @@ func TestATermHasOneLeaderWhateverTheCounter(t *testing.T) {
 	s.expect("outdated by #1 - v1", at(1, "-", 1, led(2, 4), sized(2, 10)))
 	s.expect("saved", at(1, "-", 1, led(2, 5)))
 }
+
+func TestARegionIsUnmeasuredUntilAReportAtItsVersionHasASize(t *testing.T) {
+	t.Parallel()
+	unmeasured := func(r *region.Report) { r.Unmeasured = true }
+	s := newScene(t)
+	expect := func(marks ...bool) {
+		t.Helper()
+		for i, marked := range marks {
+			require.Equal(t, marked, s.region(uint64(i+1)).Unmeasured, "region %d", i+1)
+		}
+	}
+	split := []region.Report{at(1, "-m", 2, unmeasured), at(2, "m-", 2, unmeasured)}
+	s.expect("saved", at(1, "-", 1, sized(0, 10)))
+	s.expect("saved", at(1, "-", 1, unmeasured))
+	expect(false)
+	s.expect("saved, saved", split...)
+	s.expect("saved", at(1, "-m", 2, unmeasured))
+	s.tree.Unconfirm()
+	expect(true, true)
+	s.expect("saved", at(2, "m-", 2))
+	s.expect("saved, saved", split...)
+	expect(true, false)
+	s.expect("saved", at(1, "-m", 2, sized(1, 10)))
+	expect(false, false)
+	s.expect("saved", at(1, "-", 3, unmeasured))
+	expect(true)
+}

@@ -61,19 +61,23 @@ func (r *record) weight() keytree.Weight { return r.kind().Weight(r.bytes, r.key
 // newWeight is weight for a span that has no leaf yet, and would pass for unused if it is a gap.
 func (r *record) newWeight() keytree.Weight { return max(r.kind(), Gap).Weight(r.bytes, r.keys) }
 
-// heard is when a span's keys were last reported: the Unix milliseconds, in 46 bits, and the
-// parity of the cycle (see tombstones). Its top bit marks keys that were reset lately (see Reset).
+// heard is when a span's keys were last reported: the Unix milliseconds, in 45 bits, and the
+// parity of the cycle (see tombstones). Its top bit marks keys that were reset lately (see Reset), and
+// the next a region whose size has not been measured at its version.
 type heard [3]uint16
 
-const resetBit = 1 << 15
+const (
+	resetBit, unmeasuredBit = 1 << 15, 1 << 14
+	markBits                = resetBit | unmeasuredBit
+)
 
 func heardAt(millis int64, cycle bool) heard {
 	packed := uint64(millis)<<1 | bit(cycle)
-	return heard{uint16(packed), uint16(packed >> 16), uint16(packed>>32) &^ resetBit}
+	return heard{uint16(packed), uint16(packed >> 16), uint16(packed>>32) &^ markBits}
 }
 
 func (h *heard) millis() int64 {
-	return (int64(h[0]) | int64(h[1])<<16 | int64(h[2]&^resetBit)<<32) >> 1
+	return (int64(h[0]) | int64(h[1])<<16 | int64(h[2]&^markBits)<<32) >> 1
 }
 
 func (h *heard) cycle() bool { return h[0]&1 != 0 }
@@ -81,6 +85,10 @@ func (h *heard) cycle() bool { return h[0]&1 != 0 }
 func (h *heard) wasReset() bool { return h[2]&resetBit != 0 }
 
 func (h *heard) markReset(reset bool) { h[2] |= uint16(bit(reset)) * resetBit }
+
+func (h *heard) unmeasured() bool { return h[2]&unmeasuredBit != 0 }
+
+func (h *heard) markUnmeasured(unmeasured bool) { h[2] |= uint16(bit(unmeasured)) * unmeasuredBit }
 
 // forGap returns h without its time.
 func (h *heard) forGap() heard { return heard{h[0] & 1, 0, h[2] & resetBit} }

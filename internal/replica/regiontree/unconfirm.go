@@ -6,7 +6,9 @@ func (t *Tree) Unconfirm() {
 	c := &t.cursor
 	for more := c.SeekLE(t.order, nil); more; more = c.Next() {
 		span := t.edit(c.Slot)
+		unmeasured := span.heard.unmeasured()
 		span.heard = span.heard.forGap()
+		span.heard.markUnmeasured(unmeasured)
 	}
 }
 

@@ -111,7 +111,7 @@ func (v *View) read(span *region.Span) (more bool) {
 	c := &v.cursor
 	r := v.tree.records.At(c.Slot)
 	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
-	span.Bytes, span.Keys, span.HeardMillis = r.bytes, r.keys, r.heard.millis()
+	span.Bytes, span.Keys, span.HeardMillis, span.Unmeasured = r.bytes, r.keys, r.heard.millis(), r.heard.unmeasured()
 	span.Range, span.Peers, span.Leader = region.Range{}, nil, 0
 	if r.kind() == Region {
 		span.Peers = v.tree.peers.AppendList(v.peers[:0], r.peers)

@@ -1005,10 +1005,12 @@ type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The most spans to return: 1,024 if 0, and at most 16,384.
-	Limit         uint32      `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	Filter        *ScanFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit  uint32      `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Filter *ScanFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Say of each region whether its size is unmeasured.
+	MarkUnmeasured bool `protobuf:"varint,4,opt,name=mark_unmeasured,json=markUnmeasured,proto3" json:"mark_unmeasured,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1060,6 +1062,13 @@ func (x *ScanRequest) GetFilter() *ScanFilter {
 		return x.Filter
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetMarkUnmeasured() bool {
+	if x != nil {
+		return x.MarkUnmeasured
+	}
+	return false
 }
 
 // A page may be short, or even empty, before the end. The map can change during a scan, so a span
@@ -1945,11 +1954,12 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x1b\n" +
 	"\tmin_bytes\x18\x02 \x01(\x04R\bminBytes\x12.\n" +
 	"\x13heard_before_millis\x18\x03 \x01(\x03R\x11heardBeforeMillis\x12\x12\n" +
-	"\x04gaps\x18\x04 \x01(\bR\x04gaps\"}\n" +
+	"\x04gaps\x18\x04 \x01(\bR\x04gaps\"\xa6\x01\n" +
 	"\vScanRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12-\n" +
-	"\x06filter\x18\x03 \x01(\v2\x15.quarry.v1.ScanFilterR\x06filter\"I\n" +
+	"\x06filter\x18\x03 \x01(\v2\x15.quarry.v1.ScanFilterR\x06filter\x12'\n" +
+	"\x0fmark_unmeasured\x18\x04 \x01(\bR\x0emarkUnmeasured\"I\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"c\n" +

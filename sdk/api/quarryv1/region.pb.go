@@ -232,9 +232,12 @@ type Region struct {
 	Keys  uint64   `protobuf:"varint,8,opt,name=keys,proto3" json:"keys,omitempty"`
 	// In answers: when the newest report was saved, in Unix milliseconds. It is 0 if the region is
 	// unconfirmed: no report of it has been saved since a restore or forced recovery.
-	HeardMillis   int64 `protobuf:"varint,9,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeardMillis int64 `protobuf:"varint,9,opt,name=heard_millis,json=heardMillis,proto3" json:"heard_millis,omitempty"`
+	// Only in a scan with mark_unmeasured: no report at this version has had a size, so bytes and keys
+	// are left over from other keys, or 0.
+	MarkedUnmeasured bool `protobuf:"varint,10,opt,name=marked_unmeasured,json=markedUnmeasured,proto3" json:"marked_unmeasured,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Region) Reset() {
@@ -328,6 +331,13 @@ func (x *Region) GetHeardMillis() int64 {
 		return x.HeardMillis
 	}
 	return 0
+}
+
+func (x *Region) GetMarkedUnmeasured() bool {
+	if x != nil {
+		return x.MarkedUnmeasured
+	}
+	return false
 }
 
 // Keys that no region covers.
@@ -766,7 +776,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"<\n" +
 	"\x05Epoch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
-	"\bconf_ver\x18\x02 \x01(\x04R\aconfVer\"\xfa\x01\n" +
+	"\bconf_ver\x18\x02 \x01(\x04R\aconfVer\"\xa7\x02\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12&\n" +
@@ -776,7 +786,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x05peers\x18\x06 \x03(\x04R\x05peers\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04keys\x18\b \x01(\x04R\x04keys\x12!\n" +
-	"\fheard_millis\x18\t \x01(\x03R\vheardMillis\"F\n" +
+	"\fheard_millis\x18\t \x01(\x03R\vheardMillis\x12+\n" +
+	"\x11marked_unmeasured\x18\n" +
+	" \x01(\bR\x10markedUnmeasured\"F\n" +
 	"\x03Gap\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"_\n" +

@@ -112,13 +112,23 @@ func DecodeSmallLookup(queries []region.Query, body []byte) ([]region.Query, err
 	return queries, ValidateQueries(queries)
 }
 
+// unmeasuredBit is added to the time of a region that is marked so.
+const unmeasuredBit = 1 << 48
+
 // AppendSpan appends a region, a gap or the zero Span.
-func AppendSpan(buf []byte, s *region.Span) []byte {
+func AppendSpan(buf []byte, s *region.Span) []byte { return AppendMarkedSpan(buf, s, false) }
+
+// AppendMarkedSpan is AppendSpan with a mark for a size that is unmeasured. Only a client that asks for those can read them.
+func AppendMarkedSpan(buf []byte, s *region.Span, unmeasured bool) []byte {
 	buf = AppendRange(AppendUints(buf, s.ID, s.Epoch.Version), s.Range)
 	if s.IsGap() {
 		return buf
 	}
-	return appendCounted(AppendUints(buf, s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys, uint64(s.HeardMillis)), s.Peers)
+	heard := uint64(s.HeardMillis)
+	if unmeasured {
+		heard |= unmeasuredBit
+	}
+	return appendCounted(AppendUints(buf, s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys, heard), s.Peers)
 }
 
 func (d *Decoder) span(s *region.Span, peers *[]uint64) {
@@ -126,7 +136,8 @@ func (d *Decoder) span(s *region.Span, peers *[]uint64) {
 	s.ID, s.Epoch.Version, s.Range = d.Uint(), d.Uint(), d.Range()
 	if !s.IsGap() {
 		s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys = d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint()
-		s.HeardMillis, s.Peers = int64(d.Uint()), d.peers(peers)
+		heard := d.Uint()
+		s.HeardMillis, s.Unmeasured, s.Peers = int64(heard&^unmeasuredBit), heard&unmeasuredBit != 0, d.peers(peers)
 	}
 }
 
