@@ -30,7 +30,6 @@ const (
 const (
 	// freshStart is for how long after keys start a store is asked for their history from the starting
 	// point. Later it lists its ranges first, which is twice the work, but replays nothing captured.
-	// Until then a rival may have yet to be heard, so no store gets keys that the map gives to another.
 	freshStart = 5 * time.Second
 	// sameStanding is how far apart neighbours may stand and still be read as one range.
 	sameStanding = time.Second
@@ -55,6 +54,8 @@ type Scan struct {
 	void rangeSet
 	// answer waits here until the stream has reached its position.
 	answer *storewire.Answer
+	// finished, unless it is nil, is called once the answer is no longer held.
+	finished func()
 }
 
 // NextScan returns a scan to make, or nil if the lane has none to make now.
@@ -105,7 +106,7 @@ func (s *Stream) fill(scan *Scan, lane *lane) (rest []byte) {
 					return part.Start
 				case !began.captured:
 				case n == fresh || f.justStarted(began):
-					scan.AskMap = scan.AskMap || f.justStarted(began)
+					scan.AskMap = true
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.Attach, After: began.after}, fresh)
 				default:
 					scan.add(storewire.Asked{Keys: part, Purpose: storewire.List}, n)
@@ -238,6 +239,13 @@ func (s *Stream) Answer(scan *Scan, answer *storewire.Answer) {
 	}
 }
 
+// AfterFinish calls f once the scan has been applied or given up, or now if it has been.
+func (s *Stream) AfterFinish(scan *Scan, f func()) {
+	if scan.finished = f; !slices.Contains(s.scans, scan) {
+		f()
+	}
+}
+
 func (s *Stream) ready(scan *Scan) bool {
 	return scan.answer != nil && scan.answer.Position <= s.cursor.Position
 }
@@ -260,6 +268,9 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 		s.want(scan.lane, keys, scan.needs[i])
 	}
 	s.scans = slices.DeleteFunc(s.scans, func(other *Scan) bool { return other == scan })
+	if scan.finished != nil {
+		scan.finished()
+	}
 	if scan.overdue {
 		s.overdue--
 	} else {
