@@ -259,7 +259,7 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 	var orders []client.Order
 	var ordered []*Move
 	for i, m := range moves {
-		if o := m.order(&spans[2*i].Region, &spans[2*i+1].Region); m.isCurrent(&o) && len(o.Steps) > 0 {
+		if o := m.order(&spans[2*i].Region, &spans[2*i+1].Region, a.roster); m.isCurrent(&o) && len(o.Steps) > 0 {
 			orders, ordered = append(orders, o), append(ordered, m)
 		} else {
 			a.Skipped++
@@ -294,11 +294,11 @@ func (m *Move) isCurrent(o *client.Order) bool {
 	return o.Region.Epoch == m.epoch && (m.Purpose != Merge || o.Other.Epoch == m.otherEpoch && o.Region.Bytes+o.Other.Bytes < m.below)
 }
 
-func (m *Move) order(r, other *region.Region) client.Order {
+func (m *Move) order(r, other *region.Region, stores roster) client.Order {
 	o := client.Order{Region: *r}
 	// MoveSteps removes peers in their order.
 	r = new(r.Clone())
-	slices.SortStableFunc(r.Peers, func(a, b uint64) int { return cmp.Compare(slices.Index(m.silent, b), slices.Index(m.silent, a)) })
+	slices.SortStableFunc(r.Peers, func(a, b uint64) int { return cmp.Compare(stores.absence(b), stores.absence(a)) })
 	switch m.Purpose {
 	case Recreate:
 		o.Steps = []client.Step{{Kind: client.Recreate, Store: m.Leader}}
@@ -307,7 +307,22 @@ func (m *Move) order(r, other *region.Region) client.Order {
 	case Merge:
 		o.Other, o.Steps = *other, append(client.MoveSteps(r, m.Peers, m.Leader), client.Step{Kind: client.Merge})
 	default:
-		o.Steps = client.MoveSteps(r, m.Peers, m.Leader)
+		o.Steps = m.dropSurplus(r)
+		o.Steps = append(o.Steps, client.MoveSteps(r, m.Peers, m.Leader)...)
 	}
 	return o
+}
+
+// dropSurplus takes the peers that nothing replaces out of r, and returns the steps for that. They go first, or a region with
+// a peer too many would have two too many on the way.
+func (m *Move) dropSurplus(r *region.Region) (steps []client.Step) {
+	surplus := len(r.Peers) - len(m.Peers)
+	r.Peers = slices.DeleteFunc(r.Peers, func(peer uint64) bool {
+		drops := len(steps) < surplus && peer != r.Leader && !slices.Contains(m.Peers, peer)
+		if drops {
+			steps = append(steps, client.Step{Kind: client.RemovePeer, Store: peer})
+		}
+		return drops
+	})
+	return steps
 }

@@ -63,7 +63,7 @@ func TestNoStepCostsARegionItsLiveMajority(t *testing.T) {
 			if options.Peers != 0 {
 				least = min(least, options.Peers)
 			}
-			for _, s := range m.order(&r, &r).Steps {
+			for _, s := range m.order(&r, &r, newRoster(w.stores)).Steps {
 				switch steps++; s.Kind {
 				case client.AddPeer:
 					r.Peers = append(r.Peers, s.Store)
@@ -91,4 +91,28 @@ func TestADrainThatWaitsOnlyForANumberOfPeersSaysSo(t *testing.T) {
 	options.Peers = 3
 	w.settle(options)
 	require.Equal(t, []uint64{1, 2, 3}, w.regions[0].Peers)
+}
+
+func TestASurplusPeerIsDroppedWhereNoLaterPlanAddsItBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(200) {
+		rng, w, options := rand.New(rand.NewPCG(seed, 3)), newWorld(t, 7, int(seed%2)*3, 0), usual
+		options.Peers = 2
+		for range 30 {
+			var peers []uint64
+			for _, store := range rng.Perm(5)[:1+rng.IntN(4)] {
+				peers = append(peers, uint64(store+1))
+			}
+			w.put(1000+rng.Uint64N(9000), peers...)
+		}
+		for _, m := range w.plan(options).Moves {
+			r := w.regions[m.Region-1].Clone()
+			count := len(r.Peers)
+			for _, s := range m.order(&r, &r, newRoster(w.stores)).Steps {
+				count += map[client.StepKind]int{client.AddPeer: 1, client.RemovePeer: -1}[s.Kind]
+				require.LessOrEqual(t, count, max(len(r.Peers), options.Peers+1), "seed %d", seed)
+			}
+		}
+		w.settle(options)
+	}
 }

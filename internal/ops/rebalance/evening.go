@@ -78,8 +78,7 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 	failures := make([]int, len(p.loads))
 	var space, fullest [region.MaxPeers]place
 	p.eachMovable(func(index int, r *entry) bool {
-		// A region with a peer too many first drops that, or it would have two too many on the way.
-		if r.bytes == 0 || int(r.count) > p.Peers || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
+		if r.bytes == 0 || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
 			return true
 		}
 		peers, leader := p.now(r)

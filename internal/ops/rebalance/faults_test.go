@@ -22,6 +22,8 @@ type troubled struct {
 	// began has each order's peers at its start.
 	began map[uint64][]uint64
 	steps int
+	// resumes says that a plan takes up the moves of the last.
+	resumes bool
 }
 
 func newTroubled(t *testing.T, seed uint64) *troubled {
@@ -103,7 +105,13 @@ func (w *troubled) end(ids []uint64) {
 // direct is the planner's turn. Now and then it plans anew without need, as one that has been restarted does.
 func (w *troubled) direct() {
 	if w.applier == nil || !w.applier.plan.Fits(w.stores) || w.rng.IntN(8) == 0 {
-		w.applier = w.world.applier(w.plan(w.options))
+		l := w.layout()
+		if w.resumes && w.applier != nil && w.applier.plan.Fits(w.stores) {
+			l.unordered = w.applier.queue
+		}
+		plan, err := l.plan(w.options)
+		require.NoError(w, err)
+		w.applier = w.world.applier(plan)
 		w.end(w.applier.plan.Stuck)
 	}
 	a := w.applier
@@ -113,7 +121,7 @@ func (w *troubled) direct() {
 	w.end(a.stuck(w.orders))
 	for _, m := range a.choose(w.orders) {
 		r := w.regions[m.Region-1].Clone()
-		if o := m.order(&r, &r); m.isCurrent(&o) && len(o.Steps) > 0 {
+		if o := m.order(&r, &r, newRoster(w.stores)); m.isCurrent(&o) && len(o.Steps) > 0 {
 			o.ID, o.Store = uint64(len(w.began)+1), r.Leader
 			w.orders, w.began[o.ID] = append(w.orders, o), r.Peers
 		}
@@ -157,8 +165,9 @@ func (w *troubled) obey(seed uint64) {
 
 func TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate(t *testing.T) {
 	steps := 0
-	for seed := range uint64(200) {
+	for seed := range uint64(400) {
 		w := newTroubled(t, seed)
+		w.resumes = seed >= 200
 		for range 60 {
 			w.disturb()
 			w.direct()
@@ -173,5 +182,5 @@ func TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, steps, 10_000)
+	require.Greater(t, steps, 20_000)
 }

@@ -27,6 +27,8 @@ type layout struct {
 	// places has each store's index. Those past the stores' are for stores that have been removed.
 	places map[uint64]place
 	ids    []uint64
+	// unordered has the moves that the plan before did not get to.
+	unordered []*Move
 }
 
 // place is the index of a store.

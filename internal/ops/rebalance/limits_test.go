@@ -59,11 +59,11 @@ func TestAMergeIsDroppedIfTheNeighbourHasChanged(t *testing.T) {
 	r, other := w.put(1, 1), w.put(2, 1)
 	w.put(1<<20, 1)
 	m := w.plan(options).Moves[0]
-	require.True(t, m.isCurrent(new(m.order(&r, &other))))
+	require.True(t, m.isCurrent(new(m.order(&r, &other, newRoster(w.stores)))))
 	grown, merged := other, other
 	grown.Bytes, merged.Epoch.Version = 99, 1
-	require.False(t, m.isCurrent(new(m.order(&r, &grown))))
-	require.False(t, m.isCurrent(new(m.order(&r, &merged))))
+	require.False(t, m.isCurrent(new(m.order(&r, &grown, newRoster(w.stores)))))
+	require.False(t, m.isCurrent(new(m.order(&r, &merged, newRoster(w.stores)))))
 }
 
 func TestOnePlanEvensOutAllThatPlansCan(t *testing.T) {
@@ -186,7 +186,7 @@ func TestAMoveNeedsTheRoomThatItsStoreHasNow(t *testing.T) {
 		require.Len(t, chosen, 2)
 
 		r := &w.regions[chosen[0].Region-1]
-		pending := []client.Order{chosen[0].order(r, r)}
+		pending := []client.Order{chosen[0].order(r, r, newRoster(w.stores))}
 		pending[0].Store, taker.Available = 1, 200
 		time.Sleep(time.Minute)
 		require.Empty(t, a.choose(pending), "the pending copy takes what is left")
@@ -214,4 +214,16 @@ func TestANewStoreIsFilledThoughEachRegionsFullestPeerCannotMove(t *testing.T) {
 		w.put(50, 1, 2+i%3)
 	}
 	require.GreaterOrEqual(t, w.settle(usual), uint64(2700), "the new store's share is 3,000")
+}
+
+func TestADrainPlacesItsLargestRegionsFirst(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 0, 0)
+	w.put(300, 1)
+	w.put(800, 1)
+	w.stores[0].Draining = true
+	for i, available := range []uint64{1000, 500} {
+		w.stores[1+i].Capacity, w.stores[1+i].Available = 1000, available
+	}
+	require.Empty(t, w.plan(usual).DrainBlocked)
 }

@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -33,6 +34,8 @@ func (p *planner) placeAll() {
 			}
 		}
 	}
+	// Small regions must not use up the only room that a large one fits into.
+	slices.SortStableFunc(misplaced[Drain], func(a, b int) int { return cmp.Compare(p.regions[b].room, p.regions[a].room) })
 	for purpose, indexes := range misplaced {
 		for _, i := range indexes {
 			if Purpose(purpose) == Recreate {

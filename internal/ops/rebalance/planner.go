@@ -97,10 +97,13 @@ func (l *layout) plan(options Options) (*Plan, error) {
 
 	p.placeAll()
 	if len(p.Drain) == 0 {
+		p.resume(l.unordered)
 		p.untilSettled(p.evenBytes)
 		p.untilSettled(p.evenLeaders)
 		p.reshape()
 	}
+	// The moves would keep every earlier plan in memory.
+	l.unordered = nil
 	p.describe(plan)
 	if len(p.Drain) == 0 {
 		p.recreateGaps(plan)

@@ -81,7 +81,7 @@ func (w *world) settle(options Options) (copied uint64) {
 	for _, m := range w.plan(options).Moves {
 		r := &w.regions[m.Region-1]
 		least := min(len(r.Peers), len(m.Peers))
-		for _, s := range m.order(r, r).Steps {
+		for _, s := range m.order(r, r, newRoster(w.stores)).Steps {
 			switch s.Kind {
 			case client.AddPeer:
 				r.Peers, copied = append(r.Peers, s.Store), copied+r.Bytes

@@ -115,7 +115,7 @@ type Move struct {
 	// otherEpoch is that of the neighbour in a merge. The two must be smaller than below together.
 	otherEpoch region.Epoch
 	below      uint64
-	// silent are the peers that do not answer, which go first.
+	// silent are the peers that did not answer then.
 	silent []uint64
 }
 
@@ -153,9 +153,17 @@ type Plan struct {
 
 // Make reads the cluster and returns a plan. It changes nothing.
 func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error) {
+	return makeAfter(ctx, c, options, nil)
+}
+
+// makeAfter is Make with what followed the plan before, or nil.
+func makeAfter(ctx context.Context, c *client.Client, options Options, last *applier) (*Plan, error) {
 	l, err := readLayout(ctx, c, options.Range)
 	if err != nil {
 		return nil, err
+	}
+	if last != nil && last.plan.Fits(l.stores) {
+		l.unordered = last.queue
 	}
 	return l.plan(options)
 }

@@ -19,14 +19,15 @@ const (
 // Run makes plans and carries them out until ctx ends. It outlasts any outage of the cluster.
 func Run(ctx context.Context, c *client.Client, options Options, limits Limits, logger *slog.Logger) error {
 	var told [obstacles]bool
+	var last *applier
 	pace := limits.newPace()
 	for ctx.Err() == nil {
 		began := time.Now()
-		plan, err := Make(ctx, c, options)
+		plan, err := makeAfter(ctx, c, options, last)
 		took := time.Since(began)
 		if err == nil {
-			told = tellBlocked(logger, plan, told)
-			err = follow(ctx, newApplier(c, plan, limits, pace), shortestPlanLife, logger.With("planned_in", took.Round(time.Millisecond)))
+			told, last = tellBlocked(logger, plan, told), newApplier(c, plan, limits, pace)
+			err = follow(ctx, last, shortestPlanLife, logger.With("planned_in", took.Round(time.Millisecond)))
 		}
 		if err != nil && ctx.Err() == nil {
 			if !refusal.Retryable(err) {

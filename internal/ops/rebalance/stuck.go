@@ -35,6 +35,18 @@ func (r roster) isSilent(id uint64) bool {
 	return r.isDown(id) || s.TakesOrders && s.Silent > r.twoReports()
 }
 
+// absence ranks the stores whose peers are to go first: those that are down, and then those that are silent.
+func (r roster) absence(id uint64) int {
+	switch {
+	case r.isDown(id):
+		return 2
+	case r.isSilent(id):
+		return 1
+	default:
+		return 0
+	}
+}
+
 // twoReports is the time in which a store reports twice. Silence is counted in whole seconds.
 func (r roster) twoReports() time.Duration { return 2 * (r.period + time.Second) }
 
@@ -79,21 +91,41 @@ func (r roster) costsMajority(o *client.Order) bool {
 	return false
 }
 
-// costsCopy says whether an order has yet to drop a live peer that it has not replaced, while it keeps one that is down.
+// costsCopy says whether an order has yet to drop a live peer that it has not replaced, and so leave fewer live ones than
+// the region is to have in the end.
 func (r roster) costsCopy(o *client.Order) bool {
-	kept, gained, drops := slices.Clone(o.Region.Peers), 0, false
-	for i, s := range o.Steps {
-		switch down := r.isDown(s.Store); {
-		case s.Kind == client.RemovePeer && down:
-			kept = slices.DeleteFunc(kept, func(peer uint64) bool { return peer == s.Store })
-		case s.Kind == client.RemovePeer:
-			gained--
-			drops = drops || gained < 0 && i >= o.Index
-		case s.Kind == client.AddPeer && !down:
-			gained++
+	live, wanted, gained := 0, len(o.Region.Peers), 0
+	for _, peer := range o.Region.Peers {
+		if !r.isDown(peer) {
+			live++
 		}
 	}
-	return drops && slices.ContainsFunc(kept, r.isDown)
+	for _, s := range o.Steps[o.Index:] {
+		wanted += peersGained(s)
+	}
+	for i, s := range o.Steps {
+		if r.isDown(s.Store) {
+			continue
+		}
+		if gained += peersGained(s); i < o.Index {
+			continue
+		}
+		if live += peersGained(s); s.Kind == client.RemovePeer && gained < 0 && live < wanted {
+			return true
+		}
+	}
+	return false
+}
+
+func peersGained(s client.Step) int {
+	switch s.Kind {
+	case client.AddPeer:
+		return 1
+	case client.RemovePeer:
+		return -1
+	default:
+		return 0
+	}
 }
 
 // isStuck says whether a pending order should be cancelled. A move that is half done is kept for its region's next

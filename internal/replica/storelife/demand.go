@@ -1,6 +1,8 @@
 package storelife
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -19,6 +21,11 @@ type demand struct {
 	shared          map[uint64]float64
 	// byKeepers has the bytes to be copied, by the sorted stores on which they stay.
 	byKeepers map[[region.MaxPeers]uint64]float64
+	// smallest and largest are the sizes of the regions to be copied that are not empty.
+	smallest, largest float64
+	// roomiest has the stores of free, the one with most first. unfit is a region that too few of them have room for, or 0.
+	roomiest []uint64
+	unfit    uint64
 }
 
 func newDemand(c cluster, leaves func(uint64) bool, peers int) *demand {
@@ -31,6 +38,8 @@ func newDemand(c cluster, leaves func(uint64) bool, peers int) *demand {
 			d.free[store] = float64(s.GetAvailableBytes() - min(s.GetAvailableBytes(), s.GetCapacityBytes()/region.SpareShare))
 		}
 	}
+	d.smallest = math.Inf(1)
+	d.roomiest = slices.SortedFunc(maps.Keys(d.free), func(a, b uint64) int { return cmp.Compare(d.free[b], d.free[a]) })
 	return d
 }
 
@@ -39,7 +48,7 @@ func (d *demand) add(r *region.Region) {
 	keepers := slices.DeleteFunc(append(space[:0], r.Peers...), d.leaves)
 	// One that is moving may have its new peer already.
 	wanted := min(len(r.Peers), d.peers) - len(keepers)
-	if wanted <= 0 {
+	if wanted <= 0 || r.Bytes == 0 {
 		return
 	}
 	slices.Sort(keepers)
@@ -49,19 +58,36 @@ func (d *demand) add(r *region.Region) {
 	for _, store := range keepers {
 		d.shared[store] += bytes
 	}
+	d.smallest, d.largest = min(d.smallest, bytes), max(d.largest, bytes)
+	for i := 0; wanted > 0 && i < len(d.roomiest) && d.free[d.roomiest[i]] >= bytes; i++ {
+		if !slices.Contains(keepers, d.roomiest[i]) {
+			wanted--
+		}
+	}
+	if wanted > 0 {
+		d.unfit = r.ID
+	}
+}
+
+// usable returns the most of some room that whole regions can fill.
+func (d *demand) usable(free float64) float64 {
+	if d.largest == 0 {
+		return 0
+	}
+	return min(free, math.Floor(free/d.smallest)*d.largest)
 }
 
 // tightest returns the bytes, and the room for them, of all the regions or of those with the same keepers, whichever lack most.
 func (d *demand) tightest() (bytes, room float64) {
 	bytes = d.copies
 	for store, free := range d.free {
-		room += min(free, d.regions-d.shared[store])
+		room += min(d.usable(free), d.regions-d.shared[store])
 	}
 	for keepers, copies := range d.byKeepers {
 		var usable float64
 		for store, free := range d.free {
 			if !slices.Contains(keepers[:], store) {
-				if usable += free; usable >= copies {
+				if usable += d.usable(free); usable >= copies {
 					break
 				}
 			}

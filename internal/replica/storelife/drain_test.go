@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/state"
 )
 
@@ -33,7 +35,30 @@ func TestADrainCountsOnlyRoomThatItsRegionsCanUse(t *testing.T) {
 	give(1, 100*regionBytes)
 	give(2, 100*regionBytes)
 	give(3, 2*regionBytes)
-	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "have room for 180")
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "have room for 100")
 	give(3, 3*regionBytes)
 	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
+}
+
+func TestADrainCountsOnlyRoomThatWholeRegionsFitInto(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t)
+	r.report(2, "m", "t", 1, 1)
+	r.report(3, "t", "", 1, 1)
+	give := func(store, room uint64) {
+		r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: store, TakesOrders: true, CapacityBytes: 10 * regionBytes, AvailableBytes: regionBytes + room})
+	}
+	give(1, 0)
+	give(2, regionBytes*3/2)
+	give(3, regionBytes*3/2)
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "have room for 200")
+	give(3, 2*regionBytes)
+	require.NoError(t, CheckDrain(t.Context(), r.Machine, 1))
+
+	var encoder wire.ReportEncoder
+	for id, bytes := range map[uint64]uint64{1: 2*regionBytes + 1, 2: 1} {
+		encoder.Add(&region.Report{Short: true, Counter: 1, Region: region.Region{ID: id, Epoch: region.Epoch{Version: 1}, Leader: 1, Bytes: bytes}}, false)
+	}
+	r.apply(state.Reports, encoder.Buf)
+	require.ErrorContains(t, CheckDrain(t.Context(), r.Machine, 1), "room for region 1,")
 }

@@ -94,7 +94,9 @@ func CheckDrain(ctx context.Context, m *state.Machine, id uint64) error {
 	case takers < peers:
 		return refusal.Invalid.Because("store %d cannot be drained: regions have %d peers, and only %d other stores are up and take orders", id, peers, takers)
 	case room < held:
-		return refusal.Invalid.Because("store %d cannot be drained: it and any that are draining hold %.0f bytes that must move, and the stores without a copy of those have room for %.0f", id, held, room)
+		return refusal.Invalid.Because("store %d cannot be drained: it and any that are draining hold %.0f bytes that must move, and the stores without a copy of those have room for %.0f of them", id, held, room)
+	case demand.unfit != 0:
+		return refusal.Invalid.Because("store %d cannot be drained: too few other stores have room for region %d, which must move: split it, or add a store", id, demand.unfit)
 	default:
 		return nil
 	}
