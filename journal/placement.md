@@ -71,7 +71,7 @@ apart than the band is wide.
 The number of peers is, by default, what most regions have. Regions with an order are left out of that count, or a small cluster with everything on the move would settle on one more.
 
 Evening out repeats until a pass moves nothing, and only each region's last place is ordered. A plan lives 30 µs for each region, and at least 2 s: timing its scan
-counted outages too. A running planner keeps its last layout, only to tell which sizes may be [unmeasured](bugs/PR1.md).
+counted outages too. A running planner keeps the moves that it has yet to order, and [resumes them](bugs/PL18.md). The map says which sizes are [unmeasured](bugs/PR1.md).
 
 ### At 2 million regions
 

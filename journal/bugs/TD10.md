@@ -8,6 +8,9 @@
 
 **Fix.** The plan now gives the real cause, and `--peers` finishes the drain.
 
-**Test.** `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`.
+**Test.** `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`, `TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven`. The second replaces the tester's case, which
+wanted the peer dropped without `--peers`. It has the same stores and commands, and requires that the other regions move, that this one keeps its four, that the message names the flag, and that the flag ends the drain.
 
-**What failed, and wrong guesses.** Dropping that peer by default was rejected: a region of five among regions of three looks just the same.
+**What failed, and wrong guesses.** Dropping that peer by default was rejected: a region of five among regions of three looks just the same. A narrower rule was built, which dropped it only if the region
+was on every store that stays. The seeded test of faults refused it at once: it cost a region a copy that no later plan gives back, when a cancelled drain or a new store would have kept it. A drain says
+which store to leave, but only the inferred number would say that the rest are enough.

@@ -14,11 +14,12 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// Four stores, ten regions of three peers. An order that ended half way left one region with a fourth (L20). Store 1 is drained.
-func drainWith(t *testing.T, leftover bool) {
+// Regions of 3 and 5 kB are on store 1, and of 7 and 5 kB on store 2. Store 3 is new, and the planner is run again and again.
+func rebalanceWith(t *testing.T, maxMoves string) {
 	k := newCluster(t, 1)
 	c := k.connect()
 	var mu sync.Mutex
+	left := map[[2]uint64]bool{}
 	regions := map[uint64]*region.Report{}
 	reporter := c.NewReporter(client.ReporterConfig{OnAnswers: func([]client.Answer) {}})
 	defer reporter.Close()
@@ -35,8 +36,12 @@ func drainWith(t *testing.T, leftover bool) {
 		}
 		switch step.Kind {
 		case client.AddPeer:
+			if left[[2]uint64{r.ID, step.Store}] {
+				t.Errorf("region %d moves back to store %d", r.ID, step.Store)
+			}
 			r.Peers, r.Epoch.ConfVer = append(r.Peers, step.Store), r.Epoch.ConfVer+1
 		case client.RemovePeer:
+			left[[2]uint64{r.ID, step.Store}] = true
 			r.Peers, r.Epoch.ConfVer = slices.DeleteFunc(r.Peers, func(p uint64) bool { return p == step.Store }), r.Epoch.ConfVer+1
 		default:
 			r.Leader, r.Term = step.Store, r.Term+1
@@ -44,34 +49,22 @@ func drainWith(t *testing.T, leftover bool) {
 		report(r)
 		return nil
 	}
-	for id := uint64(1); id <= 4; id++ {
+	for id := uint64(1); id <= 3; id++ {
 		must(t, c.RegisterStore(k.ctx, client.Store{ID: id, Address: fmt.Sprint(k.host, ":", id)}))
 		go c.RunStore(k.ctx, client.StoreConfig{ID: id, Obey: obey})
 	}
-	k.awaitOrderTakers(c, 4)
-	key := func(i uint64) []byte { return []byte("123456789"[max(i, 1)-1 : i%10]) }
-	for i := range uint64(10) {
-		r := &region.Report{Region: region.Region{ID: i + 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 2, Term: 1, Peers: []uint64{1, 2, 3}, Bytes: 1 << 26}}
-		if r.Range.Start = key(i); i < 9 {
-			r.Range.End = key(i + 1)
-		}
-		if leftover && i == 0 {
-			r.Peers = append(r.Peers, 4)
-		}
+	k.awaitOrderTakers(c, 3)
+	for i, bytes := range []uint64{3000, 5000, 7000, 5000} {
+		store, keys := uint64(1+i/2), region.Range{Start: []byte{byte(i)}, End: []byte{byte(i + 1)}}
+		r := &region.Report{Region: region.Region{ID: uint64(i + 1), Range: keys, Epoch: region.Epoch{Version: 1}, Leader: store, Term: 1, Peers: []uint64{store}, Bytes: bytes}}
 		regions[r.ID] = r
 		report(r)
 	}
 	time.Sleep(time.Second)
-	k.mustRun("store", "drain", "1")
-	out, err := k.run("rebalance", "--apply")
-	mu.Lock()
-	defer mu.Unlock()
-	for _, r := range regions {
-		if slices.Contains(r.Peers, 1) {
-			t.Fatalf("region %d stays on the drained store, with the peers %v, though three of them stay (%v)\n%s", r.ID, r.Peers, err, out)
-		}
+	for range 5 {
+		k.mustRun("rebalance", "--apply", "--merge-below", "0", "--max-moves", maxMoves)
 	}
 }
 
-func TestTD10_ADrainFinishesThoughAnOrderLeftAnExtraPeer(t *testing.T) { drainWith(t, true) }
-func TestTD10_Control(t *testing.T)                                    { drainWith(t, false) }
+func TestPL18_NothingMovesBackThoughPlansAreCut(t *testing.T) { rebalanceWith(t, "1") }
+func TestPL18_Control(t *testing.T)                           { rebalanceWith(t, "100") }

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+)
+
+// Ten regions are on stores 1, 2 and 3, and the first is on store 4 as well. Nothing says whether that is meant.
+func TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1})
+	reporter := c.Client.NewReporter(client.ReporterConfig{})
+	t.Cleanup(reporter.Close)
+	obey := func(_ context.Context, o client.Order) error {
+		r, step := o.Region.Clone(), o.Step()
+		switch step.Kind {
+		case client.AddPeer:
+			r.Peers, r.Epoch.ConfVer = append(r.Peers, step.Store), r.Epoch.ConfVer+1
+		case client.RemovePeer:
+			r.Peers, r.Epoch.ConfVer = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == step.Store }), r.Epoch.ConfVer+1
+		default:
+			r.Leader, r.Term = step.Store, r.Term+1
+		}
+		return reporter.Announce([]region.Report{{Region: r}}, 0)
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for id := uint64(1); id <= 4; id++ {
+		require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: id, Address: "127.0.0.1:1"}))
+		running.Go(func() { _ = c.Client.RunStore(t.Context(), client.StoreConfig{ID: id, Obey: obey}) })
+	}
+	for i := range byte(10) {
+		r := region.Region{ID: uint64(i + 1), Range: region.Range{Start: []byte{i}, End: []byte{i + 1}}, Epoch: region.Epoch{Version: 1}, Leader: 2, Peers: []uint64{1, 2, 3}, Bytes: 1 << 26}
+		if i == 0 {
+			r.Peers = append(r.Peers, 4)
+		}
+		require.NoError(t, reporter.Announce([]region.Report{{Region: r}}, 0))
+	}
+	// until repeats a command until it has said something, and the regions with each list of peers are as many as wanted.
+	until := func(line, says string, wanted map[string]int) {
+		t.Helper()
+		for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+			_, stdout, stderr := run(t, c.aimed(strings.Fields(line)...)...)
+			found := map[string]int{}
+			for span, err := range c.Client.Scan(t.Context(), region.Range{}, region.Filter{MinBytes: 1}) {
+				require.NoError(t, err)
+				found[fmt.Sprint(slices.Sorted(slices.Values(span.Peers)))]++
+			}
+			if strings.Contains(stdout+stderr, says) && maps.Equal(found, wanted) {
+				return
+			}
+			require.True(t, time.Now().Before(deadline), "%s leaves %v:\n%s%s", line, found, stdout, stderr)
+		}
+	}
+	until("stores", "", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
+	until("store drain 1", "is draining", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
+	until("rebalance --apply", "a drain is held up by 1 region, such as 1, where it has more peers than most, and none is dropped unless --peers", map[string]int{"[1 2 3 4]": 1, "[2 3 4]": 9})
+	until("rebalance --apply --peers 3", "", map[string]int{"[2 3 4]": 10})
+}
