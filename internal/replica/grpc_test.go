@@ -133,3 +133,22 @@ func TestALookupStreamAnswersInOrderAndAfresh(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.NoError(t, sending.Wait())
 }
+
+// The Go client of v0.4.0 would take the mark for part of a time.
+func TestAScanMarksUnmeasuredSizesOnlyIfAsked(t *testing.T) {
+	t.Parallel()
+	cluster := replicatest.Start(t, 1)
+	require.NoError(t, cluster.Client().RegisterStore(t.Context(), client.Store{ID: 1, Address: "store:1"}))
+	service, whole := mapService(t, cluster.Endpoints[0]), piece(1, "", "", 1)
+	whole.Unmeasured = true
+	reports, err := service.Report(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, reports.Send(&quarryv1.ReportRequest{Reports: []*quarryv1.Report{report(whole)}}))
+	_, err = reports.Recv()
+	require.NoError(t, err)
+	for _, asked := range []bool{false, true} {
+		page, err := service.Scan(t.Context(), &quarryv1.ScanRequest{MarkUnmeasured: asked})
+		require.NoError(t, err)
+		require.Equal(t, asked, page.GetSpans()[0].GetRegion().GetMarkedUnmeasured())
+	}
+}
