@@ -388,7 +388,7 @@ a replica hangs up. `--advertise` is checked. Finding 11 was [fixed later](bugs/
 14. **A watch took twice as long to leave each frozen follower as the one before**: 8.6 s at the sixth freeze. A move cost ten successes, and a whole stream counted as one.
 15. **A client dialled a dead replica six times a second**, where the deleted test allowed five.
 16. **One search for a linearization did not end in its minute**: lane 1 of `TestGateways/5`, seed 13001, with the machine's load at up to 70. The result was *unknown*, not *illegal*.
-    The other lanes passed, and so did that lane's `epoch`, `position` and `minority`. A wrong history can also take that long, and the record is not kept, so **it stays undecided**.
+    The other lanes passed, and so did that lane's `epoch`, `position` and `minority`. A wrong history can also take that long, and the record is not kept, so **it stays undecided**. [KB13](bugs/KB13.md) has what followed.
 
 Findings 12 to 15 were fixed in 9b71b39, and their tests pass unchanged.
 
@@ -545,4 +545,4 @@ At 8eb6113, with a load average of about 50 on 22 cores, two tests failed in the
 
 The step now runs these packages one at a time. That lightens the machine, and changes nothing in the servers.
 
-The second guess, that other packages were to blame, was wrong too. On a quiet machine the first test failed again, and named this cause. It shared its process with 45 other parallel tests, and now runs before them. Which of the two conditions for giving way was met, a stuck beat or silent peers, was not established.
+The second guess, that other packages were to blame, was wrong too. On a quiet machine the first test failed again, and named this cause. It shared its process with 45 other parallel tests, and now runs before them. Which of the two conditions for giving way was met, a stuck beat or silent peers, was not established then; [KB12](bugs/KB12.md) has the cause.

@@ -42,6 +42,8 @@ type world struct {
 
 	// memoryBytes is the limit of the servers started, or 0 for the default.
 	memoryBytes int64
+	// logBytes is the log's share in those that settle starts, or 0 for the default.
+	logBytes int64
 	// historyGate, while write-locked, stalls every read of history.
 	historyGate sync.RWMutex
 	// starts counts the ranges that captures have started.
@@ -262,6 +264,8 @@ func (c *fakeCapture) Progress(keys region.Range, _, _ region.Timestamp, _ int) 
 	defer c.mu.Unlock()
 	return []frontier.Mark{{Keys: keys, Resolved: c.resolved(keys)}}
 }
+
+func (*fakeCapture) Stretches(region.Range, int) (int, [][]byte) { return 0, nil }
 
 func (c *fakeCapture) Follow(keys region.Range) server.Watch {
 	watch := &fakeWatch{keys: keys}

@@ -189,7 +189,7 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	t.noteOverlap(r, own)
 	if own != 0 {
 		t.vacate(own)
-	} else if reset {
+	} else if reset || t.pardoned(r) {
 		t.lowerTombstone(r)
 	}
 	t.evict(r)

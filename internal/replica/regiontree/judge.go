@@ -113,7 +113,7 @@ func (t *Tree) judgeReshape(r *region.Report, own uint32) ruling {
 	}
 	o, held := &t.overlap, t.records.At(own)
 	switch {
-	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset():
+	case own == 0 && r.Epoch.Version <= t.tombstones.lastVersion(r.ID) && !t.overlapWasReset() && !t.pardoned(r):
 		return outdatedBy(0)
 	case overflows(r, t.total.Bytes-held.bytes, t.total.Keys-held.keys) && t.overflowsExactly(r, own, true):
 		return invalid(errOverflow)

@@ -32,6 +32,9 @@ type Machine struct {
 	mu sync.RWMutex
 	tables
 
+	// pardons is returnsDisplaced, which no entry need allocate.
+	pardons func(*region.Report) bool
+
 	reportCount atomic.Uint64
 	// publishedVersion is the tables' version, for other goroutines.
 	publishedVersion atomic.Uint32
@@ -77,7 +80,9 @@ type Result struct {
 
 // New returns the state before the first log entry.
 func New(logger *slog.Logger) *Machine {
-	return &Machine{Map: regionmap.New(logger), tables: newTables()}
+	m := &Machine{Map: regionmap.New(logger), tables: newTables()}
+	m.pardons = m.returnsDisplaced
+	return m
 }
 
 func newTables() tables {
@@ -174,6 +179,7 @@ func (m *Machine) changeMap(s step) {
 
 func (m *Machine) runOnMap(s step) {
 	s.writer.Upgrade(regiontree.Rules(s.version))
+	s.writer.Pardon(m.pardons)
 	for i := range m.commands {
 		if c := &m.commands[i]; c.kind == Reports || c.kind == ResetRange {
 			m.results[i] = m.run(s, c)
