@@ -52,8 +52,9 @@ func (m *Machine) doubt() {
 // forget notes that the map has lost what it knew of some keys. The caller holds mu.
 func (m *Machine) forget() {
 	for _, o := range m.orders.pending.Values() {
-		if isRecreation(o) {
-			m.endOrder(o, quarryv1.Order_OUTCOME_OUTDATED, "a range was reset: the step may have happened")
+		// One that may have happened is all that keeps its keys from being made anew twice. A reset of those ends it in its turn.
+		if isRecreation(o) && !o.GetDelivered() {
+			m.endOrder(o, quarryv1.Order_OUTCOME_OUTDATED, "the stores must say what they hold, after a reset or an upgrade")
 		}
 	}
 	m.orders.lastID++
