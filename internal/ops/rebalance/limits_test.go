@@ -53,53 +53,17 @@ func TestTheLimitOnAStoreCountsTheCopiesThatAreBeingMade(t *testing.T) {
 	require.Len(t, w.applier(w.plan(usual)).choose(w.orders), 1, "nobody carries the order out")
 }
 
-func TestRemovedStoresLengthenTheSilenceThatIsUsual(t *testing.T) {
-	stores := []client.Store{{ID: 1, TakesOrders: true, Silent: 9 * time.Second}}
-	require.True(t, newRoster(stores, 0).isSilent(1))
-	require.False(t, newRoster(stores, 1000).isSilent(1))
-}
-
-func TestASizeThatMayBeUnmeasuredIsNotActedOn(t *testing.T) {
-	w, options := newWorld(t, 1, 0, 0), usual
-	options.SplitAbove, options.MergeBelow = 1<<30, 16<<20
-	w.put(1100<<20, 1)
-	last := w.layout()
-	next := func(heard int64) *Plan {
-		l := w.layout()
-		for i := range l.regions {
-			l.regions[i].heard = heard
-		}
-		l.doubtSizes(last)
-		plan, err := l.plan(options)
-		require.NoError(t, err)
-		last = l
-		return plan
-	}
-	w.regions[0].Epoch.Version++
-	w.put(0, 1)
-	w.put(0, 1)
-	for range 2 {
-		plan := next(1)
-		require.Empty(t, plan.Moves)
-		require.Equal(t, []Blocked{{unmeasured, 3, 3}}, plan.Blocked)
-	}
-	require.Len(t, next(2).Moves, 2, "a heartbeat has confirmed the sizes")
-	w.regions[0].Epoch.Version++
-	w.regions[0].Bytes--
-	require.Len(t, next(3).Moves, 2, "a new size has been measured")
-}
-
 func TestAMergeIsDroppedIfTheNeighbourHasChanged(t *testing.T) {
 	w, options := newWorld(t, 1, 0, 0), usual
 	options.MergeBelow = 100
 	r, other := w.put(1, 1), w.put(2, 1)
 	w.put(1<<20, 1)
 	m := w.plan(options).Moves[0]
-	require.True(t, m.isCurrent(new(m.order(&r, &other))))
+	require.True(t, m.isCurrent(new(m.order(&r, &other, newRoster(w.stores)))))
 	grown, merged := other, other
 	grown.Bytes, merged.Epoch.Version = 99, 1
-	require.False(t, m.isCurrent(new(m.order(&r, &grown))))
-	require.False(t, m.isCurrent(new(m.order(&r, &merged))))
+	require.False(t, m.isCurrent(new(m.order(&r, &grown, newRoster(w.stores)))))
+	require.False(t, m.isCurrent(new(m.order(&r, &merged, newRoster(w.stores)))))
 }
 
 func TestOnePlanEvensOutAllThatPlansCan(t *testing.T) {
@@ -222,7 +186,7 @@ func TestAMoveNeedsTheRoomThatItsStoreHasNow(t *testing.T) {
 		require.Len(t, chosen, 2)
 
 		r := &w.regions[chosen[0].Region-1]
-		pending := []client.Order{chosen[0].order(r, r)}
+		pending := []client.Order{chosen[0].order(r, r, newRoster(w.stores))}
 		pending[0].Store, taker.Available = 1, 200
 		time.Sleep(time.Minute)
 		require.Empty(t, a.choose(pending), "the pending copy takes what is left")
@@ -241,29 +205,6 @@ func TestAMoveNeedsTheRoomThatItsStoreHasNow(t *testing.T) {
 	})
 }
 
-func TestAPieceIsInDoubtThoughItsSizeChangedBeforeTheSplit(t *testing.T) {
-	for _, c := range []struct {
-		kept, other uint64
-		splits      int
-	}{{1101, 0, 0}, {1099, 0, 0}, {1101, 90, 0}, {550, 550, 2}} {
-		for _, keepsFirst := range []bool{true, false} {
-			w, options := newWorld(t, 1, 0, 0), usual
-			options.SplitAbove = 100
-			w.put(1100, 1)
-			last := w.layout()
-			w.regions[0].Epoch.Version, w.regions[0].Bytes = 1, c.kept
-			if w.put(c.other, 1); !keepsFirst {
-				slices.Reverse(w.regions)
-			}
-			l := w.layout()
-			l.doubtSizes(last)
-			plan, err := l.plan(options)
-			require.NoError(t, err)
-			require.Len(t, plan.Moves, c.splits, c)
-		}
-	}
-}
-
 func TestANewStoreIsFilledThoughEachRegionsFullestPeerCannotMove(t *testing.T) {
 	w := newWorld(t, 5, 0, 0)
 	for i, zone := range []string{"a", "b", "b", "b", "b"} {
@@ -273,4 +214,16 @@ func TestANewStoreIsFilledThoughEachRegionsFullestPeerCannotMove(t *testing.T) {
 		w.put(50, 1, 2+i%3)
 	}
 	require.GreaterOrEqual(t, w.settle(usual), uint64(2700), "the new store's share is 3,000")
+}
+
+func TestADrainPlacesItsLargestRegionsFirst(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 0, 0)
+	w.put(300, 1)
+	w.put(800, 1)
+	w.stores[0].Draining = true
+	for i, available := range []uint64{1000, 500} {
+		w.stores[1+i].Capacity, w.stores[1+i].Available = 1000, available
+	}
+	require.Empty(t, w.plan(usual).DrainBlocked)
 }

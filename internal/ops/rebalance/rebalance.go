@@ -87,7 +87,7 @@ func (o Obstacle) String() string {
 		keeperDown:          "the keys may be on a store that is down: start it, or give it up",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
 		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
-		unmeasured:          "it has been split or merged, and its size is not known until its next heartbeat",
+		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
 		planFull:            "the plan has its most moves",
 	}[o]
 }
@@ -106,6 +106,8 @@ type Move struct {
 	// From and To are a store that it leaves and one that it goes to, or else its old and new leaders.
 	From, To uint64
 
+	// room is what it takes on each store that it joins.
+	room uint64
 	// epoch is the one that the plan saw. Its leader then, sender, copies it to the joining stores.
 	epoch   region.Epoch
 	sender  uint64
@@ -113,7 +115,7 @@ type Move struct {
 	// otherEpoch is that of the neighbour in a merge. The two must be smaller than below together.
 	otherEpoch region.Epoch
 	below      uint64
-	// silent are the peers that do not answer, which go first.
+	// silent are the peers that did not answer then.
 	silent []uint64
 }
 
@@ -154,13 +156,15 @@ func Make(ctx context.Context, c *client.Client, options Options) (*Plan, error)
 	return makeAfter(ctx, c, options, nil)
 }
 
-// makeAfter is Make with the layout of the plan before, or nil.
-func makeAfter(ctx context.Context, c *client.Client, options Options, last *layout) (*Plan, error) {
+// makeAfter is Make with what followed the plan before, or nil.
+func makeAfter(ctx context.Context, c *client.Client, options Options, last *applier) (*Plan, error) {
 	l, err := readLayout(ctx, c, options.Range)
 	if err != nil {
 		return nil, err
 	}
-	l.doubtSizes(last)
+	if last != nil && last.plan.Fits(l.stores) {
+		l.unordered = last.queue
+	}
 	return l.plan(options)
 }
 
