@@ -18,7 +18,7 @@ func (m *moment) UnmarshalText(typed []byte) error {
 	word := strings.TrimSpace(string(typed))
 	if n, err := strconv.ParseUint(word, 10, 64); err == nil {
 		if n != 0 && region.Timestamp(n).Time().Year() < 2000 {
-			return moment(n).slip()
+			return moment(n).slip("past")
 		}
 		// As an option, timestamp 0 would mean now.
 		*m = moment(max(n, 1))
@@ -32,8 +32,8 @@ func (m *moment) UnmarshalText(typed []byte) error {
 	return nil
 }
 
-func (m moment) slip() error {
-	return fmt.Errorf("the timestamp %d is in the future, in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m, region.Timestamp(m).Time().UTC().Year())
+func (m moment) slip(side string) error {
+	return fmt.Errorf("the timestamp %d is in the %s, in the year %d: a duration needs a unit, such as 5m, and Unix time is not accepted", m, side, region.Timestamp(m).Time().UTC().Year())
 }
 
 // timestamper is a client.
@@ -49,7 +49,7 @@ func (m moment) check(ctx context.Context, c timestamper) error {
 	}
 	now, err := c.Timestamp(ctx)
 	if err == nil && at.Sub(now.Time()) > tooFarAhead {
-		return m.slip()
+		return m.slip("future")
 	}
 	return err
 }

@@ -61,15 +61,21 @@ func (c *clocks) note(member uint64, lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.followOwn()
-	switch known := c.leads[member]; {
-	case (max(lead, 0) - known).Abs() < clockGrain:
-		return
-	case lead < clockGrain:
-		delete(c.leads, member)
-	default:
-		c.leads[member] = lead
+	// One that agrees is kept too, for when the own clock steps.
+	known := c.leads[member]
+	if c.leads[member] = known; (lead - known).Abs() >= clockGrain {
+		c.leads[member] = lead.Round(clockGrain)
+		c.changed.Raise()
 	}
-	c.changed.Raise()
+}
+
+func (c *clocks) forget(member uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leads[member] != 0 {
+		c.changed.Raise()
+	}
+	delete(c.leads, member)
 }
 
 func (c *clocks) furthest() (lead time.Duration) {

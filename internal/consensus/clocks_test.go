@@ -54,3 +54,13 @@ func TestAMembersLeadOutlastsARestartUntilItsClockIsSeenToBeRight(t *testing.T) 
 	lost.start()
 	eventually(t, func() bool { return survivor.node.ClockLead() == 0 })
 }
+
+func TestClocksThatWereFastTogetherLeadOnceTheOwnIsPutRight(t *testing.T) {
+	t.Parallel()
+	for _, heard := range []time.Duration{0, -time.Minute} {
+		c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
+		c.note(2, heard)
+		c.stepOwn(-time.Hour)
+		require.Equal(t, time.Hour+heard, c.furthest())
+	}
+}

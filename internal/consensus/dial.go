@@ -76,7 +76,7 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 		retry := time.After(wait)
 		if h.Membership.Removed(l.id) {
 			retry = nil
-			n.clocks.note(l.id, 0)
+			n.clocks.forget(l.id)
 		}
 		c, _, err := n.connect(ctx, l.address, h, helloTimeout)
 		if err == nil {
