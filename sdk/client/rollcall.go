@@ -61,8 +61,8 @@ func (r *storeRun) attend(ctx context.Context, number uint64) {
 	})
 }
 
-// coverKept returns copies that cover kept. If there are too many, the last runs to the end of the keys, and is as new as
-// any that it stands for.
+// coverKept returns copies that cover kept. If there are too many, the last stands for all the rest, and is as new as
+// any of them.
 func coverKept(kept []region.Region) (cover []*quarryv1.Region) {
 	size := 0
 	kept = slices.SortedFunc(slices.Values(kept), func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
@@ -70,7 +70,12 @@ func coverKept(kept []region.Region) (cover []*quarryv1.Region) {
 		keys := kept[i].Range
 		if size += len(keys.Start) + len(keys.End); size > maxKeptBytes || len(cover) == maxKept-1 {
 			rest := slices.MaxFunc(kept[i:], func(a, b region.Region) int { return a.CompareState(&b) })
-			rest.Range = region.Range{Start: keys.Start}
+			rest.Range = keys
+			for _, r := range kept[i:] {
+				if len(rest.Range.End) > 0 && r.Range.EndsAfter(rest.Range.End) {
+					rest.Range.End = r.Range.End
+				}
+			}
 			return append(cover, wire.CopyToProto(&rest))
 		}
 		cover = append(cover, wire.CopyToProto(&kept[i]))

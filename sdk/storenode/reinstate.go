@@ -160,7 +160,8 @@ func (n *Node) checkUnrivalled(r *region.Region, d *doubt, stores []client.Store
 		case s.ID == n.config.Store.ID:
 		case d.outdated && s.Awaited && !s.Down, d.awaitsRival(s), slices.ContainsFunc(s.Displaced, displaced):
 			return fmt.Errorf("store %d may have a newer copy, and has not reported since the reset or restore: start it, or remove it", s.ID)
-		case slices.ContainsFunc(s.Kept, newer):
+		case s.Unaccounted && slices.ContainsFunc(s.Kept, newer):
+			// Otherwise the map has shown all that the store had, and has kept older copies out since.
 			return errNewerCopy(s.ID)
 		}
 	}

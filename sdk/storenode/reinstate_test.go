@@ -36,3 +36,11 @@ func TestAnOutdatedCopyWaitsForALeaderThatItHasNotHeardOf(t *testing.T) {
 	require.Error(t, check(doubt{loaded: true}, anyones))
 	require.NoError(t, check(doubt{outdated: true}, anyones), "no dead store keeps a wide report's keys unserved")
 }
+
+func TestANamedCopyCountsOnlyIfTheMapHasForgottenSomethingSinceItShowedAllOfItsStore(t *testing.T) {
+	n, r := new(Node), &region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1}
+	other := client.Store{ID: 3, Kept: []region.Region{{Epoch: region.Epoch{Version: 2}}}}
+	require.NoError(t, n.checkUnrivalled(r, &doubt{loaded: true}, []client.Store{other}), "it may only stand for copies on either side")
+	other.Unaccounted = true
+	require.ErrorContains(t, n.checkUnrivalled(r, &doubt{loaded: true}, []client.Store{other}), "newer copy")
+}

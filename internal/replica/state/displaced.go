@@ -93,7 +93,7 @@ func (m *Machine) returnsDisplaced(r *region.Report) bool {
 		return false
 	}
 	s := m.stores.byID[r.Leader]
-	return s.roll.answers && s.roll.answered < m.lastReset &&
+	return s != nil && s.roll.answers && s.roll.answered < m.lastReset &&
 		slices.ContainsFunc(s.displaced.regions, func(was region.Region) bool { return was.Range.Overlaps(r.Range) })
 }
 
