@@ -8,7 +8,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 )
 
-// lastOutcome reloads the state, which forgets that a second report is due.
 func TestAReportThatMayPrecedeACopyGivesNoRoomBack(t *testing.T) {
 	l, left, _ := newOrderedLog(t)
 	availableAfter := func(reported uint64) uint64 {
