@@ -3,8 +3,9 @@
 //	go run ./test/known [ID...]
 //
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
-// the trigger out. Some are races, so a case that passes is only reported. The command fails if a case gives no
-// verdict, or if the README's known issues do not name its bug. When a bug is fixed, delete its case.
+// the trigger out, named TestID_Control. Some are races, so a case that passes is only reported, as is one whose control
+// fails, which shows nothing. The command fails if a test gives no verdict, if a case has no control in its folder, or
+// if the README's known issues do not name its bug. When a bug is fixed, delete its case.
 package main
 
 import (
@@ -25,9 +26,10 @@ import (
 
 var caseName = regexp.MustCompile(`(?m)^func (Test([A-Z]{2}\d+)_\w+)\(`)
 
-// knownCase is one test, and what became of it.
+// knownCase is one test, a case or a control, and what became of it.
 type knownCase struct {
 	bug, verdict, output string
+	control              bool
 }
 
 // folder has its cases by name.
@@ -78,13 +80,13 @@ func findCases(wanted []string) (map[string]folder, error) {
 		}
 		for _, found := range caseName.FindAllStringSubmatch(string(source), -1) {
 			name, bug, dir := found[1], found[2], filepath.Dir(file)
-			if strings.Contains(name, "Control") || len(wanted) > 0 && !slices.Contains(wanted, bug) {
+			if len(wanted) > 0 && !slices.Contains(wanted, bug) {
 				continue
 			}
 			if folders[dir] == nil {
 				folders[dir] = folder{}
 			}
-			folders[dir][name] = &knownCase{bug: bug}
+			folders[dir][name] = &knownCase{bug: bug, control: strings.Contains(name, "Control")}
 		}
 	}
 	if err == nil && len(folders) == 0 {
@@ -120,17 +122,35 @@ func (f folder) run(ctx context.Context, dir, programs string) {
 func (f folder) judge(issues string) (err error) {
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		c := f[name]
-		if !regexp.MustCompile(`\b` + c.bug + `\b`).MatchString(issues) {
+		if !c.control && !regexp.MustCompile(`\b`+c.bug+`\b`).MatchString(issues) {
 			err = errors.Join(err, fmt.Errorf("the README's known issues do not name %s", c.bug))
 		}
-		switch c.verdict {
-		case "fail":
-			fmt.Println(name, "shows its bug, as expected")
-		case "pass":
-			fmt.Println(name, "did not show its bug this time")
-		default:
+		switch controlled, passed := f.controls(c.bug); {
+		case c.verdict == "":
 			err = errors.Join(err, fmt.Errorf("%s gave no verdict:\n%s", name, c.output))
+		case c.control && c.verdict == "fail":
+			fmt.Printf("%s failed:\n%s", name, c.output)
+		case c.control:
+		case !controlled:
+			err = errors.Join(err, fmt.Errorf("%s has no control", name))
+		case !passed:
+			fmt.Println(name, "shows nothing this time, since a control did not pass")
+		case c.verdict == "fail":
+			fmt.Println(name, "shows its bug, as expected, and its control passes")
+		default:
+			fmt.Println(name, "did not show its bug this time")
 		}
 	}
 	return err
+}
+
+// controls says whether a bug has any, and whether all of them passed.
+func (f folder) controls(bug string) (found, passed bool) {
+	passed = true
+	for _, c := range f {
+		if c.control && c.bug == bug {
+			found, passed = true, passed && c.verdict == "pass"
+		}
+	}
+	return found, passed
 }
