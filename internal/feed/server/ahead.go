@@ -16,8 +16,11 @@ type ahead struct {
 	cursor   *changelog.Cursor
 	base     region.Timestamp
 	withheld *keymap.Map[bool]
-	// missed says that a key which is withheld has changed. It then starts again, patience after it began.
-	missed   bool
+	// probe, unless it is nil, asks the stores which keys are held now. The last one ended at probed.
+	probe  *page
+	probed time.Time
+	// freed says that a withheld key is no longer held. It then starts again, patience after it began.
+	freed    bool
 	began    time.Time
 	patience time.Duration
 }
@@ -25,12 +28,8 @@ type ahead struct {
 // readAhead is next for a session that the log has nothing for before base, and history nothing whole.
 func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more bool) {
 	a, patience := s.ahead, laggingAfter
-	if a != nil && (!a.missed || time.Since(a.began) < a.patience) {
-		out.Withhold = func(key []byte) bool {
-			withheld := a.withheld.At(key)
-			a.missed = a.missed || withheld
-			return withheld
-		}
+	if a != nil && (!s.findFreed() || time.Since(a.began) < a.patience) {
+		out.Withhold = a.withheld.At
 		a.cursor.Require(s.span.gate(), max(a.base, s.floor))
 		progress := a.cursor.Read(out, max(a.base, s.floor))
 		if s.late = progress.More && time.Since(progress.Since) > lateAfter; progress.Base == 0 {
@@ -50,9 +49,59 @@ func (s *session) readAhead(out *changelog.Batch, base region.Timestamp) (more b
 	return true
 }
 
-func (s *session) dropAhead() {
-	if s.ahead != nil {
-		s.ahead.cursor.Close()
-		s.ahead = nil
+// findFreed reports whether a withheld key could be read now. The log cannot tell: a write may abort, or commit
+// before base, and a store may return with nothing new. So it reads an empty window, and sees what that leaves out.
+func (s *session) findFreed() bool {
+	a := s.ahead
+	switch {
+	case a.freed:
+	case a.probe == nil && time.Since(a.probed) >= laggingAfter:
+		a.probed = time.Now()
+		if keys, some := a.around(); some {
+			cutoff := s.server.source.view.Load().cutoff
+			a.probe = s.server.past.request(query{Window: changelog.Window{Keys: keys, After: cutoff, Through: cutoff}, from: changelog.Position{Key: keys.Start}, soFar: true}, s)
+		}
+	case a.probe != nil && a.probe.ready.Load():
+		a.freed = a.probe.err == nil && a.withholdsBeyond(a.probe.skipped)
+		a.probe, a.probed = nil, time.Now()
 	}
+	return a.freed
+}
+
+// around returns the least range that has all the withheld keys.
+func (a *ahead) around() (all region.Range, some bool) {
+	for keys, withheld := range a.withheld.Pieces(region.Range{}) {
+		if withheld && !some {
+			all.Start, some = keys.Start, true
+		}
+		if withheld {
+			all.End = keys.End
+		}
+	}
+	return all.Clone(), some
+}
+
+func (a *ahead) withholdsBeyond(held []region.Range) bool {
+	free := keymap.New(true, nil)
+	for _, keys := range held {
+		free.Set(keys, false)
+	}
+	for keys, isFree := range free.Pieces(region.Range{}) {
+		for _, withheld := range a.withheld.Pieces(keys) {
+			if isFree && withheld {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *session) dropAhead() {
+	if s.ahead == nil {
+		return
+	}
+	if s.ahead.cursor.Close(); s.ahead.probe != nil {
+		s.server.past.leave(s.ahead.probe, s)
+	}
+	s.ahead = nil
 }
