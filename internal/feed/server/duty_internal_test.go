@@ -5,8 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/feed/feedwire"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 )
@@ -90,10 +93,13 @@ func TestKeysThatAreChangingHandsAreGivenAsALastResort(t *testing.T) {
 		s.mu.Unlock()
 
 		require.ErrorIs(t, s.mayExport(keys, false), refusal.NotReady)
-		require.NoError(t, s.mayExport(keys, true))
-		exported := s.acquire(keys, logBase, true)
-		defer s.release(exported)
-		require.EqualValues(t, logBase, exported.resolved())
+		request := &quarryv1.SubscribeRequest{Range: wire.RangeToProto(keys), After: logBase, Peer: true, LastResort: true}
+		peer, err := b.admit(security.WithCaller(b.ctx, security.Unchecked()), request, new(sender), nil)
+		require.NoError(t, err)
+		defer b.dismiss(peer)
+		require.EqualValues(t, logBase, peer.available())
+		_, shared := s.spans.Get(&span{keys: keys})
+		require.False(t, shared, "its own subscribers would join that span")
 		require.ErrorIs(t, s.mayExport(keys, false), refusal.NotReady, "its own subscribers keep the old holder")
 	})
 }
