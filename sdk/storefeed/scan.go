@@ -18,9 +18,9 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// maxScans is how many scans of one store may call Storage at once to attach keys, and how many
-// more for subscribers. Any others wait their turn.
-const maxScans = 32
+// maxKeyHoldBytes is what a frame has left for one key's holds, beside the most changes and other keys.
+// Each takes its key and up to holdBytes.
+const maxKeyHoldBytes, holdBytes = 7 << 20, 24
 
 var errFull = errors.New("the answer is full")
 
@@ -34,6 +34,9 @@ type scan struct {
 	planned  []storewire.Part
 	released []bool
 	aborted  []changeName
+	// keyBytes and holds count what has been planned.
+	keyBytes, holds int
+	turn            turn
 
 	// mu guards the rest. It is not held while Storage works.
 	mu     sync.Mutex
@@ -50,14 +53,10 @@ type scan struct {
 // run reads the piece. It ends between two ranges once it is overdue. It returns nil if skipSlowPart
 // has given the answer.
 func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer, error) {
-	turns := c.store.readTurns
-	if c.attaches() {
-		turns = c.store.attachTurns
-	}
-	if err := turns.Acquire(ctx, 1); err != nil {
+	if err := c.turns().take(ctx); err != nil {
 		return nil, err
 	}
-	defer turns.Release(1)
+	defer c.turns().give(&c.turn)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.begin(); err != nil {
@@ -82,6 +81,13 @@ func (c *scan) run(ctx context.Context, overdue func() bool) (*storewire.Answer,
 		return nil, err
 	}
 	return &c.answer, nil
+}
+
+func (c *scan) turns() *turns {
+	if c.attaches() {
+		return c.store.attachTurns
+	}
+	return c.store.readTurns
 }
 
 func (c *scan) attaches() bool {
@@ -129,39 +135,61 @@ func (c *scan) begin() error {
 }
 
 func (c *scan) plan() {
-	s, keyBytes, holds := c.store, 0, 0
+	s := c.store
 	for i, asked := range c.request.Ranges {
-		for keys, owned := range s.owned.Pieces(asked.Keys) {
-			if !owned {
-				continue
-			}
-			if len(c.planned) == cmp.Or(c.request.MaxParts, storewire.MaxRanges) || keyBytes > storewire.MaxKeyBytes {
-				c.stopAt(i, keys.Start)
-				return
-			}
-			c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys})
-			part := &c.planned[len(c.planned)-1]
-			keyBytes += len(keys.Start) + len(keys.End)
-			if asked.Purpose >= storewire.History && s.resolved(keys) < c.request.Through {
-				if s.narrowToHold(part, c.request.Through); !bytes.Equal(part.Keys.End, keys.End) {
-					c.stopAt(i, part.Keys.End)
+		for keys, left := range s.owned.Pieces(asked.Keys) {
+			for left {
+				if len(c.planned) == cmp.Or(c.request.MaxParts, storewire.MaxRanges) || c.crowded() {
+					c.stopAt(i, keys.Start)
 					return
 				}
-			}
-			if asked.Purpose != storewire.Attach {
-				continue
-			}
-			for hold := range s.held.In(keys) {
-				n := len(part.Holds)
-				if n > 0 && part.Holds[n-1].Key != hold.Key && (holds >= storewire.MaxHolds || keyBytes > storewire.MaxKeyBytes) {
-					part.Keys.End = []byte(hold.Key)
-					c.stopAt(i, part.Keys.End)
+				c.planned = append(c.planned, storewire.Part{Asked: i, Keys: keys})
+				part, goOn := &c.planned[len(c.planned)-1], false
+				c.keyBytes += len(keys.Start) + len(keys.End)
+				if asked.Purpose == storewire.Attach {
+					goOn = c.addHolds(part)
+				} else if asked.Purpose >= storewire.History && s.resolved(keys) < c.request.Through {
+					s.narrowToHold(part, c.request.Through)
+				}
+				if keys.Start, left = part.Keys.End, !bytes.Equal(part.Keys.End, keys.End); left && !goOn {
+					c.stopAt(i, keys.Start)
 					return
 				}
-				part.Holds, holds, keyBytes = append(part.Holds, hold), holds+1, keyBytes+len(hold.Key)
 			}
 		}
 	}
+}
+
+// crowded reports whether the answer has no room for another key.
+func (c *scan) crowded() bool {
+	return c.holds >= storewire.MaxHolds || c.keyBytes > storewire.MaxKeyBytes
+}
+
+// addHolds gives a part its holds, and ends it early if they are too many. A key cannot be attached without all
+// of its own, so one whose holds no answer can carry fails by itself. It reports whether there is room for more parts.
+func (c *scan) addHolds(part *storewire.Part) (goOn bool) {
+	// The key in hand has the holds from first on.
+	first := 0
+	for hold := range c.store.held.In(part.Keys) {
+		if n := len(part.Holds); n > 0 && part.Holds[n-1].Key != hold.Key {
+			if first = n; c.crowded() {
+				part.Keys.End = []byte(hold.Key)
+				return false
+			}
+		}
+		if own := len(part.Holds) - first; own*(len(hold.Key)+holdBytes) > maxKeyHoldBytes {
+			part.Holds, c.holds, c.keyBytes = slices.Clone(part.Holds[:first]), c.holds-own, c.keyBytes-own*len(hold.Key)
+			if hold.Key != string(part.Keys.Start) {
+				part.Keys.End = []byte(hold.Key)
+				return true
+			}
+			part.Keys, part.Outcome = keymap.Point(part.Keys.Start), storewire.Failed
+			c.answer.Failure = fmt.Sprintf("key %.64q cannot be attached while over %d writes to it are open", hold.Key, own)
+			return true
+		}
+		part.Holds, c.holds, c.keyBytes = append(part.Holds, hold), c.holds+1, c.keyBytes+len(hold.Key)
+	}
+	return true
 }
 
 // narrowToHold is for a part that is not resolved through a timestamp. If an open write is why, the part
@@ -190,7 +218,7 @@ func (c *scan) read(ctx context.Context, part storewire.Part) (whole bool) {
 	// key is the last one yielded, and keyFrom where its changes begin.
 	var key []byte
 	from, keyFrom, count := len(c.changes), len(c.changes), c.count
-	err := c.call(asked, part.Keys, func(change region.Change) error {
+	err := c.call(ctx, asked, part.Keys, func(change region.Change) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if c.answer.Full || c.ended {
@@ -248,9 +276,13 @@ func before(part storewire.Part, key []byte) storewire.Part {
 	return part
 }
 
-func (c *scan) call(asked storewire.Asked, keys region.Range, yield func(region.Change) error) error {
+func (c *scan) call(ctx context.Context, asked storewire.Asked, keys region.Range, yield func(region.Change) error) error {
 	c.mu.Unlock()
 	defer c.mu.Lock()
+	if err := c.turns().beginCall(ctx, &c.turn, keys); err != nil {
+		return err
+	}
+	defer c.turns().endCall(&c.turn)
 	switch asked.Purpose {
 	case storewire.Contents:
 		return c.store.storage.Contents(keys, c.request.Through, yield)

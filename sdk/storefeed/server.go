@@ -215,6 +215,9 @@ func (c *scan) serve(ctx context.Context, conn net.Conn, running *sync.WaitGroup
 		answer *storewire.Answer
 		err    error
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer c.turns().abandon(&c.turn)
+	defer cancel()
 	done, began := make(chan result, 1), time.Now()
 	running.Go(func() {
 		answer, err := c.run(ctx, func() bool { return time.Since(began) > scanTime })

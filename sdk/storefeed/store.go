@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quarry.example/quarry/internal/feed/holdtree"
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/internal/feed/storewire"
@@ -39,7 +37,7 @@ const maxYoung = 1024
 type Store struct {
 	id                     uint64
 	storage                Storage
-	attachTurns, readTurns *semaphore.Weighted
+	attachTurns, readTurns *turns
 
 	mu    sync.Mutex
 	owned *keymap.Map[bool]
@@ -73,7 +71,7 @@ type changeName struct {
 // New returns the feed state of store id, which owns nothing yet. Add it to a Server.
 func New(id uint64, storage Storage) *Store {
 	return &Store{
-		id: id, storage: storage, attachTurns: semaphore.NewWeighted(maxScans), readTurns: semaphore.NewWeighted(maxScans),
+		id: id, storage: storage, attachTurns: newTurns(), readTurns: newTurns(),
 		owned: keymap.New(false, nil), young: map[writeName]region.Timestamp{}, saving: map[changeName]uint64{},
 		stream: stream{head: storewire.Cursor{Run: rand.Uint64() | 1}, chunks: make([]chunk, 1)},
 	}
