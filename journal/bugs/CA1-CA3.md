@@ -16,11 +16,11 @@ the map for its regions, and reads each by itself until all of the store's keys 
 **Tests.** `TestStalledMovesHoldUpNoOtherMoveToTheirStore` and `TestADamagedRegionHoldsUpNoNeighbour` in internal/feed/capture.
 
 **A call that stalls** held its neighbours too, and was fixed later. When a scan of one range is overdue, and the map has several regions there and the first on that store, they are read apart
-beside it. A store now also answers `Slow` for its only part, unless that is all that was asked for, so that the feed server learns which keys to divide. That costs a lookup for each overdue scan, and a
+beside it, [until it ends](TN5.md). A store now also answers `Slow` for its only part, unless that is all that was asked for, so that the feed server learns which keys to divide. That costs a lookup for each overdue scan, and a
 stalled region takes four or five of its store's 32 turns for each feed server, where it took one or two. `TestAStalledRegionHoldsUpNoNeighbour` shows it.
 
 **Left out.** Scans of several ranges stay in their lanes: on a feed server that is merely overloaded all would be overdue, and each would open another connection.
 A part is cut only where the map has regions. Cutting at watches was dropped on paper: a stalled region with many subscribers would take all the store's turns.
 
-A stalled call that nobody waits for keeps its turn, so each new connection from a feed server takes about two more for each stalled region. Two cures were dropped on paper. Failing a part that
+A stalled call that nobody waited for kept its turn, so each new connection from a feed server took about two more for each stalled region. That is [fixed](capture-leads.md#abandoned-calls-used-up-a-stores-turns). Two other cures were dropped on paper. Failing a part that
 covers such calls would let a holder and its standby fail each other's reads of a slow region for ever. Making it wait would never try again after calls that hang for good.

@@ -24,10 +24,6 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
-// An answer that is over spareAnswerBytes longer than was asked for waits its turn for longBytes, which are not
-// the Reader's. One store's answers may have as much of that as one change takes.
-const spareAnswerBytes = 32 << 10
-
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
@@ -43,7 +39,9 @@ type link struct {
 	costly atomic.Bool
 	mail   chan *storewire.Batch
 	// separating is set while the map is asked for the regions of a part that failed.
-	separating  atomic.Bool
+	separating atomic.Bool
+	// An answer that its scan's budget does not cover waits its turn for longBytes, which are not the Reader's.
+	// longAnswers is one store's share of those: as much as one change takes.
 	longAnswers *storewire.Pool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
@@ -158,7 +156,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{Bytes: scan.MaxBytes + spareAnswerBytes, Grow: charge.Grow})
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, scan.Room(charge.Grow))
 	overdue.Stop()
 	if answered(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {

@@ -1,10 +1,12 @@
 package frontier
 
 import (
+	"context"
 	"encoding/binary"
 	"iter"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/feed/keymap"
@@ -21,6 +23,8 @@ const (
 	// An answer has smallScanBytes of changes, except that maxLargeScans may have the most allowed.
 	// Half of those are kept for stores whose last answer was full.
 	smallScanBytes, maxLargeScans = 32 << 10, 8
+	// spareAnswerBytes is for what an answer has besides its changes.
+	spareAnswerBytes = 32 << 10
 	// A stream keeps ownKeptBytes of live events, and up to maxKeptBytes while all keep under sharedKeptBytes.
 	ownKeptBytes, maxKeptBytes, sharedKeptBytes = 64 << 10, 32 << 20, 64 << 20
 	// The scans under way share out sharedParts among their answers, which bounds the memory of those.
@@ -45,8 +49,12 @@ type Scan struct {
 	lane            Lane
 	needs           []need
 	keyBytes, steps int
-	// overdue says that it no longer counts against its lane.
-	overdue bool
+	// overdue says that it no longer counts against its lane, and divided that its regions are read apart beside it.
+	overdue, divided bool
+	// arriving says that a long answer has begun to come, so the store is not stalled.
+	arriving atomic.Bool
+	// large is the state of its share of maxLargeScans.
+	large atomic.Int32
 	// version is that of the captured ranges when the scan was asked for. The live events after position
 	// lostThrough are kept for it: an older filter, or want of memory, has left out none of those.
 	version, lostThrough uint64
@@ -56,6 +64,24 @@ type Scan struct {
 	answer *storewire.Answer
 	// finished, unless it is nil, is called once the answer is no longer held.
 	finished func()
+}
+
+// The states of Scan.large.
+const (
+	noShare = iota
+	shareSetAside
+	shareInUse
+)
+
+// Room returns the memory for the scan's answer. One that its own budget does not cover is charged by grow.
+func (c *Scan) Room(grow func(ctx context.Context, length int) error) storewire.Room {
+	return storewire.Room{Bytes: smallScanBytes + spareAnswerBytes, Grow: func(ctx context.Context, length int) error {
+		c.arriving.Store(true)
+		if length <= c.MaxBytes+spareAnswerBytes && (c.large.CompareAndSwap(shareSetAside, shareInUse) || c.large.Load() == shareInUse) {
+			return nil
+		}
+		return grow(ctx, length)
+	}}
 }
 
 // NextScan returns a scan to make, or nil if the lane has none to make now.
@@ -85,6 +111,7 @@ func (s *Stream) NextScan(in Lane) *Scan {
 	}
 	if large := f.largeScans.Add(1); large <= maxLargeScans/2 || s.busy && large <= maxLargeScans {
 		scan.MaxBytes = storewire.MaxChangeBytes
+		scan.large.Store(shareSetAside)
 	} else {
 		f.largeScans.Add(-1)
 	}
@@ -271,12 +298,12 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 	if scan.finished != nil {
 		scan.finished()
 	}
-	if scan.overdue {
+	if s.rejoin(scan); scan.overdue {
 		s.overdue--
 	} else {
 		s.lanes[scan.lane].scans--
 	}
-	if s.frontier.scans.Add(-1); scan.MaxBytes > smallScanBytes {
+	if s.frontier.scans.Add(-1); scan.large.Swap(noShare) != noShare {
 		s.frontier.largeScans.Add(-1)
 	}
 	s.retain(func(position uint64, _ []byte) bool {

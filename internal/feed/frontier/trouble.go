@@ -12,8 +12,11 @@ import (
 
 // Overdue says that a scan's store is taking long. The scan goes on, but one of a single range makes room in its
 // lane for another. The store itself ends a scan of several, without the part that is slow.
-// It reports whether the scan is one to Divide.
+// Either gives up its share of maxLargeScans, unless the answer has begun to come. It reports whether the scan is one to Divide.
 func (s *Stream) Overdue(scan *Scan) bool {
+	if scan.large.CompareAndSwap(shareSetAside, noShare) {
+		s.frontier.largeScans.Add(-1)
+	}
 	if len(scan.Ranges) > 1 || scan.overdue || s.overdue == maxOverdue || !slices.Contains(s.scans, scan) {
 		return false
 	}
@@ -25,14 +28,25 @@ func (s *Stream) Overdue(scan *Scan) bool {
 }
 
 // Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.
+// That lasts only as long as the scan does.
 func (s *Stream) Divide(scan *Scan, regions []region.Span) {
-	if scan.answer != nil || !slices.Contains(s.scans, scan) {
+	if scan.answer != nil || scan.arriving.Load() || !slices.Contains(s.scans, scan) {
 		return
 	}
+	scan.divided = true
 	if s.ReadApart(regions); scan.lane == Slow {
 		s.offer(scan.Ranges[0].Keys)
 	} else {
-		s.want(scan.lane, scan.Ranges[0].Keys, scan.needs[0])
+		// Fresh keys would be read again even once they are attached.
+		s.want(scan.lane, scan.Ranges[0].Keys, max(scan.needs[0], survey))
+	}
+}
+
+// rejoin undoes Divide for a scan that has ended, unless the store failed to read some of it.
+func (s *Stream) rejoin(scan *Scan) {
+	failed := func(part storewire.Part) bool { return part.Outcome == storewire.Failed }
+	if scan.divided && s.apart != nil && (scan.answer == nil || !slices.ContainsFunc(scan.answer.Parts, failed)) {
+		s.apart.Set(scan.Ranges[0].Keys, 0)
 	}
 }
 
