@@ -24,7 +24,7 @@ answer and one of its store's 32 slots, or were thrown away with all that had be
 One case still failed then, before its first reader came: **live capture had the same fault.** Each store's stream kept three copies of a long batch, its mailbox up to 16 more,
 and each scan to attach keys one change of any length. Batches of over 128 KiB and such answers now wait their turn for a `storewire.Pool`, of which a store or a peer that is catching up
 has one change's worth. A long batch is not posted. With 64 stores that each commit 32 MiB at once, a server of 512 MiB peaks at 497.
-Four stores that stop in the middle of a long value can delay other stores' long values, for the 3 s until they count as silent.
+Slow stores at first kept these pools from the others ([TN1](TN1-TN2-TN3-TN4.md)).
 
 The testers' peaks are now 613 and 155 MiB, and the short read takes 0.15 s. Long values on many stores are read one after another, and a store may read one twice.
 A first read of a value of over 1 MiB still waits behind other first reads of such values, for 150 ms each time that they fill the pages.

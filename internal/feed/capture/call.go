@@ -65,7 +65,7 @@ func (c *call) ask(ctx context.Context) (*storewire.Answer, error) {
 	defer refuse(nil)
 	// An answer names the ranges again, and regionBytes has paid for that.
 	slack, excess := 2*leastBytes+c.keyBytes+partBytes*len(c.request.Ranges), 0
-	room := storewire.Room{Bytes: c.reserved + slack, Grow: func(waiting context.Context, length int) error {
+	room := storewire.Room{Bytes: c.reserved + slack, Release: c.release, Grow: func(waiting context.Context, length int) error {
 		excess = length
 		err := c.grow(waiting, length)
 		if err != nil && waiting.Err() == nil {
@@ -110,8 +110,7 @@ func (c *call) grow(ctx context.Context, length int) error {
 // growLong waits its turn for the memory for long answers. Meanwhile the store holds the answer, and one of
 // its slots is taken, so only a few wait thus. The others hang up, and ask again when they have a place.
 func (c *call) growLong(ctx context.Context, length int) error {
-	c.keep(0)
-	c.dropLong()
+	c.release()
 	if c.placed = c.placed || c.share.longs.TryAcquire(1); !c.placed {
 		return errNoPlace
 	}
@@ -122,6 +121,11 @@ func (c *call) growLong(ctx context.Context, length int) error {
 	}
 	c.long = length
 	return nil
+}
+
+func (c *call) release() {
+	c.keep(0)
+	c.dropLong()
 }
 
 // keep gives back all but this much of what is reserved.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -38,6 +39,9 @@ const (
 
 // Direct is the Routes that connect straight to each store. It must be closed.
 type Direct struct {
+	// Dir takes the long frames that arrive slowly. By default it is the system's temporary folder.
+	Dir string
+
 	cluster Cluster
 	connect func(ctx context.Context, host string, store uint64) (net.Conn, error)
 	listing singleflight.Group
@@ -68,6 +72,7 @@ type storeConn struct {
 	wire.Impatient
 	listed context.Context
 	reader *wire.FrameReader
+	dir    string
 }
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
@@ -104,7 +109,7 @@ func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.
 	var batch storewire.Batch
 	charge := storewire.Charge{Pools: memory}
 	defer charge.Release()
-	room := storewire.Room{Bytes: storewire.ShortBytes, Grow: charge.Grow}
+	room := charge.Room(storewire.ShortBytes)
 	return conn.exchange(ctx, storewire.AppendFollow(nil, from), func() error {
 		for {
 			frame, err := conn.next(ctx, room)
@@ -119,7 +124,6 @@ func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.
 			}
 			if len(frame.Body) > room.Bytes {
 				batch = storewire.Batch{}
-				conn.reader.Shrink()
 				charge.Release()
 			}
 		}
@@ -181,13 +185,16 @@ func (c *storeConn) exchange(ctx context.Context, request []byte, receive func()
 // next receives a frame once there is room for it. A refusal is an error.
 func (c *storeConn) next(ctx context.Context, room storewire.Room) (wire.Frame, error) {
 	_, length, err := c.reader.Peek()
-	if err == nil {
-		err = room.Fit(ctx, length)
+	var frame wire.Frame
+	switch {
+	case err != nil:
+	case room.Grow == nil || length <= room.Bytes:
+		frame, err = c.reader.One()
+	default:
+		var body io.Reader
+		frame, _, body = c.reader.Open()
+		frame.Body, err = c.receiveLong(ctx, body, length, room)
 	}
-	if err != nil {
-		return wire.Frame{}, err
-	}
-	frame, err := c.reader.One()
 	if err == nil {
 		err = frame.Err()
 	}
@@ -226,7 +233,7 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, dir: d.Dir}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }

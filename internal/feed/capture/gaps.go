@@ -75,12 +75,13 @@ func fillGaps(spans []region.Span, keys region.Range, owners *keymap.Map[uint64]
 // survey asks the stores which of keys they own, as far as about so many regions. It reports whether all answered.
 func (r *Reader) survey(ctx context.Context, keys region.Range, regions int) (owners *keymap.Map[uint64], whole bool) {
 	owners = keymap.New[uint64](0, nil)
-	queueing, cancel := context.WithTimeout(ctx, surveyTime)
+	queueing, cancel := context.WithTimeout(ctx, 2*surveyTime)
 	defer cancel()
 	if r.surveying.Acquire(queueing, 1) != nil {
 		return owners, false
 	}
-	defer r.surveying.Release(1)
+	endTurn := sync.OnceFunc(func() { r.surveying.Release(1) })
+	defer endTurn()
 	asking, stop := context.WithTimeout(ctx, surveyTime)
 	defer stop()
 	stores, err := r.routes.Stores(asking)
@@ -96,7 +97,7 @@ func (r *Reader) survey(ctx context.Context, keys region.Range, regions int) (ow
 	answered := 0
 	for _, store := range stores {
 		share, group := r.shareOf(store.ID), &awaited
-		if time.Now().Before(share.silentUntil) {
+		if time.Now().UnixNano() < share.silentUntil.Load() {
 			group = &others
 		}
 		group.Go(func() {
@@ -105,14 +106,16 @@ func (r *Reader) survey(ctx context.Context, keys region.Range, regions int) (ow
 			defer mu.Unlock()
 			switch {
 			case err == nil:
-				answered, share.silentUntil = answered+1, time.Time{}
+				answered++
+				share.silentUntil.Store(0)
 				noteOwner(owners, store.ID, answer)
 			case group == &awaited && errors.Is(asking.Err(), context.DeadlineExceeded) && ctx.Err() == nil:
-				share.silentUntil = time.Now().Add(silentTime)
+				share.silentUntil.Store(time.Now().Add(silentTime).UnixNano())
 			}
 		})
 	}
 	awaited.Wait()
+	endTurn()
 	mu.Lock()
 	if owners.At(keys.Start) != 0 {
 		stop()

@@ -118,3 +118,24 @@ func TestAStoreThatIsSilentIsWaitedForOnceWhereTheKeysAreLive(t *testing.T) {
 		require.Equal(t, surveyTime, time.Since(began))
 	})
 }
+
+func TestReadersOfASilentStoresKeysKeepNobodyFromASurvey(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 2, true)
+		c.leaders[0], c.leaders[1], c.dead = 0, 1, 2
+		c.start()
+		want, now := []region.Change{c.put(0, "value")}, c.tick()
+		ctx, r := readerOfEmptyMap(t, c)
+		r.Live = func(context.Context, region.Range) bool { return true }
+		for range 16 {
+			go func() { _ = r.History(ctx, c.regions(1, 2), 0, now, collect(new([]region.Change))) }()
+			time.Sleep(surveyTime / 7)
+		}
+		began := time.Now()
+		var got []region.Change
+		require.NoError(t, r.History(ctx, c.regions(0, 1), 0, now, collect(&got)))
+		require.Equal(t, want, got)
+		require.Zero(t, time.Since(began))
+	})
+}

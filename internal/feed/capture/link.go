@@ -28,6 +28,9 @@ const overdueAfter = 200 * time.Millisecond
 // the Reader's. One store's answers may have as much of that as one change takes.
 const spareAnswerBytes = 32 << 10
 
+// streamTurn is how long such an answer keeps its part of longBytes once it has come.
+const streamTurn = time.Second
+
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
@@ -158,7 +161,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{Bytes: scan.MaxBytes + spareAnswerBytes, Grow: charge.Grow})
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, charge.Room(scan.MaxBytes+spareAnswerBytes))
 	overdue.Stop()
 	if answered(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
@@ -179,7 +182,16 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	l.stream.AfterFinish(scan, charge.Release)
+	// An answer waits for its store's stream, which may be slow. It then keeps only that store's own share.
+	waited := time.AfterFunc(streamTurn, func() {
+		l.mu.Lock()
+		defer l.unlock()
+		charge.Keep(1)
+	})
+	l.stream.AfterFinish(scan, func() {
+		waited.Stop()
+		charge.Release()
+	})
 	l.stream.Answer(scan, answer)
 }
 

@@ -1,8 +1,12 @@
 package capture
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -176,4 +180,64 @@ func TestLongLiveBatchesWaitUnreceived(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, [2]int64{2, stores}, [2]int64{before, delivered.Load()})
 	})
+}
+
+// slowLink carries 64 KiB a second from a store.
+type slowLink struct{ net.Conn }
+
+func (c slowLink) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 4<<10)])
+	time.Sleep(time.Duration(n) * time.Second / (64 << 10))
+	return n, err
+}
+
+func TestSlowStoresKeepNoMemoryFromOthers(t *testing.T) {
+	for name, dir := range map[string]string{"with a disk": t.TempDir(), "without": filepath.Join(t.TempDir(), "missing")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const slow = 3
+				c := newLongValueOnEachStore(t, slow+1)
+				direct, memory := newTestRoutes(t, c), storewire.NewPool(longValueBytes)
+				direct.Dir, direct.connect = dir, func(ctx context.Context, host string, store uint64) (net.Conn, error) {
+					conn, err := c.pipe(ctx, host, store)
+					if store <= slow {
+						conn = slowLink{conn}
+					}
+					return conn, err
+				}
+				r := NewReader(c, direct)
+				require.True(t, r.longMemory.TryAcquire(longBytes-longValueBytes*3/2))
+				var live, read [slow + 1]atomic.Bool
+				var running sync.WaitGroup
+				t.Cleanup(running.Wait)
+				for i := range slow + 1 {
+					value := make([]byte, longValueBytes)
+					_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
+					running.Go(func() {
+						_ = direct.FollowWithin(t.Context(), uint64(i+1), storewire.Cursor{}, []*storewire.Pool{memory}, func(batch *storewire.Batch) error {
+							live[i].CompareAndSwap(false, len(batch.Events) > len(value) && bytes.Contains(batch.Events, value))
+							return nil
+						})
+					})
+					time.Sleep(10 * time.Millisecond)
+					c.open(i, value)()
+					now := c.tick()
+					running.Go(func() {
+						_ = r.Contents(t.Context(), c.regions(i, i+1), now, func(change *region.Change) error {
+							read[i].Store(bytes.Equal(change.Value, value))
+							return nil
+						})
+					})
+					time.Sleep(time.Second / 2)
+				}
+				require.True(t, live[slow].Load() && read[slow].Load())
+				require.False(t, live[0].Load() || read[0].Load())
+				time.Sleep(time.Minute)
+				for i := range slow {
+					require.True(t, live[i].Load() && read[i].Load())
+				}
+			})
+		})
+	}
 }

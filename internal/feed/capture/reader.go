@@ -64,8 +64,8 @@ type storeShare struct {
 	// lastExcess is the length of its last answer, if that was longer than was asked for. The next may be
 	// too, and a store that is asked for one too early reads it for nothing.
 	lastExcess atomic.Int64
-	// silentUntil is guarded by the reader's surveying.
-	silentUntil time.Time
+	// silentUntil, in Unix nanoseconds, is when surveys wait for it again.
+	silentUntil atomic.Int64
 }
 
 // NewReader returns a reader.

@@ -141,7 +141,7 @@ func (m *Mesh) RelayScan(ctx context.Context, request *quarryv1.RelayScanRequest
 	charge := storewire.Charge{Pools: []*storewire.Pool{m.relaying}}
 	defer charge.Release()
 	var tooLong uint32
-	room := storewire.Room{Bytes: shortAnswerBytes, Grow: func(ctx context.Context, length int) error {
+	room := storewire.Room{Bytes: shortAnswerBytes, Release: charge.Release, Grow: func(ctx context.Context, length int) error {
 		if most := request.GetMaxAnswerBytes(); most != 0 && uint32(length) > most {
 			tooLong = uint32(length)
 			refuse()

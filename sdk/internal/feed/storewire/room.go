@@ -14,6 +14,8 @@ type Room struct {
 	// Grow makes room before a longer one is received, and may wait. It is called again if the scan is made
 	// again. It fails only if ctx has ended, so it refuses an answer by ending that of the whole scan.
 	Grow func(ctx context.Context, length int) error
+	// Release gives back what Grow took, while a store is slow to send. It is set if Grow is.
+	Release func()
 }
 
 // Fit returns once there is room for an answer of this length.
@@ -44,6 +46,9 @@ type Charge struct {
 	length int64
 }
 
+// Room returns room for so many bytes, which grows by the charge.
+func (c *Charge) Room(bytes int) Room { return Room{Bytes: bytes, Grow: c.Grow, Release: c.Release} }
+
 // Grow is a Room's. It waits for the memory for a frame, in place of the last one's.
 func (c *Charge) Grow(ctx context.Context, length int) error {
 	c.Release()
@@ -57,9 +62,12 @@ func (c *Charge) Grow(ctx context.Context, length int) error {
 }
 
 // Release gives back whatever is held.
-func (c *Charge) Release() {
-	for _, pool := range c.Pools[:c.taken] {
+func (c *Charge) Release() { c.Keep(0) }
+
+// Keep gives back what is held of all but the first so many pools.
+func (c *Charge) Keep(pools int) {
+	for ; c.taken > pools; c.taken-- {
+		pool := c.Pools[c.taken-1]
 		pool.left.Release(min(c.length, pool.size))
 	}
-	c.taken = 0
 }

@@ -6,6 +6,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -178,12 +179,17 @@ func (r *FrameReader) nextLength() (int, error) {
 
 // Skip passes over the frame that Peek found, without holding its body, and returns its ID.
 func (r *FrameReader) Skip() (id uint32, err error) {
-	id = binary.LittleEndian.Uint32(r.unread[4:])
-	end := HeaderBytes + int(binary.LittleEndian.Uint32(r.unread))
-	have := min(end, len(r.unread))
-	r.unread = r.unread[have:]
-	_, err = io.CopyN(io.Discard, r.from, int64(end-have))
-	return id, err
+	frame, length, body := r.Open()
+	_, err = io.CopyN(io.Discard, body, int64(length))
+	return frame.ID, err
+}
+
+// Open returns the frame that Peek found without its body, which the caller must read to the end.
+func (r *FrameReader) Open() (frame Frame, length int, body io.Reader) {
+	frame, length = Frame{ID: binary.LittleEndian.Uint32(r.unread[4:]), Op: Op(r.unread[8])}, int(binary.LittleEndian.Uint32(r.unread))
+	have := r.unread[HeaderBytes:min(HeaderBytes+length, len(r.unread))]
+	r.unread = r.unread[HeaderBytes+len(have):]
+	return frame, length, io.MultiReader(bytes.NewReader(have), io.LimitReader(r.from, int64(length-len(have))))
 }
 
 // Shrink lets go of the room that a long frame took.
