@@ -27,7 +27,7 @@ Leaving out the repeated key changes the protocol, and only moves the limit.
 
 Eight stalled scans left every other store 32 KiB a round trip. It takes a store whose last answer was full, since others get only four.
 
-**Fix.** An overdue scan gives its share back, unless its answer has begun to come. That answer then waits its turn for the memory for long answers, so the bound on
+**Fix.** An overdue scan gives its share back, unless its answer has begun to come, and so does one whose answer comes slowly. That answer then waits its turn for the memory for long answers, so the bound on
 memory stands. **Cost:** a feed server must learn an answer's length before it knows which memory that takes. Where it can scan a store only through a relay, an answer
 of over 64 KiB is therefore read at least twice. **Test:** `TestStalledScansLeaveLargeAnswersToOthers`.
 

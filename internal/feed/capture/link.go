@@ -24,6 +24,9 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
+// streamTurn is how long a long answer keeps its part of longBytes once it has come.
+const streamTurn = time.Second
+
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
 	capture *Capture
@@ -156,7 +159,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, scan.Room(charge.Grow))
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.Room(scan, charge))
 	overdue.Stop()
 	if answered(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
@@ -177,7 +180,16 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	l.stream.AfterFinish(scan, charge.Release)
+	// An answer waits for its store's stream, which may be slow. It then keeps only that store's own share.
+	waited := time.AfterFunc(streamTurn, func() {
+		l.mu.Lock()
+		defer l.unlock()
+		charge.Keep(1)
+	})
+	l.stream.AfterFinish(scan, func() {
+		waited.Stop()
+		charge.Release()
+	})
 	l.stream.Answer(scan, answer)
 }
 

@@ -73,15 +73,25 @@ const (
 	shareInUse
 )
 
-// Room returns the memory for the scan's answer. One that its own budget does not cover is charged by grow.
-func (c *Scan) Room(grow func(ctx context.Context, length int) error) storewire.Room {
-	return storewire.Room{Bytes: smallScanBytes + spareAnswerBytes, Grow: func(ctx context.Context, length int) error {
-		c.arriving.Store(true)
-		if length <= c.MaxBytes+spareAnswerBytes && (c.large.CompareAndSwap(shareSetAside, shareInUse) || c.large.Load() == shareInUse) {
+// Room returns the memory for a scan's answer: its own budget while it has that, and otherwise the charge.
+func (f *Frontier) Room(scan *Scan, charge *storewire.Charge) storewire.Room {
+	grow := func(ctx context.Context, length int) error {
+		scan.arriving.Store(true)
+		if length <= scan.MaxBytes+spareAnswerBytes && (scan.large.CompareAndSwap(shareSetAside, shareInUse) || scan.large.Load() == shareInUse) {
 			return nil
 		}
-		return grow(ctx, length)
+		return charge.Grow(ctx, length)
+	}
+	return storewire.Room{Bytes: smallScanBytes + spareAnswerBytes, Grow: grow, Release: func() {
+		f.releaseLarge(scan)
+		charge.Release()
 	}}
+}
+
+func (f *Frontier) releaseLarge(scan *Scan) {
+	if scan.large.Swap(noShare) != noShare {
+		f.largeScans.Add(-1)
+	}
 }
 
 // NextScan returns a scan to make, or nil if the lane has none to make now.
@@ -303,9 +313,8 @@ func (s *Stream) finish(scan *Scan, first int, key []byte) {
 	} else {
 		s.lanes[scan.lane].scans--
 	}
-	if s.frontier.scans.Add(-1); scan.large.Swap(noShare) != noShare {
-		s.frontier.largeScans.Add(-1)
-	}
+	s.frontier.scans.Add(-1)
+	s.frontier.releaseLarge(scan)
 	s.retain(func(position uint64, _ []byte) bool {
 		return slices.ContainsFunc(s.scans, func(c *Scan) bool { return position > c.lostThrough })
 	})
