@@ -24,9 +24,8 @@ const firstRetry, slowestRetry, unneededRetry = 20 * time.Millisecond, 500 * tim
 // overdueAfter is when a store has left the slow part out of a scan, if that has any other.
 const overdueAfter = 200 * time.Millisecond
 
-// An answer that is over spareAnswerBytes longer than was asked for waits its turn for longBytes, which are not
-// the Reader's. One store's answers may have as much of that as one change takes.
-const spareAnswerBytes = 32 << 10
+// streamTurn is how long a long answer keeps its part of longBytes once it has come.
+const streamTurn = time.Second
 
 // link keeps following one store, and makes the scans that its stream asks for.
 type link struct {
@@ -43,7 +42,9 @@ type link struct {
 	costly atomic.Bool
 	mail   chan *storewire.Batch
 	// separating is set while the map is asked for the regions of a part that failed.
-	separating  atomic.Bool
+	separating atomic.Bool
+	// An answer that its scan's budget does not cover waits its turn for longBytes, which are not the Reader's.
+	// longAnswers is one store's share of those: as much as one change takes.
 	longAnswers *storewire.Pool
 
 	// mu guards the rest, and is released by unlock. path is nil between two.
@@ -158,7 +159,7 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	asking, answered := context.WithCancel(p.ctx)
 	overdue := time.AfterFunc(overdueAfter, func() { l.overdue(asking, scan) })
 	charge := &storewire.Charge{Pools: []*storewire.Pool{l.longAnswers, c.longAnswers}}
-	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, storewire.Room{Bytes: scan.MaxBytes + spareAnswerBytes, Grow: charge.Grow})
+	answer, err := ask(p.ctx, c.config.Routes, c.retention, l.store, &scan.Scan, c.Room(scan, charge))
 	overdue.Stop()
 	if answered(); err == nil && scan.AskMap {
 		if err = c.findLeaders(p.ctx, scan, answer.Parts); err != nil {
@@ -179,7 +180,16 @@ func (l *link) scan(p *path, scan *frontier.Scan) {
 	}
 	l.mu.Lock()
 	defer l.unlock()
-	l.stream.AfterFinish(scan, charge.Release)
+	// An answer waits for its store's stream, which may be slow. It then keeps only that store's own share.
+	waited := time.AfterFunc(streamTurn, func() {
+		l.mu.Lock()
+		defer l.unlock()
+		charge.Keep(1)
+	})
+	l.stream.AfterFinish(scan, func() {
+		waited.Stop()
+		charge.Release()
+	})
 	l.stream.Answer(scan, answer)
 }
 
