@@ -1,4 +1,6 @@
-# TF5: a new node on replicas of v0.4.0 never took a region back
+# TF5: a new node on replicas of v0.4.0 never takes a region back
+
+**Open: its fix was undone.** The keys wait until the replicas are upgraded, which the changelog has done first.
 
 **Found by** a model acting as a tester of the rules of ownership.
 
@@ -6,9 +8,7 @@
 
 **Cause.** A giver waits for a record of the removal, and those replicas list no removed store.
 
-**Fix.** The map takes only registered peers. So a taker that it shows as a peer, and that is then not listed, has been removed. The region is taken back if the map still has it unmoved, and its feeds expire.
+**What failed.** The map takes only registered peers, so a taker that it shows, and that is then not listed, was taken as removed. But those replicas cannot say that a region is from a
+backup. Waiting for the retention point to pass a restore only put that off: a later owner that stayed down for longer was outdated by the giver, and its writes lost (TP2). A stall is the lesser harm.
 
-**Test.** `TestUpgradedStorenodeTakesARegionBackOnTheLastRelease`.
-
-**What failed.** Those replicas cannot say that a region is from a backup. So nothing is taken back until the retention point has passed a restore. A later owner that stays down
-for longer than that is outdated by the giver, as it was by a giver of v0.4.0. After a reset there, the keys wait for the upgrade.
+**Test.** `TestTF5_` in test/known.

@@ -33,13 +33,6 @@ func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
 	if err != nil {
 		return undecided, err
 	}
-	if !listed(stores, r.Leader) {
-		if dropped, err := n.takerDropped(r); dropped {
-			return maybeServed, nil
-		} else if err != nil {
-			return undecided, err
-		}
-	}
 	removed := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == r.Leader && s.Removed })
 	if !receipt && !removed {
 		return undecided, fmt.Errorf("store %d has given no receipt, and has not been removed", r.Leader)
@@ -80,27 +73,6 @@ func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
 		return undecided, err
 	}
 	return back, nil
-}
-
-func listed(stores []client.Store, id uint64) bool {
-	return slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id })
-}
-
-// takerDropped is for replicas before cluster version 5, which list no removed store. The map takes only registered peers, so
-// one that it shows, and that is then not listed, has been removed. It says so only if the region has still not moved.
-func (n *Node) takerDropped(r *region.Region) (bool, error) {
-	if shown, err := n.lookFor(r); err != nil || !shown.unmoved {
-		return false, err
-	}
-	if stores, err := n.config.Client.AllStores(n.life); err != nil || listed(stores, r.Leader) {
-		return false, err
-	}
-	// Such replicas do not say which regions are from a backup.
-	if limits, err := n.config.Client.RetentionLimits(n.life); err != nil || limits.RestoredAt != 0 {
-		return false, cmp.Or(err, errors.New("the cluster was restored not long ago, and its replicas are too old to say whether the map is current: upgrade them"))
-	}
-	shown, err := n.lookFor(r)
-	return shown.unmoved && err == nil, err
 }
 
 // checkNewest fails if another store has named a copy of some of r's keys that is no older. The map shows no such copy.

@@ -263,12 +263,14 @@ func (m *Machine) ListStores(afterID uint64, withRemoved bool, limit int) (page 
 func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	// Nodes act on a removal only beside the roll call, which says whether the map is whole.
+	listsRemoved := withRemoved && m.version >= Version5
 	if m.stores.changed <= changedAfter {
 		return nil, false
 	}
 	sorted := m.stores.sorted
 	for _, s := range sorted[sort.Search(len(sorted), func(i int) bool { return sorted[i].record.GetId() > afterID }):] {
-		if s.record.GetPosition() <= changedAfter || s.record.GetRemoved() && !withRemoved {
+		if s.record.GetPosition() <= changedAfter || s.record.GetRemoved() && !listsRemoved {
 			continue
 		}
 		if len(page) == limit {
