@@ -149,6 +149,7 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 
 // route takes in a report's epoch, peers, leader and term.
 func (t *Tree) route(r *region.Report, slot uint32, held *record) {
+	t.handOver(slot, held, r.Leader)
 	if r.Epoch != (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
 		t.peers.ReleaseList(held.peers)
 		held.peers = t.peers.PutList(r.Peers)
@@ -204,11 +205,11 @@ func (t *Tree) reshape(r *region.Report, own uint32) {
 	covered := t.overlap.slots
 	var left, right uint32
 	if last := t.records.At(covered[len(covered)-1]); !t.overlap.sameEnd {
-		right = t.addGap(r.Range.End, last.version, last.heard.forGap(), last.leaf)
+		right = t.addGap(r.Range.End, r.Leader, last.version, last.heard.forGap(), last.leaf)
 	}
 	slot := covered[0]
 	if !t.overlap.sameStart {
-		left, slot = slot, t.addGap(r.Range.Start, 0, heardAt(0, t.tombstones.cycle), t.records.At(slot).leaf)
+		left, slot = slot, t.addGap(r.Range.Start, r.Leader, 0, heardAt(0, t.tombstones.cycle), t.records.At(slot).leaf)
 	}
 	// In this order the leaf's highest version has risen, and need not be looked for after each drop.
 	t.occupy(r, slot, bytes, keys)
@@ -246,12 +247,14 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 // vacate turns a region into a gap that remembers its version.
 func (t *Tree) vacate(slot uint32) {
 	held := t.edit(slot)
+	holder := t.gapHolder(t.leaderOf(held))
+	t.handOver(slot, held, holder)
 	t.unfile(slot, held)
 	t.floors.add(held.version, +1)
 	t.order.Reweigh(held.leaf, keytree.Weight{}.Minus(gapToRegion))
 	t.total = t.total.Minus(held.weight())
 	t.total.Gaps++
-	*held = record{version: held.version, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
+	*held = record{version: held.version, counter: holder, heard: held.heard.forGap(), leaf: held.leaf, mark: held.mark, dirt: held.dirt}
 	t.markDirty(slot, held, dirtRouted)
 }
 
@@ -269,11 +272,11 @@ func (t *Tree) unfile(slot uint32, held *record) {
 	t.peers.ReleaseList(held.peers)
 }
 
-// addGap starts a gap at a key where no span starts, probably in the leaf near.
-func (t *Tree) addGap(start []byte, floor uint64, heard heard, near keytree.Leaf) uint32 {
+// addGap starts a store's gap at a key where no span starts, probably in the leaf near.
+func (t *Tree) addGap(start []byte, store, floor uint64, heard heard, near keytree.Leaf) uint32 {
 	slot, gap := t.records.Alloc()
-	*gap = record{version: floor, heard: heard, dirt: gap.dirt}
-	t.count(gap)
+	*gap = record{version: floor, counter: t.gapHolder(store), heard: heard, dirt: gap.dirt}
+	t.count(start, gap)
 	t.order.InsertNear(start, slot, near)
 	t.markDirty(slot, gap, dirtMoved)
 	if t.snapshotter != nil {
@@ -283,7 +286,8 @@ func (t *Tree) addGap(start []byte, floor uint64, heard heard, near keytree.Leaf
 }
 
 // count adds a new span to the sums.
-func (t *Tree) count(span *record) {
+func (t *Tree) count(start []byte, span *record) {
+	t.holdings.add(t.holderOf(span), priceOfSpan(start))
 	t.total = t.total.Plus(span.newWeight())
 	if span.id == 0 {
 		t.floors.add(span.version, +1)
@@ -299,6 +303,7 @@ func (t *Tree) dropGap(slot uint32) {
 	if t.snapshotter != nil {
 		t.snapshotter.dropping(slot, gap)
 	}
+	t.holdings.subtract(t.holderOf(gap), t.priceAt(gap.leaf, slot))
 	t.total.Gaps--
 	t.floors.add(gap.version, -1)
 	if t.isFresh(gap) {

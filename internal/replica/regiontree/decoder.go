@@ -36,6 +36,7 @@ type decoder struct {
 	lingering                  loads
 	accounts                   accounts
 	refunds                    refunds
+	skipped                    ledger
 
 	// lastID is where the last run read ends.
 	lastID uint64
@@ -93,13 +94,10 @@ func (d *decoder) header() error {
 		err = d.numbers(&store, &added, &millis)
 		d.accounts[store] = account{bytes: added, millis: int64(millis)}
 	}
-	if err == nil && d.rules >= Rules5 {
-		err = d.numbers(&stores)
-	}
-	for ; stores > 0 && err == nil; stores-- {
-		var store, bytes uint64
-		err = d.numbers(&store, &bytes)
-		d.refunds.add(store, bytes)
+	for _, l := range [...]*ledger{&d.refunds.accounts, &d.refunds.holdings, &d.skipped} {
+		if err == nil && d.rules >= Rules5 {
+			err = l.readFrom(d)
+		}
 	}
 	return err
 }
@@ -189,6 +187,9 @@ func (d *decoder) state(r *record) error {
 	cycle, count, reset := shape&1 != 0, shape%resetShape/2, shape&resetShape != 0
 	r.heard, r.version, d.peers = heardAt(0, cycle), f.number(), d.peers[:0]
 	if count == 0 {
+		if d.rules >= Rules5 {
+			r.counter = f.number()
+		}
 		r.heard.markReset(reset)
 		return nil
 	}

@@ -13,15 +13,17 @@ import (
 //	           format 2: runs, the trusted version, tombstones before this cycle and before the last,
 //	           the debt of sweeping, and a counted list of lingering loads: store, bytes, keys,
 //	           and from format 4 a counted list of accounts: store, bytes, time,
-//	           and from format 5 one of refunds: store, bytes
+//	           and from format 5 three more: refunds to accounts, refunds to holdings, and stretches of
+//	           IDs skipped, each of them store, number
 //	tombstone  ID, version, and from format 2: 1 if it is partial
 //	run        first ID (from format 3, less the last ID of the run before), last ID less the
 //	           first, version
 //	span       length of the rest, bytes shared with the last start key, length of the key's
 //	           remainder, the remainder, state
 //	state      cycle + 2×peers (a gap has none) + 64 if it was reset + from format 5, 128 if it
-//	           is unmeasured; version, and for a region: ID, conf_ver, term, counter, bytes, keys,
-//	           when it was heard (zigzag, from the base time), the leader's place, each peer
+//	           is unmeasured; version; for a gap from format 5, its holder; and for a region: ID,
+//	           conf_ver, term, counter, bytes, keys, when it was heard (zigzag, from the base time),
+//	           the leader's place, each peer
 //
 // The format is the tree's Rules. A span may be repeated at once. The repeat is passed over,
 // and the header does not count it.
@@ -50,7 +52,9 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 		dst = c.accounts.appendTo(dst)
 	}
 	if c.rules >= Rules5 {
-		dst = c.refunds.appendTo(dst)
+		for _, l := range [...]*ledger{&c.refunds.accounts, &c.refunds.holdings, &m.skipped} {
+			dst = l.appendTo(dst)
+		}
 	}
 	return dst
 }
@@ -79,10 +83,13 @@ func (c *Snapshotter) appendTombstones(dst []byte) []byte {
 	return dst
 }
 
-func appendState(dst []byte, r *record, lists *slab.Arena, began int64) []byte {
+func appendState(dst []byte, r *record, lists *slab.Arena, began int64, rules Rules) []byte {
 	peers := r.peers.Len()
 	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(peers)+resetShape*bit(r.heard.wasReset())+unmeasuredShape*bit(r.heard.unmeasured()), r.version)
 	if r.kind() == Gap {
+		if rules >= Rules5 {
+			dst = appendNumbers(dst, r.counter)
+		}
 		return dst
 	}
 	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys)

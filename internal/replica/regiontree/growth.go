@@ -51,11 +51,21 @@ func (a accounts) appendTo(dst []byte) []byte {
 // growth is what a report that reshapes the map adds, and what it frees apart from whole spans.
 type growth struct {
 	spans, bytes, freedBytes uint64
+	// kept is the price of what it adds to the holdings, and replaced at most that of what it takes out of them.
+	kept, replaced uint64
+	// skips says that its ID has no used one beside it, and joins that it has two.
+	skips, joins bool
 }
 
-// keyPrice counts the rest of a long key twice from Rules5 on, since the tree and the size index each keep it.
+// priceOfKey counts the rest of a long key twice, since the tree and the size index each keep it.
+func priceOfKey(key []byte) uint64 { return uint64(len(key) + max(len(key)-shortKeyBytes, 0)) }
+
+// keyPrice is what an account is charged for a key.
 func (t *Tree) keyPrice(key []byte) uint64 {
-	return uint64(len(key)) + bit(t.rules >= Rules5)*uint64(max(len(key)-shortKeyBytes, 0))
+	if t.rules < Rules5 {
+		return uint64(len(key))
+	}
+	return priceOfKey(key)
 }
 
 // priceGrowth fills in t.growth for a report over t.overlap, and refuses one that its store cannot afford.
@@ -65,21 +75,30 @@ func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 	}
 	o, g := &t.overlap, &t.growth
 	newStart, newEnd := bit(!o.sameStart), bit(!o.sameEnd)
-	g.spans, g.freedBytes = newStart+newEnd, o.innerKeyBytes
+	*g = growth{spans: newStart + newEnd, freedBytes: o.innerKeyBytes}
 	g.bytes = g.spans*spanPrice + newStart*t.keyPrice(r.Range.Start) + newEnd*t.keyPrice(r.Range.End)
+	g.kept, g.replaced = g.bytes, o.narrowPrice
 	// Looking at the neighbours would slow the first load of a map, and a few runs cost nothing.
 	if own == 0 && t.tombstones.runs.count >= t.limits.freeRuns && !t.wasUsed(r.ID) {
 		below, above := t.wasUsed(r.ID-1), t.wasUsed(r.ID+1)
-		g.bytes += bit(!below && !above) * stretchPrice
-		g.freedBytes += bit(below && above) * stretchPrice
+		g.skips, g.joins = !below && !above, below && above
+		g.bytes += bit(g.skips) * stretchPrice
+		g.kept += bit(g.skips) * runPrice
+		g.freedBytes += bit(g.joins) * stretchPrice
 	}
-	return t.checkAllowance(r.Leader, g.bytes)
+	return t.checkAllowance(r.Leader, g)
 }
 
-func (t *Tree) checkAllowance(store, bytes uint64) error {
-	if bytes > 0 && !t.admitted && t.accounts.at(store, t.now)+bytes > t.limits.allowance {
+func (t *Tree) checkAllowance(store uint64, g *growth) error {
+	if g.bytes == 0 || t.admitted {
+		return nil
+	}
+	if t.accounts.at(store, t.now)+g.bytes > t.limits.allowance {
 		return fmt.Errorf("store %d has used up its allowance for growing the map: it has made too many regions or gaps, "+
 			"or left too many IDs unused between those that it reports", store)
+	}
+	if t.rules >= Rules5 && g.kept > g.replaced {
+		return t.checkHoldings(store, g.kept-g.replaced)
 	}
 	return nil
 }
@@ -91,6 +110,11 @@ func (t *Tree) chargeGrowth(store, spansBefore uint64) {
 	}
 	g := &t.growth
 	t.enter(store, g.bytes, g.freedBytes+(spansBefore+g.spans-t.spans())*spanPrice)
+	if t.rules >= Rules5 && g.skips {
+		t.tombstones.skipped.add(store, 1)
+	} else if g.joins {
+		t.tombstones.skipped.subtract(store, 1)
+	}
 }
 
 func (t *Tree) enter(store, added, freed uint64) {
@@ -101,46 +125,45 @@ func (t *Tree) enter(store, added, freed uint64) {
 	}
 }
 
-// refunds has, by store, the price of keys that its wide reports have detached. Only the sweep sees those, so they are paid
-// when the debt ends, which is when every replica has seen them all.
-type refunds map[uint64]uint64
-
-func (r *refunds) add(store, bytes uint64) {
-	if *r == nil {
-		*r = refunds{}
-	}
-	(*r)[store] += bytes
+// refunds is the price of what wide reports have detached. Only the sweep sees that, so it is paid when the
+// debt ends, which is when every replica has seen it all.
+type refunds struct {
+	// accounts has that of the keys, for the stores that merged them away, and holdings that of the spans, for their holders.
+	accounts, holdings ledger
 }
 
-func (r *refunds) appendTo(dst []byte) []byte {
-	dst = appendNumbers(dst, uint64(len(*r)))
-	for _, store := range slices.Sorted(maps.Keys(*r)) {
-		dst = appendNumbers(dst, store, (*r)[store])
-	}
-	return dst
-}
+func (r *refunds) clone() refunds { return refunds{maps.Clone(r.accounts), maps.Clone(r.holdings)} }
 
-// noteRefund is for the first leaf of a list, which is about to be swept.
-func (t *Tree) noteRefund(list *detachedList) {
-	if list.store == 0 {
-		return
-	}
-	c, price := &t.sweeper.cursor, uint64(0)
+// noteRefunds is for the first leaf of a list, which is about to be swept.
+func (t *Tree) noteRefunds(list *detachedList) {
+	c := &t.priced
 	c.First(t.order, list.head)
 	for more := true; more && c.Leaf == list.head; more = c.Next() {
-		price += t.keyPrice(c.Key)
+		holder := t.holderOf(t.records.At(c.Slot))
+		if t.rules < Rules5 {
+			t.holdings.subtract(holder, priceOfSpan(c.Key))
+			continue
+		}
+		t.sweeper.refunds.add(list.store, holder, c.Key)
+		if s := t.snapshotter; s != nil && s != list.snapshotter {
+			s.refunds.add(list.store, holder, c.Key)
+		}
 	}
-	t.sweeper.refunds.add(list.store, price)
-	if s := t.snapshotter; s != nil && s != list.snapshotter {
-		s.refunds.add(list.store, price)
-	}
+}
+
+func (r *refunds) add(merger, holder uint64, start []byte) {
+	r.accounts.add(merger, priceOfKey(start))
+	r.holdings.add(holder, priceOfSpan(start))
 }
 
 func (t *Tree) payRefunds() {
-	for store, bytes := range t.sweeper.refunds {
+	for store, bytes := range t.sweeper.refunds.accounts {
 		t.enter(store, 0, bytes)
 	}
-	t.sweeper.refunds = nil
+	for store, bytes := range t.sweeper.refunds.holdings {
+		t.holdings.subtract(store, bytes)
+	}
+	t.sweeper.refunds = refunds{}
 }
 
 // wasUsed reports whether an ID is in the map or has left it.

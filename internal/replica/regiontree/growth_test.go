@@ -10,7 +10,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-const usedUp = "has used up its allowance"
+const usedUp, holdsTooMuch = "has used up its allowance", "holds as much of the map as one store may"
 
 // Each of these is the nth step of a store that grows the map without end.
 var sicknesses = map[string]func(n uint64) []region.Report{
@@ -42,8 +42,19 @@ func TestAStoreThatGrowsTheMapWithoutEndIsRefusedAlone(t *testing.T) {
 			require.Less(t, len(finish(s.tree.NewSnapshotter())), 60_000)
 			s.expect("saved, saved", at(500, "-m", 2, led(2, 1)), at(2, "m-x", 2, led(2, 1)))
 
-			s.now += 10_000
-			require.NotContains(t, s.send(step(3000)...), usedUp)
+			// Time empties its account, but not its holdings.
+			for n := uint64(3000); n < 6000; n++ {
+				s.now += 10_000
+				answer = s.send(step(n)...)
+				require.NotContains(t, answer, usedUp)
+				if n%100 == 0 {
+					s.tree.Reset(at(0, "a-b", 0).Range)
+					s.restart()
+				}
+			}
+			require.Contains(t, answer, "invalid: store 1 "+holdsTooMuch)
+			require.Less(t, s.tree.Departed()+len(s.spans()), 2000)
+			s.expect("saved, saved", at(501, "-c", 3, led(2, 1)), at(500, "c-m", 3, led(2, 1)))
 		})
 	}
 }

@@ -19,6 +19,8 @@ type overlap struct {
 	highest uint64
 	// innerKeyBytes is the price of the start keys after the first, that are not left to the sweep.
 	innerKeyBytes uint64
+	// narrowPrice is that of the spans after the first, as far as a narrow report can reach.
+	narrowPrice uint64
 }
 
 // survey returns the first span in a report's range that has its version or a higher one. If there is
@@ -43,6 +45,7 @@ func (t *Tree) survey(r *region.Report, own uint32) (obstacle uint32) {
 		}
 		if len(o.slots) < t.limits.narrow {
 			o.innerKeyBytes += t.keyPrice(c.Key)
+			o.narrowPrice += priceOfSpan(c.Key)
 		} else if c.Leaf != leaf {
 			t.skip(r, leaf)
 		}

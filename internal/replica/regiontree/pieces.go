@@ -76,7 +76,7 @@ func (t *Tree) judgeWhole(pieces []region.Report) error {
 // piecesSum is what the pieces so far would add. It counts against the leader of each.
 type piecesSum struct {
 	size, large load
-	growth      uint64
+	growth      growth
 }
 
 func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
@@ -98,9 +98,12 @@ func (s *piecesSum) addSize(t *Tree, piece *region.Report, held *record) error {
 
 // addGrowth takes t.growth. joined says that the piece before has paid for the boundary between the two.
 func (s *piecesSum) addGrowth(t *Tree, piece *region.Report, joined bool) error {
-	s.growth += t.growth.bytes
+	var paid uint64
 	if joined && !t.overlap.sameStart {
-		s.growth -= spanPrice + t.keyPrice(piece.Range.Start)
+		paid = priceOfSpan(piece.Range.Start)
 	}
-	return t.checkAllowance(piece.Leader, s.growth)
+	s.growth.bytes += t.growth.bytes - paid
+	s.growth.kept += t.growth.kept - paid
+	s.growth.replaced += t.growth.replaced
+	return t.checkAllowance(piece.Leader, &s.growth)
 }

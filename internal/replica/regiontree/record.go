@@ -29,7 +29,7 @@ func (k Kind) Weight(bytes, keys uint64) keytree.Weight {
 }
 
 // record is one span, in 80 bytes. Its start key is in the order, and it ends where the next one
-// starts. A gap has only a version, its floor, and a cycle.
+// starts. A gap has only a version, its floor; a cycle; and in place of a counter, the store that holds it.
 //
 // The follower writes dirt and the snapshotter writes mark while others read, so readers must take
 // the fields that they need and never copy a whole record.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 
 	"quarry.example/quarry/server/internal/replica/keytree"
 )
@@ -29,6 +30,7 @@ func (t *Tree) restore(d *decoder) error {
 	}
 	t.rules, t.trusted, t.accounts = d.rules, d.trusted, d.accounts
 	t.sweeper.debt, t.sweeper.lingering, t.sweeper.refunds = d.debt, d.lingering, d.refunds
+	t.holdings = maps.Clone(d.refunds.holdings)
 	if err := t.tombstones.restore(d); err != nil {
 		return err
 	}
@@ -42,7 +44,7 @@ func (t *Tree) restore(d *decoder) error {
 				return err
 			}
 			r.peers = t.peers.PutList(d.peers)
-			t.count(r)
+			t.count(d.key, r)
 			t.charge(r)
 			if t.rules == Rules1 {
 				t.trust(r.version)
@@ -59,6 +61,7 @@ func (t *Tree) restore(d *decoder) error {
 
 func (m *tombstones) restore(d *decoder) (err error) {
 	m.cycle, m.began, m.beforeCycle, m.ripe = d.cycle, d.began, int(d.beforeCycle), int(d.ripe)
+	m.skipped = d.skipped
 	if err := m.older.restore(d, d.older); err != nil {
 		return err
 	}

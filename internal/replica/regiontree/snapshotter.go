@@ -86,12 +86,12 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 		t.lastMark = 0
 	}
 	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, rules: t.rules, trusted: t.trusted, spans: t.spans()}
-	c.debt, c.accounts, c.refunds = t.sweeper.debt, maps.Clone(t.accounts), maps.Clone(t.sweeper.refunds)
+	c.debt, c.accounts, c.refunds = t.sweeper.debt, maps.Clone(t.accounts), t.sweeper.refunds.clone()
 	for store, lingering := range t.sweeper.lingering {
 		c.lingering.add(store, lingering)
 	}
 	c.census = census{total: t.total, reported: t.tombstones.reported, idSum: t.ids.sum}
-	c.tombstones.runs.blocks = *t.tombstones.runs.blocks.Copy()
+	c.tombstones.runs.blocks, c.tombstones.skipped = *t.tombstones.runs.blocks.Copy(), maps.Clone(t.tombstones.skipped)
 	c.peers = slab.NewArena(&c.pool)
 	c.states.Table = slab.NewTable[record](&c.pool)
 	c.dropped = keytree.New(&c.pool, &c.states)
@@ -197,7 +197,7 @@ func (c *Snapshotter) appendSpan(dst, key, state []byte) []byte {
 }
 
 func (c *Snapshotter) encode(r *record, peers *slab.Arena) []byte {
-	c.state = appendState(c.state[:0], r, peers, c.tombstones.began)
+	c.state = appendState(c.state[:0], r, peers, c.tombstones.began, c.rules)
 	return c.state
 }
 

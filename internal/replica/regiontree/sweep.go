@@ -29,9 +29,8 @@ type sweeper struct {
 	// debt and lingering are replicated. lingering has the large loads swept since the debt was last 0.
 	debt      uint64
 	lingering loads
-	// refunds is replicated too: the price of the keys swept since then, for the stores that merged them away.
+	// refunds is replicated too: the price of what has been swept since then.
 	refunds refunds
-	cursor  keytree.Cursor
 
 	// lists holds what each report detached, oldest first, and spans counts what is left in them.
 	lists []detachedList
@@ -45,7 +44,7 @@ type sweeper struct {
 // detachedList is the spans that one report detached.
 type detachedList struct {
 	keys region.Range
-	// store is to be refunded their keys, unless it is 0.
+	// store is to be refunded their keys.
 	store uint64
 	head  keytree.Leaf
 	// tombstones is the queue as it was then, with places reserved from next on.
@@ -74,7 +73,7 @@ func (t *Tree) detach(r *region.Report, first, last uint32) {
 	s, queue := &t.sweeper, &t.tombstones.recent
 	head, weight := t.order.Detach(t.entry(first), t.entry(last), s.swept+uint32(len(s.lists))+1)
 	next := queue.reserve(int(weight.Regions))
-	s.lists = append(s.lists, detachedList{keys: r.Range.Clone(), store: r.Leader * bit(t.rules >= Rules5), head: head, tombstones: *queue, next: next, snapshotter: t.snapshotter})
+	s.lists = append(s.lists, detachedList{keys: r.Range.Clone(), store: r.Leader, head: head, tombstones: *queue, next: next, snapshotter: t.snapshotter})
 	t.total = t.total.Minus(weight)
 	s.spans += weight.Regions + weight.Gaps
 	if t.rules >= Rules2 {
@@ -135,7 +134,7 @@ func (t *Tree) sweepLeaf() {
 	for slot := range t.order.Slots(list.head) {
 		t.ids.warm(t.ids.hash(t.records.At(slot).id))
 	}
-	t.noteRefund(list)
+	t.noteRefunds(list)
 	for slot := range t.order.Slots(list.head) {
 		t.sweepSpan(list, slot)
 	}

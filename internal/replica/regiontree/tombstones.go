@@ -44,6 +44,8 @@ type tombstones struct {
 	// Of the first tombstones in recent, beforeCycle came before this cycle and ripe before the last.
 	beforeCycle, ripe int
 	runs              runs
+	// skipped has, by store, how many more stretches of unused IDs it has begun than ended, from Rules5 on.
+	skipped ledger
 }
 
 // floors counts the gaps that have each floor, those yet to be swept included.

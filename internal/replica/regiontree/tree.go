@@ -37,6 +37,8 @@ type Tree struct {
 	largeLoads loads
 	// accounts has, by store, what its reports have added to the map.
 	accounts accounts
+	// holdings has, by store, the price of its spans, and of those whose refund is yet to be paid.
+	holdings ledger
 	// highestID is at least every ID that is in the map or has a tombstone.
 	highestID uint64
 
@@ -65,6 +67,7 @@ type Tree struct {
 	overlap overlap
 	growth  growth
 	last    keytree.Cursor
+	priced  keytree.Cursor
 	// near is a slot, in any state, that the next new ID is likely to lie beside.
 	near uint32
 	// visits counts the spans walked over or swept and the IDs looked up, so that tests can bound the work.
@@ -77,8 +80,8 @@ type limits struct {
 	tombstones, runs int
 	// narrow is the most spans that a report replaces one by one. It is at least 2.
 	narrow int
-	// allowance is the most that a store's account may hold, and freeRuns how many runs there are before
-	// it pays for more.
+	// allowance is the most that a store's account or its holdings may come to, and freeRuns how many runs
+	// there are before it pays for more.
 	allowance uint64
 	freeRuns  int
 }
@@ -88,7 +91,7 @@ var usualLimits = limits{tombstones: 1 << 16, runs: 1 << 20, narrow: 16, allowan
 // New returns a map that is one gap.
 func New() *Tree {
 	t := newEmpty()
-	t.addGap(nil, 0, heardAt(0, !t.tombstones.cycle), 0)
+	t.addGap(nil, 0, 0, heardAt(0, !t.tombstones.cycle), 0)
 	return t
 }
 
@@ -119,7 +122,13 @@ const (
 )
 
 // Upgrade turns on the rules of a cluster version, for good. A new tree follows Rules1. It counts as a change.
-func (t *Tree) Upgrade(to Rules) { t.rules = max(t.rules, min(to, NewestRules)) }
+func (t *Tree) Upgrade(to Rules) {
+	if t.rules < Rules5 && to >= Rules5 {
+		// Until now a sweep has lowered the holdings at each replica's own pace.
+		t.sweepDownTo(0)
+	}
+	t.rules = max(t.rules, min(to, NewestRules))
+}
 
 // Begin starts the log entry at position, which the leader stamped with nowMillis. An entry
 // without a stamp passes 0, and must hold no reports.

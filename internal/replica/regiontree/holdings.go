@@ -1,0 +1,55 @@
+package regiontree
+
+import (
+	"fmt"
+
+	"quarry.example/quarry/server/internal/replica/keytree"
+)
+
+// A store's account bounds how fast it grows the map, and its holdings bound how far. They are the price of what the
+// map keeps for it now, so time takes nothing off them, and whoever merges or takes over its regions does.
+//
+// A region is held by its leader. From Rules5 on a gap is held by the store that led it or whose report
+// began it, and a report that adds to the map is refused if its store would then hold more than the allowance.
+
+// runPrice is about what a stretch of unused IDs takes for good.
+const runPrice = 32
+
+// holderOf returns the store that a span counts against, or 0 for none.
+func (t *Tree) holderOf(span *record) uint64 {
+	if span.peers.Len() == 0 {
+		return span.counter
+	}
+	return t.leaderOf(span)
+}
+
+// gapHolder is 0 under earlier rules, whose snapshots cannot say who holds a gap.
+func (t *Tree) gapHolder(store uint64) uint64 { return store * bit(t.rules >= Rules5) }
+
+// priceOfSpan is 0 for the first, which no report has added.
+func priceOfSpan(start []byte) uint64 { return bit(len(start) > 0)*spanPrice + priceOfKey(start) }
+
+func (t *Tree) priceAt(leaf keytree.Leaf, slot uint32) uint64 {
+	t.priced.Find(t.order, leaf, slot)
+	return priceOfSpan(t.priced.Key)
+}
+
+// handOver moves the price of a span, which is about to change, to another store.
+func (t *Tree) handOver(slot uint32, span *record, to uint64) {
+	if from := t.holderOf(span); from != to {
+		price := t.priceAt(span.leaf, slot)
+		t.holdings.subtract(from, price)
+		t.holdings.add(to, price)
+	}
+}
+
+// checkHoldings refuses to let a store add bytes to the map that it has no room for.
+func (t *Tree) checkHoldings(store, bytes uint64) error {
+	// Other stores may have used the IDs that it skipped.
+	runs := min(t.tombstones.skipped[store], uint64(t.tombstones.runs.count))
+	if t.holdings[store]+runs*runPrice+bytes > t.limits.allowance {
+		return fmt.Errorf("store %d holds as much of the map as one store may: merge its regions or move them to other stores, "+
+			"and reset the keys of gaps that it has left, or all keys if it has left many IDs unused", store)
+	}
+	return nil
+}
