@@ -14,6 +14,6 @@ In the same overload, no test was then told that a server gave way, in two runs.
 **Cost.** A server that is both stuck and short of cores gives way later. Its subscribers leave by themselves if it falls silent.
 
 **Test.** `TestAServerGivesWayOnlyForTimeInWhichItRan`. The first test is parallel again. It wrote 300 MiB to overflow the default log, which beside other tests takes over its minute under the race
-detector. It now overflows a log of 32 MiB, and checks that it has.
+detector. It now overflows a log of 32 MiB, and checks that it has. It failed once more, for [another cause](T13.md).
 
 **Wrong guesses.** That the test was slow, and that other packages were to blame. Silent peers could not have been the cause: that test's servers follow no store.

@@ -74,6 +74,8 @@ func (b *bench) NewCapture(frontier.Output) Capture {
 
 func (*stillCapture) Newest() region.Timestamp { return logBase }
 
+func (c *stillCapture) Advance() region.Timestamp { return region.Timestamp(c.resolved.Load()) }
+
 func (*stillCapture) Start(region.Range, region.Timestamp) {}
 
 func (c *stillCapture) Follow(region.Range) Watch {

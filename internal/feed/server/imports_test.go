@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,16 +30,6 @@ func (w *world) anywhere(keys region.Range, after region.Timestamp) *follower {
 
 // readAt reads from one server until done.
 func (f *follower) readAt(s *feedServer, done func() bool) error {
-	for {
-		// A server whose process has stalled gives way for a moment, and a subscriber then resumes.
-		if err := f.readOnceAt(s, done); err == nil || !strings.Contains(err.Error(), "gives way to the others") {
-			return err
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-func (f *follower) readOnceAt(s *feedServer, done func() bool) error {
 	ctx, cancel := context.WithCancel(f.world.ctx)
 	defer cancel()
 	stream, err := s.Subscribe(ctx, &quarryv1.SubscribeRequest{Range: wire.RangeToProto(f.keys), After: uint64(f.resolved)})

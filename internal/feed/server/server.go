@@ -70,7 +70,9 @@ type Config struct {
 	// MemoryBytes is the limit for the whole process, and Limits bounds the log. Zero is the default.
 	MemoryBytes int64
 	Limits      changelog.Limits
-	Logger      *slog.Logger
+	// StuckAfter is how long the server may be stuck before it gives way. Zero is DefaultStuckAfter.
+	StuckAfter time.Duration
+	Logger     *slog.Logger
 }
 
 // Server is one feed server.

@@ -92,7 +92,7 @@ func TestAServerCutOffFromAStoreHearsItThroughAnother(t *testing.T) {
 func TestAStuckServerGivesWay(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	first := w.serve(changelog.Limits{})
+	first := w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, StuckAfter: server.DefaultStuckAfter})
 	capture := w.newest
 	f := w.follow(client.SubscribeOptions{})
 	second := w.serve(changelog.Limits{})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"runtime"
@@ -24,10 +25,10 @@ import (
 )
 
 const (
-	// stuckBeats is how long a server may go without a seal or a change, or without a word from any store
-	// or peer, before it gives way to the others: 750 ms, of its own running time. One that is only busy
-	// would pass its overload on, and one that was paused is well again.
-	stuckBeats = 50
+	// DefaultStuckAfter is how long a server may go without a seal or a change, or without a word from any
+	// store or peer, before it gives way to the others. Only its own running time counts: one that is only
+	// busy would pass its overload on, and one that was paused is well again.
+	DefaultStuckAfter = 750 * time.Millisecond
 	// A server is cut off after so many checks in a row. A peer that has died is listed until its lease lapses.
 	noReplicaChecks, noPeerChecks = 3, 6
 )
@@ -44,6 +45,8 @@ type source struct {
 	peers     *feedconn.Pool
 	repeats   repeatFilter
 	clusterID func() uint64
+	// stuckBeats is Config.StuckAfter in beats.
+	stuckBeats int64
 
 	view              atomic.Pointer[view]
 	sightings         sightings
@@ -94,6 +97,7 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedc
 		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
 		imported: keymap.New[region.Timestamp](0, nil), imports: map[[2]string]*importer{}, routing: newLayout(nil),
 	}
+	s.stuckBeats = int64(cmp.Or(config.StuckAfter, DefaultStuckAfter) / beat.Every)
 	s.repeats.seed = maphash.MakeSeed()
 	s.view.Store(new(view))
 	s.capture = config.Stores.NewCapture(frontier.Output{Changes: s.append, Expired: s.skip})
@@ -129,7 +133,7 @@ func (s *source) advance(ctx context.Context) {
 // healthy is false while this server cannot serve and another may: its capture is stuck, or it hears
 // neither stores nor peers. It then stops renewing its lease, and subscribers should be sent away.
 func (s *source) healthy() bool {
-	return max(s.idle.Load(), s.deaf.Load()) < stuckBeats || !s.hasPeers()
+	return max(s.idle.Load(), s.deaf.Load()) < s.stuckBeats || !s.hasPeers()
 }
 
 // watch counts beats until ctx ends. It queues for a core before each, as the work that it watches must,

@@ -322,6 +322,9 @@ func (w *world) serve(limits changelog.Limits) *feedServer {
 
 func (w *world) serveWith(config server.Config) *feedServer {
 	config.Listen, config.Dir, config.Logger = cmp.Or(config.Listen, "127.0.0.1:0"), w.t.TempDir(), slog.New(slog.DiscardHandler)
+	// The race detector can hold a thread in the kernel for a second, with the log's lock. A server then rightly
+	// gives way, so only a test that is about that leaves it the usual time.
+	config.StuckAfter = cmp.Or(config.StuckAfter, patience)
 	s, err := server.Listen(config)
 	require.NoError(w.t, err)
 	conn, err := dial.GRPC(s.Address(), nil, security.Feed)
