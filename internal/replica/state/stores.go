@@ -252,7 +252,7 @@ func (s heardStore) describe() *quarryv1.Store {
 // Stores returns, in order, up to limit of the stores whose ID is above afterID and whose record
 // changed after the position changedAfter, and whether there are more. At position 0 it leaves out those that have been removed.
 func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarryv1.Store, more bool) {
-	return m.pageOfStores(afterID, changedAfter, changedAfter != 0, limit)
+	return m.pageOfStores(afterID, changedAfter, false, limit)
 }
 
 // ListStores is Stores for every record, whenever it changed.
@@ -263,8 +263,9 @@ func (m *Machine) ListStores(afterID uint64, withRemoved bool, limit int) (page 
 func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	// Nodes act on a removal only beside the roll call, which says whether the map is whole.
-	listsRemoved := withRemoved && m.version >= Version5
+	// A watch hears of every removal. Nodes act on one in the whole list, so there it waits for the roll call,
+	// which says whether the map is whole.
+	listsRemoved := changedAfter != 0 || withRemoved && m.version >= Version5
 	if m.stores.changed <= changedAfter {
 		return nil, false
 	}
@@ -277,7 +278,7 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 			return page, true
 		}
 		record := m.list(s)
-		if withRemoved && changedAfter == 0 {
+		if withRemoved {
 			record.Kept, record.Displaced, record.ForgottenAt = s.roll.kept, m.listDisplaced(s), m.roll.forgot
 		}
 		page = append(page, record)
