@@ -32,3 +32,7 @@ Two more causes were found later.
 A plan that is cut at `--max-moves`, or whose planner is restarted, leaves nothing to resume. With cuts at 1, 3 and 20 moves, up to 4% of the moves went back among 8 regions, up to 1.3% among 30, and none of 168,000
 among 300. Those runs all came to an end. Moves that never take a store past the mean could not go back, but would leave stores with a few large regions uneven. The record of ended orders
 cannot tell a needless return from one that a cancelled drain calls for.
+
+Taking the largest region first was built too, since on identical machines that moves each job at most once. In 1,000 layouts for each size, with cuts at one move, it did end returns among regions of one peer,
+but left the lightest store 11% below the heaviest among 30 regions, against 7%. With two or three peers up to 2% of the moves still went back, against 8%, and with cuts at three up to 3%. One pass that takes any improving move, largest first, was no better, and
+copied more than `TestPlans` allows. Both were dropped.

@@ -30,4 +30,9 @@ Repairs, drains and spreading cannot wait for a store that may never measure. Th
 The first fix compared each layout with the last, and guessed. It missed a first plan, an unmeasured heartbeat, and a size that changed just before a split ([TG5](TG5.md)) or merge. It is gone, so
 nothing is marked while the cluster version is 4.
 
-The room for a piece is an estimate. It can be too little for the result of a merge, and once its order has ended the replicas deduct only the size in the map, until the store has reported.
+That estimate is too little for the result of a merge, which keeps the size of one part. So a drain or spread also needs room for all that the leader has in use beyond the measured regions which it leads,
+and otherwise waits for a size (`TestAnUnmeasuredRegionGoesWhereAllThatItsStoreMayHoldOfItFits`). On a store with many followers or a shared disk that is far too much, which costs a wait of one heartbeat.
+
+A repair prefers such a store, but then falls back on the estimate: a store need never measure, and a copy that is missing for good is worse than a full disk. A leader that has given no size at all is exempt for the same reason.
+Keeping the sum of the replaced sizes in the map was rejected on paper: a report over many regions does not visit them, and neither a record nor a scan has room for a second size.
+Once an order has ended the replicas deduct only the size in the map, until the store has reported.

@@ -81,3 +81,37 @@ func TestAnUnmeasuredPieceIsDrainedToAStoreWithRoomForTheWhole(t *testing.T) {
 		}
 	}
 }
+
+// Store 1 has merged two regions of 600 bytes, and the map has kept the size of one.
+func TestAnUnmeasuredRegionGoesWhereAllThatItsStoreMayHoldOfItFits(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change func(*world)
+		to     uint64
+	}{
+		"a drain waits":               {func(w *world) { w.stores[0].Draining = true }, 0},
+		"a drain passes a store over": {func(w *world) { w.stores[0].Draining, w.stores[2].Available = true, 1700 }, 3},
+		"the store gives no sizes":    {func(w *world) { w.stores[0].Draining, w.regions[0].Bytes, w.regions[1].Bytes = true, 0, 0 }, 2},
+		"a repair passes one over":    {func(w *world) { w.regions[0].Peers, w.stores[2].Available = []uint64{1, 9}, 1700 }, 3},
+		"a repair does not wait":      {func(w *world) { w.regions[0].Peers = []uint64{1, 9} }, 2},
+	} {
+		w := newWorld(t, 3, 0, 0)
+		w.put(600, 1)
+		w.put(100, 1)
+		w.put(200, 3)
+		for i, available := range []uint64{1700, 1200, 1200} {
+			w.stores[i].Capacity, w.stores[i].Available = 3000, available
+		}
+		c.change(w)
+		l := w.layout()
+		l.regions[0].unmeasured = true
+		plan, err := l.plan(usual)
+		require.NoError(t, err)
+		if move, obstacle, _ := plan.Why(1); c.to == 0 {
+			require.Nil(t, move, name)
+			require.Equal(t, unmeasured, obstacle, name)
+		} else {
+			require.Equal(t, []uint64{c.to}, move.joining, name)
+		}
+	}
+}

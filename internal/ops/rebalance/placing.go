@@ -37,12 +37,20 @@ func (p *planner) placeAll() {
 	// Small regions must not use up the only room that a large one fits into.
 	slices.SortStableFunc(misplaced[Drain], func(a, b int) int { return cmp.Compare(p.regions[b].room, p.regions[a].room) })
 	for purpose, indexes := range misplaced {
+		// Nor must those that are given more room than they are likely to need.
+		var doubtful []int
 		for _, i := range indexes {
-			if Purpose(purpose) == Recreate {
+			switch r := &p.regions[i]; {
+			case Purpose(purpose) == Recreate:
 				p.recreate(i)
-			} else {
+			case p.mostRoom(r) > r.room:
+				doubtful = append(doubtful, i)
+			default:
 				p.place(i, Purpose(purpose))
 			}
+		}
+		for _, i := range doubtful {
+			p.place(i, Purpose(purpose))
 		}
 	}
 }
@@ -188,6 +196,10 @@ func (p *planner) bestTaker(peers []place, bytes int64) place {
 
 func (p *planner) place(index int, purpose Purpose) {
 	r := &p.regions[index]
+	// A missing copy does not wait for a size that may never come.
+	if purpose != Repair {
+		r.room = p.mostRoom(r)
+	}
 	var space [2 * region.MaxPeers]place
 	old, bytes, wanted := p.peersOf(r), int64(r.room), p.peersFor(r)
 	peers := append(space[:0], old...)
@@ -197,7 +209,10 @@ func (p *planner) place(index int, purpose Purpose) {
 	leaving := slices.DeleteFunc(slices.Clone(peers), func(at place) bool { return !p.loads[at].leaving() })
 	peers = slices.DeleteFunc(peers, func(at place) bool { return p.loads[at].leaving() })
 	for len(peers) < wanted {
-		store := p.bestTaker(peers, bytes)
+		store := p.bestTaker(peers, int64(p.mostRoom(r)))
+		if store < 0 && p.mostRoom(r) > r.room {
+			store = p.bestTaker(peers, bytes)
+		}
 		if store < 0 {
 			if r.obstacle = noTaker; len(peers) >= p.Peers {
 				r.obstacle = morePeers

@@ -36,6 +36,8 @@ type load struct {
 	held, led int64
 	// room is how much more it may be given. What leaves it makes none, since that may be the last to happen.
 	room int64
+	// unexplained is the most that the unmeasured regions which it leads can hold.
+	unexplained uint64
 }
 
 func (s *load) leaving() bool { return s.condition >= draining }
@@ -79,7 +81,8 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	if err := p.judgeStores(); err != nil {
 		return nil, err
 	}
-	l.boundSizes()
+	l.estimateSizes()
+	p.noteUnexplained()
 	plan := &Plan{Regions: uint64(len(l.regions)), layout: l}
 	for i := range l.regions {
 		r := &l.regions[i]
@@ -127,7 +130,7 @@ func (p *planner) usualPeers() (usual int) {
 // peersFor returns how many peers a region is to have. A number that was only inferred never takes one away.
 func (p *planner) peersFor(r *entry) int {
 	if p.inferred {
-		return max(p.Peers, min(int(r.count), region.MaxPeers-1))
+		return max(p.Peers, min(int(cmp.Or(r.meant, r.count)), region.MaxPeers-1))
 	}
 	return p.Peers
 }
@@ -230,7 +233,7 @@ func (p *planner) countSteps(r *entry, steps []client.Step) {
 			peers = without(peers, at)
 		default:
 			// The size in the map is among the arrivals.
-			p.loads[at].room -= int64(r.room - r.bytes)
+			p.loads[at].room -= int64(p.mostRoom(r) - r.bytes)
 			peers = append(without(peers, at), at)
 		}
 	}

@@ -14,13 +14,13 @@ import (
 )
 
 // The planner fills no store into its last tenth.
-func TestPR1_AnUnmeasuredRegionGoesOnlyWhereItFits(t *testing.T) { drainAfterAMerge(t, true) }
+func TestPR1_AnUnmeasuredRegionIsRepairedOnlyWhereItFits(t *testing.T) { repairAfterAMerge(t, true) }
 
 // The merge is reported with its size.
-func TestPR1_Control(t *testing.T) { drainAfterAMerge(t, false) }
+func TestPR1_Control(t *testing.T) { repairAfterAMerge(t, false) }
 
-// drainAfterAMerge drains store 1, which has merged two regions of 600 MiB. Store 2 has 1,000 MiB left.
-func drainAfterAMerge(t *testing.T, unmeasured bool) {
+// repairAfterAMerge asks for a second copy of what store 1 has merged from two regions of 600 MiB. Store 2 has 1,000 MiB left.
+func repairAfterAMerge(t *testing.T, unmeasured bool) {
 	const half, available = 600 << 20, 1000 << 20
 	k := newCluster(t, 1)
 	c := k.connect()
@@ -50,9 +50,7 @@ func drainAfterAMerge(t *testing.T, unmeasured bool) {
 	save(2, 1, region.Range{Start: []byte("m")}, half, false)
 	save(1, 2, region.Range{}, 2*half, unmeasured)
 
-	// Either command may refuse.
-	t.Log(k.run("store", "drain", "1"))
-	t.Log(k.run("rebalance", "--apply", "--split-above", "2GiB"))
+	t.Log(k.run("rebalance", "--apply", "--peers", "2", "--split-above", "2GiB"))
 	if ordered.Load() {
 		t.Errorf("a region of %d MiB is ordered to a store that has %d left", 2*half>>20, available>>20)
 	}
