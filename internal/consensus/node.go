@@ -39,8 +39,10 @@ type Node struct {
 	clocks *clocks
 
 	// alive ends when the core has stopped.
-	alive  context.Context
-	end    context.CancelFunc
+	alive context.Context
+	end   context.CancelFunc
+	// done is closed when Run returns.
+	done   chan struct{}
 	tasks  sync.WaitGroup
 	queues [core.Queues]*workQueue
 
@@ -81,7 +83,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n := &Node{
 		config: config, app: app, folder: folder, unlock: func() error { return nil }, syncs: &syncTimes{},
 		pacer: rate.NewLimiter(rate.Limit(config.BackgroundBytesPerSecond), 4*disk.TrickleBytes),
-		links: map[uint64]*link{}, idle: wake.NewSignal(), propose: wake.NewSignal(), read: wake.NewSignal(),
+		links: map[uint64]*link{}, done: make(chan struct{}), idle: wake.NewSignal(), propose: wake.NewSignal(), read: wake.NewSignal(),
 	}
 	n.alive, n.end = context.WithCancel(context.Background())
 	n.nextReads.Store(newReadBatch())
@@ -141,6 +143,7 @@ func (n *Node) notify(event func()) { _ = n.do(event) }
 // Run works until ctx ends, when a leader hands over and the folder is sealed, or
 // until the disk fails, which it returns. It closes the Node. See also ErrSetAside.
 func (n *Node) Run(ctx context.Context) error {
+	defer close(n.done)
 	var queues [core.Queues]sync.WaitGroup
 	for i, q := range n.queues {
 		queues[i].Go(func() { n.runQueue(core.Queue(i), q) })
@@ -170,6 +173,9 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	return errors.Join(cause, n.core.Close(), n.unlock())
 }
+
+// Done is closed when Run returns. What the application has queued by then, or queues later, is never taken.
+func (n *Node) Done() <-chan struct{} { return n.done }
 
 // spawn starts a goroutine that Run waits for, unless the Node has stopped.
 func (n *Node) spawn(f func()) { n.notify(func() { n.tasks.Go(f) }) }

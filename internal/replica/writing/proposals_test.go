@@ -72,7 +72,7 @@ func TestAFloodIsRefusedToItsStoreAlone(t *testing.T) {
 		p.Lost(b, refusal.Unavailable.Because("deposed"))
 	}
 	for _, f := range futures {
-		_, err := f.wait(t.Context())
+		_, err := f.wait(t.Context(), nil)
 		require.ErrorIs(t, err, refusal.Unavailable)
 	}
 	require.NoError(t, submit(1, region.MaxBatch))
@@ -111,7 +111,7 @@ func TestASlicedMessageGetsOneAnswerWithEveryVerdict(t *testing.T) {
 	for i, b := range batches {
 		require.NoError(t, p.Apply(uint64(i+1), b.entry, b))
 	}
-	body, err := f.wait(t.Context())
+	body, err := f.wait(t.Context(), nil)
 	require.NoError(t, err)
 	position, exceptions, err := wire.DecodeVerdicts(body, 3000)
 	require.NoError(t, err)

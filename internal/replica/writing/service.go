@@ -123,10 +123,13 @@ func (f *future) Reply(_ framedserver.Ticket, body []byte, err error) {
 
 func (*future) Flush() {}
 
-func (f *future) wait(ctx context.Context) ([]byte, error) {
+// wait returns the reply, unless ctx ends or the node has stopped first.
+func (f *future) wait(ctx context.Context, stopped <-chan struct{}) ([]byte, error) {
 	select {
 	case err := <-f.done:
 		return f.body, consensus.Refusal(err)
+	case <-stopped:
+		return nil, consensus.Refusal(consensus.ErrStopped)
 	case <-ctx.Done():
 		return nil, consensus.Refusal(ctx.Err())
 	}
@@ -141,7 +144,7 @@ func (s *Service) Write(ctx context.Context, kind state.Kind, payload []byte) ([
 	if err := s.Propose(kind, payload, f, framedserver.Ticket{}); err != nil {
 		return nil, err
 	}
-	return f.wait(ctx)
+	return f.wait(ctx, s.node.Done())
 }
 
 // writeLong waits for room in its caller's share of the fair queue, and then for its turn there.
@@ -158,7 +161,7 @@ func (s *Service) writeLong(ctx context.Context, kind state.Kind, payload []byte
 	if err := s.submitLong(maphash.String(accountSeed, caller), kind, payload, f); err != nil {
 		return nil, err
 	}
-	return f.wait(ctx)
+	return f.wait(ctx, s.node.Done())
 }
 
 // WriteMessage is Write for the commands that are gRPC messages.
