@@ -14,15 +14,18 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// clockGrain is the least change of a lead that is noted, so that clocks which agree cost no write.
+// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
 const clockGrain = 2 * time.Second
 
 // clocks keeps how far each other member's clock was ahead of this one's when it was last heard. Any of
 // them may lead unseen, and whoever goes on without it must start above the timestamps that it gave.
 type clocks struct {
-	mu      sync.Mutex
-	leads   map[uint64]time.Duration
-	changed wake.Signal
+	mu    sync.Mutex
+	leads map[uint64]time.Duration
+	// inherited has the leads as they were loaded, of members not heard since. A step of the own clock may only
+	// undo an error that it has had since this start, so none takes a lead below these.
+	inherited map[uint64]time.Duration
+	changed   wake.Signal
 	// read is a reading of the own clock, against which the leads hold.
 	read time.Time
 }
@@ -38,6 +41,7 @@ func loadClocks(folder disk.Folder) (*clocks, error) {
 		return c, err
 	}
 	maps.Copy(c.leads, saved.Leads)
+	c.inherited = saved.Leads
 	return c, nil
 }
 
@@ -62,35 +66,51 @@ func (c *clocks) note(member uint64, lead time.Duration) {
 	defer c.mu.Unlock()
 	c.followOwn()
 	// One that agrees is kept too, for when the own clock steps.
-	known := c.leads[member]
+	known, kept := c.leads[member]
+	if !kept || known != c.lead(member) {
+		c.changed.Raise()
+	}
+	delete(c.inherited, member)
 	if c.leads[member] = known; (lead - known).Abs() >= clockGrain {
 		c.leads[member] = lead.Round(clockGrain)
 		c.changed.Raise()
 	}
 }
 
+// lead is the most that a member's clock may be ahead. The caller holds mu.
+func (c *clocks) lead(member uint64) time.Duration {
+	if inherited, unheard := c.inherited[member]; unheard {
+		return max(inherited, c.leads[member])
+	}
+	return c.leads[member]
+}
+
 func (c *clocks) forget(member uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leads[member] != 0 {
+	if _, kept := c.leads[member]; kept {
 		c.changed.Raise()
 	}
 	delete(c.leads, member)
+	delete(c.inherited, member)
 }
 
 func (c *clocks) furthest() (lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.followOwn()
-	for _, each := range c.leads {
-		lead = max(lead, each)
+	for member := range c.leads {
+		lead = max(lead, c.lead(member))
 	}
 	return lead
 }
 
 func (c *clocks) save(folder disk.Folder) error {
 	c.mu.Lock()
-	header := clocksHeader{maps.Clone(c.leads)}
+	header := clocksHeader{map[uint64]time.Duration{}}
+	for member := range c.leads {
+		header.Leads[member] = c.lead(member)
+	}
 	c.mu.Unlock()
 	_, err := blockfile.Save(folder, core.ClocksFile, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, header, nil) })
 	return err

@@ -2,13 +2,14 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
 // fastPeer returns a connection on which a member whose clock is an hour ahead pings.
@@ -22,9 +23,46 @@ func fastPeer(t *testing.T) *peerConn {
 	return newPeerConn(context.WithoutCancel(t.Context()), near)
 }
 
+// startClocks loads the leads of a folder, as a replica that starts does.
+func startClocks(t *testing.T, dir string) *clocks {
+	folder, err := disk.Lock(dir)
+	require.NoError(t, err)
+	c, err := loadClocks(folder)
+	require.NoError(t, errors.Join(err, folder.Unlock()))
+	return c
+}
+
+// afterRestart returns the clocks of a replica that heard one member, saved what it was told to, and started again.
+func afterRestart(t *testing.T, heard time.Duration) *clocks {
+	dir := t.TempDir()
+	c := startClocks(t, dir)
+	if c.note(2, heard); len(c.changed) > 0 {
+		folder, err := disk.Lock(dir)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(c.save(folder), folder.Unlock()))
+	}
+	return startClocks(t, dir)
+}
+
+func TestAClockThatAgreedBeforeARestartLeadsOnceTheOwnIsPutBack(t *testing.T) {
+	t.Parallel()
+	c := afterRestart(t, 0)
+	c.stepOwn(-time.Hour)
+	require.Equal(t, time.Hour, c.furthest())
+}
+
+func TestALeadOutlastsAStartWithAClockThatWasBehind(t *testing.T) {
+	t.Parallel()
+	c := afterRestart(t, time.Minute)
+	c.stepOwn(time.Hour)
+	require.Equal(t, time.Minute, c.furthest())
+	c.note(2, 0)
+	require.Zero(t, c.furthest())
+}
+
 func TestALeadThatWasTheOwnClocksErrorEndsWithIt(t *testing.T) {
 	t.Parallel()
-	c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
+	c := startClocks(t, t.TempDir())
 	c.note(2, time.Minute)
 	c.stepOwn(-time.Hour)
 	c.note(3, time.Hour)
@@ -58,7 +96,7 @@ func TestAMembersLeadOutlastsARestartUntilItsClockIsSeenToBeRight(t *testing.T) 
 func TestClocksThatWereFastTogetherLeadOnceTheOwnIsPutRight(t *testing.T) {
 	t.Parallel()
 	for _, heard := range []time.Duration{0, -time.Minute} {
-		c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
+		c := startClocks(t, t.TempDir())
 		c.note(2, heard)
 		c.stepOwn(-time.Hour)
 		require.Equal(t, time.Hour+heard, c.furthest())

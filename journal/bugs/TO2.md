@@ -6,7 +6,7 @@
 
 **Cause.** [TK1](TK1.md)'s fix corrects the leads when the own clock steps, but no lead was kept for a clock that agreed or was behind.
 
-**Fix.** Every member that has been heard has a lead, which may be zero or less. Only a change is saved.
+**Fix.** Every member that has been heard has a lead, which may be zero or less. [TS2](TS2.md) saves those too.
 
 **Test.** `TestClocksThatWereFastTogetherLeadOnceTheOwnIsPutRight`.
 

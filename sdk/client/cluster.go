@@ -8,7 +8,11 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
+	"quarry.example/quarry/internal/transport/refusal"
 )
+
+// lineagesVersion is the first cluster version whose forced recoveries mark where the log forks.
+const lineagesVersion = 5
 
 type clusterClient = quarryv1.ClusterServiceClient
 
@@ -38,9 +42,17 @@ func (c *Client) Init(ctx context.Context) (clusterID uint64, err error) {
 }
 
 // ForceRecover tells the replica at address to trust a disk that it cannot prove current. If the
-// disk is old, acknowledged writes can be lost.
+// disk is old, acknowledged writes can be lost. A replica of a release before cluster version 5 is
+// refused, since it would also lose writes that come afterwards.
 func (c *Client) ForceRecover(ctx context.Context, address string) error {
-	_, err := direct(ctx, c, address, clusterClient.ForceRecover, &quarryv1.ForceRecoverRequest{})
+	status, err := c.Status(ctx, address)
+	if err != nil {
+		return err
+	}
+	if status.GetNewestVersion() < lineagesVersion {
+		return refusal.Invalid.Because("%s runs an earlier release of Quarry: start it and the other replicas with this one, and repeat this command", address)
+	}
+	_, err = direct(ctx, c, address, clusterClient.ForceRecover, &quarryv1.ForceRecoverRequest{})
 	return err
 }
 
