@@ -42,6 +42,7 @@ type Direct struct {
 	// Dir takes the long frames that arrive slowly. By default it is the system's temporary folder.
 	Dir string
 
+	spools  *spools
 	cluster Cluster
 	connect func(ctx context.Context, host string, store uint64) (net.Conn, error)
 	listing singleflight.Group
@@ -72,7 +73,7 @@ type storeConn struct {
 	wire.Impatient
 	listed context.Context
 	reader *wire.FrameReader
-	dir    string
+	direct *Direct
 }
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
@@ -80,7 +81,7 @@ func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
 	connect := func(ctx context.Context, host string, store uint64) (net.Conn, error) {
 		return dial.Framed(ctx, host, tlsConfig, security.StoreID(store), storewire.Protocol)
 	}
-	return &Direct{cluster: cluster, connect: connect, stores: map[uint64]*address{}}
+	return &Direct{spools: newSpools(), cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
 // Known returns how many stores it has addresses for.
@@ -233,7 +234,7 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, dir: d.Dir}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }

@@ -3,18 +3,36 @@ package capture
 import (
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/internal/feed/storewire"
 )
 
-// arrivalTurn is how long a frame may keep memory that others share while it arrives.
-const arrivalTurn = 100 * time.Millisecond
+const (
+	// arrivalTurn is how long a frame may keep memory that others share while it arrives.
+	arrivalTurn = 100 * time.Millisecond
+	// spareBytes is for the slow frames that the disk does not take.
+	spareBytes = 32 << 20
+	// diskRest is how long a disk is left alone after it has hung, or lost what it was given.
+	diskRest = time.Minute
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged  = errors.New("it fails its checksum")
+	errDiskHung = errors.New("the feed server's disk does not answer")
+	errNoSpare  = errors.New("the feed server has neither disk nor memory for another slow frame")
+)
 
 // receiveLong receives a body for which room must grow. If the store is slower than a turn, the room goes
-// back to the others, and the body comes to a file. So that memory is never held for long while a store sends.
+// back to the others, and the body comes to a spool. So that memory is never held for long while a store sends.
 func (c *storeConn) receiveLong(ctx context.Context, from io.Reader, length int, room storewire.Room) ([]byte, error) {
 	if err := room.Grow(ctx, length); err != nil {
 		return nil, err
@@ -33,10 +51,15 @@ func (c *storeConn) receiveLong(ctx context.Context, from io.Reader, length int,
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, err
 	}
-	room.Release()
-	kept := newSpool(c.dir)
+	kept, err := c.direct.spools.open(c.direct.Dir, length)
+	if err != nil {
+		return nil, err
+	}
 	defer kept.close()
-	_, _ = kept.Write(body[:have])
+	if _, err := kept.Write(body[:have]); err != nil {
+		return nil, err
+	}
+	room.Release()
 	if _, err := io.CopyN(kept, from, int64(length-have)); err != nil {
 		return nil, err
 	}
@@ -46,42 +69,115 @@ func (c *storeConn) receiveLong(ctx context.Context, from io.Reader, length int,
 	return kept.read()
 }
 
-// spool keeps bytes in a file that has no name. What the disk does not take stays in memory, so that a
-// full one stops no feed.
-type spool struct {
-	file    *os.File
-	written int
-	rest    []byte
+// spools is the disk and the memory for slow frames. A frame that they fail is asked for again, like one
+// whose connection broke.
+type spools struct {
+	create func(dir string) (spoolFile, error)
+	spare  *semaphore.Weighted
+	// faults counts the disk's calls that hang, and those that hung or lost data within diskRest.
+	faults atomic.Int64
 }
 
-func newSpool(dir string) *spool {
-	file, err := os.CreateTemp(dir, "arriving-*")
-	if err != nil {
-		return new(spool)
+// spoolFile is an *os.File that has no name.
+type spoolFile interface {
+	io.WriteCloser
+	io.ReaderAt
+}
+
+func newSpools() *spools {
+	return &spools{spare: semaphore.NewWeighted(spareBytes), create: func(dir string) (spoolFile, error) {
+		file, err := os.CreateTemp(dir, "arriving-*")
+		if err != nil {
+			return nil, err
+		}
+		_ = os.Remove(file.Name())
+		return file, nil
+	}}
+}
+
+// call waits for the disk as long as for a store. After an error, use may still be running.
+func (s *spools) call(use func()) error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		use()
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-time.After(silenceLimit):
+		s.faults.Add(1)
+		go func() {
+			<-done
+			s.rest()
+		}()
+		return errDiskHung
 	}
-	_ = os.Remove(file.Name())
-	return &spool{file: file}
 }
 
-// Write never fails.
+// rest ends a fault after diskRest.
+func (s *spools) rest() { time.AfterFunc(diskRest, func() { s.faults.Add(-1) }) }
+
+// spool keeps one body in a file. What the disk does not take stays in memory, so that a full one stops no feed.
+// After an error it can only be closed.
+type spool struct {
+	*spools
+	file            spoolFile
+	length, written int
+	checksum        uint32
+	// tail, unless it is nil, has room for all that follows what was written. Its capacity is charged to spare.
+	tail []byte
+}
+
+func (s *spools) open(dir string, length int) (*spool, error) {
+	opened := &spool{spools: s, length: length}
+	if s.faults.Load() > 0 {
+		return opened, nil
+	}
+	// A file that comes too late is closed by the garbage collector.
+	return opened, s.call(func() { opened.file, _ = s.create(dir) })
+}
+
 func (s *spool) Write(data []byte) (int, error) {
 	taken := 0
-	if s.file != nil && len(s.rest) == 0 {
-		taken, _ = s.file.Write(data)
+	if s.file != nil && s.tail == nil {
+		if err := s.call(func() { taken, _ = s.file.Write(data) }); err != nil {
+			return 0, err
+		}
+		s.written, s.checksum = s.written+taken, crc32.Update(s.checksum, castagnoli, data[:taken])
 	}
-	s.written, s.rest = s.written+taken, append(s.rest, data[taken:]...)
+	if taken < len(data) && s.tail == nil {
+		if !s.spare.TryAcquire(int64(s.length - s.written)) {
+			return 0, errNoSpare
+		}
+		s.tail = make([]byte, 0, s.length-s.written)
+	}
+	s.tail = append(s.tail, data[taken:]...)
 	return len(data), nil
 }
 
-func (s *spool) read() (all []byte, err error) {
-	if all = make([]byte, s.written, s.written+len(s.rest)); s.written > 0 {
-		_, err = s.file.ReadAt(all, 0)
+func (s *spool) read() ([]byte, error) {
+	if s.written == 0 {
+		return s.tail, nil
 	}
-	return append(all, s.rest...), err
+	body := make([]byte, s.written, s.length)
+	var failed error
+	if err := s.call(func() { _, failed = s.file.ReadAt(body, 0) }); err != nil {
+		return nil, err
+	}
+	if failed == nil && crc32.Checksum(body, castagnoli) != s.checksum {
+		failed = errDamaged
+	}
+	if failed != nil {
+		s.faults.Add(1)
+		s.rest()
+		return nil, fmt.Errorf("reading a frame back from the feed server's disk: %w", failed)
+	}
+	return append(body, s.tail...), nil
 }
 
 func (s *spool) close() {
-	if s.file != nil {
-		_ = s.file.Close()
+	if s.spare.Release(int64(cap(s.tail))); s.file != nil {
+		go s.file.Close() //nolint:errcheck // Nothing in it is needed, and the disk may hang.
 	}
 }
