@@ -11,7 +11,7 @@ A survey that found no owner kept the one turn while it waited for a store known
 **Fix.** A frame has its room for 100 ms. Then it gives that back, comes to a file with no name, and waits its turn again once it is whole. An answer to attach keys gives back the shared
 part of its charge after a second's wait for its store's stream. A survey ends its turn once the stores that were not silent have answered.
 
-**Cost.** A slow frame is written and read once, and takes a descriptor. Each still delays the others by up to 100 ms, four at a time. If the disk takes nothing the frame is
-in memory uncharged, as is one answer for each store whose stream is behind. A server that reads a slow store through another's relay still keeps its room meanwhile.
+**Cost.** A slow frame is written and read once, and takes a descriptor. Each still delays the others by up to 100 ms, four at a time. The file [had no guards](spool.md) at first.
+One answer for each store whose stream is behind is in memory uncharged. A server that reads a slow store through another's relay still keeps its room meanwhile.
 
 **Tests.** `TestSlowStoresKeepNoMemoryFromOthers` and `TestReadersOfASilentStoresKeysKeepNobodyFromASurvey`.

@@ -93,6 +93,11 @@ func (c *call) grow(ctx context.Context, length int) error {
 	case length > longAnswerBytes:
 		return c.growLong(ctx, length)
 	case c.reserve(length - c.reserved):
+	case c.head && c.longMemory.TryAcquire(int64(length)):
+		// Reads that wait for a sick store may have filled the rest, and are slow to notice that it is wanted.
+		c.release()
+		c.long = length
+		return nil
 	case !c.alone:
 		return errNoRoom
 	default:

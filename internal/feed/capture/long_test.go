@@ -80,6 +80,23 @@ func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 	})
 }
 
+func TestAReadGoesOnWhileOthersHoldAllTheMemoryForShortAnswers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, true)
+		want := []region.Change{c.open(0, make([]byte, 100<<10))(), c.open(0, make([]byte, 100<<10))()}
+		now, r := c.tick(), newTestReader(t, c)
+		require.True(t, r.memory.TryAcquire(readerBytes))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		var got []region.Change
+		require.NoError(t, r.History(ctx, region.Range{}, 0, now, collect(&got)))
+		require.Equal(t, want, got)
+		r.memory.Release(readerBytes)
+		requireAllGivenBack(t, r)
+	})
+}
+
 func newLongValueOnEachStore(t *testing.T, stores int) *testCluster {
 	c, value := newCluster(t, stores, stores, true), make([]byte, longValueBytes)
 	for i := range stores {
