@@ -282,19 +282,21 @@ func (m *Mesh) scanThrough(ctx context.Context, relay *link, store uint64, reque
 		return m.config.Stores.Scan(ctx, store, request, room)
 	}
 	asked := &quarryv1.RelayScanRequest{Store: store, Request: request, MaxAnswerBytes: uint32(room.Bytes)}
-	for {
+	// An answer that is refused twice grows with its keys' writes, and only room that grows faster overtakes it.
+	for growth := 1; ; growth = 2 {
 		response, err := relay.scans.RelayScan(ctx, asked)
 		if err != nil {
 			return nil, refusal.From(err)
 		}
-		if asked.MaxAnswerBytes = response.GetAnswerBytes(); asked.GetMaxAnswerBytes() == 0 {
+		length := min(growth*int(response.GetAnswerBytes()), region.MaxMessageBytes)
+		if length == 0 {
 			return response.GetAnswer(), nil
 		}
-		if err := room.Fit(ctx, int(asked.GetMaxAnswerBytes())); err != nil {
+		if err := room.Fit(ctx, length); err != nil {
 			return nil, err
 		}
 		// The next answer begins with other numbers, which may be longer.
-		asked.MaxAnswerBytes += shortAnswerBytes
+		asked.MaxAnswerBytes = uint32(length + shortAnswerBytes)
 	}
 }
 

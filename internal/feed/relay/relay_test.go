@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,6 +47,8 @@ type server struct {
 	cut, dead, frozen atomic.Bool
 	// shutOut makes the stores refuse its scans, while their streams go on.
 	shutOut atomic.Bool
+	// growth is how much longer each answer to its scans is than the last.
+	growth atomic.Int64
 	// reading, while locked, stalls deliveries to this server.
 	reading sync.RWMutex
 	// commits counts those that came in order and without a gap.
@@ -144,11 +147,11 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte, room storewi
 	if d.shutOut.Load() {
 		return nil, refusal.Unavailable.Because("connection refused")
 	}
-	d.scans.Add(1)
+	answer := slices.Concat(request, make([]byte, d.scans.Add(1)*d.growth.Load()))
 	if len(request) == 0 {
 		return nil, refusal.Expired.Because("discarded")
 	}
-	return request, room.Fit(ctx, len(request))
+	return answer, room.Fit(ctx, len(answer))
 }
 
 func (d direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
@@ -309,6 +312,22 @@ func TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt(t *testing.T) {
 		}})
 		return err == nil && len(answer) == len(long) && granted == len(long)
 	})
+}
+
+func TestARelayedAnswerThatKeepsGrowingIsReceived(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	here, relay := w.servers[0], w.servers[1]
+	relay.growth.Store(4 * shortAnswerBytes)
+	links, granted, asked := here.members.Load().links, 0, 0
+	via := links[slices.IndexFunc(links, func(l *link) bool { return l.scans != nil })]
+	answer, err := here.scanThrough(t.Context(), via, 1, []byte("x"), storewire.Room{Bytes: 1 << 10, Grow: func(_ context.Context, length int) error {
+		granted, asked = length, asked+1
+		require.Less(t, asked, 3)
+		return nil
+	}})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, granted, len(answer))
 }
 
 func TestAServerWhoseLeaseHasLapsedRelaysNothing(t *testing.T) {
