@@ -73,6 +73,7 @@ The same path serves failover, so there is only one to test.
 
 A silent store is hedged through the next relay and not given up. With a timeout, a path slower than the
 timeout would never have got through. Hedging also gives the way back: a better relay takes a store over by delivering.
+A relay whose link is [slow](bugs/KB16.md) is ranked last, and is left in the same way.
 
 ## Placing shards
 
@@ -104,6 +105,5 @@ sample in the timeline that was there. A range past the cap is left out altogeth
 
 - A server that reaches its subscribers and some stores, but no other server, does not give way. It cannot tell its own trouble from a
   dead store, and two servers that both gave way would serve nobody.
-- A relay that is slow but not silent is not hedged.
 - Each relay reads every event's key once for each peer, so that part of its work does not fall as servers are added.
 - Keys that no store owns hold retention up to the cap.

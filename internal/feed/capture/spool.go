@@ -178,6 +178,6 @@ func (s *spool) read() ([]byte, error) {
 
 func (s *spool) close() {
 	if s.spare.Release(int64(cap(s.tail))); s.file != nil {
-		go s.file.Close() //nolint:errcheck // Nothing in it is needed, and the disk may hang.
+		go s.file.Close() // The disk may hang.
 	}
 }

@@ -33,6 +33,8 @@ type link struct {
 	scans quarryv1.FeedRelayServiceClient
 	// quiet is set while the link's reader has waited hedgeAfter for a byte.
 	quiet atomic.Bool
+	// slow is its gauge's verdict.
+	slow atomic.Bool
 
 	mu     sync.Mutex
 	lastID uint32
@@ -105,13 +107,25 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 
 	up := sync.OnceFunc(func() { m.linkUp(l) })
 	var batch storewire.Batch
-	watchdog := time.AfterFunc(hedgeAfter, func() { m.setQuiet(l, true) })
+	watchdog := time.AfterFunc(hedgeAfter, func() { m.mark(&l.quiet, true) })
 	defer watchdog.Stop()
+	var delay gauge
+	var began time.Duration
 	waiting := func(begins bool) {
 		if begins {
+			began = m.clock()
 			watchdog.Reset(hedgeAfter)
-		} else if watchdog.Stop(); l.quiet.Load() {
-			m.setQuiet(l, false)
+			return
+		}
+		if watchdog.Stop(); l.quiet.Load() {
+			m.mark(&l.quiet, false)
+		}
+		probe, slow := delay.wait(began, m.clock())
+		if probe {
+			l.out.put(probeFrame)
+		}
+		if slow != l.slow.Load() {
+			m.mark(&l.slow, slow)
 		}
 	}
 	err := readFrames(&wire.Impatient{Conn: conn, Limit: relaySilence, Waiting: waiting}, func(frame wire.Frame) error {
@@ -121,7 +135,9 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 		if frame.Op == opWant {
 			l.confirm(1)
 		}
-		if frame.Op == opPing {
+		if frame.Op == opPing && len(frame.Body) > 0 {
+			delay.echo()
+		} else if frame.Op == opPing {
 			up()
 		}
 		if frame.Op == opPing && l.scans != nil {

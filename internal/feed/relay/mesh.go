@@ -2,7 +2,7 @@
 //
 // Each store is connected to one server, its relay, chosen by rendezvous hashing. The relay leaves out
 // the writes that a server does not capture, and forwards the rest, many stores to a write. It keeps no
-// frontier and no history. A server whose relay is silent, or hears nothing of a store, turns to the next relay in order, and
+// frontier and no history. A server whose relay is silent or slow, or hears nothing of a store, turns to the next relay in order, and
 // resumes at its own position, so servers need not agree on anything.
 //
 // Run the Mesh, tell it of the other servers, and serve Protocol and FeedRelayService on its address.
@@ -76,7 +76,9 @@ type Mesh struct {
 
 // members is the links that are up. It is replaced, never changed.
 type members struct {
-	links   []*link
+	links []*link
+	// slow are the links that are passed over.
+	slow    []*link
 	lapsed  []string
 	changed chan struct{}
 }
@@ -84,10 +86,14 @@ type members struct {
 // ranked returns the links in the order in which a store tries them.
 func (m *members) ranked(store uint64) []*link {
 	rank := func(l *link) uint64 {
-		if slices.Contains(m.lapsed, l.address) {
+		switch {
+		case slices.Contains(m.slow, l):
+			return l.score(store) >> 48
+		case slices.Contains(m.lapsed, l.address):
 			return l.score(store) >> 32
+		default:
+			return l.score(store)
 		}
-		return l.score(store)
 	}
 	return slices.SortedFunc(slices.Values(m.links), func(a, b *link) int { return cmp.Compare(rank(b), rank(a)) })
 }
@@ -182,16 +188,17 @@ func (m *Mesh) linkDown(l *link) {
 	}
 }
 
-func (m *Mesh) setQuiet(l *link, quiet bool) {
+// mark changes what is known of a link.
+func (m *Mesh) mark(state *atomic.Bool, to bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	l.quiet.Store(quiet)
+	state.Store(to)
 	m.setLinks(m.members.Load().links)
 }
 
 // setLinks has every route look at the links again.
 func (m *Mesh) setLinks(links []*link) {
-	close(m.members.Swap(&members{links: links, lapsed: m.lapsed, changed: make(chan struct{})}).changed)
+	close(m.members.Swap(&members{links: links, slow: passedOver(links), lapsed: m.lapsed, changed: make(chan struct{})}).changed)
 }
 
 // Want tells every relay which keys this server captures.
@@ -313,9 +320,14 @@ func (m *Mesh) Status() Status {
 	return Status{RelayedStores: m.hub.liveStreams(), Peers: max(len(m.members.Load().links)-1, 0)}
 }
 
-// Reaches reports whether a server has been heard lately.
+// Reaches reports whether a server has been heard lately, on a link that is not passed over.
 func (m *Mesh) Reaches(address string) bool {
-	return slices.ContainsFunc(m.members.Load().links, func(l *link) bool { return l.address == address && !l.quiet.Load() })
+	return !m.PassesOver(address) && slices.ContainsFunc(m.members.Load().links, func(l *link) bool { return l.address == address && !l.quiet.Load() })
+}
+
+// PassesOver reports whether the link from a server is slow, and the others are to be preferred.
+func (m *Mesh) PassesOver(address string) bool {
+	return slices.ContainsFunc(m.members.Load().slow, func(l *link) bool { return l.address == address })
 }
 
 // Isolated reports whether stores are followed, and yet neither they nor any other server has been

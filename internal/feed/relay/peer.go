@@ -99,6 +99,9 @@ func (p *peer) handle(ctx context.Context, frame wire.Frame) error {
 		p.forget(frame.ID)
 		return nil
 	case opPing:
+		if len(frame.Body) > 0 {
+			p.out.put(probeFrame)
+		}
 		return nil
 	default:
 		return wire.ErrMalformed

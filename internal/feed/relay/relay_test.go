@@ -45,6 +45,8 @@ type server struct {
 	stop  func()
 	// cut makes the stores silent for this server, dead makes them refuse it, and frozen stops its relay's writes.
 	cut, dead, frozen atomic.Bool
+	// slow makes its relay write 50 KB a second.
+	slow atomic.Bool
 	// shutOut makes the stores refuse its scans, while their streams go on.
 	shutOut atomic.Bool
 	// growth is how much longer each answer to its scans is than the last.
@@ -82,7 +84,9 @@ func (w *world) serve(cluster uint64) *server {
 	require.NoError(w, err)
 	s := &server{world: w, ended: make(chan error, testStores)}
 	s.Mesh = New(Config{Stores: direct{s}, Address: listening.Address(), ClusterID: func() uint64 { return cluster }, Logger: slog.New(slog.DiscardHandler)})
-	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) { s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen}) })
+	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) {
+		s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen, &s.slow})
+	})
 	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.Mesh)
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
@@ -99,8 +103,8 @@ func (w *world) serve(cluster uint64) *server {
 
 type freezable struct {
 	net.Conn
-	done   <-chan struct{}
-	frozen *atomic.Bool
+	done         <-chan struct{}
+	frozen, slow *atomic.Bool
 }
 
 func (c freezable) Write(p []byte) (int, error) {
@@ -111,7 +115,15 @@ func (c freezable) Write(p []byte) (int, error) {
 		case <-time.After(time.Millisecond):
 		}
 	}
-	return c.Conn.Write(p)
+	sent := 0
+	for ; c.slow.Load() && len(p)-sent > 500; sent += 500 {
+		time.Sleep(10 * time.Millisecond)
+		if _, err := c.Conn.Write(p[sent : sent+500]); err != nil {
+			return sent, err
+		}
+	}
+	n, err := c.Conn.Write(p[sent:])
+	return sent + n, err
 }
 
 type direct struct{ *server }

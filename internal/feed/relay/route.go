@@ -61,7 +61,7 @@ func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, 
 	defer r.close()
 	for {
 		members := m.members.Load()
-		retry, err := r.steer(members.ranked(store))
+		retry, err := r.steer(members.ranked(store), members.slow)
 		if err != nil {
 			return err
 		}
@@ -76,25 +76,31 @@ func (m *Mesh) Follow(ctx context.Context, store uint64, from storewire.Cursor, 
 }
 
 // steer starts and ends attempts. It returns when to look again, if nothing happens before.
-func (r *route) steer(order []*link) (retry <-chan time.Time, err error) {
+func (r *route) steer(order, slow []*link) (retry <-chan time.Time, err error) {
 	if refused := r.refused.Load(); refused != nil {
 		return nil, *refused
 	}
 	best := slices.IndexFunc(order, func(l *link) bool { return r.attempts[l].works() })
+	if best < 0 {
+		// A slow link may take minutes to say anything, and the others are tried again meanwhile.
+		best = slices.IndexFunc(order, func(l *link) bool { return slices.Contains(slow, l) && r.attempts[l].isHopeful() })
+	}
 	if best < 0 {
 		r.keepOnly(order)
 		return nil, r.hedge(order)
 	}
 	now := r.attempts[order[best]]
 	if before := r.current.Swap(now); before != now {
-		r.mesh.setPath(r.store, now.link, !before.works())
+		r.mesh.setPath(r.store, now.link, !before.works() || slices.Contains(slow, before.link))
 	}
 	r.keepOnly(order[:best+1])
 	for _, better := range order[:best] {
 		if r.attempts[better].isDue() && !better.quiet.Load() {
 			r.begin(better)
 		}
-		retry = time.After(retryAfter)
+		if retry = time.After(retryAfter); slices.Contains(slow, now.link) && r.attempts[better].isHopeful() {
+			break
+		}
 	}
 	return retry, nil
 }

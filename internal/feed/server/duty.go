@@ -177,6 +177,9 @@ func (s *source) review(context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.noteImported(nil)
+	for _, i := range s.imports {
+		i.leaveSlowServer()
+	}
 	if isSettled || s.routing.generation == 0 {
 		s.routeBy(latest)
 	}

@@ -147,6 +147,16 @@ func (i *importer) connect() {
 	close(a.opened)
 }
 
+// leaveSlowServer tries the shard's servers afresh, if the link from the one in use is slow and another's is not.
+func (i *importer) leaveSlowServer() {
+	s := i.source
+	isPrompt := func(server string) bool { return server != s.address && s.mesh.Reaches(server) }
+	if i.attempt != nil && s.mesh.PassesOver(i.attempt.server) && slices.ContainsFunc(i.shard.servers, isPrompt) {
+		i.refusers, i.lastResort = nil, false
+		i.connect()
+	}
+}
+
 // later calls do with the lock held, unless the importer has been closed or connected meanwhile.
 func (i *importer) later(wait time.Duration, do func()) {
 	time.AfterFunc(wait, func() {

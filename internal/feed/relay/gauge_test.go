@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/internal/feed/storewire"
+)
+
+func TestASlowRelayCostsNoEventAndIsPassedOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	here, relay := w.servers[0], w.servers[1]
+	// Whatever the servers' addresses, the other is then the relay of every store.
+	here.SetServers([]string{here.config.Address, relay.config.Address}, here.config.Address)
+	here.follow()
+	w.expect(here)
+	w.await(func() bool { return here.Status().RelayedStores == 0 })
+	relay.slow.Store(true)
+	for range 8 {
+		w.write(64 << 10) // Four minutes' worth in all.
+	}
+	w.expect(here)
+	for store := range uint64(testStores) {
+		here.Want(store+1, nil) // The slow link confirms no filter in time.
+		_, err := here.Scan(t.Context(), store, []byte("x"), storewire.Room{})
+		require.NoError(t, err)
+	}
+}
+
+func TestARelayIsTriedAgainWhileASlowOneHasYetToAnswer(t *testing.T) {
+	t.Parallel()
+	prompt, slow := newLink("prompt"), newLink("slow")
+	order := []*link{prompt, slow}
+	r := &route{mesh: New(Config{}), attempts: map[*link]*attempt{}}
+	r.at.Store(new(storewire.Cursor))
+	r.begin(prompt)
+	r.begin(slow)
+	r.attempts[prompt].failure.Store(&failure{at: time.Now().Add(-2 * retryAfter)})
+	_, err := r.steer(order, order[1:])
+	require.NoError(t, err)
+	require.True(t, r.attempts[prompt].isHopeful() && r.attempts[slow].isHopeful())
+}
+
+func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
+	t.Parallel()
+	const read = 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		// Each read waits, and what it brought then takes some work. echoes is how many probes are answered.
+		wait, work    time.Duration
+		reads, echoes int
+		slow          bool
+	}{
+		"echoes stop":                       {wait: read, reads: 50, echoes: 1, slow: true},
+		"they go on":                        {wait: read, reads: 50, echoes: 50},
+		"the relay is of an older release":  {wait: read, reads: 50},
+		"the reader has a backlog":          {work: time.Second, reads: 50, echoes: 1},
+		"the reader is paused now and then": {wait: time.Minute, reads: 4, echoes: 1},
+	} {
+		var g gauge
+		var now time.Duration
+		var probe, slow bool
+		for range c.reads {
+			if probe, slow = g.wait(now, now+c.wait); probe && c.echoes > 0 {
+				g.echo()
+				c.echoes--
+			}
+			now += c.wait + c.work
+		}
+		require.Equal(t, c.slow, slow, name)
+		g.echo()
+		_, slow = g.wait(now, now+detourTime/2)
+		require.Equal(t, c.slow, slow, name)
+		_, slow = g.wait(now, now+detourTime)
+		require.False(t, slow, name)
+	}
+}
+
+func TestAServerWhoseLinksAreMostlySlowKeepsItsRelays(t *testing.T) {
+	t.Parallel()
+	links := []*link{newLink("a"), newLink("b"), newLink("c"), newLink("own")}
+	for i, want := range [][]*link{links[:1], links[:2], nil} {
+		links[i].slow.Store(true)
+		require.True(t, slices.Equal(want, passedOver(links)))
+	}
+}
