@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -44,8 +45,12 @@ type server struct {
 	stop  func()
 	// cut makes the stores silent for this server, dead makes them refuse it, and frozen stops its relay's writes.
 	cut, dead, frozen atomic.Bool
+	// slow makes its relay write 50 KB a second.
+	slow atomic.Bool
 	// shutOut makes the stores refuse its scans, while their streams go on.
 	shutOut atomic.Bool
+	// growth is how much longer each answer to its scans is than the last.
+	growth atomic.Int64
 	// reading, while locked, stalls deliveries to this server.
 	reading sync.RWMutex
 	// commits counts those that came in order and without a gap.
@@ -79,7 +84,9 @@ func (w *world) serve(cluster uint64) *server {
 	require.NoError(w, err)
 	s := &server{world: w, ended: make(chan error, testStores)}
 	s.Mesh = New(Config{Stores: direct{s}, Address: listening.Address(), ClusterID: func() uint64 { return cluster }, Logger: slog.New(slog.DiscardHandler)})
-	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) { s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen}) })
+	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) {
+		s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen, &s.slow})
+	})
 	quarryv1.RegisterFeedRelayServiceServer(listening.GRPC, s.Mesh)
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
@@ -96,8 +103,8 @@ func (w *world) serve(cluster uint64) *server {
 
 type freezable struct {
 	net.Conn
-	done   <-chan struct{}
-	frozen *atomic.Bool
+	done         <-chan struct{}
+	frozen, slow *atomic.Bool
 }
 
 func (c freezable) Write(p []byte) (int, error) {
@@ -108,7 +115,15 @@ func (c freezable) Write(p []byte) (int, error) {
 		case <-time.After(time.Millisecond):
 		}
 	}
-	return c.Conn.Write(p)
+	sent := 0
+	for ; c.slow.Load() && len(p)-sent > 500; sent += 500 {
+		time.Sleep(10 * time.Millisecond)
+		if _, err := c.Conn.Write(p[sent : sent+500]); err != nil {
+			return sent, err
+		}
+	}
+	n, err := c.Conn.Write(p[sent:])
+	return sent + n, err
 }
 
 type direct struct{ *server }
@@ -144,11 +159,11 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte, room storewi
 	if d.shutOut.Load() {
 		return nil, refusal.Unavailable.Because("connection refused")
 	}
-	d.scans.Add(1)
+	answer := slices.Concat(request, make([]byte, d.scans.Add(1)*d.growth.Load()))
 	if len(request) == 0 {
 		return nil, refusal.Expired.Because("discarded")
 	}
-	return request, room.Fit(ctx, len(request))
+	return answer, room.Fit(ctx, len(answer))
 }
 
 func (d direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
@@ -309,6 +324,22 @@ func TestARelayedAnswerIsReceivedOnlyOnceThereIsRoomForIt(t *testing.T) {
 		}})
 		return err == nil && len(answer) == len(long) && granted == len(long)
 	})
+}
+
+func TestARelayedAnswerThatKeepsGrowingIsReceived(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	here, relay := w.servers[0], w.servers[1]
+	relay.growth.Store(4 * shortAnswerBytes)
+	links, granted, asked := here.members.Load().links, 0, 0
+	via := links[slices.IndexFunc(links, func(l *link) bool { return l.scans != nil })]
+	answer, err := here.scanThrough(t.Context(), via, 1, []byte("x"), storewire.Room{Bytes: 1 << 10, Grow: func(_ context.Context, length int) error {
+		granted, asked = length, asked+1
+		require.Less(t, asked, 3)
+		return nil
+	}})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, granted, len(answer))
 }
 
 func TestAServerWhoseLeaseHasLapsedRelaysNothing(t *testing.T) {
