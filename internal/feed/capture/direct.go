@@ -96,17 +96,23 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
-	return d.FollowWithin(ctx, store, from, nil, deliver)
+	return d.FollowWithin(ctx, store, from, nil, nil, deliver)
 }
 
 // FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
-func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, deliver func(*storewire.Batch) error) error {
+// It calls heard, unless that is nil, as each read from the store ends.
+func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
 	conn, err := d.dial(ctx, store, silenceLimit)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	conn.reader.BacklogBytes = 64 << 10
+	conn.Waiting = func(begins bool) {
+		if !begins && heard != nil {
+			heard()
+		}
+	}
 	var batch storewire.Batch
 	charge := storewire.Charge{Pools: memory}
 	defer charge.Release()

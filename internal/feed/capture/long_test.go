@@ -178,7 +178,7 @@ func TestLongLiveBatchesWaitUnreceived(t *testing.T) {
 		t.Cleanup(following.Wait)
 		for store := range uint64(stores) {
 			following.Go(func() {
-				_ = direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, func(batch *storewire.Batch) error {
+				_ = direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(batch *storewire.Batch) error {
 					if len(batch.Events) > longValueBytes {
 						delivered.Add(1)
 						<-goOn
@@ -232,7 +232,7 @@ func TestSlowStoresKeepNoMemoryFromOthers(t *testing.T) {
 					value := make([]byte, longValueBytes)
 					_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
 					running.Go(func() {
-						_ = direct.FollowWithin(t.Context(), uint64(i+1), storewire.Cursor{}, []*storewire.Pool{memory}, func(batch *storewire.Batch) error {
+						_ = direct.FollowWithin(t.Context(), uint64(i+1), storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(batch *storewire.Batch) error {
 							live[i].CompareAndSwap(false, len(batch.Events) > len(value) && bytes.Contains(batch.Events, value))
 							return nil
 						})

@@ -92,6 +92,25 @@ func TestASlowAnswerComesWholeWhateverTheDiskDoes(t *testing.T) {
 	}
 }
 
+func TestAStoreIsHeardWhileALongBatchArrives(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLongValueOnEachStore(t, 1)
+		direct, last, longest := newSlowRoutes(t, c), time.Now(), time.Duration(0)
+		direct.Dir = t.TempDir()
+		heard := func() { last, longest = time.Now(), max(longest, time.Since(last)) }
+		time.AfterFunc(time.Second, func() { c.open(0, make([]byte, longValueBytes))() })
+		err := direct.FollowWithin(t.Context(), 1, storewire.Cursor{}, []*storewire.Pool{storewire.NewPool(longBytes)}, heard, func(batch *storewire.Batch) error {
+			if heard(); len(batch.Events) > longValueBytes {
+				return io.EOF
+			}
+			return nil
+		})
+		require.ErrorIs(t, err, io.EOF)
+		require.Less(t, longest, shortSilence)
+	})
+}
+
 func TestSlowFramesThatNoDiskTakesAreBounded(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -105,7 +124,7 @@ func TestSlowFramesThatNoDiskTakesAreBounded(t *testing.T) {
 		t.Cleanup(following.Wait)
 		for store := range uint64(stores) {
 			following.Go(func() {
-				ended <- direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, func(*storewire.Batch) error { return nil })
+				ended <- direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(*storewire.Batch) error { return nil })
 			})
 		}
 		time.Sleep(time.Second)

@@ -86,7 +86,7 @@ func (h *hub) catchUp(ctx context.Context, s *stream, f *follower) error {
 	}
 	defer f.peer.catchUps.Release(1)
 	var space scratch
-	return h.stores.FollowWithin(ctx, s.store, f.at, []*storewire.Pool{f.peer.arriving}, func(batch *storewire.Batch) error {
+	return h.stores.FollowWithin(ctx, s.store, f.at, []*storewire.Pool{f.peer.arriving}, nil, func(batch *storewire.Batch) error {
 		for {
 			sent, err := f.send(batch, &space, f.peer.catchUpLimit())
 			if err == nil && !sent {
@@ -153,9 +153,11 @@ func (s *stream) run(h *hub) error {
 	hear := sync.OnceFunc(func() { close(s.heard) })
 	watchdog := time.AfterFunc(hedgeAfter, s.warn)
 	defer watchdog.Stop()
-	return h.stores.FollowWithin(s.life, s.store, storewire.Cursor{}, []*storewire.Pool{h.arriving}, func(batch *storewire.Batch) error {
+	// A long batch that is arriving is no silence. Other relays would fetch it again, over the same narrow link.
+	heard := func() { watchdog.Reset(hedgeAfter) }
+	return h.stores.FollowWithin(s.life, s.store, storewire.Cursor{}, []*storewire.Pool{h.arriving}, heard, func(batch *storewire.Batch) error {
 		defer hear()
-		watchdog.Reset(hedgeAfter)
+		heard()
 		return s.broadcast(batch, &space)
 	})
 }

@@ -27,7 +27,7 @@ import (
 
 // Stores is the direct way to the stores, as capture.Direct describes it.
 type Stores interface {
-	FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, deliver func(*storewire.Batch) error) error
+	FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error
 	Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
 	TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error)
 }

@@ -128,7 +128,7 @@ func (c freezable) Write(p []byte) (int, error) {
 
 type direct struct{ *server }
 
-func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Cursor, _ []*storewire.Pool, deliver func(*storewire.Batch) error) error {
+func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Cursor, _ []*storewire.Pool, _ func(), deliver func(*storewire.Batch) error) error {
 	w := d.world
 	w.dials.Add(1)
 	w.connections.Add(1)
