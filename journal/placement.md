@@ -54,6 +54,8 @@ What was known of the true owner was still lost by a restart, or never written d
 | The replicas detect an old folder by a number that rises with each release | It says nothing of a store that a wrong report has robbed, and a restore loses it |
 | **The replicas keep what a reset or a stranger's report takes from a store, until that store has answered** | Chosen. One record guards both its removal and older copies |
 
+A give-up once dropped that record ([TP1](bugs/TP1-TP3-TP4.md)). It now stays, at most 16 KiB for each such store, and a node saves the last roll call that all its regions have come through, so that old records cost it nothing.
+
 A wide report visits none of the regions that it evicts, and no rule may depend on the sweep. So it counts against every store. A displacement starts no roll call
 at once, or a sick store could make all others report without pause.
 

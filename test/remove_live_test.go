@@ -26,7 +26,7 @@ func TestAStoreIsNotRemovedWhileItHasACopyThatTheMapDoesNotShow(t *testing.T) {
 	go func() {
 		_ = store.RunStore(t.Context(), client.StoreConfig{
 			ID: id, OnDraining: func(bool) { reports.Store(true) },
-			RollCall: func(context.Context) ([]region.Region, error) { return *kept.Load(), nil },
+			RollCall: func(context.Context, uint64) ([]region.Region, error) { return *kept.Load(), nil },
 		})
 	}()
 	require.Eventually(t, reports.Load, patience, 10*time.Millisecond)

@@ -2,6 +2,7 @@ package test
 
 import (
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +111,57 @@ func TestAStorenodeServesNothingOnAVerdictFromBeforeAForcedRecovery(t *testing.T
 	}()
 	c.quarry("reset-range", "--all", "--yes")
 	awaitWrite(t, n)
+}
+
+func TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire(t *testing.T) {
+	t.Parallel()
+	reset := func(f *oldFolder) { f.quarry("reset-range", "--all", "--yes") }
+	giveUp := func(f *oldFolder) {
+		f.awaitStore(2, func(s client.Store) bool { return s.Down })
+		f.quarry("store", "remove", "2", "--give-up-keys")
+	}
+	for name, upset := range map[string]func(*oldFolder){
+		"a reset before": func(f *oldFolder) { reset(f); giveUp(f) },
+		"a reset after":  func(f *oldFolder) { giveUp(f); reset(f) },
+		"a restore":      func(f *oldFolder) { f.hearOutdated(); f.cluster = restored(f.t, f.backup); giveUp(f) },
+		"no courier":     func(f *oldFolder) { f.old.noCourier = true; reset(f); giveUp(f) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := withOldFolder(t)
+			upset(&f)
+			_, written := f.issue()
+			var lost atomic.Uint64
+			f.old.takeBack = func(_ region.Region, at region.Timestamp) { lost.Store(uint64(at)) }
+			n, _ := f.startStorenodeAs(1, f.old, quickBeat)
+			awaitWrite(t, n)
+			_, bounds, _ := f.old.Load()
+			require.Greater(t, max(region.Timestamp(lost.Load()), bounds.Lost), written)
+			held, err := f.Client.Locate(t.Context(), nil)
+			require.NoError(t, err)
+			require.Greater(t, held.Epoch.Version, uint64(2), "a split by the lost store, after a restore, must not outdate it")
+			if f.old.noCourier {
+				order := client.Order{Region: held.Region, Steps: []client.Step{{Kind: client.TransferLeader, Store: 3}}}
+				require.ErrorContains(t, n.Release(t.Context(), order, func(region.Region) error { return nil }), "retention point")
+			}
+		})
+	}
+}
+
+// A store remembers the last roll call, so that what was given up before it costs its regions nothing at a restart.
+func TestAStorenodeSavesARollCallOnceNoRegionWaits(t *testing.T) {
+	t.Parallel()
+	f := withOldFolder(t)
+	f.quarry("reset-range", "--all", "--yes")
+	stores, err := f.Client.AllStores(t.Context())
+	require.NoError(t, err)
+	checked := func() bool {
+		_, bounds, _ := f.old.Load()
+		return bounds.Checked >= stores[0].ForgottenAt
+	}
+	f.startStorenodeAs(1, f.old, quickBeat)
+	f.awaitStore(1, func(s client.Store) bool { return !s.Awaited })
+	require.Never(t, checked, timeToErr, 10*time.Millisecond)
+	f.startStorenodeAs(2, f.current, 0)
+	require.Eventually(t, checked, patience, 10*time.Millisecond)
 }

@@ -35,6 +35,8 @@ type regionDisk struct {
 	takeBack  func(back region.Region, lost region.Timestamp)
 	// sent, forgot and tookBack say that those have been called.
 	sent, forgot, tookBack atomic.Bool
+	// noCourier has it be an Engine alone.
+	noCourier bool
 }
 
 func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
@@ -111,8 +113,12 @@ func (c *cluster) startStorenodeAs(id uint64, disk *regionDisk, heartbeatEvery t
 	own, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: patience})
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())
+	var courier storenode.Courier
+	if !disk.noCourier {
+		courier = disk
+	}
 	n, err := storenode.Start(ctx, storenode.Config{
-		Client: own, Engine: disk, Courier: disk, Store: client.Store{ID: id, Address: fmt.Sprint("store.invalid:", id)},
+		Client: own, Engine: disk, Courier: courier, Store: client.Store{ID: id, Address: fmt.Sprint("store.invalid:", id)},
 		Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"}, HeartbeatEvery: heartbeatEvery,
 	})
 	require.NoError(c.t, err)

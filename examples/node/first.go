@@ -38,8 +38,8 @@ func (n *node) makeFirstRegion() error {
 	return n.take(n.life, &parcel{Record: first})
 }
 
-// awaitVacantMap says whether the keys are nobody's, and whether the map has ever been reset or restored. An empty map
-// shows that only once every store has said what it holds. Keys that have been given up are the planner's to make anew.
+// awaitVacantMap says whether the keys are nobody's, and whether the map has ever been reset. An empty map shows that only
+// once every store has said what it holds, and never after a restore, which can lose whole stores. Keys that have been given up are the planner's to make anew.
 func (n *node) awaitVacantMap() (vacant, forgotten bool, err error) {
 	explain := sync.OnceFunc(func() { log.Print("-first waits for the other stores to say what they hold: see `quarry stores`") })
 	for last := []client.Store(nil); ; time.Sleep(50 * time.Millisecond) {
@@ -51,6 +51,10 @@ func (n *node) awaitVacantMap() (vacant, forgotten bool, err error) {
 		switch {
 		case err != nil || size.Regions > 0 || slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp || len(s.Kept) > 0 }):
 			return false, false, err
+		case len(stores) > 0 && stores[0].Restored:
+			log.Print("-first makes no region after a restore or forced recovery, since a store that the map has lost may have the keys. " +
+				"If none has, run `quarry store remove ID --give-up-keys` with an unused ID, and `quarry rebalance --apply`")
+			return false, false, nil
 		case len(stores) == 0 || !client.MapIsWhole(stores):
 			explain()
 		case len(last) > 0 && last[0].ForgottenAt == stores[0].ForgottenAt:

@@ -52,7 +52,7 @@ func (r *storeRun) attend(ctx context.Context, number uint64) {
 	call := &rollCall{number: number, done: make(chan struct{})}
 	r.roll = call
 	r.running.Go(func() {
-		kept, err := r.RollCall(ctx)
+		kept, err := r.RollCall(ctx, number)
 		if err == nil {
 			call.answer = &quarryv1.RollCallAnswer{RollCall: number, Kept: coverKept(kept)}
 			defer r.finished.Raise()

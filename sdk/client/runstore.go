@@ -34,12 +34,12 @@ type StoreConfig struct {
 	// RollCall reports every region that the store leads, waits for the verdicts, and returns the range, epoch and term of every other
 	// copy that it has: one that is leaving, one whose report was not saved, or a follower's that has no live leader.
 	// Those are not made anew. It is called after a reset, restore or forced recovery and before keys are made
-	// anew, one call at a time, and again if it fails.
+	// anew, one call at a time, and again if it fails. Roll calls' numbers rise.
 	//
 	// A store that sets it promises to serve a region that arrives only once the map has saved it.
 	// If it is nil, the store is taken to have answered once it has been heard from for 30 s, and to have a copy of
 	// every region that names it as a peer.
-	RollCall func(ctx context.Context) (kept []region.Region, err error)
+	RollCall func(ctx context.Context, number uint64) (kept []region.Region, err error)
 }
 
 // stepName is one step of an order, under one guard.

@@ -47,7 +47,7 @@ func TestAStepThatIsMissingFromACutListGoesOn(t *testing.T) {
 
 func TestEachRollCallIsAnsweredOnceAndAgainIfThatFails(t *testing.T) {
 	calls := 0
-	r := newStoreRun(StoreConfig{RollCall: func(context.Context) ([]region.Region, error) {
+	r := newStoreRun(StoreConfig{RollCall: func(context.Context, uint64) ([]region.Region, error) {
 		if calls++; calls == 1 {
 			return nil, errors.New("no verdict")
 		}

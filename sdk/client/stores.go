@@ -47,10 +47,15 @@ type Store struct {
 	// Kept is set only by AllStores: the range, epoch and term of the copies that it named in its last answer.
 	Kept []region.Region
 	// Displaced is likewise what the map showed it to lead, and dropped without its word, until it has answered since the
-	// last reset. One may stand for several, or with term 0 for any store's.
+	// last reset. One may stand for several, or with term 0 for any store's. A store that was given up keeps them for good.
 	Displaced []region.Region
 	// ForgottenAt is set only by AllStores too, and the same for every store. It changes with each reset, restore or forced recovery.
 	ForgottenAt uint64
+	// LostAt is, if it was given up, at least the number of each roll call from before that, or before the last of its regions
+	// was displaced. ForgottenAt is the number of a roll call too.
+	LostAt uint64
+	// Restored is the same for every store too. It says that there has been a restore or forced recovery, so stores may be missing from the list.
+	Restored bool
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
@@ -74,6 +79,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
 		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
 		Kept: regionsFromProto(s.GetKept()), Displaced: regionsFromProto(s.GetDisplaced()), ForgottenAt: s.GetForgottenAt(), AnswersRollCalls: s.GetAnswersRollCalls(),
+		LostAt: s.GetLostAt(), Restored: s.GetRestored(),
 	}
 }
 

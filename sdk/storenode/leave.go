@@ -25,7 +25,7 @@ type Courier interface {
 	// Forget deletes r and its data.
 	Forget(r region.Region) error
 	// TakeBack replaces r by back, which Load is to return. Unless lost is 0, writes before it may be missing, so reads
-	// of these keys from before it must be storefeed.ErrExpired.
+	// of these keys from before it must be storefeed.ErrExpired. Here r can also be a region that Load returns, if a newer copy was given up.
 	TakeBack(r, back region.Region, lost region.Timestamp) error
 }
 
@@ -33,6 +33,9 @@ type Courier interface {
 // then stops serving it. save must record that, so that Load leaves the region out and the Courier's Leaving has it.
 // From then on the order may not be declined. A node with no Courier must do the rest by itself, across restarts too.
 func (n *Node) Release(ctx context.Context, order client.Order, save func(next region.Region) error) error {
+	if err := n.checkLossPassed(ctx); err != nil {
+		return err
+	}
 	next := order.Region
 	next.Leader, next.Term = order.Step().Store, next.Term+1
 	err := n.change(ctx, &order, func() error { return save(next) }, func() {

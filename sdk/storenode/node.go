@@ -49,6 +49,11 @@ type Bounds struct {
 	RegionID  uint64
 	// Outdated says that the store has a region which the map has called so. An Engine that drops it loses that warning in a restore.
 	Outdated bool
+	// Checked is a roll call since which the map has refused each region that the store has not served. An Engine
+	// that drops it has feeds expire needlessly once a store has been given up.
+	Checked uint64
+	// Lost is set only without a Courier: writes from before it may be missing, so feeds that need them expire.
+	Lost region.Timestamp
 }
 
 // Config sets up a Node.
@@ -78,6 +83,7 @@ type Node struct {
 	stop     context.CancelCauseFunc
 	running  sync.WaitGroup
 	feed     *storefeed.Store
+	history  history
 	reporter *client.Reporter
 	// reporting keeps a report with an old size from getting a later counter.
 	reporting sync.Mutex
@@ -94,6 +100,8 @@ type Node struct {
 	resaved wake.Signal
 	// recovery is the client's, as of which regions are allowed.
 	recovery atomic.Uint64
+	// called is the number of the last roll call that the store knows to have begun.
+	called atomic.Uint64
 
 	// arriving is held from before a region is saved until it is in regions.
 	arriving sync.Mutex
@@ -115,7 +123,8 @@ type Node struct {
 func Start(ctx context.Context, config Config) (*Node, error) {
 	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	n := &Node{config: config, feed: storefeed.New(config.Store.ID, config.Engine), seed: maphash.MakeSeed(), judged: wake.NewSignal(), resaved: wake.NewSignal()}
+	n := &Node{config: config, history: history{Storage: config.Engine}, seed: maphash.MakeSeed(), judged: wake.NewSignal(), resaved: wake.NewSignal()}
+	n.feed = storefeed.New(config.Store.ID, &n.history)
 	n.life, n.stop = context.WithCancelCause(ctx)
 	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
 	if err := n.start(); err != nil {

@@ -110,11 +110,13 @@ func (n *Node) resume(fence region.Timestamp) error {
 	}
 	n.bounds, n.firstCounter = bounds, min(uint64(fence), region.MaxSequence/2)
 	n.recovery.Store(n.config.Client.Recovery())
+	n.called.Store(bounds.Checked)
+	n.history.lost.Store(uint64(bounds.Lost))
 	slices.SortFunc(regions, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := range regions {
-		n.install(regions[i:i+1], false)[0].doubt.Store(&doubt{loaded: true, inherited: bounds.Outdated})
+		n.install(regions[i:i+1], false)[0].doubt.Store(&doubt{loaded: true, inherited: bounds.Outdated, checked: bounds.Checked})
 	}
 	if n.config.Courier == nil {
 		return nil

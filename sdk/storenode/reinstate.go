@@ -24,11 +24,15 @@ type doubt struct {
 	// outdated says that the map has called it so, and rivals has every store that was then said to have its keys.
 	outdated bool
 	rivals   []uint64
+	// checked is a roll call since which it has been served, or if it is inherited perhaps only refused. refused is one since which
+	// this process has had it refused.
+	checked, refused uint64
 }
 
 // outdatedBy adds to d, which may be nil, as may held.
-func (d *doubt) outdatedBy(held *region.Span) *doubt {
-	next := *cmp.Or(d, new(doubt))
+func (d *doubt) outdatedBy(held *region.Span, called uint64) *doubt {
+	next := *cmp.Or(d, &doubt{checked: called})
+	next.refused = called
 	if next.outdated = true; held != nil && !slices.Contains(next.rivals, held.Leader) {
 		next.rivals = append(slices.Clone(next.rivals), held.Leader)
 	}
@@ -40,7 +44,27 @@ func (d *doubt) rivalled() bool { return d != nil && (d.outdated || d.inherited)
 
 // awaitsRival says whether a store may have a newer copy, though the map has forgotten that.
 func (d *doubt) awaitsRival(s *client.Store) bool {
-	return s.Awaited && (d.inherited || slices.Contains(d.rivals, s.ID))
+	return s.Awaited && d.hasRival(s)
+}
+
+func (d *doubt) hasRival(s *client.Store) bool { return d.inherited || slices.Contains(d.rivals, s.ID) }
+
+// displacedFrom says whether a newer copy of r was taken from a store. This process knows that it led what it has
+// served, so only a displaced region that is known to be the store's own counts against that.
+func (d *doubt) displacedFrom(s *client.Store, r *region.Region) bool {
+	return slices.ContainsFunc(s.Displaced, func(other region.Region) bool { return isNewer(&other, r) && (d.loaded || other.Term > 0) })
+}
+
+func isNewer(other, r *region.Region) bool {
+	return other.Range.Overlaps(r.Range) && other.CompareState(r) > 0
+}
+
+// noteCall is for a roll call that has begun.
+func (n *Node) noteCall(number uint64) {
+	n.judging.Lock()
+	defer n.judging.Unlock()
+	n.called.Store(max(n.called.Load(), number))
+	n.judged.Raise()
 }
 
 // checkRecovery follows a timestamp. After a forced recovery that no longer shows that the store was never removed, so
@@ -58,7 +82,7 @@ func (n *Node) doubtAll() {
 	n.judging.Lock()
 	defer n.judging.Unlock()
 	for _, r := range n.regions {
-		next := *cmp.Or(r.doubt.Load(), new(doubt))
+		next := *cmp.Or(r.doubt.Load(), &doubt{checked: n.called.Load()})
 		next.loaded = true
 		r.doubt.Store(&next)
 		r.allowed.Store(false)
@@ -69,8 +93,13 @@ func (n *Node) doubtAll() {
 
 // saveDoubts warns the next process, since a restore would leave nobody else who knows.
 func (n *Node) saveDoubts() {
-	outdated := slices.ContainsFunc(n.led(), func(r *led) bool { return r.doubt.Load().rivalled() })
-	_ = n.changeBounds(func(next *Bounds) { next.Outdated = outdated })
+	outdated, checked := false, n.called.Load()
+	for _, r := range n.led() {
+		if d := r.doubt.Load(); d != nil {
+			outdated, checked = outdated || d.rivalled(), min(checked, max(d.checked, d.refused))
+		}
+	}
+	_ = n.changeBounds(func(next *Bounds) { next.Outdated, next.Checked = outdated, checked })
 }
 
 var errNoVerdict = errors.New("it has yet to be reported since the stores were last asked")
@@ -107,6 +136,9 @@ func (n *Node) reinstate() (waiting error) {
 	if err != nil {
 		return err
 	}
+	if len(stores) > 0 {
+		n.noteCall(stores[0].ForgottenAt)
+	}
 	doubts, counters := map[*led]*doubt{}, map[*led]uint64{}
 	regions = slices.DeleteFunc(regions, func(r *led) bool {
 		doubts[r], counters[r] = r.doubt.Load(), r.counter.Load()
@@ -130,15 +162,24 @@ func (n *Node) reinstate() (waiting error) {
 	if _, err := n.storesSince(stores); err != nil {
 		return err
 	}
-	n.judging.Lock()
-	defer n.judging.Unlock()
 	for _, r := range regions {
-		if r.doubt.CompareAndSwap(doubts[r], nil) {
-			r.allowed.Store(true)
-			n.overturn(r)
+		if !doubts[r].lacksWrites(&r.Region, stores) {
+			n.allow(r, doubts[r])
+		} else if err := n.succeed(r, doubts[r], stores[0].ForgottenAt); err != nil {
+			return err
 		}
 	}
 	return waiting
+}
+
+// allow serves a region, unless its doubt has grown.
+func (n *Node) allow(r *led, d *doubt) {
+	n.judging.Lock()
+	defer n.judging.Unlock()
+	if r.doubt.CompareAndSwap(d, nil) {
+		r.allowed.Store(true)
+		n.overturn(r)
+	}
 }
 
 // storesSince lists the stores again, and fails if the map has forgotten something since an earlier list.
@@ -152,13 +193,13 @@ func (n *Node) storesSince(earlier []client.Store) ([]client.Store, error) {
 
 // checkUnrivalled waits for a store that is down only if something says that it had the keys.
 func (n *Node) checkUnrivalled(r *region.Region, d *doubt, stores []client.Store) error {
-	newer := func(other region.Region) bool { return other.Range.Overlaps(r.Range) && other.CompareState(r) > 0 }
-	// This process knows that it led what it has served, so only a displaced region that is known to be a store's own counts against that.
-	displaced := func(other region.Region) bool { return newer(other) && (d.loaded || other.Term > 0) }
+	newer := func(other region.Region) bool { return isNewer(&other, r) }
+	// A version that leaps would outdate whoever has yet to report.
+	leaps := d.lacksWrites(r, stores)
 	for i := range stores {
 		switch s := &stores[i]; {
-		case s.ID == n.config.Store.ID:
-		case d.outdated && s.Awaited && !s.Down, d.awaitsRival(s), slices.ContainsFunc(s.Displaced, displaced):
+		case s.ID == n.config.Store.ID, s.Removed:
+		case s.Awaited && (leaps || d.outdated && !s.Down), d.awaitsRival(s), d.displacedFrom(s, r):
 			return fmt.Errorf("store %d may have a newer copy, and has not reported since the reset or restore: start it, or remove it", s.ID)
 		case s.Unaccounted && slices.ContainsFunc(s.Kept, newer):
 			// Otherwise the map has shown all that the store had, and has kept older copies out since.

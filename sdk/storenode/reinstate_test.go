@@ -15,9 +15,9 @@ func TestAnOutdatedCopyWaitsForEveryRivalThatIsDown(t *testing.T) {
 	n, r := new(Node), &led{Region: region.Region{ID: 1, Leader: 1}}
 	n.config.Logger = slog.New(slog.DiscardHandler)
 	for _, leader := range []uint64{2, 3, 3} {
-		n.heed(r, &client.Answer{Verdict: region.Outdated, Held: &region.Span{Region: region.Region{ID: 9, Leader: leader}}})
+		n.heed(r, &client.Answer{Verdict: region.Outdated, Held: &region.Span{Region: region.Region{ID: 9, Leader: leader}}}, 0)
 	}
-	n.heed(r, &client.Answer{Verdict: region.Outdated})
+	n.heed(r, &client.Answer{Verdict: region.Outdated}, 0)
 	rivals := r.doubt.Load().rivals
 	require.Equal(t, []uint64{2, 3}, rivals)
 	for _, id := range rivals {

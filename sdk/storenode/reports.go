@@ -48,6 +48,8 @@ type message struct {
 	pieces   []*led
 	counters []uint64
 	answered int
+	// called is the node's from before it was sent.
+	called uint64
 }
 
 // report returns a region's next report. It can measure the region first, if that has been written to.
@@ -69,7 +71,7 @@ func (n *Node) report(r *led, measure bool) region.Report {
 func (n *Node) send(in *round, pieces []*led, measure bool) (err error) {
 	n.reporting.Lock()
 	defer n.reporting.Unlock()
-	m, tag := &message{round: in, pieces: pieces}, n.tags.Add(1)
+	m, tag := &message{round: in, pieces: pieces, called: n.called.Load()}, n.tags.Add(1)
 	var reports []region.Report
 	for i, r := range pieces {
 		reports = append(reports, n.report(r, measure))
@@ -164,7 +166,8 @@ func (n *Node) heartbeat() {
 }
 
 // rollCall is client.StoreConfig's. It ends at a moment when each region has had a verdict on a report made during the call.
-func (n *Node) rollCall(ctx context.Context) (kept []region.Region, err error) {
+func (n *Node) rollCall(ctx context.Context, number uint64) (kept []region.Region, err error) {
+	n.noteCall(number)
 	before := map[*led]uint64{}
 	for {
 		regions, leaving := n.holdings()
@@ -212,7 +215,7 @@ func (n *Node) onAnswers(answers []client.Answer) {
 		m := sent.(*message)
 		r := m.pieces[a.Piece]
 		if counter := m.counters[a.Piece]; a.Verdict != region.Superseded && counter > r.judged.Load() {
-			n.heed(r, a)
+			n.heed(r, a, m.called)
 			r.judged.Store(counter)
 		}
 		if m.answered++; m.answered == len(m.pieces) {
@@ -223,8 +226,8 @@ func (n *Node) onAnswers(answers []client.Answer) {
 	}
 }
 
-// heed acts on a region's newest verdict.
-func (n *Node) heed(r *led, a *client.Answer) {
+// heed acts on a region's newest verdict, which is from after the roll call called.
+func (n *Node) heed(r *led, a *client.Answer, called uint64) {
 	// A report is also outdated by a later one of the same region.
 	saved := a.Verdict == region.Saved || a.Held != nil && sameState(&a.Held.Region, &r.Region) && a.Held.Leader == r.Leader
 	if saved {
@@ -244,7 +247,7 @@ func (n *Node) heed(r *led, a *client.Answer) {
 		// It says nothing of who owns the keys.
 		return
 	case !saved:
-		r.doubt.Store(r.doubt.Load().outdatedBy(a.Held))
+		r.doubt.Store(r.doubt.Load().outdatedBy(a.Held, called))
 		n.judged.Raise()
 	case r.doubt.Load() != nil:
 		n.resaved.Raise()

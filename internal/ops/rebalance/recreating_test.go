@@ -69,7 +69,7 @@ func TestAGapThatWasGivenUpIsFilled(t *testing.T) {
 		running.Go(func() {
 			_ = c.RunStore(ctx, client.StoreConfig{
 				ID:       id,
-				RollCall: func(context.Context) ([]region.Region, error) { return kept, nil },
+				RollCall: func(context.Context, uint64) ([]region.Region, error) { return kept, nil },
 				Obey: func(_ context.Context, o client.Order) error {
 					o.Region.Epoch.Version, o.Region.Leader, o.Region.Peers = o.Region.Epoch.Version+1, id, []uint64{id}
 					return l.announce(o.Region)

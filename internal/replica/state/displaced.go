@@ -11,7 +11,8 @@ import (
 
 // A reset or a wrong report takes regions out of the map, and leaves their data where it was. So from version 5 on, each
 // store's record keeps what was taken from it, until it has answered a later roll call. Meanwhile it is removed only
-// with its keys, and nobody is to serve an older copy of them.
+// with its keys, and nobody is to serve an older copy of them. A store that is given up never answers, so its record
+// stays, and tells whoever has an older copy that writes were lost.
 
 // Past either limit, a store's displaced regions are joined into one.
 const maxDisplaced, maxDisplacedBytes = 256, 16 << 10
@@ -20,7 +21,7 @@ const maxDisplaced, maxDisplacedBytes = 256, 16 << 10
 type displacement struct {
 	// regions have a range, an epoch and a term. Their keys are never changed.
 	regions []region.Region
-	// after is at least the number of every roll call that began before the last of them was taken.
+	// after is at least the number of every roll call that began before the last of them was taken, or the store was given up.
 	after uint64
 }
 
@@ -59,14 +60,14 @@ func (m *Machine) noteDisplaced(displaced []region.Region, reset bool) {
 	for i := range displaced {
 		if r := &displaced[i]; r.Leader == 0 {
 			anyones = append(anyones, *r)
-		} else if m.stores.exists(r.Leader) {
-			m.stores.byID[r.Leader].displaced.add(r, m.orders.lastID)
+		} else if s := m.stores.byID[r.Leader]; m.stores.exists(r.Leader) || s != nil && s.roll.givenUp && (reset || !m.madeAnew(r)) {
+			s.displaced.add(r, m.orders.lastID)
 		}
 	}
 	if len(anyones) > 0 {
 		all := join(anyones)
 		for _, s := range m.stores.sorted {
-			if !s.record.GetRemoved() {
+			if !s.record.GetRemoved() || s.roll.givenUp {
 				s.displaced.add(&all, m.orders.lastID)
 			}
 		}
@@ -86,15 +87,42 @@ func (m *Machine) listDisplaced(s *store) (regions []*quarryv1.Region) {
 	return regions
 }
 
-// returnsDisplaced says whether a report brings back keys of a store that has yet to answer since a reset. An older copy may
-// have used up the reset's mark meanwhile. A store that cannot answer gets no such grace, since its report may be the wrong one again.
+func (s *store) lostAt() uint64 {
+	if !s.roll.givenUp {
+		return 0
+	}
+	return s.displaced.after
+}
+
+// madeAnew says whether an order has had a region that was given up replaced. Its successor then keeps older copies out.
+func (m *Machine) madeAnew(r *region.Region) bool {
+	held := m.spanAt(r.Range.Start)
+	o, found := m.orders.pending.Get(m.orders.byRegion[held.ID])
+	return found && isRecreation(o) && o.GetDelivered() && o.GetStore() == held.Leader && keysOf(o).Equal(r.Range)
+}
+
+// returnsDisplaced says whether a report brings back keys that a reset took. An older copy may have used up the reset's mark meanwhile.
+// A store that cannot answer roll calls gets no such grace, since its report may be the wrong one again.
 func (m *Machine) returnsDisplaced(r *region.Report) bool {
 	if m.lastReset == 0 {
 		return false
 	}
-	s := m.stores.byID[r.Leader]
-	return s != nil && s.roll.answers && s.roll.answered < m.lastReset &&
-		slices.ContainsFunc(s.displaced.regions, func(was region.Region) bool { return was.Range.Overlaps(r.Range) })
+	leader := m.stores.byID[r.Leader]
+	if leader == nil || !leader.roll.answers {
+		return false
+	}
+	awaited := func(s *store) bool { return s.roll.answered < m.lastReset && !s.record.GetRemoved() }
+	overlaps := func(was region.Region) bool { return was.Range.Overlaps(r.Range) }
+	// A region that was moving is reported by another peer than the map showed as its leader, even after both have answered.
+	leaving := func(kept *quarryv1.Region) bool {
+		was := wire.RegionFromProto(kept)
+		return overlaps(was) && was.CompareState(&r.Region) >= 0
+	}
+	return slices.ContainsFunc(r.Peers, func(peer uint64) bool {
+		s := m.stores.byID[peer]
+		return s != nil && ((awaited(s) || awaited(leader)) && slices.ContainsFunc(s.displaced.regions, overlaps) ||
+			s != leader && m.roll.unaccounted(s) && slices.ContainsFunc(s.roll.kept, leaving))
+	})
 }
 
 func saveDisplaced(all *tables) []byte {

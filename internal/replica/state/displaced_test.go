@@ -108,3 +108,70 @@ func TestADisplacedRegionReturnsHoweverOftenAnOlderCopyWasReported(t *testing.T)
 	l.announce(piece)
 	require.EqualValues(t, 2, l.spanAt([]byte("m")).Leader)
 }
+
+func TestAPieceThatWasMovingReturnsHoweverOftenAnOlderCopyWasReported(t *testing.T) {
+	for name, row := range map[string]struct {
+		happens func(*log)
+		returns bool
+	}{
+		"its giver is awaited":         {func(l *log) { l.answer(1) }, true},
+		"its giver has named it":       {func(l *log) { l.answer(1); l.answer(2, keyRange("m", "x")) }, true},
+		"its giver has been given up":  {func(l *log) { l.giveUp() }, true},
+		"its giver names other keys":   {func(l *log) { l.answer(2, keyRange("x", "")) }, false},
+		"only its reporter names it":   {func(l *log) { l.answer(2); l.answer(1, keyRange("m", "x")) }, false},
+		"its reporter gives no answer": {func(l *log) { require.NoError(l, l.message(ReportStore, &quarryv1.ReportStoreRequest{Store: 1})) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, _, _ := newHalvedLog(t)
+			split := func(r *region.Report) { r.Epoch, r.Term = region.Epoch{Version: 7, ConfVer: 8}, 8 }
+			l.announce(report(9, "m", "x", ledBy(2, 1), split), report(2, "x", "", ledBy(2), split))
+			l.resetKeys("m", "")
+			for counter := range uint64(3) {
+				l.announce(report(2, "m", "", ledBy(3), func(r *region.Report) { r.Counter = counter }))
+			}
+			row.happens(l)
+			l.announce(report(9, "m", "x", ledBy(1, 2), split, func(r *region.Report) { r.Term++ }))
+			require.Equal(t, row.returns, l.spanAt([]byte("m")).Leader == 1)
+		})
+	}
+}
+
+func TestWhatWasDisplacedFromAStoreThatIsGivenUpStaysListed(t *testing.T) {
+	reset := func(l *log) { l.resetKeys("", "") }
+	for name, row := range map[string]struct {
+		happens func(*log)
+		listed  bool
+	}{
+		"a reset before": {func(l *log) { reset(l); l.giveUp() }, true},
+		"a reset after":  {func(l *log) { l.giveUp(); reset(l) }, true},
+		"a wrong report": {func(l *log) { l.giveUp(); l.announce(report(9, "m", "", ledBy(1), newer)); reset(l) }, true},
+		"a wide one":     {func(l *log) { l.cutUp(40); l.giveUp(); l.announce(report(9, "", "", ledBy(1), newer)); reset(l) }, true},
+		"its keys were made anew": {func(l *log) {
+			l.giveUp()
+			l.recreateAt("m")
+			l.carryOut(l.answer(3)[0])
+			reset(l)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, _, _ := newHalvedLog(t)
+			l.resetKeys("", "a")
+			before := l.listed(1).GetForgottenAt()
+			row.happens(l)
+			l.giveUp()
+			l.reload()
+			require.Equal(t, row.listed, len(l.listed(2).GetDisplaced()) > 0)
+			require.GreaterOrEqual(t, l.listed(2).GetLostAt(), before)
+		})
+	}
+}
+
+func TestTheListSaysThatStoresMayBeMissingOnlyAfterARestoreOrForcedRecovery(t *testing.T) {
+	for _, lose := range []func(*log){(*log).refound, func(l *log) { l.open(7) }} {
+		l, _, _ := newHalvedLog(t)
+		l.resetKeys("", "")
+		require.False(t, l.listed(1).GetRestored())
+		lose(l)
+		require.True(t, l.listed(1).GetRestored())
+	}
+}

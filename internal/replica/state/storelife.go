@@ -134,10 +134,19 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 		return nil, err
 	}
 	if givesUp {
-		roll := &m.stores.byID[id].roll
-		roll.givenUp, roll.doubted = true, false
+		m.giveUp(m.stores.byID[id])
+	} else if !s.roll.givenUp {
+		s.displaced = displacement{}
 	}
 	return &quarryv1.RemoveStoreResponse{}, nil
+}
+
+// giveUp may be repeated, to confirm it.
+func (m *Machine) giveUp(s *store) {
+	if !s.roll.givenUp {
+		s.displaced.after = m.orders.lastID
+	}
+	s.roll.givenUp, s.roll.doubted = true, false
 }
 
 func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
@@ -148,7 +157,7 @@ func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
-	s.roll.kept, s.displaced = nil, displacement{}
+	s.roll.kept = nil
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
 	return nil

@@ -279,6 +279,7 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 		record := m.list(s)
 		if withRemoved && changedAfter == 0 {
 			record.Kept, record.Displaced, record.ForgottenAt = s.roll.kept, m.listDisplaced(s), m.roll.forgot
+			record.LostAt, record.Restored = s.lostAt(), m.roll.missingFrom != 0
 		}
 		page = append(page, record)
 	}

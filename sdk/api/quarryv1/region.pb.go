@@ -520,10 +520,15 @@ type Store struct {
 	// Only in a list with_removed: the copies that it named in its last answer to a roll call, unless it is removed.
 	Kept []*Region `protobuf:"bytes,116,rep,name=kept,proto3" json:"kept,omitempty"`
 	// Likewise, until it has answered since the last reset: the range, epoch and term of what the map showed it to lead, and
-	// dropped without its word. One may stand for several, or with term 0 for any store's.
+	// dropped without its word. One may stand for several, or with term 0 for any store's. A store that was given up keeps them for good.
 	Displaced []*Region `protobuf:"bytes,117,rep,name=displaced,proto3" json:"displaced,omitempty"`
 	// Likewise, and the same for every store: a number that changes with each reset, restore or forced recovery.
-	ForgottenAt   uint64 `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
+	ForgottenAt uint64 `protobuf:"varint,118,opt,name=forgotten_at,json=forgottenAt,proto3" json:"forgotten_at,omitempty"`
+	// Likewise, if it was given up: at least the number of each roll call from before that, or before the last of its regions
+	// was displaced. forgotten_at is the number of a roll call too.
+	LostAt uint64 `protobuf:"varint,119,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
+	// Likewise, and the same for every store: there has been a restore or forced recovery, so stores may be missing from the list.
+	Restored      bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +717,20 @@ func (x *Store) GetForgottenAt() uint64 {
 	return 0
 }
 
+func (x *Store) GetLostAt() uint64 {
+	if x != nil {
+		return x.LostAt
+	}
+	return 0
+}
+
+func (x *Store) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -795,7 +814,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xb6\x06\n" +
+	"\x04kind\"\xeb\x06\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -819,7 +838,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x12answers_roll_calls\x18s \x01(\bR\x10answersRollCalls\x12%\n" +
 	"\x04kept\x18t \x03(\v2\x11.quarry.v1.RegionR\x04kept\x12/\n" +
 	"\tdisplaced\x18u \x03(\v2\x11.quarry.v1.RegionR\tdisplaced\x12!\n" +
-	"\fforgotten_at\x18v \x01(\x04R\vforgottenAt\x1a9\n" +
+	"\fforgotten_at\x18v \x01(\x04R\vforgottenAt\x12\x17\n" +
+	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1a\n" +
+	"\brestored\x18x \x01(\bR\brestored\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +

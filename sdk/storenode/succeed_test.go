@@ -1,0 +1,37 @@
+package storenode
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+)
+
+func TestACopyLacksWritesOnlyIfANewerOneWasGivenUpSinceItWasServed(t *testing.T) {
+	const before, lost, after, reset = 1, 2, 3, 4
+	r := &region.Region{ID: 1, Epoch: region.Epoch{Version: 2}, Leader: 1, Term: 1}
+	newer, older := []region.Region{{Epoch: r.Epoch, Term: 2}}, []region.Region{{Epoch: region.Epoch{Version: 1}, Term: 2}}
+	for name, row := range map[string]struct {
+		doubt     doubt
+		displaced []region.Region
+		lacks     bool
+	}{
+		"an old folder":                       {doubt{loaded: true, checked: before}, newer, true},
+		"the newest folder":                   {doubt{loaded: true, checked: before}, older, false},
+		"served since":                        {doubt{loaded: true, checked: after}, newer, false},
+		"only refused since":                  {doubt{outdated: true, checked: before, refused: after}, newer, true},
+		"perhaps refused since":               {doubt{loaded: true, inherited: true, checked: after}, newer, true},
+		"outdated by it":                      {doubt{outdated: true, rivals: []uint64{3}, checked: before}, nil, true},
+		"outdated by another":                 {doubt{outdated: true, rivals: []uint64{2}, checked: before}, nil, false},
+		"perhaps outdated by it":              {doubt{loaded: true, inherited: true, checked: before}, nil, true},
+		"the map has forgotten nothing since": {doubt{loaded: true, inherited: true, checked: reset}, newer, false},
+	} {
+		stores := []client.Store{{ID: 3, Removed: true, GivenUp: true, LostAt: lost, ForgottenAt: reset, Displaced: row.displaced}}
+		require.Equal(t, row.lacks, row.doubt.lacksWrites(r, stores), name)
+		require.NoError(t, new(Node).checkUnrivalled(r, &row.doubt, stores), name)
+		err := new(Node).checkUnrivalled(r, &row.doubt, append(stores, client.Store{ID: 4, Awaited: true, Down: true}))
+		require.Equal(t, row.lacks || row.doubt.inherited, err != nil, "%s: no version leaps while a store is awaited", name)
+	}
+}
