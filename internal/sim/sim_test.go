@@ -136,10 +136,11 @@ func TestEveryKindOfSubscriberUnderEveryFeedEvent(t *testing.T) {
 	require.NotZero(t, outcome.Feed.HistoryMiB, said)
 }
 
+// Feed servers know of the retention point some 4 s late. It has long passed both late starts, but for the name's checkpoint.
 func TestStoresReallyDiscardHistory(t *testing.T) {
-	outcome, said := simRun(t.Context(), t, `{"duration_s": 7, "cluster": {"replicas": 1, "stores": 2, "regions": 10, "retention_s": 1},
+	outcome, said := simRun(t.Context(), t, `{"duration_s": 15, "cluster": {"replicas": 1, "stores": 2, "regions": 10, "retention_s": 1},
 		"load": [{"kind": "write", "per_s": 100}],
-		"subscribers": [{"from_s": 6, "rewind_s": 5, "may_expire": true}, {"from_s": 6, "rewind_s": 2, "named": true}, {}]}`)
+		"subscribers": [{"from_s": 13, "rewind_s": 12, "may_expire": true}, {"from_s": 13, "rewind_s": 9, "named": true}, {}]}`)
 	requireHeld(t, outcome, said)
 	require.EqualValues(t, 1, outcome.Feed.Expired, said)
 }

@@ -74,10 +74,18 @@ func (c *cluster) restore(backup string) {
 	c.found(dir)
 }
 
+// freeAddress returns an address to listen at. A connection stays open on its port, which allows
+// that, but keeps the system from giving the port to anyone else meanwhile.
 func freeAddress(t *testing.T) string {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
+	dialled, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	must(t, err)
+	t.Cleanup(func() { _ = dialled.Close() })
+	accepted, err := listener.Accept()
+	must(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
 	return listener.Addr().String()
 }
 

@@ -7,6 +7,11 @@ import (
 	"time"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/feed/feedwire"
+	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/dial"
+	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/storefeed"
 )
@@ -115,6 +120,37 @@ func (s *suite) listen(after region.Timestamp, limit time.Duration) (values []st
 	return values, resolved
 }
 
+// attach returns the values of lastKey that store 1 sends to a feed server which attaches it, or none if that takes too long.
+func (s *suite) attach(after region.Timestamp, limit time.Duration) (values []string) {
+	conn, err := dial.Framed(s.Context(), s.stores[0].Address, nil, security.Store, storewire.Protocol)
+	must(s.T, err)
+	defer conn.Close()
+	must(s.T, conn.SetDeadline(time.Now().Add(limit)))
+	scan := storewire.Scan{
+		Ranges:   []storewire.Asked{{Keys: region.Range{Start: []byte(lastKey)}, Purpose: storewire.Attach, After: after}},
+		MaxBytes: storewire.MaxChangeBytes,
+	}
+	hello := storewire.AppendHello(nil, s.client.ClusterID(), 1)
+	_, err = conn.Write(wire.AppendFrame(hello, 0, storewire.OpScan, storewire.AppendScan(nil, &scan)))
+	var frame wire.Frame
+	for frames := wire.NewFrameReader(conn); err == nil && frame.Op != storewire.OpAnswer; {
+		frame, err = frames.One()
+	}
+	if err != nil {
+		return nil
+	}
+	var answer storewire.Answer
+	must(s.T, answer.Decode(frame.Body, &scan))
+	for _, part := range answer.Parts {
+		changes, err := feedwire.ReadChanges(nil, part.Changes)
+		must(s.T, err)
+		for _, change := range changes {
+			values = append(values, string(change.Value))
+		}
+	}
+	return values
+}
+
 // openWrite has an engine show a change whose sync has not ended. It says whether the feed was seen to work meanwhile,
 // which a stalled disk can prevent.
 func (s *suite) openWrite() bool {
@@ -129,13 +165,15 @@ func (s *suite) openWrite() bool {
 	waited.Stop()
 	s.restartFeed()
 	values, _ := s.listen(before, 10*moment)
-	if slices.Contains(values, uncommitted) {
-		s.Fatal("a subscriber was sent the change of a write that was still open (obligation 10)")
+	// A subscriber gets what the server was sent with the keys only if it was there first.
+	attached := s.attach(before, 10*moment)
+	if slices.Contains(values, uncommitted) || slices.Contains(attached, uncommitted) {
+		s.Fatal("a feed was sent the change of a write that was still open (obligation 10)")
 	}
 	resume()
 	must(s.T, <-written)
 	s.commit(1, lastKey)
-	return len(values) > 0
+	return len(values) > 0 && len(attached) > 0
 }
 
 // wrongReport gives a region to another store behind its leader's back, and then has the map forget that.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,13 +25,21 @@ func TestAStoreThatRestartsElsewhereFencesItsOldProcess(t *testing.T) {
 	cluster := replicatest.Start(t, 1)
 	original, second := cluster.Client(), cluster.Client()
 	require.NoError(t, original.RegisterStore(t.Context(), client.Store{ID: 7, Address: "old:1"}))
-	_, err := original.Timestamp(t.Context())
-	require.NoError(t, err)
 
 	moved := client.Store{ID: 7, Address: "new:1"}
-	brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	require.ErrorContains(t, second.RegisterStore(lateTimer{brief, time.Now().Add(time.Second)}, moved), "live at old:1")
+	tryBriefly := func() error {
+		_, err := original.Timestamp(t.Context())
+		require.NoError(t, err)
+		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		return second.RegisterStore(lateTimer{brief, time.Now().Add(time.Second)}, moved)
+	}
+	err := tryBriefly()
+	// If the replica was silent for that second, its silence is the cause.
+	for tries := 1; tries < 10 && err != nil && strings.Contains(err.Error(), "has not answered"); tries++ {
+		err = tryBriefly()
+	}
+	require.ErrorContains(t, err, "live at old:1")
 	require.NoError(t, second.RegisterStore(t.Context(), moved))
 
 	_, err = original.Timestamp(t.Context())

@@ -387,8 +387,8 @@ func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
 	w.awaitOneStreamEach()
 }
 
+// It runs alone, since a relay that the other tests hold up for hedgeAfter is rightly passed over.
 func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
-	t.Parallel()
 	w := newWorld(t, 3)
 	w.follow()
 	w.expect(w.servers...)

@@ -1,0 +1,18 @@
+# T14: checks that were races, or had under a second to spare
+
+**Found by** a model that repeated the tests, and the planted bugs, on four busy cores with 32 threads, and froze them now and then.
+
+| Check | Cause | Fix |
+|---|---|---|
+| The planted `node-10-scan-an-open-write` went unseen in 18 of 125 runs, which fails CI | `storetest` looked for the open write in a feed. A subscriber gets what a server was sent on attaching only if it subscribed first, and that was a race. A second's delay made it 6 of 6 | The suite also asks the store for that scan itself. It caught the bug in 142 of 142 runs, and passed 71 of 71 without it |
+| `TestStoresReallyDiscardHistory`: nothing expired | With a window of 1 s, a feed server knows of the retention point 4 to 4.5 s late on idle cores, and the test allowed 5. On busy cores 4 of 12 such runs took longer | The late subscribers go back 12 s. The named one goes back 9, so it now needs its checkpoint, which at 2 it did not |
+| `TestAStoreThatRestartsElsewhereFencesItsOldProcess`: "has not answered" | Its call has one second, and the replica was frozen or starved for that long. The message was true | That outcome alone is tried again. Any other fails at once |
+| `TestABacklogOfItsOwnMakesAServerTryNoOtherRelay`: 56 dials for 48 | Its process was frozen for over `hedgeAfter` | It no longer runs beside the package's other tests. **A stall of the whole machine in its 1.5 s still fails it** |
+| `storetest`'s ports (by reading) | They were free between being chosen and their process's start | A connection stays open on each |
+
+**Left.** Under `-race`, with three packages and builds on four cores that other work used too, these failed by their wall-clock limits. None did without `-race`, even when frozen:
+`TestMessagesLeaveInOrderWhoeverFlushes`, `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection`,
+`TestASilentConnectionIsReplacedOnceANewOneIsAnswered`, `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone`, `TestTheLongestMessageIsSavedBesideOtherWrites`,
+`TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` and `TestEveryEventOnOneMachine`.
+
+**Wrong guess.** That a background write took the stalled disk before the open write did. The example's engine holds no lock while it waits.
