@@ -2,7 +2,6 @@ package test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,9 +17,9 @@ import (
 	"quarry.example/quarry/server/internal/ops/localcluster"
 )
 
-// tenRegions starts four stores that obey, but never remove a peer from store 3. Ten regions are on the first three, and one also on extra.
-// until repeats a command until it has said something, and the regions with each list of peers are as many as wanted.
-func tenRegions(t *testing.T, extra ...uint64) (until func(line, says string, wanted map[string]int)) {
+// Ten regions are on stores 1, 2 and 3, and the first is on store 4 as well. Nothing says whether that is meant.
+func TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, localcluster.Config{Replicas: 1})
 	reporter := c.Client.NewReporter(client.ReporterConfig{})
 	t.Cleanup(reporter.Close)
@@ -30,9 +29,6 @@ func tenRegions(t *testing.T, extra ...uint64) (until func(line, says string, wa
 		case client.AddPeer:
 			r.Peers, r.Epoch.ConfVer = append(r.Peers, step.Store), r.Epoch.ConfVer+1
 		case client.RemovePeer:
-			if step.Store == 3 {
-				return errors.New("that peer stays")
-			}
 			r.Peers, r.Epoch.ConfVer = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == step.Store }), r.Epoch.ConfVer+1
 		default:
 			r.Leader, r.Term = step.Store, r.Term+1
@@ -48,11 +44,12 @@ func tenRegions(t *testing.T, extra ...uint64) (until func(line, says string, wa
 	for i := range byte(10) {
 		r := region.Region{ID: uint64(i + 1), Range: region.Range{Start: []byte{i}, End: []byte{i + 1}}, Epoch: region.Epoch{Version: 1}, Leader: 2, Peers: []uint64{1, 2, 3}, Bytes: 1 << 26}
 		if i == 0 {
-			r.Peers = append(r.Peers, extra...)
+			r.Peers = append(r.Peers, 4)
 		}
 		require.NoError(t, reporter.Announce([]region.Report{{Region: r}}, 0))
 	}
-	return func(line, says string, wanted map[string]int) {
+	// until repeats a command until it has said something, and the regions with each list of peers are as many as wanted.
+	until := func(line, says string, wanted map[string]int) {
 		t.Helper()
 		for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
 			_, stdout, stderr := run(t, c.aimed(strings.Fields(line)...)...)
@@ -67,24 +64,8 @@ func tenRegions(t *testing.T, extra ...uint64) (until func(line, says string, wa
 			require.True(t, time.Now().Before(deadline), "%s leaves %v:\n%s%s", line, found, stdout, stderr)
 		}
 	}
-}
-
-// Ten regions are on stores 1, 2 and 3, and the first is on store 4 as well. Nothing says whether that is meant.
-func TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven(t *testing.T) {
-	t.Parallel()
-	until := tenRegions(t, 4)
 	until("stores", "", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
 	until("store drain 1", "is draining", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
 	until("rebalance --apply", "a drain is held up by 1 region, such as 1, where it has more peers than most, and none is dropped unless --peers", map[string]int{"[1 2 3 4]": 1, "[2 3 4]": 9})
 	until("rebalance --apply --peers 3", "", map[string]int{"[2 3 4]": 10})
-}
-
-func TestADrainFinishesThoughAMoveHasLeftAnExtraPeer(t *testing.T) {
-	t.Parallel()
-	until := tenRegions(t)
-	until("stores", "", map[string]int{"[1 2 3]": 10})
-	until("order move 1 3 4", "", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
-	until("order list --ended", "that peer stays", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
-	until("store drain 1", "is draining", map[string]int{"[1 2 3 4]": 1, "[1 2 3]": 9})
-	until("rebalance --apply", "", map[string]int{"[2 3 4]": 10})
 }

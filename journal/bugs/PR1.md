@@ -36,3 +36,5 @@ and otherwise waits for a size (`TestAnUnmeasuredRegionGoesWhereAllThatItsStoreM
 A repair prefers such a store, but then falls back on the estimate: a store need never measure, and a copy that is missing for good is worse than a full disk. A leader that has given no size at all is exempt for the same reason.
 Keeping the sum of the replaced sizes in the map was rejected on paper: a report over many regions does not visit them, and neither a record nor a scan has room for a second size.
 Once an order has ended the replicas deduct only the size in the map, until the store has reported.
+
+**Also left (TV5).** A store counts as giving no sizes if all that it leads in the planned range show 0, as after an unmeasured merge into an empty region's ID. A model acting as a tester then had a drain order 1,200 MiB to a store with 1,000 left.

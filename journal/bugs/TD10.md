@@ -6,17 +6,21 @@
 
 **Cause.** Without `--peers` a region keeps its number of peers, so the draining one must be replaced.
 
-**Partly fixed.** The tester's case, whose extra peer no order explains, still fails, and stays in test/known/placement.
+**Open.** The tester's case stays in test/known/placement. The plan now gives the real cause, and `--peers` finishes the drain.
 
-**Fix.** From version 5 the record of an order that was not done keeps its region's epoch and peers. If the region is still as that order left it, its number of peers is known: what it had before or was to have after,
-whichever is more. The planner drops the rest without `--peers`. An extra peer that no such record explains cannot be told from one that is wanted, so the plan gives that cause, and `--peers` finishes the drain.
-
-**Cost.** A plan also lists the ended orders, if regions differ in their number of peers.
-
-**Test.** `TestADrainFinishesThoughAMoveHasLeftAnExtraPeer`, `TestOnlyAPeerThatAMoveHasLeftBehindIsDroppedUnasked`, and the last seeds of `TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate`.
-For a peer that nothing explains: `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`, `TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven`. The second stands beside the tester's case, which
+**Test.** `TestADrainThatWaitsOnlyForANumberOfPeersSaysSo`, `TestADrainDropsAPeerThatItCannotReplaceOnlyIfTheirNumberIsGiven`. The second stands beside the tester's case, which
 wants the peer dropped without `--peers`. It has the same stores and commands, and requires that the other regions move, that this one keeps its four, that the message names the flag, and that the flag ends the drain.
 
 **What failed, and wrong guesses.** Dropping that peer by default was rejected: a region of five among regions of three looks just the same. A narrower rule was built, which dropped it only if the region
 was on every store that stays. The seeded test of faults refused it at once: it cost a region a copy that no later plan gives back, when a cancelled drain or a new store would have kept it. A drain says
 which store to leave, but only the inferred number would say that the rest are enough.
+
+A third rule was built, merged and undone. An ended order kept its region's epoch and peers, and the planner dropped a peer that such an order had left. Within ten minutes a model acting as a tester showed:
+
+| ID | What happened |
+|---|---|
+| TV2 | A store that also changes peers unordered had a wanted copy dropped for good, since a declined order does not say what the store did |
+| TV3 | The peer stayed if half of the regions had one, or if the drop was declined once |
+| TV4 | With one copy a region, a drain that used to finish planned the failed transfer again for ever |
+
+A drain that waits, and names the flag that ends it, does less harm.

@@ -214,8 +214,7 @@ func (c *Client) Orders(ctx context.Context) ([]Order, error) {
 	return c.listOrders(ctx, &quarryv1.ListOrdersRequest{})
 }
 
-// EndedOrders returns those of the last 4,096 orders to end whose EndNumber is above after. They have no keys or guards,
-// but one that was not done has the epoch and peers of its region before its last step.
+// EndedOrders returns those of the last 4,096 orders to end whose EndNumber is above after. They have no keys or guards.
 func (c *Client) EndedOrders(ctx context.Context, after uint64) ([]Order, error) {
 	return c.listOrders(ctx, &quarryv1.ListOrdersRequest{After: after, Ended: true})
 }

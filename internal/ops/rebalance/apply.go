@@ -224,7 +224,7 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 		}
 		lacksRoom := func(store uint64) bool { return roomOf(a.roster.byID[store])-arriving[store] < int64(m.room) }
 		if at := slices.IndexFunc(m.joining, lacksRoom); at >= 0 && m.room > 0 {
-			if store := m.joining[at]; now.Sub(a.filled[store]) <= a.roster.twoReports() {
+			if store := m.joining[at]; now.Sub(a.filled[store]) <= a.roster.twoReports {
 				waiting = append(waiting, m)
 			} else {
 				a.Declined, a.Cause = a.Declined+1, fmt.Sprintf("store %d no longer has room, so a new plan is needed", store)

@@ -24,8 +24,6 @@ type troubled struct {
 	steps int
 	// resumes says that a plan takes up the moves of the last.
 	resumes bool
-	// first has each region's number of peers at the start, if the planner is told of the orders that have ended.
-	first []int
 }
 
 func newTroubled(t *testing.T, seed uint64) *troubled {
@@ -100,13 +98,6 @@ func (w *troubled) end(ids []uint64) {
 				s.Available -= min(s.Available, o.Region.Bytes)
 			}
 		}
-		if ends && w.first != nil {
-			o.Outcome = client.OrderCancelled
-			if o.Index == len(o.Steps) {
-				o.Outcome = client.OrderDone
-			}
-			w.ended = append(w.ended, o)
-		}
 		return ends
 	})
 }
@@ -159,8 +150,6 @@ func (w *troubled) obey(seed uint64) {
 			least := countOf(w.began[o.ID], w.isUp)
 			if w.options.Peers != 0 {
 				least = min(least, w.options.Peers)
-			} else if w.first != nil {
-				least = min(least, w.first[r.ID-1])
 			}
 			if !w.hasMajority(r.Peers) || w.isUp(s.Store) && countOf(r.Peers, w.isUp) < least {
 				require.Failf(w, "a step leaves too few live peers", "seed %d: %v to %v, by %v", seed, w.began[o.ID], r.Peers, o.Steps)
@@ -176,12 +165,9 @@ func (w *troubled) obey(seed uint64) {
 
 func TestEveryStepKeepsTheRulesWhileStoresDieStallAndReportLate(t *testing.T) {
 	steps := 0
-	for seed := range uint64(500) {
+	for seed := range uint64(400) {
 		w := newTroubled(t, seed)
 		w.resumes = seed >= 200
-		for i := 0; seed >= 400 && i < len(w.regions); i++ {
-			w.options.Peers, w.first = 0, append(w.first, len(w.regions[i].Peers))
-		}
 		for range 60 {
 			w.disturb()
 			w.direct()

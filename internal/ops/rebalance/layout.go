@@ -44,10 +44,8 @@ type entry struct {
 	first  uint32
 	leader place
 	// change is its index among the planner's changes, counted from 1.
-	change uint32
-	count  uint8
-	// meant is how many peers it is known to need, or 0.
-	meant    uint8
+	change   uint32
+	count    uint8
 	obstacle Obstacle
 	// follows says that it starts where the one before it ends.
 	follows bool
@@ -130,14 +128,6 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 	l.regions = slices.Grow(l.regions, regions+regions/100)
 	for _, piece := range pieces {
 		l.join(piece)
-	}
-	// Where all regions have as many peers, none has more than most.
-	if slices.ContainsFunc(l.regions, func(r entry) bool { return r.count != l.regions[0].count }) {
-		ended, err := c.EndedOrders(ctx, 0)
-		if err != nil {
-			return nil, err
-		}
-		l.noteLeftovers(ended)
 	}
 	return l, nil
 }

@@ -130,7 +130,7 @@ func (p *planner) usualPeers() (usual int) {
 // peersFor returns how many peers a region is to have. A number that was only inferred never takes one away.
 func (p *planner) peersFor(r *entry) int {
 	if p.inferred {
-		return max(p.Peers, min(int(cmp.Or(r.meant, r.count)), region.MaxPeers-1))
+		return max(p.Peers, min(int(r.count), region.MaxPeers-1))
 	}
 	return p.Peers
 }

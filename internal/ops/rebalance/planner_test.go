@@ -19,9 +19,9 @@ var usual = Options{Spread: "zone", Tolerance: 0.05, LostAfter: time.Minute, Max
 // world is a cluster that obeys at once.
 type world struct {
 	testing.TB
-	stores        []client.Store
-	regions       []region.Region
-	orders, ended []client.Order
+	stores  []client.Store
+	regions []region.Region
+	orders  []client.Order
 }
 
 // newWorld has three peers for each region, in different zones if there are any, and sizes of about 64 MiB.
@@ -59,7 +59,6 @@ func (w *world) layout() *layout {
 	for i := range w.regions {
 		l.add(&w.regions[i], true)
 	}
-	l.noteLeftovers(w.ended)
 	return l
 }
 

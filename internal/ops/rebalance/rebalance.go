@@ -18,8 +18,7 @@ type Options struct {
 	Range region.Range
 	// Drain lists stores that are to hold nothing in the range. If there are any, nothing else is planned.
 	Drain []uint64
-	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one
-	// but what a move has left by ending half way.
+	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one.
 	Peers int
 	// Spread is the label over whose values each region's peers are spread.
 	Spread string

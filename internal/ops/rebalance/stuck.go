@@ -11,12 +11,12 @@ import (
 // roster says which stores can be counted on at one moment.
 type roster struct {
 	byID map[uint64]*client.Store
-	// period is how often they are told to report.
-	period time.Duration
+	// twoReports is the longest silence of a store that has missed none.
+	twoReports time.Duration
 }
 
 func newRoster(stores []client.Store) roster {
-	r := roster{make(map[uint64]*client.Store, len(stores)), wire.StoreReportPeriod(len(stores), false)}
+	r := roster{make(map[uint64]*client.Store, len(stores)), wire.TwoStoreReports(len(stores))}
 	for i := range stores {
 		r.byID[stores[i].ID] = &stores[i]
 	}
@@ -32,7 +32,7 @@ func (r roster) isDown(id uint64) bool {
 // isSilent says whether a store has missed a report, which is long before it is down.
 func (r roster) isSilent(id uint64) bool {
 	s := r.byID[id]
-	return r.isDown(id) || s.TakesOrders && s.Silent > r.twoReports()
+	return r.isDown(id) || s.TakesOrders && s.Silent > r.twoReports
 }
 
 // absence ranks the stores whose peers are to go first: those that are down, and then those that are silent.
@@ -46,9 +46,6 @@ func (r roster) absence(id uint64) int {
 		return 0
 	}
 }
-
-// twoReports is the time in which a store reports twice. Silence is counted in whole seconds.
-func (r roster) twoReports() time.Duration { return 2 * (r.period + time.Second) }
 
 // reshapes says whether an order ends with a split or a merge, for which a store may need every peer.
 func reshapes(o *client.Order) bool {

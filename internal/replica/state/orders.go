@@ -91,10 +91,6 @@ func (m *Machine) endOrder(o *quarryv1.Order, outcome quarryv1.Order_Outcome, de
 		Id: o.GetId(), Region: &quarryv1.Region{Id: o.GetRegion().GetId(), Bytes: o.GetRegion().GetBytes()}, Step: o.GetStep(), Store: o.GetStore(),
 		AddedMillis: o.GetAddedMillis(), Outcome: outcome, Detail: detail, EndNumber: t.endCount,
 	}
-	if m.version >= Version5 && outcome != quarryv1.Order_OUTCOME_DONE {
-		// The planner needs these to tell a peer that the order has left behind.
-		record.Region.Epoch, record.Region.Peers = o.GetRegion().GetEpoch(), o.GetRegion().GetPeers()
-	}
 	if o.GetOther() != nil {
 		record.Other = &quarryv1.Region{Id: o.GetOther().GetId()}
 	}

@@ -43,7 +43,8 @@ func (m *Machine) list(s *store) *quarryv1.Store {
 		record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
 		record.AvailableBytes -= min(s.status.available, s.status.takenBefore)
 		// A process that died before its first report leaves a store whose silence still means that it is lost.
-		record.TakesOrders = record.GetTakesOrders() || record.GetDown() && s.status.tookOrders
+		missed := record.GetSilentMillis() > wire.TwoStoreReports(len(m.stores.sorted)-m.stores.removed).Milliseconds()
+		record.TakesOrders = record.GetTakesOrders() || missed && s.status.tookOrders
 		m.roll.describe(s, record)
 	}
 	return record

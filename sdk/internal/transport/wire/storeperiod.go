@@ -11,3 +11,9 @@ func StoreReportPeriod(stores int, ordersPending bool) time.Duration {
 	}
 	return min(max(period, 250*time.Millisecond), 10*time.Second)
 }
+
+// TwoStoreReports is the time in which each of so many stores reports twice, so one that is silent for longer has
+// missed a report. Silence is counted in whole seconds.
+func TwoStoreReports(stores int) time.Duration {
+	return 2 * (StoreReportPeriod(stores, false) + time.Second)
+}
