@@ -110,7 +110,7 @@ One store that made up IDs grew every replica by 1.2 GB an hour. Leaving gaps, s
 | A limit on the map's runs | Refuses everyone for one store's fault |
 | Charge the store that evicts a region | A merge of the sick store's regions charges the healthy one |
 | A limit on the regions that a store leads | Misses gaps, keys and runs |
-| **An account for each store, charged when a report adds a span or an isolated ID** | It must fall with time, since one store splits what another merges. So the bound is 1 GiB and 1,000 bytes a second. Version 5 adds [one on what the store holds](bugs/KB17.md) |
+| **An account for each store, charged when a report adds a span or an isolated ID** | It must fall with time, since one store splits what another merges. So the bound is 1 GiB and 1,000 bytes a second. Version 5 adds [one on what the store holds](bugs/KB17.md), and lets it [regain what it has lost](bugs/TT2.md) |
 
 An isolated ID costs two more lookups, so it is looked for only once there are 65,536 runs. The first load of a map, where nearly
 every ID is isolated at first, never pays. Writing the tests showed one more way to grow: one gap kept any number of tombstones with its floor exact.

@@ -135,6 +135,9 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 	t.refund(held)
 	if r.Epoch.ConfVer != held.confVer || r.Term != held.term || r.Leader != t.leaderOf(held) {
 		t.noteSuccessor(r, slot)
+		if from, price := t.handOver(slot, held, r.Leader); price > 0 {
+			t.claims.move(from, r.Leader, price)
+		}
 		t.route(r, slot, held)
 	}
 	unmeasured := r.Unmeasured && held.heard.unmeasured()
@@ -149,7 +152,6 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 
 // route takes in a report's epoch, peers, leader and term.
 func (t *Tree) route(r *region.Report, slot uint32, held *record) {
-	t.handOver(slot, held, r.Leader)
 	if r.Epoch != (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
 		t.peers.ReleaseList(held.peers)
 		held.peers = t.peers.PutList(r.Peers)
@@ -238,6 +240,7 @@ func (t *Tree) occupy(r *region.Report, slot uint32, bytes, keys uint64) {
 	t.order.Reweigh(held.leaf, gapToRegion)
 	t.order.Raise(held.leaf, r.Epoch.Version)
 	t.file(r.ID, slot)
+	t.handOver(slot, held, r.Leader)
 	t.route(r, slot, held)
 	t.resize(slot, held, bytes, keys)
 	t.charge(held)

@@ -36,7 +36,7 @@ type decoder struct {
 	lingering                  loads
 	accounts                   accounts
 	refunds                    refunds
-	skipped                    ledger
+	skipped, claims            ledger
 
 	// lastID is where the last run read ends.
 	lastID uint64
@@ -94,7 +94,7 @@ func (d *decoder) header() error {
 		err = d.numbers(&store, &added, &millis)
 		d.accounts[store] = account{bytes: added, millis: int64(millis)}
 	}
-	for _, l := range [...]*ledger{&d.refunds.accounts, &d.refunds.holdings, &d.skipped} {
+	for _, l := range [...]*ledger{&d.refunds.accounts, &d.refunds.holdings, &d.skipped, &d.claims} {
 		if err == nil && d.rules >= Rules5 {
 			err = l.readFrom(d)
 		}

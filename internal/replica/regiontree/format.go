@@ -13,8 +13,8 @@ import (
 //	           format 2: runs, the trusted version, tombstones before this cycle and before the last,
 //	           the debt of sweeping, and a counted list of lingering loads: store, bytes, keys,
 //	           and from format 4 a counted list of accounts: store, bytes, time,
-//	           and from format 5 three more: refunds to accounts, refunds to holdings, and stretches of
-//	           IDs skipped, each of them store, number
+//	           and from format 5 four more: refunds to accounts, refunds to holdings, stretches of
+//	           IDs skipped, and claims, each of them store, number
 //	tombstone  ID, version, and from format 2: 1 if it is partial
 //	run        first ID (from format 3, less the last ID of the run before), last ID less the
 //	           first, version
@@ -52,7 +52,7 @@ func (c *Snapshotter) appendHeader(dst []byte) []byte {
 		dst = c.accounts.appendTo(dst)
 	}
 	if c.rules >= Rules5 {
-		for _, l := range [...]*ledger{&c.refunds.accounts, &c.refunds.holdings, &m.skipped} {
+		for _, l := range [...]*ledger{&c.refunds.accounts, &c.refunds.holdings, &m.skipped, &c.claims} {
 			dst = l.appendTo(dst)
 		}
 	}

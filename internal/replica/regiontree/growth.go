@@ -90,7 +90,7 @@ func (t *Tree) priceGrowth(r *region.Report, own uint32) error {
 }
 
 func (t *Tree) checkAllowance(store uint64, g *growth) error {
-	if g.bytes == 0 || t.admitted {
+	if g.bytes == 0 || t.admitted || t.withinClaim(store, g) {
 		return nil
 	}
 	if t.accounts.at(store, t.now)+g.bytes > t.limits.allowance {
@@ -110,6 +110,7 @@ func (t *Tree) chargeGrowth(store, spansBefore uint64) {
 	}
 	g := &t.growth
 	t.enter(store, g.bytes, g.freedBytes+(spansBefore+g.spans-t.spans())*spanPrice)
+	t.raiseClaim(store)
 	if t.rules >= Rules5 && g.skips {
 		t.tombstones.skipped.add(store, 1)
 	} else if g.joins {

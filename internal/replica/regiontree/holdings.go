@@ -11,6 +11,10 @@ import (
 //
 // A region is held by its leader. From Rules5 on a gap is held by the store that led it or whose report
 // began it, and a report that adds to the map is refused if its store would then hold more than the allowance.
+//
+// Takeovers and upgrades can leave a store with more. So it also has a claim, up to which it is never refused: the
+// most that it has held, plus the regions that it has since taken over, less those taken over from it. Merges and resets
+// leave that alone, since a wrong report looks like a merge, and what they remove must be able to return.
 
 // runPrice is about what a stretch of unused IDs takes for good.
 const runPrice = 32
@@ -35,12 +39,25 @@ func (t *Tree) priceAt(leaf keytree.Leaf, slot uint32) uint64 {
 }
 
 // handOver moves the price of a span, which is about to change, to another store.
-func (t *Tree) handOver(slot uint32, span *record, to uint64) {
-	if from := t.holderOf(span); from != to {
-		price := t.priceAt(span.leaf, slot)
-		t.holdings.subtract(from, price)
-		t.holdings.add(to, price)
+func (t *Tree) handOver(slot uint32, span *record, to uint64) (from, price uint64) {
+	if from = t.holderOf(span); from != to {
+		price = t.priceAt(span.leaf, slot)
+		t.holdings.move(from, to, price)
 	}
+	return from, price
+}
+
+// raiseClaim waits for the debt to end. Until then the holdings have both a wide report and what it
+// replaced, so a store could raise its claim by merging.
+func (t *Tree) raiseClaim(store uint64) {
+	if held, claim := t.holdings[store], t.claims[store]; held > claim && t.sweeper.debt == 0 {
+		t.claims.add(store, held-claim)
+	}
+}
+
+// withinClaim reports whether a store only regains what it has lost. A claim is to spans, so it covers no skipped ID.
+func (t *Tree) withinClaim(store uint64, g *growth) bool {
+	return t.rules >= Rules5 && !g.skips && t.holdings[store]+g.kept <= t.claims[store]+g.replaced
 }
 
 // checkHoldings refuses to let a store add bytes to the map that it has no room for.

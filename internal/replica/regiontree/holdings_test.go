@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
 )
 
@@ -71,6 +72,103 @@ func TestAStoreThatHeldMoreBeforeTheUpgradeKeepsItAll(t *testing.T) {
 	require.Contains(t, s.send(at(5, "w-y", 3), at(6, "y-", 3)), holdsTooMuch)
 }
 
+func key(i int) string { return fmt.Sprintf("%03d", i) }
+
+// nth is a region of a row in which store 1 leads three in four, and store 2 the rest.
+func nth(i int, version uint64) region.Report {
+	return at(uint64(1+i), key(i)+"-"+key(i+1), version, led(1+bit(i%4 == 3), 1))
+}
+
+const rowRegions = 60
+
+// overfullStore has store 1 hold 45 regions of the row, with an allowance for 35.
+func overfullStore(t *testing.T, upgraded bool) *scene {
+	s := newLegacyScene(t)
+	s.tree.Upgrade(Rules5 - Rules(bit(upgraded)))
+	s.tree.limits.allowance = 35 * (spanPrice + 3)
+	for i := range rowRegions {
+		s.now += 1000
+		if r := nth(i, 1); !upgraded && i < rowRegions/2 {
+			s.expect("saved", at(r.ID, key(i)+"-"+key(i+1), 1, led(3, 0)))
+		}
+		if upgraded || i >= rowRegions/2 {
+			s.expect("saved", nth(i, 1))
+		}
+	}
+	for i := range rowRegions {
+		s.expect("saved", nth(i, 1))
+	}
+	s.tree.Upgrade(Rules5)
+	require.Greater(t, s.tree.holdings[1], s.tree.limits.allowance)
+	return s
+}
+
+func TestAStoreOverItsAllowanceBringsBackWhatItLostAndNoMore(t *testing.T) {
+	reset := func(s *scene, keys string) { s.tree.Reset(at(0, keys, 0).Range) }
+	wrongReport := func(keys string, store uint64) func(*scene) {
+		return func(s *scene) {
+			s.expect("saved", at(100, keys, 2, led(store, 1)))
+			s.restart()
+			reset(s, keys)
+		}
+	}
+	for name, lose := range map[string]func(*scene){
+		"a reset":               func(s *scene) { reset(s, "010-020") },
+		"a reset of all keys":   func(s *scene) { reset(s, "-") },
+		"a narrow wrong report": wrongReport("0105-0205", 2),
+		"a wide wrong report":   wrongReport("0045-0505", 2),
+		"its own wrong report":  wrongReport("0045-0505", 1),
+	} {
+		for _, upgraded := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", upgraded ", upgraded), func(t *testing.T) {
+				s := overfullStore(t, upgraded)
+				lose(s)
+				s.restart()
+				// Out of order, a store holds the gaps after its regions until their owners report.
+				for range 3 {
+					for i := range rowRegions {
+						s.send(nth(i*7%rowRegions, 1))
+					}
+				}
+				require.EqualValues(t, rowRegions, s.tree.Total().Regions)
+				s.now += 100_000
+				require.Contains(t, s.send(at(101, "0003-0006", 2)), holdsTooMuch)
+			})
+		}
+	}
+}
+
+func TestATakeoverLeavesRoomForWhatAStoreHadLost(t *testing.T) {
+	s := fullStore(t, NewestRules)
+	s.expect("saved, saved", at(4, "t-w", 2, led(2, 2)), at(5, "w-", 2, led(2, 2)))
+	s.tree.Reset(at(0, "g-t", 0).Range)
+	s.expect("saved, saved", at(4, "t-w", 2, led(1, 3)), at(5, "w-", 2, led(1, 3)))
+	s.expect("saved, saved", at(2, "g-m", 1), at(3, "m-t", 1))
+}
+
+func TestAStoreGainsNoRoomFromRegionsThatItLedForAWhile(t *testing.T) {
+	s := fullStore(t, NewestRules)
+	s.expect("saved", at(4, "t-", 1, led(2, 2)))
+	s.expect("saved, saved", at(4, "t-w", 2, led(2, 2)), at(5, "w-", 2, led(2, 2)))
+	s.expect("saved, saved", at(4, "t-w", 2, led(1, 3)), at(5, "w-", 2, led(1, 3)))
+	s.expect("saved", at(5, "w-", 2, led(2, 4)))
+	require.Contains(t, s.send(at(1, "-c", 2)), holdsTooMuch)
+}
+
+func TestAStoreGainsNoRoomByMergingAndSplitting(t *testing.T) {
+	s, rng := newScene(t), rand.New(rand.NewPCG(1, 2))
+	s.tree.limits.allowance = 40 * (spanPrice + 3)
+	for n := range uint64(3000) {
+		s.now += 10_000
+		from, width := rng.IntN(500), 1
+		if n%40 == 0 {
+			width = 1 + rng.IntN(499)
+		}
+		s.send(at(1+n, key(from)+"-"+key(from+width), 1+n))
+		require.LessOrEqual(t, s.tree.holdings[1], s.tree.limits.allowance)
+	}
+}
+
 // The eager replica is restored after each message, and so works its holdings out from its spans.
 func TestReplicasAgreeOnTheHoldings(t *testing.T) {
 	for seed := range uint64(4) {
@@ -108,6 +206,7 @@ func TestReplicasAgreeOnTheHoldings(t *testing.T) {
 				}
 				behind += int(bit(lazy.tree.Sweeping()))
 				require.Equal(t, eager.tree.holdings, lazy.tree.holdings, "message %d", i)
+				require.Equal(t, eager.tree.claims, lazy.tree.claims, "message %d", i)
 				if i%7 == 0 {
 					require.True(t, bytes.Equal(finish(eager.tree.NewSnapshotter()), finish(lazy.tree.NewSnapshotter())), "message %d", i)
 				}

@@ -30,7 +30,7 @@ func (t *Tree) restore(d *decoder) error {
 	}
 	t.rules, t.trusted, t.accounts = d.rules, d.trusted, d.accounts
 	t.sweeper.debt, t.sweeper.lingering, t.sweeper.refunds = d.debt, d.lingering, d.refunds
-	t.holdings = maps.Clone(d.refunds.holdings)
+	t.holdings, t.claims = maps.Clone(d.refunds.holdings), d.claims
 	if err := t.tombstones.restore(d); err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ type Snapshotter struct {
 	trusted, spans uint64
 	debt           uint64
 	accounts       accounts
+	claims         ledger
 	// lingering, refunds and census are complete once the spans detached before the start have been swept.
 	lingering loads
 	refunds   refunds
@@ -87,6 +88,7 @@ func (t *Tree) NewSnapshotter() *Snapshotter {
 	}
 	c := &Snapshotter{tree: t, done: t.lastMark + 1, tombstones: t.tombstones, rules: t.rules, trusted: t.trusted, spans: t.spans()}
 	c.debt, c.accounts, c.refunds = t.sweeper.debt, maps.Clone(t.accounts), t.sweeper.refunds.clone()
+	c.claims = maps.Clone(t.claims)
 	for store, lingering := range t.sweeper.lingering {
 		c.lingering.add(store, lingering)
 	}

@@ -113,11 +113,17 @@ func (t *Tree) slotOf(id uint64) uint32 {
 // pay lowers the debt, and sweeps as far as that requires.
 func (t *Tree) pay(spans uint64) {
 	s := &t.sweeper
-	s.debt -= min(s.debt, spans)
+	paid := min(s.debt, spans)
+	s.debt -= paid
 	t.sweepDownTo(s.debt)
 	if s.debt == 0 {
 		s.lingering = nil
 		t.payRefunds()
+	}
+	if s.debt == 0 && paid > 0 {
+		for store := range t.holdings {
+			t.raiseClaim(store)
+		}
 	}
 }
 

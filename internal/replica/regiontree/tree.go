@@ -11,6 +11,8 @@
 package regiontree
 
 import (
+	"maps"
+
 	"quarry.example/quarry/internal/spoil"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/keytree"
@@ -39,6 +41,8 @@ type Tree struct {
 	accounts accounts
 	// holdings has, by store, the price of its spans, and of those whose refund is yet to be paid.
 	holdings ledger
+	// claims has, by store, the holdings that it may always return to. It counts from Rules5 on.
+	claims ledger
 	// highestID is at least every ID that is in the map or has a tombstone.
 	highestID uint64
 
@@ -126,6 +130,7 @@ func (t *Tree) Upgrade(to Rules) {
 	if t.rules < Rules5 && to >= Rules5 {
 		// Until now a sweep has lowered the holdings at each replica's own pace.
 		t.sweepDownTo(0)
+		t.claims = maps.Clone(t.holdings)
 	}
 	t.rules = max(t.rules, min(to, NewestRules))
 }
