@@ -11,3 +11,6 @@
 **Test.** `TestANamedCopyCountsOnlyIfTheMapHasForgottenSomethingSinceItShowedAllOfItsStore`.
 
 **What it still costs.** If so many copies stay refused through one of those events, regions that lie among them and are loaded wait until the map is repaired, or that store is removed. Ignoring the range would serve an old folder there.
+
+**Weighed since, and not built.** A folder now saves the last roll call that it came through, so a node that has served since the reset could ignore named copies. That would pass the case, and leave the same wait for a node that
+was down through the reset, and after every restore. A cure needs every copy named, in pages, which the replicas would have to keep without a bound.

@@ -142,7 +142,7 @@ func (c *Client) ChangeStoreLabels(ctx context.Context, store uint64, changes ma
 		if err != nil {
 			return err
 		}
-		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true}
+		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true, Changed: slices.Sorted(maps.Keys(changes))}
 		if at := slices.IndexFunc(stores, func(s Store) bool { return s.ID == store }); at >= 0 {
 			request.Expected = stores[at].Labels
 		}

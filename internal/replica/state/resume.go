@@ -71,11 +71,12 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 		return errReplaced(id)
 	case s.labelled > rank:
 		// An operator has set these since the registration.
-		labels := s.record.GetLabels()
+		labels, edited := s.applyEdits(request.GetStore().GetLabels()), s.edited
 		if err := m.claimAtRank(at, request, used, rank); err != nil {
 			return err
 		}
-		t.setLabels(at, t.byID[id], labels)
+		t.setLabels(at, s, labels)
+		s.edited = edited
 		return nil
 	}
 	return m.claimAtRank(at, request, used, rank)

@@ -43,6 +43,7 @@ var sections = map[uint64]struct {
 	67: {Version5, saveTookOrders, loadTookOrders},
 	68: {Version5, saveDisplaced, loadDisplaced},
 	69: {Version5, saveRoomTaken, loadRoomTaken},
+	74: {Version5, saveEdited, loadEdited},
 	75: {Version5, savePastWrites, loadPastWrites},
 	81: {Version5, saveAncestors, loadAncestors},
 }

@@ -151,8 +151,11 @@ type SetStoreLabelsRequest struct {
 	Store  uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Labels map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Replace them only if they are now as expected.
-	Compare       bool              `protobuf:"varint,65,opt,name=compare,proto3" json:"compare,omitempty"`
-	Expected      map[string]string `protobuf:"bytes,66,rep,name=expected,proto3" json:"expected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Compare  bool              `protobuf:"varint,65,opt,name=compare,proto3" json:"compare,omitempty"`
+	Expected map[string]string `protobuf:"bytes,66,rep,name=expected,proto3" json:"expected,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If any are named, only these labels are meant to be set or deleted. The others then yield to those of a
+	// registration that a forced recovery has lost, once it is resumed.
+	Changed       []string `protobuf:"bytes,67,rep,name=changed,proto3" json:"changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +214,13 @@ func (x *SetStoreLabelsRequest) GetCompare() bool {
 func (x *SetStoreLabelsRequest) GetExpected() map[string]string {
 	if x != nil {
 		return x.Expected
+	}
+	return nil
+}
+
+func (x *SetStoreLabelsRequest) GetChanged() []string {
+	if x != nil {
+		return x.Changed
 	}
 	return nil
 }
@@ -1310,12 +1320,13 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xd1\x02\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xeb\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
 	"\acompare\x18A \x01(\bR\acompare\x12J\n" +
-	"\bexpected\x18B \x03(\v2..quarry.v1.SetStoreLabelsRequest.ExpectedEntryR\bexpected\x1a9\n" +
+	"\bexpected\x18B \x03(\v2..quarry.v1.SetStoreLabelsRequest.ExpectedEntryR\bexpected\x12\x18\n" +
+	"\achanged\x18C \x03(\tR\achanged\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
