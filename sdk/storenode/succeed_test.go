@@ -7,6 +7,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
 )
 
 func TestACopyLacksWritesOnlyIfANewerOneWasGivenUpSinceItWasServed(t *testing.T) {
@@ -34,4 +35,24 @@ func TestACopyLacksWritesOnlyIfANewerOneWasGivenUpSinceItWasServed(t *testing.T)
 		err := new(Node).checkUnrivalled(r, &row.doubt, append(stores, client.Store{ID: 4, Awaited: true, Down: true}))
 		require.Equal(t, row.lacks || row.doubt.inherited, err != nil, "%s: no version leaps while a store is awaited", name)
 	}
+}
+
+// noChanges is a storefeed.Storage that has none.
+type noChanges struct{}
+
+func (noChanges) History(region.Range, region.Timestamp, region.Timestamp, func(region.Change) error) error {
+	return nil
+}
+
+func (noChanges) Contents(region.Range, region.Timestamp, func(region.Change) error) error {
+	return nil
+}
+
+func TestWithoutACourierReadsFromBeforeALossAreExpired(t *testing.T) {
+	h := history{Storage: noChanges{}}
+	h.lost.Store(5)
+	require.ErrorIs(t, h.History(region.Range{}, 4, 9, nil), storefeed.ErrExpired)
+	require.ErrorIs(t, h.Contents(region.Range{}, 4, nil), storefeed.ErrExpired)
+	require.NoError(t, h.History(region.Range{}, 5, 9, nil))
+	require.NoError(t, h.Contents(region.Range{}, 5, nil))
 }
