@@ -14,20 +14,23 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
-const clockGrain = 2 * time.Second
+const (
+	// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
+	clockGrain = 2 * time.Second
+	// unsetClock is an error past which a clock is taken never to have been set.
+	unsetClock = 24 * time.Hour
+)
 
 // clocks keeps how far each other member's clock was ahead of this one's when it was last heard. Any of
 // them may lead unseen, and whoever goes on without it must start above the timestamps that it gave.
 type clocks struct {
-	mu    sync.Mutex
-	leads map[uint64]time.Duration
-	// inherited has the leads as they were loaded, of members not heard since. A step of the own clock may only
-	// undo an error that it has had since this start, so none takes a lead below these.
-	inherited map[uint64]time.Duration
-	changed   wake.Signal
+	mu      sync.Mutex
+	leads   map[uint64]time.Duration
+	changed wake.Signal
 	// read is a reading of the own clock, against which the leads hold.
 	read time.Time
+	// stepped is the own clock's last step.
+	stepped time.Duration
 }
 
 type clocksHeader struct{ Leads map[uint64]time.Duration }
@@ -41,7 +44,6 @@ func loadClocks(folder disk.Folder) (*clocks, error) {
 		return c, err
 	}
 	maps.Copy(c.leads, saved.Leads)
-	c.inherited = saved.Leads
 	return c, nil
 }
 
@@ -54,10 +56,16 @@ func (c *clocks) followOwn() {
 	}
 }
 
+// stepOwn errs upwards. A pause of the whole machine looks like a step forward, and changes no lead. So such a
+// step shortens one only if it undoes the last, or sets a clock that was unset when the member was heard.
 func (c *clocks) stepOwn(step time.Duration) {
-	for member := range c.leads {
-		c.leads[member] -= step
-		c.changed.Raise()
+	undoes := (step + c.stepped).Abs() < clockGrain
+	c.stepped = step
+	for member, lead := range c.leads {
+		if step < 0 || undoes || min(step, lead) > unsetClock {
+			c.leads[member] -= step
+			c.changed.Raise()
+		}
 	}
 }
 
@@ -67,22 +75,12 @@ func (c *clocks) note(member uint64, lead time.Duration) {
 	c.followOwn()
 	// One that agrees is kept too, for when the own clock steps.
 	known, kept := c.leads[member]
-	if !kept || known != c.lead(member) {
+	if (lead - known).Abs() >= clockGrain {
+		known, kept = lead.Round(clockGrain), false
+	}
+	if c.leads[member] = known; !kept {
 		c.changed.Raise()
 	}
-	delete(c.inherited, member)
-	if c.leads[member] = known; (lead - known).Abs() >= clockGrain {
-		c.leads[member] = lead.Round(clockGrain)
-		c.changed.Raise()
-	}
-}
-
-// lead is the most that a member's clock may be ahead. The caller holds mu.
-func (c *clocks) lead(member uint64) time.Duration {
-	if inherited, unheard := c.inherited[member]; unheard {
-		return max(inherited, c.leads[member])
-	}
-	return c.leads[member]
 }
 
 func (c *clocks) forget(member uint64) {
@@ -92,25 +90,21 @@ func (c *clocks) forget(member uint64) {
 		c.changed.Raise()
 	}
 	delete(c.leads, member)
-	delete(c.inherited, member)
 }
 
 func (c *clocks) furthest() (lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.followOwn()
-	for member := range c.leads {
-		lead = max(lead, c.lead(member))
+	for _, each := range c.leads {
+		lead = max(lead, each)
 	}
 	return lead
 }
 
 func (c *clocks) save(folder disk.Folder) error {
 	c.mu.Lock()
-	header := clocksHeader{map[uint64]time.Duration{}}
-	for member := range c.leads {
-		header.Leads[member] = c.lead(member)
-	}
+	header := clocksHeader{maps.Clone(c.leads)}
 	c.mu.Unlock()
 	_, err := blockfile.Save(folder, core.ClocksFile, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, header, nil) })
 	return err

@@ -60,6 +60,27 @@ func TestALeadOutlastsAStartWithAClockThatWasBehind(t *testing.T) {
 	require.Zero(t, c.furthest())
 }
 
+func TestAPauseOfTheMachineShortensNoLead(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{200 * time.Second, 48 * time.Hour} {
+		c := startClocks(t, t.TempDir())
+		c.note(2, 10*time.Minute)
+		c.stepOwn(pause)
+		require.Equal(t, 10*time.Minute, c.furthest())
+		c.stepOwn(-time.Hour)
+		c.stepOwn(pause)
+		require.Equal(t, 70*time.Minute, c.furthest())
+	}
+}
+
+func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
+	t.Parallel()
+	const years = 50 * 365 * 24 * time.Hour
+	c := afterRestart(t, years+time.Minute)
+	c.stepOwn(years)
+	require.Equal(t, time.Minute, c.furthest())
+}
+
 func TestALeadThatWasTheOwnClocksErrorEndsWithIt(t *testing.T) {
 	t.Parallel()
 	c := startClocks(t, t.TempDir())

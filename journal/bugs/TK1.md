@@ -12,4 +12,4 @@ With a clock that was 50 years behind, they stayed in 2076.
 **Test.** `TestALeadThatWasTheOwnClocksErrorEndsWithIt`, `TestAMembersLeadOutlastsARestartUntilItsClockIsSeenToBeRight`.
 
 **What is left.** A step between two runs of the process cannot be seen, so a dead member's lead then stays as it was. That errs upwards if the own clock was behind, and the log warns of it.
-A machine that was suspended looks as if its clock had stepped forward, which shortens a dead member's lead.
+[TT1](TT1.md) has since limited which steps forward shorten a lead.

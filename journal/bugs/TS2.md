@@ -7,7 +7,7 @@
 **Cause.** A lead of zero was kept in memory and never saved, so after a restart the step of the own clock had no lead to correct.
 
 **Fix.** A member's first lead is saved, whatever it is. The opposite step had the same fault: a replica that started with its clock behind, and was then corrected, took that step off the saved leads.
-A lead that was loaded is now never lowered until its member has been heard.
+The rule of [TT1](TT1.md) covers that.
 
 **Cost.** A survivor cannot tell a clock that was fast all along from one that only started fast. In the second case a forced recovery starts timestamps ahead by that error, which is safe.
 
