@@ -31,13 +31,15 @@ type clocks struct {
 	read time.Time
 	// stepped is the own clock's last step.
 	stepped time.Duration
+	// paused has, by member, the steps forward since it was heard that have been taken for pauses.
+	paused map[uint64]time.Duration
 }
 
 type clocksHeader struct{ Leads map[uint64]time.Duration }
 
 // loadClocks returns what is usable even with an error.
 func loadClocks(folder disk.Folder) (*clocks, error) {
-	c := &clocks{leads: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
+	c := &clocks{leads: map[uint64]time.Duration{}, paused: map[uint64]time.Duration{}, changed: wake.NewSignal(), read: time.Now()}
 	var saved clocksHeader
 	_, err := blockfile.Check(folder, core.ClocksFile, &saved)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -56,16 +58,22 @@ func (c *clocks) followOwn() {
 	}
 }
 
-// stepOwn errs upwards. A pause of the whole machine looks like a step forward, and changes no lead. So such a
-// step shortens one only if it undoes the last, or sets a clock that was unset when the member was heard.
+// stepOwn errs upwards. A pause of the whole machine looks like a step forward, and changes no lead. So such a step
+// counts only once it shows as an error: it undoes the last step or is undone by the next, or the clock was unset.
 func (c *clocks) stepOwn(step time.Duration) {
 	undoes := (step + c.stepped).Abs() < clockGrain
 	c.stepped = step
 	for member, lead := range c.leads {
-		if step < 0 || undoes || min(step, lead) > unsetClock {
-			c.leads[member] -= step
-			c.changed.Raise()
+		switch paused := c.paused[member]; {
+		case step > 0 && !undoes && min(step, lead) <= unsetClock:
+			c.paused[member] += step
+			continue
+		case step < 0 && (undoes || min(-step, paused) > unsetClock):
+			c.paused[member] -= min(-step, paused)
+			lead -= min(-step, paused)
 		}
+		c.leads[member] = lead - step
+		c.changed.Raise()
 	}
 }
 
@@ -73,6 +81,7 @@ func (c *clocks) note(member uint64, lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.followOwn()
+	delete(c.paused, member)
 	// One that agrees is kept too, for when the own clock steps.
 	known, kept := c.leads[member]
 	if (lead - known).Abs() >= clockGrain {
@@ -90,6 +99,7 @@ func (c *clocks) forget(member uint64) {
 		c.changed.Raise()
 	}
 	delete(c.leads, member)
+	delete(c.paused, member)
 }
 
 func (c *clocks) furthest() (lead time.Duration) {

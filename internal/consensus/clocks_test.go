@@ -73,6 +73,21 @@ func TestAPauseOfTheMachineShortensNoLead(t *testing.T) {
 	}
 }
 
+func TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere(t *testing.T) {
+	t.Parallel()
+	for _, stray := range []struct{ by, overshoot time.Duration }{{time.Hour, 0}, {1000 * time.Hour, 10 * time.Second}} {
+		for _, heardMeanwhile := range []bool{false, true} {
+			c := startClocks(t, t.TempDir())
+			c.note(2, time.Minute)
+			if c.stepOwn(stray.by); heardMeanwhile {
+				c.note(2, time.Minute-stray.by)
+			}
+			c.stepOwn(-stray.by - stray.overshoot)
+			require.Equal(t, time.Minute+stray.overshoot, c.furthest())
+		}
+	}
+}
+
 func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
 	t.Parallel()
 	const years = 50 * 365 * 24 * time.Hour

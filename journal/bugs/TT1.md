@@ -7,12 +7,12 @@
 **Cause.** The monotonic clock does not count a suspend or a virtual machine's pause. So waking looked like a step forward of the own clock, and was taken off every lead.
 
 **Fix.** The two cannot be told apart, so a step forward leaves the leads as they are. There are two exceptions, without which [TK1](TK1.md) would return: a step that undoes the last one, to 2 s, and
-a step of over a day against a lead of over a day, as when a machine starts in 1970.
+a step of over a day against a lead of over a day, as when a machine starts in 1970. A step back likewise first cancels a step forward that was passed over.
 
 **Cost.** If a survivor's clock was behind by under a day, and is put right after a member has died, a forced recovery starts timestamps ahead by that error.
 
 **What is left.** A member whose clock is over a day fast, together with a pause of over a day.
 
-**Tests.** `TestAPauseOfTheMachineShortensNoLead`, `TestALeadOfYearsEndsWhenTheOwnClockIsSet`.
+**Tests.** `TestAPauseOfTheMachineShortensNoLead`, `TestALeadOfYearsEndsWhenTheOwnClockIsSet`, `TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere`.
 
-**Wrong guess.** That only leads loaded from disk needed protecting, which was the first fix for [TS2](TS2.md).
+**Wrong guess.** That only leads loaded from disk needed protecting, which was the first fix for [TS2](TS2.md). Then that steps back could all count: a clock that strayed years ahead and returned would have left a lead of years.
