@@ -7,32 +7,51 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-// probeFrame is both a probe and its echo, which queues behind all that the relay has for the link.
+// The bodies of a probe's echo, which say whether the relay's queue has overflowed since the last.
+const echoKeptUp, echoOverflowed = 1, 2
+
 var probeFrame = wire.AppendFrame(nil, 0, opPing, []byte{1})
 
-// gauge tells whether a link is slow: whether its reader has waited for one echo as long as it would for a
-// silent relay. A backlog of the reader's own is no wait. A link stays slow for detourTime, since it
+// echoFrame answers a probe, behind all that the relay has queued for the link.
+func echoFrame(overflowed bool) []byte {
+	if overflowed {
+		return wire.AppendFrame(nil, 0, opPing, []byte{echoOverflowed})
+	}
+	return wire.AppendFrame(nil, 0, opPing, []byte{echoKeptUp})
+}
+
+// gauge tells whether a link is slow: whether its reader has waited as long as it would for a silent relay, for
+// one echo or while the relay's queue kept overflowing. A backlog of the reader's own is no wait. A link stays slow for detourTime, since it
 // looks well as soon as it carries nothing.
 type gauge struct {
 	// waited is since the last probe or echo. A relay of an earlier release never echoes.
 	waited, slowUntil time.Duration
-	probing, echoes   bool
+	// round is the wait since echoedAt, and starved that of the rounds in a row in which the queue overflowed.
+	round, echoedAt, starved time.Duration
+	probing, echoes          bool
 }
 
 // wait takes in a read, and says whether to send a probe.
 func (g *gauge) wait(began, now time.Duration) (probe, slow bool) {
 	// A longer wait is the relay's silence, or a pause of this process.
-	g.waited += min(now-began, hedgeAfter)
+	wait := min(now-began, hedgeAfter)
+	g.waited, g.round = g.waited+wait, g.round+wait
 	switch {
 	case !g.probing && (g.waited >= hedgeAfter || !g.echoes):
 		g.probing, g.waited, probe = true, 0, true
-	case g.echoes && g.waited >= relaySilence:
+	case g.echoes && max(g.waited, g.starved) >= relaySilence:
 		g.slowUntil = now + detourTime
 	}
 	return probe, now < g.slowUntil
 }
 
-func (g *gauge) echo() { g.probing, g.echoes, g.waited = false, true, 0 }
+func (g *gauge) echo(overflowed bool, now time.Duration) {
+	// A reader that mostly works overflows the queue itself, and even its reads take some time.
+	if g.starved += g.round; !overflowed || 2*g.round < now-g.echoedAt {
+		g.starved = 0
+	}
+	g.probing, g.echoes, g.waited, g.round, g.echoedAt = false, true, 0, 0, now
+}
 
 // passedOver returns the slow links, unless they are most. Then it is this server's network that is full, and
 // would be fuller with stores' whole streams in place of its filtered share.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
 func TestASlowRelayCostsNoEventAndIsPassedOver(t *testing.T) {
@@ -50,11 +51,13 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 	const read = 100 * time.Millisecond
 	for name, c := range map[string]struct {
 		// Each read waits, and what it brought then takes some work. echoes is how many probes are answered.
-		wait, work    time.Duration
-		reads, echoes int
-		slow          bool
+		wait, work      time.Duration
+		reads, echoes   int
+		overflows, slow bool
 	}{
 		"echoes stop":                       {wait: read, reads: 50, echoes: 1, slow: true},
+		"the relay's queue overflows":       {wait: read, reads: 50, echoes: 50, overflows: true, slow: true},
+		"the reader makes it overflow":      {wait: read, work: 2 * read, reads: 50, echoes: 50, overflows: true},
 		"they go on":                        {wait: read, reads: 50, echoes: 50},
 		"the relay is of an older release":  {wait: read, reads: 50},
 		"the reader has a backlog":          {work: time.Second, reads: 50, echoes: 1},
@@ -65,17 +68,27 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 		var probe, slow bool
 		for range c.reads {
 			if probe, slow = g.wait(now, now+c.wait); probe && c.echoes > 0 {
-				g.echo()
+				g.echo(c.overflows, now+c.wait)
 				c.echoes--
 			}
 			now += c.wait + c.work
 		}
 		require.Equal(t, c.slow, slow, name)
-		g.echo()
+		g.echo(false, now)
 		_, slow = g.wait(now, now+detourTime/2)
 		require.Equal(t, c.slow, slow, name)
 		_, slow = g.wait(now, now+detourTime)
 		require.False(t, slow, name)
+	}
+}
+
+func TestAnEchoSaysWhetherTheQueueHasOverflowedSinceTheLast(t *testing.T) {
+	t.Parallel()
+	p := &peer{out: newOutbox()}
+	require.False(t, p.out.offer([]byte("batch"), 0))
+	for _, overflowed := range []bool{true, false} {
+		require.NoError(t, p.handle(t.Context(), wire.Frame{Op: opPing, Body: []byte{1}}))
+		require.Equal(t, echoFrame(overflowed), p.out.take(nil))
 	}
 }
 

@@ -121,7 +121,8 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 			m.mark(&l.quiet, false)
 		}
 		probe, slow := delay.wait(began, m.clock())
-		if probe {
+		// This server's own relay has no network to be slow.
+		if probe && l.scans != nil {
 			l.out.put(probeFrame)
 		}
 		if slow != l.slow.Load() {
@@ -136,7 +137,7 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 			l.confirm(1)
 		}
 		if frame.Op == opPing && len(frame.Body) > 0 {
-			delay.echo()
+			delay.echo(frame.Body[0] == echoOverflowed, m.clock())
 		} else if frame.Op == opPing {
 			up()
 		}

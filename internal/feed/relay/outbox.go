@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/internal/spoil"
@@ -22,6 +23,8 @@ const (
 // outbox queues frames for one connection, so that whoever makes them never waits for its other end.
 type outbox struct {
 	wake wake.Signal
+	// overflowed is set whenever a frame finds no room.
+	overflowed atomic.Bool
 
 	mu  sync.Mutex
 	buf []byte
@@ -36,6 +39,7 @@ func (o *outbox) offer(frame []byte, limit int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.buf) >= limit {
+		o.overflowed.Store(true)
 		return false
 	}
 	o.buf = append(o.buf, frame...)

@@ -100,7 +100,7 @@ func (p *peer) handle(ctx context.Context, frame wire.Frame) error {
 		return nil
 	case opPing:
 		if len(frame.Body) > 0 {
-			p.out.put(probeFrame)
+			p.out.put(echoFrame(p.out.overflowed.Swap(false)))
 		}
 		return nil
 	default:

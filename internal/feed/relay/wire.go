@@ -19,7 +19,7 @@ const (
 	opUnfollow                    // to the relay: nothing
 	opBatch                       // from the relay: a storewire.Batch
 	opSilent                      // from the relay: nothing. The store has not spoken for hedgeAfter
-	opPing                        // either way: nothing. If one to the relay has a body, it answers with one that has
+	opPing                        // either way: nothing. If one to the relay has a body, it answers with an echo
 )
 
 // maxFilterBytes bounds an encoded filter. A server whose ranges take more asks for every key.
