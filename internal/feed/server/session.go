@@ -129,7 +129,7 @@ func (s *session) available() region.Timestamp { return s.span.resolved() }
 // step would get further at once.
 func (s *session) next(out *changelog.Batch) (more bool, err error) {
 	available := s.available()
-	if s.query == nil {
+	if s.awaitIfHeld(available); s.query == nil {
 		s.cursor.Require(s.span.gate(), s.floor)
 		progress := s.cursor.Read(out, s.floor)
 		s.late = progress.More && time.Since(progress.Since) > lateAfter
@@ -172,7 +172,7 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 // skip is next for a session that has nothing to read, and reports whether this is one. The range must
 // have been resolved through available before the sweep began.
 func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool {
-	if s.query != nil {
+	if s.awaitIfHeld(available); s.query != nil {
 		return false
 	}
 	s.cursor.Require(s.span.gate(), s.floor)
@@ -187,6 +187,14 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 func (s *session) awaitStores() {
 	if s.overduePage != nil || time.Since(s.waitingSince) > laggingAfter {
 		s.server.lease.await(s.floor, s.server.source.view.Load().retention)
+	}
+}
+
+// awaitIfHeld is awaitStores for a session that has had all that is resolved here, if that lags. Only a shard's
+// holder saves its progress, and it may be further on.
+func (s *session) awaitIfHeld(available region.Timestamp) {
+	if available <= s.floor && s.floor < s.server.source.view.Load().cutoff {
+		s.awaitStores()
 	}
 }
 
