@@ -63,6 +63,11 @@ func TestProgressStaysWhereASubscriberWaitsForHistory(t *testing.T) {
 				time.Sleep(time.Minute)
 				saveNext()
 				l.requireCaughtUp(t, len(b.stored))
+				if held {
+					require.EqualValues(t, logBase, saveNext())
+					b.resolve(now)
+					saveNext()
+				}
 				require.EqualValues(t, now, saveNext())
 			})
 		})
