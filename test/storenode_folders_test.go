@@ -139,13 +139,24 @@ func TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire(t *testing.T) {
 			require.Greater(t, max(region.Timestamp(lost.Load()), bounds.Lost), written)
 			held, err := f.Client.Locate(t.Context(), nil)
 			require.NoError(t, err)
-			require.Greater(t, held.Epoch.Version, uint64(2), "a split by the lost store, after a restore, must not outdate it")
+			if name == "a restore" {
+				requireGivesWayToALateLeader(f, held.Region)
+			} else {
+				require.Greater(t, held.Epoch.Version, uint64(2), "a split by the lost store, after a restore, must not outdate it")
+			}
 			if f.old.noCourier {
 				order := client.Order{Region: held.Region, Steps: []client.Step{{Kind: client.TransferLeader, Store: 3}}}
 				require.ErrorContains(t, n.Release(t.Context(), order, func(region.Region) error { return nil }), "retention point")
 			}
 		})
 	}
+}
+
+// requireGivesWayToALateLeader starts a store that the restore has lost, and that had taken the old folder's region over.
+func requireGivesWayToALateLeader(f oldFolder, old region.Region) {
+	taken := region.Region{ID: old.ID, Epoch: region.Epoch{Version: 1, ConfVer: old.Epoch.ConfVer + 2}, Leader: 3, Term: old.Term + 2, Peers: []uint64{3}}
+	n, _ := f.startStorenodeAs(3, &regionDisk{regions: []region.Region{taken}}, quickBeat)
+	awaitWrite(f.t, n)
 }
 
 // A store remembers the last roll call, so that what was given up before it costs its regions nothing at a restart.

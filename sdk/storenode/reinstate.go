@@ -165,7 +165,7 @@ func (n *Node) reinstate() (waiting error) {
 	for _, r := range regions {
 		if !doubts[r].lacksWrites(&r.Region, stores) {
 			n.allow(r, doubts[r])
-		} else if err := n.succeed(r, doubts[r], stores[0].ForgottenAt); err != nil {
+		} else if err := n.succeed(r, doubts[r], &stores[0]); err != nil {
 			return err
 		}
 	}

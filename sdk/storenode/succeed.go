@@ -12,7 +12,8 @@ import (
 )
 
 // Once a store has been given up, an older copy of its keys is the best that is left. It is served as a region that is taken
-// back is: its feeds expire, since they may have had writes that it lacks, and its version leaps.
+// back is: its feeds expire, since they may have had writes that it lacks, and its version leaps. But after a restore or
+// forced recovery a store that the map has lost may have a newer copy still, and a leap would outdate that for good.
 
 // lacksWrites says whether later writes to r's keys may have gone with a store that was given up. What was lost before r was last served
 // does not count, since one displaced region can stand for many, and for other stores' keys among them.
@@ -24,7 +25,8 @@ func (d *doubt) lacksWrites(r *region.Region, stores []client.Store) bool {
 }
 
 // succeed puts r in place of what was given up, unless its doubt has grown. It is then reinstated like a region that has been loaded.
-func (n *Node) succeed(r *led, d *doubt, checked uint64) error {
+// listed is any store of the list by which it was judged.
+func (n *Node) succeed(r *led, d *doubt, listed *client.Store) error {
 	now, err := n.Timestamp(n.life)
 	if err != nil {
 		return err
@@ -38,12 +40,14 @@ func (n *Node) succeed(r *led, d *doubt, checked uint64) error {
 		n.feed.Release(r.Range)
 	}
 	next := r.Clone()
-	next.Epoch.Version += versionLead
+	if !listed.Restored {
+		next.Epoch.Version += versionLead
+	}
 	if err := n.fatal(n.saveLoss(r.Region, next, now)); err != nil {
 		return err
 	}
 	n.config.Logger.Warn("a newer copy of a region may have been given up, so its feeds expire", "store", r.Leader, "region", r.ID)
-	n.install([]region.Region{next}, false)[0].doubt.Store(&doubt{loaded: true, checked: checked})
+	n.install([]region.Region{next}, false)[0].doubt.Store(&doubt{loaded: true, checked: listed.ForgottenAt})
 	n.resaved.Raise()
 	return nil
 }

@@ -79,9 +79,9 @@ func (m *Machine) noteDisplaced(displaced []region.Region, reset bool) {
 	}
 }
 
-// listDisplaced is empty unless a reset has followed: nothing else lets an older copy into the map.
+// listDisplaced is empty, for a store that can still answer, unless a reset has followed: nothing else lets an older copy into the map.
 func (m *Machine) listDisplaced(s *store) (regions []*quarryv1.Region) {
-	for i := 0; i < len(s.displaced.regions) && s.roll.answered < m.lastReset; i++ {
+	for i := 0; i < len(s.displaced.regions) && (s.roll.givenUp || s.roll.answered < m.lastReset); i++ {
 		regions = append(regions, wire.CopyToProto(&s.displaced.regions[i]))
 	}
 	return regions

@@ -142,10 +142,11 @@ func TestWhatWasDisplacedFromAStoreThatIsGivenUpStaysListed(t *testing.T) {
 		happens func(*log)
 		listed  bool
 	}{
-		"a reset before": {func(l *log) { reset(l); l.giveUp() }, true},
-		"a reset after":  {func(l *log) { l.giveUp(); reset(l) }, true},
-		"a wrong report": {func(l *log) { l.giveUp(); l.announce(report(9, "m", "", ledBy(1), newer)); reset(l) }, true},
-		"a wide one":     {func(l *log) { l.cutUp(40); l.giveUp(); l.announce(report(9, "", "", ledBy(1), newer)); reset(l) }, true},
+		"a reset before":    {func(l *log) { reset(l); l.giveUp() }, true},
+		"a reset after":     {func(l *log) { l.giveUp(); reset(l) }, true},
+		"a wrong report":    {func(l *log) { l.giveUp(); l.announce(report(9, "m", "", ledBy(1), newer)); reset(l) }, true},
+		"a wide one":        {func(l *log) { l.cutUp(40); l.giveUp(); l.announce(report(9, "", "", ledBy(1), newer)); reset(l) }, true},
+		"it named its copy": {func(l *log) { reset(l); l.answer(2, keyRange("m", "")) }, true},
 		"its keys were made anew": {func(l *log) {
 			l.giveUp()
 			l.recreateAt("m")

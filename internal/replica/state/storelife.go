@@ -134,11 +134,12 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 	if err != nil {
 		return nil, err
 	}
-	if givesUp {
-		m.giveUp(m.stores.byID[id])
+	if s = m.stores.byID[id]; givesUp {
+		m.giveUp(s)
 	} else if !s.roll.givenUp {
 		s.displaced = displacement{}
 	}
+	s.roll.kept = nil
 	return &quarryv1.RemoveStoreResponse{}, nil
 }
 
@@ -146,6 +147,10 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 func (m *Machine) giveUp(s *store) {
 	if !s.roll.givenUp {
 		s.displaced.after = m.orders.lastID
+	}
+	// The copies that it has named are lost with it, like those that were taken from it unasked.
+	for _, kept := range s.roll.kept {
+		s.displaced.add(new(wire.RegionFromProto(kept)), m.orders.lastID)
 	}
 	s.roll.givenUp, s.roll.doubted = true, false
 }
@@ -158,7 +163,6 @@ func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
-	s.roll.kept = nil
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
 	return nil

@@ -1,0 +1,30 @@
+# TV6, TV7: two faults in the fix for TP1
+
+**Found by** a model acting as a tester of the fixes.
+
+## TV7: after a restore, an old folder outdated the true leader for good
+
+**How it showed.** An empty store had been given up. The true leader joined after the backup, and started 3 s after an old folder that knew it had been outdated. The old folder went 512 versions ahead,
+and a confirmed write stayed hidden, even after a reset.
+
+**Cause.** [TP1](TP1-TP3-TP4.md)'s fix lets a version leap once no store is awaited. A store that a restore has lost is not in the list, so nothing awaits it.
+
+**Fix.** Once there has been a restore or forced recovery, such a region's feeds expire and its version stays. The true leader then outdates it, as before that fix.
+
+**Cost.** In such a cluster, a second restore that loses the give-up lets the given-up store outdate its successor, if somebody starts it. That is within [PL19](old-folders.md).
+
+**Test.** `TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire/a_restore`. It had required the leap, and now requires that a late true leader is served.
+
+**Considered.** Leaping only if the give-up came after the restore, or 30 s after it. A true leader can be later than either.
+
+## TV6: TP1 still showed if the true owner had named its copy
+
+**How it showed.** The owner answered a roll call with its copy, died, and was given up. An old folder was then served, and no feed expired.
+
+**Cause.** The answer cleared the record of what had been displaced, and the removal dropped the answer.
+
+**Fix.** A give-up adds the named copies to that record, which is always listed for such a store.
+
+**Test.** `TestWhatWasDisplacedFromAStoreThatIsGivenUpStaysListed/it_named_its_copy`.
+
+**A lead that is left.** An owner that restarts on an empty folder answers that it has nothing. After a reset an old folder is then served, and no feed expires.
