@@ -28,7 +28,10 @@ func (w *world) order(command func(*core.Core, func(error))) {
 
 // join adds a new replica to the cluster, and waits until it serves in its role.
 func (w *world) join(learner bool) *replica {
-	added := w.addReplica()
+	return w.admit(w.addReplica(), learner)
+}
+
+func (w *world) admit(added *replica, learner bool) *replica {
 	w.order(func(c *core.Core, done func(error)) {
 		c.AddMember(added.address, learner, func(_ uint64, err error) { done(err) })
 	})

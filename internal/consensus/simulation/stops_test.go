@@ -115,6 +115,41 @@ func TestFourOfFiveComeBackThoughTheVotersChangedAfterTheFirstStop(t *testing.T)
 	}
 }
 
+// d and e stop before a change of voters. They run again and commit with a, and neither b nor f ever hears from them.
+// So b, f and the copies of d and e are four of five that stopped cleanly, for all they know, and lack those commits.
+func TestTwoSealedCopiesFromBeforeAChangeOfVotersCannotEraseACommit(t *testing.T) {
+	scenario(t, 5, func(_ *testing.T, w *world) {
+		a, b, c, d, e := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3], w.replicas[4]
+		w.isolate(b)
+		w.converge(a, c, d, e)
+		w.stopAll(false, d, e)
+		oldD, oldE := d.disk.Copy(), e.disk.Copy()
+		start(d, e)
+		w.converge(a, c, d, e)
+
+		f := w.addReplica()
+		w.reconnect()
+		w.isolate(d)
+		w.isolate(e)
+		w.converge(a, b, c)
+		w.admit(f, false)
+		w.order(func(leader *core.Core, done func(error)) { leader.RemoveMember(c.status().ID, done) })
+		c.kill()
+		w.converge(a, b, f)
+		w.stopAll(false, b, f)
+
+		w.reconnect()
+		w.converge(a, d, e)
+		a.kill()
+		d.replaceDisk(oldD)
+		e.replaceDisk(oldE)
+		start(b, d, e, f)
+		w.requireNoService()
+		a.start()
+		w.converge(a, b, d, e, f)
+	})
+}
+
 // The leader alone holds the entry that becomes the floor.
 func TestACleanRestartOutlastsTheLeadersDeath(t *testing.T) {
 	scenario(t, 3, func(_ *testing.T, w *world) {
