@@ -20,6 +20,17 @@ For safety: the model, which now also checks that no fenced witness forgets a fe
 **Wrong guesses.** Inheriting only its own testimony, only the others', from too few of them, or without a proved seal: the model refutes each.
 Inheriting the terms that the others were *asked for* fails too, since A's forgotten incarnation may have answered E's last round before they were asked it.
 
-**What is left.** *Two* stop, the voters then change, and those two are among the four that come back. While there were other voters, later incarnations of both could have been fenced by
-replicas that have since been removed, and neither of the other two would know. So with what replicas record today it is unsafe to go on. A change of voters would have to poll
-the old ones once it has committed, and save their testimony in the log. That was not built. `go run ./test/known CO7` shows it, and is expected to fail.
+**What is left.** *Two* stop, the voters then change, and those two are among the four that come back. `go run ./test/known CO7` shows it, and is expected to fail.
+
+**No rule for a start can cure that.** `TestTwoSealedCopiesFromBeforeAChangeOfVotersCannotEraseACommit` plays this story on the real code:
+
+1. B is cut off. D and E stop, and their disks are copied. They start again with A and C for witnesses.
+2. D and E are cut off. A, B and C replace C by F. B and F stop cleanly.
+3. A, D and E commit. A dies, and the copies are put back. B, D, E and F start.
+
+Only two disks of five are old, so P10 holds Quarry to those commits, and none of the four has them. Neither B nor F has heard from the later D or E. So all four hold what they would
+if those had never run and A had stopped cleanly too, which is CO7's order. The terms are higher, as after any election. With a trial rule that lets such four go on,
+the test fails: the replicas disagree on an entry.
+
+**What could.** Only A and C knew. Once a change of voters has committed, the leader would have to poll a majority of the old ones, the removed one included, and save their testimony and new
+witnesses in the log. So the order is not unsafe under every protocol. That one was not built: it is a new replicated rule, and the model of the seals has no changes of voters to check it with.

@@ -139,3 +139,26 @@ func TestWatchGetsThroughWhenOneResponseTakesOverASecond(t *testing.T) {
 	}), errCaughtUp)
 	require.Equal(t, len(pieces), regions)
 }
+
+// Nothing asks for the survivor's own keys, whose answer would displace the stale route too.
+func TestARouteCacheDropsARegionThatWasMergedAway(t *testing.T) {
+	s := newStore(t, 1)
+	s.save(piece(1, "", "m", 1, 0), piece(2, "m", "", 1, 0))
+	cache := s.NewRouteCache(t.Context(), 10)
+	awaitCached := func(id, term uint64) {
+		require.Eventually(t, func() bool {
+			first, _ := cache.Locate(t.Context(), nil)
+			again, _ := cache.Locate(t.Context(), nil)
+			return first != nil && first == again && first.ID == id && first.Term == term
+		}, 30*time.Second, time.Millisecond)
+	}
+	// A watch begins with Clear, which would drop the route too.
+	for term := uint64(2); term <= 4; term++ {
+		moved := piece(1, "", "m", 1, 0)
+		moved.Leader, moved.Term = 1+(term+1)%2, term
+		s.save(moved)
+		awaitCached(1, term)
+	}
+	s.save(piece(2, "", "", 2, 0))
+	awaitCached(2, 1)
+}
