@@ -6,7 +6,7 @@
 |---|---|---|
 | The planted `node-10-scan-an-open-write` went unseen in 18 of 125 runs, which fails CI | `storetest` looked for the open write in a feed. A subscriber gets what a server was sent on attaching only if it subscribed first, and that was a race. A second's delay made it 6 of 6 | The suite also asks the store for that scan itself. It caught the bug in 142 of 142 runs, and passed 71 of 71 without it |
 | The planted `acknowledge-in-a-minority` went unseen in 2 of 18 runs, and in most on far busier cores | A leader that is cut off takes only about three more proposals. They count only if they were sent after the simulator had noted the cut, some milliseconds later | The test runs up to six times, and must pass all six without the bug. A tenth of the reports did not help: 5 of 18 on busy cores |
-| The planted `keep-a-removed-route` went unseen in 2 of 27 runs | Only a few routes are still stale at the end, presumably since an answer for a neighbouring key displaces the rest | The same. `TestARouteCacheDropsARegionThatWasMergedAway` is new, and caught it in 40 of 40 runs |
+| The planted `keep-a-removed-route` went unseen in 2 of 30 runs | Only a few routes are still stale at the end, presumably since an answer for a neighbouring key displaces the rest | The same. `TestARouteCacheDropsARegionThatWasMergedAway` is new, and caught it in 40 of 40 runs |
 | `TestStoresReallyDiscardHistory`: nothing expired | With a window of 1 s, a feed server knows of the retention point 4 to 4.5 s late on idle cores, and the test allowed 5. On busy cores 4 of 12 such runs took longer | The late subscribers go back 12 s. The named one goes back 9, so it now needs its checkpoint, which at 2 it did not |
 | `TestAStoreThatRestartsElsewhereFencesItsOldProcess`: "has not answered" | Its call has one second, and the replica was frozen or starved for that long. The message was true | That outcome alone is tried again. Any other fails at once |
 | `TestABacklogOfItsOwnMakesAServerTryNoOtherRelay`: 56 dials for 48 | Its process was frozen for over `hedgeAfter` | It no longer runs beside the package's other tests. **A stall of the whole machine in its 1.5 s still fails it** |
