@@ -14,3 +14,6 @@
 
 **A lead beside it.** A region is not served after a forced recovery that lost a dead peer's registration. That was shown too, and is the rule for a restore: the unknown peer may have taken the region over.
 `quarry store remove ID --give-up-keys` ended it after 30 s, and the region was served as it was. Only the docs changed.
+
+**TT4.** The first fix began the names afresh at each recovery, so a label that was set between two of them was lost at the resume. A model acting as a tester found it. Each change now keeps its rank, and a resume takes those
+that are later than its registration. The first test has both orders.

@@ -162,7 +162,8 @@ type AddedOrder struct {
 	Err error
 }
 
-// AddOrders saves up to 1,024 orders on a majority of the replicas, and answers for each. A region has one order at a time.
+// AddOrders saves up to 1,024 orders on a majority of the replicas, and answers for each. A region has one order at a time,
+// not counting a cancelled one that would later have merged with it.
 // Orders with many keys go in several requests: with an error, the answers are for those that went before it.
 func (c *Client) AddOrders(ctx context.Context, orders []Order) ([]AddedOrder, error) {
 	var added []AddedOrder

@@ -44,10 +44,8 @@ func (d *doubt) rivalled() bool { return d != nil && (d.outdated || d.inherited)
 
 // awaitsRival says whether a store may have a newer copy, though the map has forgotten that.
 func (d *doubt) awaitsRival(s *client.Store) bool {
-	return s.Awaited && d.hasRival(s)
+	return s.Awaited && (d.inherited || slices.Contains(d.rivals, s.ID))
 }
-
-func (d *doubt) hasRival(s *client.Store) bool { return d.inherited || slices.Contains(d.rivals, s.ID) }
 
 // displacedFrom says whether a newer copy of r was taken from a store. This process knows that it led what it has
 // served, so only a displaced region that is known to be the store's own counts against that.

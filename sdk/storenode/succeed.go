@@ -20,7 +20,9 @@ import (
 func (d *doubt) lacksWrites(r *region.Region, stores []client.Store) bool {
 	return slices.ContainsFunc(stores, func(s client.Store) bool {
 		since := d.checked <= s.LostAt
-		return s.GivenUp && d.checked < s.ForgottenAt && (since && d.hasRival(&s) || (since || d.inherited) && d.displacedFrom(&s, r))
+		// Any store may be the rival of a folder that says it was outdated, but only a restore loses the record of which.
+		rival := slices.Contains(d.rivals, s.ID) || d.inherited && s.Restored
+		return s.GivenUp && d.checked < s.ForgottenAt && (since && rival || (since || d.inherited) && d.displacedFrom(&s, r))
 	})
 }
 

@@ -27,9 +27,11 @@ func TestACopyLacksWritesOnlyIfANewerOneWasGivenUpSinceItWasServed(t *testing.T)
 		"outdated by it":                      {doubt{outdated: true, rivals: []uint64{3}, checked: before}, nil, true},
 		"outdated by another":                 {doubt{outdated: true, rivals: []uint64{2}, checked: before}, nil, false},
 		"perhaps outdated by it":              {doubt{loaded: true, inherited: true, checked: before}, nil, true},
+		"with no restore, the map would know": {doubt{loaded: true, inherited: true, checked: before}, nil, false},
 		"the map has forgotten nothing since": {doubt{loaded: true, inherited: true, checked: reset}, newer, false},
 	} {
 		stores := []client.Store{{ID: 3, Removed: true, GivenUp: true, LostAt: lost, ForgottenAt: reset, Displaced: row.displaced}}
+		stores[0].Restored = name == "perhaps outdated by it"
 		require.Equal(t, row.lacks, row.doubt.lacksWrites(r, stores), name)
 		require.NoError(t, new(Node).checkUnrivalled(r, &row.doubt, stores), name)
 		err := new(Node).checkUnrivalled(r, &row.doubt, append(stores, client.Store{ID: 4, Awaited: true, Down: true}))

@@ -9,35 +9,48 @@ import (
 
 // After a forced recovery a tool may change one label of a record that is the predecessor's. Only that change is to outlast the resume.
 
-// editedAfter returns what s.edited is once a tool has changed some labels, or all if it names none. Too many count as all.
-func (m *Machine) editedAfter(s *store, changed []string) []string {
-	again := s.labelled > m.opened
-	if m.opened == 0 || len(changed) == 0 || again && len(s.edited) == 0 {
-		return nil
-	}
-	names := slices.Clone(changed)
-	if again {
-		names = append(names, s.edited...)
-	}
-	slices.Sort(names)
-	if names = slices.Compact(names); len(names) > maxLabels || slices.ContainsFunc(names, func(name string) bool { return len(name) > maxTextBytes }) {
-		return nil
-	}
-	return slices.Clone(names)
+// labelEdit is when a tool last changed a label, or replaced them all if the name is empty.
+type labelEdit struct {
+	name string
+	rank uint64
 }
 
-// applyEdits returns the labels of a registration that is resumed, as tools have changed them since.
-func (s *store) applyEdits(registered map[string]string) map[string]string {
+// editedAfter returns what s.edited is once a tool has changed some labels. None, or too many, count as all.
+func (m *Machine) editedAfter(at step, s *store, changed []string) []labelEdit {
+	all := []labelEdit{{rank: at.rank}}
+	// Before any recovery, every registration that can be lost is later than this.
+	if m.opened == 0 || len(changed) == 0 || len(changed) > maxLabels {
+		return all
+	}
+	edits := slices.Clone(s.edited)
+	for _, name := range changed {
+		if len(name) > maxTextBytes {
+			return all
+		}
+		edits = append(slices.DeleteFunc(edits, func(e labelEdit) bool { return e.name == name }), labelEdit{name, at.rank})
+	}
+	if len(edits) > maxLabels+len(all) {
+		return all
+	}
+	return edits
+}
+
+// applyEdits returns the labels of a registration that is resumed, as tools have changed them since its rank.
+func (s *store) applyEdits(registered map[string]string, rank uint64) map[string]string {
 	labels := map[string]string{}
 	maps.Copy(labels, registered)
-	for _, name := range s.edited {
-		if value, set := s.record.GetLabels()[name]; set {
-			labels[name] = value
-		} else {
-			delete(labels, name)
+	for _, e := range s.edited {
+		switch value, set := s.record.GetLabels()[e.name]; {
+		case e.rank <= rank:
+		case e.name == "":
+			return s.record.GetLabels()
+		case set:
+			labels[e.name] = value
+		default:
+			delete(labels, e.name)
 		}
 	}
-	if len(s.edited) == 0 || len(labels) > maxLabels {
+	if len(labels) > maxLabels {
 		return s.record.GetLabels()
 	}
 	return labels
@@ -46,8 +59,8 @@ func (s *store) applyEdits(registered map[string]string) map[string]string {
 func saveEdited(all *tables) (buf []byte) {
 	for _, s := range all.stores.sorted {
 		buf = wire.AppendUints(buf, uint64(len(s.edited)))
-		for _, name := range s.edited {
-			buf = wire.AppendBytes(buf, []byte(name))
+		for _, e := range s.edited {
+			buf = wire.AppendUints(wire.AppendBytes(buf, []byte(e.name)), e.rank)
 		}
 	}
 	return buf
@@ -55,6 +68,6 @@ func saveEdited(all *tables) (buf []byte) {
 
 func loadEdited(all *tables, d *wire.Decoder) {
 	for _, s := range all.stores.sorted {
-		readEach(d, func() { s.edited = append(s.edited, string(d.Bytes())) })
+		readEach(d, func() { s.edited = append(s.edited, labelEdit{string(d.Bytes()), d.Uint()}) })
 	}
 }

@@ -29,6 +29,16 @@ func TestAResumeKeepsOnlyTheLabelsThatAToolHasChanged(t *testing.T) {
 			set(l, labels{"row": "2"})
 			set(l, labels{"row": "2", "rack": "1"}, "rack")
 		}, labels{"row": "2", "rack": "1"}},
+		"a second recovery comes between": {func(l *log) {
+			set(l, labels{"zone": "old", "rack": "1"}, "rack")
+			l.open(8)
+			set(l, labels{"zone": "old", "rack": "1", "row": "2"}, "row")
+		}, labels{"zone": "new", "disk": "ssd", "rack": "1", "row": "2"}},
+		"all are replaced before a second recovery": {func(l *log) {
+			set(l, labels{"row": "2"})
+			l.open(8)
+			set(l, labels{"row": "2", "rack": "1"}, "rack")
+		}, labels{"row": "2", "rack": "1"}},
 		"all are replaced last": {func(l *log) {
 			set(l, labels{"zone": "old", "rack": "1"}, "rack")
 			set(l, labels{"row": "2"})

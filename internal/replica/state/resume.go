@@ -71,7 +71,7 @@ func (m *Machine) resumeStore(at step, request *quarryv1.RegisterStoreRequest, u
 		return errReplaced(id)
 	case s.labelled > rank:
 		// An operator has set these since the registration.
-		labels, edited := s.applyEdits(request.GetStore().GetLabels()), s.edited
+		labels, edited := s.applyEdits(request.GetStore().GetLabels(), rank), s.edited
 		if err := m.claimAtRank(at, request, used, rank); err != nil {
 			return err
 		}

@@ -177,15 +177,16 @@ func (m *Machine) setStoreLabels(at step, request *quarryv1.SetStoreLabelsReques
 	if at.version >= Version5 && request.GetCompare() && !maps.Equal(s.record.GetLabels(), request.GetExpected()) {
 		return &quarryv1.SetStoreLabelsResponse{Differed: true}, nil
 	}
-	edited := m.editedAfter(s, request.GetChanged())
-	m.stores.setLabels(at, s, request.GetLabels())
-	s.edited = edited
+	edited := m.editedAfter(at, s, request.GetChanged())
+	if m.stores.setLabels(at, s, request.GetLabels()); at.version >= Version5 {
+		s.edited = edited
+	}
 	return &quarryv1.SetStoreLabelsResponse{}, nil
 }
 
 func (t *storeTable) setLabels(at step, s *store, labels map[string]string) {
 	if at.version >= Version5 {
-		s.labelled, s.edited = at.rank, nil
+		s.labelled, s.edited = at.rank, []labelEdit{{rank: at.rank}}
 	}
 	if !maps.Equal(s.record.GetLabels(), labels) {
 		t.amend(at, s, func(record *quarryv1.Store) { record.Labels = labels })

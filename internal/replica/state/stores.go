@@ -45,8 +45,8 @@ type store struct {
 	owner    ownership
 	// labelled is the rank at which a tool last set its labels, from version 5 on.
 	labelled uint64
-	// edited names those that tools have changed since a forced recovery. It is empty if one has replaced them all.
-	edited []string
+	// edited has the tools' changes to them. It is replaced, and never changed.
+	edited []labelEdit
 	// tools are the sessions that registered it as a tool would, each with the signs of that.
 	tools map[uint64]toolSigns
 	// boundsKnown says that the counters are past all that the store has used. A restore clears it.

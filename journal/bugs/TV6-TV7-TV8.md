@@ -1,4 +1,4 @@
-# TV6, TV7: two faults in the fix for TP1
+# TV6, TV7, TV8: three faults in the fix for TP1
 
 **Found by** a model acting as a tester of the fixes.
 
@@ -28,3 +28,13 @@ and a confirmed write stayed hidden, even after a reset.
 **Test.** `TestWhatWasDisplacedFromAStoreThatIsGivenUpStaysListed/it_named_its_copy`.
 
 **A lead that is left.** An owner that restarts on an empty folder answers that it has nothing. After a reset an old folder is then served, and no feed expires.
+
+## TV8: a healthy store's feeds all expired after a reset
+
+**How it showed.** An empty store had been given up. A wrong report then hit one region of another, which restarted during the reset. All its regions' feeds expired.
+
+**Cause.** A folder that says it was outdated took every given-up store for its rival.
+
+**Fix.** It does so only once there has been a restore or forced recovery. Otherwise the map has the record of what each such store lost. In a cluster that was ever restored the needless expiry can still happen.
+
+**Test.** `TestACopyLacksWritesOnlyIfANewerOneWasGivenUpSinceItWasServed`, with a new row.
