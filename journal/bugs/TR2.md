@@ -9,6 +9,7 @@ and the link carried three times what was written, on 60 to 80 connections.
 
 **Fix.** A store is silent only after half a second without a byte.
 
-**Cost.** A relay whose own way to a store is slow, but not silent, is now kept during long batches, as it always was during short ones.
+**Cost.** That at first kept a relay whose own way to the store was slow ([TU3](TU3.md)). It now holds only while long batches take under half of the time, and 3 s more.
+One real silence can still start the same collapse ([TU4](TU4.md)).
 
-**Tests.** `TestAStoreIsHeardWhileALongBatchArrives` in internal/feed/capture, and `TestAStoreIsNotSilentWhileALongBatchArrives` in internal/feed/relay.
+**Tests.** `TestAStoreIsHeardWhileALongBatchArrives` in internal/feed/capture, and `TestLongBatchesAreTakenForSilenceOnlyIfTheyTakeMostOfTheTime` in internal/feed/relay.

@@ -153,11 +153,23 @@ func (s *stream) run(h *hub) error {
 	hear := sync.OnceFunc(func() { close(s.heard) })
 	watchdog := time.AfterFunc(hedgeAfter, s.warn)
 	defer watchdog.Stop()
-	// A long batch that is arriving is no silence. Other relays would fetch it again, over the same narrow link.
-	heard := func() { watchdog.Reset(hedgeAfter) }
+	// A long batch that is arriving is no silence: other relays would fetch it again, over the same narrow link. But
+	// if such batches take most of the time, this relay's way may be the slow one. They use up grace, and others restore it.
+	last, grace := time.Now(), relaySilence
+	heard := func() {
+		if time.Since(last) < grace {
+			watchdog.Reset(hedgeAfter)
+		}
+	}
 	return h.stores.FollowWithin(s.life, s.store, storewire.Cursor{}, []*storewire.Pool{h.arriving}, heard, func(batch *storewire.Batch) error {
 		defer hear()
-		heard()
+		watchdog.Reset(hedgeAfter)
+		took := time.Since(last)
+		if last = last.Add(took); took > hedgeAfter {
+			grace = max(grace-took, 0)
+		} else {
+			grace = min(grace+took, relaySilence)
+		}
 		return s.broadcast(batch, &space)
 	})
 }

@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,30 +11,46 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/feed/storewire"
+	"quarry.example/quarry/internal/transport/wire"
 )
 
-// endlessBatch is a store that sends parts of one batch for a minute, and then stops.
-type endlessBatch struct{ Stores }
+// pacedStore sends batches that take these times in turn, with some bytes every tenth of a second.
+type pacedStore struct {
+	Stores
+	tenths []int
+}
 
-func (endlessBatch) FollowWithin(ctx context.Context, _ uint64, _ storewire.Cursor, _ []*storewire.Pool, heard func(), _ func(*storewire.Batch) error) error {
-	for end := time.Now().Add(time.Minute); time.Now().Before(end) && ctx.Err() == nil; time.Sleep(hedgeAfter / 2) {
-		heard()
+func (s pacedStore) FollowWithin(ctx context.Context, _ uint64, _ storewire.Cursor, _ []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
+	for i := 0; ctx.Err() == nil; i++ {
+		for range s.tenths[i%len(s.tenths)] {
+			time.Sleep(time.Second / 10)
+			heard()
+		}
+		if err := deliver(new(storewire.Batch)); err != nil {
+			return err
+		}
 	}
-	<-ctx.Done()
 	return ctx.Err()
 }
 
-func TestAStoreIsNotSilentWhileALongBatchArrives(t *testing.T) {
+func TestLongBatchesAreTakenForSilenceOnlyIfTheyTakeMostOfTheTime(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		h, f := &New(Config{Stores: endlessBatch{}}).hub, &follower{peer: &peer{out: newOutbox()}}
-		s := h.acquire(1, f)
-		time.Sleep(time.Minute)
-		during := f.peer.out.take(nil)
-		time.Sleep(time.Minute)
-		h.release(s, f)
-		h.running.Wait()
-		require.Empty(t, during)
-		require.NotEmpty(t, f.peer.out.take(nil), "the follower is warned once nothing comes")
-	})
+	for name, c := range map[string]struct {
+		tenths []int
+		warned bool
+	}{
+		"some among short ones":        {append(slices.Repeat([]int{1}, 30), 20), false},
+		"one after another":            {[]int{13}, true},
+		"with short ones in a backlog": {[]int{13, 0}, true},
+		"one that goes on":             {[]int{1000}, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h, f := &New(Config{Stores: pacedStore{tenths: c.tenths}}).hub, &follower{peer: &peer{out: newOutbox()}}
+			s := h.acquire(1, f)
+			time.Sleep(time.Minute)
+			h.release(s, f)
+			h.running.Wait()
+			require.Equal(t, c.warned, bytes.HasPrefix(f.peer.out.take(nil), wire.AppendFrame(nil, 0, opSilent, nil)), name)
+		})
+	}
 }
