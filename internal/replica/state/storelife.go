@@ -43,7 +43,8 @@ func (m *Machine) list(s *store) *quarryv1.Store {
 		record.CapacityBytes, record.AvailableBytes, record.TakesOrders = s.status.capacity, s.status.available, s.status.takesOrders
 		record.AvailableBytes -= min(s.status.available, s.status.takenBefore)
 		// A process that died before its first report leaves a store whose silence still means that it is lost.
-		record.TakesOrders = record.GetTakesOrders() || record.GetDown() && s.status.tookOrders
+		missed := record.GetSilentMillis() > wire.TwoStoreReports(len(m.stores.sorted)-m.stores.removed).Milliseconds()
+		record.TakesOrders = record.GetTakesOrders() || missed && s.status.tookOrders
 		m.roll.describe(s, record)
 	}
 	return record
@@ -133,11 +134,12 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 	if err != nil {
 		return nil, err
 	}
-	if givesUp {
-		m.giveUp(m.stores.byID[id])
+	if s = m.stores.byID[id]; givesUp {
+		m.giveUp(s)
 	} else if !s.roll.givenUp {
 		s.displaced = displacement{}
 	}
+	s.roll.kept = nil
 	return &quarryv1.RemoveStoreResponse{}, nil
 }
 
@@ -145,6 +147,10 @@ func (m *Machine) removeStore(at step, request *quarryv1.RemoveStoreRequest) (*q
 func (m *Machine) giveUp(s *store) {
 	if !s.roll.givenUp {
 		s.displaced.after = m.orders.lastID
+	}
+	// The copies that it has named are lost with it, like those that were taken from it unasked.
+	for _, kept := range s.roll.kept {
+		s.displaced.add(new(wire.RegionFromProto(kept)), m.orders.lastID)
 	}
 	s.roll.givenUp, s.roll.doubted = true, false
 }
@@ -157,7 +163,6 @@ func (m *Machine) removeKnown(at step, s *store, onlyIfDown bool) error {
 		return refusal.Invalid.Because("store %d is up: drain it first, or stop it and wait %d s until it is down", s.record.GetId(), downAfter/1000)
 	}
 	m.stores.setOwner(s, nil, ownership{})
-	s.roll.kept = nil
 	m.stores.amend(at, s, func(record *quarryv1.Store) { record.Removed, record.Draining, record.Labels = true, false, nil })
 	m.settleOrders()
 	return nil
