@@ -88,6 +88,14 @@ func TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere(t *testing.T) {
 	}
 }
 
+func TestAPingThatTheMachineSleptThroughMeasuresNoClock(t *testing.T) {
+	t.Parallel()
+	const usual, longest = 100 * time.Millisecond, time.Second
+	require.True(t, isFresh(usual, usual, longest))
+	require.False(t, isFresh(usual, usual+200*time.Second, longest))
+	require.False(t, isFresh(0, 0, longest))
+}
+
 func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
 	t.Parallel()
 	const years = 50 * 365 * 24 * time.Hour

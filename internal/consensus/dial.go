@@ -105,14 +105,19 @@ func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	var p ping
 	began, longest := time.Now(), n.longestSilence()
 	err := c.expect(opPing, &p, longest)
-	// One that was there already, or that this process slept through, may be of any age.
-	if now := time.Now(); err == nil && !p.Clock.IsZero() && now.Sub(began) > core.TickInterval && now.Sub(began) < longest {
+	if now := time.Now(); err == nil && !p.Clock.IsZero() && isFresh(now.Sub(began), now.Round(0).Sub(began), longest) {
 		n.clocks.note(from, p.Clock.Sub(now))
 	}
 	if err == nil && p.Prevailing != nil {
 		n.notify(func() { n.core.HearOf(p.Prevailing) })
 	}
 	return err
+}
+
+// isFresh judges a ping by the wait for it. One that was there already, or that this process slept
+// through, may be of any age. Only the wall clock counts a sleep of the whole machine.
+func isFresh(waited, byWallClock, longest time.Duration) bool {
+	return waited > core.TickInterval && max(waited, byWallClock) < longest
 }
 
 func (n *Node) longestSilence() time.Duration {
