@@ -295,9 +295,9 @@ func (s *Stream) wakeIfReady(scan *Scan) {
 
 func (s *Stream) fail(scan *Scan) { s.finish(scan, 0, scan.Ranges[0].Keys.Start) }
 
-// finish frees a scan's budgets, and wants its keys again from a key of one of its ranges on.
+// finish frees a scan's budgets, and wants its keys again from a key of one of its ranges on, unless Divide has already.
 func (s *Stream) finish(scan *Scan, first int, key []byte) {
-	for i := first; i < len(scan.Ranges); i++ {
+	for i := first; i < len(scan.Ranges) && !scan.divided; i++ {
 		keys := scan.Ranges[i].Keys
 		if i == first {
 			keys.Start = key
