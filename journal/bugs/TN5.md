@@ -22,3 +22,6 @@ wanted as fresh, which would read them again once they are attached.
 
 **Left.** By the code, a read that *fails* once still has its first regions read apart until all the store's keys are attached. Joining them again after each good answer was dropped on paper: beside
 real damage every round would then wait for a failure and a tick. Halving the failed stretch would suit both.
+
+Halving was then dropped on paper too. Only one failed part is looked up at a time, chosen at random, so the neighbours of many damaged regions would wait for hundreds of ticks where they wait for one.
+`go run ./test/known TN5` shows what is left.
