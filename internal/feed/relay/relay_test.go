@@ -128,7 +128,7 @@ func (c freezable) Write(p []byte) (int, error) {
 
 type direct struct{ *server }
 
-func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Cursor, _ []*storewire.Pool, deliver func(*storewire.Batch) error) error {
+func (d direct) FollowWithin(ctx context.Context, _ uint64, from storewire.Cursor, _ []*storewire.Pool, _ func(), deliver func(*storewire.Batch) error) error {
 	w := d.world
 	w.dials.Add(1)
 	w.connections.Add(1)
@@ -387,8 +387,8 @@ func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
 	w.awaitOneStreamEach()
 }
 
+// It runs alone, since a relay that the other tests hold up for hedgeAfter is rightly passed over.
 func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
-	t.Parallel()
 	w := newWorld(t, 3)
 	w.follow()
 	w.expect(w.servers...)
