@@ -7,7 +7,7 @@
 **Cause.** An overdue scan is divided: its keys are wanted again, to be read a region at a time beside it. When its answer came and was full, the rest of its keys
 were wanted once more, though the other scans had them. Each division so added a chain of scans over the same keys, and those were overdue and divided in turn.
 
-**Fix.** A divided scan's answer is still applied, but its end asks for no keys again. The scans beside it do that.
+**Fix.** A divided scan's answer is still applied, but if that was full, the rest is left to the scans beside it.
 
 | The tester's case | Before | Now |
 |---|---|---|
@@ -18,6 +18,9 @@ were wanted once more, though the other scans had them. Each division so added a
 139 MiB, and with all of it in two keys 150 (one run each).
 
 **Test.** `TestWhatADividedScanLeavesIsReadOnce` in internal/feed/frontier.
+
+**What failed.** The first fix left the rest to them however the scan ended. Where the store had ended it at a slow part, the later keys then waited for the other scan to
+meet that part too: 418 ms in `TestASlowRangeHoldsUpNoOtherOfItsStore`, which allows 250.
 
 `TestAnyInterleaving` never divides a scan, so a scratch copy was given a step that does. Of 10,000 seeds none lost a change or resolved a key early, and the copy did catch a `Divide` that
 wants no keys. One seed passed the limit of 300 rounds to catch up, both with the fix and without. With it, a key behind disputed ones took 330.

@@ -295,9 +295,11 @@ func (s *Stream) wakeIfReady(scan *Scan) {
 
 func (s *Stream) fail(scan *Scan) { s.finish(scan, 0, scan.Ranges[0].Keys.Start) }
 
-// finish frees a scan's budgets, and wants its keys again from a key of one of its ranges on, unless Divide has already.
+// finish frees a scan's budgets, and wants its keys again from a key of one of its ranges on.
 func (s *Stream) finish(scan *Scan, first int, key []byte) {
-	for i := first; i < len(scan.Ranges) && !scan.divided; i++ {
+	// The rest of a divided scan's backlog is left to the scans beside it, or each would go on to read all of it.
+	leftToOthers := scan.divided && scan.answer != nil && endsInAPart(scan.answer)
+	for i := first; i < len(scan.Ranges) && !leftToOthers; i++ {
 		keys := scan.Ranges[i].Keys
 		if i == first {
 			keys.Start = key

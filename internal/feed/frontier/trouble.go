@@ -28,7 +28,7 @@ func (s *Stream) Overdue(scan *Scan) bool {
 }
 
 // Divide has the regions of an overdue scan read apart beside it, since only one of them may be stalled.
-// That lasts only as long as the scan does. Its answer is still applied, but what that leaves out is for those other scans to read.
+// That lasts only as long as the scan does.
 func (s *Stream) Divide(scan *Scan, regions []region.Span) {
 	if scan.answer != nil || scan.arriving.Load() || !slices.Contains(s.scans, scan) {
 		return
