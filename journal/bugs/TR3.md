@@ -11,11 +11,11 @@ were wanted once more, though the other scans had them. Each division so added a
 
 | The tester's case | Before | Now |
 |---|---|---|
-| 200 MiB at 50 MB/s, two runs each | 1,458 and 1,468 MiB carried, 31 s | 208 MiB, 8.5 s |
+| 200 MiB at 50 MB/s, two runs each | 1,458 and 1,468 MiB carried, 31 s | 208 MiB, 8 s |
 | 100 MiB at 10 MB/s, one run before and two now | 361 MiB, 38 s | 108 MiB, 13 s |
 
 **Cost.** None was added. A divided scan's own answer may still be read twice, and so may the history of a key that it ends in. With 100 MiB in 20 regions the link carried
-139 MiB, and with all of it in two keys 150 (one run each).
+153 MiB, and with all of it in two keys 150 (one run each).
 
 **Test.** `TestWhatADividedScanLeavesIsReadOnce` in internal/feed/frontier.
 
@@ -23,4 +23,4 @@ were wanted once more, though the other scans had them. Each division so added a
 meet that part too: 418 ms in `TestASlowRangeHoldsUpNoOtherOfItsStore`, which allows 250.
 
 `TestAnyInterleaving` never divides a scan, so a scratch copy was given a step that does. Of 10,000 seeds none lost a change or resolved a key early, and the copy did catch a `Divide` that
-wants no keys. One seed passed the limit of 300 rounds to catch up, both with the fix and without. With it, a key behind disputed ones took 330.
+wants no keys. One seed passed the limit of 300 rounds to catch up, both with the fix and without. With the first fix, a key behind disputed ones took 330.
