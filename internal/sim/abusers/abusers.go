@@ -194,7 +194,7 @@ var work = map[string]func(*abuser, context.Context, link, *rand.Rand) error{
 	workload.Scan: (*abuser).scan, workload.FilteredScan: (*abuser).scan, workload.Cut: (*abuser).cut, workload.Size: (*abuser).size,
 	workload.Lookup: (*abuser).lookup, workload.OversizedLookup: (*abuser).lookup, workload.UnreadLookup: (*abuser).unreadLookup,
 	workload.Watch: (*abuser).watch, workload.UnreadWatch: (*abuser).watch,
-	workload.Flood: (*abuser).flood, workload.Outdated: (*abuser).flood, workload.Evict: (*abuser).evict,
+	workload.Flood: (*abuser).flood, workload.Outdated: (*abuser).flood, workload.Evict: (*abuser).evict, workload.Split: (*abuser).evict,
 }
 
 func isRefusal(err error) bool {

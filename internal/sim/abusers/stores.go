@@ -143,16 +143,21 @@ func (a *abuser) ownRegions(low, high int) (reports []region.Report) {
 	return reports
 }
 
+// encode makes one message of separate reports or, for a store that splits, of one split.
 func (a *abuser) encode(reports []region.Report) []byte {
 	var encoder wire.ReportEncoder
 	var request quarryv1.ReportRequest
 	for i := range reports {
-		if r := &reports[i]; a.Protocol == workload.ProtocolGRPC {
-			piece := &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter}
-			request.Reports = append(request.Reports, &quarryv1.Report{Pieces: []*quarryv1.RegionReport{piece}})
-		} else {
-			encoder.Add(r, false)
+		r, joined := &reports[i], i > 0 && a.Kind == workload.Split
+		if a.Protocol != workload.ProtocolGRPC {
+			encoder.Add(r, joined)
+			continue
 		}
+		if !joined {
+			request.Reports = append(request.Reports, new(quarryv1.Report))
+		}
+		last := request.GetReports()[len(request.GetReports())-1]
+		last.Pieces = append(last.Pieces, &quarryv1.RegionReport{Region: wire.RegionToProto(&region.Span{Region: r.Region}), Counter: r.Counter})
 	}
 	return append(encoder.Buf, marshal(&request)...)
 }
@@ -196,6 +201,9 @@ func (a *abuser) mustSave(ctx context.Context, l link, reports []region.Report) 
 // fill reports all the store's regions, one message at a time.
 func (a *abuser) fill(ctx context.Context, l link) error {
 	step := min(fillBytes/(2*len(a.key(0))), region.MaxBatch)
+	if a.Kind == workload.Split {
+		step = a.Items()
+	}
 	for low := 0; low < a.Items(); low += step {
 		if err := a.mustSave(ctx, l, a.ownRegions(low, min(low+step, a.Items()))); err != nil {
 			return err

@@ -7,7 +7,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-// The kinds of abuser, besides Scan, Lookup and Size.
+// The kinds of abuser, besides Scan, Lookup, Size and Split.
 const (
 	FilteredScan    = "filtered_scan"
 	Cut             = "cut"
@@ -61,6 +61,7 @@ var abuserKinds = map[string]struct {
 	OversizedLookup: {4_000_000, 1 << 24, 1, true},
 	Flood:           {region.MaxBatch, region.MaxBatch, 64, true},
 	Evict:           {1_000_000, maxRegions, 1, true},
+	Split:           {region.MaxPieces, region.MaxPieces, 1, true},
 	Outdated:        {1000, region.MaxBatch, 1, true},
 }
 
@@ -74,7 +75,9 @@ func (a *Abuser) Items() int { return cmp.Or(a.Batch, abuserKinds[a.Kind].batch)
 func (a *Abuser) When() *Where { return &Where{From: a.From, To: a.To} }
 
 // IsStore reports whether the entry's clients are sick stores, and not readers.
-func (a *Abuser) IsStore() bool { return a.Kind == Flood || a.Kind == Evict || a.Kind == Outdated }
+func (a *Abuser) IsStore() bool { return a.Kind == Flood || a.Kind == Outdated || a.reshapes() }
+
+func (a *Abuser) reshapes() bool { return a.Kind == Evict || a.Kind == Split }
 
 // IsOwedAnswers reports whether the entry's requests are valid and its answers are read.
 func (a *Abuser) IsOwedAnswers() bool {
@@ -97,7 +100,7 @@ func (w *Workload) MultiplyAbusers(factor int) {
 }
 
 func (a *Abuser) validate(p problems, w *Workload) {
-	p.oneOf("kind", a.Kind, Scan, FilteredScan, Cut, Lookup, Size, Watch, UnreadWatch, UnreadLookup, OversizedLookup, Flood, Evict, Outdated)
+	p.oneOf("kind", a.Kind, Scan, FilteredScan, Cut, Lookup, Size, Watch, UnreadWatch, UnreadLookup, OversizedLookup, Flood, Evict, Split, Outdated)
 	kind, known := abuserKinds[a.Kind]
 	if !known {
 		return
@@ -111,14 +114,14 @@ func (a *Abuser) validate(p problems, w *Workload) {
 	p.refuse(a.Protocol != ProtocolGRPC && !kind.framed, "protocol", "only %s carries %s", ProtocolGRPC, a.Kind)
 	p.refuse(a.Protocol == ProtocolGateway && w.Cluster.Gateways == 0, "protocol", "there is no gateway: set cluster.gateways")
 	p.refuse(a.Batch != 0 && kind.batch == 0, "batch", "not for %s", a.Kind)
-	p.refuse(a.KeyBytes != 0 && a.Kind != Flood && a.Kind != Evict, "key_bytes", "only for %s and %s", Flood, Evict)
-	p.refuse(a.Streams > 1 && a.Kind == Evict, "streams", "a store evicts its regions once at a time")
+	p.refuse(a.KeyBytes != 0 && a.Kind != Flood && !a.reshapes(), "key_bytes", "only for %s, %s and %s", Flood, Evict, Split)
+	p.refuse(a.Streams > 1 && a.reshapes(), "streams", "a store evicts its regions once at a time")
 	if a.Kind == OversizedLookup {
 		between(p, "batch", a.Items(), region.MaxBatch+1, kind.maxBatch)
 	} else if kind.batch != 0 {
 		between(p, "batch", a.Items(), 1, kind.maxBatch)
 	}
 	const reportOverhead = 64
-	p.refuse(a.Kind == Flood && a.Items()*(2*a.KeyBytes+reportOverhead) > region.MaxMessageBytes, "key_bytes",
+	p.refuse((a.Kind == Flood || a.Kind == Split) && a.Items()*(2*a.KeyBytes+reportOverhead) > region.MaxMessageBytes, "key_bytes",
 		"%d reports with such keys are past the limit of %d MiB for one message", a.Items(), region.MaxMessageBytes>>20)
 }
