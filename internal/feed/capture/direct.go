@@ -42,6 +42,7 @@ type Direct struct {
 	// Dir takes the long frames that arrive slowly. By default it is the system's temporary folder.
 	Dir string
 
+	spools  *spools
 	cluster Cluster
 	connect func(ctx context.Context, host string, store uint64) (net.Conn, error)
 	listing singleflight.Group
@@ -72,7 +73,7 @@ type storeConn struct {
 	wire.Impatient
 	listed context.Context
 	reader *wire.FrameReader
-	dir    string
+	direct *Direct
 }
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
@@ -80,7 +81,7 @@ func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
 	connect := func(ctx context.Context, host string, store uint64) (net.Conn, error) {
 		return dial.Framed(ctx, host, tlsConfig, security.StoreID(store), storewire.Protocol)
 	}
-	return &Direct{cluster: cluster, connect: connect, stores: map[uint64]*address{}}
+	return &Direct{spools: newSpools(), cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
 // Known returns how many stores it has addresses for.
@@ -95,17 +96,23 @@ func (*Direct) Want(uint64, []region.Range) {}
 
 // Follow implements Routes.
 func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor, deliver func(*storewire.Batch) error) error {
-	return d.FollowWithin(ctx, store, from, nil, deliver)
+	return d.FollowWithin(ctx, store, from, nil, nil, deliver)
 }
 
 // FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
-func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, deliver func(*storewire.Batch) error) error {
+// It calls heard, unless that is nil, as each read from the store ends.
+func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
 	conn, err := d.dial(ctx, store, silenceLimit)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	conn.reader.BacklogBytes = 64 << 10
+	conn.Waiting = func(begins bool) {
+		if !begins && heard != nil {
+			heard()
+		}
+	}
 	var batch storewire.Batch
 	charge := storewire.Charge{Pools: memory}
 	defer charge.Release()
@@ -233,7 +240,7 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, dir: d.Dir}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }

@@ -80,6 +80,23 @@ func TestLongChangesWaitUnreceivedAndHoldUpNoShortOne(t *testing.T) {
 	})
 }
 
+func TestAReadGoesOnWhileOthersHoldAllTheMemoryForShortAnswers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1, true)
+		want := []region.Change{c.open(0, make([]byte, 100<<10))(), c.open(0, make([]byte, 100<<10))()}
+		now, r := c.tick(), newTestReader(t, c)
+		require.True(t, r.memory.TryAcquire(readerBytes))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		var got []region.Change
+		require.NoError(t, r.History(ctx, region.Range{}, 0, now, collect(&got)))
+		require.Equal(t, want, got)
+		r.memory.Release(readerBytes)
+		requireAllGivenBack(t, r)
+	})
+}
+
 func newLongValueOnEachStore(t *testing.T, stores int) *testCluster {
 	c, value := newCluster(t, stores, stores, true), make([]byte, longValueBytes)
 	for i := range stores {
@@ -161,7 +178,7 @@ func TestLongLiveBatchesWaitUnreceived(t *testing.T) {
 		t.Cleanup(following.Wait)
 		for store := range uint64(stores) {
 			following.Go(func() {
-				_ = direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, func(batch *storewire.Batch) error {
+				_ = direct.FollowWithin(t.Context(), store+1, storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(batch *storewire.Batch) error {
 					if len(batch.Events) > longValueBytes {
 						delivered.Add(1)
 						<-goOn
@@ -215,7 +232,7 @@ func TestSlowStoresKeepNoMemoryFromOthers(t *testing.T) {
 					value := make([]byte, longValueBytes)
 					_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
 					running.Go(func() {
-						_ = direct.FollowWithin(t.Context(), uint64(i+1), storewire.Cursor{}, []*storewire.Pool{memory}, func(batch *storewire.Batch) error {
+						_ = direct.FollowWithin(t.Context(), uint64(i+1), storewire.Cursor{}, []*storewire.Pool{memory}, nil, func(batch *storewire.Batch) error {
 							live[i].CompareAndSwap(false, len(batch.Events) > len(value) && bytes.Contains(batch.Events, value))
 							return nil
 						})
