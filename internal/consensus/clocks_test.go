@@ -60,6 +60,42 @@ func TestALeadOutlastsAStartWithAClockThatWasBehind(t *testing.T) {
 	require.Zero(t, c.furthest())
 }
 
+func TestAPauseOfTheMachineShortensNoLead(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{200 * time.Second, 48 * time.Hour} {
+		c := startClocks(t, t.TempDir())
+		c.note(2, 10*time.Minute)
+		c.stepOwn(pause)
+		require.Equal(t, 10*time.Minute, c.furthest())
+		c.stepOwn(-time.Hour)
+		c.stepOwn(pause)
+		require.Equal(t, 70*time.Minute, c.furthest())
+	}
+}
+
+func TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere(t *testing.T) {
+	t.Parallel()
+	for _, stray := range []struct{ by, overshoot time.Duration }{{time.Hour, 0}, {1000 * time.Hour, 10 * time.Second}} {
+		for _, heardMeanwhile := range []bool{false, true} {
+			c := startClocks(t, t.TempDir())
+			c.note(2, time.Minute)
+			if c.stepOwn(stray.by); heardMeanwhile {
+				c.note(2, time.Minute-stray.by)
+			}
+			c.stepOwn(-stray.by - stray.overshoot)
+			require.Equal(t, time.Minute+stray.overshoot, c.furthest())
+		}
+	}
+}
+
+func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
+	t.Parallel()
+	const years = 50 * 365 * 24 * time.Hour
+	c := afterRestart(t, years+time.Minute)
+	c.stepOwn(years)
+	require.Equal(t, time.Minute, c.furthest())
+}
+
 func TestALeadThatWasTheOwnClocksErrorEndsWithIt(t *testing.T) {
 	t.Parallel()
 	c := startClocks(t, t.TempDir())
