@@ -37,3 +37,5 @@ These are whole workloads, at f010297. [KB5](bugs/KB5.md) has `rated --secure`.
 | | f010297 | 123*, 97.8*, 97.8* | 754*, 41.2*, 606* | 1,669, 1,575, 1,652 |
 | `bench/crowd/grpc-single.json`, 10 s | 94ca7c1 | 20.0, 22.9, 19.2 | 11.9, 13.3, 12.1 | 667, 665, 663 |
 | | f010297 | 30.5, 26.9, 24.8 | 20.0, 13.9, 15.8 | 680, 670, 670 |
+
+Five more pairs of runs of `grpc-single` [showed no difference](bugs/grpc-single.md). In the whole of `takeover`, [lookups are slower](bugs/KB8.md).

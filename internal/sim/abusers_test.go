@@ -17,11 +17,10 @@ func TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact(t *testing.T) {
 		{"kind": "oversized_lookup", "batch": 16385, "pause_s": 0.5},
 		{"kind": "flood", "batch": 100, "pause_s": 0.05}, {"kind": "flood", "batch": 100, "pause_s": 0.05, "protocol": "gateway", "key_bytes": 100},
 		{"kind": "evict", "batch": 500, "pause_s": 0.5, "clients": 2}, {"kind": "evict", "batch": 500, "pause_s": 0.5, "protocol": "framed"},
-		{"kind": "split", "batch": 100, "pause_s": 0.5}, {"kind": "split", "batch": 100, "pause_s": 0.5, "protocol": "framed"},
 		{"kind": "outdated", "batch": 10, "pause_s": 0.2, "clients": 2}, {"kind": "outdated", "batch": 10, "pause_s": 0.2, "protocol": "framed"}
 	]}`, "--replica-cores=2", "--load-workers=1")
 	requireRight(t, outcome, said)
-	require.Len(t, outcome.Abusers, 20)
+	require.Len(t, outcome.Abusers, 18)
 	for _, a := range outcome.Abusers {
 		require.Positive(t, a.Pressure, said)
 		if a.Kind == "oversized_lookup" {

@@ -19,4 +19,8 @@
 | 94ca7c1, 20 s | 116, 186, 71.7 | 279, 295, 338 | 999, 248, 229 |
 | A turn for eight cores | 26.4, 30.3, 27.4 | 29.1, 36.9, 66.6 | 197, 243, 180 |
 
-**Still open.** That is over 20 ms. The five servers share the machine with the clients, whose own halves of the handshakes have no bound, and that was not measured apart.
+**Still open.** That is over 20 ms. The five servers share the machine with the clients, whose own halves of the handshakes have no bound. At a fifth of the size, those took 1.35 s of
+the subscribers' process in the first 6 s, and the servers' halves 1.3 s between them.
+
+**Tried.** [Turns for the handshakes that a process dials](../../experiments/bounds/dial-in-turns.patch) gained nothing. In alternate runs of 10 s on a busy host, all void, heartbeats had 44.8 and 29.6 ms against 45.6, 29.6 and 45.3.
+A third run with it did not finish in 100 s, for a reason not found. That build also had the patches tried for [KB2](KB2.md), [KB3](KB3.md) and [KB8](KB8.md).

@@ -1,0 +1,22 @@
+# KB3: one store's largest split holds up the others
+
+**Found by** a model reading the project's records. **Still open.**
+
+**How it shows.** `bench/run bench/crowd/split.json`, in which one store splits a region in 16,384 and merges it again as often as it may. `split-long-keys.json` makes each split 16 MB.
+At a twentieth of the map, on eight busy cores, that one had a heartbeat p99 of 334 ms and an election, in one run.
+
+**Cause.** A split is one entry, and later entries wait until it is applied: 50 to 80 ms on a shared host. The profile is flat. Of the tree's part, judging all the pieces first takes 27%, judging each again about a third, and inserting 39%.
+The fair queue means such steps to take a hundredth of the time. It prices a piece as a heartbeat, at about a third of its time, so they take a twentieth.
+
+**Tried.** The worst window's p99 in ms, on 32 cores:
+
+| Build | Heartbeats | Lookups | Why it is not kept |
+|---|---|---|---|
+| As it ships, 10 s | 57.9, 66.1, 50.4 | 70.1, 77.8, 73.7 | |
+| [Pieces at their true price](../../experiments/bounds/price-pieces.patch), 20 s | 36.4 | 23.0 | It misses. Each split stalls as long, and two fit in a window. An honest store's reports would also wait 4 s behind its second split, which is longer than its lease |
+| [A split cut into entries](../../experiments/bounds/cut-splits.patch), 10 s | 14.0 (void), 13.3, 17.4 | 39.2, 32.4, 80.4 | Readers see half a split, a leader's death leaves half, and an invalid piece refuses only its own part |
+
+The last row's build also had the patches tried for [KB2](KB2.md), [KB5](KB5.md) and [KB8](KB8.md). Alone, at a twentieth of the map, it took heartbeats from 57.3 and 61.2 to 13.5 and 12.1.
+
+**What a fix needs.** Steps do bound the wait. To stay atomic, the pieces must be staged in replicated state that no read, watch or size sees, and be put in place at once. Snapshots then need
+a format for half a split, and reports of those keys a rule. That was not built. A lower limit on pieces would break stores that follow v0.4.0's docs.
