@@ -5,7 +5,7 @@
 **How it shows.** `bench/run bench/crowd/split.json`, in which one store splits a region in 16,384 and merges it again as often as it may. `split-long-keys.json` makes each split 16 MB.
 At a twentieth of the map, on eight busy cores, that one had a heartbeat p99 of 334 ms and an election, in one run.
 
-**Cause.** A split is one entry, and later entries wait until it is applied: 50 to 80 ms on a shared host. The profile is flat. Of the tree's part, judging all the pieces first takes 27%, judging each again about a third, and inserting 39%.
+**Cause.** A split is one entry, and later entries wait until it is applied: 50 to 80 ms on a shared host. The profile is flat. Of the tree's part, judging all the pieces first takes 27%, judging each again about as much, and inserting 39%.
 The fair queue means such steps to take a hundredth of the time. It prices a piece as a heartbeat, at about a third of its time, so they take a twentieth.
 
 **Tried.** The worst window's p99 in ms, on 32 cores:

@@ -23,6 +23,6 @@ It is not all the simulator's: by the leader's own histogram, 8 to 16% of report
 | 94ca7c1 | 449, 194, 145 | 142, 289, 56.6 | 569, 252, 188 |
 | v0.5.0 | 60.9, 38.1, 44.3 | 1,802, 799, 553 | 5,014, 4,981, 3,752 |
 
-The suspect is that feed servers now look up each region that is taken over ([TH1](TH1.md)). That was not confirmed.
+The suspect is that feed servers now look up each region that is taken over ([TH1](TH1.md)). Size queries wait as long, so a follower may be falling behind in applying. Neither was confirmed.
 
-**Also unexplained.** The second in which the stores come back has a p99 of 32 to 467 ms, and of 60 to 144 without feeds. They then send 400,000 outdated reports, and their hosts walk all their regions under one lock.
+**Also unexplained.** The last second of these runs has a heartbeat p99 of 32 to 467 ms, and of 60 to 144 without feeds. The suspect is the return of the stores, which send 400,000 outdated reports while their hosts walk all their regions under one lock.
