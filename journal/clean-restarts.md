@@ -89,3 +89,8 @@ one is believed, and catches them in 20 and 2 seeds of 200.
 
 `quarry member move` is a change of membership that keeps the ID. Letting a replica announce its address would have needed no majority,
 but a copied folder would then join by itself, with a second vote. The leader refuses while the old address still answers as that member.
+
+## Long runs of the simulation
+
+Seeds 0 to 9,999 of `TestSeeds` pass at b2f3479, and again at d07b1fb. Seeds 0 to 4,499 of each other `TestSeeds…` pass at b2f3479. No seed failed.
+Each process ran 100 seeds on one thread, under `prlimit --data` of 1.5 GiB.

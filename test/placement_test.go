@@ -100,6 +100,9 @@ func (c *nodeCluster) request(method string, key int) string {
 		return ""
 	}
 	defer response.Body.Close()
+	if method == http.MethodGet && response.StatusCode == http.StatusNotFound {
+		c.t.Errorf("%s has no value", url)
+	}
 	if body, err := io.ReadAll(response.Body); err == nil && response.StatusCode == http.StatusOK {
 		return string(body)
 	}
@@ -207,7 +210,9 @@ func TestNodesFillAndDrainWhileAnythingIsKilledOrPaused(t *testing.T) {
 	}
 	require.Len(t, copied, nodeKeys)
 	for key := range nodeKeys {
-		require.Equal(t, c.request(http.MethodGet, key), string(copied[fmt.Sprintf("k%03d", key)].Value))
+		var value string
+		require.Eventually(t, func() bool { value = c.request(http.MethodGet, key); return value != "" }, patience, time.Millisecond)
+		require.Equal(t, value, string(copied[fmt.Sprintf("k%03d", key)].Value))
 	}
 }
 

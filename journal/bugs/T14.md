@@ -10,6 +10,7 @@
 | `TestStoresReallyDiscardHistory`: nothing expired | With a window of 1 s, a feed server knows of the retention point 4 to 4.5 s late on idle cores, and the test allowed 5. On busy cores 4 of 12 such runs took longer | The late subscribers go back 12 s. The named one goes back 9, so it now needs its checkpoint, which at 2 it did not |
 | `TestAStoreThatRestartsElsewhereFencesItsOldProcess`: "has not answered" | Its call has one second, and the replica was frozen or starved for that long. The message was true | That outcome alone is tried again. Any other fails at once |
 | `TestABacklogOfItsOwnMakesAServerTryNoOtherRelay`: 56 dials for 48 | Its process was frozen for over `hedgeAfter` | It no longer runs beside the package's other tests. **A stall of the whole machine in its 1.5 s still fails it** |
+| `TestNodesFillAndDrainWhileAnythingIsKilledOrPaused`: a last read gave nothing, once, just after a freeze | Each of 400 reads had one try, though a move or an election may refuse it. The test did not tell that from a missing value, so which it was is not known | A read is tried until it is answered. "Not found" fails at once |
 | `storetest`'s ports (by reading) | They were free between being chosen and their process's start | A connection stays open on each |
 
 **Left.** Under `-race`, with three packages and builds on four cores that other work used too, these failed by their wall-clock limits. None did without `-race`, even when frozen:
