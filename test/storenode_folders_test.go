@@ -124,7 +124,13 @@ func TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire(t *testing.T) {
 		"a reset before": func(f *oldFolder) { reset(f); giveUp(f) },
 		"a reset after":  func(f *oldFolder) { giveUp(f); reset(f) },
 		"a restore":      func(f *oldFolder) { f.hearOutdated(); f.cluster = restored(f.t, f.backup); giveUp(f) },
-		"no courier":     func(f *oldFolder) { f.old.noCourier = true; reset(f); giveUp(f) },
+		"a reset, after a restore": func(f *oldFolder) {
+			f.quarry("backup", f.backup)
+			f.cluster = restored(f.t, f.backup)
+			reset(f)
+			giveUp(f)
+		},
+		"no courier": func(f *oldFolder) { f.old.noCourier = true; reset(f); giveUp(f) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -140,6 +146,7 @@ func TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire(t *testing.T) {
 			held, err := f.Client.Locate(t.Context(), nil)
 			require.NoError(t, err)
 			if name == "a restore" {
+				require.Greater(t, held.Term, uint64(2), "it must not go through the lost store's states again")
 				requireGivesWayToALateLeader(f, held.Region)
 			} else {
 				require.Greater(t, held.Epoch.Version, uint64(2), "a split by the lost store, after a restore, must not outdate it")
@@ -154,7 +161,7 @@ func TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire(t *testing.T) {
 
 // requireGivesWayToALateLeader starts a store that the restore has lost, and that had taken the old folder's region over.
 func requireGivesWayToALateLeader(f oldFolder, old region.Region) {
-	taken := region.Region{ID: old.ID, Epoch: region.Epoch{Version: 1, ConfVer: old.Epoch.ConfVer + 2}, Leader: 3, Term: old.Term + 2, Peers: []uint64{3}}
+	taken := region.Region{ID: old.ID, Epoch: region.Epoch{Version: 1, ConfVer: old.Epoch.ConfVer + 2}, Leader: 3, Term: 3, Peers: []uint64{3}}
 	n, _ := f.startStorenodeAs(3, &regionDisk{regions: []region.Region{taken}}, quickBeat)
 	awaitWrite(f.t, n)
 }

@@ -7,7 +7,7 @@
 **Cause.** A removal dropped the record of what had been displaced from the store, and a region in doubt was served with its old history once its rivals were removed.
 
 **Fix.** A store that is given up keeps its record, and it grows if a reset or wrong report comes later. A region that may be older than such a store's is served as one that is taken back:
-once no store is awaited, 512 versions ahead ([unless there has been a restore](TV6-TV7-TV8.md)), and with its feeds expired. The same holds after a restore, for a folder that knows it was outdated. Without a `Courier` the engine cannot be told,
+once no store is awaited, 512 versions ahead ([or terms, after some restores](TV6-TV11.md)), and with its feeds expired. The same holds after a restore, for a folder that knows it was outdated. Without a `Courier` the engine cannot be told,
 so the library expires that store's whole history, and holds its transfers until the retention point has passed.
 
 One record can stand for many regions, and covers other stores' keys among them. Kept for good, it would expire feeds at restarts months later. So each folder saves the last roll call that all its regions came through.

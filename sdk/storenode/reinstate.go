@@ -163,7 +163,7 @@ func (n *Node) reinstate() (waiting error) {
 	for _, r := range regions {
 		if !doubts[r].lacksWrites(&r.Region, stores) {
 			n.allow(r, doubts[r])
-		} else if err := n.succeed(r, doubts[r], &stores[0]); err != nil {
+		} else if err := n.succeed(r, doubts[r], stores); err != nil {
 			return err
 		}
 	}

@@ -12,8 +12,7 @@ import (
 )
 
 // Once a store has been given up, an older copy of its keys is the best that is left. It is served as a region that is taken
-// back is: its feeds expire, since they may have had writes that it lacks, and its version leaps. But after a restore or
-// forced recovery a store that the map has lost may have a newer copy still, and a leap would outdate that for good.
+// back is: its feeds expire, since they may have had writes that it lacks, and it leaps past the states that the lost copy went through.
 
 // lacksWrites says whether later writes to r's keys may have gone with a store that was given up. What was lost before r was last served
 // does not count, since one displaced region can stand for many, and for other stores' keys among them.
@@ -26,9 +25,24 @@ func (d *doubt) lacksWrites(r *region.Region, stores []client.Store) bool {
 	})
 }
 
+// successor returns r once it has leapt. After a restore, unless a store that was given up is known to have had the keys, they may be
+// with one that the map has lost. That became a peer after r's time, so its epoch is later, and must stay so.
+func (d *doubt) successor(r *region.Region, stores []client.Store) region.Region {
+	next := r.Clone()
+	hadKeys := func(s client.Store) bool {
+		own := func(other region.Region) bool { return other.Term > 0 && isNewer(&other, r) }
+		return s.GivenUp && (slices.Contains(d.rivals, s.ID) || slices.ContainsFunc(s.Displaced, own))
+	}
+	if stores[0].Restored && !slices.ContainsFunc(stores, hadKeys) {
+		next.Term += versionLead
+	} else {
+		next.Epoch.Version += versionLead
+	}
+	return next
+}
+
 // succeed puts r in place of what was given up, unless its doubt has grown. It is then reinstated like a region that has been loaded.
-// listed is any store of the list by which it was judged.
-func (n *Node) succeed(r *led, d *doubt, listed *client.Store) error {
+func (n *Node) succeed(r *led, d *doubt, stores []client.Store) error {
 	now, err := n.Timestamp(n.life)
 	if err != nil {
 		return err
@@ -41,15 +55,12 @@ func (n *Node) succeed(r *led, d *doubt, listed *client.Store) error {
 	if r.inFeed {
 		n.feed.Release(r.Range)
 	}
-	next := r.Clone()
-	if !listed.Restored {
-		next.Epoch.Version += versionLead
-	}
+	next := d.successor(&r.Region, stores)
 	if err := n.fatal(n.saveLoss(r.Region, next, now)); err != nil {
 		return err
 	}
 	n.config.Logger.Warn("a newer copy of a region may have been given up, so its feeds expire", "store", r.Leader, "region", r.ID)
-	n.install([]region.Region{next}, false)[0].doubt.Store(&doubt{loaded: true, checked: listed.ForgottenAt})
+	n.install([]region.Region{next}, false)[0].doubt.Store(&doubt{loaded: true, checked: stores[0].ForgottenAt})
 	n.resaved.Raise()
 	return nil
 }

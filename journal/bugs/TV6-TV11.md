@@ -1,4 +1,4 @@
-# TV6, TV7, TV8: three faults in the fix for TP1
+# TV6 to TV11: faults in the fix for TP1, and in their own fixes
 
 **Found by** a model acting as a tester of the fixes.
 
@@ -9,11 +9,15 @@ and a confirmed write stayed hidden, even after a reset.
 
 **Cause.** [TP1](TP1-TP3-TP4.md)'s fix lets a version leap once no store is awaited. A store that a restore has lost is not in the list, so nothing awaits it.
 
-**Fix.** Once there has been a restore or forced recovery, such a region's feeds expire and its version stays. The true leader then outdates it, as before that fix.
+**Fix.** Once there has been a restore or forced recovery, the version leaps only if a store that was given up is known to have had the keys. Otherwise the feeds expire and the term leaps. A store that the map has lost
+became a peer after the old folder's time, so its `conf_ver` is higher, and it outdates that folder as before.
 
-**Cost.** In such a cluster, a second restore that loses the give-up lets the given-up store outdate its successor, if somebody starts it. That is within [PL19](old-folders.md).
+**What failed (TV9, TV10, TV11).** The first fix let nothing leap in such a cluster. The tester showed that the region then went through its old states again: a move hung on the taker's old receipt, on which the only copy could then be deleted; a second old folder
+outdated it; and its sizes stood still.
 
-**Test.** `TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire/a_restore`. It had required the leap, and now requires that a late true leader is served.
+**Cost.** A region whose term alone has leapt can be outdated by another old folder with a later epoch. That is within [PL19](old-folders.md).
+
+**Test.** `TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire/a_restore`. It had required the leap, and now requires that a late true leader is served. A new row requires the leap where the keys' store is known.
 
 **Considered.** Leaping only if the give-up came after the restore, or 30 s after it. A true leader can be later than either.
 
