@@ -147,14 +147,18 @@ func (i *importer) connect() {
 	close(a.opened)
 }
 
-// leaveSlowServer tries the shard's servers afresh, if the link from the one in use is slow and another's is not.
+// leaveSlowServer tries the shard's servers afresh, if the link from the one in use is slow. If no other's is
+// prompt, this server captures the shard itself.
 func (i *importer) leaveSlowServer() {
 	s := i.source
-	isPrompt := func(server string) bool { return server != s.address && s.mesh.Reaches(server) }
-	if i.attempt != nil && s.mesh.PassesOver(i.attempt.server) && slices.ContainsFunc(i.shard.servers, isPrompt) {
-		i.refusers, i.lastResort = nil, false
-		i.connect()
+	if i.attempt == nil || !s.mesh.PassesOver(i.attempt.server) {
+		return
 	}
+	i.refusers, i.lastResort = nil, false
+	if !slices.ContainsFunc(i.shard.servers, func(server string) bool { return server != s.address && s.mesh.Reaches(server) }) {
+		i.refusers, i.refusedAt = slices.Clone(i.shard.servers), time.Time{}
+	}
+	i.connect()
 }
 
 // later calls do with the lock held, unless the importer has been closed or connected meanwhile.

@@ -64,9 +64,21 @@ func (w *world) serveBehindALink() *linkedServer {
 
 func TestAnImportLeavesAServerWhoseLinkIsSlow(t *testing.T) {
 	t.Parallel()
+	importBesideSlowLinks(t, 3, false)
+}
+
+func TestKeysAreCapturedIfTheLinksFromBothTheirServersAreSlow(t *testing.T) {
+	t.Parallel()
+	importBesideSlowLinks(t, 4, true)
+}
+
+func importBesideSlowLinks(t *testing.T, count int, standbyIsSlow bool) {
 	w := newWorld(t)
-	servers := []*linkedServer{w.serveBehindALink(), w.serveBehindALink(), w.serveBehindALink()}
-	var holder, importer int
+	var servers []*linkedServer
+	for range count {
+		servers = append(servers, w.serveBehindALink())
+	}
+	var holder, standby, importer int
 	w.await("settling", func() bool {
 		w.begin(key(9999), 1)()
 		directory := w.directory()
@@ -76,10 +88,11 @@ func TestAnImportLeavesAServerWhoseLinkIsSlow(t *testing.T) {
 		}
 		held := slices.IndexFunc(shards, func(s *quarryv1.FeedShard) bool { return region.Range{End: s.GetRange().GetEnd()}.Contains(key(0)) })
 		holder = slices.IndexFunc(servers, func(s *linkedServer) bool { return s.address == shards[held].GetServer() })
+		standby = slices.IndexFunc(servers, func(s *linkedServer) bool { return s.address == shards[(held+count-1)%count].GetServer() })
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		importer = slices.IndexFunc(servers, func(s *linkedServer) bool { return s.capture.after.At(key(0)) == 0 })
-		return importer >= 0 && importer != holder
+		return importer >= 0 && importer != holder && importer != standby
 	})
 	f, at := w.anywhere(keys(0, 1), w.last()), servers[importer].feedServer
 	// Another subscriber keeps the import while f is between calls.
@@ -87,5 +100,6 @@ func TestAnImportLeavesAServerWhoseLinkIsSlow(t *testing.T) {
 	require.NoError(t, err)
 	f.expectAt(at, w.write(1, 1, 10))
 	servers[holder].slow.Store(true)
+	servers[standby].slow.Store(standbyIsSlow)
 	f.expectAt(at, w.write(100, 1, 1000))
 }
