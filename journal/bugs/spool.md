@@ -10,6 +10,6 @@ By the code, a call to that disk that hung stopped the store's stream for good, 
 **Fix.** What is read back must match a checksum, and a call is given up after 3 s. The frame then fails as if its connection had broken, and is asked for again. The disk is left alone for a minute,
 or one that always fails would pass no frame. What no disk takes has 32 MiB, and a frame that does not fit is asked for again too. In the same case the right value then came, 2 s later.
 
-**Cost.** A slow frame keeps its room until its first part has been written. Without a disk, slow stores can keep each other from their long frames, but no healthy store.
+**Cost.** A slow frame keeps its room until its first part has been written. Without a disk, slow stores can keep each other from their long frames. At first [one could stop a healthy store's](TU6.md).
 
 **Tests.** `TestASlowAnswerComesWholeWhateverTheDiskDoes` and `TestSlowFramesThatNoDiskTakesAreBounded` in internal/feed/capture.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"quarry.example/quarry/client"
@@ -66,6 +67,8 @@ type address struct {
 	failure            error
 	downSince, retryAt time.Time
 	idle               []*storeConn
+	// spare is the store's share of spareBytes.
+	spare *semaphore.Weighted
 }
 
 // storeConn is a connection whose reads fail when the store is silent.
@@ -74,6 +77,7 @@ type storeConn struct {
 	listed context.Context
 	reader *wire.FrameReader
 	direct *Direct
+	spare  *semaphore.Weighted
 }
 
 // NewDirect returns routes to the stores that cluster lists. tlsConfig is nil for plain TCP.
@@ -240,7 +244,7 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d, spare: at.spare}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }
@@ -293,7 +297,7 @@ func (d *Direct) Stores(ctx context.Context) ([]client.Store, error) {
 	for _, store := range stores {
 		a := before[store.ID]
 		if a == nil || !sameProcess(a.store, store) {
-			a = &address{store: store}
+			a = &address{store: store, spare: semaphore.NewWeighted(storeSpareBytes)}
 			a.listed, a.unlist = context.WithCancel(context.Background())
 		}
 		d.stores[store.ID] = a

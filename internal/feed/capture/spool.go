@@ -18,8 +18,8 @@ import (
 const (
 	// arrivalTurn is how long a frame may keep memory that others share while it arrives.
 	arrivalTurn = 100 * time.Millisecond
-	// spareBytes is for the slow frames that the disk does not take.
-	spareBytes = 32 << 20
+	// spareBytes is for the slow frames that the disk does not take. One store's may have storeSpareBytes, or one longer.
+	spareBytes, storeSpareBytes = 32 << 20, 8 << 20
 	// diskRest is how long a disk is left alone after it has hung, or lost what it was given.
 	diskRest = time.Minute
 )
@@ -37,26 +37,27 @@ func (c *storeConn) receiveLong(ctx context.Context, from io.Reader, length int,
 	if err := room.Grow(ctx, length); err != nil {
 		return nil, err
 	}
-	body, have, silence := make([]byte, length), 0, c.Limit
-	var err error
-	for end := time.Now().Add(arrivalTurn); have < length && err == nil; {
-		var n int
-		c.Limit = time.Until(end)
-		n, err = from.Read(body[have:])
-		have += n
-	}
-	if c.Limit = silence; have == length {
+	body := make([]byte, length)
+	have, err := c.readFor(arrivalTurn, from, body)
+	if have == length {
 		return body, nil
 	}
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, err
 	}
-	kept, err := c.direct.spools.open(c.direct.Dir, length)
+	kept, err := c.direct.spools.open(c.direct.Dir, length, c.spare)
 	if err != nil {
 		return nil, err
 	}
 	defer kept.close()
-	if _, err := kept.Write(body[:have]); err != nil {
+	switch _, err := kept.Write(body[:have]); {
+	case errors.Is(err, errNoSpare) && have*int(streamTurn/arrivalTurn) >= length:
+		// Slower stores have the spare memory. At its pace this one needs the room no longer than an answer may keep it.
+		if more, err := c.readFor(streamTurn, from, body[have:]); have+more < length {
+			return nil, err
+		}
+		return body, nil
+	case err != nil:
 		return nil, err
 	}
 	room.Release()
@@ -67,6 +68,18 @@ func (c *storeConn) receiveLong(ctx context.Context, from io.Reader, length int,
 		return nil, err
 	}
 	return kept.read()
+}
+
+// readFor fills as much of body as comes within a turn.
+func (c *storeConn) readFor(turn time.Duration, from io.Reader, body []byte) (have int, err error) {
+	defer func(silence time.Duration) { c.Limit = silence }(c.Limit)
+	for end := time.Now().Add(turn); have < len(body) && err == nil; {
+		var n int
+		c.Limit = time.Until(end)
+		n, err = from.Read(body[have:])
+		have += n
+	}
+	return have, err
 }
 
 // spools is the disk and the memory for slow frames. A frame that they fail is asked for again, like one
@@ -125,12 +138,13 @@ type spool struct {
 	file            spoolFile
 	length, written int
 	checksum        uint32
-	// tail, unless it is nil, has room for all that follows what was written. Its capacity is charged to spare.
-	tail []byte
+	// tail, unless it is nil, has room for all that follows what was written. Its capacity is charged to spare, and to its store's share.
+	tail  []byte
+	share *semaphore.Weighted
 }
 
-func (s *spools) open(dir string, length int) (*spool, error) {
-	opened := &spool{spools: s, length: length}
+func (s *spools) open(dir string, length int, share *semaphore.Weighted) (*spool, error) {
+	opened := &spool{spools: s, length: length, share: share}
 	if s.faults.Load() > 0 {
 		return opened, nil
 	}
@@ -147,10 +161,15 @@ func (s *spool) Write(data []byte) (int, error) {
 		s.written, s.checksum = s.written+taken, crc32.Update(s.checksum, castagnoli, data[:taken])
 	}
 	if taken < len(data) && s.tail == nil {
-		if !s.spare.TryAcquire(int64(s.length - s.written)) {
+		left := int64(s.length - s.written)
+		if !s.share.TryAcquire(min(left, storeSpareBytes)) {
 			return 0, errNoSpare
 		}
-		s.tail = make([]byte, 0, s.length-s.written)
+		if !s.spare.TryAcquire(left) {
+			s.share.Release(min(left, storeSpareBytes))
+			return 0, errNoSpare
+		}
+		s.tail = make([]byte, 0, left)
 	}
 	s.tail = append(s.tail, data[taken:]...)
 	return len(data), nil
@@ -177,6 +196,7 @@ func (s *spool) read() ([]byte, error) {
 }
 
 func (s *spool) close() {
+	s.share.Release(min(int64(cap(s.tail)), storeSpareBytes))
 	if s.spare.Release(int64(cap(s.tail))); s.file != nil {
 		go s.file.Close() // The disk may hang.
 	}

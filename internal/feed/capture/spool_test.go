@@ -111,6 +111,58 @@ func TestAStoreIsHeardWhileALongBatchArrives(t *testing.T) {
 	})
 }
 
+// pacedLink carries so many bytes a second from a store.
+type pacedLink struct {
+	net.Conn
+	rate time.Duration
+}
+
+func (c pacedLink) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), 4<<10)])
+	time.Sleep(time.Duration(n) * time.Second / c.rate)
+	return n, err
+}
+
+func TestSlowStoresKeepNoOtherFromALongFrameWithoutADisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first store is slow, and has this many frames on the way. The second's link has this rate.
+		frames int
+		rate   time.Duration
+		taken  int64
+	}{
+		"one has many frames":  {frames: spareBytes / longValueBytes, rate: longValueBytes / 2},
+		"they have all memory": {rate: longValueBytes * 4, taken: spareBytes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := newLongValueOnEachStore(t, 2)
+				direct := newTestRoutes(t, c)
+				direct.connect = func(ctx context.Context, host string, store uint64) (net.Conn, error) {
+					conn, err := c.pipe(ctx, host, store)
+					return pacedLink{conn, []time.Duration{64 << 10, test.rate}[store-1]}, err
+				}
+				direct.spools.create = func(string) (spoolFile, error) { return nil, io.ErrShortWrite }
+				require.True(t, direct.spools.spare.TryAcquire(test.taken))
+				now := c.tick()
+				scan := func(i int) ([]byte, error) {
+					request := &storewire.Scan{Ranges: []storewire.Asked{{Keys: c.regions(i, i+1), Purpose: storewire.Contents}}, Through: now, MaxBytes: leastBytes}
+					return direct.Scan(t.Context(), uint64(i+1), storewire.AppendScan(nil, request), new(storewire.Charge).Room(leastBytes))
+				}
+				var slow sync.WaitGroup
+				t.Cleanup(slow.Wait)
+				for range test.frames {
+					slow.Go(func() { _, _ = scan(0) })
+				}
+				time.Sleep(time.Second)
+				answer, err := scan(1)
+				require.NoError(t, err)
+				require.Greater(t, len(answer), longValueBytes)
+			})
+		})
+	}
+}
+
 func TestSlowFramesThatNoDiskTakesAreBounded(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
