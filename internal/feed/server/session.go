@@ -183,9 +183,10 @@ func (s *session) skip(sweep *changelog.Sweep, available region.Timestamp) bool 
 	return skipped
 }
 
-// awaitStores keeps retention from passing a session that the stores hold up. Every reader of history waits a moment.
+// awaitStores keeps retention from passing a session that the stores hold up. Every reader of history waits a moment,
+// but a server that is cut off keeps a session no longer than that.
 func (s *session) awaitStores() {
-	if s.overduePage != nil || time.Since(s.waitingSince) > laggingAfter {
+	if s.overduePage != nil || time.Since(s.waitingSince) > laggingAfter || s.server.source.cutOff() {
 		s.server.lease.await(s.floor, s.server.source.view.Load().retention)
 	}
 }

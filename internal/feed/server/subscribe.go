@@ -186,7 +186,12 @@ func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
 
 // stranded says that the subscriber should go elsewhere.
 func (s *subscriber) stranded(now time.Time) bool {
-	return s.server.source.cutOff() && now.Sub(s.movedAt) > strandedAfter
+	source := s.server.source
+	if !source.cutOff() || now.Sub(s.movedAt) <= strandedAfter {
+		return false
+	}
+	// A read of keys that are live here needs no other server, and would only start afresh at one that may be cut off too.
+	return s.query == nil || s.available() < source.view.Load().cutoff || source.noReplicas.Load() >= noReplicaChecks
 }
 
 // slowest returns the subscribers that overlap keys and are furthest behind what their ranges allow.

@@ -1,0 +1,43 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/region"
+)
+
+func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(4, 1, 10)
+		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
+			wake.Sleep(ctx, 3*strandedAfter)
+			return ctx.Err()
+		}
+		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
+		b.source.view.Store(&view{now: logBase, cutoff: logBase - 1, directory: others})
+		b.source.noPeers.Store(noPeerChecks)
+		require.True(t, b.source.cutOff())
+		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
+		time.Sleep(2 * strandedAfter)
+		b.source.noPeers.Store(0)
+		time.Sleep(time.Minute)
+		l.requireCaughtUp(t, len(b.stored))
+	})
+}
+
+func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
+		b.source.view.Store(&view{now: 3 * logBase, cutoff: 2 * logBase, directory: others})
+		b.source.noPeers.Store(noPeerChecks)
+		b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
+		time.Sleep(strandedAfter * 3 / 4)
+		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
+	})
+}
