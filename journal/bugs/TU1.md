@@ -13,3 +13,5 @@
 **Left.** The standby still turns to its own capture after 8 s, so those feeds stand still until the store can be read.
 
 **Test.** `TestProgressStaysWhereALiveSubscriberIsHeld` in internal/feed/server.
+
+**A further cost.** With a store down past the cap, and a new subscriber to its keys every 5 s, the retention point stayed the cap and a window old. At 94ca7c1 it returned to the window.

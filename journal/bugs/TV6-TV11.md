@@ -15,7 +15,7 @@ became a peer after the old folder's time, so its `conf_ver` is higher, and it o
 **What failed (TV9, TV10, TV11).** The first fix let nothing leap in such a cluster. The tester showed that the region then went through its old states again: a move hung on the taker's old receipt, on which the only copy could then be deleted; a second old folder
 outdated it; and its sizes stood still.
 
-**Cost.** A region whose term alone has leapt can be outdated by another old folder with a later epoch. That is within [PL19](old-folders.md).
+**Cost.** A region whose term alone has leapt can be outdated by another old folder with a later epoch. That is [TX3](TX2-TX5.md).
 
 **Test.** `TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire/a_restore`. It had required the leap, and now requires that a late true leader is served. A new row requires the leap where the keys' store is known.
 

@@ -194,6 +194,11 @@ func (n *Node) checkUnrivalled(r *region.Region, d *doubt, stores []client.Store
 	newer := func(other region.Region) bool { return isNewer(&other, r) }
 	// A version that leaps would outdate whoever has yet to report.
 	leaps := d.lacksWrites(r, stores)
+	for _, rival := range d.rivals {
+		if rival != 0 && len(stores) > 0 && stores[0].Restored && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == rival }) {
+			return fmt.Errorf("store %d had a newer copy, and a forced recovery has lost its registration: start it, or remove it with --give-up-keys", rival)
+		}
+	}
 	for i := range stores {
 		switch s := &stores[i]; {
 		case s.ID == n.config.Store.ID, s.Removed:

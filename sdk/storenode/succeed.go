@@ -1,6 +1,7 @@
 package storenode
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -13,6 +14,9 @@ import (
 
 // Once a store has been given up, an older copy of its keys is the best that is left. It is served as a region that is taken
 // back is: its feeds expire, since they may have had writes that it lacks, and it leaps past the states that the lost copy went through.
+
+// longestLeap keeps a leap past a wrong report's version within what the map takes in one jump.
+const longestLeap = region.MaxEpochJump / 2
 
 // lacksWrites says whether later writes to r's keys may have gone with a store that was given up. What was lost before r was last served
 // does not count, since one displaced region can stand for many, and for other stores' keys among them.
@@ -28,15 +32,25 @@ func (d *doubt) lacksWrites(r *region.Region, stores []client.Store) bool {
 // successor returns r once it has leapt. After a restore, unless a store that was given up is known to have had the keys, they may be
 // with one that the map has lost. That became a peer after r's time, so its epoch is later, and must stay so.
 func (d *doubt) successor(r *region.Region, stores []client.Store) region.Region {
-	next := r.Clone()
-	hadKeys := func(s client.Store) bool {
-		own := func(other region.Region) bool { return other.Term > 0 && isNewer(&other, r) }
-		return s.GivenUp && (slices.Contains(d.rivals, s.ID) || slices.ContainsFunc(s.Displaced, own))
+	next, known, highest := r.Clone(), false, r.Epoch.Version
+	for i := range stores {
+		s := &stores[i]
+		if !s.GivenUp {
+			continue
+		}
+		known = known || slices.Contains(d.rivals, s.ID)
+		for _, lost := range s.Displaced {
+			if isNewer(&lost, r) {
+				// One that goes past both ends of r may stand for regions on either side.
+				around := bytes.Compare(lost.Range.Start, r.Range.Start) < 0 && lost.Range.EndsAfter(r.Range.End) && len(r.Range.End) > 0
+				known, highest = known || lost.Term > 0 && !around, max(highest, lost.Epoch.Version)
+			}
+		}
 	}
-	if stores[0].Restored && !slices.ContainsFunc(stores, hadKeys) {
+	if stores[0].Restored && !known {
 		next.Term += versionLead
 	} else {
-		next.Epoch.Version += versionLead
+		next.Epoch.Version = min(highest, r.Epoch.Version+longestLeap) + versionLead
 	}
 	return next
 }

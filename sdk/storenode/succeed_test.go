@@ -58,3 +58,31 @@ func TestWithoutACourierReadsFromBeforeALossAreExpired(t *testing.T) {
 	require.NoError(t, h.History(region.Range{}, 5, 9, nil))
 	require.NoError(t, h.Contents(region.Range{}, 5, nil))
 }
+
+func TestAnOldCopyLeapsPastTheLostOneOnlyWhereItsStoreIsKnown(t *testing.T) {
+	keys := func(start, end string) region.Range { return region.Range{Start: []byte(start), End: []byte(end)} }
+	r := &region.Region{Range: keys("m", "p"), Epoch: region.Epoch{Version: 1}, Term: 1}
+	for name, row := range map[string]struct {
+		lost             region.Range
+		version, leapsTo uint64
+	}{
+		"the same keys":                    {keys("m", "p"), 2, 2 + versionLead},
+		"a piece of them":                  {keys("n", "o"), 2, 2 + versionLead},
+		"a copy that had leapt before":     {keys("m", "p"), 1 + versionLead, 1 + 2*versionLead},
+		"a record that may be of the rest": {keys("a", "z"), 2, 1},
+		"a version out of reach":           {keys("m", "p"), 1 << 60, 1 + longestLeap + versionLead},
+	} {
+		lost := region.Region{Range: row.lost, Epoch: region.Epoch{Version: row.version}, Term: 1}
+		stores := []client.Store{{ID: 3, GivenUp: true, Restored: true, Displaced: []region.Region{lost}}}
+		next := (&doubt{loaded: true, inherited: true}).successor(r, stores)
+		require.Equal(t, row.leapsTo, next.Epoch.Version, name)
+		require.Positive(t, next.CompareState(r), name)
+	}
+}
+
+func TestACopyWaitsForARivalThatARecoveryHasLost(t *testing.T) {
+	d, r := &doubt{loaded: true, outdated: true, rivals: []uint64{0, 3}}, &region.Region{Leader: 1}
+	stores := []client.Store{{ID: 1, Restored: true}}
+	require.ErrorContains(t, new(Node).checkUnrivalled(r, d, stores), "store 3")
+	require.NoError(t, new(Node).checkUnrivalled(r, d, append(stores, client.Store{ID: 3, Restored: true})))
+}
