@@ -91,9 +91,15 @@ func TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere(t *testing.T) {
 func TestAPingThatTheMachineSleptThroughMeasuresNoClock(t *testing.T) {
 	t.Parallel()
 	const usual, longest = 100 * time.Millisecond, time.Second
-	require.True(t, isFresh(usual, usual, longest))
-	require.False(t, isFresh(usual, usual+200*time.Second, longest))
-	require.False(t, isFresh(0, 0, longest))
+	for _, row := range []struct {
+		waited, slept time.Duration
+		fresh         bool
+		err           error
+	}{{usual, 0, true, nil}, {0, 0, false, nil}, {usual, 200 * time.Second, false, errSlept}} {
+		fresh, err := judgePing(row.waited, row.waited+row.slept, longest)
+		require.Equal(t, row.fresh, fresh)
+		require.Equal(t, row.err, err)
+	}
 }
 
 func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {

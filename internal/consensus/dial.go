@@ -104,20 +104,29 @@ func (n *Node) runLink(ctx context.Context, l *link) {
 func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	var p ping
 	began, longest := time.Now(), n.longestSilence()
-	err := c.expect(opPing, &p, longest)
-	if now := time.Now(); err == nil && !p.Clock.IsZero() && isFresh(now.Sub(began), now.Round(0).Sub(began), longest) {
+	if err := c.expect(opPing, &p, longest); err != nil {
+		return err
+	}
+	now := time.Now()
+	fresh, err := judgePing(now.Sub(began), now.Round(0).Sub(began), longest)
+	if fresh && !p.Clock.IsZero() {
 		n.clocks.note(from, p.Clock.Sub(now))
 	}
-	if err == nil && p.Prevailing != nil {
+	if p.Prevailing != nil {
 		n.notify(func() { n.core.HearOf(p.Prevailing) })
 	}
 	return err
 }
 
-// isFresh judges a ping by the wait for it. One that was there already, or that this process slept
-// through, may be of any age. Only the wall clock counts a sleep of the whole machine.
-func isFresh(waited, byWallClock, longest time.Duration) bool {
-	return waited > core.TickInterval && max(waited, byWallClock) < longest
+var errSlept = errors.New("this replica slept, or its clock jumped, while it waited for a ping")
+
+// judgePing goes by the wait for a ping. One that was there already may be of any age. So may all that follow one
+// which this process slept through, so their connection must end. Only the wall clock counts a sleep of the whole machine.
+func judgePing(waited, byWallClock, longest time.Duration) (fresh bool, err error) {
+	if max(waited, byWallClock) >= longest {
+		return false, errSlept
+	}
+	return waited > core.TickInterval, nil
 }
 
 func (n *Node) longestSilence() time.Duration {
