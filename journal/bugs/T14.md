@@ -18,4 +18,7 @@
 `TestASilentConnectionIsReplacedOnceANewOneIsAnswered`, `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone`, `TestTheLongestMessageIsSavedBesideOtherWrites`,
 `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` and `TestEveryEventOnOneMachine`.
 
+Because of those, CI's race step runs the packages that only compute (the models and seeded simulations) apart from those that run servers. No run of CI had failed in this way:
+it is a precaution. The same tests run with the same flags, but the server tests now meet less load from their neighbours.
+
 **Wrong guess.** That a background write took the stalled disk before the open write did. The example's engine holds no lock while it waits.
