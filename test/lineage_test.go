@@ -27,11 +27,15 @@ func (c *cluster) loseWrites(write func()) (absent *localcluster.Process) {
 	require.NoError(c.t, emptied.Wipe())
 	require.NoError(c.t, emptied.Start())
 	require.NoError(c.t, survivor.Start())
+	c.force(emptied)
+	return absent
+}
+
+func (c *cluster) force(emptied *localcluster.Process) {
 	require.Eventually(c.t, func() bool {
 		code, _, _ := run(c.t, "member", "force-recover", emptied.Addr, "--accept-data-loss")
 		return code == 0
 	}, patience, 10*time.Millisecond)
-	return absent
 }
 
 func TestAReplicaThatMissedAForcedRecoverySetsItsLogAsideAndIsRefilled(t *testing.T) {

@@ -14,12 +14,11 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-const (
-	// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
-	clockGrain = 2 * time.Second
-	// unsetClock is an error past which a clock is taken never to have been set.
-	unsetClock = 24 * time.Hour
-)
+// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
+const clockGrain = 2 * time.Second
+
+// isSet is false for a clock that cannot be right, such as that of a machine which starts in 1970.
+func isSet(clock time.Time) bool { return clock.UTC().Year() >= 2020 }
 
 // clocks keeps how far each other member's clock was ahead of this one's when it was last heard. Any of
 // them may lead unseen, and whoever goes on without it must start above the timestamps that it gave.
@@ -61,14 +60,18 @@ func (c *clocks) followOwn() {
 // stepOwn errs upwards. A pause of the whole machine looks like a step forward, and changes no lead. So such a step
 // counts only once it shows as an error: it undoes the last step or is undone by the next, or the clock was unset.
 func (c *clocks) stepOwn(step time.Duration) {
-	undoes := (step + c.stepped).Abs() < clockGrain
+	undoes := (step + c.stepped).Abs() < max(clockGrain, step.Abs()/1000)
+	before := c.read.Add(-step)
+	gotSet := !isSet(before) && isSet(c.read)
 	c.stepped = step
 	for member, lead := range c.leads {
+		// A lead that was saved while the clock was right holds again.
+		heardUnset := gotSet && isSet(before.Add(lead))
 		switch paused := c.paused[member]; {
-		case step > 0 && !undoes && min(step, lead) <= unsetClock:
+		case step > 0 && !undoes && !heardUnset:
 			c.paused[member] += step
 			continue
-		case step < 0 && (undoes || min(-step, paused) > unsetClock):
+		case step < 0 && undoes:
 			c.paused[member] -= min(-step, paused)
 			lead -= min(-step, paused)
 		}

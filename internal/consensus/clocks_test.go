@@ -73,6 +73,24 @@ func TestAPauseOfTheMachineShortensNoLead(t *testing.T) {
 	}
 }
 
+func TestAPauseOfDaysIsNoCorrectionOfAClockThatIsDaysFast(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := startClocks(t, t.TempDir())
+	c.note(2, 2*day)
+	c.stepOwn(3 * day)
+	require.Equal(t, 2*day, c.furthest())
+	c.stepOwn(-4 * day)
+	require.Equal(t, 6*day, c.furthest())
+}
+
+func TestALeadOfDaysOutlastsAStartWithAnUnsetClock(t *testing.T) {
+	t.Parallel()
+	c := afterRestart(t, 48*time.Hour)
+	c.stepOwn(time.Since(time.Unix(0, 0)))
+	require.Equal(t, 48*time.Hour, c.furthest())
+}
+
 func TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere(t *testing.T) {
 	t.Parallel()
 	for _, stray := range []struct{ by, overshoot time.Duration }{{time.Hour, 0}, {1000 * time.Hour, 10 * time.Second}} {

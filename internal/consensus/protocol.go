@@ -116,11 +116,12 @@ type peerConn struct {
 	unread  []wire.Frame // arrived along with one that expect returned
 	unwatch func() bool
 	renewed time.Time
+	looked  time.Time // when it was made or last gave a ping, so that no sleep falls between two waits
 }
 
 // newPeerConn wraps conn, and closes it when ctx ends.
 func newPeerConn(ctx context.Context, conn net.Conn) *peerConn {
-	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
+	return &peerConn{conn: conn, frames: wire.NewFrameReader(conn), looked: time.Now(), unwatch: context.AfterFunc(ctx, func() { _ = conn.Close() })}
 }
 
 func (c *peerConn) close() {

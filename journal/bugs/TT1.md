@@ -6,16 +6,22 @@
 
 **Cause.** The monotonic clock does not count a suspend or a virtual machine's pause. So waking looked like a step forward of the own clock, and was taken off every lead. A ping that had waited in the socket also looked fresh, and
 lowered the lead by as much. The tester found that when the case still failed after the first fix. Its wait now counts by the wall clock too. Ignoring only that ping was not enough (TY1): a second tester showed that the old ones behind it could look fresh, so its connection now ends.
+A sleep between two waits, or in the handshake, was still missed. A model found that by reading.
 
-**Fix.** The two cannot be told apart, so a step forward leaves the leads as they are. There are two exceptions, without which [TK1](TK1.md) would return: a step that undoes the last one, to 2 s, and
-a step of over a day against a lead of over a day, as when a machine starts in 1970. A step back likewise first cancels a step forward that was passed over.
+**Fix.** A connection ends if the machine has slept since it was made or last gave a ping. A pause and a step forward cannot be told apart, so such a step leaves the leads as they are. There are two exceptions,
+without which [TK1](TK1.md) would return: a step that undoes the last one, to 2 s or a thousandth, and one that sets a clock from before 2020, for the leads that were measured against it.
+A step back that undoes a step forward likewise cancels it.
 
-**Cost.** If a survivor's clock was behind by under a day, and is put right after a member has died, a forced recovery starts timestamps ahead by that error. A step forward of over about a second makes a replica dial the others again.
+**Cost.** If a survivor's clock was behind, though not before 2020, and is put right after a member has died, a forced recovery starts timestamps ahead by that error. A step forward of over about a second makes a replica dial the others again.
 
-**What is left.** A member whose clock is over a day fast, together with a pause of over a day.
+**What is left.** A pause and a correction backwards that follow each other, and are as long to 2 s or a thousandth. The survivor reads the same as from a clock that strayed and returned. Counting both would
+start timestamps ahead by every such stray, for good. `go run ./test/known TT1` shows it.
 
-**Tests.** `TestAPauseOfTheMachineShortensNoLead`, `TestAPingThatTheMachineSleptThroughMeasuresNoClock`, `TestALeadOfYearsEndsWhenTheOwnClockIsSet`, `TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere`.
+**Tests.** On real processes, each with a clock of its own: `TestAForcedRecoveryAllowsForAFastClockThoughTheSurvivorsMachineSlept`. Both its rows fail without TY1's fix, one without the rule for the handshake, and the other with the rule of a day (below).
+Also `TestAPauseOfTheMachineShortensNoLead`, `TestAPauseOfDaysIsNoCorrectionOfAClockThatIsDaysFast`, `TestAPingThatTheMachineSleptThroughMeasuresNoClock`, `TestALeadOfYearsEndsWhenTheOwnClockIsSet`,
+`TestALeadOfDaysOutlastsAStartWithAnUnsetClock` and `TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere`.
 
-**Wrong guess.** That only leads loaded from disk needed protecting, which was the first fix for [TS2](TS2.md). Then that steps back could all count: a clock that strayed years ahead and returned would have left a lead of years.
+**Wrong guesses.** That only leads loaded from disk needed protecting, which was the first fix for [TS2](TS2.md). Then that steps back could all count: a clock that strayed years ahead and returned would have left a lead of years.
+Then that any step of over a day against a lead of over a day sets an unset clock. With a member 2 days fast and a pause of 36 hours, timestamps started 36 hours too low.
 
-**Leads.** A survivor that starts years fast and is then corrected takes a dead member to be years ahead. With a lead of 2 days and an unset clock at the start, timestamps once jumped 30 h further than was needed.
+**Leads.** A clock that starts years fast is [CK1](CK1.md). With a lead of 2 days and an unset clock at the start, timestamps once jumped 30 h further than was needed. That was not traced.

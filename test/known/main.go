@@ -111,7 +111,7 @@ func (f folder) run(ctx context.Context, dir, programs string) {
 		case event.Action == "build-output":
 			fmt.Fprint(os.Stderr, event.Output)
 		case c == nil:
-		case subtest == "" && (event.Action == "pass" || event.Action == "fail"):
+		case subtest == "" && slices.Contains([]string{"pass", "fail", "skip"}, event.Action):
 			c.verdict = event.Action
 		default:
 			c.output += event.Output

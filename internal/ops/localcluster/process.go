@@ -99,6 +99,13 @@ func (p *Process) SetBinary(path string) {
 	p.binary = path
 }
 
+// AddEnv adds to the environment of the next Start.
+func (p *Process) AddEnv(variables ...string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.env = append(p.env, variables...)
+}
+
 func (p *Process) reap(cmd *exec.Cmd, run *life) {
 	_ = cmd.Wait() // The state says how it ended.
 	p.mu.Lock()
