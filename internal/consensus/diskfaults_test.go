@@ -63,7 +63,11 @@ func TestAMissingSnapshotIsWrittenAgain(t *testing.T) {
 		require.NoError(t, err)
 		files, err := filepath.Glob(filepath.Join(r.config.Dir, "snapshot-*"))
 		require.NoError(t, err)
-		require.NoError(t, os.Remove(files[len(files)-1]))
+		require.NotEmpty(t, files)
+		// An older one may still be there, or go meanwhile. Names do not tell two at one index apart.
+		for _, file := range files {
+			require.NoError(t, os.RemoveAll(file))
+		}
 	}
 	require.Equal(t, total, wiped.start().read())
 }

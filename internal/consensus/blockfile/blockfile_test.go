@@ -2,6 +2,7 @@ package blockfile
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -89,6 +90,28 @@ func TestARetiredFileIsTakenOver(t *testing.T) {
 	size, err := Check(folder, "third", new(string))
 	require.NoError(t, err)
 	require.Less(t, size, int64(100))
+}
+
+// robbedFolder loses a file once it has been listed.
+type robbedFolder struct {
+	disk.Folder
+	lost string
+}
+
+func (f robbedFolder) List() ([]string, error) {
+	names, err := f.Folder.List()
+	return names, errors.Join(err, f.Remove(f.lost))
+}
+
+func TestAFileThatGoesWhileItIsRetiredIsNoError(t *testing.T) {
+	for _, other := range []string{"other", SpareFile} {
+		folder := robbedFolder{memdisk.New(), "old"}
+		for _, name := range []string{"old", other} {
+			_, err := Save(folder, name, disk.Unpaced, func(io.Writer) error { return nil })
+			require.NoError(t, err)
+		}
+		require.NoError(t, Retire(folder, "old", disk.Unpaced), other)
+	}
 }
 
 func FuzzReader(f *testing.F) {

@@ -21,9 +21,14 @@ const SpareFile = "spare"
 
 // Retire disposes of a large file that is no longer read, if it is still there. Calls must not overlap.
 func Retire(folder disk.Folder, name string, pace disk.Pace) error {
+	if err := retire(folder, name, pace); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func retire(folder disk.Folder, name string, pace disk.Pace) error {
 	switch f, err := folder.Open(name); {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
 	case errors.Is(err, fs.ErrPermission): // Its space cannot be written over.
 		return folder.Remove(name)
 	case err != nil:
