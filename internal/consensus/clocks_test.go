@@ -120,6 +120,27 @@ func TestAPingThatTheMachineSleptThroughMeasuresNoClock(t *testing.T) {
 	}
 }
 
+// sleeper sleeps through each deadline for reading, which then does not fire.
+type sleeper struct{ net.Conn }
+
+func (sleeper) SetReadDeadline(deadline time.Time) error {
+	time.Sleep(time.Until(deadline))
+	return nil
+}
+
+func TestAPingThatWasSleptThroughEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	r := newReplica(t)
+	r.config.ElectionTimeout = 100 * time.Millisecond // It only bounds the wait, as there is no cluster.
+	node := r.start().node
+	frame, err := appendJSON(nil, opPing, ping{Clock: time.Now().Add(time.Hour)})
+	require.NoError(t, err)
+	near, far := net.Pipe()
+	go func() { _, _ = far.Write(frame) }()
+	require.ErrorIs(t, node.awaitPing(newPeerConn(t.Context(), sleeper{near}), 2), errSlept)
+	require.Zero(t, node.ClockLead())
+}
+
 func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
 	t.Parallel()
 	const years = 50 * 365 * 24 * time.Hour

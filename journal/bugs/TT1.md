@@ -6,7 +6,7 @@
 
 **Cause.** The monotonic clock does not count a suspend or a virtual machine's pause. So waking looked like a step forward of the own clock, and was taken off every lead. A ping that had waited in the socket also looked fresh, and
 lowered the lead by as much. The tester found that when the case still failed after the first fix. Its wait now counts by the wall clock too. Ignoring only that ping was not enough (TY1): a second tester showed that the old ones behind it could look fresh, so its connection now ends.
-A sleep between two waits, or in the handshake, was still missed. A model found that by reading.
+A sleep between two waits, or in the handshake, was still missed. A model found that by reading, and a third tester showed it (TZ1): timestamps went back by 40 s.
 
 **Fix.** A connection ends if the machine has slept since it was made or last gave a ping. A pause and a step forward cannot be told apart, so such a step leaves the leads as they are. There are two exceptions,
 without which [TK1](TK1.md) would return: a step that undoes the last one, to 2 s or a thousandth, and one that sets a clock from before 2020, for the leads that were measured against it.
@@ -18,7 +18,7 @@ A step back that undoes a step forward likewise cancels it.
 start timestamps ahead by every such stray, for good. `go run ./test/known TT1` shows it.
 
 **Tests.** On real processes, each with a clock of its own: `TestAForcedRecoveryAllowsForAFastClockThoughTheSurvivorsMachineSlept`. Both its rows fail without TY1's fix, one without the rule for the handshake, and the other with the rule of a day (below).
-Also `TestAPauseOfTheMachineShortensNoLead`, `TestAPauseOfDaysIsNoCorrectionOfAClockThatIsDaysFast`, `TestAPingThatTheMachineSleptThroughMeasuresNoClock`, `TestALeadOfYearsEndsWhenTheOwnClockIsSet`,
+Also `TestAPauseOfTheMachineShortensNoLead`, `TestAPauseOfDaysIsNoCorrectionOfAClockThatIsDaysFast`, `TestAPingThatTheMachineSleptThroughMeasuresNoClock`, `TestAPingThatWasSleptThroughEndsItsConnection`, `TestALeadOfYearsEndsWhenTheOwnClockIsSet`,
 `TestALeadOfDaysOutlastsAStartWithAnUnsetClock` and `TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere`.
 
 **Wrong guesses.** That only leads loaded from disk needed protecting, which was the first fix for [TS2](TS2.md). Then that steps back could all count: a clock that strayed years ahead and returned would have left a lead of years.
