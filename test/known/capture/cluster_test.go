@@ -6,6 +6,7 @@
 package cases
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -31,6 +32,17 @@ import (
 // patience bounds the wait for anything that normally takes a fraction of a second.
 const patience = 15 * time.Second
 
+// longPatience is for what must come, however busy the machine is.
+const longPatience = 2 * time.Minute
+
+// limitIf returns how long a case waits before it calls a feed stalled, or else how long its control does.
+func limitIf(triggered bool) time.Duration {
+	if triggered {
+		return 10 * time.Second
+	}
+	return longPatience
+}
+
 // cluster is one test's processes, and a client of them.
 type cluster struct {
 	*client.Client
@@ -49,8 +61,8 @@ type process struct {
 	args                 []string
 	cmd                  *exec.Cmd
 	pid                  atomic.Int64
-	// gate, if there is one, is where the others reach it.
-	gate *gate
+	// front, unless it is empty, is where the others reach it.
+	front string
 }
 
 // newCluster founds a cluster of one replica. Each of prepare is applied to that before it starts.
@@ -163,10 +175,7 @@ func (k *cluster) newProcess(command string, flags ...string) *process {
 
 // listed returns the address by which the cluster knows the process.
 func (p *process) listed() string {
-	if p.gate != nil {
-		return p.gate.address
-	}
-	return p.address
+	return cmp.Or(p.front, p.address)
 }
 
 func (p *process) start() *process {

@@ -3,19 +3,13 @@
 package cases
 
 import (
-	"context"
 	"fmt"
-	"io"
-	"net"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
 )
 
 // Feed servers that have good ways to a store are not held up by its relay's.
@@ -30,46 +24,11 @@ func TestTU4_LongValuesOnANarrowLinkOutlastAHiccup(t *testing.T) { narrowLinkWit
 // As many bytes, in short values.
 func TestTU4_Control(t *testing.T) { narrowLinkWithHiccups(t, 64<<10) }
 
-// way leads to a store. Its connections share a limit on the bytes from there, and carry none while frozen is locked.
-type way struct {
-	address string
-	limit   *rate.Limiter
-	frozen  sync.RWMutex
-	passed  atomic.Int64
-}
+// A burst of long values crosses a store's narrow link once.
+func TestTU9_ABurstOnANarrowLinkIsSentOnce(t *testing.T) { burstOnANarrowLink(t, 4) }
 
-func (k *cluster) newWay(to *store) *way {
-	listener := k.listen()
-	k.t.Cleanup(func() { _ = listener.Close() })
-	w := &way{address: listener.Addr().String(), limit: rate.NewLimiter(rate.Inf, 64<<10)}
-	go func() {
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go func() {
-				defer conn.Close()
-				if onward, err := net.Dial("tcp", to.machine.address); err == nil {
-					go func() { defer onward.Close(); _, _ = io.Copy(onward, conn) }()
-					w.carry(k.ctx, conn, onward)
-				}
-			}()
-		}
-	}()
-	return w
-}
-
-func (w *way) carry(ctx context.Context, to, from net.Conn) {
-	for buf := make([]byte, 4<<10); ; {
-		n, err := from.Read(buf)
-		if err != nil || w.limit.WaitN(ctx, n) != nil {
-			return
-		}
-		w.frozen.RLock()
-		w.passed.Add(int64(n))
-		w.frozen.RUnlock()
-		if _, err := to.Write(buf[:n]); err != nil {
-			return
-		}
-	}
-}
+// There is one feed server.
+func TestTU9_Control(t *testing.T) { burstOnANarrowLink(t, 1) }
 
 func slowRelaysWay(t *testing.T, valueBytes int) {
 	k := newCluster(t)
@@ -77,7 +36,7 @@ func slowRelaysWay(t *testing.T, valueBytes int) {
 	var feeds []*process
 	var ways []*way
 	for i := range 3 {
-		ways = append(ways, k.newWay(s))
+		ways = append(ways, k.newWay(s.machine.address, ""))
 		feeds = append(feeds, k.startFeed("--store-via", "1="+ways[i].address))
 	}
 	k.awaitShards(feeds...)
@@ -105,7 +64,7 @@ func slowRelaysWay(t *testing.T, valueBytes int) {
 func narrowLinkWithHiccups(t *testing.T, valueBytes int) {
 	k := newCluster(t)
 	s := k.startStore(1, keys("", ""))
-	w := k.newWay(s)
+	w := k.newWay(s.machine.address, "")
 	var feeds []*process
 	for range 4 {
 		feeds = append(feeds, k.startFeed("--store-via", "1="+w.address))
@@ -122,6 +81,33 @@ func narrowLinkWithHiccups(t *testing.T, valueBytes int) {
 			time.AfterFunc(time.Second, w.frozen.Unlock)
 		}
 	})
+}
+
+// burstOnANarrowLink writes at once what the link carries in 5 s.
+func burstOnANarrowLink(t *testing.T, servers int) {
+	const values, valueBytes = 5, 3 << 20
+	t.Parallel()
+	k := newCluster(t)
+	s := k.startStore(1, keys("", ""))
+	w := k.newWay(s.machine.address, "")
+	var feeds []*process
+	for range servers {
+		feeds = append(feeds, k.startFeed("--store-via", "1="+w.address))
+	}
+	k.awaitShards(feeds...)
+	subscriber := k.subscribe(client.SubscribeOptions{})
+	subscriber.expect("set-up", s.put("a", "before"))
+	w.limit.SetLimit(valueBytes)
+	var last region.Change
+	for i := range values {
+		last = s.put(fmt.Sprint("k", i), strings.Repeat("v", valueBytes))
+	}
+	sentAgain := func() bool { return w.passed.Load() > values*valueBytes*3/2 }
+	within(longPatience, func() bool { return subscriber.has(last) || sentAgain() })
+	if sentAgain() {
+		t.Fatalf("the link has carried %d MiB, for %d written", w.passed.Load()>>20, values*valueBytes>>20)
+	}
+	subscriber.expect("the burst", last)
 }
 
 // writeAndFollow writes so many bytes a second, and fails once the feed is further behind than patience.
