@@ -58,7 +58,7 @@ type file struct {
 
 func (f *file) release() {
 	if f.users.Add(-1) == 0 {
-		_ = f.Close()
+		go f.Close() // The disk may hang, and the caller has the log's lock.
 	}
 }
 

@@ -45,3 +45,26 @@ func TestADiskThatHangsSendsItsReadersElsewhere(t *testing.T) {
 		require.Equal(t, diskReaders*hungAfter, time.Since(began))
 	})
 }
+
+// unclosable is a file that closes only when the test ends.
+type unclosable hanging
+
+func (u unclosable) Close() error {
+	<-u.t.Context().Done()
+	return u.storage.Close()
+}
+
+func TestADiskThatHangsInCloseKeepsNobodyWaiting(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		log := New(t.TempDir(), 0, Limits{MemoryBytes: 1 << 20, DiskBytes: 1 << 20})
+		defer log.Open(region.Range{}, 0).Close()
+		fill(log, 10)
+		log.limits.MemoryBytes = 1
+		require.NoError(t, log.Trim())
+		log.disk.current.storage = unclosable{log.disk.current.storage, t}
+		// Close drops the blocks under the lock that appends and reads take, as a seal does.
+		log.Close()
+		require.Zero(t, log.Usage().DiskBytes)
+	})
+}

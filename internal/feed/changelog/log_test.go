@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,6 +182,10 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 	files := map[*file]bool{}
 	onDisk := func() (total int64) {
 		for f := range files {
+			// A file is closed on another goroutine.
+			if f.users.Load() == 0 {
+				require.Eventually(t, func() bool { _, err := f.Stat(); return err != nil }, time.Minute, time.Millisecond)
+			}
 			if info, err := f.Stat(); err == nil {
 				total += info.Size()
 			} else {
