@@ -8,6 +8,6 @@
 
 **Fix.** A store has 8 MiB of that, or one frame. A frame that finds none keeps its room for up to 1 s more, if its pace so far shows that to be enough.
 
-**Cost.** With a full disk, three slow stores can still keep out a fourth whose frame takes over 1 s.
+**Cost.** With a full disk, three slow frames can still keep out a fourth that takes over 1 s: `TestTU6_` in test/known/capture. The share at first [let readers starve a stream](UB2.md).
 
 **Test.** `TestSlowStoresKeepNoOtherFromALongFrameWithoutADisk` in internal/feed/capture.

@@ -67,8 +67,8 @@ type address struct {
 	failure            error
 	downSince, retryAt time.Time
 	idle               []*storeConn
-	// spare is the store's share of spareBytes.
-	spare *semaphore.Weighted
+	// The store's streams and its scans each have a share of spareBytes, so that readers keep no live batch out.
+	streamSpare, scanSpare *semaphore.Weighted
 }
 
 // storeConn is a connection whose reads fail when the store is silent.
@@ -106,7 +106,7 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 // FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
 // It calls heard, unless that is nil, as each read from the store ends.
 func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
-	conn, err := d.dial(ctx, store, silenceLimit)
+	conn, err := d.dial(ctx, store, silenceLimit, true)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (d *Direct) scan(ctx context.Context, store uint64, request []byte, room st
 		conn := d.takeIdle(store)
 		fresh := conn == nil
 		if fresh {
-			if conn, err = d.dial(ctx, store, silence); err != nil {
+			if conn, err = d.dial(ctx, store, silence, false); err != nil {
 				return nil, err
 			}
 		}
@@ -228,7 +228,7 @@ func (c *storeConn) receiveAnswer(ctx context.Context, room storewire.Room) ([]b
 }
 
 // dial opens a connection to a store. The store's refusal, if any, is its first frame.
-func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) (*storeConn, error) {
+func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration, follows bool) (*storeConn, error) {
 	at, err := d.find(ctx, store)
 	if err != nil {
 		return nil, err
@@ -244,7 +244,10 @@ func (d *Direct) dial(ctx context.Context, store uint64, silence time.Duration) 
 	}
 	// As in exchange, a failure shows in the first read.
 	_, _ = conn.Write(storewire.AppendHello(nil, d.cluster.ClusterID(), store))
-	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d, spare: at.spare}
+	c := &storeConn{Impatient: wire.Impatient{Conn: conn, Limit: silence}, listed: at.listed, direct: d, spare: at.scanSpare}
+	if follows {
+		c.spare = at.streamSpare
+	}
 	c.reader = wire.NewFrameReader(c)
 	return c, nil
 }
@@ -297,7 +300,7 @@ func (d *Direct) Stores(ctx context.Context) ([]client.Store, error) {
 	for _, store := range stores {
 		a := before[store.ID]
 		if a == nil || !sameProcess(a.store, store) {
-			a = &address{store: store, spare: semaphore.NewWeighted(storeSpareBytes)}
+			a = &address{store: store, streamSpare: semaphore.NewWeighted(storeSpareBytes), scanSpare: semaphore.NewWeighted(storeSpareBytes)}
 			a.listed, a.unlist = context.WithCancel(context.Background())
 		}
 		d.stores[store.ID] = a

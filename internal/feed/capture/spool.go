@@ -18,7 +18,8 @@ import (
 const (
 	// arrivalTurn is how long a frame may keep memory that others share while it arrives.
 	arrivalTurn = 100 * time.Millisecond
-	// spareBytes is for the slow frames that the disk does not take. One store's may have storeSpareBytes, or one longer.
+	// spareBytes is for the slow frames that the disk does not take. One store's batches may have storeSpareBytes,
+	// or one longer, and so may its answers.
 	spareBytes, storeSpareBytes = 32 << 20, 8 << 20
 	// diskRest is how long a disk is left alone after it has hung, or lost what it was given.
 	diskRest = time.Minute

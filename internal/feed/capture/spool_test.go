@@ -188,3 +188,26 @@ func TestSlowFramesThatNoDiskTakesAreBounded(t *testing.T) {
 		require.ErrorIs(t, <-ended, errNoSpare)
 	})
 }
+
+func TestAStoresSlowAnswersKeepItsStreamFromNoLongBatchWithoutADisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newLongValueOnEachStore(t, 1)
+		direct := newSlowRoutes(t, c)
+		direct.spools.create = func(string) (spoolFile, error) { return nil, io.ErrShortWrite }
+		request := storewire.AppendScan(nil, &storewire.Scan{Ranges: []storewire.Asked{{Purpose: storewire.Contents}}, Through: c.tick(), MaxBytes: leastBytes})
+		var reading sync.WaitGroup
+		t.Cleanup(reading.Wait)
+		for range storeSpareBytes / longValueBytes {
+			reading.Go(func() { _, _ = direct.Scan(t.Context(), 1, request, new(storewire.Charge).Room(leastBytes)) })
+		}
+		time.AfterFunc(time.Second, func() { c.open(0, make([]byte, 2*longValueBytes))() })
+		err := direct.FollowWithin(t.Context(), 1, storewire.Cursor{}, []*storewire.Pool{storewire.NewPool(longBytes)}, nil, func(batch *storewire.Batch) error {
+			if len(batch.Events) > longValueBytes {
+				return io.EOF
+			}
+			return nil
+		})
+		require.Same(t, io.EOF, err)
+	})
+}
