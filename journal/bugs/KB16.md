@@ -16,7 +16,7 @@ the old one, and nothing is passed over while most links are slow.
 **Cost.** Two frames of 10 bytes a second each way on a link. A relay of the last release ignores the probe, and is never taken for slow. The slow relay's stores send their events twice, if another server keeps it.
 A link that stays slow is tried again each minute, and can then stall its feeds for 3 s more.
 
-**Left.** Only the relay's connection is measured. An import is kept if its own connection is slow while that one keeps up.
+**Left.** Only the relay's connection is measured. An import is kept if its own connection is slow while that one keeps up: `TestKB16_` in test/known/capture.
 
 **Tests.** `gauge_test.go` in internal/feed/relay, and `TestAnImportLeavesAServerWhoseLinkIsSlow` in internal/feed/server.
 

@@ -12,6 +12,6 @@ A survey that found no owner kept the one turn while it waited for a store known
 part of its charge after a second's wait for its store's stream. A survey ends its turn once the stores that were not silent have answered.
 
 **Cost.** A slow frame is written and read once, and takes a descriptor. Each still delays the others by up to 100 ms, four at a time. The file [had no guards](spool.md) at first.
-One answer for each store whose stream is behind is in memory uncharged. A server that reads a slow store through another's relay still keeps its room meanwhile.
+One answer for each store whose stream is behind is in memory uncharged. A server that reads a slow store through another's relay still keeps its room meanwhile. `TestTN1_` in test/known/capture shows both.
 
 **Tests.** `TestSlowStoresKeepNoMemoryFromOthers` and `TestReadersOfASilentStoresKeysKeepNobodyFromASurvey`.

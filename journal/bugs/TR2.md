@@ -10,6 +10,6 @@ and the link carried three times what was written, on 60 to 80 connections.
 **Fix.** A store is silent only after half a second without a byte.
 
 **Cost.** That at first kept a relay whose own way to the store was slow ([TU3](TU3.md)). It now holds only while long batches take under half of the time, and 3 s more.
-One real silence can still start the same collapse ([TU4](TU4.md)), as can a burst of long values that takes the link over 3 s (TU9): that recovers, after a lag of up to 18 s.
+One real silence can still start the same collapse ([TU4](TU4.md)), as can a burst of long values that takes the link over 3 s (TU9): that recovers, after a lag of up to 18 s. `TestTU9_` in test/known/capture shows it.
 
 **Tests.** `TestAStoreIsHeardWhileALongBatchArrives` in internal/feed/capture, and `TestLongBatchesAreTakenForSilenceOnlyIfTheyTakeMostOfTheTime` in internal/feed/relay.

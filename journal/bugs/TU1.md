@@ -10,7 +10,7 @@
 
 **Cost.** Retention also waits, up to its cap, for a server whose own capture or import is stuck.
 
-**Left.** The standby still turns to its own capture after 8 s, so those feeds stand still until the store can be read.
+**Left.** The standby still turns to its own capture after 8 s, so those feeds stand still until the store can be read: `TestTU1_` in test/known/capture.
 
 **Test.** `TestProgressStaysWhereALiveSubscriberIsHeld` in internal/feed/server.
 

@@ -10,6 +10,6 @@
 
 **Cost.** A server that has lost its peers, and hears a store but cannot dial it again, now keeps that store's readers waiting.
 
-**Left,** by the code. A subscriber whose range is also held is still passed back and forth, and retention may move between two of its sessions.
+**Left.** A subscriber whose range is also held is still passed back and forth, so slow history never comes: `TestTU8_` in test/known/capture. By the code, retention may move between two of its sessions.
 
 **Tests.** `apart_internal_test.go` in internal/feed/server.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -84,5 +85,28 @@ func TestASubscriberThatReadsHistorySlowlyHoldsNoProgress(t *testing.T) {
 		b.resolve(logBase)
 		time.Sleep(20 * time.Second)
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: logBase}).GetCaptured())
+	})
+}
+
+func TestLagDoesNotBlameASubscriberThatWaitsForHistory(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		b.store(2, 1, 1<<10)
+		b.beforeYield = func(ctx context.Context, c *region.Change) error {
+			if c.Key[0] > 0 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		body, err := proto.Marshal(&quarryv1.SubscribeRequest{After: 1})
+		require.NoError(t, err)
+		m := newMux(b.Server, new(lossyConn))
+		require.NoError(t, b.admitTo(m, body))
+		m.byID[1].credit = 1
+		b.serving.Go(func() { _ = m.run(b.ctx); m.close() })
+		time.Sleep(time.Second)
+		require.Equal(t, phaseStalled, b.slowest(region.Range{}, 1)[0].GetState())
+		m.requests <- grant(1 << 20)
+		time.Sleep(time.Second)
+		require.Equal(t, phaseHistory, b.slowest(region.Range{}, 1)[0].GetState())
 	})
 }

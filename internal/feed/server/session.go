@@ -160,11 +160,11 @@ func (s *session) next(out *changelog.Batch) (more bool, err error) {
 			s.startWindow(min(available, (min(progress.Base, available)-1)|(grain-1)+1))
 		}
 	}
-	if s.query.contents {
+	if !s.query.contents {
+		s.phase.Store(&phaseHistory)
+	} else if s.phase.Store(&phaseContents); available < s.floor {
 		// Until the range is resolved that far, a write that belongs in the contents may still be open.
-		if s.phase.Store(&phaseContents); available < s.floor {
-			return false, nil
-		}
+		return false, nil
 	}
 	return s.nextPast(out)
 }
