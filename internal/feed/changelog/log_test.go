@@ -173,6 +173,8 @@ func TestDamageOnDiskDropsTheCursor(t *testing.T) {
 // measures the heap and the open files, not the log's own accounts.
 func TestMemoryAndDiskLevelOff(t *testing.T) {
 	const memory, disk, blockBytes = 1 << 20, 2 << 20, 16 << 10
+	// The runtime keeps threads and spent goroutines for each core, on the heap that is measured.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
