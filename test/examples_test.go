@@ -65,7 +65,8 @@ func firstNodeAfterAReset(t *testing.T, wiped bool) {
 	_, _, err := o.client().ResetRange(t.Context(), region.Range{})
 	require.NoError(t, err)
 	if wiped {
-		o.dirs[1] = t.TempDir()
+		startProgram(t, o.binary, "-id=3", "-first", "-data", t.TempDir(), "-endpoints", o.now.Load().Endpoints()[0])
+		o.now.Load().awaitStore(3, func(s client.Store) bool { return s.TakesOrders })
 	}
 	o.startNode(1)
 	require.Never(t, func() bool { spans := o.spans(); return len(spans) > 0 && !spans[0].IsGap() }, 2*time.Second, 50*time.Millisecond)

@@ -32,7 +32,7 @@ func (c *cluster) awaitStore(id uint64, wanted func(client.Store) bool) {
 
 // startIdleStore returns once the cluster has heard from a node that holds nothing.
 func (c *cluster) startIdleStore(id uint64) (stop func()) {
-	_, stop = c.startStorenodeAs(id, new(regionDisk), 0)
+	_, stop = c.startStorenodeAs(id, idleDisk(), 0)
 	c.awaitStore(id, func(s client.Store) bool { return s.TakesOrders })
 	return stop
 }

@@ -11,6 +11,7 @@ import (
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storefeed"
 	"quarry.example/quarry/storenode"
 )
 
@@ -83,6 +84,40 @@ func TestAnOldFolderIsNotServedWhileItsTrueLeaderIsAway(t *testing.T) {
 			require.Never(t, serving(t, stale), timeToErr, 10*time.Millisecond)
 		})
 	}
+}
+
+func TestAnEmptyDiskCannotAnswerForAStoreThatHasRun(t *testing.T) {
+	t.Parallel()
+	for name, upset := range map[string]func(*oldFolder){
+		"the map shows its region": func(*oldFolder) {},
+		"a reset":                  func(f *oldFolder) { f.quarry("reset-range", "--all", "--yes") },
+		"a restore":                func(f *oldFolder) { f.cluster = restored(f.t, f.backup) },
+		"a wrong report": func(f *oldFolder) {
+			f.claim(region.Region{ID: 9, Epoch: region.Epoch{Version: 50}, Leader: 1, Term: 1, Peers: []uint64{1}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := withOldFolder(t)
+			upset(&f)
+			_, err := storenode.Start(t.Context(), storenode.Config{
+				Client: f.Client, Engine: new(regionDisk), Store: client.Store{ID: 2, Address: "empty.invalid:2"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+			})
+			require.ErrorContains(t, err, "quarry store remove 2")
+			f.awaitStore(2, func(s client.Store) bool { return s.Address == "store.invalid:2" })
+		})
+	}
+}
+
+func TestAStorenodeThatStopsAtOnceCanStartAgain(t *testing.T) {
+	t.Parallel()
+	c, disk := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), new(regionDisk)
+	_, stop := c.startStorenode(disk)
+	_, bounds, _ := disk.Load()
+	require.NotZero(t, bounds.Timestamp, "it may have reported by now")
+	c.awaitStore(1, func(s client.Store) bool { return s.AnswersRollCalls })
+	stop()
+	c.startStorenode(disk)
 }
 
 func TestTheNewestFolderWaitsForNoStoreAfterAReset(t *testing.T) {

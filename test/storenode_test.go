@@ -39,6 +39,9 @@ type regionDisk struct {
 	noCourier bool
 }
 
+// idleDisk has been used, and has no regions.
+func idleDisk() *regionDisk { return &regionDisk{bounds: storenode.Bounds{Timestamp: 1}} }
+
 func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -188,7 +191,7 @@ func TestAStorenodeThatHasLostARegionDeclinesItsOrders(t *testing.T) {
 	c, whole := withWholeRegion(t)
 	id, err := c.Client.AddOrder(t.Context(), client.Order{Region: whole, Steps: []client.Step{{Kind: client.Split}}})
 	require.NoError(t, err)
-	c.startStorenode(new(regionDisk))
+	c.startStorenode(idleDisk())
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	ended, err := c.Client.AwaitOrder(ctx, id)

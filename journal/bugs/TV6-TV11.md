@@ -31,7 +31,7 @@ outdated it; and its sizes stood still.
 
 **Test.** `TestWhatWasDisplacedFromAStoreThatIsGivenUpStaysListed/it_named_its_copy`.
 
-**A lead that is left.** An owner that restarts on an empty folder answers that it has nothing. After a reset an old folder is then served, and no feed expires.
+**A lead that was left** became [TX6](TX6.md).
 
 ## TV8: a healthy store's feeds all expired after a reset
 

@@ -13,8 +13,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,6 +122,7 @@ type Node struct {
 
 // Start fences the store's last process, takes up its regions and serves them until ctx ends or the node fails.
 // It waits for no verdict, so each region's keys are ErrNotLeader for a moment longer.
+// It fails, and fences nobody, if the engine is empty and the store has run before: a lost disk takes its ID with it.
 func Start(ctx context.Context, config Config) (*Node, error) {
 	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
@@ -136,7 +139,10 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 func (n *Node) start() error {
 	c, engine, store := n.config.Client, n.config.Engine, n.config.Store
-	_, bounds, err := engine.Load()
+	regions, bounds, err := engine.Load()
+	if err == nil && len(regions) == 0 && bounds.Timestamp == 0 {
+		err = n.checkNeverRan()
+	}
 	if err != nil {
 		return err
 	}
@@ -159,6 +165,10 @@ func (n *Node) start() error {
 		return err
 	}
 	if err := n.resume(fence); err != nil {
+		return err
+	}
+	// From its first report on, the store is known to have run, so its engine must not look empty.
+	if err := n.cover(Bounds{Timestamp: fence}); err != nil {
 		return err
 	}
 	server.Add(n.feed)
@@ -187,6 +197,17 @@ func (n *Node) start() error {
 		n.stop(c.RunStore(n.life, client.StoreConfig{ID: store.ID, Capacity: n.config.Capacity, Obey: n.Obey, RollCall: n.rollCall}))
 	})
 	return nil
+}
+
+// checkNeverRan is for an empty engine. Its answer to a roll call would be taken for the lost one's, and clear the way for older
+// copies of that one's keys with no feed expired. The map cannot always say which keys those were, or that there were none.
+func (n *Node) checkNeverRan() error {
+	stores, err := n.config.Client.Stores(n.life)
+	if slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == n.config.Store.ID && (s.AnswersRollCalls || s.TakesOrders) }) {
+		return fmt.Errorf("store %d has run before, and this disk has none of its data: start it on its own disk, "+
+			"or if that is lost, run `quarry store remove %[1]d` and start this node with a new ID", n.config.Store.ID)
+	}
+	return err
 }
 
 // Wait returns once the node has stopped and no longer changes its engine, with the cause. ErrFenced means that
