@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// writerTurn is how long applying goes on while readers wait. It is longer than a reader's hold, so
-	// applying keeps most of the time however many read.
-	writerTurn = 100 * time.Microsecond
+	// While readers wait, applying goes on for writerTurn, and writerShare times as long as it waited for the last
+	// of them. So it keeps most of an entry's time, even if a reader loses its core. Later reads wait for the entry anyway.
+	writerTurn, writerShare = 100 * time.Microsecond, 3
 	// readerSpin outlasts a writer's wait and its turn. Going to sleep and being woken takes longer than both.
 	readerSpin = 500 * time.Microsecond
 	// boarding is how long the writer stands aside for waiting readers to come in.
@@ -20,10 +20,10 @@ const (
 // turns, so both wait on their cores, and sleep only if the other has lost its own.
 type readLock struct {
 	rw sync.RWMutex
-	// writing says that the one writer holds the lock or waits for it, and since is when it got it.
-	writing atomic.Bool
-	since   time.Time
-	waiting atomic.Int32
+	// writing says that the one writer holds the lock or waits for it, and turnEnds is when it must offer it.
+	writing  atomic.Bool
+	turnEnds time.Time
+	waiting  atomic.Int32
 }
 
 // spin tries until it succeeds or the time is up.
@@ -37,11 +37,13 @@ func spin(limit time.Duration, try func() bool) bool {
 }
 
 func (l *readLock) Lock() {
+	asked := time.Now()
 	l.writing.Store(true)
 	if !l.rw.TryLock() && !spin(writerSpin, l.rw.TryLock) {
 		l.rw.Lock()
 	}
-	l.since = time.Now()
+	now := time.Now()
+	l.turnEnds = now.Add(writerTurn + writerShare*now.Sub(asked))
 }
 
 func (l *readLock) Unlock() {
@@ -51,7 +53,7 @@ func (l *readLock) Unlock() {
 
 // Yield lets waiting readers in, if the writer has had its turn.
 func (l *readLock) Yield() {
-	if l.waiting.Load() > 0 && time.Since(l.since) >= writerTurn {
+	if l.waiting.Load() > 0 && time.Until(l.turnEnds) <= 0 {
 		l.Unlock()
 		spin(boarding, func() bool { return l.waiting.Load() == 0 })
 		l.Lock()

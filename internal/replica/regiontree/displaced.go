@@ -9,7 +9,7 @@ import (
 // A region is displaced if it leaves the map in a way that its own peers could not have brought about: by a reset, or by
 // the report of a stranger. Its leader may then still have the data. This starts with Rules5.
 
-// Displaced returns the regions that the last entry begun has displaced. One with no leader stands for whatever
+// Displaced returns the regions that the last entry begun has displaced, without their peers. One with no leader stands for whatever
 // any store has in its range, at a lower version.
 func (t *Tree) Displaced() []region.Region { return t.displaced }
 
@@ -20,11 +20,12 @@ func (t *Tree) Pardon(pardons func(*region.Report) bool) { t.pardons = pardons }
 func (t *Tree) pardoned(r *region.Report) bool { return t.pardons != nil && t.pardons(r) }
 
 func (t *Tree) displace(slot uint32) {
-	span, view := new(region.Span), View{tree: t}
-	if view.bySlot(slot, span); span.IsGap() {
+	var span region.Span
+	t.view.Of(t)
+	if t.view.bySlot(slot, &span); span.IsGap() {
 		t.displaceAny(span.Range, span.Epoch.Version)
 	} else {
-		t.displaced = append(t.displaced, span.Clone())
+		t.displaced = append(t.displaced, region.Region{ID: span.ID, Range: span.Range.Clone(), Epoch: span.Epoch, Leader: span.Leader, Term: span.Term})
 	}
 }
 

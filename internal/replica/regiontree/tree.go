@@ -66,6 +66,9 @@ type Tree struct {
 	// admitted says that the reports are pieces which have met the stores' limits together.
 	admitted bool
 
+	// view reads the regions that are displaced.
+	view View
+
 	// Working space for judging.
 	cursor  keytree.Cursor
 	overlap overlap

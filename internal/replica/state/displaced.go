@@ -21,19 +21,24 @@ const maxDisplaced, maxDisplacedBytes = 256, 16 << 10
 type displacement struct {
 	// regions have a range, an epoch and a term. Their keys are never changed.
 	regions []region.Region
+	// keyBytes adds up the lengths of those keys.
+	keyBytes int
 	// after is at least the number of every roll call that began before the last of them was taken, or the store was given up.
 	after uint64
 }
 
 func (d *displacement) add(r *region.Region, after uint64) {
-	d.regions, d.after = append(d.regions, region.Region{Range: r.Range, Epoch: r.Epoch, Term: r.Term}), after
-	size := 0
-	for i := range d.regions {
-		size += len(d.regions[i].Range.Start) + len(d.regions[i].Range.End)
+	d.after = after
+	if d.push(region.Region{Range: r.Range, Epoch: r.Epoch, Term: r.Term}); len(d.regions) > maxDisplaced || d.keyBytes > maxDisplacedBytes {
+		all := join(d.regions)
+		d.regions, d.keyBytes = nil, 0
+		d.push(all)
 	}
-	if len(d.regions) > maxDisplaced || size > maxDisplacedBytes {
-		d.regions = []region.Region{join(d.regions)}
-	}
+}
+
+func (d *displacement) push(r region.Region) {
+	d.regions = append(d.regions, r)
+	d.keyBytes += len(r.Range.Start) + len(r.Range.End)
 }
 
 // join returns a region that covers others, and is as new as any of them.
@@ -140,7 +145,7 @@ func loadDisplaced(all *tables, d *wire.Decoder) {
 	all.lastReset = d.Uint()
 	for _, s := range all.stores.sorted {
 		s.displaced.after = d.Uint()
-		readEach(d, func() { s.displaced.regions = append(s.displaced.regions, readCopy(d)) })
+		readEach(d, func() { s.displaced.push(readCopy(d)) })
 	}
 }
 

@@ -93,6 +93,20 @@ func TestManyDisplacedRegionsAreJoined(t *testing.T) {
 	require.Equal(t, all, wire.RegionFromProto(l.listed(2).GetDisplaced()[0]))
 }
 
+func TestDisplacedRegionsWithLongKeysAreJoinedAtTheSamePointAfterARestart(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	// Each has a quarter of the limit in its two keys.
+	key := func(i int) []byte { return fmt.Appendf(nil, "%0*d", maxDisplacedBytes/8, i) }
+	for i, want := range []int{1, 2, 3, 4, 1, 2, 3, 4, 1} {
+		d := &l.stores.byID[2].displaced
+		d.add(&region.Region{Range: region.Range{Start: key(i), End: key(i + 1)}}, 0)
+		require.Len(t, d.regions, want)
+		if i%3 == 0 {
+			l.reload()
+		}
+	}
+}
+
 func TestADisplacedRegionReturnsHoweverOftenAnOlderCopyWasReported(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
 	piece := report(9, "m", "x", ledBy(2), newer)
