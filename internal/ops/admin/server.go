@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -22,6 +23,7 @@ import (
 
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/transport/budget"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -31,6 +33,10 @@ const (
 	maxScrapes  = 8
 	// askTimeout is how long a scrape waits for a server's figures.
 	askTimeout = 2 * time.Second
+	// A request costs the budget requestCost. Past requestPatience it goes ahead: a probe often has one second, and a late one restarts the server.
+	requestCost, requestPatience = 120 * time.Microsecond, 250 * time.Millisecond
+
+	jsonPrefix = "/v1/"
 )
 
 // Config describes an HTTP port.
@@ -81,7 +87,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 		s.metrics.MustRegister(certificateExpiry(config.TLS))
 	}
 	s.handle("/metrics", security.OpRead, promhttp.HandlerFor(s.metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
-	s.handle("/v1/", security.OpRead, s.limited(sizedBodies(s.json)))
+	s.handle(jsonPrefix, security.OpRead, s.limited(sizedBodies(s.json)))
 	s.handle("/debug/pprof/", security.OpProfile, http.HandlerFunc(pprof.Index))
 	s.handle("/debug/pprof/profile", security.OpProfile, http.HandlerFunc(pprof.Profile))
 	s.handle("/debug/pprof/trace", security.OpProfile, http.HandlerFunc(pprof.Trace))
@@ -108,5 +114,15 @@ func (s *Server) limited(next http.Handler) http.Handler {
 // Serve answers requests until ctx ends, and then releases the port.
 func (s *Server) Serve(ctx context.Context) {
 	defer s.release()
-	s.listener.Serve(ctx, s.routes, s.config.Logger)
+	s.listener.Serve(ctx, paced(s.routes), s.config.Logger)
+}
+
+// paced has a replica's requests wait for a turn of its budget. Those for JSON have one as reads.
+func paced(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if client := budget.ClientOf(r.Context()); client != nil && !strings.HasPrefix(r.URL.Path, jsonPrefix) {
+			_ = client.Do(r.Context(), &budget.Job{Outside: requestCost}, time.Now().Add(requestPatience))
+		}
+		next.ServeHTTP(w, r)
+	})
 }

@@ -28,13 +28,6 @@ func guardUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, ha
 	return handle(ctx, request)
 }
 
-func guardStream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if err := security.PeerOf(stream.Context()).May(info.FullMethod); err != nil {
-		return err
-	}
-	return handle(server, stream)
-}
-
 // serveGRPC lends conn to the gRPC server, until that closes it or the port stops.
 func (s *Server) serveGRPC(ctx context.Context, conn net.Conn, to *handoff, pacer *readPacer) {
 	ctx, closed := context.WithCancel(ctx)

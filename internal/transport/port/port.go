@@ -72,10 +72,11 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 		return nil, err
 	}
 	listener.Wrap = func(conn *net.TCPConn) net.Conn { return &Socket{Socket: poll.Socket{TCPConn: conn}} }
+	server := &Services{allowances: map[string]Allowance{}}
 	defaults := []grpc.ServerOption{
 		grpc.Creds(handshakeDone{}),
 		grpc.ChainUnaryInterceptor(guardUnary),
-		grpc.ChainStreamInterceptor(guardStream),
+		grpc.ChainStreamInterceptor(server.guard), grpc.UnknownServiceHandler(refuseUnknown),
 		grpc.MaxRecvMsgSize(region.MaxMessageBytes),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StaticStreamWindowSize(StreamWindowBytes), grpc.StaticConnWindowSize(16 << 20),
@@ -83,7 +84,7 @@ func Listen(address string, tlsConfig *tls.Config, options ...grpc.ServerOption)
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.WaitForHandlers(true),
 	}
-	server := &Services{Server: grpc.NewServer(append(defaults, options...)...), allowances: map[string]Allowance{}}
+	server.Server = grpc.NewServer(append(defaults, options...)...)
 	health := health.NewServer()
 	healthpb.RegisterHealthServer(server, health)
 	reflection.Register(server)
@@ -95,6 +96,7 @@ func (s *Server) Serve(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer s.GRPC.Stop()
+	s.GRPC.listServed()
 	toGRPC, pacer := newHandoff(ctx, s.Listener), newReadPacer()
 	s.Handle(grpcPreface, func(ctx context.Context, conn net.Conn) { s.serveGRPC(ctx, conn, toGRPC, pacer) })
 	running.Go(func() { _ = s.GRPC.Serve(toGRPC) })

@@ -5,12 +5,16 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
+	"quarry.example/quarry/server/internal/transport/budget"
 )
 
 const (
@@ -19,14 +23,18 @@ const (
 	// callBytes is about what an open call's goroutine takes. One with a stream of requests can also
 	// have a window's worth unread, and as much of its answers unwritten.
 	callBytes, streamingBytes = 16 << 10, 2 * StreamWindowBytes
+	// A request costs the budget callCost. Past callPatience it goes ahead, since a refused health check would pass for a failed server.
+	callCost, callPatience = 120 * time.Microsecond, time.Second
 )
 
 // Services is a gRPC server whose methods are bounded unless they ask for more. The caller's role
 // and the request's length are checked before that is received, and an open call is charged to its connection.
+// On a port that has a budget, each request waits for a turn.
 type Services struct {
 	// Server takes the simulator's services, of which only the caller's role is checked.
 	*grpc.Server
 	allowances map[string]Allowance
+	served     map[string]bool
 }
 
 // Allowance is what a method has beyond the default.
@@ -84,6 +92,37 @@ func (s *Services) RegisterRaw(service *grpc.ServiceDesc, methods []grpc.StreamD
 	s.Server.RegisterService(&grpc.ServiceDesc{ServiceName: service.ServiceName, HandlerType: service.HandlerType, Streams: methods, Metadata: service.Metadata}, server)
 }
 
+// guard lets a stream through to its method if the caller's role allows that, and answers for a method that is not served.
+func (s *Services) guard(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if !s.served[info.FullMethod] {
+		return refuseUnknown(server, stream)
+	}
+	if err := security.PeerOf(stream.Context()).May(info.FullMethod); err != nil {
+		return err
+	}
+	return handle(server, stream)
+}
+
+// listServed must follow the last registration.
+func (s *Services) listServed() {
+	s.served = map[string]bool{}
+	for name, service := range s.GetServiceInfo() {
+		for _, method := range service.Methods {
+			s.served["/"+name+"/"+method.Name] = true
+		}
+	}
+}
+
+// refuseUnknown is gRPC's own answer, after a turn.
+func refuseUnknown(_ any, stream grpc.ServerStream) error {
+	call := &boundedCall{ServerStream: stream, charge: charge{conn: connOf(stream.Context())}}
+	defer call.charge.set(0)
+	call.hold(0)
+	call.pace()
+	method, _ := grpc.MethodFromServerStream(stream)
+	return status.Errorf(codes.Unimplemented, "unknown method %s", method)
+}
+
 type boundedCall struct {
 	grpc.ServerStream
 	allowed    Allowance
@@ -106,7 +145,15 @@ func (c *boundedCall) SendMsg(message any) error {
 	return c.ServerStream.SendMsg(message)
 }
 
+// pace waits for the connection's turn, on a port that has a budget. It refuses nothing.
+func (c *boundedCall) pace() {
+	if client := c.charge.conn.client; client != nil {
+		_ = client.Do(c.Context(), &budget.Job{Outside: callCost}, time.Now().Add(callPatience))
+	}
+}
+
 func (c *boundedCall) RecvMsg(request any) error {
+	defer c.pace()
 	length, err := NextLength(c)
 	switch {
 	case c.oneRequest && errors.Is(err, io.EOF):
@@ -114,6 +161,7 @@ func (c *boundedCall) RecvMsg(request any) error {
 	case err != nil:
 		return err
 	case length > c.allowed.RequestBytes:
+		c.hold(StreamWindowBytes)
 		return refusal.Invalid.Because("a request of %d bytes is past the limit of %d", length, c.allowed.RequestBytes)
 	}
 	// It is held as it came, and then as it was decoded.
