@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/consensus/disk"
 	"quarry.example/quarry/server/internal/consensus/disk/memdisk"
 )
@@ -66,7 +67,9 @@ func TestAMissingSnapshotIsWrittenAgain(t *testing.T) {
 		require.NotEmpty(t, files)
 		// An older one may still be there, or go meanwhile. Names do not tell two at one index apart.
 		for _, file := range files {
-			require.NoError(t, os.RemoveAll(file))
+			if !strings.HasSuffix(file, blockfile.PartialSuffix) {
+				require.NoError(t, os.RemoveAll(file))
+			}
 		}
 	}
 	require.Equal(t, total, wiped.start().read())
