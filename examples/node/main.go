@@ -131,11 +131,15 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 	return n, nil
 }
 
-// claim refuses the data folder of another store.
+// claim refuses the data folder of another store. One that is still empty, as after a start that was refused, is nobody's.
 func (e *engine) claim(id uint64) error {
 	owner := id
-	if err := e.get([]byte(storeKey), &owner); err != nil || owner != id {
-		return errors.Join(err, fmt.Errorf("the data folder is that of store %d", owner))
+	led, bounds, err := e.Load()
+	if err := errors.Join(err, e.get([]byte(storeKey), &owner)); err != nil {
+		return err
+	}
+	if owner != id && (len(led) > 0 || bounds.Timestamp != 0) {
+		return fmt.Errorf("the data folder is that of store %d", owner)
 	}
 	return e.write(func(b *batch) { b.put([]byte(storeKey), id) })
 }
