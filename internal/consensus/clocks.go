@@ -14,11 +14,13 @@ import (
 	"quarry.example/quarry/server/internal/consensus/disk"
 )
 
-// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
-const clockGrain = 2 * time.Second
-
-// isSet is false for a clock that cannot be right, such as that of a machine which starts in 1970.
-func isSet(clock time.Time) bool { return clock.UTC().Year() >= 2020 }
+const (
+	// clockGrain is the least change of a lead that is noted, so that clocks which stay as they are cost no write.
+	clockGrain = 2 * time.Second
+	// unsetClock is an error past which a clock is taken never to have been set. It must be longer than a pause
+	// of a machine, or timestamps can go back. A smaller error can start them ahead by as much, which is safe.
+	unsetClock = 30 * 24 * time.Hour
+)
 
 // clocks keeps how far each other member's clock was ahead of this one's when it was last heard. Any of
 // them may lead unseen, and whoever goes on without it must start above the timestamps that it gave.
@@ -60,18 +62,14 @@ func (c *clocks) followOwn() {
 // stepOwn errs upwards. A pause of the whole machine looks like a step forward, and changes no lead. So such a step
 // counts only once it shows as an error: it undoes the last step or is undone by the next, or the clock was unset.
 func (c *clocks) stepOwn(step time.Duration) {
-	undoes := (step + c.stepped).Abs() < max(clockGrain, step.Abs()/1000)
-	before := c.read.Add(-step)
-	gotSet := !isSet(before) && isSet(c.read)
+	undoes := (step + c.stepped).Abs() < clockGrain
 	c.stepped = step
 	for member, lead := range c.leads {
-		// A lead that was saved while the clock was right holds again.
-		heardUnset := gotSet && isSet(before.Add(lead))
 		switch paused := c.paused[member]; {
-		case step > 0 && !undoes && !heardUnset:
+		case step > 0 && !undoes && min(step, lead) <= unsetClock:
 			c.paused[member] += step
 			continue
-		case step < 0 && undoes:
+		case step < 0 && (undoes || min(-step, paused) > unsetClock):
 			c.paused[member] -= min(-step, paused)
 			lead -= min(-step, paused)
 		}

@@ -141,6 +141,27 @@ func TestAPingThatWasSleptThroughEndsItsConnection(t *testing.T) {
 	require.Zero(t, node.ClockLead())
 }
 
+func TestAPauseBeforeTheWaitForAPingEndsItsConnection(t *testing.T) {
+	t.Parallel()
+	node, pings := newReplica(t).start().node, fastPeer(t)
+	defer pings.close()
+	pings.looked = pings.looked.Add(-time.Hour)
+	require.ErrorIs(t, node.awaitPing(pings, 2), errSlept)
+}
+
+func TestAnErrorOfMonthsEndsHoweverItCameAbout(t *testing.T) {
+	t.Parallel()
+	const months = 700 * 24 * time.Hour
+	for heard, steps := range map[time.Duration][]time.Duration{months: {months}, 0: {months, time.Minute, -months - time.Minute}} {
+		c := startClocks(t, t.TempDir())
+		c.note(2, heard)
+		for _, step := range steps {
+			c.stepOwn(step)
+		}
+		require.Zero(t, c.furthest())
+	}
+}
+
 func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
 	t.Parallel()
 	const years = 50 * 365 * 24 * time.Hour

@@ -108,9 +108,9 @@ func (n *Node) awaitPing(c *peerConn, from uint64) error {
 		return err
 	}
 	now := time.Now()
-	waited, slept := now.Sub(began), now.Round(0).Sub(c.looked)-now.Sub(c.looked)
+	// Before the first ping comes the handshake.
+	fresh, err := judgePing(now.Sub(began), now.Round(0).Sub(c.looked)-helloTimeout, longest)
 	c.looked = now
-	fresh, err := judgePing(waited, waited+slept, longest)
 	if fresh && !p.Clock.IsZero() {
 		n.clocks.note(from, p.Clock.Sub(now))
 	}

@@ -52,9 +52,9 @@ func (k *cluster) forceThird() {
 	})
 }
 
-// pauseThenCorrect pauses the survivor's machine while all clocks are an hour fast, and then puts its clock right.
-func pauseThenCorrect(t *testing.T, pause time.Duration) {
-	k, clocks := clockedCluster(t, time.Hour)
+// pauseThenCorrect pauses the survivor's machine while all clocks are fast, and then puts its clock right.
+func pauseThenCorrect(t *testing.T, fast, pause time.Duration) {
+	k, clocks := clockedCluster(t, fast)
 	survivor := k.replicas[2]
 	survivor.signal(syscall.SIGSTOP)
 	time.Sleep(6 * time.Second) // The others hang up.
@@ -66,8 +66,8 @@ func pauseThenCorrect(t *testing.T, pause time.Duration) {
 	k.replicas[1].kill()
 	survivor.signal(syscall.SIGCONT)
 	time.Sleep(6 * time.Second) // It sees the two steps apart.
-	clocks[1].Step(-time.Hour)
-	clocks[2].Step(-time.Hour)
+	clocks[1].Step(-fast)
+	clocks[2].Step(-fast)
 	k.forceThird()
 	if next := k.timestamp(); next <= last {
 		t.Errorf("timestamps went back by %v", last.Time().Sub(next.Time()))
@@ -75,10 +75,48 @@ func pauseThenCorrect(t *testing.T, pause time.Duration) {
 }
 
 func TestTT1_APauseAsLongAsACorrectionTakesNoTimestampBack(t *testing.T) {
-	pauseThenCorrect(t, time.Hour)
+	pauseThenCorrect(t, time.Hour, time.Hour)
 }
 
-func TestTT1_Control(t *testing.T) { pauseThenCorrect(t, 0) }
+func TestTT1_APauseOfMonthsTakesNoTimestampBack(t *testing.T) {
+	pauseThenCorrect(t, 60*24*time.Hour, 90*24*time.Hour)
+}
+
+func TestTT1_Control(t *testing.T) { pauseThenCorrect(t, time.Hour, 0) }
+
+// bootTwice has the survivor hear a leader that is two hours fast, and then be off for an hour. Its clock is behind at each boot.
+func bootTwice(t *testing.T, behind time.Duration) {
+	k, clocks := clockedCluster(t, 0)
+	survivor := k.replicas[2]
+	survivor.kill()
+	clocks[0].Step(2 * time.Hour)
+	clocks[2].Step(-behind)
+	k.mustServe("after a restart", survivor.start())
+	k.lead(1)
+	time.Sleep(4 * time.Second) // It saves what it hears.
+	survivor.kill()
+	for _, clock := range clocks {
+		clock.Step(time.Hour)
+	}
+	last := k.timestamp(k.replicas[:2]...)
+	k.replicas[0].kill()
+	k.replicas[1].kill()
+	if behind > 0 {
+		// With no battery, it starts at the same date again.
+		clocks[2].Step(-time.Hour)
+		behind += time.Hour
+	}
+	survivor.start()
+	eventually(t, "the survivor answers", func() bool { return survivor.status() != nil })
+	clocks[2].Step(behind)
+	k.forceThird()
+	if next := k.timestamp(); next <= last {
+		t.Errorf("timestamps went back by %v", last.Time().Sub(next.Time()))
+	}
+}
+
+func TestUD3_TwoBootsWithAnUnsetClockTakeNoTimestampBack(t *testing.T) { bootTwice(t, years) }
+func TestUD3_Control(t *testing.T)                                     { bootTwice(t, 0) }
 
 const years = 5 * 365 * 24 * time.Hour
 
