@@ -12,7 +12,7 @@ A sleep between two waits, or in the handshake, was still missed. A model found 
 without which [TK1](TK1.md) would return: a step that undoes the last one, to 2 s, and a step of over 30 days against a lead that is over 30 days too, as when a machine starts in 1970.
 A step back likewise first cancels steps forward that were passed over.
 
-**Cost.** If a survivor's clock was wrong by under 30 days, and is put right after a member has died, a forced recovery can start timestamps ahead by that error. A step forward of over about 3 s makes a replica dial the others again.
+**Cost.** If a survivor's clock was wrong by under 30 days, and is put right after a member has died, a forced recovery can start timestamps ahead by that error. A step forward of over about 3 s makes a replica dial the others again. On the leader that can cost an election: 2 of 12 steps did with three replicas, and none of 12 with five.
 
 **What is left.** A clock that is over 30 days fast, together with a pause of over 30 days. And a pause and a correction backwards that follow each other, and are as long to 2 s: the survivor reads the same as from a clock that strayed and returned.
 `go run ./test/known TT1` shows both.
