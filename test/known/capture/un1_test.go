@@ -18,6 +18,7 @@ func TestUN1_Control(t *testing.T) { readAtAGap(t, false) }
 
 // readAtAGap reads a change that only its store has, after a reset and before that store's next heartbeat. A later write is open.
 func readAtAGap(t *testing.T, otherIsDown bool) {
+	t.Parallel()
 	k := newCluster(t)
 	owner, other := k.startStore(1, keys("", "m")), k.startStore(2, keys("m", ""))
 	before := k.now()

@@ -31,6 +31,7 @@ func TestTU9_ABurstOnANarrowLinkIsSentOnce(t *testing.T) { burstOnANarrowLink(t,
 func TestTU9_Control(t *testing.T) { burstOnANarrowLink(t, 1) }
 
 func slowRelaysWay(t *testing.T, valueBytes int) {
+	t.Parallel()
 	k := newCluster(t)
 	s := k.startStore(1, keys("", ""))
 	var feeds []*process
@@ -62,6 +63,7 @@ func slowRelaysWay(t *testing.T, valueBytes int) {
 }
 
 func narrowLinkWithHiccups(t *testing.T, valueBytes int) {
+	t.Parallel()
 	k := newCluster(t)
 	s := k.startStore(1, keys("", ""))
 	w := k.newWay(s.machine.address, "")
