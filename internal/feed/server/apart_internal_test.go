@@ -41,3 +41,21 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
 	})
 }
+
+// An import that had to fail first would end with its subscriber, which is sent away sooner.
+func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysAtOnce(t *testing.T) {
+	onBench(t, func(t *testing.T, b *bench) {
+		s := b.source
+		s.mu.Lock()
+		s.detach([]region.Range{{}})
+		s.routing.shards[0].servers = []string{"the holder", "the standby"}
+		s.mu.Unlock()
+		s.noPeers.Store(noPeerChecks)
+		sub, err := b.admitOne()
+		require.NoError(t, err)
+		defer b.dismiss(sub)
+		time.Sleep(strandedAfter / 2)
+		require.NoError(t, s.mayExport(region.Range{}, false))
+		require.EqualValues(t, logBase, sub.available())
+	})
+}

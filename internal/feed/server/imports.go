@@ -129,6 +129,10 @@ func (i *importer) disconnect() {
 func (i *importer) connect() {
 	s := i.source
 	i.disconnect()
+	// A server that reaches no other would send the subscriber away, and end the import, before those had failed.
+	if s.noPeers.Load() >= noPeerChecks {
+		i.giveUp()
+	}
 	untried := slices.DeleteFunc(slices.Clone(i.shard.servers), func(server string) bool {
 		return server == s.address || slices.Contains(i.refusers, server)
 	})
@@ -156,10 +160,13 @@ func (i *importer) leaveSlowServer() {
 	}
 	i.refusers, i.lastResort = nil, false
 	if !slices.ContainsFunc(i.shard.servers, func(server string) bool { return server != s.address && s.mesh.Reaches(server) }) {
-		i.refusers, i.refusedAt = slices.Clone(i.shard.servers), time.Time{}
+		i.giveUp()
 	}
 	i.connect()
 }
+
+// giveUp has connect try none of the shard's servers, and fall back at once.
+func (i *importer) giveUp() { i.refusers, i.refusedAt = slices.Clone(i.shard.servers), time.Time{} }
 
 // later calls do with the lock held, unless the importer has been closed or connected meanwhile.
 func (i *importer) later(wait time.Duration, do func()) {
