@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
@@ -49,6 +50,7 @@ func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysAtOnce(t *testing.T
 		s.mu.Lock()
 		s.detach([]region.Range{{}})
 		s.routing.shards[0].servers = []string{"the holder", "the standby"}
+		s.clusterID, s.peers = func() uint64 { return 1 }, feedconn.NewPool(b.ctx, nil)
 		s.mu.Unlock()
 		s.noPeers.Store(noPeerChecks)
 		sub, err := b.admitOne()
