@@ -201,6 +201,52 @@ func requireGivesWayToALateLeader(f oldFolder, old region.Region) {
 	awaitWrite(f.t, n)
 }
 
+func TestAnOldFolderWaitsThroughRestartsForARivalThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	c, whole := withWholeRegion(t)
+	f := oldFolder{cluster: c, old: &regionDisk{regions: []region.Region{whole}}, backup: filepath.Join(t.TempDir(), "backup")}
+	f.quarry("backup", f.backup)
+	f.startIdleStore(2)()
+	f.claim(region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 2}, Leader: 2, Term: 2, Peers: []uint64{2}})
+	f.hearOutdated()
+	f.cluster = restored(t, f.backup)
+	for range 2 {
+		n, stop := f.startStorenodeAs(1, f.old, quickBeat)
+		f.awaitStore(1, func(s client.Store) bool { return s.TakesOrders && !s.Awaited })
+		require.Never(t, serving(t, n), timeToErr, 10*time.Millisecond)
+		stop()
+	}
+	_, bounds, _ := f.old.Load()
+	stores, err := f.Client.AllStores(t.Context())
+	require.NoError(t, err)
+	require.Less(t, bounds.Served, stores[0].RestoredAt)
+
+	// It turns out to have nothing.
+	n, _ := f.startStorenodeAs(1, f.old, quickBeat)
+	f.startIdleStore(2)
+	awaitWrite(t, n)
+	require.Eventually(t, func() bool {
+		_, bounds, _ := f.old.Load()
+		return bounds.Rivals == "" && bounds.Served > stores[0].RestoredAt
+	}, patience, 10*time.Millisecond)
+}
+
+func TestAStorenodeSavesThatItWentOnServingAfterAGiveUp(t *testing.T) {
+	t.Parallel()
+	f := withOldFolder(t)
+	n, _ := f.startStorenodeAs(2, f.current, 0)
+	awaitWrite(t, n)
+	f.startIdleStore(3)
+	f.quarry("store", "drain", "3")
+	f.quarry("store", "remove", "3", "--give-up-keys")
+	stores, err := f.Client.AllStores(t.Context())
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, bounds, _ := f.current.Load()
+		return bounds.Checked > stores[2].LostAt
+	}, patience, 10*time.Millisecond)
+}
+
 // A store remembers the last roll call, so that what was given up before it costs its regions nothing at a restart.
 func TestAStorenodeSavesARollCallOnceNoRegionWaits(t *testing.T) {
 	t.Parallel()

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"context"
+	"math"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -15,7 +17,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
-const ordersPerPage = 1024
+const ordersPerPage, callsAtOnce = 1024, 64
 
 // storeService holds the operations on registered stores and their orders.
 type storeService struct {
@@ -72,7 +74,28 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 		return nil, err
 	}
 	request.OnlyIfDown = request.GetOnlyIfDown() || down
-	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
+	response, err := writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
+	if err == nil && request.GetGiveUpKeys() {
+		s.callStores(ctx)
+	}
+	return response, err
+}
+
+// callStores gives the stores a roll call from after a give-up, by which they can later tell that what they went on serving was not
+// lost with it. One that misses it only risks a needless expiry of feeds.
+func (s storeService) callStores(ctx context.Context) {
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	stores, _ := s.state.Stores(0, 0, math.MaxInt)
+	for _, store := range stores {
+		if store.GetAnswersRollCalls() && !store.GetDown() {
+			calls.Go(func() error {
+				_, err := s.writes.Write(ctx, state.CallStore, wire.AppendUints(nil, store.GetId()))
+				return err
+			})
+		}
+	}
+	_ = calls.Wait()
 }
 
 // checkEmpty asks a store that is up whether it has copies which the map does not show, as after a wrong report.

@@ -39,6 +39,6 @@ outdated it; and its sizes stood still.
 
 **Cause.** A folder that says it was outdated took every given-up store for its rival.
 
-**Fix.** It does so only once there has been a restore or forced recovery. Otherwise the map has the record of what each such store lost. In a cluster that was ever restored the needless expiry can still happen.
+**Fix.** It does so only once there has been a restore or forced recovery. Otherwise the map has the record of what each such store lost. [UA1](UA1-UA2-UA3.md) narrowed that to folders that have not been served since.
 
 **Test.** `TestACopyLacksWritesOnlyIfANewerOneWasGivenUpSinceItWasServed`, with a new row.

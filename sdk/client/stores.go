@@ -56,6 +56,8 @@ type Store struct {
 	LostAt uint64
 	// Restored is the same for every store too. It says that there has been a restore or forced recovery, so stores may be missing from the list.
 	Restored bool
+	// RestoredAt is then, unless it is 0, between the numbers of the roll calls from before the last of those and of the later ones.
+	RestoredAt uint64
 	// Silent is how long the cluster has served without hearing of the store. From 30 s on it is Down.
 	Silent time.Duration
 	Down   bool
@@ -79,7 +81,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
 		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
 		Kept: regionsFromProto(s.GetKept()), Displaced: regionsFromProto(s.GetDisplaced()), ForgottenAt: s.GetForgottenAt(), AnswersRollCalls: s.GetAnswersRollCalls(),
-		LostAt: s.GetLostAt(), Restored: s.GetRestored(),
+		LostAt: s.GetLostAt(), Restored: s.GetRestored(), RestoredAt: s.GetRestoredAt(),
 	}
 }
 

@@ -51,6 +51,12 @@ type Bounds struct {
 	RegionID  uint64
 	// Outdated says that the store has a region which the map has called so. An Engine that drops it loses that warning in a restore.
 	Outdated bool
+	// Rivals has the IDs of the stores that were then said to have its keys, with spaces between. An Engine that drops it
+	// does not wait for one that a restore has lost.
+	Rivals string
+	// Served is a roll call since which the store has served each of its regions. An Engine that drops it has feeds expire
+	// needlessly in a cluster that was ever restored.
+	Served uint64
 	// Checked is a roll call since which the map has refused each region that the store has not served. An Engine
 	// that drops it has feeds expire needlessly once a store has been given up.
 	Checked uint64

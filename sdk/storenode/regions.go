@@ -112,11 +112,15 @@ func (n *Node) resume(fence region.Timestamp) error {
 	n.recovery.Store(n.config.Client.Recovery())
 	n.called.Store(bounds.Checked)
 	n.history.lost.Store(uint64(bounds.Lost))
+	loaded, err := loadDoubt(bounds)
+	if err != nil {
+		return err
+	}
 	slices.SortFunc(regions, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := range regions {
-		n.install(regions[i:i+1], false)[0].doubt.Store(&doubt{loaded: true, inherited: bounds.Outdated, checked: bounds.Checked})
+		n.install(regions[i:i+1], false)[0].doubt.Store(loaded)
 	}
 	if n.config.Courier == nil {
 		return nil

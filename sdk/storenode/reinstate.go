@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"quarry.example/quarry/client"
@@ -21,6 +24,9 @@ type doubt struct {
 	loaded bool
 	// inherited says that the last process had an outdated region. This may be the one, and any store its rival.
 	inherited bool
+	// If so, suspects has the rivals of all such regions, and served is a roll call since which each has been served.
+	suspects []uint64
+	served   uint64
 	// outdated says that the map has called it so, and rivals has every store that was then said to have its keys.
 	outdated bool
 	rivals   []uint64
@@ -41,6 +47,23 @@ func (d *doubt) outdatedBy(held *region.Span, called uint64) *doubt {
 
 // rivalled says whether another store is known to have had the keys, or may be. d may be nil.
 func (d *doubt) rivalled() bool { return d != nil && (d.outdated || d.inherited) }
+
+// allRivals returns the stores that have outdated the region, or may be the ones that did before a restart.
+func (d *doubt) allRivals() []uint64 { return slices.Concat(d.rivals, d.suspects) }
+
+// lastServed returns a roll call since which the region has been served.
+func (d *doubt) lastServed() uint64 {
+	if d.inherited {
+		return d.served
+	}
+	return d.checked
+}
+
+// predatesRestore says whether the map may have lost the record of where the keys went from here. It has all that
+// happened since the last restore or forced recovery. s is any store.
+func (d *doubt) predatesRestore(s *client.Store) bool {
+	return s.Restored && (s.RestoredAt == 0 || d.lastServed() <= s.RestoredAt)
+}
 
 // awaitsRival says whether a store may have a newer copy, though the map has forgotten that.
 func (d *doubt) awaitsRival(s *client.Store) bool {
@@ -91,13 +114,33 @@ func (n *Node) doubtAll() {
 
 // saveDoubts warns the next process, since a restore would leave nobody else who knows.
 func (n *Node) saveDoubts() {
-	outdated, checked := false, n.called.Load()
+	outdated, checked, rivals := false, n.called.Load(), map[uint64]bool{}
+	served := checked
 	for _, r := range n.led() {
 		if d := r.doubt.Load(); d != nil {
-			outdated, checked = outdated || d.rivalled(), min(checked, max(d.checked, d.refused))
+			outdated, checked, served = outdated || d.rivalled(), min(checked, max(d.checked, d.refused)), min(served, d.lastServed())
+			for _, id := range d.allRivals() {
+				rivals[id] = true
+			}
 		}
 	}
-	_ = n.changeBounds(func(next *Bounds) { next.Outdated, next.Checked = outdated, checked })
+	ids := strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(rivals))), "[]")
+	_ = n.changeBounds(func(next *Bounds) {
+		next.Outdated, next.Checked, next.Served, next.Rivals = outdated, checked, served, ids
+	})
+}
+
+// loadDoubt returns the doubt of each region on disk.
+func loadDoubt(bounds Bounds) (*doubt, error) {
+	d := &doubt{loaded: true, inherited: bounds.Outdated, served: bounds.Served, checked: bounds.Checked}
+	for text := range strings.FieldsSeq(bounds.Rivals) {
+		id, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("the engine's Bounds.Rivals: %w", err)
+		}
+		d.suspects = append(d.suspects, id)
+	}
+	return d, nil
 }
 
 var errNoVerdict = errors.New("it has yet to be reported since the stores were last asked")
@@ -194,9 +237,9 @@ func (n *Node) checkUnrivalled(r *region.Region, d *doubt, stores []client.Store
 	newer := func(other region.Region) bool { return isNewer(&other, r) }
 	// A version that leaps would outdate whoever has yet to report.
 	leaps := d.lacksWrites(r, stores)
-	for _, rival := range d.rivals {
+	for _, rival := range d.allRivals() {
 		if rival != 0 && len(stores) > 0 && stores[0].Restored && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == rival }) {
-			return fmt.Errorf("store %d had a newer copy, and a forced recovery has lost its registration: start it, or remove it with --give-up-keys", rival)
+			return fmt.Errorf("store %d had a newer copy, and a restore or forced recovery has lost its registration: start it, or remove it with --give-up-keys", rival)
 		}
 	}
 	for i := range stores {

@@ -176,3 +176,16 @@ func TestTheListSaysThatStoresMayBeMissingOnlyAfterARestoreOrForcedRecovery(t *t
 		require.True(t, l.listed(1).GetRestored())
 	}
 }
+
+func TestTheListSaysWhichRollCallsFollowedTheLastRestoreOrForcedRecovery(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	for _, lose := range []func(*log){(*log).refound, func(l *log) { l.open(7) }, (*log).refound} {
+		l.now = max(l.now, EpochMillis) + 60_000
+		l.resetKeys("", "")
+		before := l.listed(1).GetForgottenAt()
+		lose(l)
+		l.reload()
+		require.Less(t, before, l.listed(1).GetRestoredAt())
+		require.Less(t, l.listed(1).GetRestoredAt(), l.listed(1).GetForgottenAt())
+	}
+}

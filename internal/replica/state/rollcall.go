@@ -3,6 +3,7 @@ package state
 import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
 )
 
 // What the map lacks says nothing of what stores hold: a reset, a restore or a forced recovery makes it forget, and a
@@ -38,8 +39,7 @@ type attendance struct {
 
 // doubt is for a state that may be older than what the stores have seen. The caller holds mu, and has raised the floors.
 func (m *Machine) doubt() {
-	// The lost life may have given out more numbers, but not one for each microsecond up to the floor of the timestamps.
-	unused := uint64(max(m.lastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000
+	unused := unusedAfter(m.lastTimestamp)
 	m.orders.lastID, m.orders.endCount = max(m.orders.lastID, unused), max(m.orders.endCount, unused)
 	for _, o := range m.orders.pending.Values() {
 		m.endOrder(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored or recovered: the step may have happened")
@@ -47,6 +47,11 @@ func (m *Machine) doubt() {
 	m.Map.Unconfirm()
 	m.roll.missingFrom = m.stores.uptime + downAfter
 	m.forget()
+}
+
+// unusedAfter is above the numbers that a lost life gave out: that was not one for each microsecond up to the floor of the timestamps.
+func unusedAfter(floor region.Timestamp) uint64 {
+	return uint64(max(floor.Time().UnixMilli()-EpochMillis, 0)) * 1000
 }
 
 // forget notes that the map has lost what it knew of some keys. The caller holds mu.

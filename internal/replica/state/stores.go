@@ -282,7 +282,7 @@ func (m *Machine) pageOfStores(afterID, changedAfter uint64, withRemoved bool, l
 		record := m.list(s)
 		if withRemoved {
 			record.Kept, record.Displaced, record.ForgottenAt = s.roll.kept, m.listDisplaced(s), m.roll.forgot
-			record.LostAt, record.Restored = s.lostAt(), m.roll.missingFrom != 0
+			record.LostAt, record.Restored, record.RestoredAt = s.lostAt(), m.roll.missingFrom != 0, unusedAfter(m.feeds.restoredAt)
 		}
 		page = append(page, record)
 	}

@@ -528,7 +528,9 @@ type Store struct {
 	// was displaced. forgotten_at is the number of a roll call too.
 	LostAt uint64 `protobuf:"varint,119,opt,name=lost_at,json=lostAt,proto3" json:"lost_at,omitempty"`
 	// Likewise, and the same for every store: there has been a restore or forced recovery, so stores may be missing from the list.
-	Restored      bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Likewise, if restored is set: roll calls from before the last of those have lower numbers, and later ones higher. 0 is unknown.
+	RestoredAt    uint64 `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +733,13 @@ func (x *Store) GetRestored() bool {
 	return false
 }
 
+func (x *Store) GetRestoredAt() uint64 {
+	if x != nil {
+		return x.RestoredAt
+	}
+	return 0
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +823,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xeb\x06\n" +
+	"\x04kind\"\x8c\a\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -840,7 +849,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\tdisplaced\x18u \x03(\v2\x11.quarry.v1.RegionR\tdisplaced\x12!\n" +
 	"\fforgotten_at\x18v \x01(\x04R\vforgottenAt\x12\x17\n" +
 	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1a\n" +
-	"\brestored\x18x \x01(\bR\brestored\x1a9\n" +
+	"\brestored\x18x \x01(\bR\brestored\x12\x1f\n" +
+	"\vrestored_at\x18y \x01(\x04R\n" +
+	"restoredAt\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
