@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -172,6 +173,8 @@ func TestDamageOnDiskDropsTheCursor(t *testing.T) {
 // measures the heap and the open files, not the log's own accounts.
 func TestMemoryAndDiskLevelOff(t *testing.T) {
 	const memory, disk, blockBytes = 1 << 20, 2 << 20, 16 << 10
+	// The runtime keeps threads and spent goroutines for each core, on the heap that is measured.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -181,6 +184,10 @@ func TestMemoryAndDiskLevelOff(t *testing.T) {
 	files := map[*file]bool{}
 	onDisk := func() (total int64) {
 		for f := range files {
+			// A file is closed on another goroutine.
+			if f.users.Load() == 0 {
+				require.Eventually(t, func() bool { _, err := f.Stat(); return err != nil }, time.Minute, time.Millisecond)
+			}
 			if info, err := f.Stat(); err == nil {
 				total += info.Size()
 			} else {
