@@ -54,7 +54,9 @@ func (c *cluster) claim(r region.Region) {
 }
 
 func leavingFor(from, to, confVer uint64) *regionDisk {
-	return &regionDisk{leaving: []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: confVer}, Leader: to, Term: 2, Peers: []uint64{from, to}}}}
+	disk := idleDisk()
+	disk.leaving = []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: confVer}, Leader: to, Term: 2, Peers: []uint64{from, to}}}
+	return disk
 }
 
 func serving(t *testing.T, n *storenode.Node) func() bool {

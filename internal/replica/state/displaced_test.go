@@ -193,11 +193,12 @@ func TestTheListSaysThatStoresMayBeMissingOnlyAfterARestoreOrForcedRecovery(t *t
 
 func TestTheListSaysWhichRollCallsFollowedTheLastRestoreOrForcedRecovery(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
-	for _, lose := range []func(*log){(*log).refound, func(l *log) { l.open(7) }, (*log).refound} {
-		l.now = max(l.now, EpochMillis) + 60_000
+	restore := func() { l.Refound(Floors{Timestamp: timestampAt(l.now)}, time.UnixMilli(l.now)) }
+	for _, lose := range []func(){restore, func() { l.open(7) }, restore} {
+		l.now = max(l.now, EpochMillis) + time.Hour.Milliseconds()
 		l.resetKeys("", "")
 		before := l.listed(1).GetForgottenAt()
-		lose(l)
+		lose()
 		l.reload()
 		require.Less(t, before, l.listed(1).GetRestoredAt())
 		require.Less(t, l.listed(1).GetRestoredAt(), l.listed(1).GetForgottenAt())
