@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/internal/wake"
@@ -27,7 +28,8 @@ func (n *Node) AwaitVacancy(ctx context.Context, keys region.Range) error {
 }
 
 // Take is for a region that has been handed over, or is new. Unless the Courier has taken it before, it calls save, which must
-// record the region, its history and that it was taken, all or none, so that Load returns it.
+// record the region, its history and that it was taken, all or none, so that Load returns it. It saves nothing once ctx has
+// ended, or the giver has been given up: the store may have told a roll call that it lacks the keys, so that another makes them anew.
 //
 // It returns nil once the map has saved this store as the leader: that is the receipt. If the region is on disk and
 // the map has not saved it, the error is client.ErrOutdated, and the node goes on reporting it.
@@ -35,7 +37,7 @@ func (n *Node) Take(ctx context.Context, r region.Region, save func() error) err
 	if n.config.Courier == nil {
 		return errors.New("a node needs a Courier to take regions")
 	}
-	err := n.arrive(r, n.config.Courier.Taken, save)
+	err := n.arrive(r, n.config.Courier.Taken, func() error { return n.admit(ctx, &r) }, save)
 	if err != nil {
 		return err
 	}
@@ -48,14 +50,15 @@ func (n *Node) Take(ctx context.Context, r region.Region, save func() error) err
 // Lead is Take for a node with no Courier, which has saved the region by itself. It returns once the map has answered
 // or ctx has ended, and the region is served once the map has saved it.
 func (n *Node) Lead(ctx context.Context, r region.Region) error {
-	err := n.fatal(n.arrive(r, func(region.Region) (bool, error) { return false, nil }, func() error { return nil }))
+	nothing := func() error { return nil }
+	err := n.fatal(n.arrive(r, func(region.Region) (bool, error) { return false, nil }, nothing, nothing))
 	if err == nil {
 		n.confirm(ctx, &r)
 	}
 	return err
 }
 
-func (n *Node) arrive(r region.Region, taken func(region.Region) (bool, error), save func() error) error {
+func (n *Node) arrive(r region.Region, taken func(region.Region) (bool, error), admit, save func() error) error {
 	if err := (&region.Report{Region: r}).Validate(); err != nil {
 		return err
 	}
@@ -76,6 +79,9 @@ func (n *Node) arrive(r region.Region, taken func(region.Region) (bool, error), 
 	if some {
 		return errStillHere(&here)
 	}
+	if err := admit(); err != nil {
+		return err
+	}
 	if err := n.cover(Bounds{RegionID: r.ID}); err != nil {
 		return err
 	}
@@ -86,6 +92,41 @@ func (n *Node) arrive(r region.Region, taken func(region.Region) (bool, error), 
 	defer n.mu.Unlock()
 	n.install([]region.Region{r}, false)
 	return nil
+}
+
+// admit keeps the store to its answers in roll calls. The one for a recreation begins after the giver has been given up, or
+// an earlier recreation's ctx has ended. The caller holds arriving, so either that is seen here, or the roll call finds the region.
+func (n *Node) admit(ctx context.Context, r *region.Region) error {
+	if len(r.Peers) == 1 {
+		return ctx.Err()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(n.life, cancel)()
+	stores, err := n.config.Client.AllStores(ctx)
+	if err != nil {
+		return err
+	}
+	// No roll call waits for a store that a restore has lost either.
+	lost := slices.IndexFunc(r.Peers, func(peer uint64) bool {
+		return !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer && !s.GivenUp })
+	})
+	if lost < 0 {
+		return nil
+	}
+	// The giver is one of the peers. The map says which, or if that has forgotten, the giver has named its copy.
+	held, err := n.config.Client.Locate(ctx, r.Range.Start)
+	if err != nil {
+		return err
+	}
+	held.Term++
+	same := func(kept region.Region) bool { return kept.Range.Equal(r.Range) && kept.CompareState(r) == 0 }
+	if slices.ContainsFunc(stores, func(s client.Store) bool {
+		return !s.Removed && (s.ID == held.Leader && sameState(&held.Region, r) || slices.ContainsFunc(s.Kept, same))
+	}) {
+		return nil
+	}
+	return fmt.Errorf("region %d may come from store %d, which has been given up or is not registered", r.ID, r.Peers[lost])
 }
 
 // confirm announces a region that has arrived, and says whether the map has saved it.

@@ -65,9 +65,10 @@ func (n *Node) askFate(r *region.Region, receipt bool) (fate, error) {
 		return undecided, errUnproven
 	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp }):
 		back = maybeServed
-	case shown.later:
-		// They may be on a store that the backup does not know.
-		return undecided, errors.New("a backup shows that it moved, and no store has reported it since: start the stores that are left, or give up the one that is lost")
+	case shown.later, stores[0].Restored:
+		// They may be on a store that the list lacks. The backup need not show the move, and a reset wipes out what it does show.
+		return undecided, fmt.Errorf("it may have moved on to a store that a restore or forced recovery has lost: start the stores that are left, "+
+			"and if none has it, run `quarry store remove %d --give-up-keys`", r.Leader)
 	}
 	if err := n.checkNewest(r, stores); err != nil {
 		return undecided, err

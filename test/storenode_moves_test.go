@@ -1,0 +1,81 @@
+package test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/localcluster"
+	"quarry.example/quarry/storenode"
+)
+
+func (*regionDisk) Taken(region.Region) (bool, error) { return false, nil }
+
+// saves says whether Take lets a region onto the disk.
+func saves(ctx context.Context, n *storenode.Node, r region.Region) (saved bool) {
+	_ = n.Take(ctx, r, func() error {
+		saved = true
+		return nil
+	})
+	return saved
+}
+
+func TestNoRegionIsTakenFromAStoreThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.withRemovedStore(1)
+	c.quarry("store", "remove", "1", "--give-up-keys")
+	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
+	parcel := func(id uint64, start string, peers ...uint64) region.Region {
+		return region.Region{ID: id, Range: region.Range{Start: []byte(start), End: []byte(start + "z")}, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: peers}
+	}
+	led, named := parcel(1, "a", 1, 2, 3), parcel(2, "b", 1, 2, 3)
+	c.startStorenodeAs(3, &regionDisk{leaving: []region.Region{named}}, 0)
+	c.quarry("reset-range", "--all", "--yes")
+	c.awaitStore(3, func(s client.Store) bool { return len(s.Kept) > 0 })
+
+	require.False(t, saves(t.Context(), taker, parcel(3, "c", 1, 2)))
+	require.False(t, saves(t.Context(), taker, parcel(3, "c", 9, 2)), "a store that is not listed names no copy")
+	require.False(t, saves(t.Context(), taker, led), "either of the other peers may have sent it")
+	before := led
+	before.Leader, before.Term = 3, 1
+	c.claim(before)
+	require.True(t, saves(t.Context(), taker, led), "the map shows that store 3 sent it")
+	require.True(t, saves(t.Context(), taker, named), "store 3 has said that it is sending it")
+	require.True(t, saves(t.Context(), taker, parcel(4, "d", 2, 3)))
+}
+
+func TestKeysAreNotMadeAnewOnceTheOrderHasEnded(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	n, _ := c.startStorenode(idleDisk())
+	made := storenode.Recreated(client.Order{Region: region.Region{ID: 1}, Steps: []client.Step{{Kind: client.Recreate, Store: 1}}})
+	ended, end := context.WithCancel(t.Context())
+	end()
+	require.False(t, saves(ended, n, made))
+	require.True(t, saves(t.Context(), n, made))
+}
+
+func TestAfterARestoreAForgottenRegionIsTakenBackOnlyOnAGiveUp(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), filepath.Join(t.TempDir(), "backup")
+	c.withRemovedStore(2)
+	c.quarry("backup", backup)
+	c = restored(t, backup)
+	c.quarry("reset-range", "--all", "--yes")
+	disk := leavingFor(1, 2, 1)
+	disk.takeBack = func(_ region.Region, lost region.Timestamp) {
+		assert.NotZero(t, lost, "it may have been served elsewhere")
+	}
+	n, _ := c.startStorenode(disk)
+	c.awaitStore(1, func(s client.Store) bool { return !s.Awaited })
+	require.Never(t, disk.tookBack.Load, timeToErr, 10*time.Millisecond)
+	c.quarry("store", "remove", "2", "--give-up-keys")
+	awaitWrite(t, n)
+}
