@@ -190,3 +190,17 @@ func TestTheListSaysThatStoresMayBeMissingOnlyAfterARestoreOrForcedRecovery(t *t
 		require.True(t, l.listed(1).GetRestored())
 	}
 }
+
+func TestTheListSaysWhichRollCallsFollowedTheLastRestoreOrForcedRecovery(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	restore := func() { l.Refound(Floors{Timestamp: timestampAt(l.now)}, time.UnixMilli(l.now)) }
+	for _, lose := range []func(){restore, func() { l.open(7) }, restore} {
+		l.now = max(l.now, EpochMillis) + time.Hour.Milliseconds()
+		l.resetKeys("", "")
+		before := l.listed(1).GetForgottenAt()
+		lose()
+		l.reload()
+		require.Less(t, before, l.listed(1).GetRestoredAt())
+		require.Less(t, l.listed(1).GetRestoredAt(), l.listed(1).GetForgottenAt())
+	}
+}
