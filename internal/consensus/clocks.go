@@ -34,6 +34,8 @@ type clocks struct {
 	stepped time.Duration
 	// paused has, by member, the steps forward since it was heard that have been taken for pauses.
 	paused map[uint64]time.Duration
+	// loaded has the leads that an earlier run saved, of members that have not been heard since.
+	loaded map[uint64]time.Duration
 }
 
 type clocksHeader struct{ Leads map[uint64]time.Duration }
@@ -47,6 +49,7 @@ func loadClocks(folder disk.Folder) (*clocks, error) {
 		return c, err
 	}
 	maps.Copy(c.leads, saved.Leads)
+	c.loaded = saved.Leads
 	return c, nil
 }
 
@@ -64,11 +67,15 @@ func (c *clocks) followOwn() {
 func (c *clocks) stepOwn(step time.Duration) {
 	undoes := (step + c.stepped).Abs() < clockGrain
 	c.stepped = step
+	earlier := c.earlierError(step)
 	for member, lead := range c.leads {
+		_, loaded := c.loaded[member]
 		switch paused := c.paused[member]; {
 		case step > 0 && !undoes && min(step, lead) <= unsetClock:
 			c.paused[member] += step
 			continue
+		case step > 0 && !undoes && loaded:
+			lead += step - earlier
 		case step < 0 && (undoes || min(-step, paused) > unsetClock):
 			c.paused[member] -= min(-step, paused)
 			lead -= min(-step, paused)
@@ -78,11 +85,24 @@ func (c *clocks) stepOwn(step time.Duration) {
 	}
 }
 
+// earlierError returns how much of a step that sets the own clock comes off the loaded leads. A machine that boots at
+// the same date each time was less far behind when it saved them. So the slowest member is taken to have been right.
+func (c *clocks) earlierError(step time.Duration) time.Duration {
+	least := step
+	for member := range c.loaded {
+		if lead := c.leads[member]; lead > max(unsetClock, step-unsetClock) {
+			least = min(least, lead)
+		}
+	}
+	return least
+}
+
 func (c *clocks) note(member uint64, lead time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.followOwn()
 	delete(c.paused, member)
+	delete(c.loaded, member)
 	// One that agrees is kept too, for when the own clock steps.
 	known, kept := c.leads[member]
 	if (lead - known).Abs() >= clockGrain {

@@ -32,11 +32,14 @@ func startClocks(t *testing.T, dir string) *clocks {
 	return c
 }
 
-// afterRestart returns the clocks of a replica that heard one member, saved what it was told to, and started again.
-func afterRestart(t *testing.T, heard time.Duration) *clocks {
+// afterRestart returns the clocks of a replica that heard members from 2 on, saved what it was told to, and started again.
+func afterRestart(t *testing.T, heard ...time.Duration) *clocks {
 	dir := t.TempDir()
 	c := startClocks(t, dir)
-	if c.note(2, heard); len(c.changed) > 0 {
+	for i, lead := range heard {
+		c.note(uint64(2+i), lead)
+	}
+	if len(c.changed) > 0 {
 		folder, err := disk.Lock(dir)
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(c.save(folder), folder.Unlock()))
@@ -167,6 +170,22 @@ func TestALeadOfYearsEndsWhenTheOwnClockIsSet(t *testing.T) {
 	const years = 50 * 365 * 24 * time.Hour
 	c := afterRestart(t, years+time.Minute)
 	c.stepOwn(years)
+	require.Equal(t, time.Minute, c.furthest())
+}
+
+func TestALeadOutlastsTwoBootsWithAnUnsetClock(t *testing.T) {
+	t.Parallel()
+	const year, off = 365 * 24 * time.Hour, time.Hour
+	const unset = 50 * year
+	// One member is a minute fast and one right. The others say nothing of the own clock, as one is a year behind and one was last heard earlier.
+	c := afterRestart(t, unset+time.Minute, unset, unset-year, 0)
+	c.stepOwn(unset + off)
+	require.Equal(t, time.Minute, c.furthest())
+
+	// What this run has heard was measured against the very clock that is set.
+	c = afterRestart(t, unset+time.Minute, unset)
+	c.note(2, unset+off+time.Minute)
+	c.stepOwn(unset + off)
 	require.Equal(t, time.Minute, c.furthest())
 }
 

@@ -84,12 +84,13 @@ func TestTT1_APauseOfMonthsTakesNoTimestampBack(t *testing.T) {
 
 func TestTT1_Control(t *testing.T) { pauseThenCorrect(t, time.Hour, 0) }
 
-// bootTwice has the survivor hear a leader that is two hours fast, and then be off for an hour. Its clock is behind at each boot.
+// bootTwice has the survivor hear that the others are two hours fast, and then be off for an hour. Its clock is behind at each boot.
 func bootTwice(t *testing.T, behind time.Duration) {
 	k, clocks := clockedCluster(t, 0)
 	survivor := k.replicas[2]
 	survivor.kill()
 	clocks[0].Step(2 * time.Hour)
+	clocks[1].Step(2 * time.Hour)
 	clocks[2].Step(-behind)
 	k.mustServe("after a restart", survivor.start())
 	k.lead(1)
@@ -108,6 +109,7 @@ func bootTwice(t *testing.T, behind time.Duration) {
 	}
 	survivor.start()
 	eventually(t, "the survivor answers", func() bool { return survivor.status() != nil })
+	clocks[1].Step(-2 * time.Hour)
 	clocks[2].Step(behind)
 	k.forceThird()
 	if next := k.timestamp(); next <= last {
