@@ -100,10 +100,10 @@ With no reports, at 100,000 regions and two seconds a load, a second:
 ## Left open
 
 - A gateway is one client, whose share [its own clients divide](bugs/KB15.md).
-- Without TLS a connection is known as a store's only once it has written. While readers are being evicted,
-  connections are accepted at 1,000 a second, and a store that dials then waits in the same backlog.
+- A connection is known as a store's only once it has written. While readers are being evicted,
+  connections are accepted at 1,000 a second, and a store that dials then [waits in the same backlog](bugs/KB15.md).
 - Any report in the last second turns the shares on, however few there are.
-- Status probes on frames, gRPC health checks and reflection are outside the budget. The port bounds the memory of the last two ([MA9](bugs/MA3-MA4-MA9.md)).
+- Status probes on frames are outside the budget, and [take one core at most](bugs/KB15.md).
 
 ## A watch across a forced recovery
 
