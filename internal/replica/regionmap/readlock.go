@@ -17,13 +17,16 @@ const (
 )
 
 // readLock stands between Readers and whoever changes the tree. Both sides hold it briefly and take
-// turns, so both wait on their cores, and sleep only if the other has lost its own.
+// turns, so the writer and one reader wait on their cores, and sleep only if the other has lost its own.
 type readLock struct {
 	rw sync.RWMutex
 	// writing says that the one writer holds the lock or waits for it, and turnEnds is when it must offer it.
 	writing  atomic.Bool
 	turnEnds time.Time
 	waiting  atomic.Int32
+	// spinner is held by the one reader that waits on its core. That time is charged to no budget, and a
+	// follower has a worker for each core, so the rest sleep.
+	spinner sync.Mutex
 }
 
 // spin tries until it succeeds or the time is up.
@@ -67,6 +70,8 @@ func (l *readLock) RLock() {
 		return
 	}
 	l.waiting.Add(1)
+	l.spinner.Lock()
+	defer l.spinner.Unlock()
 	if !spin(readerSpin, l.tryRLock) {
 		l.rw.RLock()
 	}

@@ -88,3 +88,26 @@ func TestApplyingGoesOnForLongerThanAReaderKeptItWaiting(t *testing.T) {
 	<-done
 	require.GreaterOrEqual(t, turn, held)
 }
+
+func TestAReaderSleepsWhileAnotherSpins(t *testing.T) {
+	t.Parallel()
+	var l readLock
+	var read atomic.Bool
+	l.Lock()
+	l.spinner.Lock()
+	go func() {
+		l.RLock()
+		defer l.RUnlock()
+		read.Store(true)
+	}()
+	require.Eventually(t, func() bool { return l.waiting.Load() == 1 }, time.Minute, time.Millisecond)
+	l.Unlock()
+	require.Never(t, read.Load, 50*time.Millisecond, time.Millisecond)
+
+	// One that finds the tree free waits for neither.
+	l.RLock()
+	require.False(t, read.Load())
+	l.RUnlock()
+	l.spinner.Unlock()
+	require.Eventually(t, read.Load, time.Minute, time.Millisecond)
+}
