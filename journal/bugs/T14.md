@@ -17,6 +17,7 @@
 `TestMessagesLeaveInOrderWhoeverFlushes`, `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection`,
 `TestASilentConnectionIsReplacedOnceANewOneIsAnswered`, `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone`, `TestTheLongestMessageIsSavedBesideOtherWrites`,
 `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` and `TestEveryEventOnOneMachine`.
+A package at a time, under `-race` with 32 threads on three cores, each passed 2 of 2. They were not changed.
 
 Because of those, CI's race step runs the packages that only compute (the models and seeded simulations) apart from those that run servers. No run of CI had failed in this way:
 it is a precaution. The same tests run with the same flags, but the server tests now meet less load from their neighbours.
