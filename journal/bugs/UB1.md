@@ -9,3 +9,8 @@
 **Fix.** Files are closed on a goroutine of their own, as those of [slow frames](spool.md) are.
 
 **Test.** `TestADiskThatHangsInCloseKeepsNobodyWaiting` in internal/feed/changelog.
+
+## UE5: the files that waited to be closed had no bound
+
+A model that tested this fix delayed `close` alone, and the log took 384 MiB in 39 files at `--log-disk 64MiB`. A file left the accounts before it was closed.
+No file is now made until those that were dropped are closed, so such a disk counts as one whose writes hang: `TestNoFileIsMadeWhileADroppedOneIsStillOpen`.

@@ -36,7 +36,9 @@ type disk struct {
 	dir       string
 	fileBytes int64
 	current   *file
-	readers   *semaphore.Weighted
+	// made has the files that write has yet to see closed.
+	made    []*file
+	readers *semaphore.Weighted
 	// hung counts the readers that have been given up, and still have their places.
 	hung atomic.Int64
 }
@@ -52,13 +54,18 @@ type storage interface {
 // file is closed when the last block in it is dropped.
 type file struct {
 	storage
-	size  int64
-	users atomic.Int64
+	size   int64
+	users  atomic.Int64
+	closed chan struct{}
 }
 
 func (f *file) release() {
 	if f.users.Add(-1) == 0 {
-		go f.Close() // The disk may hang, and the caller has the log's lock.
+		// The disk may hang, and the caller has the log's lock.
+		go func() {
+			defer close(f.closed)
+			_ = f.Close()
+		}()
 	}
 }
 
@@ -83,6 +90,17 @@ func (d *disk) close() {
 	}
 }
 
+// awaitDropped returns once the files that nothing uses have given their space back.
+func (d *disk) awaitDropped() {
+	d.made = slices.DeleteFunc(d.made, func(f *file) bool {
+		dropped := f.users.Load() == 0
+		if dropped {
+			<-f.closed
+		}
+		return dropped
+	})
+}
+
 func (b *Block) spilledBytes() int { return len(b.data) + 8*len(b.gates) }
 
 // write saves a block. The caller releases the spill's file once.
@@ -93,11 +111,13 @@ func (d *disk) write(block *Block) (*spill, error) {
 	}
 	if d.current == nil || d.current.size >= d.fileBytes {
 		d.close()
+		d.awaitDropped()
 		created, err := os.CreateTemp(d.dir, "changes-*")
 		if err != nil {
 			return nil, err
 		}
-		d.current = &file{storage: created}
+		d.current = &file{storage: created, closed: make(chan struct{})}
+		d.made = append(d.made, d.current)
 		d.current.users.Add(1)
 		if err := os.Remove(created.Name()); err != nil {
 			return nil, err

@@ -2,11 +2,13 @@ package changelog
 
 import (
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 	"weak"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/region"
@@ -46,12 +48,15 @@ func TestADiskThatHangsSendsItsReadersElsewhere(t *testing.T) {
 	})
 }
 
-// unclosable is a file that closes only when the test ends.
-type unclosable hanging
+// slowToClose is a file that closes only after thaw.
+type slowToClose struct {
+	storage
+	thaw <-chan struct{}
+}
 
-func (u unclosable) Close() error {
-	<-u.t.Context().Done()
-	return u.storage.Close()
+func (s slowToClose) Close() error {
+	<-s.thaw
+	return s.storage.Close()
 }
 
 func TestADiskThatHangsInCloseKeepsNobodyWaiting(t *testing.T) {
@@ -62,9 +67,32 @@ func TestADiskThatHangsInCloseKeepsNobodyWaiting(t *testing.T) {
 		fill(log, 10)
 		log.limits.MemoryBytes = 1
 		require.NoError(t, log.Trim())
-		log.disk.current.storage = unclosable{log.disk.current.storage, t}
+		log.disk.current.storage = slowToClose{log.disk.current.storage, t.Context().Done()}
 		// Close drops the blocks under the lock that appends and reads take, as a seal does.
 		log.Close()
 		require.Zero(t, log.Usage().DiskBytes)
+	})
+}
+
+func TestNoFileIsMadeWhileADroppedOneIsStillOpen(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, block := newDisk(t.TempDir(), 1), NewBlock([]byte("changes"))
+		first, err := d.write(block)
+		require.NoError(t, err)
+		thaw := make(chan struct{})
+		first.file.storage = slowToClose{first.file.storage, thaw}
+		first.file.release()
+		var second atomic.Pointer[spill]
+		go func() {
+			spilled, _ := d.write(block)
+			second.Store(spilled)
+		}()
+		synctest.Wait()
+		assert.Nil(t, second.Load())
+		close(thaw)
+		synctest.Wait()
+		second.Load().file.release()
+		d.close()
 	})
 }

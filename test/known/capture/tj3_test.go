@@ -3,6 +3,7 @@
 package cases
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -90,7 +91,11 @@ func readBesideACrowd(t *testing.T, length int) {
 		key := fmt.Sprintf("a%03d", i)
 		c := k.connect()
 		go func() {
-			feed, err := c.Subscribe(k.ctx, client.SubscribeOptions{Range: keys(key, key+"0"), Contents: true})
+			options := client.SubscribeOptions{Range: keys(key, key+"0"), Contents: true}
+			feed, err := c.Subscribe(k.ctx, options)
+			for errors.Is(err, client.ErrUnavailable) && k.ctx.Err() == nil {
+				feed, err = c.Subscribe(k.ctx, options)
+			}
 			if err != nil {
 				return
 			}
