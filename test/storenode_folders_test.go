@@ -231,6 +231,29 @@ func TestAnOldFolderWaitsThroughRestartsForARivalThatARestoreHasLost(t *testing.
 	}, patience, 10*time.Millisecond)
 }
 
+func TestAnOutdatedCopyHoldsUpNoOtherRegionOfItsStore(t *testing.T) {
+	t.Parallel()
+	c, epoch := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), region.Epoch{Version: 2}
+	low := region.Region{ID: 1, Range: region.Range{End: []byte("m")}, Epoch: epoch, Leader: 1, Term: 1, Peers: []uint64{1}}
+	high := region.Region{ID: 2, Range: region.Range{Start: []byte("m")}, Epoch: epoch, Leader: 1, Term: 1, Peers: []uint64{1}}
+	disk, backup := &regionDisk{regions: []region.Region{low, high}}, filepath.Join(t.TempDir(), "backup")
+	n, stop := c.startStorenodeAs(1, disk, quickBeat)
+	awaitWrite(t, n)
+	c.quarry("backup", backup)
+	c.startIdleStore(2)()
+	c.claim(region.Region{ID: 2, Range: high.Range, Epoch: region.Epoch{Version: 2, ConfVer: 2}, Leader: 2, Term: 2, Peers: []uint64{2}})
+	require.Eventually(t, func() bool {
+		_, bounds, _ := disk.Load()
+		return bounds.Doubted == "2"
+	}, patience, 10*time.Millisecond)
+	stop()
+
+	n, _ = restored(t, backup).startStorenodeAs(1, disk, quickBeat)
+	awaitWrite(t, n)
+	_, err := n.Write(t.Context(), region.Change{Key: []byte("x")})
+	require.ErrorIs(t, err, storenode.ErrNotLeader)
+}
+
 func TestAStorenodeSavesThatItWentOnServingAfterAGiveUp(t *testing.T) {
 	t.Parallel()
 	f := withOldFolder(t)

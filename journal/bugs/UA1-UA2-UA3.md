@@ -11,10 +11,12 @@
 UA1's rule also ends the rest of [TV8](TV6-TV11.md). It closes a silent gap too, which the fixing model found by reading and showed on real processes: an old folder that first started after a restore was outdated by the
 backup's leader, and served after a reset with no expiry, though the keys had gone on to a store that was given up. Only a restarted folder had taken any such store for its rival.
 
-**Cost.** After a restore, all regions of a store that has an outdated copy wait for a rival that is not listed, until that registers or is given up. A give-up writes one entry for each store.
+A restarted folder also took each of its regions for the outdated one, so that healthy regions waited with it and their feeds expired. `Bounds.Doubted` now says which they are, up to 1,024.
+
+**Cost.** After a restore, an outdated copy waits for a rival that is not listed, until that registers or is given up. A give-up writes one entry for each store.
 
 **Tests.** `TestOnlyACopyThatWasLastServedBeforeARestoreAllowsForWhatThatLost`, `TestTheListSaysWhichRollCallsFollowedTheLastRestoreOrForcedRecovery`, `TestAnOldFolderWaitsThroughRestartsForARivalThatARestoreHasLost`,
-`TestAStorenodeSavesThatItWentOnServingAfterAGiveUp`.
+`TestAnOutdatedCopyHoldsUpNoOtherRegionOfItsStore`, `TestAStorenodeSavesThatItWentOnServingAfterAGiveUp`.
 
 **Rejected on paper.** Not joining records, or a general roll call within the give-up: either changes how an entry is applied. Counting a joined record whenever the folder is older than the give-up, which is TX2 again.
 Taking only the saved rivals for owners after a restore: the keys may have gone on from them.

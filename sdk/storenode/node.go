@@ -54,6 +54,8 @@ type Bounds struct {
 	// Rivals has the IDs of the stores that were then said to have its keys, with spaces between. An Engine that drops it
 	// does not wait for one that a restore has lost.
 	Rivals string
+	// Doubted likewise has the IDs of the regions that were then in doubt, unless they are too many. If it is empty, each may be the one.
+	Doubted string
 	// Served is a roll call since which the store has served each of its regions. An Engine that drops it has feeds expire
 	// needlessly in a cluster that was ever restored.
 	Served uint64

@@ -112,7 +112,7 @@ func (n *Node) resume(fence region.Timestamp) error {
 	n.recovery.Store(n.config.Client.Recovery())
 	n.called.Store(bounds.Checked)
 	n.history.lost.Store(uint64(bounds.Lost))
-	loaded, err := loadDoubt(bounds)
+	doubtOf, err := loadDoubts(bounds)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (n *Node) resume(fence region.Timestamp) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for i := range regions {
-		n.install(regions[i:i+1], false)[0].doubt.Store(loaded)
+		n.install(regions[i:i+1], false)[0].doubt.Store(doubtOf(regions[i].ID))
 	}
 	if n.config.Courier == nil {
 		return nil

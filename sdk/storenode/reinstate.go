@@ -112,35 +112,56 @@ func (n *Node) doubtAll() {
 	n.resaved.Raise()
 }
 
+// mostDoubted bounds the size of Bounds.Doubted.
+const mostDoubted = 1024
+
 // saveDoubts warns the next process, since a restore would leave nobody else who knows.
 func (n *Node) saveDoubts() {
-	outdated, checked, rivals := false, n.called.Load(), map[uint64]bool{}
-	served := checked
+	outdated, checked := false, n.called.Load()
+	served, rivals, doubted := checked, map[uint64]bool{}, map[uint64]bool{}
 	for _, r := range n.led() {
 		if d := r.doubt.Load(); d != nil {
 			outdated, checked, served = outdated || d.rivalled(), min(checked, max(d.checked, d.refused)), min(served, d.lastServed())
+			doubted[r.ID] = true
 			for _, id := range d.allRivals() {
 				rivals[id] = true
 			}
 		}
 	}
-	ids := strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(rivals))), "[]")
+	if !outdated || len(doubted) > mostDoubted {
+		doubted = nil
+	}
 	_ = n.changeBounds(func(next *Bounds) {
-		next.Outdated, next.Checked, next.Served, next.Rivals = outdated, checked, served, ids
+		next.Outdated, next.Rivals, next.Doubted, next.Checked, next.Served = outdated, formatIDs(rivals), formatIDs(doubted), checked, served
 	})
 }
 
-// loadDoubt returns the doubt of each region on disk.
-func loadDoubt(bounds Bounds) (*doubt, error) {
-	d := &doubt{loaded: true, inherited: bounds.Outdated, served: bounds.Served, checked: bounds.Checked}
-	for text := range strings.FieldsSeq(bounds.Rivals) {
+// loadDoubts returns the doubt of each region on disk, by its ID.
+func loadDoubts(bounds Bounds) (func(id uint64) *doubt, error) {
+	rivals, rivalsErr := parseIDs(bounds.Rivals)
+	doubted, err := parseIDs(bounds.Doubted)
+	return func(id uint64) *doubt {
+		if _, found := slices.BinarySearch(doubted, id); bounds.Outdated && (found || len(doubted) == 0) {
+			return &doubt{loaded: true, inherited: true, suspects: rivals, served: bounds.Served, checked: bounds.Checked}
+		}
+		return &doubt{loaded: true, checked: bounds.Checked}
+	}, cmp.Or(rivalsErr, err)
+}
+
+// formatIDs puts them in order.
+func formatIDs(ids map[uint64]bool) string {
+	return strings.Trim(fmt.Sprint(slices.Sorted(maps.Keys(ids))), "[]")
+}
+
+func parseIDs(list string) (ids []uint64, _ error) {
+	for text := range strings.FieldsSeq(list) {
 		id, err := strconv.ParseUint(text, 10, 64)
 		if err != nil {
-			return nil, fmt.Errorf("the engine's Bounds.Rivals: %w", err)
+			return nil, fmt.Errorf("the engine's bounds: %w", err)
 		}
-		d.suspects = append(d.suspects, id)
+		ids = append(ids, id)
 	}
-	return d, nil
+	return ids, nil
 }
 
 var errNoVerdict = errors.New("it has yet to be reported since the stores were last asked")
