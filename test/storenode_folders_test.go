@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -100,13 +101,29 @@ func TestAnEmptyDiskCannotAnswerForAStoreThatHasRun(t *testing.T) {
 			t.Parallel()
 			f := withOldFolder(t)
 			upset(&f)
-			_, err := storenode.Start(t.Context(), storenode.Config{
-				Client: f.Client, Engine: new(regionDisk), Store: client.Store{ID: 2, Address: "empty.invalid:2"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
-			})
-			require.ErrorContains(t, err, "quarry store remove 2")
-			f.awaitStore(2, func(s client.Store) bool { return s.Address == "store.invalid:2" })
+			f.requireRefusesEmptyDisk(2)
 		})
 	}
+}
+
+func TestAnEmptyDiskCannotAnswerForAStoreOfWhichOnlyItsRegionsAreKnown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.registered(client.Store{ID: 1, Address: "store.invalid:1"})
+	c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
+	c.claim(region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 1, Peers: []uint64{1, 2}})
+	c.requireRefusesEmptyDisk(2)
+	c.quarry("reset-range", "--all", "--yes")
+	c.requireRefusesEmptyDisk(2)
+	c.startStorenodeAs(1, new(regionDisk), 0)
+}
+
+func (c *cluster) requireRefusesEmptyDisk(id uint64) {
+	_, err := storenode.Start(c.t.Context(), storenode.Config{
+		Client: c.Client, Engine: new(regionDisk), Store: client.Store{ID: id, Address: "empty.invalid:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+	})
+	require.ErrorContains(c.t, err, fmt.Sprint("quarry store remove ", id))
+	c.awaitStore(id, func(s client.Store) bool { return s.Address == fmt.Sprint("store.invalid:", id) })
 }
 
 func TestAStorenodeThatStopsAtOnceCanStartAgain(t *testing.T) {

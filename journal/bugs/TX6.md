@@ -10,6 +10,9 @@ So it did if the reset came first, after a wrong report, and after a restore.
 **Fix.** `storenode.Start` fails, before it registers, if the engine has no bounds and no regions and the store has ever called `RunStore`. The error says to remove the store and use a new ID, and the rules of
 a give-up then apply. A start saves its bounds before it reports, so a node that is killed at once is not shut out.
 
+**What failed (UE3).** A model acting as a tester showed that before cluster version 5 a failed start clears the sign that a store takes orders. So a capacity counts too, as does a region that it leads or that was displaced from it
+(`TestAnEmptyDiskCannotAnswerForAStoreOfWhichOnlyItsRegionsAreKnown`).
+
 **Cost.** A store that held nothing needs a new ID too, if its disk is wiped.
 
 **Tests.** `TestAnEmptyDiskCannotAnswerForAStoreThatHasRun`, `TestAStorenodeThatStopsAtOnceCanStartAgain`. Tests that restarted a store on an empty engine now give it one that has been used, and

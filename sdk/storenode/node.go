@@ -210,10 +210,20 @@ func (n *Node) start() error {
 // checkNeverRan is for an empty engine. Its answer to a roll call would be taken for the lost one's, and clear the way for older
 // copies of that one's keys with no feed expired. The map cannot always say which keys those were, or that there were none.
 func (n *Node) checkNeverRan() error {
-	stores, err := n.config.Client.Stores(n.life)
-	if slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == n.config.Store.ID && (s.AnswersRollCalls || s.TakesOrders) }) {
+	id := n.config.Store.ID
+	// Before cluster version 5 a failed start can clear all that a store has said of itself, which leaves its regions to show it.
+	totals, _, err := n.config.Client.StoreTotals(n.life)
+	if err != nil {
+		return err
+	}
+	leads := slices.ContainsFunc(totals, func(t region.StoreTotal) bool { return t.Store == id && t.LeaderRegions > 0 })
+	stores, err := n.config.Client.AllStores(n.life)
+	if slices.ContainsFunc(stores, func(s client.Store) bool {
+		led := slices.ContainsFunc(s.Displaced, func(r region.Region) bool { return r.Term > 0 })
+		return s.ID == id && !s.Removed && (s.AnswersRollCalls || s.TakesOrders || s.Capacity > 0 || leads || led)
+	}) {
 		return fmt.Errorf("store %d has run before, and this disk has none of its data: start it on its own disk, "+
-			"or if that is lost, run `quarry store remove %[1]d` and start this node with a new ID", n.config.Store.ID)
+			"or if that is lost, run `quarry store remove %[1]d` and start this node with a new ID", id)
 	}
 	return err
 }

@@ -14,14 +14,24 @@ import (
 )
 
 // The planner fills no store into its last tenth.
-func TestPR1_AnUnmeasuredRegionIsRepairedOnlyWhereItFits(t *testing.T) { repairAfterAMerge(t, true) }
+func TestPR1_AnUnmeasuredRegionIsRepairedOnlyWhereItFits(t *testing.T) {
+	planAfterAMerge(t, 600<<20, true, "--peers", "2")
+}
 
 // The merge is reported with its size.
-func TestPR1_Control(t *testing.T) { repairAfterAMerge(t, false) }
+func TestPR1_Control(t *testing.T) { planAfterAMerge(t, 600<<20, false, "--peers", "2") }
 
-// repairAfterAMerge asks for a second copy of what store 1 has merged from two regions of 600 MiB. Store 2 has 1,000 MiB left.
-func repairAfterAMerge(t *testing.T, unmeasured bool) {
-	const half, available = 600 << 20, 1000 << 20
+// The region whose ID stays was empty, so its store seems to give no sizes.
+func TestPR1_AnUnmeasuredRegionIsDrainedOnlyWhereItFits(t *testing.T) {
+	planAfterAMerge(t, 0, true, "--drain", "1")
+}
+
+// It had one byte.
+func TestPR1_ControlOfTheDrain(t *testing.T) { planAfterAMerge(t, 1, true, "--drain", "1") }
+
+// planAfterAMerge plans for 1,200 MiB that store 1 has merged into a region which had first bytes. Store 2 has 1,000 MiB left.
+func planAfterAMerge(t *testing.T, first uint64, unmeasured bool, flags ...string) {
+	const whole, available = 1200 << 20, 1000 << 20
 	k := newCluster(t, 1)
 	c := k.connect()
 	var ordered atomic.Bool
@@ -46,12 +56,12 @@ func repairAfterAMerge(t *testing.T, unmeasured bool) {
 		must(t, reporter.Announce([]region.Report{{Region: r, Unmeasured: unmeasured}}, 0))
 		eventually(t, "a report is saved", func() bool { return k.at(c, string(keys.Start)).Epoch == r.Epoch })
 	}
-	save(1, 1, region.Range{End: []byte("m")}, half, false)
-	save(2, 1, region.Range{Start: []byte("m")}, half, false)
-	save(1, 2, region.Range{}, 2*half, unmeasured)
+	save(1, 1, region.Range{End: []byte("m")}, first, false)
+	save(2, 1, region.Range{Start: []byte("m")}, whole-first, false)
+	save(1, 2, region.Range{}, whole, unmeasured)
 
-	t.Log(k.run("rebalance", "--apply", "--peers", "2", "--split-above", "2GiB"))
+	t.Log(k.run(append([]string{"rebalance", "--apply", "--split-above", "2GiB"}, flags...)...))
 	if ordered.Load() {
-		t.Errorf("a region of %d MiB is ordered to a store that has %d left", 2*half>>20, available>>20)
+		t.Errorf("a region of %d MiB is ordered to a store that has %d left", whole>>20, available>>20)
 	}
 }
