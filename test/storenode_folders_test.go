@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -100,13 +101,29 @@ func TestAnEmptyDiskCannotAnswerForAStoreThatHasRun(t *testing.T) {
 			t.Parallel()
 			f := withOldFolder(t)
 			upset(&f)
-			_, err := storenode.Start(t.Context(), storenode.Config{
-				Client: f.Client, Engine: new(regionDisk), Store: client.Store{ID: 2, Address: "empty.invalid:2"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
-			})
-			require.ErrorContains(t, err, "quarry store remove 2")
-			f.awaitStore(2, func(s client.Store) bool { return s.Address == "store.invalid:2" })
+			f.requireRefusesEmptyDisk(2)
 		})
 	}
+}
+
+func TestAnEmptyDiskCannotAnswerForAStoreOfWhichOnlyItsRegionsAreKnown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.registered(client.Store{ID: 1, Address: "store.invalid:1"})
+	c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
+	c.claim(region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 1, Peers: []uint64{1, 2}})
+	c.requireRefusesEmptyDisk(2)
+	c.quarry("reset-range", "--all", "--yes")
+	c.requireRefusesEmptyDisk(2)
+	c.startStorenodeAs(1, new(regionDisk), 0)
+}
+
+func (c *cluster) requireRefusesEmptyDisk(id uint64) {
+	_, err := storenode.Start(c.t.Context(), storenode.Config{
+		Client: c.Client, Engine: new(regionDisk), Store: client.Store{ID: id, Address: "empty.invalid:1"}, Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"},
+	})
+	require.ErrorContains(c.t, err, fmt.Sprint("quarry store remove ", id))
+	c.awaitStore(id, func(s client.Store) bool { return s.Address == fmt.Sprint("store.invalid:", id) })
 }
 
 func TestAStorenodeThatStopsAtOnceCanStartAgain(t *testing.T) {
@@ -229,6 +246,29 @@ func TestAnOldFolderWaitsThroughRestartsForARivalThatARestoreHasLost(t *testing.
 		_, bounds, _ := f.old.Load()
 		return bounds.Rivals == "" && bounds.Served > stores[0].RestoredAt
 	}, patience, 10*time.Millisecond)
+}
+
+func TestAnOutdatedCopyHoldsUpNoOtherRegionOfItsStore(t *testing.T) {
+	t.Parallel()
+	c, epoch := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), region.Epoch{Version: 2}
+	low := region.Region{ID: 1, Range: region.Range{End: []byte("m")}, Epoch: epoch, Leader: 1, Term: 1, Peers: []uint64{1}}
+	high := region.Region{ID: 2, Range: region.Range{Start: []byte("m")}, Epoch: epoch, Leader: 1, Term: 1, Peers: []uint64{1}}
+	disk, backup := &regionDisk{regions: []region.Region{low, high}}, filepath.Join(t.TempDir(), "backup")
+	n, stop := c.startStorenodeAs(1, disk, quickBeat)
+	awaitWrite(t, n)
+	c.quarry("backup", backup)
+	c.startIdleStore(2)()
+	c.claim(region.Region{ID: 2, Range: high.Range, Epoch: region.Epoch{Version: 2, ConfVer: 2}, Leader: 2, Term: 2, Peers: []uint64{2}})
+	require.Eventually(t, func() bool {
+		_, bounds, _ := disk.Load()
+		return bounds.Doubted == "2"
+	}, patience, 10*time.Millisecond)
+	stop()
+
+	n, _ = restored(t, backup).startStorenodeAs(1, disk, quickBeat)
+	awaitWrite(t, n)
+	_, err := n.Write(t.Context(), region.Change{Key: []byte("x")})
+	require.ErrorIs(t, err, storenode.ErrNotLeader)
 }
 
 func TestAStorenodeSavesThatItWentOnServingAfterAGiveUp(t *testing.T) {
