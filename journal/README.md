@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. Each
 says where its figures were taken. The product's own are in [performance.md](../docs/performance.md).
 
-[`bugs/`](bugs) has a file for each bug that testers have shown, named from its ID. The testers were models. [cost-of-fixes.md](cost-of-fixes.md) has the timings.
+[`bugs/`](bugs) has a file for each bug that testers have shown, named from its ID. The testers were models. [cost-of-fixes.md](cost-of-fixes.md) has the timings, and [narrowed-promises.md](narrowed-promises.md) what they took from the promises.
 
 | The map | |
 |---|---|
