@@ -71,6 +71,15 @@ func (r *ReadBatch) Passed() bool {
 	}
 }
 
+func (r *ReadBatch) failed() bool {
+	select {
+	case <-r.done:
+		return r.err != nil
+	default:
+		return false
+	}
+}
+
 const (
 	// readInterval is the least time between batches while writes go on.
 	readInterval = time.Millisecond

@@ -71,7 +71,8 @@ func (c *clocks) stepOwn(step time.Duration) {
 	for member, lead := range c.leads {
 		_, loaded := c.loaded[member]
 		switch paused := c.paused[member]; {
-		case step > 0 && !undoes && min(step, lead) <= unsetClock:
+		// A lead that is nearer to nothing than to the step was measured while the clock was right.
+		case step > 0 && !undoes && (min(step, lead) <= unsetClock || lead < step/2):
 			c.paused[member] += step
 			continue
 		case step > 0 && !undoes && loaded:
@@ -113,6 +114,15 @@ func (c *clocks) note(member uint64, lead time.Duration) {
 	}
 }
 
+// lowers reports whether note would.
+func (c *clocks) lowers(member uint64, lead time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.followOwn()
+	known, kept := c.leads[member]
+	return kept && known-lead >= clockGrain
+}
+
 func (c *clocks) forget(member uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -139,6 +149,18 @@ func (c *clocks) save(folder disk.Folder) error {
 	c.mu.Unlock()
 	_, err := blockfile.Save(folder, core.ClocksFile, disk.Unpaced, func(w io.Writer) error { return blockfile.Write(w, header, nil) })
 	return err
+}
+
+// hearClock lowers a lead only after a read barrier that followed a ping which was low too. Until then the state may
+// lack timestamps that the member gave by its earlier clock, or that a lost machine gave under its ID.
+func (n *Node) hearClock(c *peerConn, member uint64, lead time.Duration) {
+	switch {
+	case !n.clocks.lowers(member, lead) || c.catchUp != nil && c.catchUp.Passed():
+		c.catchUp = nil
+		n.clocks.note(member, lead)
+	case c.catchUp == nil || c.catchUp.failed():
+		c.catchUp = n.NextReadBatch()
+	}
 }
 
 // runClocks saves each change, off the path of pings.

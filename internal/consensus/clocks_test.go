@@ -89,9 +89,21 @@ func TestAPauseOfDaysIsNoCorrectionOfAClockThatIsDaysFast(t *testing.T) {
 
 func TestALeadOfDaysOutlastsAStartWithAnUnsetClock(t *testing.T) {
 	t.Parallel()
-	c := afterRestart(t, 48*time.Hour)
-	c.stepOwn(time.Since(time.Unix(0, 0)))
-	require.Equal(t, 48*time.Hour, c.furthest())
+	const day = 24 * time.Hour
+	for _, lead := range []time.Duration{2 * day, 40 * day} {
+		c := afterRestart(t, lead)
+		c.stepOwn(700 * day)
+		require.Equal(t, lead, c.furthest())
+	}
+}
+
+func TestAReplicaThatCannotCatchUpLowersNoLead(t *testing.T) {
+	t.Parallel()
+	node, c := newReplica(t).start().node, &peerConn{}
+	for _, lead := range []time.Duration{time.Minute, time.Hour, 0, 0, 0} {
+		node.hearClock(c, 2, lead)
+	}
+	require.Equal(t, time.Hour, node.ClockLead())
 }
 
 func TestAClockThatStraysAheadAndReturnsLeavesTheLeadsAsTheyWere(t *testing.T) {

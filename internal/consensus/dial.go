@@ -112,7 +112,7 @@ func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	fresh, err := judgePing(now.Sub(began), now.Round(0).Sub(c.looked)-helloTimeout, longest)
 	c.looked = now
 	if fresh && !p.Clock.IsZero() {
-		n.clocks.note(from, p.Clock.Sub(now))
+		n.hearClock(c, from, p.Clock.Sub(now))
 	}
 	if p.Prevailing != nil {
 		n.notify(func() { n.core.HearOf(p.Prevailing) })

@@ -116,7 +116,8 @@ type peerConn struct {
 	unread  []wire.Frame // arrived along with one that expect returned
 	unwatch func() bool
 	renewed time.Time
-	looked  time.Time // when it was made or last gave a ping, so that no sleep falls between two waits
+	looked  time.Time  // when it was made or last gave a ping, so that no sleep falls between two waits
+	catchUp *ReadBatch // began at a ping that would have lowered a lead
 }
 
 // newPeerConn wraps conn, and closes it when ctx ends.

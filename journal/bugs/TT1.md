@@ -14,7 +14,7 @@ A step back likewise first cancels steps forward that were passed over.
 
 **Cost.** If a survivor's clock was wrong by under 30 days, and is put right after a member has died, a forced recovery can start timestamps ahead by that error. A step forward of over about 3 s makes a replica dial the others again. On the leader that can cost an election: 2 of 12 steps did with three replicas, and none of 12 with five.
 
-**What is left.** A clock that is over 30 days fast, together with a pause of over 30 days. And a pause and a correction backwards that follow each other, and are as long to 2 s: the survivor reads the same as from a clock that strayed and returned.
+**What is left.** A clock that is over 30 days fast, together with a pause of over 30 days or [a boot about as far behind](UH1-UH2.md). And a pause and a correction backwards that follow each other, and are as long to 2 s: the survivor reads the same as from a clock that strayed and returned.
 `go run ./test/known TT1` shows both.
 
 **Tests.** On real processes, each with a clock of its own: `TestAForcedRecoveryAllowsForAFastClockThoughTheSurvivorsMachineSlept`. Both its rows fail without TY1's fix, one without the rule for the handshake, and the other with the rule of a day (below).

@@ -8,6 +8,6 @@
 | UD2 | Its clock had strayed 700 days ahead in two steps, and returned. The same | A step back could cancel only the last step | The same |
 | UD4 | Its machine was paused in a handshake, and both clocks counted that. Timestamps went back by 40 s | Only what the monotonic clock missed was counted, and a ready reply wins over the deadline | All the wall clock's time since the last ping counts, less a handshake's |
 
-UD1 and UD2 last for good, and take only a flat battery. What the undone rule cured now takes a clock that is a month fast and a pause of a month, which is the lesser harm.
+UD1 and UD2 last for good, and take only a flat battery. What the undone rule cured now takes a clock that is a month fast, and a pause of a month or [a boot about as far behind](UH1-UH2.md), which is the lesser harm.
 
 **Tests.** `TestAnErrorOfMonthsEndsHoweverItCameAbout`, `TestAPauseBeforeTheWaitForAPingEndsItsConnection`.

@@ -79,10 +79,35 @@ func TestTT1_APauseAsLongAsACorrectionTakesNoTimestampBack(t *testing.T) {
 }
 
 func TestTT1_APauseOfMonthsTakesNoTimestampBack(t *testing.T) {
-	pauseThenCorrect(t, 60*24*time.Hour, 90*24*time.Hour)
+	pauseThenCorrect(t, 60*day, 90*day)
 }
 
 func TestTT1_Control(t *testing.T) { pauseThenCorrect(t, time.Hour, 0) }
+
+// bootOnce has the survivor save that the leader is 40 days fast, and then boot with a clock that is behind, which is set.
+func bootOnce(t *testing.T, behind time.Duration) {
+	k, clocks := clockedCluster(t, 0)
+	survivor := k.replicas[2]
+	k.lead(2)
+	clocks[0].Step(40 * day)
+	time.Sleep(6 * time.Second) // It saves what it hears.
+	survivor.kill()
+	k.lead(1)
+	last := k.timestamp(k.replicas[:2]...)
+	k.replicas[0].kill()
+	k.replicas[1].kill()
+	clocks[2].Step(-behind)
+	survivor.start()
+	eventually(t, "the survivor answers", func() bool { return survivor.status() != nil })
+	clocks[2].Step(behind)
+	k.forceThird()
+	if next := k.timestamp(); next <= last {
+		t.Errorf("timestamps went back by %v", last.Time().Sub(next.Time()))
+	}
+}
+
+func TestUH1_ABootAboutAsFarBehindAsALeadTakesNoTimestampBack(t *testing.T) { bootOnce(t, 60*day) }
+func TestUH1_Control(t *testing.T)                                          { bootOnce(t, 700*day) }
 
 // bootTwice has the survivor hear that the others are two hours fast, and then be off for an hour. Its clock is behind at each boot.
 func bootTwice(t *testing.T, behind time.Duration) {
@@ -120,7 +145,10 @@ func bootTwice(t *testing.T, behind time.Duration) {
 func TestUD3_TwoBootsWithAnUnsetClockTakeNoTimestampBack(t *testing.T) { bootTwice(t, years) }
 func TestUD3_Control(t *testing.T)                                     { bootTwice(t, 0) }
 
-const years = 5 * 365 * 24 * time.Hour
+const (
+	day   = 24 * time.Hour
+	years = 5 * 365 * day
+)
 
 // bootFast starts the third replica with a fast clock, which is soon put right. It leads meanwhile, or is the only survivor.
 func bootFast(t *testing.T, fast time.Duration, survives bool) {
