@@ -43,4 +43,17 @@ These are whole workloads, at f010297. [KB5](bugs/KB5.md) has `rated --secure`.
 | `bench/crowd/grpc-single.json`, 10 s | 94ca7c1 | 20.0, 22.9, 19.2 | 11.9, 13.3, 12.1 | 667, 665, 663 |
 | | f010297 | 30.5, 26.9, 24.8 | 20.0, 13.9, 15.8 | 680, 670, 670 |
 
-Five more pairs of runs of `grpc-single` [showed no difference](bugs/grpc-single.md). In the whole of `takeover`, [lookups are slower](bugs/KB8.md).
+Five more pairs of runs of `grpc-single` [showed no difference](bugs/grpc-single.md). [KB8](bugs/KB8.md) has the whole of `takeover`, whose delivery is slower.
+
+These are whole workloads too, for 8 s, after the changes to the tree's lock. The first round had a busy host.
+
+| Workload | Build | Heartbeats | Lookups | Delivery | Resolved lag |
+|---|---|---|---|---|---|
+| `rated` | 94ca7c1 | 21.1*, 13.8*, 11.3* | 15.3*, 10.1*, 9.2* | 96*, 93*, 92* | 217*, 201*, 208* |
+| | 2b85062 | 23.2*, 12.5*, 12.7* | 16.2*, 9.6*, 9.7* | 96*, 93*, 94* | 219*, 209*, 219* |
+| | 5c77508 | 12.2*, 11.6*, 10.9 | 9.5*, 9.2*, 8.8 | 92*, 92*, 91 | 205*, 212*, 205 |
+| `routers` | 94ca7c1 | 9.3*, 5.7*, 5.6 | 15.7*, 11.6*, 10.8 | | |
+| | 2b85062 | 6.8*, 5.6, 6.3* | 12.4*, 11.5, 11.3* | | |
+| | 5c77508 | 5.0, 6.8*, 4.9 | 10.8, 11.7*, 10.3 | | |
+
+All three miss `routers`' limit of 10 for lookups. Under `rated` a replica peaked at 688 to 731 MiB, against 666 to 687.

@@ -16,7 +16,7 @@ applies entries on a schedule beside the index, 50,000 single lookups a second, 
 |---|---|
 | Two copies of the tree, or copying on write | Not built. Every heartbeat would be applied twice or copy a path, and `tenfold` has no time for either |
 | Heartbeats published record by record, and a lock for the rest | Not built. Nearly every entry also has a split or a move, so applying would wait as often as before |
-| **A second lock, for readers alone** | Applying offers it between reports, after 0.1 ms and [three times its own last wait](bugs/KB8.md). Both sides wait on their cores, for up to 0.2 and 0.5 ms |
+| **A second lock, for readers alone** | Applying offers it between reports, after 0.1 ms and [three times its own last wait](bugs/KB8.md). It and one reader wait on their cores, for up to 0.2 and 0.5 ms |
 | No lock: read, then check that the tree's version is unchanged | `experiments/readlock/optimistic.patch`. It is built on the second lock, which it takes after three failures, and for scans and watches |
 
 Two alternate runs each, on six cores of a busy machine. Times are in µs, and a single lookup's runs from when it was due.

@@ -14,15 +14,52 @@ It is not all the simulator's: by the leader's own histogram, 8 to 16% of report
 | Without subscribers or writes | 12 to 24 | 2 to 4 | 14 to 60 |
 | [A host takes over 32 regions between heartbeats, and not 256](../../experiments/bounds/few-takeovers.patch) | 26 to 102 | 5 to 17 | 246 to 2,900 |
 
-**Tried.** That patch makes the simulator less late, but every run is still void and misses, so it is not kept. The feed servers and the stores were not given machines of their own. `stampede` was not run.
-
-**Lookups got worse in v0.5.0.** In alternate runs, all void:
-
-| Build | Heartbeats | Lookups | Delivery |
-|---|---|---|---|
-| 94ca7c1 | 449, 194, 145 | 142, 289, 56.6 | 569, 252, 188 |
-| v0.5.0 | 60.9, 38.1, 44.3 | 1,802, 799, 553 | 5,014, 4,981, 3,752 |
-
-The suspect is that feed servers now look up each region that is taken over ([TH1](TH1.md)). Size queries wait as long, so a follower may be falling behind in applying. Neither was confirmed.
+**Tried.** That patch makes the simulator less late, but every run is still void and misses, so it is not kept. The feed servers and the stores were not given machines of their own.
 
 **Also unexplained.** The last second of these runs has a heartbeat p99 of 32 to 467 ms, and of 60 to 144 without feeds. The suspect is the return of the stores, which send 400,000 outdated reports while their hosts walk all their regions under one lock.
+
+## Followers fell behind in applying
+
+**Found by** timing `takeover`: lookups had a p99 of 553 to 1,802 ms, against 57 to 289 at 94ca7c1.
+
+**Cause.** With counters in the build, a read's whole wait was for its follower to apply the log. In the takeovers that was 200 to 500 entries behind, against 20 to 40 at 94ca7c1. Two things added up.
+
+- Applying offered the tree to readers after each 0.1 ms, and then waited for them to leave. With watches reading every changed region, that wait was over half of its time.
+- The simulator's heirs are not peers of the regions that they take, so the map now notes each as displaced. That took several allocations and a walk of up to 256 others, and about doubled the cost of such a report.
+
+| Single runs of 10 s on 32 cores, all void | Lookup p99, ms |
+|---|---|
+| Neither changed | 3,539 |
+| Nothing is noted as displaced, as an experiment | 258, 167 |
+| Applying's turn grows with its wait | 168, 166 |
+| Both | 80 |
+
+**Fix.** Applying's turn is 0.1 ms and three times its last wait, within an entry. A displaced region is noted with less work and the same result. The table below is of alternate runs of 45 s, all void, with the change in the next section too.
+
+| Build | Heartbeats | Lookups | Delivery | Resolved lag |
+|---|---|---|---|---|
+| 94ca7c1 | 672, 45.6, 50.9 | 182, 42.2, 50.2 | 430, 201, 164 | 6,291, 6,160, 6,226 |
+| 5c77508 | 56.3, 29.8, 32.3 | 123, 74.2, 63.5 | 1,221, 737, 717 | 12,190, 11,928, 11,534 |
+
+The lag is [the price of a rule](TH1.md), and not work.
+
+**Test.** `TestApplyingGoesOnForLongerThanAReaderKeptItWaiting`, `TestDisplacedRegionsWithLongKeysAreJoinedAtTheSamePointAfterARestart`.
+
+**Wrong guess.** That the feed servers' lookup of each region was the cause. In a build that left those out, lookups took 762 to 1,868 ms, against 815 to 1,614 with them.
+
+## `stampede`
+
+**How it shows.** `bench/run "bench/wide/stampede.json --duration 27"`. The leader freezes in the takeover, so one follower has all reads, and every commit needs its log.
+
+**Profile.** Of that follower's processor time in 27 s, lookups took 19 to 21 s, writes to sockets 15 to 21, watches 7 to 10 and applying 6 to 7. Within those, 10 to 12 s were spinning for the tree.
+That had no bound: a small lookup's wait is not charged to the budget, and there are as many workers as cores.
+
+**Change.** One reader spins, and the others sleep. `TestAReaderSleepsWhileAnotherSpins` shows it. These are alternate runs on 32 cores, all void. The host was busier in the first two runs of the first row, so only the spinning is a sure gain.
+
+| Build | Spinning, s | Heartbeats | The simulator's lateness | Lookups | Resolved lag |
+|---|---|---|---|---|---|
+| 907b8f8 | 9.9, 11.4, 12.1 | 881, 557, 29.8 | 13.6, 10.1, 4.7 | 1,466, 2,114, 371 | 15,270, 15,794, 12,714 |
+| 5c77508 | 3.2, 2.7, 2.5 | 45.3, 38.1, 41.7 | 7.6, 5.3, 6.0 | 844, 700, 151 | 14,942, 12,517, 12,190 |
+
+**Still missed:** heartbeats' 20 ms, the lag's 8 s, and `drain_s`, with 13 to 15 s against 10. That was missed in two runs of three before the change, and its cause was not looked for.
+The largest cost left is writing answers to sockets. The load and the store hosts take 13 of the machine's cores.
