@@ -79,3 +79,23 @@ func TestAfterARestoreAForgottenRegionIsTakenBackOnlyOnAGiveUp(t *testing.T) {
 	c.quarry("store", "remove", "2", "--give-up-keys")
 	awaitWrite(t, n)
 }
+
+func TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), filepath.Join(t.TempDir(), "backup")
+	c.withRemovedStore(1)
+	c.startIdleStore(3)()
+	before := region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 3, Term: 1, Peers: []uint64{3}}
+	c.claim(before)
+	c.quarry("backup", backup)
+	c = restored(t, backup)
+	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
+	from := func(giver uint64) region.Region {
+		return region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{giver, 2}}
+	}
+	assert.False(t, saves(t.Context(), taker, from(1)), "earlier releases do not record that a removal gave up keys")
+	require.False(t, saves(t.Context(), taker, from(3)), "the restore may have lost its give-up")
+	c.startIdleStore(3)
+	c.awaitStore(3, func(s client.Store) bool { return !s.Awaited })
+	require.True(t, saves(t.Context(), taker, from(3)))
+}

@@ -29,7 +29,7 @@ func (n *Node) AwaitVacancy(ctx context.Context, keys region.Range) error {
 
 // Take is for a region that has been handed over, or is new. Unless the Courier has taken it before, it calls save, which must
 // record the region, its history and that it was taken, all or none, so that Load returns it. It saves nothing once ctx has
-// ended, or the giver has been given up: the store may have told a roll call that it lacks the keys, so that another makes them anew.
+// ended, or the giver may have been given up: the store may have told a roll call that it lacks the keys, so that another makes them anew.
 //
 // It returns nil once the map has saved this store as the leader: that is the receipt. If the region is on disk and
 // the map has not saved it, the error is client.ErrOutdated, and the node goes on reporting it.
@@ -107,9 +107,11 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 	if err != nil {
 		return err
 	}
-	// No roll call waits for a store that a restore has lost either.
+	// A store may have been given up though the list does not say so: a restore can lose that, or the store, and before cluster
+	// version 5 it was a plain removal.
+	stores = slices.DeleteFunc(stores, func(s client.Store) bool { return s.Removed || s.Restored && s.Awaited && s.ID != r.Leader })
 	lost := slices.IndexFunc(r.Peers, func(peer uint64) bool {
-		return !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer && !s.GivenUp })
+		return !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer })
 	})
 	if lost < 0 {
 		return nil
@@ -122,11 +124,11 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 	held.Term++
 	same := func(kept region.Region) bool { return kept.Range.Equal(r.Range) && kept.CompareState(r) == 0 }
 	if slices.ContainsFunc(stores, func(s client.Store) bool {
-		return !s.Removed && (s.ID == held.Leader && sameState(&held.Region, r) || slices.ContainsFunc(s.Kept, same))
+		return s.ID == held.Leader && sameState(&held.Region, r) || slices.ContainsFunc(s.Kept, same)
 	}) {
 		return nil
 	}
-	return fmt.Errorf("region %d may come from store %d, which has been given up or is not registered", r.ID, r.Peers[lost])
+	return fmt.Errorf("region %d may come from store %d, which has been removed, is not registered or has not reported since a restore", r.ID, r.Peers[lost])
 }
 
 // confirm announces a region that has arrived, and says whether the map has saved it.
