@@ -21,4 +21,4 @@ The same mistake was in recreations themselves. One whose order had ended, as by
 **Rejected on paper.** Having the map refuse other reports of keys whose recreation has been delivered: a reset ends the order and not the work, the taker would still keep an outdated copy, and every heartbeat would pay.
 
 **What is left.** A node with no `Courier` has saved a region before it calls `Lead`, so the refusal is its own duty. A store that a restore has lost, and that starts only after the give-up, can be served until the new region is reported.
-By reading, the rule also misses a live giver that answers no roll calls, and a recreation that has ended while its store's list of orders is cut.
+[UF1 to UF3](UF1-UF4.md) got round this rule. By reading, it also misses a recreation that has ended while its store's list of orders is cut.

@@ -107,11 +107,13 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 	if err != nil {
 		return err
 	}
+	// After any give-up a gap can be made anew, and a giver that answers no roll calls does not speak for its copy.
+	remakes := slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp })
 	// A store may have been given up though the list does not say so: a restore can lose that, or the store, and before cluster
 	// version 5 it was a plain removal.
-	stores = slices.DeleteFunc(stores, func(s client.Store) bool { return s.Removed || s.Restored && s.Awaited && s.ID != r.Leader })
+	stores = slices.DeleteFunc(stores, func(s client.Store) bool { return s.Removed || s.Restored && s.Awaited })
 	lost := slices.IndexFunc(r.Peers, func(peer uint64) bool {
-		return !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer })
+		return peer != r.Leader && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer && (s.AnswersRollCalls || !remakes) })
 	})
 	if lost < 0 {
 		return nil
@@ -128,7 +130,7 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 	}) {
 		return nil
 	}
-	return fmt.Errorf("region %d may come from store %d, which has been removed, is not registered or has not reported since a restore", r.ID, r.Peers[lost])
+	return fmt.Errorf("region %d may come from store %d, which has been removed, is not registered or has not answered a roll call", r.ID, r.Peers[lost])
 }
 
 // confirm announces a region that has arrived, and says whether the map has saved it.
