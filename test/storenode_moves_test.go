@@ -85,15 +85,17 @@ func TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded(t *testing.T) {
 	c, backup := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), filepath.Join(t.TempDir(), "backup")
 	c.withRemovedStore(1)
 	c.startIdleStore(3)()
-	before := region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 3, Term: 1, Peers: []uint64{3}}
+	from := func(giver uint64) region.Region {
+		keys := region.Range{Start: []byte{byte(giver)}, End: []byte{byte(giver + 1)}}
+		return region.Region{ID: giver, Range: keys, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{giver, 2}}
+	}
+	before := from(3)
+	before.Leader, before.Term, before.Peers = 3, 1, []uint64{3}
 	c.claim(before)
 	c.quarry("backup", backup)
 	c = restored(t, backup)
 	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
-	from := func(giver uint64) region.Region {
-		return region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{giver, 2}}
-	}
-	assert.False(t, saves(t.Context(), taker, from(1)), "earlier releases do not record that a removal gave up keys")
+	require.False(t, saves(t.Context(), taker, from(1)), "earlier releases do not record that a removal gave up keys")
 	require.False(t, saves(t.Context(), taker, from(3)), "the restore may have lost its give-up")
 	c.startIdleStore(3)
 	c.awaitStore(3, func(s client.Store) bool { return !s.Awaited })
