@@ -79,3 +79,43 @@ func TestAfterARestoreAForgottenRegionIsTakenBackOnlyOnAGiveUp(t *testing.T) {
 	c.quarry("store", "remove", "2", "--give-up-keys")
 	awaitWrite(t, n)
 }
+
+func TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded(t *testing.T) {
+	t.Parallel()
+	c, backup := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}), filepath.Join(t.TempDir(), "backup")
+	c.withRemovedStore(1)
+	c.startIdleStore(3)()
+	from := func(giver uint64) region.Region {
+		keys := region.Range{Start: []byte{byte(giver)}, End: []byte{byte(giver + 1)}}
+		return region.Region{ID: giver, Range: keys, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{giver, 2}}
+	}
+	before := from(3)
+	before.Leader, before.Term, before.Peers = 3, 1, []uint64{3}
+	c.claim(before)
+	c.quarry("backup", backup)
+	c = restored(t, backup)
+	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
+	require.False(t, saves(t.Context(), taker, from(1)), "earlier releases do not record that a removal gave up keys")
+	require.False(t, saves(t.Context(), taker, from(3)), "the restore may have lost its give-up")
+	c.startIdleStore(3)
+	c.awaitStore(3, func(s client.Store) bool { return !s.Awaited })
+	require.True(t, saves(t.Context(), taker, from(3)))
+}
+
+func TestAfterAGiveUpOnlyTheMapSpeaksForAGiverThatAnswersNoRollCalls(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.withRemovedStore(1)
+	require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: 3, Address: "127.0.0.1:1"}))
+	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
+	parcel := func(id uint64, start string) region.Region {
+		return region.Region{ID: id, Range: region.Range{Start: []byte(start), End: []byte(start + "z")}, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}
+	}
+	require.True(t, saves(t.Context(), taker, parcel(1, "a")), "no keys are made anew without a give-up")
+	c.quarry("store", "remove", "1", "--give-up-keys")
+	require.False(t, saves(t.Context(), taker, parcel(2, "b")))
+	before := parcel(2, "b")
+	before.Leader, before.Term = 3, 1
+	c.claim(before)
+	require.True(t, saves(t.Context(), taker, parcel(2, "b")))
+}
