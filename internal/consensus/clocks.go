@@ -71,8 +71,8 @@ func (c *clocks) stepOwn(step time.Duration) {
 	for member, lead := range c.leads {
 		_, loaded := c.loaded[member]
 		switch paused := c.paused[member]; {
-		// A lead that is nearer to nothing than to the step was measured while the clock was right.
-		case step > 0 && !undoes && (min(step, lead) <= unsetClock || lead < step/2):
+		// A saved lead that is nearer to nothing than to the step was measured while the clock was right.
+		case step > 0 && !undoes && (min(step, lead) <= unsetClock || loaded && lead < step/2):
 			c.paused[member] += step
 			continue
 		case step > 0 && !undoes && loaded:

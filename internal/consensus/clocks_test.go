@@ -243,3 +243,12 @@ func TestClocksThatWereFastTogetherLeadOnceTheOwnIsPutRight(t *testing.T) {
 		require.Equal(t, time.Hour+heard, c.furthest())
 	}
 }
+
+func TestALeadThatWasHeardWhileTheOwnClockWasUnsetEndsWhenItIsSet(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	c := startClocks(t, t.TempDir())
+	c.note(2, 300*day)
+	c.stepOwn(700 * day)
+	require.Zero(t, c.furthest())
+}

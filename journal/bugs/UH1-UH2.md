@@ -1,4 +1,4 @@
-# UH1, UH2: a saved lead was lost before a forced recovery
+# UH1 to UH3: a saved lead was lost before a forced recovery
 
 **Found by** a model acting as a tester of the fixes.
 
@@ -22,10 +22,16 @@
 
 **Cause.** Any step of over 30 days came off any lead of over 30 days. Undoing the rule behind [UD1](UD1-UD2-UD4.md) had brought that back.
 
-**Fix.** A lead of under half the step was not measured against the unset clock, and stays.
+**Fix.** A saved lead of under half the step was not measured against the unset clock, and stays.
 
 **What is left.** A lead of over 30 days, and a boot that is behind by between 30 days and twice that lead. It reads as a lead that was saved during an earlier such boot. `go run ./test/known UH1` shows it.
 
 **Rejected by argument.** Keeping every lead that is 30 days short of the step. A survivor that had saved 57 years, and was off for a month, would start timestamps 57 years ahead.
 
 **Test.** `TestALeadOfDaysOutlastsAStartWithAnUnsetClock`.
+
+## UH3
+
+UH1's fix at first kept a lead that this run had heard, too. With two flat batteries, 700 and 400 days behind, timestamps then started 300 days ahead. The same tester found that, and proposed to keep only saved leads.
+
+**Test.** `TestALeadThatWasHeardWhileTheOwnClockWasUnsetEndsWhenItIsSet`.
