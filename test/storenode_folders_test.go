@@ -271,6 +271,19 @@ func TestAnOutdatedCopyHoldsUpNoOtherRegionOfItsStore(t *testing.T) {
 	require.ErrorIs(t, err, storenode.ErrNotLeader)
 }
 
+func TestAStorenodeKeepsNoRollCallThatIsAheadOfARestoredCluster(t *testing.T) {
+	t.Parallel()
+	f := withOldFolder(t)
+	f.current.bounds.Checked, f.current.bounds.Served = 1<<62, 1<<62
+	c := restored(t, f.backup)
+	n, _ := c.startStorenodeAs(2, f.current, 0)
+	awaitWrite(t, n)
+	stores, err := c.Client.AllStores(t.Context())
+	require.NoError(t, err)
+	_, bounds, _ := f.current.Load()
+	require.Less(t, max(bounds.Checked, bounds.Served), 2*stores[0].ForgottenAt)
+}
+
 func TestAStorenodeSavesThatItWentOnServingAfterAGiveUp(t *testing.T) {
 	t.Parallel()
 	f := withOldFolder(t)

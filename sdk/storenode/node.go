@@ -62,6 +62,8 @@ type Bounds struct {
 	// Checked is a roll call since which the map has refused each region that the store has not served. An Engine
 	// that drops it has feeds expire needlessly once a store has been given up.
 	Checked uint64
+	// Cluster is the ID of the cluster that numbered those roll calls.
+	Cluster uint64
 	// Lost is set only without a Courier: writes from before it may be missing, so feeds that need them expire.
 	Lost region.Timestamp
 }

@@ -109,6 +109,10 @@ func (n *Node) resume(fence region.Timestamp) error {
 		return err
 	}
 	n.bounds, n.firstCounter = bounds, min(uint64(fence), region.MaxSequence/2)
+	if err := n.adoptCluster(); err != nil {
+		return err
+	}
+	bounds = n.bounds
 	n.recovery.Store(n.config.Client.Recovery())
 	n.called.Store(bounds.Checked)
 	n.history.lost.Store(uint64(bounds.Lost))

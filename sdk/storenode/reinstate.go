@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -110,6 +111,23 @@ func (n *Node) doubtAll() {
 		n.overturn(r)
 	}
 	n.resaved.Raise()
+}
+
+// adoptCluster puts the saved roll calls before those of a restored cluster, whose floors may be lower than its predecessor's.
+func (n *Node) adoptCluster() error {
+	id, last := n.config.Client.ClusterID(), uint64(math.MaxUint64)
+	if n.bounds.Cluster != 0 && n.bounds.Cluster != id {
+		stores, err := n.config.Client.AllStores(n.life)
+		if err != nil {
+			return err
+		}
+		if len(stores) > 0 {
+			last = cmp.Or(stores[0].RestoredAt, last)
+		}
+	}
+	return n.changeBounds(func(next *Bounds) {
+		next.Cluster, next.Checked, next.Served = id, min(next.Checked, last), min(next.Served, last)
+	})
 }
 
 // mostDoubted bounds the size of Bounds.Doubted.

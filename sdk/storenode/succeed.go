@@ -24,13 +24,13 @@ func (d *doubt) lacksWrites(r *region.Region, stores []client.Store) bool {
 	return slices.ContainsFunc(stores, func(s client.Store) bool {
 		since := d.checked <= s.LostAt
 		// The keys of an outdated copy may have gone on to any store, but only a restore loses the record of which.
-		rival := slices.Contains(d.rivals, s.ID) || d.rivalled() && d.predatesRestore(&s)
-		return s.GivenUp && d.checked < s.ForgottenAt && (since && rival || (since || d.inherited) && d.displacedFrom(&s, r))
+		rival := d.lastServed() <= s.LostAt && (slices.Contains(d.rivals, s.ID) || d.rivalled() && d.predatesRestore(&s))
+		return s.GivenUp && d.checked < s.ForgottenAt && (rival || (since || d.inherited) && d.displacedFrom(&s, r))
 	})
 }
 
-// successor returns r once it has leapt. If it predates a restore, and no store that was given up is known to have had the keys,
-// they may be with one that the map has lost. That became a peer after r's time, so its epoch is later, and must stay so.
+// successor returns r once it has leapt. After a restore, unless a store that was given up is known to have had the keys, they may be
+// with one that the map has lost, even if r has been served since. That became a peer after r's time, so its epoch is later, and must stay so.
 func (d *doubt) successor(r *region.Region, stores []client.Store) region.Region {
 	next, known, highest := r.Clone(), false, r.Epoch.Version
 	for i := range stores {
@@ -47,7 +47,7 @@ func (d *doubt) successor(r *region.Region, stores []client.Store) region.Region
 			}
 		}
 	}
-	if d.predatesRestore(&stores[0]) && !known {
+	if stores[0].Restored && !known {
 		next.Term += versionLead
 	} else {
 		next.Epoch.Version = min(highest, r.Epoch.Version+longestLeap) + versionLead

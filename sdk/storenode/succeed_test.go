@@ -81,7 +81,7 @@ func TestAnOldCopyLeapsPastTheLostOneOnlyWhereItsStoreIsKnown(t *testing.T) {
 }
 
 func TestOnlyACopyThatWasLastServedBeforeARestoreAllowsForWhatThatLost(t *testing.T) {
-	const before, restore, after, lost, reset = 1, 2, 3, 4, 5
+	const before, restore, after, lost, reset = 1, 2, 3, 4, 6
 	r := &region.Region{Range: region.Range{Start: []byte("m"), End: []byte("p")}, Epoch: region.Epoch{Version: 1}, Term: 1}
 	for name, row := range map[string]struct {
 		doubt      doubt
@@ -91,13 +91,14 @@ func TestOnlyACopyThatWasLastServedBeforeARestoreAllowsForWhatThatLost(t *testin
 		"outdated":                    {doubt{outdated: true, checked: before}, restore, true},
 		"outdated, and served since":  {doubt{outdated: true, checked: after}, restore, false},
 		"restarted, and only refused": {doubt{loaded: true, inherited: true, served: before, checked: after}, restore, true},
+		"refused after the give-up":   {doubt{loaded: true, inherited: true, served: before, checked: lost + 1}, restore, true},
 		"restarted, and served since": {doubt{loaded: true, inherited: true, served: after, checked: after}, restore, false},
 		"the replicas do not say":     {doubt{outdated: true, checked: after}, 0, true},
 	} {
 		stores := []client.Store{{ID: 3, GivenUp: true, Restored: true, RestoredAt: row.restoredAt, LostAt: lost, ForgottenAt: reset}}
 		require.Equal(t, row.predates, row.doubt.lacksWrites(r, stores), "%s: the map has no record that store 3 had the keys", name)
 		stores[0].Displaced = []region.Region{{Epoch: region.Epoch{Version: 2}, Term: 1}}
-		require.Equal(t, row.predates, row.doubt.successor(r, stores).Epoch == r.Epoch, "%s: its record may be of other keys", name)
+		require.Equal(t, r.Epoch, row.doubt.successor(r, stores).Epoch, "%s: its record may be of other keys, and their true leader late", name)
 	}
 }
 
