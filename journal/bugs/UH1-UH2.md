@@ -1,4 +1,4 @@
-# UH1 to UH3: a saved lead was lost before a forced recovery
+# UH1 to UH4: a saved lead was lost before a forced recovery
 
 **Found by** a model acting as a tester of the fixes.
 
@@ -35,3 +35,8 @@
 UH1's fix at first kept a lead that this run had heard, too. With two flat batteries, 700 and 400 days behind, timestamps then started 300 days ahead. The same tester found that, and proposed to keep only saved leads.
 
 **Test.** `TestALeadThatWasHeardWhileTheOwnClockWasUnsetEndsWhenItIsSet`.
+
+## UH4 is open
+
+A survivor ran 700 days behind, and saved that the others were so far ahead. They were lost, and its clock was set while it was stopped. Timestamps then started 700 days ahead. A step between two runs cannot be seen,
+so that is what [TK1](TK1.md) left. UH2's fix widens it: pings from rebuilt members used to lower the leads. It stays, since this errs on the safe side and UH2 did not. `go run ./test/known UH4` shows it.

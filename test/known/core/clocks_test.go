@@ -177,3 +177,25 @@ func TestCK1_ALeaderThatStartedYearsFastLeavesNoMark(t *testing.T)   { bootFast(
 func TestCK1_ASurvivorThatStartedYearsFastLeavesNoMark(t *testing.T) { bootFast(t, years, true) }
 func TestCK1_ControlLeader(t *testing.T)                             { bootFast(t, 0, false) }
 func TestCK1_ControlSurvivor(t *testing.T)                           { bootFast(t, 0, true) }
+
+// setWhileStopped has the survivor hear the others while its clock is behind. They are lost, and its clock is set between two runs.
+func setWhileStopped(t *testing.T, behind time.Duration) {
+	k, clocks := clockedCluster(t, 0)
+	survivor := k.replicas[2]
+	survivor.kill()
+	clocks[2].Step(-behind)
+	k.mustServe("after a restart", survivor.start())
+	time.Sleep(4 * time.Second)
+	for _, r := range k.replicas {
+		r.kill()
+	}
+	clocks[2].Step(behind)
+	survivor.start()
+	k.forceThird()
+	if ahead := time.Until(k.timestamp().Time()); ahead > time.Hour {
+		t.Errorf("every clock is right, and timestamps are %v ahead", ahead)
+	}
+}
+
+func TestUH4_AClockThatIsSetBetweenTwoRunsLeavesNoMark(t *testing.T) { setWhileStopped(t, 700*day) }
+func TestUH4_Control(t *testing.T)                                   { setWhileStopped(t, 0) }
