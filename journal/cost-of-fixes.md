@@ -13,10 +13,14 @@ stores, routers and subscribers. Figures are the worst window's p99, in millisec
 | | 12fc054 | 10.5, 8.9, 8.5 | 7.5, 7.0, 6.8 | 90, 90, 91 | 204, 200, 203 |
 | `rated`, a third time | 94ca7c1 | 9.3, 8.6, 8.8 | 7.4, 6.8, 6.8 | 92, 89, 90 | 203, 199, 200 |
 | | 115be30 | 9.7, 9.5, 8.9 | 7.5, 7.2, 6.9 | 91, 90, 90 | 203, 205, 201 |
+| `rated`, a fourth time | 94ca7c1 | 9.2, 9.0, 8.6 | 7.7, 7.2, 6.7 | 91, 92, 91 | 200, 199, 198 |
+| | 73cd599 | 21.9*, 9.0, 8.5 | 14.0*, 7.0, 6.7 | 93*, 91, 90 | 211*, 199, 202 |
 | `fanout`, 10 s | 94ca7c1 | 6.3, 6.0, 5.0 | 8.0, 8.0, 7.0 | 78, 76, 77 | 194, 215, 260 |
 | | 12fc054 | 6.1, 5.5, 5.4 | 7.9, 7.4, 7.3 | 78, 77, 77 | 233, 199, 205 |
 | `fanout`, again | 94ca7c1 | 5.5, 6.5, 5.4 | 7.5, 8.0, 7.4 | 77, 79, 76 | 220, 383, 188 |
 | | 115be30 | 5.7, 5.5, 5.6 | 7.6, 7.6, 7.5 | 76, 78, 77 | 190, 203, 197 |
+| `fanout`, a third time | 94ca7c1 | 6.8, 7.4, 5.4 | 8.5, 9.9, 7.6 | 98, 83, 76 | 223, 217, 199 |
+| | 73cd599 | 6.6, 5.5, 8.2* | 8.3, 7.6, 9.5* | 76, 77, 77* | 190, 228, 203* |
 | `firehose`, 10 s | 94ca7c1 | 5.9, 5.3, 6.4 | 7.4, 6.9, 7.7 | 104, 102, 100 | 234, 220, 242 |
 | | 6eb08c9 | 5.6, 5.3, 5.6 | 7.4, 7.2, 7.3 | 101, 100, 101 | 236, 225, 225 |
 | `routers` through two gateways, 10 s | 94ca7c1 | 12.6, 11.2, 11.2 | 14.8, 15.0, 15.0 | | |
@@ -33,6 +37,7 @@ stores, routers and subscribers. Figures are the worst window's p99, in millisec
 Through gateways both builds miss `routers`' limit of 10 for lookups. At 6eb08c9 the three workloads' runs, with their set-up, took 86 to 87 s against 77 to 82, and a feed server under `firehose` 797 to 807 MiB against 736 to 792.
 At 12fc054 `rated` and `fanout` together took 63 to 65 s against 55 to 56, so about 4 s more each outside the load, probably in the feed servers' first look at the map. Under `fanout` those took 3.3 to 3.4 cores against 2.8 to 3.1.
 At 115be30 the two took 66 to 69 s against 54 to 56. Under `rated` the replicas took 5.3 to 5.7 cores against 5.2 to 5.5, and the feed servers 1.7 to 1.8 against 1.5 to 1.6.
+At 73cd599 they took 64 to 67 s against 53 to 58. In the rounds of its two void runs the machine waited 59 and 33 s for its host's cores, and in the others 2 to 17.
 
 These are whole workloads, at f010297. [KB5](bugs/KB5.md) has `rated --secure`.
 

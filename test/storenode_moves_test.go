@@ -102,20 +102,30 @@ func TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded(t *testing.T) {
 	require.True(t, saves(t.Context(), taker, from(3)))
 }
 
-func TestAfterAGiveUpOnlyTheMapSpeaksForAGiverThatAnswersNoRollCalls(t *testing.T) {
+func TestARegionIsTakenFromAGiverThatAnswersNoRollCallsThoughTheMapLacksIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
 	c.withRemovedStore(1)
+	c.quarry("store", "remove", "1", "--give-up-keys")
 	require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: 3, Address: "127.0.0.1:1"}))
 	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
-	parcel := func(id uint64, start string) region.Region {
-		return region.Region{ID: id, Range: region.Range{Start: []byte(start), End: []byte(start + "z")}, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}
-	}
-	require.True(t, saves(t.Context(), taker, parcel(1, "a")), "no keys are made anew without a give-up")
+	require.True(t, saves(t.Context(), taker, region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}))
+}
+
+func TestNoRegionIsTakenWhileItsKeysAreOrderedAnew(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+	c.withRemovedStore(1)
+	// The order stays pending, since the giver is down.
+	c.startIdleStore(3)()
+	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
+	c.awaitStore(2, func(s client.Store) bool { return s.TakesOrders })
+	c.quarry("reset-range", "--all", "--yes")
 	c.quarry("store", "remove", "1", "--give-up-keys")
-	require.False(t, saves(t.Context(), taker, parcel(2, "b")))
-	before := parcel(2, "b")
-	before.Leader, before.Term = 3, 1
-	c.claim(before)
-	require.True(t, saves(t.Context(), taker, parcel(2, "b")))
+	order, err := c.Client.AddOrder(t.Context(), client.Order{Steps: []client.Step{{Kind: client.Recreate, Store: 2}}})
+	require.NoError(t, err)
+	parcel := region.Region{ID: 1 << 20, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}
+	require.False(t, saves(t.Context(), taker, parcel))
+	require.NoError(t, c.Client.CancelOrder(t.Context(), order))
+	require.True(t, saves(t.Context(), taker, parcel))
 }

@@ -8,14 +8,25 @@
 | UF2 | The same, if a forced recovery lost the give-up while the new region was being made | The dead giver was listed again |
 | UF3 | The same, from a live node of 94ca7c1, after a reset and another store's give-up | It answers no roll calls, so nothing named its copy |
 
-**Fix.** `Take` trusts no giver that has been removed in any way. In a cluster that was ever restored, it trusts none that has yet to answer the roll call. A live one answers, and sends again. Once any store has been given up, one that answers none must lead the region in the map.
-The tester proposed these rules.
+**Fix.** `Take` trusts no giver that has been removed in any way. In a cluster that was ever restored, it trusts none that has yet to answer the roll call. A live one answers, and sends again. The tester proposed both rules.
+And where the map does not show the giver leading the region, `Take` refuses it while an order to make its keys anew is pending. A later order's roll call finds the region.
 
-**Tests.** `TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded`, `TestAfterAGiveUpOnlyTheMapSpeaksForAGiverThatAnswersNoRollCalls`.
+**Cost.** After any give-up, a move takes one more lookup.
+
+**What failed.** UF3's first fix refused any giver that answers no roll calls, unless the map showed it leading. Another tester found two losses in that:
+
+| ID | How it showed |
+|---|---|
+| UJ1 | UF3 again, if the giver was upgraded while the new regions were being made. It then answered roll calls, but the one that mattered was over |
+| UJ2 | After a reset an honest move from such a giver was refused for good. A repeated give-up then made its keys anew, empty |
+
+**Tests.** `TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded`, `TestNoRegionIsTakenWhileItsKeysAreOrderedAnew`, `TestARegionIsTakenFromAGiverThatAnswersNoRollCallsThoughTheMapLacksIt`.
+
+**What is left.** By reading, UF3 can still happen if a second reset ends the order while its store is at work.
 
 ## UF4 is open
 
-UA5's fix brought it, and stays, since that was a loss. A region is on its way, and a reset makes the map forget it. It has a third peer that has been removed, or since UF3's fix, any store has been given up. The taker then needs the giver to have named its copy.
-A node of 94ca7c1 names none, and nor can any node to replicas of 94ca7c1. So nobody serves the keys. Nothing is lost. Upgrade the replicas and the giver, and reset again.
+UA5's fix brought it, and stays, since that was a loss. A region with a third peer that has been removed is on its way, and a reset makes the map forget it. The taker then needs the giver to have named its copy.
+A node of 94ca7c1 names none, and nor can any node to replicas of 94ca7c1. So nobody serves the keys, and a give-up lets the planner make them anew, as in UJ2. Upgrade the replicas and the giver, and reset again.
 
 No fix was built. The replicas could ask a store again when it first says that it answers roll calls.

@@ -107,15 +107,15 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 	if err != nil {
 		return err
 	}
-	// After any give-up a gap can be made anew, and a giver that answers no roll calls does not speak for its copy.
+	// No keys are made anew without a give-up.
 	remakes := slices.ContainsFunc(stores, func(s client.Store) bool { return s.GivenUp })
 	// A store may have been given up though the list does not say so: a restore can lose that, or the store, and before cluster
 	// version 5 it was a plain removal.
 	stores = slices.DeleteFunc(stores, func(s client.Store) bool { return s.Removed || s.Restored && s.Awaited })
 	lost := slices.IndexFunc(r.Peers, func(peer uint64) bool {
-		return peer != r.Leader && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer && (s.AnswersRollCalls || !remakes) })
+		return peer != r.Leader && !slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == peer })
 	})
-	if lost < 0 {
+	if lost < 0 && !remakes {
 		return nil
 	}
 	// The giver is one of the peers. The map says which, or if that has forgotten, the giver has named its copy.
@@ -125,12 +125,24 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 	}
 	held.Term++
 	same := func(kept region.Region) bool { return kept.Range.Equal(r.Range) && kept.CompareState(r) == 0 }
-	if slices.ContainsFunc(stores, func(s client.Store) bool {
-		return s.ID == held.Leader && sameState(&held.Region, r) || slices.ContainsFunc(s.Kept, same)
-	}) {
+	switch {
+	case sameState(&held.Region, r) && slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == held.Leader }):
 		return nil
+	case lost >= 0 && !slices.ContainsFunc(stores, func(s client.Store) bool { return slices.ContainsFunc(s.Kept, same) }):
+		return fmt.Errorf("region %d may come from store %d, which has been removed, is not registered or has not reported since a restore", r.ID, r.Peers[lost])
 	}
-	return fmt.Errorf("region %d may come from store %d, which has been removed, is not registered or has not answered a roll call", r.ID, r.Peers[lost])
+	return n.checkNotRemade(ctx, r)
+}
+
+// checkNotRemade allows for a giver that answers no roll calls, or did not when a recreation asked, and so has not named its copy.
+func (n *Node) checkNotRemade(ctx context.Context, r *region.Region) error {
+	orders, err := n.config.Client.Orders(ctx)
+	for i := range orders {
+		if o := &orders[i]; o.Step().Kind == client.Recreate && o.Region.Range.Overlaps(r.Range) {
+			return fmt.Errorf("order %d makes keys of region %d anew", o.ID, r.ID)
+		}
+	}
+	return err
 }
 
 // confirm announces a region that has arrived, and says whether the map has saved it.
