@@ -24,6 +24,10 @@ And where the map does not show the giver leading the region, `Take` refuses it 
 
 **What is left.** By reading, UF3 can still happen if a second reset ends the order while its store is at work.
 
+## UJ3 is open
+
+UF2's fix brought it, and stays, since that was a loss. A giver of 94ca7c1 answers no roll call, and counts as having done so after 30 s. Until then its regions are refused, and nobody serves them. `go run ./test/known UJ3` shows it.
+
 ## UF4 is open
 
 UA5's fix brought it, and stays, since that was a loss. A region with a third peer that has been removed is on its way, and a reset makes the map forget it. The taker then needs the giver to have named its copy.
