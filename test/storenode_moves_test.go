@@ -3,6 +3,8 @@ package test
 import (
 	"context"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,20 +114,37 @@ func TestARegionIsTakenFromAGiverThatAnswersNoRollCallsThoughTheMapLacksIt(t *te
 	require.True(t, saves(t.Context(), taker, region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}))
 }
 
-func TestNoRegionIsTakenWhileItsKeysAreOrderedAnew(t *testing.T) {
+func TestNoRegionIsTakenOnceAStoreHasBeenToldToMakeItsKeysAnew(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
-	c.withRemovedStore(1)
-	// The order stays pending, since the giver is down.
-	c.startIdleStore(3)()
-	taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
-	c.awaitStore(2, func(s client.Store) bool { return s.TakesOrders })
-	c.quarry("reset-range", "--all", "--yes")
-	c.quarry("store", "remove", "1", "--give-up-keys")
-	order, err := c.Client.AddOrder(t.Context(), client.Order{Steps: []client.Step{{Kind: client.Recreate, Store: 2}}})
-	require.NoError(t, err)
-	parcel := region.Region{ID: 1 << 20, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}
-	require.False(t, saves(t.Context(), taker, parcel))
-	require.NoError(t, c.Client.CancelOrder(t.Context(), order))
-	require.True(t, saves(t.Context(), taker, parcel))
+	for _, told := range []bool{false, true} {
+		c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
+		c.withRemovedStore(1)
+		// The order is held back while this store is down.
+		if stop := c.startIdleStore(3); !told {
+			stop()
+		}
+		taker, _ := c.startStorenodeAs(2, idleDisk(), 0)
+		require.NoError(t, c.Client.RegisterStore(t.Context(), client.Store{ID: 4, Address: "127.0.0.1:1"}))
+		var atWork atomic.Bool
+		var running sync.WaitGroup
+		t.Cleanup(running.Wait)
+		running.Go(func() {
+			_ = c.Client.RunStore(t.Context(), client.StoreConfig{
+				ID: 4, RollCall: func(context.Context, uint64) ([]region.Region, error) { return nil, nil },
+				Obey: func(ctx context.Context, _ client.Order) error {
+					atWork.Store(true)
+					<-ctx.Done()
+					return ctx.Err()
+				},
+			})
+		})
+		c.awaitStore(4, func(s client.Store) bool { return s.TakesOrders })
+		c.quarry("reset-range", "--all", "--yes")
+		c.quarry("store", "remove", "1", "--give-up-keys")
+		_, err := c.Client.AddOrder(t.Context(), client.Order{Steps: []client.Step{{Kind: client.Recreate, Store: 4}}})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return atWork.Load() == told }, patience, 10*time.Millisecond)
+		parcel := region.Region{ID: 1 << 20, Epoch: region.Epoch{Version: 1}, Leader: 2, Term: 2, Peers: []uint64{2, 3}}
+		require.Equal(t, !told, saves(t.Context(), taker, parcel), "told: %v", told)
+	}
 }

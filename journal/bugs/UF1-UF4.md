@@ -9,7 +9,7 @@
 | UF3 | The same, from a live node of 94ca7c1, after a reset and another store's give-up | It answers no roll calls, so nothing named its copy |
 
 **Fix.** `Take` trusts no giver that has been removed in any way. In a cluster that was ever restored, it trusts none that has yet to answer the roll call. A live one answers, and sends again. The tester proposed both rules.
-And where the map does not show the giver leading the region, `Take` refuses it while an order to make its keys anew is pending. A later order's roll call finds the region.
+And where the map does not show the giver leading the region, `Take` refuses it once a store has been told to make its keys anew. An order that is still held back is ended by the region's report, or by its roll call.
 
 **Cost.** After any give-up, a move takes one more lookup.
 
@@ -20,9 +20,12 @@ And where the map does not show the giver leading the region, `Take` refuses it 
 | UJ1 | UF3 again, if the giver was upgraded while the new regions were being made. It then answered roll calls, but the one that mattered was over |
 | UJ2 | After a reset an honest move from such a giver was refused for good. A repeated give-up then made its keys anew, empty |
 
-**Tests.** `TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded`, `TestNoRegionIsTakenWhileItsKeysAreOrderedAnew`, `TestARegionIsTakenFromAGiverThatAnswersNoRollCallsThoughTheMapLacksIt`.
+The second fix refused a region beside any pending order. A third tester found that this too let keys be made anew, empty, which the region would have saved (UL1).
 
-**What is left.** By reading, UF3 can still happen if a second reset ends the order while its store is at work.
+**Tests.** `TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded`, `TestNoRegionIsTakenOnceAStoreHasBeenToldToMakeItsKeysAnew`, `TestARegionIsTakenFromAGiverThatAnswersNoRollCallsThoughTheMapLacksIt`.
+
+**What is left.** By reading, UF3 can still happen if the order is delivered between that look and the region's report, or if a restore or forced recovery ends it while its store is at work. A second reset did not show it.
+The cause of them all is that a store which answers no roll calls counts as having answered. Making no gap anew beside one would change how orders are applied, and was not built.
 
 ## UJ3 is open
 

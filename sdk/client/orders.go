@@ -89,6 +89,8 @@ type Order struct {
 	Store     uint64
 	Added     time.Time
 	Cancelled bool
+	// Delivered says that Store has been told of the present step.
+	Delivered bool
 	Outcome   Outcome
 	// Detail says, in lists, what the order waits for or why it ended.
 	Detail string
@@ -130,7 +132,7 @@ func orderFromProto(o *quarryv1.Order) Order {
 	order := Order{
 		Region: wire.RegionFromProto(o.GetRegion()), Other: wire.RegionFromProto(o.GetOther()), ID: o.GetId(), Index: int(o.GetStep()), Store: o.GetStore(),
 		Added: time.UnixMilli(o.GetAddedMillis()), Cancelled: o.GetCancelled(), Outcome: Outcome(o.GetOutcome()), Detail: o.GetDetail(), EndNumber: o.GetEndNumber(),
-		Replaces: o.GetReplaces().GetId(),
+		Replaces: o.GetReplaces().GetId(), Delivered: o.GetDelivered(),
 	}
 	for _, s := range o.GetSteps() {
 		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys()})

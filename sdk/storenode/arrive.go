@@ -135,10 +135,11 @@ func (n *Node) admit(ctx context.Context, r *region.Region) error {
 }
 
 // checkNotRemade allows for a giver that answers no roll calls, or did not when a recreation asked, and so has not named its copy.
+// An order that is still held back is ended by the region's report, which saves the keys.
 func (n *Node) checkNotRemade(ctx context.Context, r *region.Region) error {
 	orders, err := n.config.Client.Orders(ctx)
 	for i := range orders {
-		if o := &orders[i]; o.Step().Kind == client.Recreate && o.Region.Range.Overlaps(r.Range) {
+		if o := &orders[i]; o.Delivered && o.Step().Kind == client.Recreate && o.Region.Range.Overlaps(r.Range) {
 			return fmt.Errorf("order %d makes keys of region %d anew", o.ID, r.ID)
 		}
 	}
