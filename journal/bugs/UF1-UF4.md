@@ -24,7 +24,7 @@ The second fix refused a region beside any pending order. A third tester found t
 
 **Tests.** `TestNoRegionIsTakenFromAStoreWhoseGiveUpMayBeUnrecorded`, `TestNoRegionIsTakenOnceAStoreHasBeenToldToMakeItsKeysAnew`, `TestARegionIsTakenFromAGiverThatAnswersNoRollCallsThoughTheMapLacksIt`.
 
-**What is left.** By reading, UF3 can still happen if the order is delivered between that look and the region's report, or if a restore or forced recovery ends it while its store is at work. A second reset did not show it.
+**What is left.** By reading, UF3 can still happen if the order is delivered between that look and the region's report. A forced recovery that ends it while its store is at work has shown it, as [UM1](UM1.md). A second reset did not.
 The cause of them all is that a store which answers no roll calls counts as having answered. Making no gap anew beside one would change how orders are applied, and was not built.
 
 ## UJ3 is open
