@@ -4,21 +4,25 @@
 export GOBIN=$PWD/bin
 export PATH=$GOBIN:$PATH
 
-go_tools=(
-  github.com/bufbuild/buf/cmd/buf@v1.75.0
-  github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4
-  github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
-  google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
-  google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
-)
-
+# install_tools returns once the tests have what they need. The rest arrives meanwhile: see await_tools.
 install_tools() {
-  local tool program missing=()
-  for tool in "${go_tools[@]}"; do
-    go install "$tool"
-  done
   npm --prefix examples/typescript ci --ignore-scripts --no-audit --no-fund
   npm --prefix test/browser ci --ignore-scripts --no-audit --no-fund
+  xargs -P 0 -n 1 go install <<TOOLS &
+github.com/bufbuild/buf/cmd/buf@v1.75.0
+github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2
+google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+TOOLS
+  installing=$!
+  go install github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4
+  install_from_debian
+} >&2
+
+await_tools() { wait "$installing"; }
+
+install_from_debian() {
+  local program missing=()
   for program in chromium curl promtool shellcheck; do
     command -v "$program" >/dev/null || missing+=("$program")
   done

@@ -1,10 +1,10 @@
 // Command known runs the cases of the bugs that are still open, on the programs of this checkout. Run it from the root:
 //
-//	go run ./test/known [ID...]
+//	go run ./test/known [ID or folder...]
 //
 // Each folder here has cases, named TestID_What, that assert a promise and so are expected to fail, and controls that leave
-// the trigger out, named TestID_Control. Some are races, so a case that passes is only reported, as is one whose control
-// fails, which shows nothing. The command fails if a test gives no verdict, if a case has no control in its folder, or
+// the trigger out, named TestID_Control. Some are races, so a case that passes is only reported.
+// The command fails if a control fails, if a test gives no verdict, if a case has no control in its folder, or
 // if the README's known issues do not name its bug. When a bug is fixed, delete its case.
 package main
 
@@ -80,7 +80,7 @@ func findCases(wanted []string) (map[string]folder, error) {
 		}
 		for _, found := range caseName.FindAllStringSubmatch(string(source), -1) {
 			name, bug, dir := found[1], found[2], filepath.Dir(file)
-			if len(wanted) > 0 && !slices.Contains(wanted, bug) {
+			if len(wanted) > 0 && !slices.Contains(wanted, bug) && !slices.Contains(wanted, dir) {
 				continue
 			}
 			if folders[dir] == nil {
@@ -129,16 +129,18 @@ func (f folder) judge(issues string) (err error) {
 		case c.verdict == "":
 			err = errors.Join(err, fmt.Errorf("%s gave no verdict:\n%s", name, c.output))
 		case c.control && c.verdict == "fail":
-			fmt.Printf("%s failed:\n%s", name, c.output)
+			err = errors.Join(err, fmt.Errorf("the control %s failed:\n%s", name, c.output))
+		case c.verdict == "skip":
+			fmt.Println("known:", name, "was skipped")
 		case c.control:
 		case !controlled:
 			err = errors.Join(err, fmt.Errorf("%s has no control", name))
 		case !passed:
-			fmt.Println(name, "shows nothing this time, since a control did not pass")
+			fmt.Println("known:", name, "shows nothing this time, since a control did not pass")
 		case c.verdict == "fail":
-			fmt.Println(name, "shows its bug, as expected, and its control passes")
+			fmt.Println("known:", name, "shows its bug, as expected, and its control passes")
 		default:
-			fmt.Println(name, "did not show its bug this time")
+			fmt.Println("known:", name, "did not show its bug this time")
 		}
 	}
 	return err
