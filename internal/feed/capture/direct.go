@@ -22,18 +22,12 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 const (
-	// silenceLimit is how long a store may take to accept a connection, or send nothing on one. A
-	// live store is never silent for longer than storewire.KeepAlive, however slow its disk.
-	silenceLimit = 3 * time.Second
-	// shortSilence is that limit for a caller who has another way to the store.
-	shortSilence = 2 * storewire.KeepAlive
 	// maxIdleConns is how many connections to one store are kept between scans.
 	maxIdleConns = 4
-	// listTimeout bounds the wait for a store's new address.
-	listTimeout = time.Second
 	// slowestDial is the longest that a store is left alone after a dial has failed.
 	slowestDial = time.Second
 )
@@ -42,6 +36,8 @@ const (
 type Direct struct {
 	// Dir takes the long frames that arrive slowly. By default it is the system's temporary folder.
 	Dir string
+	// Timeouts may be changed before the first call.
+	Timeouts timeouts.Set
 
 	spools  *spools
 	cluster Cluster
@@ -85,7 +81,7 @@ func NewDirect(cluster Cluster, tlsConfig *tls.Config) *Direct {
 	connect := func(ctx context.Context, host string, store uint64) (net.Conn, error) {
 		return dial.Framed(ctx, host, tlsConfig, security.StoreID(store), storewire.Protocol)
 	}
-	return &Direct{spools: newSpools(), cluster: cluster, connect: connect, stores: map[uint64]*address{}}
+	return &Direct{Timeouts: timeouts.Default, spools: newSpools(), cluster: cluster, connect: connect, stores: map[uint64]*address{}}
 }
 
 // Known returns how many stores it has addresses for.
@@ -106,7 +102,7 @@ func (d *Direct) Follow(ctx context.Context, store uint64, from storewire.Cursor
 // FollowWithin is Follow that charges a long batch to memory, from before it is received until it has been delivered.
 // It calls heard, unless that is nil, as each read from the store ends.
 func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.Cursor, memory []*storewire.Pool, heard func(), deliver func(*storewire.Batch) error) error {
-	conn, err := d.dial(ctx, store, silenceLimit, true)
+	conn, err := d.dial(ctx, store, d.Timeouts.Failure, true)
 	if err != nil {
 		return err
 	}
@@ -143,12 +139,12 @@ func (d *Direct) FollowWithin(ctx context.Context, store uint64, from storewire.
 
 // Scan implements Routes. Each scan has a connection to itself, so it delays no other, nor any event.
 func (d *Direct) Scan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	return d.scan(ctx, store, request, room, silenceLimit)
+	return d.scan(ctx, store, request, room, d.Timeouts.Failure)
 }
 
 // TryScan is Scan, but gives a silent store up much sooner.
 func (d *Direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	return d.scan(ctx, store, request, room, shortSilence)
+	return d.scan(ctx, store, request, room, d.Timeouts.Detour)
 }
 
 func (d *Direct) scan(ctx context.Context, store uint64, request []byte, room storewire.Room, silence time.Duration) (answer []byte, err error) {
@@ -258,7 +254,7 @@ func (d *Direct) find(ctx context.Context, store uint64) (address, error) {
 	var err error
 	if at, stale := d.lookUp(store); at.listed == nil || at.failure != nil && stale {
 		_, err, _ = d.listing.Do("", func() (any, error) {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), listTimeout)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), d.Timeouts.Replicas)
 			defer cancel()
 			return d.Stores(ctx)
 		})

@@ -46,7 +46,7 @@ func (c *storeConn) receiveLong(ctx context.Context, from io.Reader, length int,
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil, err
 	}
-	kept, err := c.direct.spools.open(c.direct.Dir, length, c.spare)
+	kept, err := c.direct.spools.open(c.direct.Dir, c.direct.Timeouts.Failure, length, c.spare)
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +110,7 @@ func newSpools() *spools {
 }
 
 // call waits for the disk as long as for a store. After an error, use may still be running.
-func (s *spools) call(use func()) error {
+func (s *spool) call(use func()) error {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -119,7 +119,7 @@ func (s *spools) call(use func()) error {
 	select {
 	case <-done:
 		return nil
-	case <-time.After(silenceLimit):
+	case <-time.After(s.patience):
 		s.faults.Add(1)
 		go func() {
 			<-done
@@ -136,6 +136,7 @@ func (s *spools) rest() { time.AfterFunc(diskRest, func() { s.faults.Add(-1) }) 
 // After an error it can only be closed.
 type spool struct {
 	*spools
+	patience        time.Duration
 	file            spoolFile
 	length, written int
 	checksum        uint32
@@ -144,13 +145,13 @@ type spool struct {
 	share *semaphore.Weighted
 }
 
-func (s *spools) open(dir string, length int, share *semaphore.Weighted) (*spool, error) {
-	opened := &spool{spools: s, length: length, share: share}
+func (s *spools) open(dir string, patience time.Duration, length int, share *semaphore.Weighted) (*spool, error) {
+	opened := &spool{spools: s, patience: patience, length: length, share: share}
 	if s.faults.Load() > 0 {
 		return opened, nil
 	}
 	// A file that comes too late is closed by the garbage collector.
-	return opened, s.call(func() { opened.file, _ = s.create(dir) })
+	return opened, opened.call(func() { opened.file, _ = s.create(dir) })
 }
 
 func (s *spool) Write(data []byte) (int, error) {

@@ -16,6 +16,7 @@ import (
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // faultyFile is a file in memory, on a disk that has one fault for good.
@@ -107,7 +108,7 @@ func TestAStoreIsHeardWhileALongBatchArrives(t *testing.T) {
 			return nil
 		})
 		require.ErrorIs(t, err, io.EOF)
-		require.Less(t, longest, shortSilence)
+		require.Less(t, longest, timeouts.Default.Detour)
 	})
 }
 

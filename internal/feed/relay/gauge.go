@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // The bodies of a probe's echo, which say whether the relay's queue has overflowed since the last.
@@ -24,6 +25,7 @@ func echoFrame(overflowed bool) []byte {
 // one echo or while the relay's queue kept overflowing. A backlog of the reader's own is no wait. A link stays slow for detourTime, since it
 // looks well as soon as it carries nothing.
 type gauge struct {
+	timeouts timeouts.Set
 	// waited is since the last probe or echo. A relay of an earlier release never echoes.
 	waited, slowUntil time.Duration
 	// round is the wait since echoedAt, and starved that of the rounds in a row in which the queue overflowed.
@@ -34,12 +36,12 @@ type gauge struct {
 // wait takes in a read, and says whether to send a probe.
 func (g *gauge) wait(began, now time.Duration) (probe, slow bool) {
 	// A longer wait is the relay's silence, or a pause of this process.
-	wait := min(now-began, hedgeAfter)
+	wait := min(now-began, g.timeouts.Hedge)
 	g.waited, g.round = g.waited+wait, g.round+wait
 	switch {
-	case !g.probing && (g.waited >= hedgeAfter || !g.echoes):
+	case !g.probing && (g.waited >= g.timeouts.Hedge || !g.echoes):
 		g.probing, g.waited, probe = true, 0, true
-	case g.echoes && max(g.waited, g.starved) >= relaySilence:
+	case g.echoes && max(g.waited, g.starved) >= g.timeouts.Failure:
 		g.slowUntil = now + detourTime
 	}
 	return probe, now < g.slowUntil

@@ -3,17 +3,23 @@ package relay
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 func TestASlowRelayCostsNoEventAndIsPassedOver(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 2)
+	synctest.Test(t, passOverASlowRelay)
+}
+
+func passOverASlowRelay(t *testing.T) {
+	w := pipedWorld(t, 2)
 	here, relay := w.servers[0], w.servers[1]
 	// Whatever the servers' addresses, the other is then the relay of every store.
 	here.SetServers([]string{here.config.Address, relay.config.Address}, here.config.Address)
@@ -63,7 +69,7 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 		"the reader has a backlog":          {work: time.Second, reads: 50, echoes: 1},
 		"the reader is paused now and then": {wait: time.Minute, reads: 4, echoes: 1},
 	} {
-		var g gauge
+		g := gauge{timeouts: timeouts.Default}
 		var now time.Duration
 		var probe, slow bool
 		for range c.reads {

@@ -9,6 +9,7 @@ import (
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // arrivingBytes is for the long batches of all live streams, while they arrive.
@@ -22,6 +23,7 @@ var errCaughtUp = errors.New("the follower has joined the live stream")
 // store's ring on a connection of its own, at its own pace, and joins again once it has caught up.
 type hub struct {
 	stores   Stores
+	timeouts timeouts.Set
 	arriving *storewire.Pool
 	running  sync.WaitGroup
 
@@ -151,24 +153,24 @@ func (h *hub) liveStreams() (count int) {
 func (s *stream) run(h *hub) error {
 	var space scratch
 	hear := sync.OnceFunc(func() { close(s.heard) })
-	watchdog := time.AfterFunc(hedgeAfter, s.warn)
+	watchdog := time.AfterFunc(h.timeouts.Hedge, s.warn)
 	defer watchdog.Stop()
 	// A long batch that is arriving is no silence: other relays would fetch it again, over the same narrow link. But
 	// if such batches take most of the time, this relay's way may be the slow one. They use up grace, and others restore it.
-	last, grace := time.Now(), relaySilence
+	last, grace := time.Now(), h.timeouts.Failure
 	heard := func() {
 		if time.Since(last) < grace {
-			watchdog.Reset(hedgeAfter)
+			watchdog.Reset(h.timeouts.Hedge)
 		}
 	}
 	return h.stores.FollowWithin(s.life, s.store, storewire.Cursor{}, []*storewire.Pool{h.arriving}, heard, func(batch *storewire.Batch) error {
 		defer hear()
-		watchdog.Reset(hedgeAfter)
+		watchdog.Reset(h.timeouts.Hedge)
 		took := time.Since(last)
-		if last = last.Add(took); took > hedgeAfter {
+		if last = last.Add(took); took > h.timeouts.Hedge {
 			grace = max(grace-took, 0)
 		} else {
-			grace = min(grace+took, relaySilence)
+			grace = min(grace+took, h.timeouts.Failure)
 		}
 		return s.broadcast(batch, &space)
 	})

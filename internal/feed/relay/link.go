@@ -18,11 +18,7 @@ import (
 	"quarry.example/quarry/internal/transport/wire"
 )
 
-const (
-	// relaySilence ends a connection to a relay. Its stores have turned to others long before.
-	relaySilence   = 3 * time.Second
-	reconnectPause = 250 * time.Millisecond
-)
+const reconnectPause = 250 * time.Millisecond
 
 // link is one connection to a relay.
 type link struct {
@@ -31,7 +27,7 @@ type link struct {
 	out     *outbox
 	// scans is nil for this server's own relay. It is another connection, so that no live event waits for a scan.
 	scans quarryv1.FeedRelayServiceClient
-	// quiet is set while the link's reader has waited hedgeAfter for a byte.
+	// quiet is set while the link's reader has waited the hedge timeout for a byte.
 	quiet atomic.Bool
 	// slow is its gauge's verdict.
 	slow atomic.Bool
@@ -53,7 +49,7 @@ func (m *Mesh) connect(ctx context.Context, address string) {
 		}
 		began := time.Now()
 		err := connect(ctx, newLink(address))
-		if ctx.Err() == nil && (!complained || time.Since(began) > 2*relaySilence) {
+		if ctx.Err() == nil && (!complained || time.Since(began) > 2*m.config.Timeouts.Failure) {
 			m.config.Logger.Info("lost a feed server, and will keep trying", "address", address, "cause", err)
 		}
 		complained = true
@@ -86,7 +82,7 @@ func (m *Mesh) connectRemote(ctx context.Context, l *link) error {
 	}
 	defer scans.Close()
 	l.scans = quarryv1.NewFeedRelayServiceClient(scans)
-	dialing, cancel := context.WithTimeout(ctx, relaySilence)
+	dialing, cancel := context.WithTimeout(ctx, m.config.Timeouts.Failure)
 	defer cancel()
 	conn, err := dial.Framed(dialing, l.address, m.config.TLS, security.Feed, Protocol)
 	if err != nil {
@@ -107,14 +103,14 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 
 	up := sync.OnceFunc(func() { m.linkUp(l) })
 	var batch storewire.Batch
-	watchdog := time.AfterFunc(hedgeAfter, func() { m.mark(&l.quiet, true) })
+	watchdog := time.AfterFunc(m.config.Timeouts.Hedge, func() { m.mark(&l.quiet, true) })
 	defer watchdog.Stop()
-	var delay gauge
+	delay := gauge{timeouts: m.config.Timeouts}
 	var began time.Duration
 	waiting := func(begins bool) {
 		if begins {
 			began = m.clock()
-			watchdog.Reset(hedgeAfter)
+			watchdog.Reset(m.config.Timeouts.Hedge)
 			return
 		}
 		if watchdog.Stop(); l.quiet.Load() {
@@ -129,7 +125,7 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 			m.mark(&l.slow, slow)
 		}
 	}
-	err := readFrames(&wire.Impatient{Conn: conn, Limit: relaySilence, Waiting: waiting}, func(frame wire.Frame) error {
+	err := readFrames(&wire.Impatient{Conn: conn, Limit: m.config.Timeouts.Failure, Waiting: waiting}, func(frame wire.Frame) error {
 		if frame.ID != 0 {
 			return l.receive(frame, &batch)
 		}

@@ -23,6 +23,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // Stores is the direct way to the stores, as capture.Direct describes it.
@@ -45,8 +46,10 @@ type Config struct {
 	Address   string
 	ClusterID func() uint64
 	// TLS is nil for plain TCP.
-	TLS    *tls.Config
-	Logger *slog.Logger
+	TLS *tls.Config
+	// Timeouts is timeouts.Default if it is zero.
+	Timeouts timeouts.Set
+	Logger   *slog.Logger
 }
 
 // Mesh is one server's relay, and its way to the stores through all relays. It implements
@@ -108,8 +111,9 @@ type path struct {
 
 // New returns a mesh that has yet to Run.
 func New(config Config) *Mesh {
+	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	m := &Mesh{config: config, began: time.Now(), servers: make(chan []string, 1), paths: map[uint64]*path{}, relaying: storewire.NewPool(relayingBytes)}
-	m.hub.stores, m.hub.streams, m.hub.arriving = config.Stores, map[uint64]*stream{}, storewire.NewPool(arrivingBytes)
+	m.hub = hub{stores: config.Stores, timeouts: config.Timeouts, streams: map[uint64]*stream{}, arriving: storewire.NewPool(arrivingBytes)}
 	m.members.Store(&members{changed: make(chan struct{})})
 	return m
 }

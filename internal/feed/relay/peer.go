@@ -5,7 +5,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// peerSilence is how long a relay keeps the follows of a server that says nothing.
-	peerSilence = 3 * time.Second
 	// queueBytes is shared equally by a relay's peers. Each may go past its share by one batch, and
 	// have as much again on its way to the socket.
 	queueBytes = 32 << 20
@@ -69,7 +66,7 @@ func (m *Mesh) servePeer(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_ = readFrames(&wire.Impatient{Conn: conn, Limit: peerSilence}, func(frame wire.Frame) error {
+	_ = readFrames(&wire.Impatient{Conn: conn, Limit: m.config.Timeouts.Failure}, func(frame wire.Frame) error {
 		if p.greeted {
 			return p.handle(ctx, frame)
 		}

@@ -18,6 +18,7 @@ import (
 	"quarry.example/quarry/internal/feed/storewire"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -53,11 +54,14 @@ type server struct {
 	growth atomic.Int64
 	// reading, while locked, stalls deliveries to this server.
 	reading sync.RWMutex
+	// busyUntil stalls them until a time, in Unix nanoseconds, as a lock cannot on a simulated clock.
+	busyUntil atomic.Int64
 	// commits counts those that came in order and without a gap.
 	commits, scans atomic.Int64
 	ended          chan error
 }
 
+// newWorld's servers hedge as usual, but give up no link for silence, since a stall of the machine would cost them all at once.
 func newWorld(t *testing.T, servers int) *world {
 	w := &world{T: t}
 	var addresses []string
@@ -83,7 +87,11 @@ func (w *world) serve(cluster uint64) *server {
 	listening, err := port.Listen("127.0.0.1:0", nil)
 	require.NoError(w, err)
 	s := &server{world: w, ended: make(chan error, testStores)}
-	s.Mesh = New(Config{Stores: direct{s}, Address: listening.Address(), ClusterID: func() uint64 { return cluster }, Logger: slog.New(slog.DiscardHandler)})
+	patient := timeouts.Default
+	patient.Failure = patience
+	s.Mesh = New(Config{
+		Stores: direct{s}, Address: listening.Address(), ClusterID: func() uint64 { return cluster }, Timeouts: patient, Logger: slog.New(slog.DiscardHandler),
+	})
 	listening.Handle(Protocol, func(ctx context.Context, conn net.Conn) {
 		s.Serve(ctx, freezable{conn, ctx.Done(), &s.frozen, &s.slow})
 	})
@@ -167,7 +175,7 @@ func (d direct) Scan(ctx context.Context, _ uint64, request []byte, room storewi
 }
 
 func (d direct) TryScan(ctx context.Context, store uint64, request []byte, room storewire.Room) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	ctx, cancel := context.WithTimeout(ctx, timeouts.Default.Hedge)
 	defer cancel()
 	return d.Scan(ctx, store, request, room)
 }
@@ -208,6 +216,7 @@ func (s *server) follow() {
 		at := storewire.Cursor{Run: 7}
 		following.Go(func() {
 			s.ended <- s.Follow(s.world.Context(), store, at, func(batch *storewire.Batch) error {
+				time.Sleep(time.Until(time.Unix(0, s.busyUntil.Load())))
 				s.reading.RLock()
 				defer s.reading.RUnlock()
 				if batch.From > at.Position {
@@ -242,6 +251,16 @@ func (w *world) expect(servers ...*server) {
 	}
 }
 
+// firstChoices counts the stores whose relay is s while all is well.
+func (s *server) firstChoices() (count int) {
+	for store := range uint64(testStores) {
+		if s.members.Load().ranked(store)[0].address == s.config.Address {
+			count++
+		}
+	}
+	return count
+}
+
 func (w *world) awaitOneStreamEach() {
 	w.Helper()
 	w.await(func() bool { return w.connections.Load() == testStores })
@@ -273,7 +292,7 @@ func TestAFailedRelayCostsNoEventAndGetsItsStoresBack(t *testing.T) {
 			w.expect(w.servers...)
 			w.awaitOneStreamEach()
 			for _, s := range w.servers {
-				relayed := s.Status().RelayedStores
+				relayed := s.firstChoices()
 				trouble(s).Store(true)
 				w.expect(w.servers...)
 				for store := range uint64(testStores) {
@@ -385,20 +404,6 @@ func TestAStalledServerDelaysNoOtherAndMissesNothing(t *testing.T) {
 	stalled.reading.Unlock()
 	w.expect(w.servers...)
 	w.awaitOneStreamEach()
-}
-
-// It runs alone, since a relay that the other tests hold up for hedgeAfter is rightly passed over.
-func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
-	w := newWorld(t, 3)
-	w.follow()
-	w.expect(w.servers...)
-	w.awaitOneStreamEach()
-	before := w.dials.Load()
-	w.servers[0].reading.Lock()
-	time.Sleep(3 * hedgeAfter)
-	w.servers[0].reading.Unlock()
-	w.expect(w.servers...)
-	require.Equal(t, before, w.dials.Load())
 }
 
 func TestAScanNeverOvertakesTheFilterBeforeIt(t *testing.T) {

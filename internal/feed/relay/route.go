@@ -11,14 +11,8 @@ import (
 	"quarry.example/quarry/internal/wake"
 )
 
-const (
-	// hedgeAfter is how long a relay may wait for a store, or a server for a relay, before the next relay
-	// is tried too. Both speak at least four times a second. Only waiting counts, never a backlog: hedging
-	// adds load, and would turn a busy moment into a collapse.
-	hedgeAfter = 500 * time.Millisecond
-	// retryAfter is how soon a relay that failed is asked for the same store again.
-	retryAfter = 2 * time.Second
-)
+// retryAfter is how soon a relay that failed is asked for the same store again.
+const retryAfter = 2 * time.Second
 
 // route follows one store through the best relay that carries it. A silent attempt is hedged and
 // not given up, so a slow path still gets through, and a better relay takes the store back by

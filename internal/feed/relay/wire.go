@@ -18,7 +18,7 @@ const (
 	opFollow                      // to the relay: a store, a run and a position
 	opUnfollow                    // to the relay: nothing
 	opBatch                       // from the relay: a storewire.Batch
-	opSilent                      // from the relay: nothing. The store has not spoken for hedgeAfter
+	opSilent                      // from the relay: nothing. The store has not spoken for the hedge timeout
 	opPing                        // either way: nothing. If one to the relay has a body, it answers with an echo
 )
 

@@ -11,13 +11,14 @@ import (
 	"quarry.example/quarry/internal/feed/feedconn"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
 	onBench(t, func(t *testing.T, b *bench) {
 		b.store(4, 1, 10)
 		b.beforeYield = func(ctx context.Context, _ *region.Change) error {
-			wake.Sleep(ctx, 3*strandedAfter)
+			wake.Sleep(ctx, 3*timeouts.Default.Replicas)
 			return ctx.Err()
 		}
 		others := &quarryv1.ListFeedServersResponse{Servers: []*quarryv1.FeedServer{{Address: "other", Leased: true}}}
@@ -25,7 +26,7 @@ func TestAServerThatReachesNoOtherKeepsAReaderOfKeysThatAreLive(t *testing.T) {
 		b.source.noPeers.Store(noPeerChecks)
 		require.True(t, b.source.cutOff())
 		l := b.subscribe(&quarryv1.SubscribeRequest{After: 1}, 0)
-		time.Sleep(2 * strandedAfter)
+		time.Sleep(2 * timeouts.Default.Stranded)
 		b.source.noPeers.Store(0)
 		time.Sleep(time.Minute)
 		l.requireCaughtUp(t, len(b.stored))
@@ -38,7 +39,7 @@ func TestProgressStaysForASubscriberThatIsAboutToBeSentAway(t *testing.T) {
 		b.source.view.Store(&view{now: 3 * logBase, cutoff: 2 * logBase, directory: others})
 		b.source.noPeers.Store(noPeerChecks)
 		b.subscribe(&quarryv1.SubscribeRequest{After: logBase}, 0)
-		time.Sleep(strandedAfter * 3 / 4)
+		time.Sleep(timeouts.Default.Stranded * 3 / 4)
 		require.EqualValues(t, logBase, b.lease.progress(&measurement{now: 3 * logBase}).GetCaptured())
 	})
 }
@@ -56,7 +57,7 @@ func TestAServerThatReachesNoOtherCapturesANewSubscribersKeysAtOnce(t *testing.T
 		sub, err := b.admitOne()
 		require.NoError(t, err)
 		defer b.dismiss(sub)
-		time.Sleep(strandedAfter / 2)
+		time.Sleep(timeouts.Default.Stranded / 2)
 		require.NoError(t, s.mayExport(region.Range{}, false))
 		require.EqualValues(t, logBase, sub.available())
 	})

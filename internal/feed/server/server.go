@@ -33,6 +33,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/capture"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/relay"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 	"quarry.example/quarry/server/internal/transport/port"
 )
 
@@ -70,9 +71,9 @@ type Config struct {
 	// MemoryBytes is the limit for the whole process, and Limits bounds the log. Zero is the default.
 	MemoryBytes int64
 	Limits      changelog.Limits
-	// StuckAfter is how long the server may be stuck before it gives way. Zero is DefaultStuckAfter.
-	StuckAfter time.Duration
-	Logger     *slog.Logger
+	// Timeouts is timeouts.Default if it is zero.
+	Timeouts timeouts.Set
+	Logger   *slog.Logger
 }
 
 // Server is one feed server.
@@ -144,13 +145,16 @@ func Listen(config Config) (*Server, error) {
 }
 
 func newServer(config Config) *Server {
+	config.Timeouts = cmp.Or(config.Timeouts, timeouts.Default)
 	s := &Server{
 		config: config, cluster: config.Cluster, grpcStreams: map[string]int{},
 		direct: capture.NewDirect(config.Cluster, config.TLS), log: changelog.New(config.Dir, changelog.Never, config.Limits),
 		memory: newMemory(Budget{Total: config.MemoryBytes, Log: config.Limits.MemoryBytes}), turns: newTurns(),
 	}
-	s.direct.Dir = config.Dir
-	s.mesh = relay.New(relay.Config{Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Logger: config.Logger})
+	s.direct.Dir, s.direct.Timeouts = config.Dir, config.Timeouts
+	s.mesh = relay.New(relay.Config{
+		Stores: s.direct, Address: config.Advertise, ClusterID: s.cluster.ClusterID, TLS: config.TLS, Timeouts: config.Timeouts, Logger: config.Logger,
+	})
 	if config.Stores == nil {
 		ways := routes{s.mesh, s.direct}
 		reader := capture.NewReader(s.cluster, ways)

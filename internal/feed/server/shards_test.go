@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 )
 
 // awaitSaved waits until the healthy keys of every shard are saved as captured past ts.
@@ -92,7 +93,7 @@ func TestAServerCutOffFromAStoreHearsItThroughAnother(t *testing.T) {
 func TestAStuckServerGivesWay(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
-	first := w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, StuckAfter: server.DefaultStuckAfter})
+	first := w.serveWith(server.Config{Cluster: stoppedClock{w.client, w}, Stores: w, Timeouts: timeouts.Default})
 	capture := w.newest
 	f := w.follow(client.SubscribeOptions{})
 	second := w.serve(changelog.Limits{})

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"hash/maphash"
 	"runtime"
@@ -24,14 +23,8 @@ import (
 	"quarry.example/quarry/server/internal/feed/relay"
 )
 
-const (
-	// DefaultStuckAfter is how long a server may go without a seal or a change, or without a word from any
-	// store or peer, before it gives way to the others. Only its own running time counts: one that is only
-	// busy would pass its overload on, and one that was paused is well again.
-	DefaultStuckAfter = 750 * time.Millisecond
-	// A server is cut off after so many checks in a row. A peer that has died is listed until its lease lapses.
-	noReplicaChecks, noPeerChecks = 3, 6
-)
+// A server is cut off after so many checks in a row. A peer that has died is listed until its lease lapses.
+const noReplicaChecks, noPeerChecks = 3, 6
 
 var errGivingWay = refusal.Unavailable.Because("this feed server is stuck or cut off from the stores, and gives way to the others")
 
@@ -45,7 +38,7 @@ type source struct {
 	peers     *feedconn.Pool
 	repeats   repeatFilter
 	clusterID func() uint64
-	// stuckBeats is Config.StuckAfter in beats.
+	// stuckBeats is the timeout Stuck, in beats.
 	stuckBeats int64
 
 	view              atomic.Pointer[view]
@@ -97,7 +90,7 @@ func newSource(config Config, log *changelog.Log, mesh *relay.Mesh, peers *feedc
 		duties: keymap.New(uncaptured, nil), spans: btree.NewBTreeGOptions((*span).before, btree.Options{NoLocks: true}),
 		imported: keymap.New[region.Timestamp](0, nil), imports: map[[2]string]*importer{}, routing: newLayout(nil),
 	}
-	s.stuckBeats = int64(cmp.Or(config.StuckAfter, DefaultStuckAfter) / beat.Every)
+	s.stuckBeats = int64(config.Timeouts.Stuck / beat.Every)
 	s.repeats.seed = maphash.MakeSeed()
 	s.view.Store(new(view))
 	s.capture = config.Stores.NewCapture(frontier.Output{Changes: s.append, Expired: s.skip})

@@ -18,9 +18,7 @@ import (
 
 const (
 	maxLabelBytes = 256
-	// strandedAfter is how long a server that is cut off keeps a subscriber that gets no further.
-	strandedAfter = time.Second
-	// startTries is how many times as long a newcomer waits for the replicas.
+	// startTries is how often a newcomer's question to the replicas may time out.
 	startTries = 10
 )
 
@@ -124,7 +122,7 @@ func (s *Server) reached(after region.Timestamp) bool {
 func (s *Server) startAfter(ctx context.Context, after region.Timestamp) (region.Timestamp, error) {
 	for tries := 1; !s.reached(after); tries++ {
 		// Meanwhile a store's tick may show as much, or this server turn out to be cut off.
-		asking, cancel := context.WithTimeout(ctx, strandedAfter)
+		asking, cancel := context.WithTimeout(ctx, s.config.Timeouts.Replicas)
 		now, err := s.cluster.Timestamp(asking)
 		overdue := asking.Err() != nil && ctx.Err() == nil
 		switch cancel(); {
@@ -187,7 +185,7 @@ func (s *subscriber) produce(out *changelog.Batch) (more bool, err error) {
 // stranded says that the subscriber should go elsewhere.
 func (s *subscriber) stranded(now time.Time) bool {
 	source := s.server.source
-	if !source.cutOff() || now.Sub(s.movedAt) <= strandedAfter {
+	if !source.cutOff() || now.Sub(s.movedAt) <= s.server.config.Timeouts.Stranded {
 		return false
 	}
 	// A read of keys that are live here needs no other server, and would only start afresh at one that may be cut off too.

@@ -25,6 +25,7 @@ import (
 	"quarry.example/quarry/server/internal/feed/changelog"
 	"quarry.example/quarry/server/internal/feed/frontier"
 	"quarry.example/quarry/server/internal/feed/server"
+	"quarry.example/quarry/server/internal/feed/timeouts"
 	"quarry.example/quarry/server/internal/replica/replicatest"
 )
 
@@ -324,7 +325,10 @@ func (w *world) serveWith(config server.Config) *feedServer {
 	config.Listen, config.Dir, config.Logger = cmp.Or(config.Listen, "127.0.0.1:0"), w.t.TempDir(), slog.New(slog.DiscardHandler)
 	// The race detector can hold a thread in the kernel for a second, with the log's lock. A server then rightly
 	// gives way, so only a test that is about that leaves it the usual time.
-	config.StuckAfter = cmp.Or(config.StuckAfter, patience)
+	if config.Timeouts == (timeouts.Set{}) {
+		config.Timeouts = timeouts.Default
+		config.Timeouts.Stuck = patience
+	}
 	s, err := server.Listen(config)
 	require.NoError(w.t, err)
 	conn, err := dial.GRPC(s.Address(), nil, security.Feed)

@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/feed/timeouts"
+)
+
+// pipedWorld is newWorld for a simulated clock, which stands still while a socket is read.
+func pipedWorld(t *testing.T, servers int) *world {
+	w := &world{T: t}
+	for i := range servers {
+		s := &server{world: w, ended: make(chan error, testStores)}
+		s.Mesh = New(Config{Stores: direct{s}, Address: fmt.Sprint("server", i), ClusterID: func() uint64 { return 1 }})
+		w.servers = append(w.servers, s)
+		t.Cleanup(s.Wait)
+	}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, s := range w.servers {
+		for _, relay := range w.servers {
+			l := newLink(relay.config.Address)
+			if relay != s {
+				l.scans = quarryv1.NewFeedRelayServiceClient(nil)
+			}
+			near, far := net.Pipe()
+			running.Go(func() { relay.servePeer(t.Context(), freezable{far, t.Context().Done(), &relay.frozen, &relay.slow}) })
+			running.Go(func() { _ = l.run(t.Context(), s.Mesh, near) })
+		}
+		w.await(func() bool { return len(s.members.Load().links) == servers })
+	}
+	return w
+}
+
+func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := pipedWorld(t, 3)
+		w.follow()
+		w.expect(w.servers...)
+		w.awaitOneStreamEach()
+		before, backlog := w.dials.Load(), 3*timeouts.Default.Hedge
+		w.servers[0].busyUntil.Store(time.Now().Add(backlog).UnixNano())
+		time.Sleep(backlog)
+		w.expect(w.servers...)
+		require.Equal(t, before, w.dials.Load())
+	})
+}
