@@ -42,9 +42,11 @@ type Output struct {
 type Frontier struct {
 	out Output
 
-	// Streams share mu for each call, and it guards the next four.
+	// Streams share mu for each call, and it guards the next five.
 	mu       sync.RWMutex
 	captured *keymap.Map[start]
+	// stopping, unless nil, has the keys that Stop is at work on. They count as captured, but only their pieces can tell.
+	stopping *region.Range
 	streams  []*Stream
 	// version counts the changes to captured, and stoppedIn is the last that stopped any keys.
 	version   atomic.Uint64
@@ -111,8 +113,12 @@ func (f *Frontier) Start(keys region.Range, after region.Timestamp) {
 	}
 }
 
-// Stop ends the capture of keys. No change to them is delivered after it returns.
+// Stop ends the capture of keys. No change to them is delivered after it returns, and none after an
+// earlier one was left out. Streams go on meanwhile, since a million pieces take about a second.
 func (f *Frontier) Stop(keys region.Range) {
+	f.mu.Lock()
+	f.stopping = &keys
+	f.mu.Unlock()
 	for z, keys := range f.zonesIn(keys) {
 		z.pieces.Set(keys, piece{source: stopped})
 		z.claims.Set(keys, nil)
@@ -121,8 +127,11 @@ func (f *Frontier) Stop(keys region.Range) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.captured.Set(keys, start{})
-	f.stoppedIn = f.version.Add(1)
+	f.stopping, f.stoppedIn = nil, f.version.Add(1)
 }
+
+// isStopping is for a caller that shares mu.
+func (f *Frontier) isStopping(key []byte) bool { return f.stopping != nil && f.stopping.Contains(key) }
 
 // Newest returns the latest tick of any store.
 func (f *Frontier) Newest() region.Timestamp { return f.newest.get() }

@@ -181,7 +181,7 @@ func (s *Stream) apply(event *storewire.Event, encoded []byte) {
 // yet is not, and will be replayed when the key is.
 func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 	// Nearly always the answer is known without finding the key's piece, which would be most of the cost.
-	if event.Timestamp > s.source.highestFloor.get() && s.settled() {
+	if event.Timestamp > s.source.highestFloor.get() && s.settled() && !s.frontier.isStopping(event.Key) {
 		if s.frontier.captured.At(event.Key).captured {
 			s.deliver(event.Encoded)
 		}
@@ -198,7 +198,7 @@ func (s *Stream) commit(event *storewire.Event, encoded []byte) {
 	}
 }
 
-// settled reports whether all the captured keys that the store owns are attached to it.
+// settled reports whether all the captured keys that the store owns are attached to it, but for those that are stopping.
 func (s *Stream) settled() bool {
 	pending := len(s.scans) + len(s.offers) + int(s.source.deferrals.Load())
 	for i := range s.lanes {

@@ -64,8 +64,12 @@ type answered struct {
 
 // addFeed returns a feed that captures nothing.
 func (w *world) addFeed() *feed {
+	return w.addFeedWith(func(f *feed) frontier.Output { return frontier.Output{Changes: f.deliverAll, Expired: f.expire} })
+}
+
+func (w *world) addFeedWith(output func(*feed) frontier.Output) *feed {
 	f := &feed{world: w, links: make([]*link, len(w.nodes)), keys: make([]capturedKey, len(allKeys))}
-	f.frontier = frontier.New(frontier.Output{Changes: f.deliverAll, Expired: f.expire})
+	f.frontier = frontier.New(output(f))
 	for _, n := range w.nodes {
 		f.streams = append(f.streams, f.frontier.Follow(n.id, func(frontier.Lane) {}))
 	}

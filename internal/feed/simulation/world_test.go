@@ -13,7 +13,7 @@ import (
 )
 
 // The tests in this package run the real Store and frontier inside a model of a cluster,
-// one step at a time on one goroutine. This file is the stores' side of the model. It knows keys by
+// one step at a time on one goroutine, except in TestAllAtOnce. This file is the stores' side of the model. It knows keys by
 // their index in allKeys, and shares no logic with what it checks.
 
 // allKeys are the only keys written, and the only boundaries. Some are immediate successors.
