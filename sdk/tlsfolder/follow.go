@@ -19,8 +19,8 @@ const checkEvery = time.Second
 // their connections, dialled or accepted, once it no longer trusts the authority of the other end.
 // Other code that dials sees only the first credentials.
 //
-// A listener of the program's own gets them through GetConfigForClient, and with them the other
-// settings of the result. So make any changes to the result itself, before it is used, and not to a Clone.
+// A listener of the program's own gets them through GetConfigForClient. Any other setting may be
+// changed, on the result or on a Clone, and holds as it would with Load.
 //
 // Files that cannot be used are logged, and passed over until they can. So are those for another role
 // or store, and those that have none of the hosts at which a server or a store was reached.
@@ -32,8 +32,8 @@ func Follow(ctx context.Context, dir string, logger *slog.Logger) (*tls.Config, 
 	f := &follower{dir: dir, logger: logger, seen: found}
 	f.adopt(found, credentials)
 	config := newConfig(credentials)
-	config.Certificates[0].PrivateKey = security.RenewedKey{Signer: credentials.Pair.PrivateKey.(crypto.Signer), Newest: f.newest}
-	config.GetConfigForClient = security.ForOtherListeners(config)
+	config.Certificates[0].PrivateKey = security.RenewedKey{Signer: credentials.Pair.PrivateKey.(crypto.Signer), Newest: f.newest, FirstPool: credentials.Pool}
+	config.GetConfigForClient = security.ForOtherListeners
 	go f.watch(ctx)
 	return config, nil
 }

@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
+	"io"
 	"log/slog"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -25,9 +29,10 @@ import (
 // followed is the folder of store 7, at a.example and b.example.
 type followed struct {
 	// renew writes the same certificate, but for change, and returns it.
-	renew func(change func(*x509.Certificate)) *x509.Certificate
-	inUse func() *x509.Certificate
-	log   bytes.Buffer
+	renew  func(change func(*x509.Certificate)) *x509.Certificate
+	inUse  func() *x509.Certificate
+	config *tls.Config
+	log    bytes.Buffer
 }
 
 func follow(t *testing.T) *followed {
@@ -56,6 +61,7 @@ func follow(t *testing.T) *followed {
 	f.renew(func(*x509.Certificate) {})
 	config, err := tlsfolder.Follow(t.Context(), dir, slog.New(slog.NewTextHandler(&f.log, nil)))
 	require.NoError(t, err)
+	f.config = config
 	f.inUse = func() *x509.Certificate { return security.Current(config).Certificates[0].Leaf }
 	return f
 }
@@ -92,6 +98,44 @@ func TestACertificateIsTakenUpOnlyIfItCanDoTheOldOnesWork(t *testing.T) {
 			time.Sleep(time.Minute)
 			require.Equal(t, test.refusal == "", renewed.Equal(f.inUse()), name)
 			require.Contains(t, f.log.String(), test.refusal, name)
+		})
+	}
+}
+
+// handshake returns the listener's state and verdict.
+func (f *followed) handshake(listener *tls.Config) (tls.ConnectionState, error) {
+	near, far := net.Pipe()
+	defer near.Close()
+	caller := security.Current(f.config)
+	caller.ServerName, caller.NextProtos = "a.example", []string{"h2"}
+	go func() { _, _ = io.Copy(io.Discard, tls.Client(far, caller)) }()
+	server := tls.Server(near, listener)
+	err := server.Handshake()
+	return server.ConnectionState(), err
+}
+
+func TestTheSettingsOfACloneHold(t *testing.T) {
+	refused := errors.New("nobody is let in")
+	for name, refuse := range map[string]func(*tls.Config){
+		"VerifyConnection": func(c *tls.Config) { c.VerifyConnection = func(tls.ConnectionState) error { return refused } },
+		"VerifyPeerCertificate": func(c *tls.Config) {
+			c.VerifyPeerCertificate = func([][]byte, [][]*x509.Certificate) error { return refused }
+		},
+		"ClientCAs": func(c *tls.Config) { c.ClientCAs = x509.NewCertPool() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := follow(t)
+			lenient, strict := f.config.Clone(), f.config.Clone()
+			lenient.NextProtos = []string{"h2"}
+			refuse(strict)
+			for range 2 {
+				state, err := f.handshake(lenient)
+				require.NoError(t, err)
+				require.Equal(t, "h2", state.NegotiatedProtocol)
+				_, err = f.handshake(strict)
+				require.Error(t, err)
+				require.True(t, f.renew(func(c *x509.Certificate) { c.DNSNames = c.DNSNames[:1] }).Equal(f.inUse()))
+			}
 		})
 	}
 }

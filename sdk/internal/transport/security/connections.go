@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
+	"reflect"
 	"runtime"
 	"sync"
 	"weak"
@@ -49,21 +51,33 @@ var acceptedUnder sync.Map
 
 type handshake = weak.Pointer[[]*x509.Certificate]
 
-// ForOtherListeners returns a GetConfigForClient with which any listener uses config's newest credentials.
-func ForOtherListeners(config *tls.Config) func(*tls.ClientHelloInfo) (*tls.Config, error) {
-	return func(hello *tls.ClientHelloInfo) (current *tls.Config, _ error) {
-		if ctx := hello.Context(); ctx != nil && ctx.Value(isCurrent{}) != nil {
-			return current, nil
-		}
-		return alsoVerifying(config, func(state tls.ConnectionState) error {
-			if len(state.VerifiedChains) > 0 {
-				key := weak.Make(&state.VerifiedChains[0])
-				acceptedUnder.Store(key, config)
-				runtime.AddCleanup(&state.VerifiedChains[0], func(key handshake) { acceptedUnder.Delete(key) }, key)
-			}
-			return nil
-		}), nil
+// ForOtherListeners is a GetConfigForClient with which any listener uses its own config's newest credentials.
+func ForOtherListeners(hello *tls.ClientHelloInfo) (current *tls.Config, _ error) {
+	if ctx := hello.Context(); ctx != nil && ctx.Value(isCurrent{}) != nil {
+		return current, nil
 	}
+	config, err := listenersConfig(hello)
+	if err != nil {
+		return nil, err
+	}
+	return alsoVerifying(config, func(state tls.ConnectionState) error {
+		if len(state.VerifiedChains) > 0 {
+			key := weak.Make(&state.VerifiedChains[0])
+			acceptedUnder.Store(key, config)
+			runtime.AddCleanup(&state.VerifiedChains[0], func(key handshake) { acceptedUnder.Delete(key) }, key)
+		}
+		return nil
+	}), nil
+}
+
+// listenersConfig returns the config with which a handshake began. It may be a Clone with checks of its own, which
+// any other config would skip. Package tls does not export it, so a release that hides it fails every such handshake.
+func listenersConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	field := reflect.ValueOf(hello).Elem().FieldByName("config")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[*tls.Config]() || field.IsNil() {
+		return nil, errors.New("the listener's TLS settings cannot be found: use tlsfolder.Load")
+	}
+	return (*tls.Config)(field.UnsafePointer()), nil
 }
 
 // AcceptedUnder returns the config that ForOtherListeners used for a handshake, or nil.

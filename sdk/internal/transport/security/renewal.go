@@ -42,6 +42,8 @@ func (c *Credentials) trusts(chains [][]*x509.Certificate) bool {
 type RenewedKey struct {
 	crypto.Signer
 	Newest func() *Credentials
+	// FirstPool is the one that the config was made with. One that its user has put in its place is not renewed.
+	FirstPool *x509.CertPool
 }
 
 // newest returns nil for a config that is never renewed.
@@ -62,7 +64,12 @@ func Current(config *tls.Config) *tls.Config {
 		return config
 	}
 	config = config.Clone()
-	config.Certificates, config.RootCAs, config.ClientCAs = []tls.Certificate{now.Pair}, now.Pool, now.Pool
+	for _, pool := range []**x509.CertPool{&config.RootCAs, &config.ClientCAs} {
+		if *pool == config.Certificates[0].PrivateKey.(RenewedKey).FirstPool {
+			*pool = now.Pool
+		}
+	}
+	config.Certificates = []tls.Certificate{now.Pair}
 	// A ticket would outlast the credentials that it was issued under.
 	config.SessionTicketsDisabled = true
 	return config
