@@ -25,11 +25,12 @@ var groups = map[string][]string{
 	"replica":   {"consensus", "feed/shard", "transport"},
 	"gateway":   {"transport"},
 	"feed":      {"transport"},
+	"sink":      {},
 	// The simulator's checks share no logic with what they check.
 	"sim": {"transport", "ops/localcluster", "ops/survey"},
-	"ops": {"consensus", "feed", "gateway", "replica", "transport"},
+	"ops": {"consensus", "feed", "gateway", "replica", "sink", "transport"},
 	// Nothing but the command line depends on the simulator.
-	"cli": {"consensus", "feed", "gateway", "ops", "replica", "sim", "transport"},
+	"cli": {"consensus", "feed", "gateway", "ops", "replica", "sim", "sink", "transport"},
 }
 
 // The pure packages reach no clock, lock, goroutine or I/O of their own. Memory comes from package slab.

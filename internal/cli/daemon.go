@@ -52,12 +52,19 @@ func checkAdvertise(listen, advertise string) error {
 func (f *httpFlags) serve(ctx context.Context, env *Env, server daemon, listen func(context.Context, admin.Config) (*admin.Server, error)) error {
 	port.ReserveDescriptors()
 	slog.SetDefault(env.Logger)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return server.Run(ctx) })
 	env.Logger.Info("listening", "address", server.Address(), "http", f.HTTP, "tls", env.TLS != nil, "version", version())
+	return f.runBeside(ctx, env, server.Run, server.Address(), listen)
+}
+
+// runBeside is serve for any work. address is that of the process's own port, if it has one.
+func (f *httpFlags) runBeside(
+	ctx context.Context, env *Env, run func(context.Context) error, address string, listen func(context.Context, admin.Config) (*admin.Server, error),
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return run(ctx) })
 	if f.HTTP != "" {
 		group.Go(func() error {
-			web, err := listen(ctx, admin.Config{Listen: f.HTTP, Server: server.Address(), TLS: env.TLS, Logger: env.Logger})
+			web, err := listen(ctx, admin.Config{Listen: f.HTTP, Server: address, TLS: env.TLS, Logger: env.Logger})
 			if err == nil {
 				web.Serve(ctx)
 			}

@@ -22,7 +22,7 @@ import (
 type lagCmd struct {
 	clusterFlags
 	rangeFlags
-	Limit uint32 `default:"5" positive:"" help:"Most causes, and most subscribers, to list."`
+	Limit uint32 `default:"5" positive:"" help:"Most causes, subscribers and named subscriptions to list."`
 }
 
 // lagReport gives every lag in milliseconds. Where nothing is resolved yet it is null.
@@ -30,6 +30,15 @@ type lagReport struct {
 	Servers     []lagServer     `json:"servers"`
 	Holders     []lagHolder     `json:"holders"`
 	Subscribers []lagSubscriber `json:"subscribers"`
+	Checkpoints []lagCheckpoint `json:"checkpoints"`
+}
+
+// lagCheckpoint is a named subscription. A sink whose destination is down shows here, though it still reads.
+type lagCheckpoint struct {
+	Name   string `json:"name"`
+	Behind *lag   `json:"behind_ms"`
+	Start  Key    `json:"start"`
+	End    Key    `json:"end"`
 }
 
 type lagServer struct {
@@ -137,8 +146,22 @@ func (cmd *lagCmd) Run(ctx context.Context, env *Env) error {
 			}
 			report.Holders[i].Region = span.ID
 		}
+		named, err := c.Subscriptions(ctx)
+		if err != nil {
+			return err
+		}
+		report.addCheckpoints(named, keys, int(cmd.Limit), now)
 		return env.Print(report, report.write)
 	})
+}
+
+func (r *lagReport) addCheckpoints(named []client.NamedSubscription, keys region.Range, limit int, now region.Timestamp) {
+	slices.SortStableFunc(named, func(a, b client.NamedSubscription) int { return cmp.Compare(a.Checkpoint, b.Checkpoint) })
+	for _, s := range named {
+		if s.Range.Overlaps(keys) && len(r.Checkpoints) < limit {
+			r.Checkpoints = append(r.Checkpoints, lagCheckpoint{s.Name, behind(s.Checkpoint, now), s.Range.Start, s.Range.End})
+		}
+	}
 }
 
 func (r *lagReport) add(address string, answer *quarryv1.LagResponse, err error, now region.Timestamp) {
@@ -209,6 +232,12 @@ func (r *lagReport) write(w io.Writer) {
 	for _, s := range r.Subscribers {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", s.Unread, text(s.Address), text(cmp.Or(s.Name, "-")), text(s.State), text(s.Server),
 			keytext.Range(region.Range{Start: s.Start, End: s.End}))
+	}
+	if len(r.Checkpoints) > 0 {
+		fmt.Fprintln(w, "\nCHECKPOINT BEHIND\tSUBSCRIPTION\tRANGE")
+	}
+	for _, s := range r.Checkpoints {
+		fmt.Fprintf(w, "%s\t%s\t%s\n", s.Behind, text(s.Name), keytext.Range(region.Range{Start: s.Start, End: s.End}))
 	}
 	fmt.Fprintln(w, "\nFEED SERVER\tBEHIND\tSUBSCRIBERS\tRELAYED STORES\tSHARD")
 	for _, s := range r.Servers {

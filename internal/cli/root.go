@@ -38,6 +38,7 @@ type commands struct {
 	Put          putCmd          `cmd:"" group:"data" help:"Write a key to the simulated store that leads it."`
 	Delete       deleteCmd       `cmd:"" group:"data" help:"Delete a key from the simulated store that leads it."`
 	Watch        watchCmd        `cmd:"" group:"data" help:"Follow the changes to a range of keys, as JSON lines."`
+	Sink         sinkCmd         `cmd:"" group:"data" help:"Send a named subscription's changes to Kafka, a folder or a webhook."`
 	Subscription subscriptionCmd `cmd:"" group:"data" help:"Create, list or drop named subscriptions, or set how long history is kept."`
 	Lag          lagCmd          `cmd:"" group:"data" help:"Say why a feed is behind."`
 
@@ -155,7 +156,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 }
 
 func isServer(parsed *kong.Context) bool {
-	return slices.Contains([]string{"meta", "feed", "gateway"}, parsed.Selected().Path())
+	return slices.Contains([]string{"meta", "feed", "gateway", "sink"}, parsed.Selected().Path())
 }
 
 // usesTLS is false for the commands that dial nobody, and may be run before the folder exists.
@@ -165,7 +166,7 @@ func usesTLS(parsed *kong.Context) bool {
 
 // isPatient is true for a server, for status, which says what each replica does, and if --timeout is given.
 func isPatient(parsed *kong.Context) bool {
-	return slices.Contains([]string{"feed", "status"}, parsed.Selected().Path()) || os.Getenv(envPrefix+"_TIMEOUT") != "" ||
+	return slices.Contains([]string{"feed", "sink", "status"}, parsed.Selected().Path()) || os.Getenv(envPrefix+"_TIMEOUT") != "" ||
 		slices.ContainsFunc(parsed.Path, func(step *kong.Path) bool { return step.Flag != nil && step.Flag.Name == "timeout" })
 }
 

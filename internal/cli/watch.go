@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -14,6 +13,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sink"
 )
 
 type watchCmd struct {
@@ -29,16 +29,9 @@ type watchCmd struct {
 	Repeats       bool          `help:"Print a change again if it is delivered again, as after a reconnect."`
 }
 
-// watchLine is a change or a resolved timestamp. Timestamps are strings, because they are too large
-// for a JSON number to hold exactly.
 type watchLine struct {
-	Key       *Key             `json:"key,omitempty"`
-	Value     *Key             `json:"value,omitempty"`
-	Deleted   bool             `json:"deleted,omitempty"`
-	Timestamp region.Timestamp `json:"timestamp,omitempty,string"`
-	Resolved  region.Timestamp `json:"resolved,omitempty,string"`
-	Time      time.Time        `json:"time"`
-	Receipt   *receipt         `json:"receipt,omitempty"`
+	sink.Line
+	Receipt *receipt `json:"receipt,omitempty"`
 }
 
 func (cmd *watchCmd) Validate(ctx *kong.Context) error {
@@ -127,8 +120,7 @@ var errEndsBeforeStart = errors.New("--until is earlier than the start, which is
 
 func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Timestamp) error {
 	out := bufio.NewWriter(env.Stdout)
-	lines := json.NewEncoder(out)
-	lines.SetEscapeHTML(false)
+	lines := sink.NewEncoder(out)
 	for {
 		batch, err := feed.Next()
 		if err != nil {
@@ -137,12 +129,12 @@ func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Tim
 		// A failed write sticks in out, and Flush returns it.
 		for _, c := range batch.Changes {
 			if c.Timestamp <= until {
-				_ = lines.Encode(changeLine(c))
+				_ = lines.Encode(sink.ChangeLine(c))
 			}
 		}
 		resolved := min(batch.Resolved, until)
 		if resolved != 0 && !cmd.ChangesOnly {
-			line := watchLine{Resolved: resolved, Time: resolved.Time().UTC()}
+			line := watchLine{Line: sink.ResolvedLine(resolved)}
 			if cmd.Consume {
 				line.Receipt = &receipt{checkpoint: resolved, token: feed.FencingToken()}
 			}
@@ -152,12 +144,4 @@ func (cmd *watchCmd) print(env *Env, feed *client.Subscription, until region.Tim
 			return err
 		}
 	}
-}
-
-func changeLine(c region.Change) watchLine {
-	line := watchLine{Key: new(Key(c.Key)), Deleted: c.Deleted, Timestamp: c.Timestamp, Time: c.Timestamp.Time().UTC()}
-	if !c.Deleted {
-		line.Value = new(Key(c.Value))
-	}
-	return line
 }

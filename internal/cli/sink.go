@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/net/http/httpguts"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/admin"
+	"quarry.example/quarry/server/internal/sink"
+)
+
+type sinkCmd struct {
+	clusterFlags
+	listenFlags
+	httpFlags
+	Name          string        `arg:"" help:"A subscription from \"quarry subscription create\"."`
+	To            string        `required:"" placeholder:"URL" help:"kafka://HOST:PORT,.../TOPIC, kafka+tls://..., a webhook's https://..., or a folder as ./PATH or file:///PATH."`
+	After         moment        `placeholder:"WHEN" help:"Move the checkpoint here first, and so leave out all before: a timestamp, a time, or how long ago."`
+	ResolvedEvery time.Duration `placeholder:"DURATION" help:"Least time between two resolved timestamps, and so between two checkpoints. Default: 1s, and 10s for a folder."`
+	MaxBytes      int           `default:"1000000" placeholder:"BYTES" help:"Longest batch for Kafka, or request for a webhook. Default: ${default}."`
+	User          string        `help:"Kafka's SASL user."`
+	Password      string        `help:"Its password. Set QUARRY_PASSWORD, or use --config, to keep it out of the process list."`
+	SASL          string        `name:"sasl" default:"scram-sha-512" help:"plain, scram-sha-256 or scram-sha-512."`
+	Header        []string      `sep:"none" placeholder:"'NAME: VALUE'" help:"A header for each request to a webhook. It may be repeated."`
+	ToCA          string        `name:"to-ca" type:"path" placeholder:"FILE" help:"PEM authorities of the destination. Default: the system's."`
+	ToCert        string        `type:"path" and:"certificate" placeholder:"FILE" help:"PEM certificate to show the destination."`
+	ToKey         string        `type:"path" and:"certificate" placeholder:"FILE" help:"Its key."`
+}
+
+func (cmd *sinkCmd) Validate(ctx *kong.Context) error {
+	switch {
+	case cmd.After != 0 && sourceOf(ctx, "after") != fromCommandLine:
+		return errors.New("--after moves the checkpoint past unread changes, so it can be given only on the command line")
+	case cmd.MaxBytes < 1024 || cmd.MaxBytes > 64<<20:
+		return fmt.Errorf("--max-bytes is from 1024 to %d, not %d", 64<<20, cmd.MaxBytes)
+	case cmd.ResolvedEvery < 0:
+		return errors.New("--resolved-every is negative")
+	default:
+		return nil
+	}
+}
+
+func (cmd *sinkCmd) Run(ctx context.Context, env *Env) error {
+	if err := cmd.check(env, cmd.HTTP); err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	config, err := cmd.destination(env)
+	if err != nil {
+		return err
+	}
+	s := &sink.Sink{Name: cmd.Name, After: region.Timestamp(cmd.After), Logger: env.Logger}
+	if s.To, s.ResolvedEvery, err = config.Destination(); err != nil {
+		return fmt.Errorf("--to: %w", err)
+	}
+	if cmd.ResolvedEvery != 0 {
+		s.ResolvedEvery = cmd.ResolvedEvery
+	}
+	return cmd.withClient(env, func(c *client.Client) error {
+		if err := cmd.After.check(ctx, c); err != nil {
+			return err
+		}
+		s.Client = c
+		return cmd.runBeside(ctx, env, s.Run, "", func(_ context.Context, config admin.Config) (*admin.Server, error) {
+			return admin.ListenSink(config, s.Stats)
+		})
+	})
+}
+
+func (cmd *sinkCmd) destination(env *Env) (config sink.Config, err error) {
+	config = sink.Config{URL: cmd.To, User: cmd.User, Password: cmd.Password, SASL: cmd.SASL, Header: http.Header{}, MaxBytes: cmd.MaxBytes, Logger: env.Logger}
+	for _, header := range cmd.Header {
+		name, value, found := strings.Cut(header, ":")
+		if name, value = strings.TrimSpace(name), strings.TrimSpace(value); !found || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return config, errors.New("--header is a name, a colon and a value")
+		}
+		config.Header.Add(name, value)
+	}
+	config.TLS, err = cmd.destinationTLS()
+	return config, err
+}
+
+// destinationTLS returns nil if no flag asks for more than the usual.
+func (cmd *sinkCmd) destinationTLS() (config *tls.Config, _ error) {
+	if cmd.ToCA != "" || cmd.ToCert != "" {
+		config = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	if cmd.ToCA != "" {
+		authorities, err := os.ReadFile(cmd.ToCA)
+		if err != nil {
+			return nil, fmt.Errorf("--to-ca: %w", err)
+		}
+		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(authorities) {
+			return nil, fmt.Errorf("--to-ca: %s holds no PEM certificate", cmd.ToCA)
+		}
+	}
+	if cmd.ToCert != "" {
+		if _, err := tls.LoadX509KeyPair(cmd.ToCert, cmd.ToKey); err != nil {
+			return nil, fmt.Errorf("--to-cert: %w", err)
+		}
+		// Each handshake reads them again, so they can be renewed.
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			pair, err := tls.LoadX509KeyPair(cmd.ToCert, cmd.ToKey)
+			return &pair, err
+		}
+	}
+	return config, nil
+}

@@ -1,0 +1,105 @@
+package sink
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+)
+
+// Config describes a destination.
+type Config struct {
+	URL string
+	// TLS is for kafka+tls and https. It is nil for the system's authorities, and no certificate.
+	TLS *tls.Config
+	// User, Password and SASL are Kafka's, and Header a webhook's.
+	User, Password, SASL string
+	Header               http.Header
+	// MaxBytes is the longest batch of Kafka's, and the longest request of more than one change to a webhook.
+	MaxBytes int
+	Logger   *slog.Logger
+}
+
+var errURL = errors.New("give kafka://HOST:PORT/TOPIC, kafka+tls://HOST:PORT/TOPIC, https://HOST/PATH, or a folder as ./PATH or file:///PATH")
+
+// Destination returns one that is yet to be opened, and how often it should be told of a resolved timestamp.
+// Its errors do not repeat the URL, which may hold a secret.
+func (c Config) Destination() (Destination, time.Duration, error) {
+	scheme, rest, isURL := strings.Cut(strings.TrimSpace(c.URL), "://")
+	if scheme = strings.ToLower(scheme); !isURL && (filepath.IsAbs(c.URL) || strings.HasPrefix(c.URL, ".")) {
+		scheme, rest = "file", c.URL
+	}
+	if err := c.checkFor(scheme); err != nil {
+		return nil, 0, err
+	}
+	switch {
+	case rest == "":
+		return nil, 0, errURL
+	case scheme == "file":
+		// Each marker is a file.
+		return &folder{dir: filepath.Clean(rest)}, 10 * time.Second, nil
+	case scheme == "http", scheme == "https":
+		if parsed, err := url.Parse(scheme + "://" + rest); err != nil || parsed.Host == "" {
+			return nil, 0, errURL
+		}
+		return newWebhook(scheme+"://"+rest, c), time.Second, nil
+	case scheme == "kafka", scheme == "kafka+tls":
+		to, err := c.kafka(rest, scheme == "kafka+tls")
+		return to, time.Second, err
+	default:
+		return nil, 0, errURL
+	}
+}
+
+// checkFor refuses a setting that would do nothing, as it may be meant to protect.
+func (c Config) checkFor(scheme string) error {
+	switch {
+	case c.TLS != nil && scheme != "https" && scheme != "kafka+tls":
+		return errors.New("certificates are for https:// and kafka+tls://")
+	case (c.User != "" || c.Password != "") && !strings.HasPrefix(scheme, "kafka"):
+		return errors.New("a user and a password are for Kafka: give a webhook a header")
+	case (c.User == "") != (c.Password == ""):
+		return errors.New("a user and a password go together")
+	case len(c.Header) > 0 && !strings.HasPrefix(scheme, "http"):
+		return errors.New("headers are for a webhook")
+	default:
+		return nil
+	}
+}
+
+func (c Config) kafka(rest string, secure bool) (Destination, error) {
+	hosts, topic, _ := strings.Cut(rest, "/")
+	if strings.ContainsAny(rest, "@?") {
+		return nil, errors.New("a Kafka URL has only brokers and a topic: the rest are flags, such as --user")
+	}
+	if topic = strings.TrimSuffix(topic, "/"); hosts == "" || topic == "" {
+		return nil, errURL
+	}
+	options := []kgo.Opt{kgo.SeedBrokers(strings.FieldsFunc(hosts, func(r rune) bool { return r == ',' || r == ' ' })...)}
+	if secure {
+		options = append(options, kgo.DialTLSConfig(cmp.Or(c.TLS, &tls.Config{MinVersion: tls.VersionTLS12})))
+	}
+	if c.User != "" {
+		mechanism, known := map[string]sasl.Mechanism{
+			"plain":         plain.Auth{User: c.User, Pass: c.Password}.AsMechanism(),
+			"scram-sha-256": scram.Auth{User: c.User, Pass: c.Password}.AsSha256Mechanism(),
+			"scram-sha-512": scram.Auth{User: c.User, Pass: c.Password}.AsSha512Mechanism(),
+		}[strings.ToLower(c.SASL)]
+		if !known {
+			return nil, fmt.Errorf("SASL is plain, scram-sha-256 or scram-sha-512, not %q", c.SASL)
+		}
+		options = append(options, kgo.SASL(mechanism))
+	}
+	return &kafka{options: options, topic: topic, maxBytes: c.MaxBytes, logger: c.Logger}, nil
+}

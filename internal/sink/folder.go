@@ -1,0 +1,141 @@
+package sink
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"quarry.example/quarry/region"
+)
+
+const (
+	// fileBytes is how many bytes of keys and values end a file before a resolved timestamp does.
+	fileBytes     = 64 << 20
+	stagingPrefix = ".staging-"
+)
+
+// folder writes files of lines, whose names sort in the order in which they appear.
+//
+// Each is written in the run's own staging folder, and then moved into place. A run removes
+// the staging folders of earlier ones, so a sink that was frozen and replaced can add nothing.
+type folder struct {
+	dir, staging string
+	run          region.Timestamp
+	files        int
+
+	// file is nil between two.
+	file    *os.File
+	buffer  *bufio.Writer
+	written int
+}
+
+func (f *folder) Open(_ context.Context, run region.Timestamp, owns func() error) error {
+	f.run, f.staging, f.buffer = run, filepath.Join(f.dir, fmt.Sprint(stagingPrefix, uint64(run))), bufio.NewWriterSize(nil, 256<<10)
+	if err := makeDurably(f.staging); err != nil {
+		return err
+	}
+	// Only what was there before owns succeeded is known to be an earlier run's.
+	entries, err := os.ReadDir(f.dir)
+	if err == nil {
+		err = owns()
+	}
+	for _, entry := range entries {
+		if other := filepath.Join(f.dir, entry.Name()); err == nil && strings.HasPrefix(entry.Name(), stagingPrefix) && other != f.staging {
+			err = os.RemoveAll(other)
+		}
+	}
+	return err
+}
+
+func (f *folder) Write(ctx context.Context, changes []region.Change) error {
+	if err := f.begin(); err != nil {
+		return err
+	}
+	if err := writeChanges(f.buffer, changes); err != nil {
+		return err
+	}
+	for i := range changes {
+		f.written += size(&changes[i])
+	}
+	if f.written < fileBytes {
+		return nil
+	}
+	return f.Sync(ctx)
+}
+
+func (f *folder) Sync(context.Context) error {
+	if f.file == nil {
+		return nil
+	}
+	return f.publish("jsonl")
+}
+
+func (f *folder) Mark(_ context.Context, resolved region.Timestamp) error {
+	if err := f.begin(); err != nil {
+		return err
+	}
+	if err := NewEncoder(f.buffer).Encode(ResolvedLine(resolved)); err != nil {
+		return err
+	}
+	return f.publish("resolved")
+}
+
+func (f *folder) begin() (err error) {
+	if f.file == nil {
+		f.file, err = os.Create(filepath.Join(f.staging, "next"))
+		f.buffer.Reset(f.file)
+	}
+	return f.explain(err)
+}
+
+func (f *folder) publish(extension string) error {
+	file := f.file
+	f.file, f.written, f.files = nil, 0, f.files+1
+	if err := errors.Join(f.buffer.Flush(), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(f.dir, fmt.Sprintf("%020d-%010d.%s", f.run, f.files, extension))); err != nil {
+		return f.explain(err)
+	}
+	return syncDir(f.dir)
+}
+
+func (f *folder) explain(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("another sink has taken %s over, or it has been removed: %w", f.dir, err)
+	}
+	return err
+}
+
+func (f *folder) Close() {
+	if f.file != nil {
+		_ = f.file.Close()
+	}
+	_ = os.RemoveAll(f.staging) // Otherwise the next run does.
+}
+
+// makeDurably is os.MkdirAll for a folder that must outlast a power cut.
+func makeDurably(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeDurably(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(name string) error {
+	dir, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,80 @@
+package sink_test
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/sink"
+)
+
+type brokers struct {
+	*kfake.Cluster
+	t *testing.T
+}
+
+func startBrokers(t *testing.T, options ...kfake.Opt) brokers {
+	cluster, err := kfake.NewCluster(append(options, kfake.SeedTopics(1, "changes"))...)
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	return brokers{cluster, t}
+}
+
+func (b brokers) open(topic string, config sink.Config) (sink.Destination, error) {
+	config.URL, config.MaxBytes, config.Logger = "kafka://"+strings.Join(b.ListenAddrs(), ", ")+"/"+topic, 100_000, slog.New(slog.DiscardHandler)
+	to, _, err := config.Destination()
+	require.NoError(b.t, err)
+	b.t.Cleanup(to.Close)
+	return to, to.Open(b.t.Context(), 1, nil)
+}
+
+func (b brokers) records() (all []*kgo.Record) {
+	reader, err := kgo.NewClient(kgo.SeedBrokers(b.ListenAddrs()...), kgo.ConsumeTopics("changes"))
+	require.NoError(b.t, err)
+	defer reader.Close()
+	for int64(len(all)) < b.PartitionInfo("changes", 0).HighWatermark {
+		all = append(all, reader.PollFetches(b.t.Context()).Records()...)
+	}
+	return all
+}
+
+func TestKafkaTellsADeleteFromAnEmptyValue(t *testing.T) {
+	b := startBrokers(t)
+	to, err := b.open("changes", sink.Config{})
+	require.NoError(t, err)
+	require.NoError(t, to.Write(t.Context(), []region.Change{{Key: []byte{}, Value: []byte{}, Timestamp: 7}, {Key: []byte{}, Value: []byte{}, Timestamp: 8, Deleted: true}}))
+	records := b.records()
+	require.Equal(t, [][]byte{{}, {}, {}, nil}, [][]byte{records[0].Key, records[0].Value, records[1].Key, records[1].Value})
+	require.Equal(t, []kgo.RecordHeader{{Key: "quarry-timestamp", Value: []byte("8")}}, records[1].Headers)
+}
+
+func TestNothingGetsPastAChangeThatKafkaRefuses(t *testing.T) {
+	for bytes, advice := range map[int]string{90_000: "max.message.bytes", 200_000: "does not fit --max-bytes"} {
+		b := startBrokers(t, kfake.BrokerConfigs(map[string]string{"message.max.bytes": "80000"}))
+		to, err := b.open("changes", sink.Config{})
+		require.NoError(t, err)
+		var changes []region.Change
+		for i, length := range []int{30_000, bytes, 30_000, 75_000, 30_000, 75_000, 1} {
+			changes = append(changes, region.Change{Key: []byte("k"), Value: make([]byte, length), Timestamp: region.Timestamp(i + 1)})
+			_, _ = rand.Read(changes[i].Value)
+		}
+		err = to.Write(t.Context(), changes)
+		require.ErrorContains(t, err, "the change to k at 2")
+		require.ErrorContains(t, err, advice)
+		require.LessOrEqual(t, len(b.records()), 1)
+	}
+}
+
+func TestKafkaRefusesAtOnceWhatWaitingCannotMend(t *testing.T) {
+	b := startBrokers(t, kfake.AllowAutoTopicCreation(), kfake.EnableSASL(), kfake.Superuser("PLAIN", "me", "secret"))
+	_, err := b.open("changes", sink.Config{User: "me", Password: "secret", SASL: "PLAIN"})
+	require.NoError(t, err)
+	_, err = b.open("chagnes", sink.Config{User: "me", Password: "secret", SASL: "plain"})
+	require.ErrorContains(t, err, `no Kafka topic "chagnes"`)
+}

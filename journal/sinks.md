@@ -1,0 +1,35 @@
+# Sinks
+
+## The problem
+
+Every user of a feed had to write a subscriber, with its own checkpoints and retries. Users of TiCDC and CockroachDB name a destination.
+
+## The order at a resolved timestamp
+
+| Order | After a crash in between |
+|---|---|
+| Checkpoint, sync, marker | Changes are lost. This is the planted bug `checkpoint-before-the-sync` |
+| Sync, marker, checkpoint | Changes at or before the marker are sent again, so a reader cannot trust it |
+| **Sync, checkpoint, marker** | One marker is never written, and the next covers it |
+
+The third ships. It makes a marker wait for a round trip to the replicas, once a second.
+
+## A sink that was frozen and replaced
+
+The fencing token stops it from saving a checkpoint, but not from writing what it holds.
+
+| Destination | Option | Result |
+|---|---|---|
+| Folder | A lock on the folder | Not built: a frozen sink would keep its successor out |
+| | Check the token before each rename | Not built: it can freeze between the two |
+| | **Write in a staging folder that the successor removes** | Ships. The rename itself fails. The successor lists the folder, then proves its token, then removes, so it never removes a later one's |
+| Kafka | A transactional producer | Not built. It would fence, but needs more rights, holds each change back until the next commit, and could be tried only against a stand-in for the broker |
+| Kafka, webhook | **The reader drops what a marker has passed** | Ships, as the manual's one rule |
+
+## Nothing past a refused change
+
+Kafka's client fails a record that is too long by itself, and goes on with the next. When a broker refuses a batch, the client fails what is buffered for that partition, but not what is produced afterwards.
+Either would deliver a key's later change without the earlier. So lengths are checked first, and each call buffers all its records, flushes, and looks at every answer before the next call.
+That leaves one round of requests in flight. What arrives meanwhile forms the next, so a slower broker gets larger batches.
+
+A webhook's refusal names no change, so the request is halved until one is left. That also finds a length which the webhook takes. Redirects are not followed: Go would repeat the POST as a GET, and take its 200 for an acknowledgement.
