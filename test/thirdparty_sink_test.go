@@ -15,7 +15,7 @@ import (
 	"quarry.example/quarry/tlsfolder"
 )
 
-// toKafka is a stand-in for brokers, with mutual TLS and SASL, that kcat reads.
+// toKafka is a stand-in for brokers, with mutual TLS, that kcat reads. The two have no version of SASL in common.
 func toKafka(t *testing.T) destination {
 	const partitions = 3
 	dir := t.TempDir()
@@ -23,17 +23,18 @@ func toKafka(t *testing.T) destination {
 	succeeds(t, "certs", "replica", own, "--ca", filepath.Join(dir, "ca"), "--hosts=127.0.0.1")
 	config, err := tlsfolder.Load(own)
 	require.NoError(t, err)
-	brokers, err := kfake.NewCluster(kfake.NumBrokers(2), kfake.SeedTopics(partitions, "changes"), kfake.TLS(config), kfake.EnableSASL(), kfake.Superuser("SCRAM-SHA-512", "me", "se cret"))
+	brokers, err := kfake.NewCluster(kfake.NumBrokers(2), kfake.SeedTopics(partitions, "changes"), kfake.TLS(config))
 	require.NoError(t, err)
 	t.Cleanup(brokers.Close)
 	addresses := strings.Join(brokers.ListenAddrs(), ",")
 	ca, certificate, key := filepath.Join(own, tlsfolder.AuthorityFile), filepath.Join(own, tlsfolder.CertificateFile), filepath.Join(own, tlsfolder.KeyFile)
 	return destination{
-		flags: []string{"--to=kafka+tls://" + addresses + "/changes", "--user=me", "--password=se cret", "--to-ca", ca, "--to-cert", certificate, "--to-key", key},
+		flags: []string{"--to=kafka+tls://" + addresses + "/changes", "--to-ca", ca, "--to-cert", certificate, "--to-key", key},
 		read: func() [][]arrival {
-			printed, err := command(t, "", "kcat", "-Ceq", "-b", addresses, "-t", "changes", "-f", `%p %K %S %h\n%k%s`, "-X", "fetch.wait.max.ms=10",
-				"-X", "security.protocol=sasl_ssl", "-X", "sasl.mechanism=SCRAM-SHA-512", "-X", "sasl.username=me", "-X", "sasl.password=se cret",
-				"-X", "ssl.ca.location="+ca, "-X", "ssl.certificate.location="+certificate, "-X", "ssl.key.location="+key).Output()
+			kcat := command(t, "", "kcat", "-Ceq", "-b", addresses, "-t", "changes", "-f", `%p %K %S %h\n%k%s`, "-X", "fetch.wait.max.ms=10",
+				"-X", "security.protocol=ssl", "-X", "ssl.ca.location="+ca, "-X", "ssl.certificate.location="+certificate, "-X", "ssl.key.location="+key)
+			kcat.Stderr = t.Output()
+			printed, err := kcat.Output()
 			require.NoError(t, err)
 			return parseRecords(t, bytes.NewBuffer(printed), make([][]arrival, partitions))
 		},

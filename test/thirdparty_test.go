@@ -1,6 +1,6 @@
 //go:build thirdparty
 
-// These tests need more than Go: curl, grpcurl, promtool, Chromium, and the npm packages of
+// These tests need more than Go: curl, grpcurl, kcat, promtool, Chromium, and the npm packages of
 // examples/typescript and test/browser. ".ci/run thirdparty" installs them and runs the tests.
 
 package test

@@ -71,10 +71,15 @@ func TestNothingGetsPastAChangeThatKafkaRefuses(t *testing.T) {
 	}
 }
 
-func TestKafkaRefusesAtOnceWhatWaitingCannotMend(t *testing.T) {
-	b := startBrokers(t, kfake.AllowAutoTopicCreation(), kfake.EnableSASL(), kfake.Superuser("PLAIN", "me", "secret"))
-	_, err := b.open("changes", sink.Config{User: "me", Password: "secret", SASL: "PLAIN"})
-	require.NoError(t, err)
-	_, err = b.open("chagnes", sink.Config{User: "me", Password: "secret", SASL: "plain"})
+func TestKafkaTakesEachKindOfSASL(t *testing.T) {
+	for _, kind := range []string{"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"} {
+		to, err := startBrokers(t, kfake.EnableSASL(), kfake.Superuser(kind, "me", "se cret")).open("changes", sink.Config{User: "me", Password: "se cret", SASL: kind})
+		require.NoError(t, err, kind)
+		require.NoError(t, to.Mark(t.Context(), 1), kind)
+	}
+}
+
+func TestAMistypedTopicIsNotCreated(t *testing.T) {
+	_, err := startBrokers(t, kfake.AllowAutoTopicCreation()).open("chagnes", sink.Config{})
 	require.ErrorContains(t, err, `no Kafka topic "chagnes"`)
 }

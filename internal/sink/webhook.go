@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"time"
 
@@ -95,9 +96,7 @@ func (w *webhook) post(ctx context.Context, body []byte) error {
 			return backoff.Permanent(err)
 		}
 		request.Header.Set("Content-Type", "application/x-ndjson")
-		for name, values := range w.header {
-			request.Header[name] = values
-		}
+		maps.Copy(request.Header, w.header)
 		response, err := w.client.Do(request)
 		if err != nil {
 			return errors.Unwrap(err) // The URL may hold a secret.
