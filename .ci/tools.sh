@@ -23,7 +23,7 @@ await_tools() { wait "$installing"; }
 
 install_from_debian() {
   local program missing=()
-  for program in chromium curl promtool shellcheck; do
+  for program in chromium curl kcat promtool shellcheck; do
     command -v "$program" >/dev/null || missing+=("$program")
   done
   if [ ${#missing[@]} -gt 0 ]; then
