@@ -26,11 +26,11 @@ func echoFrame(overflowed bool) []byte {
 // looks well as soon as it carries nothing.
 type gauge struct {
 	timeouts timeouts.Set
-	// waited is since the last probe or echo. A relay of an earlier release never echoes.
+	// waited is since the last probe or echo.
 	waited, slowUntil time.Duration
 	// round is the wait since echoedAt, and starved that of the rounds in a row in which the queue overflowed.
 	round, echoedAt, starved time.Duration
-	probing, echoes          bool
+	probing                  bool
 }
 
 // wait takes in a read, and says whether to send a probe.
@@ -39,9 +39,9 @@ func (g *gauge) wait(began, now time.Duration) (probe, slow bool) {
 	wait := min(now-began, g.timeouts.Hedge)
 	g.waited, g.round = g.waited+wait, g.round+wait
 	switch {
-	case !g.probing && (g.waited >= g.timeouts.Hedge || !g.echoes):
+	case !g.probing && g.waited >= g.timeouts.Hedge:
 		g.probing, g.waited, probe = true, 0, true
-	case g.echoes && max(g.waited, g.starved) >= g.timeouts.Failure:
+	case max(g.waited, g.starved) >= g.timeouts.Failure:
 		g.slowUntil = now + detourTime
 	}
 	return probe, now < g.slowUntil
@@ -52,7 +52,7 @@ func (g *gauge) echo(overflowed bool, now time.Duration) {
 	if g.starved += g.round; !overflowed || 2*g.round < now-g.echoedAt {
 		g.starved = 0
 	}
-	g.probing, g.echoes, g.waited, g.round, g.echoedAt = false, true, 0, 0, now
+	g.probing, g.waited, g.round, g.echoedAt = false, 0, 0, now
 }
 
 // passedOver returns the slow links, unless they are most. Then it is this server's network that is full, and

@@ -65,7 +65,6 @@ func TestOnlyWaitingForAnEchoMakesALinkSlow(t *testing.T) {
 		"the relay's queue overflows":       {wait: read, reads: 50, echoes: 50, overflows: true, slow: true},
 		"the reader makes it overflow":      {wait: read, work: 2 * read, reads: 50, echoes: 50, overflows: true},
 		"they go on":                        {wait: read, reads: 50, echoes: 50},
-		"the relay is of an older release":  {wait: read, reads: 50},
 		"the reader has a backlog":          {work: time.Second, reads: 50, echoes: 1},
 		"the reader is paused now and then": {wait: time.Minute, reads: 4, echoes: 1},
 	} {

@@ -116,9 +116,12 @@ func (l *link) run(ctx context.Context, m *Mesh, conn net.Conn) error {
 		if watchdog.Stop(); l.quiet.Load() {
 			m.mark(&l.quiet, false)
 		}
-		probe, slow := delay.wait(began, m.clock())
 		// This server's own relay has no network to be slow.
-		if probe && l.scans != nil {
+		if l.scans == nil {
+			return
+		}
+		probe, slow := delay.wait(began, m.clock())
+		if probe {
 			l.out.put(probeFrame)
 		}
 		if slow != l.slow.Load() {
