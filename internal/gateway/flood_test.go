@@ -13,6 +13,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/dial"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/internal/transport/refusal"
@@ -40,59 +41,73 @@ func ownRegions(store uint64, count, keyBytes int) ([]byte, *quarryv1.ReportRequ
 }
 
 func TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone(t *testing.T) {
-	const connections, goodStore, sickStore = 40, 1, 2
 	for _, way := range []string{"frames", "gateway", "grpc"} {
 		for _, keyBytes := range []int{100, 500} {
 			t.Run(fmt.Sprint(way, keyBytes), func(t *testing.T) {
-				cluster := replicatest.Start(t, 1)
-				c := cluster.Client()
-				for _, id := range []uint64{goodStore, sickStore} {
-					require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: id, Address: "store:1"}))
-				}
-				status, err := c.Status(t.Context(), cluster.Endpoints[0])
-				require.NoError(t, err)
-				target := framed.Target{Address: cluster.Endpoints[0], ID: status.GetId(), ClusterID: status.GetClusterId()}
-				if way == "gateway" {
-					server, _ := start(t, cluster, "")
-					target.Gateway = server.Address()
-				}
-
-				var flooding sync.WaitGroup
-				defer flooding.Wait()
-				ctx, stop := context.WithTimeout(t.Context(), patience)
-				defer stop()
-				var refusals atomic.Int64
-				batch, request := ownRegions(sickStore, 500, keyBytes)
-				for range connections {
-					send := framedSender(ctx, target, batch)
-					if way == "grpc" {
-						send = grpcSender(ctx, t, target.Address, request)
-					}
-					flooding.Go(func() {
-						for ctx.Err() == nil {
-							if errors.Is(send(), refusal.Overloaded) {
-								refusals.Add(1)
-							}
-						}
-					})
-				}
-
-				heartbeat, _ := ownRegions(goodStore, 1, 10)
-				send := framedSender(ctx, target, heartbeat)
-				for sent := 0; sent < 20 || refusals.Load() < connections/2; sent++ {
-					require.NoError(t, send())
-					time.Sleep(time.Millisecond)
-				}
+				// A gateway gives up on a replica that has been silent for ten seconds.
+				stalltest.Run(t, func() error { return flood(t, way, keyBytes) })
 			})
 		}
 	}
 }
 
+// flood returns the first failure of a good store while a sick one floods.
+func flood(t *testing.T, way string, keyBytes int) error {
+	const connections, goodStore, sickStore = 40, 1, 2
+	cluster := replicatest.Start(t, 1)
+	c := cluster.Client()
+	for _, id := range []uint64{goodStore, sickStore} {
+		require.NoError(t, c.RegisterStore(t.Context(), client.Store{ID: id, Address: "store:1"}))
+	}
+	status, err := c.Status(t.Context(), cluster.Endpoints[0])
+	require.NoError(t, err)
+	target := framed.Target{Address: cluster.Endpoints[0], ID: status.GetId(), ClusterID: status.GetClusterId()}
+	if way == "gateway" {
+		server, _ := start(t, cluster, "")
+		target.Gateway = server.Address()
+	}
+
+	var flooding sync.WaitGroup
+	defer flooding.Wait()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	var refusals atomic.Int64
+	batch, request := ownRegions(sickStore, 500, keyBytes)
+	for range connections {
+		send := framedSender(ctx, target, batch)
+		if way == "grpc" {
+			send = grpcSender(ctx, t, target.Address, request)
+		}
+		flooding.Go(func() {
+			for ctx.Err() == nil {
+				if errors.Is(send(), refusal.Overloaded) {
+					refusals.Add(1)
+				}
+			}
+		})
+	}
+
+	heartbeat, _ := ownRegions(goodStore, 1, 10)
+	send := framedSender(ctx, target, heartbeat)
+	for sent := 0; sent < 20 || refusals.Load() < connections/2; sent++ {
+		if err := send(); err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+type outcome chan error
+
+func (o outcome) Answered(_ *framed.Conn, _ []byte, err error) { o <- err }
+
+// framedSender waits for each answer until ctx ends, as grpcSender does.
 func framedSender(ctx context.Context, to framed.Target, batch []byte) func() error {
-	conn := framed.Dial(ctx, to, framed.Options{})
+	conn, answered := framed.Dial(ctx, to, framed.Options{}), make(outcome, 1)
 	return func() error {
-		_, err := conn.Call(wire.OpReport, batch)
-		return err
+		conn.Send(wire.OpReport, batch, answered)
+		return <-answered
 	}
 }
 

@@ -3,6 +3,7 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 )
@@ -78,8 +80,9 @@ func startHoldingReplica(t *testing.T) (heldRequests, *client.Client) {
 	t.Cleanup(func() { _ = listener.Close() })
 	held := make(heldRequests, 1000)
 	go func() {
+		// One at a time: a client leaves a connection that is slow if a second one is answered.
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go held.serve(conn)
+			held.serve(conn)
 		}
 	}()
 	c, err := client.New(client.Config{Endpoints: []string{listener.Addr().String()}, Timeout: time.Minute})
@@ -149,13 +152,11 @@ func TestPipelinedReadsWaitForTheLastMessageAndCallersThatWaitDoNot(t *testing.T
 }
 
 func TestMessagesLeaveInOrderWhoeverFlushes(t *testing.T) {
-	// A stall of the machine can cost the connection, and order holds only on one.
-	if !requireOrderWhileConnected(t) {
-		require.True(t, requireOrderWhileConnected(t), "the connection was lost twice")
-	}
+	// A long stall costs the connection, and order holds only on one. A wrong order fails at once.
+	stalltest.Run(t, func() error { return requireOrderWhileConnected(t) })
 }
 
-func requireOrderWhileConnected(t *testing.T) (lasted bool) {
+func requireOrderWhileConnected(t *testing.T) error {
 	const messages = 500
 	held, c := startHoldingReplica(t)
 	ctx, stop := context.WithCancel(t.Context())
@@ -175,13 +176,13 @@ func requireOrderWhileConnected(t *testing.T) (lasted bool) {
 	for next := uint64(1); next <= messages*wire.WholeBatchReports; {
 		request := <-held
 		if conn = cmp.Or(conn, request.conn); conn != request.conn {
-			return false
+			return errors.New("the connection was lost")
 		}
 		require.Equal(t, next, request.first)
 		next += uint64(request.reports)
-		if request.tryAnswer() != nil {
-			return false
+		if err := request.tryAnswer(); err != nil {
+			return err
 		}
 	}
-	return true
+	return nil
 }

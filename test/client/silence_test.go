@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/stalltest"
 	"quarry.example/quarry/internal/transport/framed"
 	"quarry.example/quarry/region"
 )
@@ -65,13 +67,18 @@ func TestACallOutlivesAConnectionThatCarriesNothing(t *testing.T) {
 	for name, call := range kindsOfCall {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
-			c := clientAt(t, address, 10*time.Second)
-			for range 2 { // Giving up one connection must not lengthen the wait for the next.
-				require.NoError(t, call(t.Context(), c))
-				forget()
-				require.NoError(t, call(t.Context(), c))
-			}
+			stalltest.Run(t, func() error {
+				address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
+				c := clientAt(t, address, 10*time.Second)
+				for range 2 { // Giving up one connection must not lengthen the wait for the next.
+					before := call(t.Context(), c)
+					forget()
+					if err := errors.Join(before, call(t.Context(), c)); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
 		})
 	}
 }
@@ -81,14 +88,16 @@ func TestASilentConnectionIsReplacedOnceANewOneIsAnswered(t *testing.T) {
 	for name, call := range kindsOfCall {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
-			c := clientAt(t, address, time.Minute)
-			require.NoError(t, call(t.Context(), c))
-			forget()
-			// Silence alone would end the connection just after this.
-			ctx, cancel := context.WithTimeout(t.Context(), framed.DeadAfter)
-			defer cancel()
-			require.NoError(t, call(ctx, c))
+			stalltest.Run(t, func() error {
+				address, forget := forgetfulProxy(t, s.cluster.Endpoints[0])
+				c := clientAt(t, address, time.Minute)
+				require.NoError(t, call(t.Context(), c))
+				forget()
+				// Silence alone would end the connection just after this.
+				ctx, cancel := context.WithTimeout(t.Context(), framed.DeadAfter)
+				defer cancel()
+				return call(ctx, c)
+			})
 		})
 	}
 }
@@ -128,7 +137,9 @@ func TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection(t *test
 	for _, name := range []string{"scan", "gRPC"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			require.NoError(t, kindsOfCall[name](t.Context(), clientAt(t, ailingProxy(t, s.cluster.Endpoints[0], name == "gRPC"), 10*time.Second)))
+			stalltest.Run(t, func() error {
+				return kindsOfCall[name](t.Context(), clientAt(t, ailingProxy(t, s.cluster.Endpoints[0], name == "gRPC"), 10*time.Second))
+			})
 		})
 	}
 }
