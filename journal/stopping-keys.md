@@ -35,3 +35,12 @@ A stream that loses keys can give out a repeat after their watch has passed it. 
 
 `TestStopLeavesNoGap` forces the race. `TestAllAtOnce` runs real stores' streams on a goroutine each, beside starts, stops, moves, takeovers and `Advance`, and checks the record afterwards.
 Without the fix it fails in at least 2 of its 30 seeds, on two cores and on three. With it, 600 seeds pass.
+
+`hot-range-order` on three cores of a machine that was full of other work, with the old build run in between:
+
+| Build | Runs | With changes out of order | Missed `drain_s` of 15 s |
+|---|---|---|---|
+| 30a1359 | 9 | 5, with 1 to 2,752 each | 1, at 58 s |
+| With the fix | 20 | 0 | 4, at 18 to 35 s |
+
+All were void, since the simulator was late.
