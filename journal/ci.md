@@ -1,0 +1,39 @@
+# CI in lanes
+
+**Problem.** CI took 42 minutes on 32 cores. Its eight steps ran in turn, and most of their tests wait for processes and timers, so the machine was mostly idle.
+
+**Chosen.** Each step prints jobs, one command a line, and `xargs` runs them in lanes of four cores, each with its own `GOMAXPROCS` and temporary folder. A free lane takes the next job,
+so no table of times has to be kept.
+
+| Change | Why, and what it took |
+|---|---|
+| Race binaries are built once, list their tests, and are dealt into shards | Hand-kept lists go stale. The longest shard that passed took 223 s, where the step had taken about 17 minutes |
+| A planted bug is an overlay (`go test -overlay`) | A scratch copy needed `-trimpath`, and so another build of everything. With each baseline run once, the step went from about 9 minutes to under 2 |
+| The linters and generators are installed while the first jobs run | From empty caches the first job began after 85 s |
+| Generated code is checked on a copy | Other jobs are compiling the tree |
+| Tagged tests are found by their tag | Before, one ran only if its name also said `Upgrade` or `ThirdParty` |
+| Temporary folders are in memory, but for the README's command | Lanes would share one disk's syncs. This is a precaution, and was not measured by itself |
+| A failing control fails the known cases | It was only printed |
+
+The changes were timed together. The old steps' minutes are estimates from their packages' times.
+
+## Runs
+
+Each was from a fresh clone with empty Go, linter and npm caches, on 32 cores, under `nice`, beside other work. Chromium and ShellCheck were there already. None was made on an idle machine.
+
+| Tree | Load average | Time | Failures |
+|---|---|---|---|
+| The first runner, on 30a1359 | 52 to 171 | 15 min 2 s, with 190 CPU-minutes | `TestGatewayFeeds` |
+RUN2
+
+The longest job is the README's command: 683 s in the first run. It goes first, and is the floor on the whole. If it outgrows the budget, give it a wider lane.
+
+In that run three of `test/independent`'s clusters, of a dozen processes each, shared a lane that other work was using too. The writers of `TestGatewayFeeds` took up to a minute between faults,
+and at last longer. No check of safety failed. Starvation is the presumed cause. Each test of that package, and of `internal/sim`, now has a lane to itself, with the same limits.
+
+## Not chosen
+
+- **A `spoil` tag in place of `-race` for the packages that only compute.** It would save the most CPU, but checks less, and 32 cores did not need it. Two cores would: at 190 CPU-minutes a whole run takes them over an hour and a half.
+- **`-short` for the README's command.** It would check less. The command has a longer `-timeout` instead.TWO
+- **A `go test -run` for each shard.** Each would link its binary again.
+- **Building at the lowest priority.** Beside other load the builds, and so every later job, would starve. They run five steps lower.

@@ -1,0 +1,59 @@
+# Tests that a stall of the machine cannot fail
+
+**Problem.** Servers act on real time, so a stall trips their timers, and a correct reaction failed a test. [T14](bugs/T14.md) left nine such tests and one of relays, and gave two planted bugs six tries.
+
+**Method.** Race builds were stopped and continued at random, whole process tree at once, or starved beside spinning processes. Each test was first made to fail as it was.
+
+## What changed
+
+| Test | Failed under | Now | Afterwards |
+|---|---|---|---|
+| `TestABacklogOfItsOwnMakesAServerTryNoOtherRelay` | Stops of 2 to 4 s | The same steps on a simulated clock, over pipes | 200 of 200. With a backlog counted as silence it fails 10 of 10 |
+| `TestAScanNeverOvertakesTheFilterBeforeIt`, `TestAFailedRelayCostsNoEventAndGetsItsStoresBack` | The same: every link was given up at once | The package's servers on sockets hedge as usual, but give up a link after a minute, not 3 s. The second test computes each relay's stores, where it sampled them | The package passed 3 of 3 under stops of 3 to 6 s |
+| `TestASlowRelayCostsNoEventAndIsPassedOver` | Not seen to. It needs the usual 3 s | The same steps on a simulated clock | As above |
+| `TestASilentConnectionIsReplacedOnceANewOneIsAnswered`, `TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection`, `TestACallOutlivesAConnectionThatCarriesNothing` | Stops of 6.5 to 13 s, in 5 of 6 runs | The same limits, under `stalltest.Run` | 6 of 6, with 8 void trials |
+| `TestMessagesLeaveInOrderWhoeverFlushes` | The same, in 3 of 5 | Its replica answers one connection at a time, so no probe can replace it. The free second try is gone, and `stalltest.Run` takes its place | 5 of 5 |
+| `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone` | The same, in 2 of 2 | The good store's frames wait for the test's `patience`, as its gRPC calls did, and not for 10 s. It is under `stalltest.Run`, since a gateway has 10 s of its own. Any refusal still fails it | 2 of 2 |
+| `TestTheLongestMessageIsSavedBesideOtherWrites` | Starvation: the replica cut off a sender that was slow | Its helper sends again after that one refusal, for up to 3 minutes | 1 of 2. The other lookup of 16 MiB ran out of time |
+
+| Planted bug | Was caught by | Is caught by, 10 times of 10 |
+|---|---|---|
+| `acknowledge-in-a-minority` | The simulator, in six tries | `TestAMinorityRefusesPromptly`, a seeded simulation that was there already |
+| `keep-a-removed-route` | The same | `TestARouteThatLeftTheMapIsDroppedAndNotFilledInAgain` |
+| `keep-a-pooled-slice` | A replica's test, in three | `TestChangedIDsAreTheCallersToKeep` |
+
+The earlier tests stay in the suite. But CI no longer shows that the simulator's own checks see the first two bugs in running processes.
+
+## The client's timeouts
+
+The client reads its sockets through `epoll`, so `testing/synctest` cannot run it.
+
+| Option | Verdict |
+|---|---|
+| Assert only eventual progress | Less strict. These tests are about which timeout replaces a connection, and the 10 s one always does in the end |
+| Judge by the order of events at a proxy | It passes a probe that dials but never closes the old connection |
+| Void a failed trial if the process measurably stood still for over 3 s | **Chosen.** The limits stay, and only a trial that meets them passes. A bug that shows only now and then can hide in a void trial |
+
+## The feed server's timeouts
+
+`internal/feed/timeouts` has the six that declare a failure, as fractions of one. They replace eight constants in three packages, at the same values. Rhythms, turns and pauses stay where they are used, and so do
+the timeouts of imports, history reads and leases. The replica's and the gateway's were not gathered.
+
+**Wrong guesses.**
+
+- That the server's tests should all get endless timeouts. Six then hung, rightly, and the others would have stopped noticing a timeout that fires without cause. All 97 passed under stops of 2 to 4 s as they were, so they keep the usual values.
+- That `TestASplitIsAnsweredThoughAPingBehindItIsLate` failed because its slow link's sleeps overran. Making up for them changed nothing.
+- That the gauge's `echoes` was only for old relays. It also kept a server's own relay from being called slow, which the simulated clock showed in 40 runs of 40.
+
+## Left
+
+Under stops of 1.5 to 3 s every few seconds, without `-race`, the packages that run servers passed once, but for the last three rows.
+
+| Test | Fails when |
+|---|---|
+| `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestTheLongestMessageIsSavedBesideOtherWrites` | The machine runs them some 20 to 50 times slower throughout, and cannot carry the 1 MiB a second that servers ask of a sender. Stops of 13 s did not fail them |
+| `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` | Not reproduced, starved or under stops of 2 to 4 s. They are unchanged, and the second still has a limit of 6 s in real time |
+| `TestEveryEventOnOneMachine` | Starved, it measured no pause after its last event, which presumably came after the load had ended |
+| `TestARunningClusterCanBeUsedAgainUnlessItHasRealStores` | A stop swallows its whole run of 1.5 s |
+| `TestEveryKindOfSubscriberUnderEveryFeedEvent` | A stop leaves one of its counts of traffic at 0 |
+| `TestAReplicaThatIsCutOffSaysSoAtOnce` | A stop falls within its reading of the metrics |
