@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -24,7 +25,9 @@ const inDocs = "RUN_FROM_DOCS"
 func runFromDocs(args []string) int {
 	switch args[0] {
 	case "watch":
-		time.AfterFunc(2*time.Second, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGINT) })
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+		defer stop()
+		return cli.Run(ctx, args, os.Stdout, interrupter{})
 	case "up", "sim":
 		// These have tests of their own, at a size that suits a test. Here only their flags are checked.
 		ended, cancel := context.WithCancel(context.Background())
@@ -35,6 +38,14 @@ func runFromDocs(args []string) int {
 		return 0
 	}
 	return cli.Main(args)
+}
+
+// interrupter presses Ctrl-C a moment after a command has said that it has begun.
+type interrupter struct{}
+
+func (interrupter) Write(said []byte) (int, error) {
+	time.AfterFunc(2*time.Second, func() { _ = syscall.Kill(os.Getpid(), syscall.SIGINT) })
+	return os.Stderr.Write(said)
 }
 
 // preamble stands in for the go command: CI builds and tests anyway.

@@ -8,6 +8,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -126,8 +127,9 @@ func TestThirdPartyInstallRunsOutsideTheCheckout(t *testing.T) {
 	require.NoError(t, err)
 	clone, bin := t.TempDir(), t.TempDir()
 	output(t, command(t, "", "git", "clone", "--quiet", "file://"+root, clone))
-	install := command(t, clone, "go", "install", "-trimpath", "./cmd/quarry")
-	install.Env = append(install.Env, "GOBIN="+bin)
+	// This may compile everything afresh, which patience does not allow for.
+	install := exec.CommandContext(t.Context(), "go", "install", "-C", clone, "-trimpath", "./cmd/quarry")
+	install.Env = append(os.Environ(), "GOBIN="+bin)
 	output(t, install)
 	require.NoError(t, os.RemoveAll(clone))
 

@@ -44,14 +44,14 @@ func TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone(t *testing.T) {
 	for _, way := range []string{"frames", "gateway", "grpc"} {
 		for _, keyBytes := range []int{100, 500} {
 			t.Run(fmt.Sprint(way, keyBytes), func(t *testing.T) {
-				// A gateway gives up on a replica that has been silent for ten seconds.
+				// A connection that has been silent for ten seconds is given up.
 				stalltest.Run(t, func() error { return flood(t, way, keyBytes) })
 			})
 		}
 	}
 }
 
-// flood returns the first failure of a good store while a sick one floods.
+// flood has a sick store flood a replica. It returns the loss of a good store's connection, and any other refusal fails t.
 func flood(t *testing.T, way string, keyBytes int) error {
 	const connections, goodStore, sickStore = 40, 1, 2
 	cluster := replicatest.Start(t, 1)
@@ -91,6 +91,7 @@ func flood(t *testing.T, way string, keyBytes int) error {
 	send := framedSender(ctx, target, heartbeat)
 	for sent := 0; sent < 20 || refusals.Load() < connections/2; sent++ {
 		if err := send(); err != nil {
+			require.ErrorIs(t, err, refusal.Unavailable)
 			return err
 		}
 		time.Sleep(time.Millisecond)
@@ -98,16 +99,11 @@ func flood(t *testing.T, way string, keyBytes int) error {
 	return nil
 }
 
-type outcome chan error
-
-func (o outcome) Answered(_ *framed.Conn, _ []byte, err error) { o <- err }
-
-// framedSender waits for each answer until ctx ends, as grpcSender does.
 func framedSender(ctx context.Context, to framed.Target, batch []byte) func() error {
-	conn, answered := framed.Dial(ctx, to, framed.Options{}), make(outcome, 1)
+	conn := framed.Dial(ctx, to, framed.Options{})
 	return func() error {
-		conn.Send(wire.OpReport, batch, answered)
-		return <-answered
+		_, err := conn.Call(wire.OpReport, batch)
+		return err
 	}
 }
 

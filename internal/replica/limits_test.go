@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,21 +36,13 @@ func longestSplit(t *testing.T, version uint64) *quarryv1.ReportRequest {
 	return request
 }
 
-// send tries again only if the replica cut the sender off for being slow, as it is on a machine that is starved.
 func send(t *testing.T, service quarryv1.MapServiceClient, request *quarryv1.ReportRequest) []*quarryv1.ReportAnswer {
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	t.Cleanup(cancel)
-	for {
-		stream, err := service.Report(ctx)
-		require.NoError(t, err)
-		_ = stream.Send(request) // Recv has the cause of a failure.
-		response, err := stream.Recv()
-		if err == nil {
-			return response.GetAnswers()
-		}
-		require.ErrorContains(t, err, "a long message was begun and not finished in time")
-		t.Log(err)
-	}
+	stream, err := service.Report(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(request))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	return response.GetAnswers()
 }
 
 func withStore(t *testing.T) (*client.Client, quarryv1.MapServiceClient) {

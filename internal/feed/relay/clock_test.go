@@ -40,6 +40,24 @@ func pipedWorld(t *testing.T, servers int) *world {
 	return w
 }
 
+func TestAFrozenRelayIsGivenUpAtBothEndsOfItsLinks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := pipedWorld(t, 2)
+		here, relay, failure := w.servers[0], w.servers[1], timeouts.Default.Failure
+		near, far := net.Pipe()
+		defer near.Close()
+		go here.servePeer(t.Context(), far)
+		relay.frozen.Store(true)
+		time.Sleep(failure - 2*pingEvery)
+		require.Len(t, here.members.Load().links, 2)
+		require.EqualValues(t, 3, here.peers.Load())
+		time.Sleep(3 * pingEvery)
+		require.Len(t, here.members.Load().links, 1, "the relay that says nothing")
+		require.EqualValues(t, 2, here.peers.Load(), "the peer that says nothing")
+	})
+}
+
 func TestABacklogOfItsOwnMakesAServerTryNoOtherRelay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
