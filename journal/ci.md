@@ -24,16 +24,16 @@ Each was from a fresh clone with empty Go, linter and npm caches, on 32 cores, u
 | Tree | Load average | Time | Failures |
 |---|---|---|---|
 | The first runner, on 30a1359 | 52 to 171 | 15 min 2 s, with 190 CPU-minutes | `TestGatewayFeeds` |
-RUN2
+| With this release's changes half merged | 95 to 391 | 19 min 35 s, with 229 CPU-minutes | `TestGatewayFeeds`; two tests [since steadied](stalls.md); a row missing from the manual; the planted `node-5-forget-writes-in-doubt` went unseen |
 
-The longest job is the README's command: 683 s in the first run. It goes first, and is the floor on the whole. If it outgrows the budget, give it a wider lane.
+The longest job is the README's command: 683 s and 974 s. It goes first, and is the floor on the whole. If it outgrows the budget, give it a wider lane.
 
-In that run three of `test/independent`'s clusters, of a dozen processes each, shared a lane that other work was using too. The writers of `TestGatewayFeeds` took up to a minute between faults,
-and at last longer. No check of safety failed. Starvation is the presumed cause. Each test of that package, and of `internal/sim`, now has a lane to itself, with the same limits.
+In the first run three of `test/independent`'s clusters, of a dozen processes each, shared a lane that other work was using too. The writers of `TestGatewayFeeds` took up to a minute between faults,
+and at last longer. No check of safety failed. Starvation is the presumed cause. Each test of that package, and of `internal/sim`, now has a lane to itself, with the same limits. That did not save it in the second run. Alone on five cores it passed in 11 s.
 
 ## Not chosen
 
 - **A `spoil` tag in place of `-race` for the packages that only compute.** It would save the most CPU, but checks less, and 32 cores did not need it. Two cores would: at 190 CPU-minutes a whole run takes them over an hour and a half.
-- **`-short` for the README's command.** It would check less. The command has a longer `-timeout` instead.TWO
+- **`-short` for the README's command.** It would check less. The command has a longer `-timeout` instead. On two cores it took 20 minutes, 704 s of them in `./test`, and only the missing row failed it. The steps `known`, `thirdparty` and `generated` passed on two cores; a whole run there was not made.
 - **A `go test -run` for each shard.** Each would link its binary again.
 - **Building at the lowest priority.** Beside other load the builds, and so every later job, would starve. They run five steps lower.

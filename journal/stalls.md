@@ -13,8 +13,11 @@
 | `TestASlowRelayCostsNoEventAndIsPassedOver` | Not seen to. It needs the usual 3 s | The same steps on a simulated clock | As above |
 | `TestASilentConnectionIsReplacedOnceANewOneIsAnswered`, `TestFailuresOtherThanSilenceDoNotLengthenTheWaitOnASilentConnection`, `TestACallOutlivesAConnectionThatCarriesNothing` | Stops of 6.5 to 13 s, in 5 of 6 runs | The same limits, under `stalltest.Run` | 6 of 6, with 8 void trials |
 | `TestMessagesLeaveInOrderWhoeverFlushes` | The same, in 3 of 5 | Its replica answers one connection at a time, so no probe can replace it. The free second try is gone, and `stalltest.Run` takes its place | 5 of 5 |
-| `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone` | The same, in 2 of 2 | The good store's frames wait for the test's `patience`, as its gRPC calls did, and not for 10 s. It is under `stalltest.Run`, since a gateway has 10 s of its own. Any refusal still fails it | 2 of 2 |
-| `TestTheLongestMessageIsSavedBesideOtherWrites` | Starvation: the replica cut off a sender that was slow | Its helper sends again after that one refusal, for up to 3 minutes | 1 of 2. The other lookup of 16 MiB ran out of time |
+| `TestAFloodOnManyConnectionsIsRefusedToItsStoreAlone` | The same, in 2 of 2 | The same limits. Only a lost connection goes to `stalltest.Run`, and a refusal for overload fails at once | 2 of 2 |
+| `TestTheOtherPagesAgainstTheDemo` | A load average of 270: Ctrl-C came before `quarry watch` had begun | Its 2 s count from when the command says that it has | Run only on a busy machine |
+| `TestThirdPartyInstallRunsOutsideTheCheckout` | The same: compiling took over 2 minutes | Compiling has no limit but the test's | The same |
+
+`TestAFrozenRelayIsGivenUpAtBothEndsOfItsLinks` is new, on a simulated clock, since the tests on sockets no longer reach that timeout. It fails if either end waits longer.
 
 | Planted bug | Was caught by | Is caught by, 10 times of 10 |
 |---|---|---|
@@ -32,7 +35,7 @@ The client reads its sockets through `epoll`, so `testing/synctest` cannot run i
 |---|---|
 | Assert only eventual progress | Less strict. These tests are about which timeout replaces a connection, and the 10 s one always does in the end |
 | Judge by the order of events at a proxy | It passes a probe that dials but never closes the old connection |
-| Void a failed trial if the process measurably stood still for over 3 s | **Chosen.** The limits stay, and only a trial that meets them passes. A bug that shows only now and then can hide in a void trial |
+| Void a failed trial if the process measurably stood still for over 3 s, at most three times | **Chosen.** The limits stay, and only a trial that meets them passes. A bug that shows only now and then can hide in a void trial |
 
 ## The feed server's timeouts
 
@@ -43,6 +46,7 @@ the timeouts of imports, history reads and leases. The replica's and the gateway
 
 - That the server's tests should all get endless timeouts. Six then hung, rightly, and the others would have stopped noticing a timeout that fires without cause. All 97 passed under stops of 2 to 4 s as they were, so they keep the usual values.
 - That `TestASplitIsAnsweredThoughAPingBehindItIsLate` failed because its slow link's sleeps overran. Making up for them changed nothing.
+- That `TestTheLongestMessageIsSavedBesideOtherWrites` should send again when it is cut off for being slow. Starved, it then failed a later step in 1 of 2 runs, and a model that reviewed the change found it less strict. It is unchanged.
 - That the gauge's `echoes` was only for old relays. It also kept a server's own relay from being called slow, which the simulated clock showed in 40 runs of 40.
 
 ## Left
@@ -53,6 +57,7 @@ Under stops of 1.5 to 3 s every few seconds, without `-race`, the packages that 
 |---|---|
 | `TestASplitIsAnsweredThoughAPingBehindItIsLate`, `TestTheLongestMessageIsSavedBesideOtherWrites` | The machine runs them some 20 to 50 times slower throughout, and cannot carry the 1 MiB a second that servers ask of a sender. Stops of 13 s did not fail them |
 | `TestEveryAbuserGetsItsWorkDoneAndTheChecksStayExact`, `TestTroubleStaysInItsOwnRange` | Not reproduced, starved or under stops of 2 to 4 s. They are unchanged, and the second still has a limit of 6 s in real time |
+| `TestGatewayFeeds` | Under `-race` and `nice`, at load averages over 110, in 2 of 2 runs: too few writes in a minute. Each try has 400 ms. Starvation is presumed, and a fault of the product is not ruled out |
 | `TestEveryEventOnOneMachine` | Starved, it measured no pause after its last event, which presumably came after the load had ended |
 | `TestARunningClusterCanBeUsedAgainUnlessItHasRealStores` | A stop swallows its whole run of 1.5 s |
 | `TestEveryKindOfSubscriberUnderEveryFeedEvent` | A stop leaves one of its counts of traffic at 0 |
