@@ -83,10 +83,9 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store *Store                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
-	// A random number that a store's process keeps for its life, and gives to AllocateTimestamps too.
-	// Without it, feed servers take nothing from the store. The process that registered a store can change
-	// the address at once. Any other is refused with UNAVAILABLE until the store has been silent for
-	// 3 seconds. A session that has been fenced is ABORTED.
+	// A random number that a store's process keeps for its life, and gives to AllocateTimestamps too. Without it, feed
+	// servers take nothing from the store. Another process is refused with UNAVAILABLE until this one has been silent for
+	// 3 seconds, and then fences it. A session that has been fenced is ABORTED.
 	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
 	// At least the highest timestamp that the store has committed or ticked at, and the highest region
 	// ID that it has used. The cluster hands out only numbers above those used, even after a restore.
@@ -104,7 +103,13 @@ type RegisterStoreRequest struct {
 	RegisteredBefore bool `protobuf:"varint,65,opt,name=registered_before,json=registeredBefore,proto3" json:"registered_before,omitempty"`
 	// Set by the replica if the caller has an administrator's certificate, and so may be a tool. It then
 	// gets no timestamps while the store's process takes them or calls ReportStore.
-	ByAdmin       bool `protobuf:"varint,62,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
+	ByAdmin bool `protobuf:"varint,62,opt,name=by_admin,json=byAdmin,proto3" json:"by_admin,omitempty"`
+	// The registration of the process that this one replaces, from ListStores. At the same address, that one is then
+	// fenced at once.
+	Replaces uint64 `protobuf:"varint,130,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// From a store that keeps claims. A session may register one such store. At the same address, the last process is
+	// fenced at once.
+	Folder        *Folder `protobuf:"bytes,131,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,19 +207,99 @@ func (x *RegisterStoreRequest) GetByAdmin() bool {
 	return false
 }
 
+func (x *RegisterStoreRequest) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *RegisterStoreRequest) GetFolder() *Folder {
+	if x != nil {
+		return x.Folder
+	}
+	return nil
+}
+
+// What a store's data folder says of itself. A new folder leaves it empty.
+type Folder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster that it last saved.
+	ClusterId uint64 `protobuf:"varint,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// It cannot register if the replicas have been given a higher one.
+	Mark *Mark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Set by the replica: cluster_id names another cluster. Only a closed cluster takes such a folder.
+	Foreign       bool `protobuf:"varint,3,opt,name=foreign,proto3" json:"foreign,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Folder) Reset() {
+	*x = Folder{}
+	mi := &file_quarry_v1_map_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Folder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Folder) ProtoMessage() {}
+
+func (x *Folder) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Folder.ProtoReflect.Descriptor instead.
+func (*Folder) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Folder) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Folder) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *Folder) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
+}
+
 type RegisterStoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False at cluster version 1, which fences nobody.
 	SessionKept bool `protobuf:"varint,1,opt,name=session_kept,json=sessionKept,proto3" json:"session_kept,omitempty"`
 	// From cluster version 5 on, higher for each registration, across forced recoveries too.
-	Rank          uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
+	Rank uint64 `protobuf:"fixed64,60,opt,name=rank,proto3" json:"rank,omitempty"`
+	// Higher than the store's earlier registrations, and than its folder's. The folder's next mark starts with it.
+	Registration  uint64 `protobuf:"varint,130,opt,name=registration,proto3" json:"registration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[1]
+	mi := &file_quarry_v1_map_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +311,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[1]
+	mi := &file_quarry_v1_map_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +324,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{1}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RegisterStoreResponse) GetSessionKept() bool {
@@ -252,6 +337,13 @@ func (x *RegisterStoreResponse) GetSessionKept() bool {
 func (x *RegisterStoreResponse) GetRank() uint64 {
 	if x != nil {
 		return x.Rank
+	}
+	return 0
+}
+
+func (x *RegisterStoreResponse) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
 	}
 	return 0
 }
@@ -274,7 +366,7 @@ type RegionReport struct {
 
 func (x *RegionReport) Reset() {
 	*x = RegionReport{}
-	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	mi := &file_quarry_v1_map_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +378,7 @@ func (x *RegionReport) String() string {
 func (*RegionReport) ProtoMessage() {}
 
 func (x *RegionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[2]
+	mi := &file_quarry_v1_map_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +391,7 @@ func (x *RegionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionReport.ProtoReflect.Descriptor instead.
 func (*RegionReport) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{2}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegionReport) GetRegion() *Region {
@@ -341,7 +433,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	mi := &file_quarry_v1_map_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +445,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[3]
+	mi := &file_quarry_v1_map_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +458,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{3}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetPieces() []*RegionReport {
@@ -386,7 +478,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[4]
+	mi := &file_quarry_v1_map_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +490,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[4]
+	mi := &file_quarry_v1_map_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +503,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{4}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportRequest) GetReports() []*Report {
@@ -434,7 +526,7 @@ type ReportAnswer struct {
 
 func (x *ReportAnswer) Reset() {
 	*x = ReportAnswer{}
-	mi := &file_quarry_v1_map_proto_msgTypes[5]
+	mi := &file_quarry_v1_map_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +538,7 @@ func (x *ReportAnswer) String() string {
 func (*ReportAnswer) ProtoMessage() {}
 
 func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[5]
+	mi := &file_quarry_v1_map_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +551,7 @@ func (x *ReportAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportAnswer.ProtoReflect.Descriptor instead.
 func (*ReportAnswer) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{5}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportAnswer) GetVerdict() Verdict {
@@ -495,7 +587,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[6]
+	mi := &file_quarry_v1_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +599,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[6]
+	mi := &file_quarry_v1_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +612,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportResponse) GetPosition() uint64 {
@@ -547,7 +639,7 @@ type AllocateIdsRequest struct {
 
 func (x *AllocateIdsRequest) Reset() {
 	*x = AllocateIdsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[7]
+	mi := &file_quarry_v1_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +651,7 @@ func (x *AllocateIdsRequest) String() string {
 func (*AllocateIdsRequest) ProtoMessage() {}
 
 func (x *AllocateIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[7]
+	mi := &file_quarry_v1_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +664,7 @@ func (x *AllocateIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateIdsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateIdsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{7}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AllocateIdsRequest) GetCount() uint64 {
@@ -592,7 +684,7 @@ type AllocateIdsResponse struct {
 
 func (x *AllocateIdsResponse) Reset() {
 	*x = AllocateIdsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[8]
+	mi := &file_quarry_v1_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +696,7 @@ func (x *AllocateIdsResponse) String() string {
 func (*AllocateIdsResponse) ProtoMessage() {}
 
 func (x *AllocateIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[8]
+	mi := &file_quarry_v1_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +709,7 @@ func (x *AllocateIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateIdsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateIdsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{8}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AllocateIdsResponse) GetFirst() uint64 {
@@ -629,18 +721,20 @@ func (x *AllocateIdsResponse) GetFirst() uint64 {
 
 type AllocateTimestampsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 1 to 2^18.
+	// 1 to 2^18, or 0 to give only a mark.
 	Count uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// A store gives the session that it registered with. The call is then ABORTED once another process
 	// has replaced it, and it must stop writing.
-	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	// A mark that the session's folder has saved. Once the call has succeeded, no older copy of the folder can register.
+	Mark          *Mark `protobuf:"bytes,130,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AllocateTimestampsRequest) Reset() {
 	*x = AllocateTimestampsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[9]
+	mi := &file_quarry_v1_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +746,7 @@ func (x *AllocateTimestampsRequest) String() string {
 func (*AllocateTimestampsRequest) ProtoMessage() {}
 
 func (x *AllocateTimestampsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[9]
+	mi := &file_quarry_v1_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +759,7 @@ func (x *AllocateTimestampsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateTimestampsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateTimestampsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{9}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AllocateTimestampsRequest) GetCount() uint64 {
@@ -682,6 +776,13 @@ func (x *AllocateTimestampsRequest) GetSession() uint64 {
 	return 0
 }
 
+func (x *AllocateTimestampsRequest) GetMark() *Mark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 type AllocateTimestampsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller owns first to first + count - 1. A timestamp shifted right by 18 bits is Unix
@@ -693,7 +794,7 @@ type AllocateTimestampsResponse struct {
 
 func (x *AllocateTimestampsResponse) Reset() {
 	*x = AllocateTimestampsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[10]
+	mi := &file_quarry_v1_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +806,7 @@ func (x *AllocateTimestampsResponse) String() string {
 func (*AllocateTimestampsResponse) ProtoMessage() {}
 
 func (x *AllocateTimestampsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[10]
+	mi := &file_quarry_v1_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +819,7 @@ func (x *AllocateTimestampsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateTimestampsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateTimestampsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{10}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AllocateTimestampsResponse) GetFirst() uint64 {
@@ -742,7 +843,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_quarry_v1_map_proto_msgTypes[11]
+	mi := &file_quarry_v1_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +855,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[11]
+	mi := &file_quarry_v1_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +868,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{11}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Query) GetBy() isQuery_By {
@@ -841,7 +942,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[12]
+	mi := &file_quarry_v1_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +954,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[12]
+	mi := &file_quarry_v1_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +967,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{12}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LookupRequest) GetQueries() []*Query {
@@ -893,7 +994,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[13]
+	mi := &file_quarry_v1_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1006,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[13]
+	mi := &file_quarry_v1_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1019,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{13}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LookupResponse) GetSpans() []*Span {
@@ -945,7 +1046,7 @@ type ScanFilter struct {
 
 func (x *ScanFilter) Reset() {
 	*x = ScanFilter{}
-	mi := &file_quarry_v1_map_proto_msgTypes[14]
+	mi := &file_quarry_v1_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1058,7 @@ func (x *ScanFilter) String() string {
 func (*ScanFilter) ProtoMessage() {}
 
 func (x *ScanFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[14]
+	mi := &file_quarry_v1_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1071,7 @@ func (x *ScanFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanFilter.ProtoReflect.Descriptor instead.
 func (*ScanFilter) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{14}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanFilter) GetStore() uint64 {
@@ -1015,7 +1116,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[15]
+	mi := &file_quarry_v1_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1128,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[15]
+	mi := &file_quarry_v1_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1141,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{15}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -1084,7 +1185,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[16]
+	mi := &file_quarry_v1_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1197,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[16]
+	mi := &file_quarry_v1_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1210,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{16}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanResponse) GetSpans() []*Span {
@@ -1142,7 +1243,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[17]
+	mi := &file_quarry_v1_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1255,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[17]
+	mi := &file_quarry_v1_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1268,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -1211,7 +1312,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[18]
+	mi := &file_quarry_v1_map_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1324,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[18]
+	mi := &file_quarry_v1_map_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1337,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetPosition() uint64 {
@@ -1295,7 +1396,7 @@ type ListStoresRequest struct {
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[19]
+	mi := &file_quarry_v1_map_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1408,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[19]
+	mi := &file_quarry_v1_map_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1421,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListStoresRequest) GetAfter() uint64 {
@@ -1345,16 +1446,18 @@ func (x *ListStoresRequest) GetWithRemoved() bool {
 }
 
 type ListStoresResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stores        []*Store               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
-	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stores []*Store               `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	More   bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// Set while the cluster is closed.
+	Closure       *Closure `protobuf:"bytes,130,opt,name=closure,proto3" json:"closure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[20]
+	mi := &file_quarry_v1_map_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1469,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[20]
+	mi := &file_quarry_v1_map_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1482,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListStoresResponse) GetStores() []*Store {
@@ -1396,6 +1499,103 @@ func (x *ListStoresResponse) GetMore() bool {
 	return false
 }
 
+func (x *ListStoresResponse) GetClosure() *Closure {
+	if x != nil {
+		return x.Closure
+	}
+	return nil
+}
+
+// A cluster that a restore or recovery has founded is closed until it has heard from its stores. It refuses timestamps
+// and IDs with REASON_NOT_READY.
+type Closure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its stores keep claims. It refuses reports and reads of the map too, and only a survey's plan opens it.
+	Claims bool `protobuf:"varint,1,opt,name=claims,proto3" json:"claims,omitempty"`
+	// How many stores the operator has named, or 0 before that.
+	Named uint32 `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
+	// Those of them that have yet to register, in order.
+	Awaited []uint64 `protobuf:"varint,3,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// A store that was refused because its bounds are too far ahead, or 0, and floors that would let it register.
+	AheadStore     uint64 `protobuf:"varint,4,opt,name=ahead_store,json=aheadStore,proto3" json:"ahead_store,omitempty"`
+	AheadTimestamp uint64 `protobuf:"varint,5,opt,name=ahead_timestamp,json=aheadTimestamp,proto3" json:"ahead_timestamp,omitempty"`
+	AheadRegionId  uint64 `protobuf:"varint,6,opt,name=ahead_region_id,json=aheadRegionId,proto3" json:"ahead_region_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Closure) Reset() {
+	*x = Closure{}
+	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Closure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Closure) ProtoMessage() {}
+
+func (x *Closure) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Closure.ProtoReflect.Descriptor instead.
+func (*Closure) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Closure) GetClaims() bool {
+	if x != nil {
+		return x.Claims
+	}
+	return false
+}
+
+func (x *Closure) GetNamed() uint32 {
+	if x != nil {
+		return x.Named
+	}
+	return 0
+}
+
+func (x *Closure) GetAwaited() []uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Closure) GetAheadStore() uint64 {
+	if x != nil {
+		return x.AheadStore
+	}
+	return 0
+}
+
+func (x *Closure) GetAheadTimestamp() uint64 {
+	if x != nil {
+		return x.AheadTimestamp
+	}
+	return 0
+}
+
+func (x *Closure) GetAheadRegionId() uint64 {
+	if x != nil {
+		return x.AheadRegionId
+	}
+	return 0
+}
+
 type SizeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1405,7 +1605,7 @@ type SizeRequest struct {
 
 func (x *SizeRequest) Reset() {
 	*x = SizeRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[21]
+	mi := &file_quarry_v1_map_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1617,7 @@ func (x *SizeRequest) String() string {
 func (*SizeRequest) ProtoMessage() {}
 
 func (x *SizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[21]
+	mi := &file_quarry_v1_map_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1630,7 @@ func (x *SizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeRequest.ProtoReflect.Descriptor instead.
 func (*SizeRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{21}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SizeRequest) GetRange() *KeyRange {
@@ -1458,7 +1658,7 @@ type SizeResponse struct {
 
 func (x *SizeResponse) Reset() {
 	*x = SizeResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	mi := &file_quarry_v1_map_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1670,7 @@ func (x *SizeResponse) String() string {
 func (*SizeResponse) ProtoMessage() {}
 
 func (x *SizeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[22]
+	mi := &file_quarry_v1_map_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1683,7 @@ func (x *SizeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SizeResponse.ProtoReflect.Descriptor instead.
 func (*SizeResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{22}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SizeResponse) GetPosition() uint64 {
@@ -1541,7 +1741,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[23]
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1753,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[23]
+	mi := &file_quarry_v1_map_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1766,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{23}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CutRequest) GetRange() *KeyRange {
@@ -1602,7 +1802,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_quarry_v1_map_proto_msgTypes[24]
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1814,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[24]
+	mi := &file_quarry_v1_map_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1827,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{24}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Part) GetRange() *KeyRange {
@@ -1670,7 +1870,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1882,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[25]
+	mi := &file_quarry_v1_map_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1895,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{25}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CutResponse) GetPosition() uint64 {
@@ -1727,7 +1927,7 @@ type StoreTotalsRequest struct {
 
 func (x *StoreTotalsRequest) Reset() {
 	*x = StoreTotalsRequest{}
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1939,7 @@ func (x *StoreTotalsRequest) String() string {
 func (*StoreTotalsRequest) ProtoMessage() {}
 
 func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[26]
+	mi := &file_quarry_v1_map_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1952,7 @@ func (x *StoreTotalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsRequest.ProtoReflect.Descriptor instead.
 func (*StoreTotalsRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{26}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
 }
 
 type StoreTotal struct {
@@ -1771,7 +1971,7 @@ type StoreTotal struct {
 
 func (x *StoreTotal) Reset() {
 	*x = StoreTotal{}
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1983,7 @@ func (x *StoreTotal) String() string {
 func (*StoreTotal) ProtoMessage() {}
 
 func (x *StoreTotal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[27]
+	mi := &file_quarry_v1_map_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1996,7 @@ func (x *StoreTotal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotal.ProtoReflect.Descriptor instead.
 func (*StoreTotal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{27}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoreTotal) GetStore() uint64 {
@@ -1851,7 +2051,7 @@ type StoreTotalsResponse struct {
 
 func (x *StoreTotalsResponse) Reset() {
 	*x = StoreTotalsResponse{}
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2063,7 @@ func (x *StoreTotalsResponse) String() string {
 func (*StoreTotalsResponse) ProtoMessage() {}
 
 func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_map_proto_msgTypes[28]
+	mi := &file_quarry_v1_map_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2076,7 @@ func (x *StoreTotalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTotalsResponse.ProtoReflect.Descriptor instead.
 func (*StoreTotalsResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_map_proto_rawDescGZIP(), []int{28}
+	return file_quarry_v1_map_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoreTotalsResponse) GetPosition() uint64 {
@@ -1897,7 +2097,7 @@ var File_quarry_v1_map_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_map_proto_rawDesc = "" +
 	"\n" +
-	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xbf\x02\n" +
+	"\x13quarry/v1/map.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\x88\x03\n" +
 	"\x14RegisterStoreRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\v2\x10.quarry.v1.StoreR\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12+\n" +
@@ -1907,10 +2107,18 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x06resume\x18< \x01(\bR\x06resume\x12\x12\n" +
 	"\x04rank\x18= \x01(\x06R\x04rank\x12+\n" +
 	"\x11registered_before\x18A \x01(\bR\x10registeredBefore\x12\x19\n" +
-	"\bby_admin\x18> \x01(\bR\abyAdmin\"N\n" +
+	"\bby_admin\x18> \x01(\bR\abyAdmin\x12\x1b\n" +
+	"\breplaces\x18\x82\x01 \x01(\x04R\breplaces\x12*\n" +
+	"\x06folder\x18\x83\x01 \x01(\v2\x11.quarry.v1.FolderR\x06folder\"f\n" +
+	"\x06Folder\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12#\n" +
+	"\x04mark\x18\x02 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\x12\x18\n" +
+	"\aforeign\x18\x03 \x01(\bR\aforeign\"s\n" +
 	"\x15RegisterStoreResponse\x12!\n" +
 	"\fsession_kept\x18\x01 \x01(\bR\vsessionKept\x12\x12\n" +
-	"\x04rank\x18< \x01(\x06R\x04rank\"\x89\x01\n" +
+	"\x04rank\x18< \x01(\x06R\x04rank\x12#\n" +
+	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\"\x89\x01\n" +
 	"\fRegionReport\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x12\x1e\n" +
@@ -1932,10 +2140,11 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x12AllocateIdsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\"+\n" +
 	"\x13AllocateIdsResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\"K\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\"q\n" +
 	"\x19AllocateTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x18\n" +
-	"\asession\x18\x02 \x01(\x06R\asession\"2\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12$\n" +
+	"\x04mark\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\x04mark\"2\n" +
 	"\x1aAllocateTimestampsResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\"T\n" +
 	"\x05Query\x12\x12\n" +
@@ -1977,10 +2186,19 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x11ListStoresRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
-	"\fwith_removed\x18A \x01(\bR\vwithRemoved\"R\n" +
+	"\fwith_removed\x18A \x01(\bR\vwithRemoved\"\x81\x01\n" +
 	"\x12ListStoresResponse\x12(\n" +
 	"\x06stores\x18\x01 \x03(\v2\x10.quarry.v1.StoreR\x06stores\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"8\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\x12-\n" +
+	"\aclosure\x18\x82\x01 \x01(\v2\x12.quarry.v1.ClosureR\aclosure\"\xc3\x01\n" +
+	"\aClosure\x12\x16\n" +
+	"\x06claims\x18\x01 \x01(\bR\x06claims\x12\x14\n" +
+	"\x05named\x18\x02 \x01(\rR\x05named\x12\x18\n" +
+	"\aawaited\x18\x03 \x03(\x04R\aawaited\x12\x1f\n" +
+	"\vahead_store\x18\x04 \x01(\x04R\n" +
+	"aheadStore\x12'\n" +
+	"\x0fahead_timestamp\x18\x05 \x01(\x04R\x0eaheadTimestamp\x12&\n" +
+	"\x0fahead_region_id\x18\x06 \x01(\x04R\raheadRegionId\"8\n" +
 	"\vSizeRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\"\xac\x01\n" +
 	"\fSizeResponse\x12\x1a\n" +
@@ -2053,93 +2271,100 @@ func file_quarry_v1_map_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_map_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_quarry_v1_map_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_quarry_v1_map_proto_goTypes = []any{
 	(Verdict)(0),                       // 0: quarry.v1.Verdict
 	(*RegisterStoreRequest)(nil),       // 1: quarry.v1.RegisterStoreRequest
-	(*RegisterStoreResponse)(nil),      // 2: quarry.v1.RegisterStoreResponse
-	(*RegionReport)(nil),               // 3: quarry.v1.RegionReport
-	(*Report)(nil),                     // 4: quarry.v1.Report
-	(*ReportRequest)(nil),              // 5: quarry.v1.ReportRequest
-	(*ReportAnswer)(nil),               // 6: quarry.v1.ReportAnswer
-	(*ReportResponse)(nil),             // 7: quarry.v1.ReportResponse
-	(*AllocateIdsRequest)(nil),         // 8: quarry.v1.AllocateIdsRequest
-	(*AllocateIdsResponse)(nil),        // 9: quarry.v1.AllocateIdsResponse
-	(*AllocateTimestampsRequest)(nil),  // 10: quarry.v1.AllocateTimestampsRequest
-	(*AllocateTimestampsResponse)(nil), // 11: quarry.v1.AllocateTimestampsResponse
-	(*Query)(nil),                      // 12: quarry.v1.Query
-	(*LookupRequest)(nil),              // 13: quarry.v1.LookupRequest
-	(*LookupResponse)(nil),             // 14: quarry.v1.LookupResponse
-	(*ScanFilter)(nil),                 // 15: quarry.v1.ScanFilter
-	(*ScanRequest)(nil),                // 16: quarry.v1.ScanRequest
-	(*ScanResponse)(nil),               // 17: quarry.v1.ScanResponse
-	(*WatchRequest)(nil),               // 18: quarry.v1.WatchRequest
-	(*WatchResponse)(nil),              // 19: quarry.v1.WatchResponse
-	(*ListStoresRequest)(nil),          // 20: quarry.v1.ListStoresRequest
-	(*ListStoresResponse)(nil),         // 21: quarry.v1.ListStoresResponse
-	(*SizeRequest)(nil),                // 22: quarry.v1.SizeRequest
-	(*SizeResponse)(nil),               // 23: quarry.v1.SizeResponse
-	(*CutRequest)(nil),                 // 24: quarry.v1.CutRequest
-	(*Part)(nil),                       // 25: quarry.v1.Part
-	(*CutResponse)(nil),                // 26: quarry.v1.CutResponse
-	(*StoreTotalsRequest)(nil),         // 27: quarry.v1.StoreTotalsRequest
-	(*StoreTotal)(nil),                 // 28: quarry.v1.StoreTotal
-	(*StoreTotalsResponse)(nil),        // 29: quarry.v1.StoreTotalsResponse
-	(*Store)(nil),                      // 30: quarry.v1.Store
-	(*Region)(nil),                     // 31: quarry.v1.Region
-	(*Span)(nil),                       // 32: quarry.v1.Span
-	(*KeyRange)(nil),                   // 33: quarry.v1.KeyRange
+	(*Folder)(nil),                     // 2: quarry.v1.Folder
+	(*RegisterStoreResponse)(nil),      // 3: quarry.v1.RegisterStoreResponse
+	(*RegionReport)(nil),               // 4: quarry.v1.RegionReport
+	(*Report)(nil),                     // 5: quarry.v1.Report
+	(*ReportRequest)(nil),              // 6: quarry.v1.ReportRequest
+	(*ReportAnswer)(nil),               // 7: quarry.v1.ReportAnswer
+	(*ReportResponse)(nil),             // 8: quarry.v1.ReportResponse
+	(*AllocateIdsRequest)(nil),         // 9: quarry.v1.AllocateIdsRequest
+	(*AllocateIdsResponse)(nil),        // 10: quarry.v1.AllocateIdsResponse
+	(*AllocateTimestampsRequest)(nil),  // 11: quarry.v1.AllocateTimestampsRequest
+	(*AllocateTimestampsResponse)(nil), // 12: quarry.v1.AllocateTimestampsResponse
+	(*Query)(nil),                      // 13: quarry.v1.Query
+	(*LookupRequest)(nil),              // 14: quarry.v1.LookupRequest
+	(*LookupResponse)(nil),             // 15: quarry.v1.LookupResponse
+	(*ScanFilter)(nil),                 // 16: quarry.v1.ScanFilter
+	(*ScanRequest)(nil),                // 17: quarry.v1.ScanRequest
+	(*ScanResponse)(nil),               // 18: quarry.v1.ScanResponse
+	(*WatchRequest)(nil),               // 19: quarry.v1.WatchRequest
+	(*WatchResponse)(nil),              // 20: quarry.v1.WatchResponse
+	(*ListStoresRequest)(nil),          // 21: quarry.v1.ListStoresRequest
+	(*ListStoresResponse)(nil),         // 22: quarry.v1.ListStoresResponse
+	(*Closure)(nil),                    // 23: quarry.v1.Closure
+	(*SizeRequest)(nil),                // 24: quarry.v1.SizeRequest
+	(*SizeResponse)(nil),               // 25: quarry.v1.SizeResponse
+	(*CutRequest)(nil),                 // 26: quarry.v1.CutRequest
+	(*Part)(nil),                       // 27: quarry.v1.Part
+	(*CutResponse)(nil),                // 28: quarry.v1.CutResponse
+	(*StoreTotalsRequest)(nil),         // 29: quarry.v1.StoreTotalsRequest
+	(*StoreTotal)(nil),                 // 30: quarry.v1.StoreTotal
+	(*StoreTotalsResponse)(nil),        // 31: quarry.v1.StoreTotalsResponse
+	(*Store)(nil),                      // 32: quarry.v1.Store
+	(*Mark)(nil),                       // 33: quarry.v1.Mark
+	(*Region)(nil),                     // 34: quarry.v1.Region
+	(*Span)(nil),                       // 35: quarry.v1.Span
+	(*KeyRange)(nil),                   // 36: quarry.v1.KeyRange
 }
 var file_quarry_v1_map_proto_depIdxs = []int32{
-	30, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
-	31, // 1: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
-	3,  // 2: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
-	4,  // 3: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
-	0,  // 4: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
-	32, // 5: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
-	6,  // 6: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
-	12, // 7: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
-	32, // 8: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
-	33, // 9: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
-	15, // 10: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
-	32, // 11: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
-	31, // 12: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
-	30, // 13: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
-	30, // 14: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
-	33, // 15: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
-	33, // 16: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
-	33, // 17: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
-	25, // 18: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
-	28, // 19: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
-	1,  // 20: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
-	5,  // 21: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
-	8,  // 22: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
-	10, // 23: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
-	13, // 24: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
-	13, // 25: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
-	16, // 26: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
-	18, // 27: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
-	20, // 28: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
-	22, // 29: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
-	24, // 30: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
-	27, // 31: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
-	2,  // 32: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
-	7,  // 33: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
-	9,  // 34: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
-	11, // 35: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
-	14, // 36: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
-	14, // 37: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
-	17, // 38: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
-	19, // 39: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
-	21, // 40: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
-	23, // 41: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
-	26, // 42: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
-	29, // 43: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
-	32, // [32:44] is the sub-list for method output_type
-	20, // [20:32] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	32, // 0: quarry.v1.RegisterStoreRequest.store:type_name -> quarry.v1.Store
+	2,  // 1: quarry.v1.RegisterStoreRequest.folder:type_name -> quarry.v1.Folder
+	33, // 2: quarry.v1.Folder.mark:type_name -> quarry.v1.Mark
+	34, // 3: quarry.v1.RegionReport.region:type_name -> quarry.v1.Region
+	4,  // 4: quarry.v1.Report.pieces:type_name -> quarry.v1.RegionReport
+	5,  // 5: quarry.v1.ReportRequest.reports:type_name -> quarry.v1.Report
+	0,  // 6: quarry.v1.ReportAnswer.verdict:type_name -> quarry.v1.Verdict
+	35, // 7: quarry.v1.ReportAnswer.held:type_name -> quarry.v1.Span
+	7,  // 8: quarry.v1.ReportResponse.answers:type_name -> quarry.v1.ReportAnswer
+	33, // 9: quarry.v1.AllocateTimestampsRequest.mark:type_name -> quarry.v1.Mark
+	13, // 10: quarry.v1.LookupRequest.queries:type_name -> quarry.v1.Query
+	35, // 11: quarry.v1.LookupResponse.spans:type_name -> quarry.v1.Span
+	36, // 12: quarry.v1.ScanRequest.range:type_name -> quarry.v1.KeyRange
+	16, // 13: quarry.v1.ScanRequest.filter:type_name -> quarry.v1.ScanFilter
+	35, // 14: quarry.v1.ScanResponse.spans:type_name -> quarry.v1.Span
+	34, // 15: quarry.v1.WatchResponse.regions:type_name -> quarry.v1.Region
+	32, // 16: quarry.v1.WatchResponse.stores:type_name -> quarry.v1.Store
+	32, // 17: quarry.v1.ListStoresResponse.stores:type_name -> quarry.v1.Store
+	23, // 18: quarry.v1.ListStoresResponse.closure:type_name -> quarry.v1.Closure
+	36, // 19: quarry.v1.SizeRequest.range:type_name -> quarry.v1.KeyRange
+	36, // 20: quarry.v1.CutRequest.range:type_name -> quarry.v1.KeyRange
+	36, // 21: quarry.v1.Part.range:type_name -> quarry.v1.KeyRange
+	27, // 22: quarry.v1.CutResponse.parts:type_name -> quarry.v1.Part
+	30, // 23: quarry.v1.StoreTotalsResponse.totals:type_name -> quarry.v1.StoreTotal
+	1,  // 24: quarry.v1.MapService.RegisterStore:input_type -> quarry.v1.RegisterStoreRequest
+	6,  // 25: quarry.v1.MapService.Report:input_type -> quarry.v1.ReportRequest
+	9,  // 26: quarry.v1.MapService.AllocateIds:input_type -> quarry.v1.AllocateIdsRequest
+	11, // 27: quarry.v1.MapService.AllocateTimestamps:input_type -> quarry.v1.AllocateTimestampsRequest
+	14, // 28: quarry.v1.MapService.Lookup:input_type -> quarry.v1.LookupRequest
+	14, // 29: quarry.v1.MapService.LookupStream:input_type -> quarry.v1.LookupRequest
+	17, // 30: quarry.v1.MapService.Scan:input_type -> quarry.v1.ScanRequest
+	19, // 31: quarry.v1.MapService.Watch:input_type -> quarry.v1.WatchRequest
+	21, // 32: quarry.v1.MapService.ListStores:input_type -> quarry.v1.ListStoresRequest
+	24, // 33: quarry.v1.MapService.Size:input_type -> quarry.v1.SizeRequest
+	26, // 34: quarry.v1.MapService.Cut:input_type -> quarry.v1.CutRequest
+	29, // 35: quarry.v1.MapService.StoreTotals:input_type -> quarry.v1.StoreTotalsRequest
+	3,  // 36: quarry.v1.MapService.RegisterStore:output_type -> quarry.v1.RegisterStoreResponse
+	8,  // 37: quarry.v1.MapService.Report:output_type -> quarry.v1.ReportResponse
+	10, // 38: quarry.v1.MapService.AllocateIds:output_type -> quarry.v1.AllocateIdsResponse
+	12, // 39: quarry.v1.MapService.AllocateTimestamps:output_type -> quarry.v1.AllocateTimestampsResponse
+	15, // 40: quarry.v1.MapService.Lookup:output_type -> quarry.v1.LookupResponse
+	15, // 41: quarry.v1.MapService.LookupStream:output_type -> quarry.v1.LookupResponse
+	18, // 42: quarry.v1.MapService.Scan:output_type -> quarry.v1.ScanResponse
+	20, // 43: quarry.v1.MapService.Watch:output_type -> quarry.v1.WatchResponse
+	22, // 44: quarry.v1.MapService.ListStores:output_type -> quarry.v1.ListStoresResponse
+	25, // 45: quarry.v1.MapService.Size:output_type -> quarry.v1.SizeResponse
+	28, // 46: quarry.v1.MapService.Cut:output_type -> quarry.v1.CutResponse
+	31, // 47: quarry.v1.MapService.StoreTotals:output_type -> quarry.v1.StoreTotalsResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_map_proto_init() }
@@ -2148,7 +2373,7 @@ func file_quarry_v1_map_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
-	file_quarry_v1_map_proto_msgTypes[11].OneofWrappers = []any{
+	file_quarry_v1_map_proto_msgTypes[12].OneofWrappers = []any{
 		(*Query_Key)(nil),
 		(*Query_BeforeKey)(nil),
 		(*Query_Id)(nil),
@@ -2159,7 +2384,7 @@ func file_quarry_v1_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_map_proto_rawDesc), len(file_quarry_v1_map_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,8 @@ const (
 	// This try was not run, and the cluster cannot say what became of others with its quarry-write-id.
 	// If none can have been saved, try with a new ID. FAILED_PRECONDITION.
 	Refusal_REASON_FORGOTTEN Refusal_Reason = 10
+	// The store's data folder is an old copy, or another cluster's. FAILED_PRECONDITION.
+	Refusal_REASON_OLD_FOLDER Refusal_Reason = 11
 )
 
 // Enum value maps for Refusal_Reason.
@@ -63,6 +65,7 @@ var (
 		8:  "REASON_EXPIRED",
 		9:  "REASON_FENCED",
 		10: "REASON_FORGOTTEN",
+		11: "REASON_OLD_FOLDER",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":   0,
@@ -76,6 +79,7 @@ var (
 		"REASON_EXPIRED":       8,
 		"REASON_FENCED":        9,
 		"REASON_FORGOTTEN":     10,
+		"REASON_OLD_FOLDER":    11,
 	}
 )
 
@@ -103,7 +107,7 @@ func (x Refusal_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Refusal_Reason.Descriptor instead.
 func (Refusal_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6, 0}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // The keys from start up to, but not including, end. Keys are arbitrary bytes, at most 16 KiB.
@@ -530,7 +534,11 @@ type Store struct {
 	// Likewise, and the same for every store: there has been a restore or forced recovery, so stores may be missing from the list.
 	Restored bool `protobuf:"varint,120,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Likewise, if restored is set: roll calls from before the last of those have lower numbers, and later ones higher. 0 is unknown.
-	RestoredAt    uint64 `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	RestoredAt uint64 `protobuf:"varint,121,opt,name=restored_at,json=restoredAt,proto3" json:"restored_at,omitempty"`
+	// The number of its process's registration. A later one is higher.
+	Registration uint64 `protobuf:"varint,130,opt,name=registration,proto3" json:"registration,omitempty"`
+	// It registered with a folder, and so keeps claims.
+	KeepsClaims   bool `protobuf:"varint,131,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,6 +748,75 @@ func (x *Store) GetRestoredAt() uint64 {
 	return 0
 }
 
+func (x *Store) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
+	}
+	return 0
+}
+
+func (x *Store) GetKeepsClaims() bool {
+	if x != nil {
+		return x.KeepsClaims
+	}
+	return false
+}
+
+// Dates the contents of a store's data folder. Marks are compared by registration, and then by saves.
+type Mark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number that RegisterStore gave the process that made the last save.
+	Registration uint64 `protobuf:"varint,1,opt,name=registration,proto3" json:"registration,omitempty"`
+	// Rises with each save, in the order in which the storage engine commits them.
+	Saves         uint64 `protobuf:"varint,2,opt,name=saves,proto3" json:"saves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Mark) GetRegistration() uint64 {
+	if x != nil {
+		return x.Registration
+	}
+	return 0
+}
+
+func (x *Mark) GetSaves() uint64 {
+	if x != nil {
+		return x.Saves
+	}
+	return 0
+}
+
 // The detail attached to every error status. The status message says the cause in words.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -752,7 +829,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	mi := &file_quarry_v1_region_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +841,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_region_proto_msgTypes[6]
+	mi := &file_quarry_v1_region_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +854,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_region_proto_rawDescGZIP(), []int{6}
+	return file_quarry_v1_region_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Refusal) GetReason() Refusal_Reason {
@@ -823,7 +900,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\x8c\a\n" +
+	"\x04kind\"\xd5\a\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -851,13 +928,18 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\alost_at\x18w \x01(\x04R\x06lostAt\x12\x1a\n" +
 	"\brestored\x18x \x01(\bR\brestored\x12\x1f\n" +
 	"\vrestored_at\x18y \x01(\x04R\n" +
-	"restoredAt\x1a9\n" +
+	"restoredAt\x12#\n" +
+	"\fregistration\x18\x82\x01 \x01(\x04R\fregistration\x12\"\n" +
+	"\fkeeps_claims\x18\x83\x01 \x01(\bR\vkeepsClaims\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
+	"\x04Mark\x12\"\n" +
+	"\fregistration\x18\x01 \x01(\x04R\fregistration\x12\x14\n" +
+	"\x05saves\x18\x02 \x01(\x04R\x05saves\"\xf6\x02\n" +
 	"\aRefusal\x121\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x19.quarry.v1.Refusal.ReasonR\x06reason\x12%\n" +
-	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\xf9\x01\n" +
+	"\x0eleader_address\x18\x02 \x01(\tR\rleaderAddress\"\x90\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x16\n" +
@@ -870,7 +952,8 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x0eREASON_EXPIRED\x10\b\x12\x11\n" +
 	"\rREASON_FENCED\x10\t\x12\x14\n" +
 	"\x10REASON_FORGOTTEN\x10\n" +
-	"B$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"\x12\x15\n" +
+	"\x11REASON_OLD_FOLDER\x10\vB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_region_proto_rawDescOnce sync.Once
@@ -885,7 +968,7 @@ func file_quarry_v1_region_proto_rawDescGZIP() []byte {
 }
 
 var file_quarry_v1_region_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quarry_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_quarry_v1_region_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quarry_v1_region_proto_goTypes = []any{
 	(Refusal_Reason)(0), // 0: quarry.v1.Refusal.Reason
 	(*KeyRange)(nil),    // 1: quarry.v1.KeyRange
@@ -894,8 +977,9 @@ var file_quarry_v1_region_proto_goTypes = []any{
 	(*Gap)(nil),         // 4: quarry.v1.Gap
 	(*Span)(nil),        // 5: quarry.v1.Span
 	(*Store)(nil),       // 6: quarry.v1.Store
-	(*Refusal)(nil),     // 7: quarry.v1.Refusal
-	nil,                 // 8: quarry.v1.Store.LabelsEntry
+	(*Mark)(nil),        // 7: quarry.v1.Mark
+	(*Refusal)(nil),     // 8: quarry.v1.Refusal
+	nil,                 // 9: quarry.v1.Store.LabelsEntry
 }
 var file_quarry_v1_region_proto_depIdxs = []int32{
 	1, // 0: quarry.v1.Region.range:type_name -> quarry.v1.KeyRange
@@ -903,7 +987,7 @@ var file_quarry_v1_region_proto_depIdxs = []int32{
 	1, // 2: quarry.v1.Gap.range:type_name -> quarry.v1.KeyRange
 	3, // 3: quarry.v1.Span.region:type_name -> quarry.v1.Region
 	4, // 4: quarry.v1.Span.gap:type_name -> quarry.v1.Gap
-	8, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
+	9, // 5: quarry.v1.Store.labels:type_name -> quarry.v1.Store.LabelsEntry
 	3, // 6: quarry.v1.Store.kept:type_name -> quarry.v1.Region
 	3, // 7: quarry.v1.Store.displaced:type_name -> quarry.v1.Region
 	0, // 8: quarry.v1.Refusal.reason:type_name -> quarry.v1.Refusal.Reason
@@ -929,7 +1013,7 @@ func file_quarry_v1_region_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_region_proto_rawDesc), len(file_quarry_v1_region_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

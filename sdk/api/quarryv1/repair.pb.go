@@ -129,6 +129,186 @@ func (x *ResetRangeResponse) GetMore() bool {
 	return false
 }
 
+type NameStoresRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 65,536 IDs.
+	Stores []uint64 `protobuf:"varint,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	// The operator's word that each of them is on its newest folder, and was never given up. Feeds may then go on from
+	// before the restore. Otherwise they expire.
+	KeepFeeds     bool `protobuf:"varint,2,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameStoresRequest) Reset() {
+	*x = NameStoresRequest{}
+	mi := &file_quarry_v1_repair_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameStoresRequest) ProtoMessage() {}
+
+func (x *NameStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_repair_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameStoresRequest.ProtoReflect.Descriptor instead.
+func (*NameStoresRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_repair_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NameStoresRequest) GetStores() []uint64 {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *NameStoresRequest) GetKeepFeeds() bool {
+	if x != nil {
+		return x.KeepFeeds
+	}
+	return false
+}
+
+type NameStoresResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameStoresResponse) Reset() {
+	*x = NameStoresResponse{}
+	mi := &file_quarry_v1_repair_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameStoresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameStoresResponse) ProtoMessage() {}
+
+func (x *NameStoresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_repair_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameStoresResponse.ProtoReflect.Descriptor instead.
+func (*NameStoresResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_repair_proto_rawDescGZIP(), []int{3}
+}
+
+type RaiseFloorsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Later timestamps and IDs are above these. 0 changes nothing.
+	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	RegionId      uint64 `protobuf:"varint,2,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFloorsRequest) Reset() {
+	*x = RaiseFloorsRequest{}
+	mi := &file_quarry_v1_repair_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFloorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFloorsRequest) ProtoMessage() {}
+
+func (x *RaiseFloorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_repair_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFloorsRequest.ProtoReflect.Descriptor instead.
+func (*RaiseFloorsRequest) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_repair_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RaiseFloorsRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RaiseFloorsRequest) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+type RaiseFloorsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseFloorsResponse) Reset() {
+	*x = RaiseFloorsResponse{}
+	mi := &file_quarry_v1_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseFloorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseFloorsResponse) ProtoMessage() {}
+
+func (x *RaiseFloorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quarry_v1_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseFloorsResponse.ProtoReflect.Descriptor instead.
+func (*RaiseFloorsResponse) Descriptor() ([]byte, []int) {
+	return file_quarry_v1_repair_proto_rawDescGZIP(), []int{5}
+}
+
 var File_quarry_v1_repair_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_repair_proto_rawDesc = "" +
@@ -139,10 +319,22 @@ const file_quarry_v1_repair_proto_rawDesc = "" +
 	"\x12ResetRangeResponse\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x18\n" +
 	"\aregions\x18\x02 \x01(\x04R\aregions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more2Z\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"J\n" +
+	"\x11NameStoresRequest\x12\x16\n" +
+	"\x06stores\x18\x01 \x03(\x04R\x06stores\x12\x1d\n" +
+	"\n" +
+	"keep_feeds\x18\x02 \x01(\bR\tkeepFeeds\"\x14\n" +
+	"\x12NameStoresResponse\"O\n" +
+	"\x12RaiseFloorsRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
+	"\tregion_id\x18\x02 \x01(\x04R\bregionId\"\x15\n" +
+	"\x13RaiseFloorsResponse2\xf3\x01\n" +
 	"\rRepairService\x12I\n" +
 	"\n" +
-	"ResetRange\x12\x1c.quarry.v1.ResetRangeRequest\x1a\x1d.quarry.v1.ResetRangeResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
+	"ResetRange\x12\x1c.quarry.v1.ResetRangeRequest\x1a\x1d.quarry.v1.ResetRangeResponse\x12I\n" +
+	"\n" +
+	"NameStores\x12\x1c.quarry.v1.NameStoresRequest\x1a\x1d.quarry.v1.NameStoresResponse\x12L\n" +
+	"\vRaiseFloors\x12\x1d.quarry.v1.RaiseFloorsRequest\x1a\x1e.quarry.v1.RaiseFloorsResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
 var (
 	file_quarry_v1_repair_proto_rawDescOnce sync.Once
@@ -156,19 +348,27 @@ func file_quarry_v1_repair_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_repair_proto_rawDescData
 }
 
-var file_quarry_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_quarry_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_quarry_v1_repair_proto_goTypes = []any{
-	(*ResetRangeRequest)(nil),  // 0: quarry.v1.ResetRangeRequest
-	(*ResetRangeResponse)(nil), // 1: quarry.v1.ResetRangeResponse
-	(*KeyRange)(nil),           // 2: quarry.v1.KeyRange
+	(*ResetRangeRequest)(nil),   // 0: quarry.v1.ResetRangeRequest
+	(*ResetRangeResponse)(nil),  // 1: quarry.v1.ResetRangeResponse
+	(*NameStoresRequest)(nil),   // 2: quarry.v1.NameStoresRequest
+	(*NameStoresResponse)(nil),  // 3: quarry.v1.NameStoresResponse
+	(*RaiseFloorsRequest)(nil),  // 4: quarry.v1.RaiseFloorsRequest
+	(*RaiseFloorsResponse)(nil), // 5: quarry.v1.RaiseFloorsResponse
+	(*KeyRange)(nil),            // 6: quarry.v1.KeyRange
 }
 var file_quarry_v1_repair_proto_depIdxs = []int32{
-	2, // 0: quarry.v1.ResetRangeRequest.range:type_name -> quarry.v1.KeyRange
-	2, // 1: quarry.v1.ResetRangeResponse.range:type_name -> quarry.v1.KeyRange
+	6, // 0: quarry.v1.ResetRangeRequest.range:type_name -> quarry.v1.KeyRange
+	6, // 1: quarry.v1.ResetRangeResponse.range:type_name -> quarry.v1.KeyRange
 	0, // 2: quarry.v1.RepairService.ResetRange:input_type -> quarry.v1.ResetRangeRequest
-	1, // 3: quarry.v1.RepairService.ResetRange:output_type -> quarry.v1.ResetRangeResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	2, // 3: quarry.v1.RepairService.NameStores:input_type -> quarry.v1.NameStoresRequest
+	4, // 4: quarry.v1.RepairService.RaiseFloors:input_type -> quarry.v1.RaiseFloorsRequest
+	1, // 5: quarry.v1.RepairService.ResetRange:output_type -> quarry.v1.ResetRangeResponse
+	3, // 6: quarry.v1.RepairService.NameStores:output_type -> quarry.v1.NameStoresResponse
+	5, // 7: quarry.v1.RepairService.RaiseFloors:output_type -> quarry.v1.RaiseFloorsResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -186,7 +386,7 @@ func file_quarry_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_repair_proto_rawDesc), len(file_quarry_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

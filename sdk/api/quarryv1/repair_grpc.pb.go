@@ -19,14 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RepairService_ResetRange_FullMethodName = "/quarry.v1.RepairService/ResetRange"
+	RepairService_ResetRange_FullMethodName  = "/quarry.v1.RepairService/ResetRange"
+	RepairService_NameStores_FullMethodName  = "/quarry.v1.RepairService/NameStores"
+	RepairService_RaiseFloors_FullMethodName = "/quarry.v1.RepairService/RaiseFloors"
 )
 
 // RepairServiceClient is the client API for RepairService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Repairs of the region map, for administrators. Calls go to the leader.
+// Repairs, for administrators. Calls go to the leader.
 type RepairServiceClient interface {
 	// Makes the map forget a range, so that the next report of its keys is saved whatever its epoch.
 	// It lets the true owners back in after a wrong report; stop that report's store first.
@@ -35,6 +37,11 @@ type RepairServiceClient interface {
 	// become one gap with floor 0, where even an ID that has left the map gets in. Until the owners have
 	// reported, a late report can therefore bring back an older epoch.
 	ResetRange(ctx context.Context, in *ResetRangeRequest, opts ...grpc.CallOption) (*ResetRangeResponse, error)
+	// Tells a closed cluster which stores are left. Without claims it opens once they have all registered. With claims
+	// a survey must ask them, and its plan gives up every other store. Until then, a later call replaces the list.
+	NameStores(ctx context.Context, in *NameStoresRequest, opts ...grpc.CallOption) (*NameStoresResponse, error)
+	// Moves the counters forward for good, so that a store whose bounds are far ahead can register.
+	RaiseFloors(ctx context.Context, in *RaiseFloorsRequest, opts ...grpc.CallOption) (*RaiseFloorsResponse, error)
 }
 
 type repairServiceClient struct {
@@ -55,11 +62,31 @@ func (c *repairServiceClient) ResetRange(ctx context.Context, in *ResetRangeRequ
 	return out, nil
 }
 
+func (c *repairServiceClient) NameStores(ctx context.Context, in *NameStoresRequest, opts ...grpc.CallOption) (*NameStoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NameStoresResponse)
+	err := c.cc.Invoke(ctx, RepairService_NameStores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *repairServiceClient) RaiseFloors(ctx context.Context, in *RaiseFloorsRequest, opts ...grpc.CallOption) (*RaiseFloorsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaiseFloorsResponse)
+	err := c.cc.Invoke(ctx, RepairService_RaiseFloors_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RepairServiceServer is the server API for RepairService service.
 // All implementations must embed UnimplementedRepairServiceServer
 // for forward compatibility.
 //
-// Repairs of the region map, for administrators. Calls go to the leader.
+// Repairs, for administrators. Calls go to the leader.
 type RepairServiceServer interface {
 	// Makes the map forget a range, so that the next report of its keys is saved whatever its epoch.
 	// It lets the true owners back in after a wrong report; stop that report's store first.
@@ -68,6 +95,11 @@ type RepairServiceServer interface {
 	// become one gap with floor 0, where even an ID that has left the map gets in. Until the owners have
 	// reported, a late report can therefore bring back an older epoch.
 	ResetRange(context.Context, *ResetRangeRequest) (*ResetRangeResponse, error)
+	// Tells a closed cluster which stores are left. Without claims it opens once they have all registered. With claims
+	// a survey must ask them, and its plan gives up every other store. Until then, a later call replaces the list.
+	NameStores(context.Context, *NameStoresRequest) (*NameStoresResponse, error)
+	// Moves the counters forward for good, so that a store whose bounds are far ahead can register.
+	RaiseFloors(context.Context, *RaiseFloorsRequest) (*RaiseFloorsResponse, error)
 	mustEmbedUnimplementedRepairServiceServer()
 }
 
@@ -80,6 +112,12 @@ type UnimplementedRepairServiceServer struct{}
 
 func (UnimplementedRepairServiceServer) ResetRange(context.Context, *ResetRangeRequest) (*ResetRangeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResetRange not implemented")
+}
+func (UnimplementedRepairServiceServer) NameStores(context.Context, *NameStoresRequest) (*NameStoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NameStores not implemented")
+}
+func (UnimplementedRepairServiceServer) RaiseFloors(context.Context, *RaiseFloorsRequest) (*RaiseFloorsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseFloors not implemented")
 }
 func (UnimplementedRepairServiceServer) mustEmbedUnimplementedRepairServiceServer() {}
 func (UnimplementedRepairServiceServer) testEmbeddedByValue()                       {}
@@ -120,6 +158,42 @@ func _RepairService_ResetRange_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RepairService_NameStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NameStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RepairServiceServer).NameStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RepairService_NameStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RepairServiceServer).NameStores(ctx, req.(*NameStoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RepairService_RaiseFloors_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaiseFloorsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RepairServiceServer).RaiseFloors(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RepairService_RaiseFloors_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RepairServiceServer).RaiseFloors(ctx, req.(*RaiseFloorsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RepairService_ServiceDesc is the grpc.ServiceDesc for RepairService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -130,6 +204,14 @@ var RepairService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ResetRange",
 			Handler:    _RepairService_ResetRange_Handler,
+		},
+		{
+			MethodName: "NameStores",
+			Handler:    _RepairService_NameStores_Handler,
+		},
+		{
+			MethodName: "RaiseFloors",
+			Handler:    _RepairService_RaiseFloors_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

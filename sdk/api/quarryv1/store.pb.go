@@ -284,8 +284,11 @@ type ReportStoreRequest struct {
 	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
 	AnswersRollCalls bool            `protobuf:"varint,65,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
 	Answer           *RollCallAnswer `protobuf:"bytes,66,opt,name=answer,proto3" json:"answer,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// From a store with a folder: its word that at this mark it has no claim, and is waiting for no survey's plan. It
+	// can be removed until the replicas are given a higher mark.
+	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportStoreRequest) Reset() {
@@ -370,6 +373,13 @@ func (x *ReportStoreRequest) GetAnswersRollCalls() bool {
 func (x *ReportStoreRequest) GetAnswer() *RollCallAnswer {
 	if x != nil {
 		return x.Answer
+	}
+	return nil
+}
+
+func (x *ReportStoreRequest) GetVacantAt() *Mark {
+	if x != nil {
+		return x.VacantAt
 	}
 	return nil
 }
@@ -1334,7 +1344,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xc9\x02\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xf8\x02\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1343,7 +1353,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
-	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\"T\n" +
+	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x12-\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
 	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +
@@ -1473,45 +1484,47 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	(*ListOrdersResponse)(nil),     // 20: quarry.v1.ListOrdersResponse
 	nil,                            // 21: quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
-	(*Region)(nil),                 // 23: quarry.v1.Region
-	(Refusal_Reason)(0),            // 24: quarry.v1.Refusal.Reason
+	(*Mark)(nil),                   // 23: quarry.v1.Mark
+	(*Region)(nil),                 // 24: quarry.v1.Region
+	(Refusal_Reason)(0),            // 25: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
 	22, // 1: quarry.v1.SetStoreLabelsRequest.expected:type_name -> quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	6,  // 2: quarry.v1.ReportStoreRequest.declined:type_name -> quarry.v1.Declined
 	5,  // 3: quarry.v1.ReportStoreRequest.answer:type_name -> quarry.v1.RollCallAnswer
-	23, // 4: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
-	13, // 5: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	0,  // 6: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	23, // 7: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	23, // 8: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 9: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 10: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	23, // 11: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 12: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	24, // 13: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 14: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 15: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 16: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 17: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 18: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 19: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 20: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 21: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 22: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 23: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 24: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 25: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 26: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 27: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 28: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 29: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	23, // 4: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
+	24, // 5: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
+	13, // 6: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
+	0,  // 7: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	24, // 8: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	24, // 9: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 10: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 11: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	24, // 12: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 13: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	25, // 14: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 15: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 16: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 17: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 18: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 19: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 20: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 21: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 22: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 23: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 24: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 25: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 26: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 27: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 28: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 29: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 30: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	24, // [24:31] is the sub-list for method output_type
+	17, // [17:24] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
