@@ -1032,7 +1032,7 @@ func (x *LookupResponse) GetSpans() []*Span {
 // Narrows a scan to the spans that meet every condition given.
 type ScanFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only regions with this store among their peers.
+	// Only regions with this store among their peers or learners.
 	Store uint64 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	// Only regions of at least this size.
 	MinBytes uint64 `protobuf:"varint,2,opt,name=min_bytes,json=minBytes,proto3" json:"min_bytes,omitempty"`
@@ -1110,8 +1110,10 @@ type ScanRequest struct {
 	Filter *ScanFilter `protobuf:"bytes,3,opt,name=filter,proto3" json:"filter,omitempty"`
 	// Say of each region whether its size is unmeasured.
 	MarkUnmeasured bool `protobuf:"varint,4,opt,name=mark_unmeasured,json=markUnmeasured,proto3" json:"mark_unmeasured,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for the Go client's own encoding, which otherwise leaves out learners and lagging peers.
+	WithRoles     bool `protobuf:"varint,170,opt,name=with_roles,json=withRoles,proto3" json:"with_roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -1168,6 +1170,13 @@ func (x *ScanRequest) GetFilter() *ScanFilter {
 func (x *ScanRequest) GetMarkUnmeasured() bool {
 	if x != nil {
 		return x.MarkUnmeasured
+	}
+	return false
+}
+
+func (x *ScanRequest) GetWithRoles() bool {
+	if x != nil {
+		return x.WithRoles
 	}
 	return false
 }
@@ -2163,12 +2172,14 @@ const file_quarry_v1_map_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x1b\n" +
 	"\tmin_bytes\x18\x02 \x01(\x04R\bminBytes\x12.\n" +
 	"\x13heard_before_millis\x18\x03 \x01(\x03R\x11heardBeforeMillis\x12\x12\n" +
-	"\x04gaps\x18\x04 \x01(\bR\x04gaps\"\xa6\x01\n" +
+	"\x04gaps\x18\x04 \x01(\bR\x04gaps\"\xc6\x01\n" +
 	"\vScanRequest\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12-\n" +
 	"\x06filter\x18\x03 \x01(\v2\x15.quarry.v1.ScanFilterR\x06filter\x12'\n" +
-	"\x0fmark_unmeasured\x18\x04 \x01(\bR\x0emarkUnmeasured\"I\n" +
+	"\x0fmark_unmeasured\x18\x04 \x01(\bR\x0emarkUnmeasured\x12\x1e\n" +
+	"\n" +
+	"with_roles\x18\xaa\x01 \x01(\bR\twithRoles\"I\n" +
 	"\fScanResponse\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"c\n" +

@@ -230,7 +230,7 @@ type Region struct {
 	Leader uint64 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Rises with each new leader, and when a leader restarts.
 	Term uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	// The stores that hold a copy; at most 16.
+	// The stores that hold a copy and vote. With the learners, at most 16.
 	Peers []uint64 `protobuf:"varint,6,rep,packed,name=peers,proto3" json:"peers,omitempty"`
 	Bytes uint64   `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Keys  uint64   `protobuf:"varint,8,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -240,8 +240,13 @@ type Region struct {
 	// Only in a scan with mark_unmeasured: no report at this version has had a size, so bytes and keys
 	// are left over from other keys, or 0.
 	MarkedUnmeasured bool `protobuf:"varint,10,opt,name=marked_unmeasured,json=markedUnmeasured,proto3" json:"marked_unmeasured,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The stores that are being given a copy, and do not vote. They are not among the peers.
+	// Every report, a short one too, replaces this list and the next. Neither needs a new conf_ver.
+	Learners []uint64 `protobuf:"varint,170,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The peers and learners that the leader has not seen to be caught up, lately and in its term.
+	Lagging       []uint64 `protobuf:"varint,171,rep,packed,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Region) Reset() {
@@ -342,6 +347,20 @@ func (x *Region) GetMarkedUnmeasured() bool {
 		return x.MarkedUnmeasured
 	}
 	return false
+}
+
+func (x *Region) GetLearners() []uint64 {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *Region) GetLagging() []uint64 {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
 }
 
 // Keys that no region covers.
@@ -511,6 +530,7 @@ type Store struct {
 	CapacityBytes  uint64 `protobuf:"varint,12,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,13,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,14,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	SwapsPeers     bool   `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	// It was removed with give_up_keys.
 	GivenUp bool `protobuf:"varint,65,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	// That was before the last reset, restore or forced recovery, and has not been repeated.
@@ -667,6 +687,13 @@ func (x *Store) GetAvailableBytes() uint64 {
 func (x *Store) GetTakesOrders() bool {
 	if x != nil {
 		return x.TakesOrders
+	}
+	return false
+}
+
+func (x *Store) GetSwapsPeers() bool {
+	if x != nil {
+		return x.SwapsPeers
 	}
 	return false
 }
@@ -881,7 +908,7 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"<\n" +
 	"\x05Epoch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
-	"\bconf_ver\x18\x02 \x01(\x04R\aconfVer\"\xa7\x02\n" +
+	"\bconf_ver\x18\x02 \x01(\x04R\aconfVer\"\xdf\x02\n" +
 	"\x06Region\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
 	"\x05range\x18\x02 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12&\n" +
@@ -893,14 +920,16 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04keys\x18\b \x01(\x04R\x04keys\x12!\n" +
 	"\fheard_millis\x18\t \x01(\x03R\vheardMillis\x12+\n" +
 	"\x11marked_unmeasured\x18\n" +
-	" \x01(\bR\x10markedUnmeasured\"F\n" +
+	" \x01(\bR\x10markedUnmeasured\x12\x1b\n" +
+	"\blearners\x18\xaa\x01 \x03(\x04R\blearners\x12\x19\n" +
+	"\alagging\x18\xab\x01 \x03(\x04R\alagging\"F\n" +
 	"\x03Gap\x12)\n" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05floor\x18\x02 \x01(\x04R\x05floor\"_\n" +
 	"\x04Span\x12+\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionH\x00R\x06region\x12\"\n" +
 	"\x03gap\x18\x02 \x01(\v2\x0e.quarry.v1.GapH\x00R\x03gapB\x06\n" +
-	"\x04kind\"\xd5\a\n" +
+	"\x04kind\"\xf7\a\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
@@ -916,7 +945,9 @@ const file_quarry_v1_region_proto_rawDesc = "" +
 	"\x04down\x18\v \x01(\bR\x04down\x12%\n" +
 	"\x0ecapacity_bytes\x18\f \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\r \x01(\x04R\x0eavailableBytes\x12!\n" +
-	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12\x19\n" +
+	"\ftakes_orders\x18\x0e \x01(\bR\vtakesOrders\x12 \n" +
+	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
+	"swapsPeers\x12\x19\n" +
 	"\bgiven_up\x18A \x01(\bR\agivenUp\x12.\n" +
 	"\x13give_up_unconfirmed\x18B \x01(\bR\x11giveUpUnconfirmed\x12\x18\n" +
 	"\aawaited\x18C \x01(\bR\aawaited\x12 \n" +

@@ -29,14 +29,17 @@ const (
 	OrderStep_KIND_SPLIT OrderStep_Kind = 1
 	// Merge with the order's other region, which has the same peers and leader. Raises the version. It must be the last step.
 	OrderStep_KIND_MERGE OrderStep_Kind = 2
-	// Make store, which is a peer, the leader. Raises the term.
+	// Make store, which is a healthy peer, the leader. Raises the term.
 	OrderStep_KIND_TRANSFER_LEADER OrderStep_Kind = 3
-	// Make store a peer. Raises conf_ver, once it has the data.
+	// Make store a peer. Raises conf_ver. It is done once store is among the peers and not lagging. If store
+	// first becomes a learner at a new conf_ver, the step is sent again under that.
 	OrderStep_KIND_ADD_PEER OrderStep_Kind = 4
-	// Drop the peer store, which is not the leader. Raises conf_ver.
+	// Drop store, which is a learner or a peer other than the leader. For a peer it raises conf_ver.
 	OrderStep_KIND_REMOVE_PEER OrderStep_Kind = 5
 	// Goes to store, since the keys have been given up: lead the region anew, empty, at a higher version. It is an order's only step.
 	OrderStep_KIND_RECREATE OrderStep_Kind = 6
+	// KIND_ADD_PEER for store and KIND_REMOVE_PEER for leaving at once, as by joint consensus.
+	OrderStep_KIND_SWAP_PEER OrderStep_Kind = 7
 )
 
 // Enum value maps for OrderStep_Kind.
@@ -49,6 +52,7 @@ var (
 		4: "KIND_ADD_PEER",
 		5: "KIND_REMOVE_PEER",
 		6: "KIND_RECREATE",
+		7: "KIND_SWAP_PEER",
 	}
 	OrderStep_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -58,6 +62,7 @@ var (
 		"KIND_ADD_PEER":        4,
 		"KIND_REMOVE_PEER":     5,
 		"KIND_RECREATE":        6,
+		"KIND_SWAP_PEER":       7,
 	}
 )
 
@@ -279,6 +284,8 @@ type ReportStoreRequest struct {
 	CapacityBytes  uint64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	AvailableBytes uint64 `protobuf:"varint,4,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	TakesOrders    bool   `protobuf:"varint,5,opt,name=takes_orders,json=takesOrders,proto3" json:"takes_orders,omitempty"`
+	// It can carry out KIND_SWAP_PEER.
+	SwapsPeers bool `protobuf:"varint,170,opt,name=swaps_peers,json=swapsPeers,proto3" json:"swaps_peers,omitempty"`
 	// At most 4,096, or 256 before cluster version 5.
 	Declined []*Declined `protobuf:"bytes,6,rep,name=declined,proto3" json:"declined,omitempty"`
 	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
@@ -352,6 +359,13 @@ func (x *ReportStoreRequest) GetAvailableBytes() uint64 {
 func (x *ReportStoreRequest) GetTakesOrders() bool {
 	if x != nil {
 		return x.TakesOrders
+	}
+	return false
+}
+
+func (x *ReportStoreRequest) GetSwapsPeers() bool {
+	if x != nil {
+		return x.SwapsPeers
 	}
 	return false
 }
@@ -774,7 +788,9 @@ type OrderStep struct {
 	Kind  OrderStep_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=quarry.v1.OrderStep_Kind" json:"kind,omitempty"`
 	Store uint64                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
 	// Rising, inside the region, and at most 64 KiB in all.
-	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	// For a swap, the peer whose place store takes. It is not the leader.
+	Leaving       uint64 `protobuf:"varint,170,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -828,6 +844,13 @@ func (x *OrderStep) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *OrderStep) GetLeaving() uint64 {
+	if x != nil {
+		return x.Leaving
+	}
+	return 0
 }
 
 // Steps for one region, which are given to its leader one at a time.
@@ -1344,13 +1367,15 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xf8\x02\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\x9a\x03\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x04 \x01(\x04R\x0eavailableBytes\x12!\n" +
-	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12/\n" +
+	"\ftakes_orders\x18\x05 \x01(\bR\vtakesOrders\x12 \n" +
+	"\vswaps_peers\x18\xaa\x01 \x01(\bR\n" +
+	"swapsPeers\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x12-\n" +
@@ -1379,11 +1404,12 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"giveUpKeys\x12 \n" +
 	"\fonly_if_down\x18A \x01(\bR\n" +
 	"onlyIfDown\"\x15\n" +
-	"\x13RemoveStoreResponse\"\xf9\x01\n" +
+	"\x13RemoveStoreResponse\"\xa8\x02\n" +
 	"\tOrderStep\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.quarry.v1.OrderStep.KindR\x04kind\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x92\x01\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x19\n" +
+	"\aleaving\x18\xaa\x01 \x01(\x04R\aleaving\"\xa6\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1393,7 +1419,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x14KIND_TRANSFER_LEADER\x10\x03\x12\x11\n" +
 	"\rKIND_ADD_PEER\x10\x04\x12\x14\n" +
 	"\x10KIND_REMOVE_PEER\x10\x05\x12\x11\n" +
-	"\rKIND_RECREATE\x10\x06\"\xcb\x04\n" +
+	"\rKIND_RECREATE\x10\x06\x12\x12\n" +
+	"\x0eKIND_SWAP_PEER\x10\a\"\xcb\x04\n" +
 	"\x05Order\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12'\n" +
 	"\x05other\x18\x02 \x01(\v2\x11.quarry.v1.RegionR\x05other\x12*\n" +
