@@ -291,6 +291,8 @@ type ReportStoreRequest struct {
 	// A store that does not is taken to have answered once it has been heard from for 30 s, and to keep every region of which it is a peer.
 	AnswersRollCalls bool            `protobuf:"varint,65,opt,name=answers_roll_calls,json=answersRollCalls,proto3" json:"answers_roll_calls,omitempty"`
 	Answer           *RollCallAnswer `protobuf:"bytes,66,opt,name=answer,proto3" json:"answer,omitempty"`
+	// The store follows the SurveyState in the response.
+	AnswersSurveys bool `protobuf:"varint,150,opt,name=answers_surveys,json=answersSurveys,proto3" json:"answers_surveys,omitempty"`
 	// From a store with a folder: its word that at this mark it has no claim, and is waiting for no survey's plan. It
 	// can be removed until the replicas are given a higher mark.
 	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
@@ -389,6 +391,13 @@ func (x *ReportStoreRequest) GetAnswer() *RollCallAnswer {
 		return x.Answer
 	}
 	return nil
+}
+
+func (x *ReportStoreRequest) GetAnswersSurveys() bool {
+	if x != nil {
+		return x.AnswersSurveys
+	}
+	return false
 }
 
 func (x *ReportStoreRequest) GetVacantAt() *Mark {
@@ -524,7 +533,8 @@ type ReportStoreResponse struct {
 	// An order that the store has been told of is left out, though it is pending. Otherwise one that is missing has ended.
 	Cut bool `protobuf:"varint,65,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The roll call that the store is to answer, or 0.
-	RollCall      uint64 `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	RollCall      uint64       `protobuf:"varint,66,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
+	Surveys       *SurveyState `protobuf:"bytes,150,opt,name=surveys,proto3" json:"surveys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +602,13 @@ func (x *ReportStoreResponse) GetRollCall() uint64 {
 		return x.RollCall
 	}
 	return 0
+}
+
+func (x *ReportStoreResponse) GetSurveys() *SurveyState {
+	if x != nil {
+		return x.Surveys
+	}
+	return nil
 }
 
 type DrainStoreRequest struct {
@@ -1353,7 +1370,7 @@ var File_quarry_v1_store_proto protoreflect.FileDescriptor
 
 const file_quarry_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\"\xeb\x02\n" +
+	"\x15quarry/v1/store.proto\x12\tquarry.v1\x1a\x16quarry/v1/region.proto\x1a\x16quarry/v1/survey.proto\"\xeb\x02\n" +
 	"\x15SetStoreLabelsRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12D\n" +
 	"\x06labels\x18\x02 \x03(\v2,.quarry.v1.SetStoreLabelsRequest.LabelsEntryR\x06labels\x12\x18\n" +
@@ -1367,7 +1384,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\x9a\x03\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xc4\x03\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1378,7 +1395,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"swapsPeers\x12/\n" +
 	"\bdeclined\x18\x06 \x03(\v2\x13.quarry.v1.DeclinedR\bdeclined\x12,\n" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
-	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x12-\n" +
+	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x12(\n" +
+	"\x0fanswers_surveys\x18\x96\x01 \x01(\bR\x0eanswersSurveys\x12-\n" +
 	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
@@ -1386,14 +1404,15 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\bDeclined\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xab\x01\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xde\x01\n" +
 	"\x13ReportStoreResponse\x12(\n" +
 	"\x06orders\x18\x01 \x03(\v2\x10.quarry.v1.OrderR\x06orders\x12\x1f\n" +
 	"\vnext_millis\x18\x02 \x01(\x03R\n" +
 	"nextMillis\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x10\n" +
 	"\x03cut\x18A \x01(\bR\x03cut\x12\x1b\n" +
-	"\troll_call\x18B \x01(\x04R\brollCall\"A\n" +
+	"\troll_call\x18B \x01(\x04R\brollCall\x121\n" +
+	"\asurveys\x18\x96\x01 \x01(\v2\x16.quarry.v1.SurveyStateR\asurveys\"A\n" +
 	"\x11DrainStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x14\n" +
@@ -1513,7 +1532,8 @@ var file_quarry_v1_store_proto_goTypes = []any{
 	nil,                            // 22: quarry.v1.SetStoreLabelsRequest.ExpectedEntry
 	(*Mark)(nil),                   // 23: quarry.v1.Mark
 	(*Region)(nil),                 // 24: quarry.v1.Region
-	(Refusal_Reason)(0),            // 25: quarry.v1.Refusal.Reason
+	(*SurveyState)(nil),            // 25: quarry.v1.SurveyState
+	(Refusal_Reason)(0),            // 26: quarry.v1.Refusal.Reason
 }
 var file_quarry_v1_store_proto_depIdxs = []int32{
 	21, // 0: quarry.v1.SetStoreLabelsRequest.labels:type_name -> quarry.v1.SetStoreLabelsRequest.LabelsEntry
@@ -1523,35 +1543,36 @@ var file_quarry_v1_store_proto_depIdxs = []int32{
 	23, // 4: quarry.v1.ReportStoreRequest.vacant_at:type_name -> quarry.v1.Mark
 	24, // 5: quarry.v1.RollCallAnswer.kept:type_name -> quarry.v1.Region
 	13, // 6: quarry.v1.ReportStoreResponse.orders:type_name -> quarry.v1.Order
-	0,  // 7: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
-	24, // 8: quarry.v1.Order.region:type_name -> quarry.v1.Region
-	24, // 9: quarry.v1.Order.other:type_name -> quarry.v1.Region
-	12, // 10: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
-	1,  // 11: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
-	24, // 12: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
-	13, // 13: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
-	25, // 14: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
-	15, // 15: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
-	13, // 16: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
-	2,  // 17: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
-	4,  // 18: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
-	8,  // 19: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
-	10, // 20: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
-	14, // 21: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
-	17, // 22: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
-	19, // 23: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
-	3,  // 24: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
-	7,  // 25: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
-	9,  // 26: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
-	11, // 27: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
-	16, // 28: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
-	18, // 29: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
-	20, // 30: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	25, // 7: quarry.v1.ReportStoreResponse.surveys:type_name -> quarry.v1.SurveyState
+	0,  // 8: quarry.v1.OrderStep.kind:type_name -> quarry.v1.OrderStep.Kind
+	24, // 9: quarry.v1.Order.region:type_name -> quarry.v1.Region
+	24, // 10: quarry.v1.Order.other:type_name -> quarry.v1.Region
+	12, // 11: quarry.v1.Order.steps:type_name -> quarry.v1.OrderStep
+	1,  // 12: quarry.v1.Order.outcome:type_name -> quarry.v1.Order.Outcome
+	24, // 13: quarry.v1.Order.replaces:type_name -> quarry.v1.Region
+	13, // 14: quarry.v1.AddOrdersRequest.orders:type_name -> quarry.v1.Order
+	26, // 15: quarry.v1.AddedOrder.reason:type_name -> quarry.v1.Refusal.Reason
+	15, // 16: quarry.v1.AddOrdersResponse.added:type_name -> quarry.v1.AddedOrder
+	13, // 17: quarry.v1.ListOrdersResponse.orders:type_name -> quarry.v1.Order
+	2,  // 18: quarry.v1.StoreService.SetStoreLabels:input_type -> quarry.v1.SetStoreLabelsRequest
+	4,  // 19: quarry.v1.StoreService.ReportStore:input_type -> quarry.v1.ReportStoreRequest
+	8,  // 20: quarry.v1.StoreService.DrainStore:input_type -> quarry.v1.DrainStoreRequest
+	10, // 21: quarry.v1.StoreService.RemoveStore:input_type -> quarry.v1.RemoveStoreRequest
+	14, // 22: quarry.v1.StoreService.AddOrders:input_type -> quarry.v1.AddOrdersRequest
+	17, // 23: quarry.v1.StoreService.CancelOrder:input_type -> quarry.v1.CancelOrderRequest
+	19, // 24: quarry.v1.StoreService.ListOrders:input_type -> quarry.v1.ListOrdersRequest
+	3,  // 25: quarry.v1.StoreService.SetStoreLabels:output_type -> quarry.v1.SetStoreLabelsResponse
+	7,  // 26: quarry.v1.StoreService.ReportStore:output_type -> quarry.v1.ReportStoreResponse
+	9,  // 27: quarry.v1.StoreService.DrainStore:output_type -> quarry.v1.DrainStoreResponse
+	11, // 28: quarry.v1.StoreService.RemoveStore:output_type -> quarry.v1.RemoveStoreResponse
+	16, // 29: quarry.v1.StoreService.AddOrders:output_type -> quarry.v1.AddOrdersResponse
+	18, // 30: quarry.v1.StoreService.CancelOrder:output_type -> quarry.v1.CancelOrderResponse
+	20, // 31: quarry.v1.StoreService.ListOrders:output_type -> quarry.v1.ListOrdersResponse
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quarry_v1_store_proto_init() }
@@ -1560,6 +1581,7 @@ func file_quarry_v1_store_proto_init() {
 		return
 	}
 	file_quarry_v1_region_proto_init()
+	file_quarry_v1_survey_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
