@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -40,6 +41,8 @@ type StoreConfig struct {
 	// If it is nil, the store is taken to have answered once it has been heard from for 30 s, and to have a copy of
 	// every region that names it as a peer.
 	RollCall func(ctx context.Context, number uint64) (kept []region.Region, err error)
+	// Holder answers surveys and adopts their plans. If it is nil, no survey can end until the store has been removed.
+	Holder Holder
 }
 
 // stepName is one step of an order, under one guard.
@@ -70,6 +73,21 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
+	var surveys atomic.Pointer[quarryv1.SurveyState]
+	told := wake.NewSignal()
+	if r.Holder != nil {
+		r.running.Go(func() {
+			respondent := &respondent{client: c, store: r.ID, holder: r.Holder}
+			for ctx.Err() == nil {
+				select {
+				case <-told:
+					// What fails is tried again after the next report. The leader shows the operator why it refused an answer.
+					_ = respondent.follow(ctx, surveys.Load())
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
 	var orders []*quarryv1.Order
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
@@ -82,6 +100,8 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
 				r.attend(ctx, response.GetRollCall())
+				surveys.Store(response.GetSurveys())
+				told.Raise()
 			case ctx.Err() == nil && !refusal.Retryable(err):
 				if err := c.unlessRecovered(ctx, err, recovery); err != nil {
 					return err
@@ -101,7 +121,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result()}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result(), AnswersSurveys: r.Holder != nil}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()
 		if err != nil {

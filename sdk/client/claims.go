@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+
+	"quarry.example/quarry/region"
+)
+
+// Holder is a store's side of surveys, which ask every store what it holds and end in a [Plan]. Its methods are called
+// one at a time, and again if they fail. What they change is on disk when they return, and a store that keeps claims has
+// by then given the replicas a mark that covers it.
+type Holder interface {
+	// Standing returns what the store has saved of surveys.
+	Standing() Standing
+	// Join saves Cluster, Survey and Paused, and returns all that the store holds, in any order. It is called again for
+	// the same survey if the process or the leader is new, and must then list the same.
+	//
+	// A store that is paused goes on serving. It takes no copy of keys that it did not list, and one that keeps claims neither
+	// releases, deletes, splits nor merges any.
+	Join(ctx context.Context, cluster, survey uint64) ([]Claim, error)
+	// Resume clears Paused, since the survey has ended with no plan.
+	Resume(ctx context.Context) error
+	// Adopt carries out a plan and saves its name, all or none, and clears Paused. Every store adopts the cluster's last
+	// plan, even one that joins later. From then on it takes no copy that was sent under an earlier one.
+	Adopt(ctx context.Context, plan Plan) error
+}
+
+// Standing is what a store has saved of surveys. For a new one, all but KeepsClaims is zero.
+type Standing struct {
+	// KeepsClaims says that the store has the only copy of each region that it owns. Otherwise, as when its regions are
+	// replicated, a plan leaves alone all keys of which any store has a copy. A cluster's stores must all be of one kind.
+	KeepsClaims bool
+	// Survey is the last that the store joined, and Cluster the cluster that began it.
+	Cluster, Survey uint64
+	// Paused says that the store has yet to learn how that ended.
+	Paused bool
+	// Plan is the last that it adopted.
+	Plan PlanName
+}
+
+// PlanName names a plan, and says which stores it asked.
+type PlanName struct {
+	// Generation is the number of the survey that ended in it.
+	Cluster, Generation uint64
+	// Roster has the stores' IDs in order. One that has been removed is left out, and so is one that registered later.
+	Roster []uint64
+}
+
+// Claim is a store's record that it has some keys. A store that keeps no claims gives the range and epoch of each of its
+// copies, whether it leads that or not.
+type Claim struct {
+	// Region has the ID, range, epoch and term. If the claim is leaving, they are as the taker is to have them.
+	Region region.Region
+	// Taker is the store to which the claim is leaving, or 0.
+	Taker uint64
+	// Spare says that this is a copy that nobody serves. It keeps the Generation that its folder had when it was last a claim.
+	Spare      bool
+	Generation uint64
+}
+
+// Plan is one store's part of the outcome of a survey. It keeps or gives up each claim whole.
+type Plan struct {
+	PlanName
+	// Outranked has the keys whose claims become spares. For a store that the plan did not ask, that is every key.
+	Outranked []region.Range
+	// Grants are in key order, and are carried out after that.
+	Grants []Grant
+	// LostBefore is the timestamp before which the history of granted keys is missing. Reads of them from before it must be
+	// storefeed.ErrExpired, on whichever store has them later too. It is 0 in a cluster's first claim.
+	LostBefore region.Timestamp
+}
+
+// Grant gives a store keys that have no owner.
+type Grant struct {
+	// Region has a new ID, a version above the map's, and this store as its leader and only peer.
+	Region region.Region
+	// Spare is the ID of the store's spare whose data the region starts with, or 0 if it starts empty. That spare may
+	// have more keys, and may be a claim that this plan outranks.
+	Spare uint64
+}
