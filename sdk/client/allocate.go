@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,16 +26,7 @@ func (c *Client) Timestamp(ctx context.Context) (region.Timestamp, error) {
 // more than 2^18 a millisecond, the largest calls wait, and may get ErrOverloaded.
 func (c *Client) Timestamps(ctx context.Context, count uint64) (first region.Timestamp, err error) {
 	n, err := c.timestamps.await(ctx, count)
-	for err != nil {
-		recovered, resume := errors.AsType[recoveredError](err)
-		if !resume {
-			return 0, err
-		}
-		if err = c.resumeStores(ctx, recovered.recovery); err == nil {
-			n, err = c.timestamps.await(ctx, count)
-		}
-	}
-	return region.Timestamp(n), c.confirmStores(ctx)
+	return region.Timestamp(n), err
 }
 
 // allocator asks for numbers on behalf of many callers in one message. A caller never joins a
@@ -44,11 +35,11 @@ type allocator struct {
 	lane *lane
 	op   wire.Op
 	most uint64
-	// registrar's session, once the client has registered a store, goes with each request for timestamps.
-	registrar
-	resumer
-	// highest is the last number that it has been given.
-	highest atomic.Uint64
+	// token names this client in its registrations. Once one has succeeded it is the session, which goes with each request.
+	token   uint64
+	session atomic.Uint64
+	// marked says that the client has registered a folder, so that each request carries a mark too.
+	marked atomic.Bool
 
 	mu       sync.Mutex
 	waiting  []*allocation
@@ -58,6 +49,7 @@ type allocator struct {
 type allocation struct {
 	ctx          context.Context
 	count, first uint64
+	mark         region.Mark
 	done         chan error
 }
 
@@ -66,17 +58,28 @@ func newIDAllocator(l *lane) *allocator {
 }
 
 func newTimestampAllocator(l *lane) *allocator {
-	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps, resumer: resumer{turn: make(chan struct{}, 1), stores: map[uint64]rankedStore{}}}
+	return &allocator{lane: l, op: wire.OpTimestamps, most: region.MaxTimestamps, token: newToken()}
 }
 
 func (a *allocator) await(ctx context.Context, count uint64) (uint64, error) {
 	if count == 0 || count > a.most {
 		return 0, refusal.Invalid.Because("the count must be from 1 to %d, not %d", a.most, count)
 	}
+	return a.join(ctx, count, region.Mark{})
+}
+
+func (a *allocator) awaitMark(ctx context.Context, count uint64, mark region.Mark) (uint64, error) {
+	if !a.marked.Load() {
+		return 0, refusal.Invalid.Because("only a client that has called RegisterFolder has marks to give")
+	}
+	return a.join(ctx, count, mark)
+}
+
+func (a *allocator) join(ctx context.Context, count uint64, mark region.Mark) (uint64, error) {
 	// Its time runs from now, and not from when its request leaves.
 	ctx, cancel := context.WithTimeout(ctx, a.lane.timeout)
 	defer cancel()
-	mine := &allocation{ctx: ctx, count: count, done: make(chan error, 1)}
+	mine := &allocation{ctx: ctx, count: count, mark: mark, done: make(chan error, 1)}
 	a.mu.Lock()
 	if len(a.waiting) >= maxCalls {
 		a.mu.Unlock()
@@ -106,25 +109,27 @@ func (a *allocator) sendNext() {
 	if session := a.session.Load(); session != 0 {
 		request = wire.AppendUints(request, session)
 	}
+	if a.marked.Load() {
+		mark := slices.MaxFunc(batch, func(a, b *allocation) int { return a.mark.Compare(b.mark) }).mark
+		request = wire.AppendUints(request, mark.Registration, mark.Saves)
+	}
 	a.lane.start(a.lane.life, a.op, request, func(body []byte, err error) {
 		d := wire.Decode(body)
 		next := d.Uint()
-		if d.More() {
-			d.Uint()
-			a.confirmable.Store(true)
-		}
 		if err == nil {
 			err = refusal.Unavailable.If(d.Err())
 		}
-		if err == nil {
-			a.highest.Store(max(a.highest.Load(), next+total-1))
-		}
-		err = a.checkRecovery(&d, err)
 		for _, w := range batch {
-			if err == nil {
+			switch {
+			case err != nil:
+				w.done <- err
+			case next == 0 && w.count > 0:
+				// A closed cluster takes the mark, and hands out nothing.
+				w.done <- ErrClusterClosed
+			default:
 				w.first, next = next, next+w.count
+				w.done <- nil
 			}
-			w.done <- err
 		}
 		a.sendNext()
 	})

@@ -45,6 +45,11 @@ var (
 	ErrExpired error = refusal.Expired
 	// ErrFenced means that another process has taken over the caller's subscription or store.
 	ErrFenced error = refusal.Fenced
+	// ErrOldFolder means that a store's data folder is an old copy, or another cluster's.
+	ErrOldFolder error = refusal.OldFolder
+	// ErrClusterClosed means that the cluster was founded by a restore or recovery, and has yet to hear from its stores.
+	// It is an ErrNotReady too.
+	ErrClusterClosed error = refusal.ErrClosed
 	// ErrOutdated means that the map holds something newer than a report.
 	ErrOutdated = errors.New("outdated")
 	// ErrClosed means that the Client or Reporter was closed.

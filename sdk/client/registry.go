@@ -203,3 +203,6 @@ func (c *Client) SetLostPoint(ctx context.Context, point region.Timestamp) error
 	_, err := unary(ctx, c, leaderOnly, quarryv1.NewFeedRegistryServiceClient, registryClient.SetRetention, request)
 	return err
 }
+
+// rankedToken is a resume of a named subscription.
+type rankedToken struct{ token, rank uint64 }

@@ -97,7 +97,6 @@ func (f *frame) answered(body []byte, err error) {
 		r.takeBack(f)
 		return
 	}
-	r.client.followRecovery()
 	if err != nil {
 		// This may be the goroutine that called Flush, holding a lock that OnAnswers takes.
 		go func() {

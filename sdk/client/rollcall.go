@@ -37,9 +37,10 @@ func (c *rollCall) result() *quarryv1.RollCallAnswer {
 	return c.answer
 }
 
-// Recovery names the last forced recovery that this client's timestamps have allowed for, or is 0. Once it changes, what a
-// store was told before may have been undone, such as that it leads a region, or has been removed.
-func (c *Client) Recovery() uint64 { return c.timestamps.recovery.Load() }
+// Recovery is always 0.
+//
+// Deprecated: a recovery founds a new cluster, whose calls are ErrWrongCluster.
+func (c *Client) Recovery() uint64 { return 0 }
 
 // attend starts to answer the roll call that the leader has named, if any.
 func (r *storeRun) attend(ctx context.Context, number uint64) {

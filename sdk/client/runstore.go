@@ -10,6 +10,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/internal/wake"
 	"quarry.example/quarry/region"
 )
@@ -25,6 +26,10 @@ type StoreConfig struct {
 	Capacity func() (total, available uint64, err error)
 	// OnDraining, if set, is called after each report with whether the store is being drained.
 	OnDraining func(draining bool)
+	// Vacant is for a store that has called RegisterFolder, which cannot be removed without it except by being given up. It is
+	// called before each report. It returns the folder's saved mark, and whether at that mark the store has no claim, not even
+	// one that is leaving, and is waiting for no survey's plan. The word holds until the replicas are given a higher mark.
+	Vacant func() (mark region.Mark, vacant bool)
 	// Obey carries out an order's present step, and announces the result. If it is nil the store is given no orders.
 	//
 	// It must compare the guard with the region in the same atomic change that carries out the step, and
@@ -92,20 +97,16 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 	for period, pause := time.Second, time.Second; ; pause = min(2*pause, period) {
 		if request, ok := r.request(orders); ok {
 			request.Session = c.timestamps.session.Load()
-			recovery := c.timestamps.recovery.Load()
 			response, err := unary(ctx, c, leaderOnly, quarryv1.NewStoreServiceClient, quarryv1.StoreServiceClient.ReportStore, request)
 			switch {
 			case err == nil:
-				c.followRecovery()
 				orders, period = response.GetOrders(), time.Duration(response.GetNextMillis())*time.Millisecond
 				r.take(ctx, response)
 				r.attend(ctx, response.GetRollCall())
 				surveys.Store(response.GetSurveys())
 				told.Raise()
 			case ctx.Err() == nil && !refusal.Retryable(err):
-				if err := c.unlessRecovered(ctx, err, recovery); err != nil {
-					return err
-				}
+				return err
 			}
 		}
 		select {
@@ -128,6 +129,11 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 			return nil, false
 		}
 		request.CapacityBytes, request.AvailableBytes = total, min(available, total)
+	}
+	if r.Vacant != nil {
+		if mark, vacant := r.Vacant(); vacant {
+			request.VacantAt = wire.MarkToProto(mark)
+		}
 	}
 	for _, o := range orders {
 		step := r.steps[stepName{o.GetId(), o.GetSerial()}]

@@ -4,8 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"quarry.example/quarry/api/quarryv1"
@@ -24,15 +22,15 @@ type Store struct {
 	// HighestTimestamp and HighestRegionID are for RegisterStore: at least the highest timestamp that the
 	// store has committed or ticked at, and the highest region ID that it has used. The cluster hands out only numbers
 	// above those, even if it was restored with floors that were too low. The timestamp may be rounded up by a minute.
-	// Round one that is far ahead of the clock by milliseconds, since slack on top of it adds up over restores.
 	HighestTimestamp region.Timestamp
 	HighestRegionID  uint64
 	// InheritsExpiry promises that the store learns, with any keys that arrive, how far their history had been
 	// discarded, and refuses reads from before that. If all stores do, feeds can go on from before a restore.
 	InheritsExpiry bool
-	// Unowned is set in answers: no process has registered the store and then taken a timestamp. It could
-	// not be fenced, so feed servers take nothing from it.
+	// Unowned is set in answers: the store has no process that could be fenced, so feed servers take nothing from it.
 	Unowned bool
+	// KeepsClaims is set in answers: it registered with RegisterFolder.
+	KeepsClaims bool
 	// Position is set in answers. It changes with the store's address, labels or process.
 	Position uint64
 
@@ -76,6 +74,7 @@ func regionsFromProto(given []*quarryv1.Region) (regions []region.Region) {
 func storeFromProto(s *quarryv1.Store) Store {
 	return Store{
 		ID: s.GetId(), Address: s.GetAddress(), Labels: s.GetLabels(), Heard: time.UnixMilli(s.GetHeardMillis()),
+		KeepsClaims:    s.GetKeepsClaims(),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
 		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
@@ -85,48 +84,48 @@ func storeFromProto(s *quarryv1.Store) Store {
 	}
 }
 
-// registrar is what a client remembers of the stores that it has registered.
-type registrar struct {
-	// token names this client in its registrations. It becomes the session once one has succeeded.
-	token, session atomic.Uint64
-	// unconfirmed has, by ID, the address of each store that was registered while the cluster kept no
-	// sessions. confirmable is set once an answer with timestamps says that it can be told of them.
-	unconfirmed sync.Map
-	confirmable atomic.Bool
-}
-
 // RegisterStore is for a store's own process: it adds the store, or takes it over. A store must be
 // registered before any report names it as a peer. Tools call SetStoreLabels.
 //
-// This client owns the store from the next timestamp that it takes. Whichever had it before is fenced by
-// then, for good: its calls for timestamps are ErrFenced. A new address needs the store to have sent no report,
-// and the other client to have taken no timestamp, for 3 seconds. The call waits for that, and is
-// ErrUnavailable if the store stays live. With a record that Stores returned, or an administrator's certificate, this
-// client's timestamps wait likewise. After a forced recovery the client repeats the registration by itself, once it reports or takes a timestamp.
+// The store's last process is fenced by it, for good: its calls for timestamps are ErrFenced. That needs it to have
+// taken no timestamp and not to have called RunStore for 3 seconds, and for a new address, the store to have sent no
+// report. The call waits for that, and is ErrUnavailable if the store stays live.
 func (c *Client) RegisterStore(ctx context.Context, store Store) error {
-	r := &c.timestamps.registrar
-	r.token.CompareAndSwap(0, newToken())
-	recovery := c.timestamps.recovery.Load()
-	response, err := c.register(ctx, c.registration(store))
+	_, err := c.register(ctx, registerRequest(store))
+	return err
+}
+
+// TakeOverStore is RegisterStore for a process that knows itself to be the store's successor, as by a lock on its
+// data. At the same address it fences the last process at once, even if that is live.
+func (c *Client) TakeOverStore(ctx context.Context, store Store) error {
+	list := &quarryv1.ListStoresRequest{After: store.ID - 1, Limit: 1}
+	page, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, list)
 	if err != nil {
 		return err
 	}
-	c.timestamps.remember(store, response.GetRank(), recovery)
-	r.session.Store(r.token.Load())
-	if response.GetSessionKept() {
-		r.unconfirmed.Delete(store.ID)
-	} else {
-		r.unconfirmed.Store(store.ID, store.Address)
+	request := registerRequest(store)
+	if listed := page.GetStores(); len(listed) > 0 && listed[0].GetId() == store.ID {
+		request.Replaces = listed[0].GetRegistration()
 	}
-	return nil
+	_, err = c.register(ctx, request)
+	return err
 }
 
-// registration covers the numbers that this client was given too, which a forced recovery may have lost.
-func (c *Client) registration(store Store) *quarryv1.RegisterStoreRequest {
+func registerRequest(store Store) *quarryv1.RegisterStoreRequest {
 	return &quarryv1.RegisterStoreRequest{
-		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry, Position: store.Position},
-		HighestTimestamp: max(uint64(store.HighestTimestamp), c.timestamps.highest.Load()), HighestRegionId: max(store.HighestRegionID, c.ids.highest.Load()),
+		Store:            &quarryv1.Store{Id: store.ID, Address: store.Address, Labels: store.Labels, InheritsExpiry: store.InheritsExpiry},
+		HighestTimestamp: uint64(store.HighestTimestamp), HighestRegionId: store.HighestRegionID,
 	}
+}
+
+func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (registration uint64, err error) {
+	a := c.timestamps
+	request.Session, request.RegisteredBefore = a.token, a.session.Load() != 0
+	response, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
+	if err == nil {
+		a.session.Store(a.token)
+	}
+	return response.GetRegistration(), err
 }
 
 // SetStoreLabels replaces a store's labels until it next registers. Whoever runs the store is unaffected.
@@ -144,7 +143,7 @@ func (c *Client) ChangeStoreLabels(ctx context.Context, store uint64, changes ma
 		if err != nil {
 			return err
 		}
-		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true, Changed: slices.Sorted(maps.Keys(changes))}
+		request := &quarryv1.SetStoreLabelsRequest{Store: store, Labels: map[string]string{}, Compare: true}
 		if at := slices.IndexFunc(stores, func(s Store) bool { return s.ID == store }); at >= 0 {
 			request.Expected = stores[at].Labels
 		}
@@ -177,7 +176,8 @@ func (c *Client) drainStore(ctx context.Context, request *quarryv1.DrainStoreReq
 }
 
 // RemoveStore removes for good a store that has been drained, or one that is down, leads no region and
-// can have the last copy of no key. Its ID cannot be used again.
+// can have the last copy of no key. A store that keeps claims must itself have said that it has none: see
+// StoreConfig.Vacant. Its ID cannot be used again.
 func (c *Client) RemoveStore(ctx context.Context, store uint64) error {
 	return c.removeStore(ctx, &quarryv1.RemoveStoreRequest{Store: store})
 }
@@ -201,28 +201,6 @@ func (c *Client) anonymousTimestamp(ctx context.Context) (region.Timestamp, erro
 	request := &quarryv1.AllocateTimestampsRequest{Count: 1}
 	response, err := unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.AllocateTimestamps, request)
 	return region.Timestamp(response.GetFirst()), err
-}
-
-func (c *Client) register(ctx context.Context, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
-	request.Session, request.RegisteredBefore = c.timestamps.token.Load(), c.timestamps.session.Load() != 0
-	return unary(ctx, c, leaderOnly, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.RegisterStore, request)
-}
-
-// confirmStores runs before timestamps are used. Once the cluster has been upgraded, it tells it which
-// stores are this client's, and fails if one of them has been replaced meanwhile.
-func (c *Client) confirmStores(ctx context.Context) error {
-	r := &c.timestamps.registrar
-	if !r.confirmable.Load() {
-		return nil
-	}
-	for id, address := range r.unconfirmed.Range {
-		_, err := c.register(ctx, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id.(uint64), Address: address.(string)}, Confirm: true})
-		if err != nil {
-			return err
-		}
-		r.unconfirmed.Delete(id)
-	}
-	return nil
 }
 
 // Stores returns every store that is registered and not removed, in order of ID.

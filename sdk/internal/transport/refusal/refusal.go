@@ -30,6 +30,7 @@ const (
 	Expired      = Reason(quarryv1.Refusal_REASON_EXPIRED)
 	Fenced       = Reason(quarryv1.Refusal_REASON_FENCED)
 	Forgotten    = Reason(quarryv1.Refusal_REASON_FORGOTTEN)
+	OldFolder    = Reason(quarryv1.Refusal_REASON_OLD_FOLDER)
 )
 
 var reasons = map[Reason]struct {
@@ -46,7 +47,11 @@ var reasons = map[Reason]struct {
 	Expired:      {"expired", codes.OutOfRange},
 	Fenced:       {"fenced", codes.Aborted},
 	Forgotten:    {"forgotten", codes.FailedPrecondition},
+	OldFolder:    {"old folder", codes.FailedPrecondition},
 }
+
+// ErrClosed is the refusal of a cluster that has yet to open. It has no reason of its own, so that every client retries it.
+var ErrClosed = NotReady.Because(`the cluster was restored, and is closed until it has heard from its stores: "quarry status" says what it waits for`)
 
 func (r Reason) Error() string { return reasons[r].words }
 
@@ -75,6 +80,12 @@ func (e *Error) Error() string { return e.Reason.Error() + ": " + e.Cause }
 
 // Unwrap returns the reason.
 func (e *Error) Unwrap() error { return e.Reason }
+
+// Is lets errors.Is know a particular refusal, such as ErrClosed, after it has crossed the network.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && other.Reason == e.Reason && other.Cause == e.Cause
+}
 
 // GRPCStatus lets a gRPC handler return the refusal as it is.
 func (e *Error) GRPCStatus() *status.Status {

@@ -39,7 +39,7 @@ const (
 	OpStatus               // empty, or a topology to wait for a change of; a protobuf StatusResponse
 	OpReport               // reports; verdicts
 	OpIDs                  // a count; the first ID
-	OpTimestamps           // a count, and perhaps a store's session; the first timestamp, and for a session the cluster version and last forced recovery
+	OpTimestamps           // a count, perhaps a store's session, and then perhaps its mark; the first timestamp, or 0 if only the mark was taken
 	OpLookup               // queries; spans
 	OpScan                 // a protobuf ScanRequest; the next key and spans
 	OpSize                 // a range; a size

@@ -23,11 +23,15 @@ var errLargeLookup = refusal.Invalid.Because("a lookup of over %d queries or %d 
 // gateways pass that on, and older clients stop at its reason.
 var ErrUnknownSession = refusal.Fenced.Because("this process owns no store, perhaps since a forced recovery lost its registration, so it must stop writing")
 
-// CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session.
+// CheckCount refuses the body of an allocation unless it is a count, and perhaps a store's session and mark.
 func CheckCount(body []byte) error {
 	d := Decode(body)
 	d.Uint()
 	if d.More() {
+		d.Uint()
+	}
+	if d.More() {
+		d.Uint()
 		d.Uint()
 	}
 	if d.More() {

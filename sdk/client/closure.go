@@ -1,0 +1,61 @@
+package client
+
+import (
+	"context"
+	"math"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+)
+
+// Closure says what a cluster that a restore or recovery has founded is waiting for. Until it opens, calls for
+// timestamps and IDs are ErrClusterClosed.
+type Closure struct {
+	// Claims says that its stores keep claims. It then refuses reports and reads of the map too, and only a survey's plan opens it.
+	Claims bool
+	// Named is how many stores NameStores was given, or 0 before that call. Awaited are those that have yet to register.
+	Named   int
+	Awaited []uint64
+	// AheadStore, unless it is 0, cannot register until RaiseFloors has accepted its bounds, which are AheadFloors.
+	AheadStore  uint64
+	AheadFloors Floors
+}
+
+// Floors are a timestamp and a region ID above which a cluster hands out new ones.
+type Floors struct {
+	Timestamp region.Timestamp
+	RegionID  uint64
+}
+
+// Closure returns nil if the cluster is open.
+func (c *Client) Closure(ctx context.Context) (*Closure, error) {
+	request := &quarryv1.ListStoresRequest{After: math.MaxUint64}
+	response, err := unary(ctx, c, anyReplica, quarryv1.NewMapServiceClient, quarryv1.MapServiceClient.ListStores, request)
+	closure := response.GetClosure()
+	if closure == nil {
+		return nil, err
+	}
+	return &Closure{
+		Claims: closure.GetClaims(), Named: int(closure.GetNamed()), Awaited: closure.GetAwaited(), AheadStore: closure.GetAheadStore(),
+		AheadFloors: Floors{region.Timestamp(closure.GetAheadTimestamp()), closure.GetAheadRegionId()},
+	}, nil
+}
+
+// NameStores tells a closed cluster which stores are left. One without claims opens once they have all registered. In one
+// with claims a survey must ask them, and its plan gives up every other store. Until then, a later call replaces the list.
+//
+// keepFeeds is the administrator's word that each of them is on its newest folder, and was never given up. Feeds may
+// then go on from before the restore. Otherwise they expire.
+func (c *Client) NameStores(ctx context.Context, stores []uint64, keepFeeds bool) error {
+	request := &quarryv1.NameStoresRequest{Stores: stores, KeepFeeds: keepFeeds}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewRepairServiceClient, quarryv1.RepairServiceClient.NameStores, request)
+	return err
+}
+
+// RaiseFloors moves the cluster's counters forward for good, so that a store whose bounds are far ahead can register.
+// It is for administrators.
+func (c *Client) RaiseFloors(ctx context.Context, floors Floors) error {
+	request := &quarryv1.RaiseFloorsRequest{Timestamp: uint64(floors.Timestamp), RegionId: floors.RegionID}
+	_, err := unary(ctx, c, leaderOnly, quarryv1.NewRepairServiceClient, quarryv1.RepairServiceClient.RaiseFloors, request)
+	return err
+}

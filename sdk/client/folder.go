@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+)
+
+// Folder is what the data folder of a store that keeps claims says of itself. A new folder has the zero Folder.
+type Folder struct {
+	// ClusterID is the cluster that it last saved.
+	ClusterID uint64
+	Mark      region.Mark
+}
+
+// RegisterFolder is RegisterStore for a store that keeps claims. A client may register one such store.
+//
+// It is ErrOldFolder if the replicas have been given a higher mark, or if the folder is another cluster's, unless this
+// cluster is closed. Otherwise the same step fences the store's last process, without waiting if the address is the same.
+// It is ErrNotReady until every replica has been upgraded.
+//
+// Every mark that the store saves from now on starts with the number returned. It must show a save to no client,
+// feed or other store until SaveMark or TimestampAfter has succeeded with a mark that covers it.
+func (c *Client) RegisterFolder(ctx context.Context, store Store, folder Folder) (registration uint64, err error) {
+	request := registerRequest(store)
+	request.Folder = &quarryv1.Folder{ClusterId: folder.ClusterID, Mark: wire.MarkToProto(folder.Mark)}
+	registration, err = c.register(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	if registration == 0 {
+		return 0, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
+	}
+	c.timestamps.marked.Store(true)
+	return registration, nil
+}
+
+// SaveMark returns once a majority of the replicas have mark, which the folder must have saved already. From then on no
+// older copy of the folder can register. It works in a closed cluster too, and is ErrFenced once the store has been
+// replaced or removed. Concurrent calls, and calls for timestamps, share one request.
+func (c *Client) SaveMark(ctx context.Context, mark region.Mark) error {
+	_, err := c.timestamps.awaitMark(ctx, 0, mark)
+	return err
+}
+
+// TimestampAfter is SaveMark and Timestamp in one round trip. In a closed cluster it is ErrClusterClosed at once, as
+// Timestamp is for a client that has registered a folder.
+func (c *Client) TimestampAfter(ctx context.Context, mark region.Mark) (region.Timestamp, error) {
+	first, err := c.timestamps.awaitMark(ctx, 1, mark)
+	return region.Timestamp(first), err
+}
