@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
 )
 
 func (l *log) answers(reports ...region.Report) []wire.Exception {
@@ -52,13 +53,13 @@ func TestReplicasAgreeOnWhichFeedServersAreMissing(t *testing.T) {
 	var snapshots [2][]byte
 	for replica := range snapshots {
 		l := newLog(t)
-		for round, servers := range []int{maxFeedServers - 24, 100} {
+		for round, servers := range []int{feeds.MaxFeedServers - 24, 100} {
 			for i := range servers {
 				require.NoError(t, l.message(RegisterFeedServer, &quarryv1.RegisterFeedServerRequest{Address: fmt.Sprintf("feed-%d-%d:1", round, i)}))
 			}
 			l.serve(time.Minute)
 		}
-		require.Len(t, l.feeds.missing, maxFeedServers)
+		require.Len(t, l.FeedDirectory().GetMissing(), feeds.MaxFeedServers)
 		snapshots[replica] = l.snapshot()
 	}
 	require.Zero(t, bytes.Compare(snapshots[0], snapshots[1]))

@@ -15,6 +15,8 @@ import (
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/replica/regionmodel"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
 )
 
 // Taking the tree's lock here would deadlock.
@@ -105,10 +107,10 @@ func heaviestOnTables(b *testing.B) {
 	register := func(id uint64) {
 		require.NoError(b, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: id, Address: "s:1"}, Session: id}))
 	}
-	for id := range uint64(maxStores - 4) {
+	for id := range uint64(oldstores.MaxStores - 4) {
 		register(id + 5)
 	}
-	for i := range maxSubscriptions {
+	for i := range feeds.MaxSubscriptions {
 		require.NoError(b, l.subscribe(fmt.Sprint("subscription ", i), 0, time.Hour))
 	}
 	timed("last-store-µs", func() { register(4) })

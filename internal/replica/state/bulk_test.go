@@ -10,10 +10,11 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 func TestLongRecordsShareALimitThatSparesTheUsualAndTheOld(t *testing.T) {
-	const long = maxLabels * 2 * maxTextBytes
+	const long = rules.MaxLabels * 2 * rules.MaxTextBytes
 	for name, add := range map[string]func(l *log, id, size int) error{
 		"subscriptions": func(l *log, id, size int) error {
 			keys := &quarryv1.KeyRange{Start: bytes.Repeat([]byte("a"), size/2), End: bytes.Repeat([]byte("b"), size/2)}
@@ -21,15 +22,15 @@ func TestLongRecordsShareALimitThatSparesTheUsualAndTheOld(t *testing.T) {
 		},
 		"stores": func(l *log, id, size int) error {
 			labels := map[string]string{}
-			for i := range size / 2 / maxTextBytes {
-				labels[fmt.Sprintf("%0*d", maxTextBytes, i)] = strings.Repeat("v", maxTextBytes)
+			for i := range size / 2 / rules.MaxTextBytes {
+				labels[fmt.Sprintf("%0*d", rules.MaxTextBytes, i)] = strings.Repeat("v", rules.MaxTextBytes)
 			}
 			return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: uint64(100 + id), Address: "s:1", Labels: labels}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const fit = bulkBytes / long
+			const fit = rules.BulkBytes / long
 			l := newLogAt(t, Version4)
 			for id := range fit - 1 {
 				require.NoError(t, add(l, id, long))
@@ -38,8 +39,8 @@ func TestLongRecordsShareALimitThatSparesTheUsualAndTheOld(t *testing.T) {
 			require.NoError(t, add(l, fit-1, long))
 			require.ErrorIs(t, add(l, fit, long), refusal.Invalid)
 			l.reload()
-			require.ErrorContains(t, add(l, fit, usualBytes+2*maxTextBytes), "limit of 32 MiB")
-			require.NoError(t, add(l, fit, usualBytes))
+			require.ErrorContains(t, add(l, fit, rules.UsualBytes+2*rules.MaxTextBytes), "limit of 32 MiB")
+			require.NoError(t, add(l, fit, rules.UsualBytes))
 
 			old := newLogAt(t, Version4)
 			for id := range fit + 1 {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 func TestWhatAnEarlierVersionForgotIsAskedForAfterAnUpgrade(t *testing.T) {
@@ -14,7 +15,7 @@ func TestWhatAnEarlierVersionForgotIsAskedForAfterAnUpgrade(t *testing.T) {
 		l := newLogAt(t, Version4)
 		l.announce(region.Report{Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1}}})
 		if restored {
-			l.feeds.restoredAt = timestampAt(l.now)
+			l.feeds.RestoredAt = counters.TimestampAt(l.now)
 		}
 		l.version = Version5
 		l.serve(time.Second)

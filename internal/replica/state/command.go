@@ -4,16 +4,18 @@ import (
 	"encoding/binary"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // Kind says what a command does. The values are stored in the log.
-type Kind uint8
+type Kind = rules.Kind
 
 // The kinds, with the payload of each command and its result.
 const (
 	Reports            Kind = 1 // a wire report batch; wire verdicts
 	AllocateIDs        Kind = 2 // a varint count; the first, as a varint
-	AllocateTimestamps Kind = 3 // likewise, and each may go on as storelease.go says
+	AllocateTimestamps Kind = 3 // likewise, and each may go on as the store table says
 	RegisterStore      Kind = 4 // the rest take and give the gRPC messages of the same name
 	RegisterFeedServer Kind = 5
 	SaveSubscription   Kind = 6
@@ -32,49 +34,65 @@ const (
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
 	OpenLineage        Kind = 60 // the lineage's ID and a lead in milliseconds, as varints; nothing
-	Once               Kind = 75 // from Write.Try; that of the command in it
-	Settle             Kind = 76 // an Outcome, or nothing; that outcome
+	Once               Kind = 75 // from once.Write.Try; that of the command in it
+	Settle             Kind = 76 // a once.Outcome, or nothing; that outcome
 	CallStore          Kind = 80 // a store's ID, as a varint; nothing
 )
 
-// commandTable has each kind's first version, and the function that runs it with the tables locked
-// and appends its reply to Machine.replies. Reports take another path, and Once is unwrapped.
+// handler runs a command, and appends its reply to Machine.replies.
+type handler func(m *Machine, s rules.Step, payload []byte) error
+
+// commandTable says how each kind is run. Reports take another path, and Once is unwrapped.
 var commandTable = map[Kind]struct {
+	// since is the first version whose log may hold the kind.
 	since Version
-	run   func(m *Machine, s step, payload []byte) error
+	// run is called with the tables locked.
+	run handler
+	// before, if set, is called with the tables locked. run is then called after the entry's other commands, with
+	// the map locked instead of the tables, and changes it through Machine.writer.
+	before func(m *Machine, s rules.Step, payload []byte)
 }{
-	Reports:            {since: Version1},
-	Once:               {since: Version5},
-	Settle:             {Version5, (*Machine).settleWrite},
-	AllocateIDs:        {Version1, (*Machine).allocateIDs},
-	AllocateTimestamps: {Version1, (*Machine).allocateTimestamps},
-	RegisterStore:      {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.registerStore) }},
-	RegisterFeedServer: {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.registerServer) }},
-	SaveSubscription:   {Version1, (*Machine).saveSubscription},
-	DropSubscription:   {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.drop) }},
-	ResetRange:         {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, resetRange) }},
-	SetRetention:       {Version1, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.setRetention) }},
-	RenewFeedLease:     {Version2, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.renewServerLease) }},
-	AssignFeedShards:   {Version2, (*Machine).assignShards},
-	Tick:               {Version2, (*Machine).tick},
-	SkipAhead:          {Version2, (*Machine).skipAhead},
-	SetStoreLabels:     {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.setStoreLabels) }},
-	ReportStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.reportStore) }},
-	DrainStore:         {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.drainStore) }},
-	RemoveStore:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.removeStore) }},
-	AddOrders:          {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.addOrders) }},
-	CancelOrder:        {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.cancelOrder) }},
-	DismissFeedServer:  {Version4, func(m *Machine, s step, p []byte) error { return runMessage(m, s, p, m.feeds.dismissServer) }},
-	OpenLineage:        {Version5, (*Machine).openLineage},
-	CallStore:          {Version5, (*Machine).callStore},
+	Reports:    {since: Version1},
+	Once:       {since: Version5},
+	Settle:     {since: Version5, run: (*Machine).settleWrite},
+	Tick:       {since: Version2, run: (*Machine).tick},
+	ResetRange: {since: Version2, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.resetRange) }, before: (*Machine).beforeReset},
+
+	AllocateIDs:        {since: Version1, run: (*Machine).allocateIDs},
+	AllocateTimestamps: {since: Version1, run: (*Machine).allocateTimestamps},
+
+	RegisterStore:  {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Register) }},
+	SetStoreLabels: {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.SetLabels) }},
+	ReportStore:    {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Report) }},
+	DrainStore:     {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
+	RemoveStore:    {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Remove) }},
+
+	AddOrders:   {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
+	CancelOrder: {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
+
+	RegisterFeedServer: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RegisterServer) }},
+	DismissFeedServer:  {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DismissServer) }},
+	RenewFeedLease:     {since: Version2, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.RenewServerLease) }},
+	AssignFeedShards: {since: Version2, run: func(m *Machine, s rules.Step, p []byte) error {
+		return runMessage(m, m.timed(s), p, m.feeds.AssignShards)
+	}},
+	SaveSubscription: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error {
+		return runMessage(m, m.timed(s), p, m.feeds.SaveSubscription)
+	}},
+	DropSubscription: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},
+	SetRetention:     {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.SetRetention) }},
+
+	SkipAhead:   {since: Version2, run: onOldStores((*oldstores.Table).SkipAhead)},
+	OpenLineage: {since: Version5, run: onOldStores((*oldstores.Table).OpenLineage)},
+	CallStore:   {since: Version5, run: onOldStores((*oldstores.Table).CallStore)},
 }
 
-// KnownAt says whether the log may hold commands of this kind at a cluster version.
-func (k Kind) KnownAt(version Version) bool {
-	if k == Reports {
+// KnownAt says whether the log may hold commands of a kind at a cluster version.
+func KnownAt(kind Kind, version Version) bool {
+	if kind == Reports {
 		return true
 	}
-	row, known := commandTable[k]
+	row, known := commandTable[kind]
 	return known && row.since <= version
 }
 
@@ -102,5 +120,5 @@ func openEntry(entry []byte) (version Version, nowMillis int64, commands wire.De
 		return 0, 0, commands, wire.ErrMalformed
 	}
 	version = Version(entry[0])
-	return version, int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), version.check()
+	return version, int64(binary.LittleEndian.Uint64(entry[1:])), wire.Decode(entry[entryHeaderBytes:]), version.Check()
 }

@@ -15,6 +15,8 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 var largestCalls = map[Kind]uint64{AllocateIDs: region.MaxIDs, AllocateTimestamps: region.MaxTimestamps}
@@ -68,8 +70,8 @@ func TestLargeCallsInALoopNeitherRunAheadNorStarveOthers(t *testing.T) {
 			}
 		}
 	}
-	require.Less(t, l.lastTimestamp.Time().UnixMilli()-l.now, int64(1100))
-	require.Less(t, l.lastID, uint64(1<<42))
+	require.Less(t, l.counters.LastTimestamp.Time().UnixMilli()-l.now, int64(1100))
+	require.Less(t, l.counters.LastID, uint64(1<<42))
 	l.now += 10_000
 	for kind, largest := range largestCalls {
 		l.allocate(kind, largest)
@@ -99,23 +101,24 @@ func TestEveryRestoreStartsAboveEveryEarlierLife(t *testing.T) {
 			lost := l.Issued()
 			l = refounded(t, backups[rng.IntN(len(backups))], Floors{}, l.now+10)
 			requireAbove(t, l, lost)
-			require.Less(t, l.lastTimestamp.Time().UnixMilli()-l.now, int64(71_000), "the manual says 70 s")
+			require.Less(t, l.counters.LastTimestamp.Time().UnixMilli()-l.now, int64(71_000), "the manual says 70 s")
 		}
 	}
 }
 
 func TestRestoringTwiceWhenTheCountersAreAhead(t *testing.T) {
-	ahead := func(l *log, d time.Duration) region.Timestamp { return timestampAt(l.now + d.Milliseconds()) }
+	ahead := func(l *log, d time.Duration) region.Timestamp { return counters.TimestampAt(l.now + d.Milliseconds()) }
 	for name, prepare := range map[string]func(l *log) (least Floors){
-		"high floors are given": func(l *log) Floors { return Floors{math.MaxInt64, ahead(l, 30*time.Minute)} },
-		"far floors are given":  func(l *log) Floors { return Floors{math.MaxInt64, ahead(l, 400*time.Hour)} },
+		"high floors are given": func(l *log) Floors { return Floors{ID: math.MaxInt64, Timestamp: ahead(l, 30*time.Minute)} },
+		"far floors are given":  func(l *log) Floors { return Floors{ID: math.MaxInt64, Timestamp: ahead(l, 400*time.Hour)} },
 		"high floors were given before": func(l *log) Floors {
-			l.Refound(Floors{math.MaxInt64, ahead(l, 25*time.Hour)}, time.UnixMilli(l.now))
+			l.Refound(Floors{ID: math.MaxInt64, Timestamp: ahead(l, 25*time.Hour)}, time.UnixMilli(l.now))
 			return Floors{}
 		},
 		"the floor is among reported IDs": func(l *log) Floors {
-			l.reported.firsts.Set(1<<60, 1<<50)
-			l.reported.firsts.Set(1<<61, 1<<60+5)
+			ranges := wire.Decode(wire.AppendUints(nil, 1<<50, 1<<60, 1<<60+5, 1<<61))
+			sections := l.counters.Sections(Newest)
+			sections[slices.IndexFunc(sections, func(s rules.Section) bool { return s.Capture != nil })].Load(&ranges)
 			return Floors{}
 		},
 		"the last leader's clock was fast": func(l *log) Floors {
@@ -174,17 +177,17 @@ func TestAStoreRaisesTheCountersButNotOutOfReach(t *testing.T) {
 			Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestRegionId: used.ID, HighestTimestamp: uint64(used.Timestamp),
 		})
 	}
-	used := l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(59*time.Minute-maxSlack))
+	used := l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(59*time.Minute-counters.MaxSlack))
 	require.NoError(t, register(used))
 	requireAbove(t, l, used)
 
 	issued, far := l.Issued(), l.SafeFloors(Floors{}, time.UnixMilli(l.now).Add(61*time.Minute))
 	require.ErrorContains(t, register(Floors{ID: far.ID}), "--id-floor")
 	require.ErrorContains(t, register(Floors{Timestamp: far.Timestamp}), "--time-floor")
-	require.NoError(t, register(Floors{1, 1}))
+	require.NoError(t, register(Floors{ID: 1, Timestamp: 1}))
 	require.Equal(t, issued, l.Issued())
 
-	l.Refound(Floors{math.MaxInt64, far.Timestamp}, time.UnixMilli(l.now))
+	l.Refound(Floors{ID: math.MaxInt64, Timestamp: far.Timestamp}, time.UnixMilli(l.now))
 	require.NoError(t, register(l.Issued()), "what the cluster has reached is never too far")
 }
 
@@ -208,55 +211,16 @@ func TestReportedIDsAreNotHandedOut(t *testing.T) {
 	}
 }
 
-func TestScatteredReportedIDsStayCoveredAndLeaveRoom(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 0))
-	const count = 20 * maxReportedRanges
-	for name, next := range map[string]func(i uint64) uint64{
-		"dense":  func(uint64) uint64 { return 1 + rng.Uint64N(count) },
-		"random": func(uint64) uint64 { return rng.Uint64() | 1 },
-		"even":   func(i uint64) uint64 { return (i + 1) * (math.MaxUint64 / count) },
-	} {
-		var set reportedIDs
-		var ids []uint64
-		for i := range uint64(count) {
-			ids = append(ids, next(i))
-			set.addOrJoin(ids[i])
-		}
-		require.LessOrEqual(t, set.firsts.Len(), maxReportedRanges, name)
-		slices.Sort(ids)
-		lasts, firsts := set.firsts.KeyValues()
-		for _, id := range ids {
-			for lasts[0] < id {
-				require.Greater(t, firsts[1]-lasts[0], uint64(1), name)
-				lasts, firsts = lasts[1:], firsts[1:]
-			}
-			require.LessOrEqual(t, firsts[0], id, name)
-		}
-
-		set = reportedIDs{}
-		for _, id := range ids {
-			set.addOrJoin(id)
-		}
-		for last, call := uint64(0), 0; call < 1000; call++ {
-			last = set.skip(last, region.MaxIDs)
-			require.NoError(t, checkRoom(last, region.MaxIDs), name)
-			i, _ := slices.BinarySearch(ids, last+1)
-			last += region.MaxIDs
-			require.True(t, i == len(ids) || ids[i] > last, name)
-		}
-	}
-}
-
 func TestAStoresSlackMovesTimestampsAtMostOnceAfterARestore(t *testing.T) {
 	l := newLog(t)
 	restart := func(id uint64) (moved bool) {
 		l.reload()
-		bound := later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), 5*time.Second)
+		bound := counters.Later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), 5*time.Second)
 		l.registerBound(id, bound)
-		return l.lastTimestamp >= bound
+		return l.counters.LastTimestamp >= bound
 	}
 	require.False(t, restart(1))
-	l.Refound(Floors{Timestamp: timestampAt(l.now + 3*time.Hour.Milliseconds())}, time.UnixMilli(l.now))
+	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now + 3*time.Hour.Milliseconds())}, time.UnixMilli(l.now))
 	require.True(t, restart(1))
 	require.False(t, restart(1))
 	l.now += 5 * time.Hour.Milliseconds()

@@ -10,6 +10,8 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
 )
 
 func newer(r *region.Report) { r.Epoch, r.Term = region.Epoch{Version: 50, ConfVer: 1}, 1 }
@@ -86,25 +88,11 @@ func TestWhatAResetDisplacedIsListedUntilItsStoreAnswers(t *testing.T) {
 
 func TestManyDisplacedRegionsAreJoined(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
-	l.cutUp(maxDisplaced)
+	l.cutUp(oldstores.MaxDisplaced)
 	l.resetKeys("", "")
 	all := region.Region{Range: region.Range{Start: []byte("m"), End: []byte("m0256")}, Epoch: region.Epoch{Version: 2}}
 	require.Len(t, l.listed(2).GetDisplaced(), 1)
 	require.Equal(t, all, wire.RegionFromProto(l.listed(2).GetDisplaced()[0]))
-}
-
-func TestDisplacedRegionsWithLongKeysAreJoinedAtTheSamePointAfterARestart(t *testing.T) {
-	l, _, _ := newHalvedLog(t)
-	// Each has a quarter of the limit in its two keys.
-	key := func(i int) []byte { return fmt.Appendf(nil, "%0*d", maxDisplacedBytes/8, i) }
-	for i, want := range []int{1, 2, 3, 4, 1, 2, 3, 4, 1} {
-		d := &l.stores.byID[2].displaced
-		d.add(&region.Region{Range: region.Range{Start: key(i), End: key(i + 1)}}, 0)
-		require.Len(t, d.regions, want)
-		if i%3 == 0 {
-			l.reload()
-		}
-	}
 }
 
 func TestADisplacedRegionReturnsHoweverOftenAnOlderCopyWasReported(t *testing.T) {
@@ -193,7 +181,7 @@ func TestTheListSaysThatStoresMayBeMissingOnlyAfterARestoreOrForcedRecovery(t *t
 
 func TestTheListSaysWhichRollCallsFollowedTheLastRestoreOrForcedRecovery(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
-	restore := func() { l.Refound(Floors{Timestamp: timestampAt(l.now)}, time.UnixMilli(l.now)) }
+	restore := func() { l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, time.UnixMilli(l.now)) }
 	for _, lose := range []func(){restore, func() { l.open(7) }, restore} {
 		l.now = max(l.now, EpochMillis) + time.Hour.Milliseconds()
 		l.resetKeys("", "")

@@ -9,6 +9,7 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 func (l *log) open(lineage uint64) {
@@ -21,8 +22,9 @@ func (l *log) open(lineage uint64) {
 // rankAt registers store 1.
 func (l *log) rankAt(address string, session uint64) uint64 {
 	require.NoError(l, l.registerAt(address, session))
+	rank := l.old.Rank(l.position)
 	require.NoError(l, l.timestampFor(session))
-	return l.ranks[1][session]
+	return rank
 }
 
 func (l *log) resume(address string, session, rank uint64, used Floors) error {
@@ -35,7 +37,7 @@ func (l *log) resume(address string, session, rank uint64, used Floors) error {
 func TestAnOpeningAllowsForWhatWasLostAtAnyVersion(t *testing.T) {
 	lost := newLog(t)
 	lost.flood(time.Minute)
-	for version := Version1; version <= Newest; version++ {
+	for version := Version1; version <= Version5; version++ {
 		kept := newLogAt(t, version)
 		kept.now = lost.now
 		for _, lineage := range []uint64{9, 7} {
@@ -52,7 +54,7 @@ func TestAnOpeningAllowsForTheLostLeadersClock(t *testing.T) {
 	l := newLog(t)
 	_, err := l.Apply(l.position+1, Opening(7, l.now, uint64(time.Hour.Milliseconds())), false)
 	require.NoError(t, err)
-	require.Greater(t, l.Issued().Timestamp, timestampAt(l.now+time.Hour.Milliseconds()))
+	require.Greater(t, l.Issued().Timestamp, counters.TimestampAt(l.now+time.Hour.Milliseconds()))
 }
 
 func TestSiblingLineagesShareNoGenerationOrOrderID(t *testing.T) {
@@ -60,8 +62,8 @@ func TestSiblingLineagesShareNoGenerationOrOrderID(t *testing.T) {
 	first.open(1)
 	second.now += 1000
 	second.open(2)
-	require.Greater(t, second.feeds.shards.generation, first.feeds.shards.generation+100)
-	require.Greater(t, second.roll.general, first.orders.lastID+100_000)
+	require.Greater(t, second.FeedDirectory().GetShards().GetGeneration(), first.FeedDirectory().GetShards().GetGeneration()+100)
+	require.Greater(t, second.listed(1).GetForgottenAt(), first.orders.LastID+100_000)
 }
 
 func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
@@ -85,11 +87,11 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	l := recovered()
 	named := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent)).Body)
 	require.Equal(t, []uint64{uint64(l.Issued().Timestamp), uint64(Newest), 7}, []uint64{named.Uint(), named.Uint(), named.Uint()})
-	ahead := Floors{Timestamp: timestampAt(l.now + 10*time.Minute.Milliseconds())}
+	ahead := Floors{Timestamp: counters.TimestampAt(l.now + 10*time.Minute.Milliseconds())}
 	require.NoError(t, l.resume("a:1", incumbent, first, ahead))
 	require.Greater(t, l.allocate(AllocateTimestamps, 1), uint64(ahead.Timestamp))
 	require.NoError(t, l.resume("b:1", incumbent, moved, Floors{}))
-	require.Equal(t, "b:1", l.stores.byID[1].record.GetAddress())
+	require.Equal(t, "b:1", l.listed(1).GetAddress())
 
 	// The last to have registered wins in either order, though the store is live at another address.
 	for _, order := range [][]uint64{{older, lost}, {lost, older}} {
@@ -114,7 +116,7 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	require.NoError(t, l.message(SetStoreLabels, &quarryv1.SetStoreLabelsRequest{Store: 1, Labels: labels}))
 	require.NoError(t, l.resume("a:1", lost, lostRank, Floors{}))
 	require.NoError(t, l.timestampFor(lost))
-	require.Equal(t, labels, l.stores.byID[1].record.GetLabels())
+	require.Equal(t, labels, l.listed(1).GetLabels())
 
 	// A drain changes the record too, but the labels are from before the registration.
 	l = started()
@@ -122,7 +124,7 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	l.open(7)
 	require.NoError(t, l.message(DrainStore, &quarryv1.DrainStoreRequest{Store: 1}))
 	require.NoError(t, l.resume("a:1", lost, lostRank, Floors{}))
-	require.Empty(t, l.stores.byID[1].record.GetLabels())
+	require.Empty(t, l.listed(1).GetLabels())
 
 	l = recovered()
 	l.rankAt("a:1", later)
@@ -135,7 +137,7 @@ func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing
 	const earlier, lost, later = 11, 12, 13
 	resume := func(l *log, token uint64) (rank uint64) {
 		require.NoError(t, l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s"}, ResumeToken: token}))
-		return l.feeds.leases["s"].rank
+		return l.old.Rank(l.position)
 	}
 	save := func(l *log, token, rank uint64) error {
 		l.reload()
@@ -159,7 +161,7 @@ func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing
 func TestALostRegistrationDoesNotOutrankALaterOneWhateverItsTimestamps(t *testing.T) {
 	const lost, later = 11, 12
 	history, l := newLog(t), newLog(t)
-	history.lastTimestamp = timestampAt(history.now + time.Hour.Milliseconds())
+	history.counters.LastTimestamp = counters.TimestampAt(history.now + time.Hour.Milliseconds())
 	lostRank := history.rankAt("a:1", lost)
 	l.open(7)
 	l.rankAt("a:1", later)

@@ -1,135 +1,38 @@
 package state
 
 import (
-	"crypto/sha256"
-	"strings"
-
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/once"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
-
-// A Once command is one try of a write: it wraps another command, which runs only if no earlier try has
-// given the write an outcome. A refusal that may be retried is no outcome.
-
-// maxCauseBytes is how much of a refusal's cause is remembered.
-const maxCauseBytes = 2 << 10
-
-var (
-	// ErrForgotten refuses a try that cannot be told from the repeat of a write that is no longer remembered.
-	ErrForgotten = refusal.Forgotten.Because("the cluster does not remember writes as far back as the position in this one's ID, or not this one's answer")
-	// ErrNoOutcome answers a Settle that brings no outcome, for a write that has none.
-	ErrNoOutcome = refusal.Unavailable.Because("the write has no outcome yet")
-)
-
-type writeKey [16]byte
-
-func keyOf(parts ...string) writeKey {
-	var text []byte
-	for _, part := range parts {
-		text = wire.AppendBytes(text, []byte(part))
-	}
-	sum := sha256.Sum256(text)
-	return writeKey(sum[:])
-}
-
-func readKey(d *wire.Decoder) (key writeKey) {
-	if copy(key[:], d.Bytes()) != len(key) {
-		d.Fail()
-	}
-	return key
-}
-
-// Write names a write in the log. No caller can name another's.
-type Write struct {
-	caller, key writeKey
-	after       uint64
-}
-
-// NameWrite names the call of a method by the holder of a certificate. Without one, each client is a caller of its own.
-func NameWrite(holder, method string, id wire.WriteID) Write {
-	caller := keyOf(holder)
-	if holder == "" {
-		caller = keyOf(holder, id.Client)
-	}
-	return Write{caller: caller, key: keyOf(holder, method, id.String()), after: id.After}
-}
-
-// Key is the same for the tries of one write.
-func (w Write) Key() string { return string(w.key[:]) }
-
-// Note names something that a write's tries tell each other. Its outcome is apart from the write's own.
-func (w Write) Note(name string) Write {
-	w.key = keyOf(w.Key(), name)
-	return w
-}
-
-// Try returns the payload of a Once command.
-func (w Write) Try(kind Kind, payload []byte) []byte {
-	buf := wire.AppendBytes(wire.AppendBytes(wire.AppendUints(nil, uint64(kind), w.after), w.caller[:]), w.key[:])
-	return wire.AppendBytes(buf, payload)
-}
 
 // unwrapTry turns a Once command into the one that it wraps or, if that must not run, into its answer.
-func (m *Machine) unwrapTry(s step, c *command) {
+func (m *Machine) unwrapTry(s rules.Step, c *command) {
 	if c.kind != Once {
 		return
 	}
-	d := wire.Decode(c.payload)
-	kind, w, payload := Kind(d.Uint()), &Write{after: d.Uint(), caller: readKey(&d), key: readKey(&d)}, d.Bytes()
-	if d.Err() != nil || commandTable[kind].run == nil || !kind.KnownAt(s.version) {
-		c.kind, c.payload = Settle, Outcome(nil, refusal.Invalid.Because("a write wraps no valid command"))
-	} else if outcome := m.writes.insteadOf(w, s.position); outcome != nil {
+	w, kind, payload := once.ReadTry(c.payload)
+	if w == nil || commandTable[kind].run == nil || !KnownAt(kind, s.Version) {
+		c.kind, c.payload = Settle, once.Outcome(nil, refusal.Invalid.Because("a write wraps no valid command"))
+	} else if outcome := m.writes.InsteadOf(w, s.Position); outcome != nil {
 		c.kind, c.payload = Settle, outcome
 	} else {
 		c.kind, c.payload, c.write = kind, payload, w
 	}
 }
 
-// insteadOf returns the outcome to give a try that must not run, or nil.
-func (t *pastWrites) insteadOf(w *Write, position uint64) []byte {
-	switch earlier := t.byKey[w.key]; {
-	case earlier != nil && len(earlier.outcome) > 0:
-		return earlier.outcome
-	// Every try that runs does so past w.after, so what is remembered from there on is all of them.
-	case w.after >= position:
-		return Outcome(nil, wire.ErrPositionAhead)
-	case earlier != nil || w.after < t.forgottenOf(w.caller):
-		return Outcome(nil, ErrForgotten)
-	default:
-		return nil
-	}
-}
-
-func (m *Machine) runOnce(s step, c *command) error {
+func (m *Machine) runOnce(s rules.Step, c *command) error {
 	// Commands for the map run after the entry's others, so another try may have run since this was unwrapped.
-	if outcome := m.writes.insteadOf(c.write, s.position); outcome != nil {
+	if outcome := m.writes.InsteadOf(c.write, s.Position); outcome != nil {
 		return m.settleWrite(s, outcome)
 	}
 	err := commandTable[c.kind].run(m, s, c.payload)
-	if err == nil || !refusal.Retryable(err) {
-		m.writes.add(c.write.caller, &pastWrite{key: c.write.key, position: s.position, uptime: m.feeds.uptime, outcome: Outcome(m.replies[m.replyStart:], err)})
-		m.writes.trim()
-	}
+	m.writes.Remember(c.write, s.Position, m.feeds.Uptime, m.replies[m.replyStart:], err)
 	return err
 }
 
-// Outcome encodes a write's answer or refusal. It is the payload of a Settle command.
-func Outcome(answer []byte, err error) []byte {
-	if err == nil {
-		return append([]byte{0}, answer...)
-	}
-	refused := refusal.From(err)
-	return append([]byte{byte(refused.Reason)}, strings.ToValidUTF8(refused.Cause[:min(len(refused.Cause), maxCauseBytes)], "")...)
-}
-
-func (m *Machine) settleWrite(_ step, outcome []byte) error {
-	switch {
-	case len(outcome) == 0:
-		return ErrNoOutcome
-	case outcome[0] != 0:
-		return refusal.Reason(outcome[0]).Because("%s", outcome[1:])
-	default:
-		m.replies = append(m.replies, outcome[1:]...)
-		return nil
-	}
+func (m *Machine) settleWrite(_ rules.Step, outcome []byte) error {
+	answer, err := once.ReadOutcome(outcome)
+	m.replies = append(m.replies, answer...)
+	return err
 }

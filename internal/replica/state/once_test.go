@@ -12,26 +12,27 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/once"
 )
 
 // newWrite names a write that a certificate's holder begins now.
-func (l *log) newWrite(holder string, number int) Write {
-	return NameWrite(holder, "method", wire.WriteID{After: l.position, Client: "client", Write: fmt.Sprint(number)})
+func (l *log) newWrite(holder string, number int) once.Write {
+	return once.NameWrite(holder, "method", wire.WriteID{After: l.position, Client: "client", Write: fmt.Sprint(number)})
 }
 
 // tryAllocating has the write take an ID, which shows each time that it runs.
-func (l *log) tryAllocating(w Write) (id uint64, err error) {
+func (l *log) tryAllocating(w once.Write) (id uint64, err error) {
 	result := l.command(Once, w.Try(AllocateIDs, wire.AppendUints(nil, 1)))
 	return new(wire.Decode(result.Body)).Uint(), result.Err
 }
 
-func (l *log) mustAllocate(w Write) uint64 {
+func (l *log) mustAllocate(w once.Write) uint64 {
 	id, err := l.tryAllocating(w)
 	require.NoError(l, err)
 	return id
 }
 
-func (l *log) requireForgotten(w Write) {
+func (l *log) requireForgotten(w once.Write) {
 	before := l.Issued().ID
 	_, err := l.tryAllocating(w)
 	require.ErrorIs(l, err, refusal.Forgotten)
@@ -74,10 +75,10 @@ func TestTwoTriesInOneEntryRunOnce(t *testing.T) {
 func TestARefusalThatMayBeRetriedIsNoOutcome(t *testing.T) {
 	l := newLog(t)
 	w := l.newWrite("ann", 1)
-	require.ErrorIs(t, l.command(Once, w.Try(Settle, nil)).Err, ErrNoOutcome)
-	require.ErrorIs(t, l.command(Once, w.Try(Settle, Outcome(nil, refusal.Overloaded.Because("full")))).Err, refusal.Overloaded)
+	require.ErrorIs(t, l.command(Once, w.Try(Settle, nil)).Err, once.ErrNoOutcome)
+	require.ErrorIs(t, l.command(Once, w.Try(Settle, once.Outcome(nil, refusal.Overloaded.Because("full")))).Err, refusal.Overloaded)
 	id := l.mustAllocate(w)
-	require.NoError(t, l.command(Once, w.Try(Settle, Outcome(nil, refusal.Invalid.Because("too late")))).Err)
+	require.NoError(t, l.command(Once, w.Try(Settle, once.Outcome(nil, refusal.Invalid.Because("too late")))).Err)
 	require.Equal(t, id, l.mustAllocate(w))
 }
 
@@ -91,15 +92,15 @@ func TestAForgottenWriteDoesNotRunAgain(t *testing.T) {
 	l := newLog(t)
 	w := l.newWrite("ann", 1)
 	id := l.mustAllocate(w)
-	l.serve(pastWriteLife * time.Millisecond)
+	l.serve(once.PastWriteLife * time.Millisecond)
 	require.Equal(t, id, l.mustAllocate(w))
 	l.serve(TickPeriod)
-	require.Empty(t, l.writes.callers)
+	require.Zero(t, lengthOf(l.writes, "callers"))
 	l.reload()
 	l.requireForgotten(w)
 	l.mustAllocate(l.newWrite("ann", 2))
 	l.requireForgotten(w)
-	ahead := NameWrite("ann", "method", wire.WriteID{After: l.position + 100})
+	ahead := once.NameWrite("ann", "method", wire.WriteID{After: l.position + 100})
 	l.requireForgotten(ahead)
 	_, err := l.tryAllocating(ahead)
 	require.Equal(t, wire.ErrPositionAhead, err)
@@ -112,22 +113,22 @@ func TestAFloodOfWritesPushesOutOnlyItsOwn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLog(t)
-			bobs := func(i int) Write {
+			bobs := func(i int) once.Write {
 				holder, client := flooder(i)
-				return NameWrite(holder, "method", wire.WriteID{After: l.position, Client: client, Write: fmt.Sprint(i)})
+				return once.NameWrite(holder, "method", wire.WriteID{After: l.position, Client: client, Write: fmt.Sprint(i)})
 			}
 			done, begun, first := l.newWrite("", 1), l.newWrite("", 2), bobs(0)
 			id := l.mustAllocate(done)
 			l.mustAllocate(first)
-			long := Outcome([]byte(strings.Repeat("x", 4*maxAnswerBytes/maxPastWrites)), nil)
-			for i := range maxPastWrites {
+			long := once.Outcome([]byte(strings.Repeat("x", 4*once.MaxAnswerBytes/once.MaxPastWrites)), nil)
+			for i := range once.MaxPastWrites {
 				require.NoError(t, l.command(Once, bobs(i+1).Try(Settle, long)).Err)
-				if i == maxPastWrites/2 {
+				if i == once.MaxPastWrites/2 {
 					l.requireForgotten(first) // Only its answer is gone.
 				}
 			}
-			require.LessOrEqual(t, len(l.writes.byKey), maxPastWrites)
-			require.Less(t, len(l.snapshot()), maxAnswerBytes+32*maxPastWrites)
+			require.LessOrEqual(t, lengthOf(l.writes, "byKey"), once.MaxPastWrites)
+			require.Less(t, len(l.snapshot()), once.MaxAnswerBytes+32*once.MaxPastWrites)
 			l.reload()
 			l.requireForgotten(first)
 			require.Equal(t, id, l.mustAllocate(done))
@@ -140,9 +141,9 @@ func TestCallersWithoutNumberStayWithinTheLimit(t *testing.T) {
 	l := newLog(t)
 	first := l.newWrite("ann", 1)
 	l.mustAllocate(first)
-	for i := range maxPastWrites {
+	for i := range once.MaxPastWrites {
 		l.mustAllocate(l.newWrite(fmt.Sprint(i), 1))
 	}
-	require.LessOrEqual(t, len(l.writes.callers), maxPastWrites)
+	require.LessOrEqual(t, lengthOf(l.writes, "callers"), once.MaxPastWrites)
 	l.requireForgotten(first)
 }

@@ -36,5 +36,5 @@ func TestACancelledMoveBeforeAMergeFreesTheNeighbour(t *testing.T) {
 	require.Equal(t, right.ID, l.ordersFor(1)[0].GetOther().GetId(), "a step's guard never changes")
 	next := l.orderSteps(right, stepOf(dropPeer, 3))
 	require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: added.GetId()}))
-	require.Equal(t, next, l.orders.byRegion[right.ID])
+	require.Equal(t, next, l.orderOf(right.ID))
 }

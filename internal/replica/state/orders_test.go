@@ -13,6 +13,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/orders"
 )
 
 const (
@@ -66,7 +67,7 @@ func (l *log) lastOutcome() quarryv1.Order_Outcome {
 	if pending, _ := l.Orders(0, 1); len(pending) > 0 {
 		return pending[0].GetOutcome()
 	}
-	ended, _ := l.EndedOrders(l.orders.endCount-1, 1)
+	ended, _ := l.EndedOrders(l.orders.EndCount-1, 1)
 	return ended[0].GetOutcome()
 }
 
@@ -150,7 +151,7 @@ func TestEachStepOfAMoveHappensOnceWhateverIsRepeatedOrRestarted(t *testing.T) {
 		var received []*quarryv1.Order
 		var done []uint32
 		history := []region.Report{truth}
-		for l.orders.pending.Len() > 0 {
+		for l.orders.Count() > 0 {
 			switch rng.IntN(8) {
 			case 0:
 				l.reload()
@@ -167,9 +168,9 @@ func TestEachStepOfAMoveHappensOnceWhateverIsRepeatedOrRestarted(t *testing.T) {
 			default:
 				for _, o := range received {
 					if sameEpoch(o.GetRegion(), guardOf(truth)) && o.GetRegion().GetTerm() == truth.Term {
-						truth.Peers = slices.DeleteFunc(slices.Clone(truth.Peers), func(peer uint64) bool { return peer == presentStep(o).GetStore() })
-						if presentStep(o).GetKind() == addPeer {
-							truth.Peers = append(truth.Peers, presentStep(o).GetStore())
+						truth.Peers = slices.DeleteFunc(slices.Clone(truth.Peers), func(peer uint64) bool { return peer == orders.PresentStep(o).GetStore() })
+						if orders.PresentStep(o).GetKind() == addPeer {
+							truth.Peers = append(truth.Peers, orders.PresentStep(o).GetStore())
 						}
 						truth.Epoch.ConfVer++
 						done, history = append(done, o.GetStep()), append(history, truth)
@@ -214,7 +215,7 @@ func TestAStoreIsDownWhenSilentAndRemovedForGood(t *testing.T) {
 func BenchmarkTickWithEveryOrderPending(b *testing.B) {
 	l := newLog(b)
 	l.ordersFor(1)
-	for id := range uint64(maxOrders) {
+	for id := range uint64(orders.MaxPending) {
 		r := report(id+1, string(wire.AppendUints(nil, id/128, id%128)), string(wire.AppendUints(nil, id/128, id%128, 0)))
 		l.announce(r)
 		l.orderSteps(r, stepOf(split, 0))

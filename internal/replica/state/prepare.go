@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/once"
 )
 
 // command is one command of the entry being applied.
@@ -13,7 +14,9 @@ type command struct {
 	kind    Kind
 	payload []byte
 	// write is set once a try of it has been unwrapped into this command.
-	write *Write
+	write *once.Write
+	// forMap says that it runs under the map's lock.
+	forMap bool
 	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
 	malformed  error
 	first, end int
@@ -36,7 +39,7 @@ func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 		if err := entry.Err(); err != nil {
 			return err
 		}
-		if kind > math.MaxUint8 || !Kind(kind).KnownAt(version) {
+		if kind > math.MaxUint8 || !KnownAt(Kind(kind), version) {
 			return fmt.Errorf("it holds a command of kind %d, which this version of Quarry does not know at cluster version %d", kind, version)
 		}
 		c := command{kind: Kind(kind), payload: payload, first: len(m.batch.Reports)}

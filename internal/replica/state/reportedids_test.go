@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 func TestMadeUpIDsCostNoOthers(t *testing.T) {
@@ -37,7 +38,7 @@ func TestMadeUpIDsCostNoOthers(t *testing.T) {
 			// Each round is spread over the half of the IDs that joining the last one's would have left.
 			for step := uint64(1) << 52; step > 0; step /= 2 {
 				var ids []uint64
-				for i := range uint64(maxReportedRanges) {
+				for i := range uint64(counters.MaxReportedRanges) {
 					ids = append(ids, math.MaxUint64-i*step)
 				}
 				send(ids...)
@@ -49,7 +50,7 @@ func TestMadeUpIDsCostNoOthers(t *testing.T) {
 			if saved {
 				require.Equal(t, next+3, l.allocate(AllocateIDs, 1))
 			} else {
-				require.LessOrEqual(t, l.reported.firsts.Len(), maxReportedRanges)
+				require.LessOrEqual(t, int(field(l.counters, "reported", "firsts", "count").Int()), counters.MaxReportedRanges)
 			}
 			require.Less(t, refounded(t, l.snapshot(), Floors{}, l.now).allocate(AllocateIDs, 1000), uint64(1<<60))
 		})

@@ -7,6 +7,7 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
@@ -18,23 +19,21 @@ func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
 }
 
 // beforeReset does the tables' part of a reset, which cannot be done under the map's lock.
-func (m *Machine) beforeReset(s step, payload []byte) {
+func (m *Machine) beforeReset(s rules.Step, payload []byte) {
 	request := new(quarryv1.ResetRangeRequest)
-	if s.version < Version5 || proto.Unmarshal(payload, request) != nil {
+	if m.old == nil || s.Version < Version5 || proto.Unmarshal(payload, request) != nil {
 		return
 	}
 	if _, err := keysToReset(request); err == nil {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.forget()
+		m.old.Forget()
 	}
 }
 
-func resetRange(s step, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {
+func (m *Machine) resetRange(_ rules.Step, request *quarryv1.ResetRangeRequest) (*quarryv1.ResetRangeResponse, error) {
 	keys, err := keysToReset(request)
 	if err != nil {
 		return nil, err
 	}
-	done := s.writer.Reset(keys)
+	done := m.writer.Reset(keys)
 	return &quarryv1.ResetRangeResponse{Range: wire.RangeToProto(done.Range), Regions: done.Regions, More: done.More}, nil
 }

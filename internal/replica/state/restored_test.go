@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 // newRestoredLog has a subscription with a TTL of 100 s, which got as far as consumed in a life that is lost.
@@ -15,9 +16,9 @@ func newRestoredLog(t *testing.T) (l *log, checkpoint, consumed uint64) {
 	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{WindowMillis: 10_000}))
 	require.NoError(t, l.save(saving{ttl: 100 * time.Second}))
 	l.now += time.Hour.Milliseconds()
-	consumed = uint64(timestampAt(l.now))
+	consumed = uint64(counters.TimestampAt(l.now))
 	l.now += time.Hour.Milliseconds()
-	l.Refound(Floors{Timestamp: timestampAt(l.now)}, time.UnixMilli(l.now))
+	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, time.UnixMilli(l.now))
 	l.reload()
 	require.Greater(t, l.DescribeRetention().GetRestoredAt(), consumed)
 	return l, l.subscription("s").GetCheckpoint(), consumed

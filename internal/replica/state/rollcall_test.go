@@ -12,6 +12,8 @@ import (
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/orders"
 )
 
 func keyRange(start, end string) *quarryv1.KeyRange {
@@ -263,7 +265,7 @@ func TestAnOrderThatAStoreKnowsStaysInItsList(t *testing.T) {
 		older := report(1, "a", "b")
 		l.announce(older)
 		l.orderSteps(older, stepOf(transfer, 2), stepOf(dropPeer, 1))
-		for id := range uint64(ordersPerAnswer) {
+		for id := range uint64(orders.PerAnswer) {
 			r := report(id+2, fmt.Sprintf("k%03d", id), fmt.Sprintf("k%03d", id+1), ledBy(2))
 			l.announce(r)
 			l.orderSteps(r, stepOf(split, 0))
@@ -276,7 +278,7 @@ func TestAnOrderThatAStoreKnowsStaysInItsList(t *testing.T) {
 		require.False(t, before.GetCut())
 		require.Equal(t, version == Version4, after.GetCut())
 		require.Equal(t, version == Version4, after.GetOrders()[0].GetId() != before.GetOrders()[0].GetId())
-		require.Equal(t, version != Version4, len(after.GetOrders()) == ordersPerAnswer+1)
+		require.Equal(t, version != Version4, len(after.GetOrders()) == orders.PerAnswer+1)
 	}
 }
 
@@ -287,7 +289,7 @@ func TestAFenceOutlastsOthersThoughAnotherStoreListsItsSession(t *testing.T) {
 		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: store, Address: "s:1"}, Session: session, RegisteredBefore: again})
 	}
 	require.NoError(t, errors.Join(register(1, single, false), register(1, both, false), register(2, both, true), l.timestampFor(both), register(1, owner, false)))
-	for restart := range uint64(maxStores + 9) {
+	for restart := range uint64(oldstores.MaxStores + 9) {
 		require.NoError(t, register(3, 100+restart, false))
 	}
 	require.ErrorIs(t, l.timestampFor(both), refusal.Fenced)

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 // assign gives server i the keys from starts[i].
 func (l *log) assign(starts ...string) error {
-	plan := &quarryv1.FeedShards{Generation: l.feeds.shards.generation}
+	plan := &quarryv1.FeedShards{Generation: l.FeedDirectory().GetShards().GetGeneration()}
 	for i, start := range starts {
 		keys := &quarryv1.KeyRange{Start: []byte(start), End: []byte(append(starts[1:len(starts):len(starts)], "")[i])}
 		plan.Shards = append(plan.Shards, &quarryv1.FeedShard{Range: keys, Server: fmt.Sprint("f:", i+1)})
@@ -27,15 +28,23 @@ func (l *log) assign(starts ...string) error {
 func (l *log) renew(lagging ...*quarryv1.LaggingRange) (now uint64) {
 	now = l.allocate(AllocateTimestamps, 1)
 	progress := &quarryv1.CaptureProgress{ResumeAfter: now, Captured: now}
-	givenUp := uint64(l.feeds.shards.newest.at(l.feeds.uptime - l.feeds.shards.maxWait))
+	givenUp := l.renewLease("f:1", nil).GetGivenUp()
 	for _, held := range lagging {
 		if held.GetCaptured() >= givenUp {
 			progress.Lagging = append(progress.Lagging, held)
 		}
 	}
 	shard.Bound(progress)
-	require.NoError(l, l.message(RenewFeedLease, &quarryv1.RenewFeedLeaseRequest{Address: "f:1", Generation: l.feeds.shards.generation, Progress: progress}))
+	l.renewLease("f:1", progress)
 	return now
+}
+
+func (l *log) renewLease(address string, progress *quarryv1.CaptureProgress) *quarryv1.RenewFeedLeaseResponse {
+	payload, err := proto.Marshal(&quarryv1.RenewFeedLeaseRequest{Address: address, Generation: l.FeedDirectory().GetShards().GetGeneration(), Progress: progress})
+	require.NoError(l, err)
+	result, response := l.command(RenewFeedLease, payload), new(quarryv1.RenewFeedLeaseResponse)
+	require.NoError(l, errors.Join(result.Err, proto.Unmarshal(result.Body, response)))
+	return response
 }
 
 func (l *log) capture(seconds int, lagging ...*quarryv1.LaggingRange) (retention uint64) {
@@ -155,13 +164,13 @@ func TestShardsOutliveTheirServersUntilTheCap(t *testing.T) {
 
 func TestEachRangeKeepsItsProgressWhenShardsMove(t *testing.T) {
 	l := newShardedLog(t)
-	now, stale := l.renew(lag("a", "b", 5), lag("l", "n", 7)), l.feeds.shards.generation
+	now, stale := l.renew(lag("a", "b", 5), lag("l", "n", 7)), l.FeedDirectory().GetShards().GetGeneration()
 	require.NoError(t, l.assign("", "m"))
 	require.NoError(t, l.message(RenewFeedLease, &quarryv1.RenewFeedLeaseRequest{Address: "f:1", Generation: stale, Progress: new(quarryv1.CaptureProgress)}))
 	require.ErrorIs(t, l.message(AssignFeedShards, &quarryv1.FeedShards{Generation: stale}), refusal.Fenced)
 	l.reload()
 	for i, want := range [][]*quarryv1.LaggingRange{{lag("a", "b", 5), lag("l", "m", 7)}, {lag("m", "n", 7)}} {
-		got := l.feeds.shards.shards[i].GetProgress()
+		got := l.renewLease(fmt.Sprint("f:", i+1), nil).GetShard().GetProgress()
 		require.True(t, proto.Equal(&quarryv1.CaptureProgress{ResumeAfter: now, Captured: now, Lagging: want}, got), got)
 	}
 }
@@ -201,7 +210,7 @@ func BenchmarkHeaviestShardCommands(b *testing.B) {
 		require.NoError(b, l.command(RenewFeedLease, renewal).Err)
 	}
 	for name, apply := range map[string]func(){
-		"renew": func() { l.command(RenewFeedLease, renewal) }, "tick": func() { l.feeds.shards.tick(Newest, 0, 1) }, "assign": func() { _ = l.assign(starts...) },
+		"renew": func() { l.command(RenewFeedLease, renewal) }, "tick": func() { l.command(Tick, nil) }, "assign": func() { _ = l.assign(starts...) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -9,10 +9,11 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 func TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound(t *testing.T) {
-	for _, slack := range []time.Duration{0, 5 * time.Second, 50 * time.Second, maxSlack} {
+	for _, slack := range []time.Duration{0, 5 * time.Second, 50 * time.Second, counters.MaxSlack} {
 		l := newLog(t)
 		backup := l.snapshot()
 		for range 5 {
@@ -20,7 +21,7 @@ func TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound(t *testing.T) {
 			l = refounded(t, backup, Floors{}, l.now+1000)
 			require.Greater(t, region.Timestamp(l.allocate(AllocateTimestamps, 1)), used, "with a slack of %v", slack)
 
-			request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestTimestamp: uint64(later(used, slack))}
+			request := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestTimestamp: uint64(counters.Later(used, slack))}
 			restored := l.now
 			for err := l.message(RegisterStore, request); err != nil; err = l.message(RegisterStore, request) {
 				require.ErrorIs(t, err, refusal.Unavailable)
@@ -34,8 +35,8 @@ func TestRestoresOfOneBackupRiseThoughAStoreRoundsUpItsBound(t *testing.T) {
 
 func TestASecondRestoreRisesThoughTheBackupIsFarAhead(t *testing.T) {
 	l := newLog(t)
-	l = refounded(t, l.snapshot(), Floors{Timestamp: later(timestampAt(l.now), 30*time.Minute)}, l.now)
-	bound, backup := later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), maxSlack), l.snapshot()
+	l = refounded(t, l.snapshot(), Floors{Timestamp: counters.Later(counters.TimestampAt(l.now), 30*time.Minute)}, l.now)
+	bound, backup := counters.Later(region.Timestamp(l.allocate(AllocateTimestamps, 1)), counters.MaxSlack), l.snapshot()
 	l = refounded(t, backup, Floors{}, l.now+1000)
 	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}, HighestTimestamp: uint64(bound)}))
 	used := l.allocate(AllocateTimestamps, 1)
@@ -51,15 +52,15 @@ func (l *log) registerBound(id uint64, bound region.Timestamp) {
 			return
 		}
 		require.ErrorIs(l, err, refusal.Unavailable)
-		require.Less(l, l.now-began, 33*maxSlack.Milliseconds())
+		require.Less(l, l.now-began, 33*counters.MaxSlack.Milliseconds())
 	}
 }
 
 func TestSlackDoesNotAddUpOverRestoresOfABackupThatIsFarAhead(t *testing.T) {
 	t.Parallel()
-	for _, slack := range []time.Duration{10 * time.Millisecond, 10 * time.Second, maxSlack} {
+	for _, slack := range []time.Duration{10 * time.Millisecond, 10 * time.Second, counters.MaxSlack} {
 		l := newLog(t)
-		l = refounded(t, l.snapshot(), Floors{Timestamp: later(timestampAt(l.now), 24*time.Hour)}, l.now)
+		l = refounded(t, l.snapshot(), Floors{Timestamp: counters.Later(counters.TimestampAt(l.now), 24*time.Hour)}, l.now)
 		backup := l.snapshot()
 		for range 5 {
 			l.flood(20 * time.Millisecond)
@@ -67,8 +68,8 @@ func TestSlackDoesNotAddUpOverRestoresOfABackupThatIsFarAhead(t *testing.T) {
 			l = refounded(t, backup, Floors{}, l.now+10)
 			requireAbove(t, l, used)
 			l.reload()
-			l.registerBound(1, later(used.Timestamp, slack))
-			requireAbove(t, l, Floors{Timestamp: later(used.Timestamp, slack)})
+			l.registerBound(1, counters.Later(used.Timestamp, slack))
+			requireAbove(t, l, Floors{Timestamp: counters.Later(used.Timestamp, slack)})
 		}
 	}
 }
@@ -82,7 +83,7 @@ func TestTheLastTimestampThatLedTheClockIsKept(t *testing.T) {
 	l.allocate(AllocateTimestamps, 1)
 	require.Equal(t, ordinary, l.DescribeRetention().GetAheadUntil())
 
-	l.registerBound(1, later(timestampAt(l.now), 3*time.Minute))
+	l.registerBound(1, counters.Later(counters.TimestampAt(l.now), 3*time.Minute))
 	early := l.allocate(AllocateTimestamps, 1)
 	l.allocate(AllocateTimestamps, 1)
 	l.serve(4 * time.Minute)
@@ -95,6 +96,6 @@ func TestAClusterThatGaveNoTimestampIsRestoredNoFurtherAhead(t *testing.T) {
 	ticked.serve(3 * time.Second)
 	require.NoError(t, subscribed.subscribe("audit", 0, time.Hour))
 	for _, l := range []*log{ticked, subscribed} {
-		require.Equal(t, later(timestampAt(l.now), floorLead), l.SafeFloors(Floors{}, time.UnixMilli(l.now)).Timestamp)
+		require.Equal(t, counters.Later(counters.TimestampAt(l.now), counters.FloorLead), l.SafeFloors(Floors{}, time.UnixMilli(l.now)).Timestamp)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
 )
 
 func TestAStoreThatDiesBeforeItsFirstReportIsStillExpectedToReport(t *testing.T) {
@@ -61,7 +62,7 @@ func TestAnOrderThatIsOverIsNotRepeatedByTheNext(t *testing.T) {
 func TestOrdersOfALostLifeKeepTheirNumbersToThemselves(t *testing.T) {
 	l, left, _ := newOrderedLog(t)
 	addAndCancel := func() *quarryv1.Order {
-		before := l.orders.endCount
+		before := l.orders.EndCount
 		require.NoError(t, l.message(CancelOrder, &quarryv1.CancelOrderRequest{Id: l.orderSteps(left, stepOf(split, 0))}))
 		ended, _ := l.EndedOrders(before, 9)
 		require.Len(t, ended, 1)
@@ -74,7 +75,7 @@ func TestOrdersOfALostLifeKeepTheirNumbersToThemselves(t *testing.T) {
 
 	l.position = position
 	require.NoError(t, l.Restore(position, bufio.NewReader(bytes.NewReader(saved))))
-	l.Refound(Floors{Timestamp: timestampAt(l.now)}, time.UnixMilli(l.now))
+	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, time.UnixMilli(l.now))
 	next := addAndCancel()
 	require.Greater(t, next.GetId(), lost.GetId())
 	for _, after := range []*quarryv1.Order{kept, lost} {

@@ -45,7 +45,7 @@ func TestACopyTakesRoomForTwoReportsWhateverEndsItsOrder(t *testing.T) {
 			l.serve(time.Second)
 			pending, _ := l.Orders(0, 1)
 			end(l, pending[0], left)
-			require.Zero(t, l.orders.pending.Len())
+			require.Zero(t, l.orders.Count())
 			for _, available := range []uint64{800, 800, 900} {
 				l.reload()
 				require.Equal(t, available, l.listed(3).GetAvailableBytes())

@@ -8,6 +8,9 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // saving is a save of the subscription "s".
@@ -27,8 +30,16 @@ func (l *log) save(s saving) error {
 }
 
 func (l *log) token() uint64 {
-	s, _ := l.feeds.subscriptions.Get("s")
-	return s.GetFencingToken()
+	lists, err := l.feeds.CaptureLists()(nil)
+	require.NoError(l, err)
+	d, token := wire.Decode(lists), uint64(0)
+	rules.ReadRecords(&d, func(*quarryv1.FeedServer) {})
+	rules.ReadRecords(&d, func(s *quarryv1.Subscription) {
+		if s.GetName() == "s" {
+			token = s.GetFencingToken()
+		}
+	})
+	return token
 }
 
 func (l *log) drop() {
@@ -175,7 +186,7 @@ func TestANewOwnerCannotShortenTheTTL(t *testing.T) {
 }
 
 func TestASubscriberHasTimeToLearnOfAShorterTTL(t *testing.T) {
-	const ttl, notice = 2 * time.Second, noticeMillis * time.Millisecond
+	const ttl, notice = 2 * time.Second, feeds.NoticeMillis * time.Millisecond
 	resume, shorten := saving{resume: 1}, saving{ttl: ttl}
 	for name, c := range map[string]struct {
 		saves []saving

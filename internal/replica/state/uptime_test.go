@@ -11,12 +11,14 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
 // serve passes d as a leader with a steady clock would, and returns the retention point.
 func (l *log) serve(d time.Duration) uint64 {
 	for range d / TickPeriod {
-		l.now += tickMillis
+		l.now += rules.TickMillis
 		require.NoError(l, l.command(Tick, nil).Err)
 	}
 	point, _ := l.Retention()
@@ -31,7 +33,7 @@ func (l *log) reload() {
 }
 
 func (l *log) subscription(name string) *quarryv1.Subscription {
-	page, _ := l.Subscriptions("", maxSubscriptions, l.now)
+	page, _ := l.Subscriptions("", feeds.MaxSubscriptions, l.now)
 	for _, s := range page {
 		if s.GetName() == name {
 			return s
@@ -77,7 +79,7 @@ func TestWrongClocksAndOutagesExpireNothing(t *testing.T) {
 func TestRetentionKeepsAWindowOfUptime(t *testing.T) {
 	l, rng := newLog(t), rand.New(rand.NewPCG(1, 2))
 	const window = 3000
-	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{WindowMillis: window * tickMillis}))
+	require.NoError(t, l.message(SetRetention, &quarryv1.SetRetentionRequest{WindowMillis: window * rules.TickMillis}))
 	var issued []uint64
 	for second := range 3 * window {
 		if rng.IntN(100) == 0 {
@@ -91,7 +93,7 @@ func TestRetentionKeepsAWindowOfUptime(t *testing.T) {
 			require.GreaterOrEqual(t, point, issued[second-window-3])
 		}
 	}
-	require.Less(t, len(l.feeds.timeline), 2*samplesPerWindow)
+	require.Less(t, lengthOf(l.feeds, "timeline"), 2*feeds.SamplesPerWindow)
 }
 
 func TestATickThatTwoLeadersProposeCountsOnce(t *testing.T) {
@@ -99,5 +101,5 @@ func TestATickThatTwoLeadersProposeCountsOnce(t *testing.T) {
 	for range 2 {
 		require.NoError(t, l.command(Tick, []byte{0}).Err)
 	}
-	require.Equal(t, tickMillis, l.Uptime())
+	require.Equal(t, rules.TickMillis, l.Uptime())
 }

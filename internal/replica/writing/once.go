@@ -16,6 +16,7 @@ import (
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state"
+	"quarry.example/quarry/server/internal/replica/state/once"
 )
 
 // longestChange bounds a change of members, which goes on when its caller hangs up.
@@ -26,7 +27,7 @@ type Call = func(ctx context.Context, request []byte) (proto.Message, error)
 
 // try is a call that came with a write ID.
 type try struct {
-	state.Write
+	once.Write
 	// response is the name of the method's response. The command that gives one is the write itself, and
 	// any other that the handler runs is only a step towards it.
 	response string
@@ -49,7 +50,7 @@ func isOutcome(err error) bool {
 // gets that outcome. A handler need only return what WriteMessage gave it, or else refuse.
 func (s *Service) Once(ctx context.Context, method string, call Call, request []byte) (proto.Message, error) {
 	ids := metadata.ValueFromIncomingContext(ctx, wire.WriteIDHeader)
-	if len(ids) == 0 || !state.Once.KnownAt(s.version()) {
+	if len(ids) == 0 || !state.KnownAt(state.Once, s.version()) {
 		return call(ctx, request)
 	}
 	id, err := wire.ParseWriteID(ids[0])
@@ -60,13 +61,13 @@ func (s *Service) Once(ctx context.Context, method string, call Call, request []
 		return nil, err
 	}
 	if id.After == 0 {
-		return nil, state.ErrForgotten
+		return nil, once.ErrForgotten
 	}
-	t := &try{Write: state.NameWrite(security.PeerOf(ctx).Holder(), method, id), response: path.Base(method) + "Response"}
+	t := &try{Write: once.NameWrite(security.PeerOf(ctx).Holder(), method, id), response: path.Base(method) + "Response"}
 	response, err := call(context.WithValue(ctx, tryKey{}, t), request)
 	if !t.logged && err != nil && isOutcome(err) {
 		// What the handler found may be an earlier try's work. If not, no later try may find otherwise.
-		response, err = s.settle(ctx, t, state.Outcome(nil, err))
+		response, err = s.settle(ctx, t, once.Outcome(nil, err))
 	}
 	if t.logged && isOutcome(err) {
 		// Only gRPC has trailers.
@@ -127,12 +128,12 @@ func (s *Service) BeganUnderAnotherLeader(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	self := wire.AppendUints(nil, s.node.Status().ID)
-	first, err := s.Write(ctx, state.Once, t.Note("leader").Try(state.Settle, state.Outcome(self, nil)))
+	first, err := s.Write(ctx, state.Once, t.Note("leader").Try(state.Settle, once.Outcome(self, nil)))
 	return err == nil && !bytes.Equal(first, self), err
 }
 
 func (s *Service) changeOnce(ctx context.Context, t *try, change Call, request []byte) (proto.Message, error) {
-	if earlier, err := s.settle(ctx, t, nil); !errors.Is(err, state.ErrNoOutcome) {
+	if earlier, err := s.settle(ctx, t, nil); !errors.Is(err, once.ErrNoOutcome) {
 		return earlier, err
 	}
 	response, refused := change(ctx, request)
@@ -143,7 +144,7 @@ func (s *Service) changeOnce(ctx context.Context, t *try, change Call, request [
 	if err != nil {
 		return nil, err
 	}
-	saved, err := s.settle(ctx, t, state.Outcome(answer, refused))
+	saved, err := s.settle(ctx, t, once.Outcome(answer, refused))
 	if refused == nil && !isOutcome(err) {
 		return response, nil // A leader that has handed over saves nothing more.
 	}

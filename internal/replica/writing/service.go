@@ -80,7 +80,7 @@ func callerOf(ctx context.Context) string {
 // mayPropose says why this replica cannot take a command of this kind now, if it cannot.
 func (s *Service) mayPropose(kind state.Kind) error {
 	switch id, address, self := s.node.Leader(); {
-	case self && !kind.KnownAt(s.version()):
+	case self && !state.KnownAt(kind, s.version()):
 		return refusal.NotReady.Because("this needs every replica to run the new version of Quarry: `quarry status` shows which do not")
 	case self:
 		return nil

@@ -1,0 +1,96 @@
+package feeds
+
+import (
+	"maps"
+	"slices"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// Sections are the table's part of a snapshot, beside its lists.
+func (t *Table) Sections(version rules.Version) []rules.Section {
+	return []rules.Section{
+		{Number: 30, Since: rules.Version2, Save: func() []byte { return t.saveFeeds(version) }, Load: func(d *wire.Decoder) { t.loadFeeds(version, d) }},
+		{Number: 32, Since: rules.Version2, Save: t.shards.saveShards, Load: t.shards.loadShards},
+		{Number: 50, Since: rules.Version4, Save: t.saveMissingServers, Load: t.loadMissingServers},
+	}
+}
+
+// CaptureLists returns a function that appends the feed servers and the subscriptions, as they are now.
+func (t *Table) CaptureLists() func(buf []byte) ([]byte, error) {
+	servers, subscriptions := t.Servers(), t.subscriptions.Values()
+	return func(buf []byte) ([]byte, error) {
+		buf, err := rules.AppendRecords(buf, servers)
+		if err != nil {
+			return nil, err
+		}
+		return rules.AppendRecords(buf, subscriptions)
+	}
+}
+
+// LoadLists reads what CaptureLists wrote.
+func (t *Table) LoadLists(d *wire.Decoder) {
+	rules.ReadRecords(d, func(s *quarryv1.FeedServer) { t.servers[s.GetAddress()] = s })
+	rules.ReadRecords(d, func(s *quarryv1.Subscription) { t.subscriptions.Set(s.GetName(), s) })
+}
+
+// AppendRanks appends the rank of each subscription.
+func (t *Table) AppendRanks(buf []byte) []byte {
+	for _, name := range t.subscriptions.Keys() {
+		buf = wire.AppendUints(buf, t.leases[name].rank)
+	}
+	return buf
+}
+
+// LoadRanks reads what AppendRanks wrote.
+func (t *Table) LoadRanks(d *wire.Decoder) {
+	for _, name := range t.subscriptions.Keys() {
+		lease := t.leases[name]
+		lease.rank = d.Uint()
+		t.leases[name] = lease
+	}
+}
+
+// saveFeeds writes uptime, the timeline and the tombstones, and then one item for each feed server
+// and subscription, in their lists' order. Version 3 adds restoredAt, and version 4 lostPoint.
+func (t *Table) saveFeeds(version rules.Version) []byte {
+	buf := t.timeline.appendTo(wire.AppendUints(nil, uint64(t.Uptime)))
+	buf = wire.AppendUints(buf, uint64(len(t.tombstones)))
+	for _, name := range t.tombstones {
+		buf = wire.AppendBytes(buf, []byte(name))
+	}
+	for _, address := range slices.Sorted(maps.Keys(t.servers)) {
+		buf = wire.AppendUints(buf, uint64(t.serversRenewed[address]))
+	}
+	for _, name := range t.subscriptions.Keys() {
+		buf = wire.AppendUints(buf, uint64(t.leases[name].renewed), uint64(t.leases[name].flags))
+	}
+	if version >= rules.Version3 {
+		buf = wire.AppendUints(buf, uint64(t.RestoredAt))
+	}
+	if version >= rules.Version4 {
+		buf = wire.AppendUints(buf, uint64(t.lostPoint))
+	}
+	return buf
+}
+
+func (t *Table) loadFeeds(version rules.Version, d *wire.Decoder) {
+	t.Uptime = int64(d.Uint())
+	t.timeline = readTimeline(d)
+	rules.ReadEach(d, func() { t.tombstones = append(t.tombstones, string(d.Bytes())) })
+	for _, address := range slices.Sorted(maps.Keys(t.servers)) {
+		t.serversRenewed[address] = int64(d.Uint())
+	}
+	for _, name := range t.subscriptions.Keys() {
+		t.leases[name] = subscriptionLease{renewed: int64(d.Uint()), flags: leaseFlags(d.Uint())}
+	}
+	if version >= rules.Version3 {
+		t.RestoredAt = region.Timestamp(d.Uint())
+	}
+	if version >= rules.Version4 {
+		t.lostPoint = region.Timestamp(d.Uint())
+	}
+}

@@ -1,0 +1,180 @@
+package feeds
+
+import (
+	"cmp"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// subscriptionLease is what is kept of a subscription beyond its public record.
+type subscriptionLease struct {
+	// renewed is the uptime of the last save that renewed it.
+	renewed int64
+	flags   leaseFlags
+	// rank is that of its creation or last resume, from version 5 on.
+	rank uint64
+}
+
+// leaseFlags are stored in snapshots.
+type leaseFlags uint8
+
+const (
+	// leaseHeld lasts from a resume with a token until its release. Versions 3 and 4 do not keep it.
+	leaseHeld leaseFlags = 1 << iota
+	// leaseRemade says that a subscriber of an earlier subscription with this name may still be saving. Only version 2 uses it.
+	leaseRemade
+	// leaseCreatedByOwner lets the owner shorten the TTL, which comes close to dropping it.
+	leaseCreatedByOwner
+)
+
+// NoticeMillis is how long a subscriber may take to learn of a shorter TTL, which it does at its next save.
+const NoticeMillis = 5000
+
+// renewLease checks that the caller may turn old, which is nil for a new subscription, into saved,
+// and gives saved its owner and fencing token. The request's caller is empty for an administrator.
+func (t *Table) renewLease(s rules.Step, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) error {
+	name, caller, owner := saved.GetName(), request.GetCaller(), request.GetSubscription().GetOwner()
+	flags, rank, renewed := t.leases[name].flags, t.leases[name].rank, t.Uptime
+	err := checkOwner(request, old, saved, flags)
+	if err != nil {
+		return err
+	}
+	saved.Owner = cmp.Or(owner, old.GetOwner(), claimant(s.Version, request, old, saved))
+	if s.Version >= rules.Version5 && saved.GetOwner() != old.GetOwner() {
+		flags &^= leaseCreatedByOwner
+	}
+	switch {
+	case old == nil:
+		// Both terms only rise, and the timestamp does so across a restore too.
+		saved.FencingToken = uint64(s.Timestamp) + s.Position
+		if caller != "" {
+			flags |= leaseCreatedByOwner
+		}
+		if t.takeTombstone(name) {
+			flags |= leaseRemade
+		}
+	case s.Version == rules.Version2:
+		saved.FencingToken, flags, err = fenceV2(request, old, flags)
+	default:
+		saved.FencingToken, err = fence(request, old, saved)
+		// Only a resume that a forced recovery has lost outranks the last.
+		if given := request.GetSubscription().GetFencingToken(); s.Version >= rules.Version5 && given != 0 && request.GetRank() > rank && request.GetResumeToken() == 0 {
+			saved.FencingToken, rank, err = given, request.GetRank(), nil
+		}
+		if !t.noteProgress(request, old, saved) {
+			renewed = t.leases[name].renewed
+		} else if s.Version >= rules.Version5 && flags&leaseHeld != 0 {
+			renewed += t.notice(request, old, saved)
+		}
+		if s.Version >= rules.Version5 {
+			flags = flags.after(request)
+		}
+	}
+	if s.Version >= rules.Version5 && (old == nil || request.GetResumeToken() != 0) {
+		rank = s.Rank
+	}
+	if err == nil {
+		t.leases[name] = subscriptionLease{renewed, flags, rank}
+	}
+	return err
+}
+
+// claimant returns whom a save makes the owner of a subscription that has none.
+func claimant(version rules.Version, request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) string {
+	resumes := request.GetResumeToken() != 0
+	switch {
+	case old == nil, version < rules.Version5 && (resumes || request.GetSubscription().GetCheckpoint() != 0):
+		return request.GetCaller()
+	case version >= rules.Version5 && (resumes || saved.GetCheckpoint() > old.GetCheckpoint()):
+		return cmp.Or(request.GetCaller(), request.GetAdministrator())
+	default:
+		return ""
+	}
+}
+
+// notice returns the time beyond its TTL that a save leaves a subscription in use, whose subscriber
+// may still keep the pace of a longer one. A save with its token does not show otherwise, since it may be another process's.
+func (t *Table) notice(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) int64 {
+	if request.GetResumeToken() != 0 {
+		return 0
+	}
+	return min(max(t.timeLeft(old)-saved.GetTtlMillis(), 0), NoticeMillis)
+}
+
+// after returns the flags with leaseHeld as a save leaves it.
+func (f leaseFlags) after(request *quarryv1.SaveSubscriptionRequest) leaseFlags {
+	switch hasToken := request.GetSubscription().GetFencingToken() != 0; {
+	case hasToken && request.GetRelease():
+		return f &^ leaseHeld
+	case hasToken || request.GetResumeToken() != 0:
+		return f | leaseHeld
+	default:
+		return f
+	}
+}
+
+func checkOwner(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription, flags leaseFlags) error {
+	switch caller, owner := request.GetCaller(), request.GetSubscription().GetOwner(); {
+	case caller == "":
+		return nil
+	case old.GetOwner() != "" && old.GetOwner() != caller:
+		return refusal.Denied.Because("the subscription %q belongs to %q, and this certificate names %q", old.GetName(), old.GetOwner(), caller)
+	case owner != "" && owner != caller:
+		return refusal.Denied.Because("only an administrator can give a subscription to another")
+	case saved.GetTtlMillis() < old.GetTtlMillis() && flags&leaseCreatedByOwner == 0:
+		return refusal.Denied.Because("only its creator or an administrator can shorten the TTL of the subscription %q", old.GetName())
+	default:
+		return nil
+	}
+}
+
+// fence lets only the holder of the present token move the checkpoint. It returns the token that the save leaves.
+func fence(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (uint64, error) {
+	token, given := old.GetFencingToken(), request.GetSubscription().GetFencingToken()
+	raised := saved.GetCheckpoint() > old.GetCheckpoint()
+	reconfigured := saved.GetTtlMillis() != old.GetTtlMillis() || request.GetSubscription().GetOwner() != ""
+	switch {
+	case request.GetResumeToken() != 0 && raised:
+		return 0, errResumeRaises
+	case request.GetResumeToken() != 0:
+		return request.GetResumeToken(), nil
+	case given == 0 && (raised || request.GetMustExist() && !reconfigured):
+		// A client that knows no tokens stops at Denied, and would not at Fenced.
+		return 0, refusal.Denied.Because("a save of the subscription %q needs a fencing token: resume it, and save with the token of that resume", old.GetName())
+	case given != 0 && token != 0 && given != token:
+		return 0, fenced(old.GetName())
+	default:
+		// Version 1 kept no tokens, so a subscriber that resumed under it brings its own.
+		return cmp.Or(given, token), nil
+	}
+}
+
+var errResumeRaises = refusal.Invalid.Because("a resume starts from the saved checkpoint, and cannot raise it")
+
+func fenced(name string) error {
+	return refusal.Fenced.Because("the subscription %q has since been resumed by another subscriber, or dropped and made again", name)
+}
+
+// noteProgress sets whether saved's history has expired, and says whether the save renews it. A
+// subscriber that is restarted each time it fails must not keep its subscription alive by that.
+func (t *Table) noteProgress(request *quarryv1.SaveSubscriptionRequest, old, saved *quarryv1.Subscription) (renews bool) {
+	given, checkpoint := request.GetSubscription(), region.Timestamp(saved.GetCheckpoint())
+	raised, hasToken := saved.GetCheckpoint() > old.GetCheckpoint(), given.GetFencingToken() != 0
+	if old.GetHistoryExpired() && (!raised || checkpoint < t.Retention) {
+		saved.HistoryExpired = true
+		return false
+	}
+	saved.HistoryExpired = hasToken && given.GetHistoryExpired() && request.GetRelease()
+	// Not every subscriber reports expiry. After a restore, starting and stopping are no signs of life.
+	running := hasToken && !request.GetRelease()
+	return checkpoint >= t.RestoredAt || raised || running || saved.GetHistoryExpired() || saved.GetTtlMillis() != old.GetTtlMillis()
+}
+
+// holdsRetention is false from a window after the subscription's history expired. Until then its
+// subscriber can still go on from a later timestamp, which a restore made the cluster forget.
+func (t *Table) holdsRetention(s *quarryv1.Subscription) bool {
+	return !s.GetHistoryExpired() || t.Uptime-t.leases[s.GetName()].renewed <= t.Window
+}

@@ -1,0 +1,138 @@
+package feeds
+
+import (
+	"cmp"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+const (
+	MaxSubscriptions = 1 << 14
+	defaultTTL       = 24 * 60 * 60_000
+)
+
+// SaveSubscription creates, resumes or renews a named subscription.
+func (t *Table) SaveSubscription(s rules.Step, request *quarryv1.SaveSubscriptionRequest) (*quarryv1.SaveSubscriptionResponse, error) {
+	given := request.GetSubscription()
+	if err := validateSubscription(s, given); err != nil {
+		return nil, err
+	}
+	name, keys := given.GetName(), wire.RangeFromProto(given.GetRange())
+	old, _ := t.subscriptions.Get(name)
+	checkpoint := given.GetCheckpoint()
+	switch {
+	case old != nil && s.Version >= rules.Version5 && request.GetMustNotExist():
+		return nil, refusal.Invalid.Because("the subscription %q exists already", name)
+	case old != nil && !keys.Equal(wire.RangeFromProto(old.GetRange())):
+		return nil, refusal.Invalid.Because("the subscription %q exists with another range; drop it to change that", name)
+	case old != nil:
+		checkpoint = max(checkpoint, old.GetCheckpoint())
+	case request.GetMustExist(), s.Version >= rules.Version2 && request.GetResumeToken() != 0, s.Version >= rules.Version3 && given.GetFencingToken() != 0:
+		return nil, noSubscription(name)
+	case t.subscriptions.Len() == MaxSubscriptions:
+		return nil, refusal.Invalid.Because("the cluster already has its limit of %d named subscriptions", MaxSubscriptions)
+	case checkpoint == 0:
+		checkpoint = uint64(s.Timestamp)
+	case region.Timestamp(checkpoint) < t.Retention:
+		return nil, refusal.Expired.Because("the checkpoint %d is before the retention point %d", checkpoint, t.Retention)
+	}
+	if old == nil && s.Version >= rules.Version5 {
+		if err := t.checkRoomForKeys(given); err != nil {
+			return nil, err
+		}
+	}
+	ttl := cmp.Or(given.GetTtlMillis(), old.GetTtlMillis(), defaultTTL)
+	saved := &quarryv1.Subscription{Name: name, Range: wire.RangeToProto(keys), Checkpoint: checkpoint, TtlMillis: ttl, ExpiresMillis: s.Now + ttl}
+	if s.Version >= rules.Version2 {
+		if err := t.renewLease(s, request, old, saved); err != nil {
+			return nil, err
+		}
+	}
+	t.subscriptions.Set(name, saved)
+	if s.Version == rules.Version1 {
+		return &quarryv1.SaveSubscriptionResponse{Subscription: saved}, nil
+	}
+	answer := describeSubscription(saved, s.Now+t.timeLeft(saved))
+	if old == nil || request.GetResumeToken() != 0 || given.GetFencingToken() != 0 {
+		answer.FencingToken = saved.GetFencingToken()
+	}
+	return &quarryv1.SaveSubscriptionResponse{Subscription: answer, Rank: t.leases[name].rank * rules.Bit(request.GetResumeToken() != 0)}, nil
+}
+
+// describeSubscription leaves out the token, with which any reader could pass for the subscriber.
+func describeSubscription(s *quarryv1.Subscription, expiresMillis int64) *quarryv1.Subscription {
+	return &quarryv1.Subscription{
+		Name: s.GetName(), Range: s.GetRange(), Checkpoint: s.GetCheckpoint(), TtlMillis: s.GetTtlMillis(), ExpiresMillis: expiresMillis,
+		Owner: s.GetOwner(), HistoryExpired: s.GetHistoryExpired(),
+	}
+}
+
+func validateSubscription(s rules.Step, given *quarryv1.Subscription) error {
+	switch ttl := given.GetTtlMillis(); {
+	case given.GetName() == "" || len(given.GetName()) > rules.MaxTextBytes:
+		return refusal.Invalid.Because("a subscription's name has 1 to %d bytes, not %d", rules.MaxTextBytes, len(given.GetName()))
+	case ttl < 0 || ttl > longestPeriod:
+		return refusal.Invalid.Because("a subscription's expiry cannot be negative, or more than ten years")
+	case s.Version >= rules.Version2 && ttl > 0 && ttl < rules.TickMillis:
+		return refusal.Invalid.Because("a subscription's TTL is at least a second, not %d ms", ttl)
+	case s.Version >= rules.Version2 && len(given.GetOwner()) > rules.MaxTextBytes:
+		return refusal.Invalid.Because("an owner's name has at most %d bytes, not %d", rules.MaxTextBytes, len(given.GetOwner()))
+	case region.Timestamp(given.GetCheckpoint()) > s.Timestamp:
+		return refusal.Invalid.Because("the checkpoint %d is in the future: the newest timestamp is %d", given.GetCheckpoint(), s.Timestamp)
+	default:
+		return refusal.Invalid.If(wire.RangeFromProto(given.GetRange()).Validate())
+	}
+}
+
+func noSubscription(name string) error {
+	return refusal.NotFound.Because("there is no subscription named %.256q: it may have been dropped, or have expired", name)
+}
+
+// DropSubscription forgets a named subscription.
+func (t *Table) DropSubscription(s rules.Step, request *quarryv1.DropSubscriptionRequest) (*quarryv1.DropSubscriptionResponse, error) {
+	name := request.GetName()
+	if _, found := t.subscriptions.Delete(name); !found {
+		return nil, noSubscription(name)
+	}
+	t.remove(s.Version, name)
+	return &quarryv1.DropSubscriptionResponse{}, nil
+}
+
+func (t *Table) remove(version rules.Version, name string) {
+	t.subscriptions.Delete(name)
+	delete(t.leases, name)
+	if version == rules.Version2 {
+		t.addTombstone(name)
+	} else {
+		t.tombstones = nil
+	}
+}
+
+// timeLeft is how much more uptime the subscription can go without a save.
+func (t *Table) timeLeft(s *quarryv1.Subscription) int64 {
+	return t.leases[s.GetName()].renewed + s.GetTtlMillis() - t.Uptime
+}
+
+// Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given
+// one, and whether there are more. Their expiry is reckoned from nowMillis, as if the cluster went on serving.
+func (t *Table) Subscriptions(after string, limit int, nowMillis int64) (page []*quarryv1.Subscription, more bool) {
+	t.subscriptions.Ascend(after, func(name string, s *quarryv1.Subscription) bool {
+		more = len(page) == limit
+		if !more && name != after {
+			page = append(page, describeSubscription(s, nowMillis+t.timeLeft(s)))
+		}
+		return !more
+	})
+	return page, more
+}
+
+func (t *Table) checkRoomForKeys(added *quarryv1.Subscription) error {
+	size := func(s *quarryv1.Subscription) int { return len(s.GetRange().GetStart()) + len(s.GetRange().GetEnd()) }
+	return rules.CheckBulk("the subscription's keys", size(added), func(yield func(int) bool) {
+		t.subscriptions.Scan(func(_ string, s *quarryv1.Subscription) bool { return yield(size(s)) })
+	})
+}

@@ -1,0 +1,73 @@
+package state
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// runMessage runs a command whose payload and reply are protobuf messages.
+func runMessage[Request any, Pointer rules.Message[Request], Response proto.Message](
+	m *Machine, s rules.Step, payload []byte, handle func(rules.Step, Pointer) (Response, error),
+) error {
+	request := Pointer(new(Request))
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return refusal.Invalid.If(err)
+	}
+	response, err := handle(s, request)
+	if err == nil {
+		m.replies, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(m.replies, response)
+	}
+	return err
+}
+
+// onOldStores runs a command that ends with version 5. One may still have been on its way to the log then.
+func onOldStores(run func(*oldstores.Table, rules.Step, []byte) error) handler {
+	return func(m *Machine, s rules.Step, payload []byte) error {
+		if m.old == nil {
+			return refusal.Unavailable.Because("the cluster was upgraded during this call: try again")
+		}
+		return run(m.old, s, payload)
+	}
+}
+
+// timed returns the step with "now" as a timestamp.
+func (m *Machine) timed(s rules.Step) rules.Step {
+	m.counters.CatchUp(s, m.feeds.Retention)
+	s.Timestamp = m.counters.LastTimestamp
+	return s
+}
+
+func (m *Machine) allocateIDs(s rules.Step, payload []byte) error {
+	first, err := m.counters.AllocateIDs(s, payload)
+	if err == nil {
+		m.replies = wire.AppendUints(m.replies, first)
+	}
+	return err
+}
+
+func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) error {
+	answerEnd, err := m.stores.AdmitTimestamps(s, payload)
+	if err != nil {
+		return err
+	}
+	first, err := m.counters.AllocateTimestamps(m.timed(s), payload)
+	if err == nil {
+		m.replies = wire.AppendUints(wire.AppendUints(m.replies, first), answerEnd...)
+	}
+	return err
+}
+
+func (m *Machine) tick(s rules.Step, payload []byte) error {
+	// A new leader may propose the same tick as the last one did.
+	if d := wire.Decode(payload); s.Version >= Version4 && d.More() && int64(d.Uint()) != m.feeds.Uptime {
+		return nil
+	}
+	m.feeds.Tick(m.timed(s))
+	m.stores.Tick(s, m.feeds.Uptime)
+	m.orders.SettleAll()
+	return nil
+}

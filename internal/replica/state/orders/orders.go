@@ -1,0 +1,365 @@
+// Package orders holds the orders to stores, and follows each through its steps as the map changes.
+package orders
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// Limits on orders.
+const (
+	MaxPending      = 4096
+	keptEndedOrders = 4096
+	ordersPerCall   = 1024
+	PerAnswer       = 256
+	answerBytes     = 1 << 20
+)
+
+// Table holds the orders to stores. Heartbeats never look at it: orders are compared with the map
+// when their store reports on itself, and at each tick. Its records are replaced, never changed.
+type Table struct {
+	LastID  uint64
+	pending *btree.Map[uint64, *quarryv1.Order]
+	// byRegion has the order that reserves each region, and byStore the IDs of each store's orders, rising.
+	byRegion map[uint64]uint64
+	byStore  map[uint64][]uint64
+	// ended has the last orders that ended, encoded, oldest first. EndCount is the last one's end number.
+	ended    [][]byte
+	EndCount uint64
+
+	// Stores is the store table in force.
+	Stores Stores
+	// Recreations is nil unless the store table of version 5 is in force.
+	Recreations Recreations
+	regions     *regionmap.Map
+	// guardSpan is working space.
+	guardSpan region.Span
+}
+
+// New returns an empty table, whose Stores the caller sets.
+func New(regions *regionmap.Map) *Table {
+	return &Table{regions: regions, pending: new(btree.Map[uint64, *quarryv1.Order]), byRegion: map[uint64]uint64{}, byStore: map[uint64][]uint64{}}
+}
+
+// put adds an order, or replaces the one with its ID.
+func (t *Table) put(o *quarryv1.Order) {
+	t.remove(o.GetId())
+	t.pending.Set(o.GetId(), o)
+	t.byRegion[o.GetRegion().GetId()] = o.GetId()
+	if o.GetOther() != nil && !sparesOther(o) {
+		t.byRegion[o.GetOther().GetId()] = o.GetId()
+	}
+	at, _ := slices.BinarySearch(t.byStore[o.GetStore()], o.GetId())
+	t.byStore[o.GetStore()] = slices.Insert(t.byStore[o.GetStore()], at, o.GetId())
+}
+
+func (t *Table) remove(id uint64) {
+	o, found := t.pending.Delete(id)
+	if !found {
+		return
+	}
+	delete(t.byRegion, o.GetRegion().GetId())
+	if !sparesOther(o) {
+		delete(t.byRegion, o.GetOther().GetId())
+	}
+	t.byStore[o.GetStore()] = slices.DeleteFunc(t.byStore[o.GetStore()], func(other uint64) bool { return other == id })
+}
+
+// sparesOther says that an order's merge will never be sent.
+func sparesOther(o *quarryv1.Order) bool {
+	return o.GetOther() != nil && o.GetCancelled() && PresentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE
+}
+
+// reserving returns the order that keeps others from a region. Before version 5 a merge that would never be sent did too.
+func (t *Table) reserving(version rules.Version, id uint64) (*quarryv1.Order, bool) {
+	held, reserved := t.pending.Get(t.byRegion[id])
+	if !reserved && version < rules.Version5 {
+		t.pending.Scan(func(_ uint64, o *quarryv1.Order) bool {
+			held, reserved = o, sparesOther(o) && o.GetOther().GetId() == id
+			return !reserved
+		})
+	}
+	return held, reserved
+}
+
+// End is the only way in which an order ends.
+func (t *Table) End(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail string) {
+	t.takeRoom(o)
+	t.remove(o.GetId())
+	t.EndCount++
+	// What is kept has no keys, so that it is small.
+	record := &quarryv1.Order{
+		Id: o.GetId(), Region: &quarryv1.Region{Id: o.GetRegion().GetId(), Bytes: o.GetRegion().GetBytes()}, Step: o.GetStep(), Store: o.GetStore(),
+		AddedMillis: o.GetAddedMillis(), Outcome: outcome, Detail: detail, EndNumber: t.EndCount,
+	}
+	if o.GetOther() != nil {
+		record.Other = &quarryv1.Region{Id: o.GetOther().GetId()}
+	}
+	for _, s := range o.GetSteps() {
+		record.Steps = append(record.Steps, &quarryv1.OrderStep{Kind: s.GetKind(), Store: s.GetStore()})
+	}
+	// Only text that is not UTF-8 fails to encode, and a store's was decoded from the log.
+	encoded, _ := proto.Marshal(record)
+	t.ended = append(t.ended[max(len(t.ended)+1-keptEndedOrders, 0):], encoded)
+}
+
+// Add takes or refuses each of a request's orders.
+func (t *Table) Add(at rules.Step, request *quarryv1.AddOrdersRequest) (*quarryv1.AddOrdersResponse, error) {
+	if len(request.GetOrders()) > ordersPerCall {
+		return nil, refusal.Invalid.Because("%d orders are past the limit of %d in one call", len(request.GetOrders()), ordersPerCall)
+	}
+	response := &quarryv1.AddOrdersResponse{}
+	for _, given := range request.GetOrders() {
+		id, err := t.addOrder(at, given)
+		added := &quarryv1.AddedOrder{Id: id}
+		if err != nil {
+			refused := refusal.From(err)
+			added.Cause, added.Reason = refused.Cause, quarryv1.Refusal_Reason(refused.Reason)
+		}
+		response.Added = append(response.Added, added)
+	}
+	return response, nil
+}
+
+func (t *Table) addOrder(at rules.Step, given *quarryv1.Order) (id uint64, err error) {
+	for _, named := range []*quarryv1.Region{given.GetRegion(), given.GetOther()} {
+		// An order that the map shows to be over reserves nothing, and no new one repeats it.
+		if held, reserved := t.pending.Get(t.byRegion[named.GetId()]); reserved && at.Version >= rules.Version5 {
+			t.settle(held)
+		}
+		held, reserved := t.reserving(at.Version, named.GetId())
+		switch {
+		case !reserved:
+		case !held.GetCancelled() && held.GetRegion().GetId() == given.GetRegion().GetId() && held.GetOther().GetId() == given.GetOther().GetId() &&
+			slices.EqualFunc(held.GetSteps(), given.GetSteps(), func(a, b *quarryv1.OrderStep) bool { return proto.Equal(a, b) }):
+			return held.GetId(), nil
+		default:
+			return 0, refusal.Invalid.Because("region %d has order %d already", named.GetId(), held.GetId())
+		}
+	}
+	if t.pending.Len() == MaxPending {
+		return 0, refusal.Overloaded.Because("the cluster already has its limit of %d pending orders", MaxPending)
+	}
+	if at.Version >= rules.Version5 && t.Recreations != nil && IsRecreation(given) {
+		return t.Recreations.AddRecreation(at, given)
+	}
+	o := &quarryv1.Order{Steps: given.GetSteps(), AddedMillis: at.Now}
+	if o.Region, err = t.Guarded(given.GetRegion()); err != nil {
+		return 0, err
+	}
+	if given.GetOther() != nil {
+		if o.Other, err = t.Guarded(given.GetOther()); err != nil {
+			return 0, err
+		}
+	}
+	if err := t.Check(at.Version, o); err != nil {
+		return 0, refusal.Invalid.If(err)
+	}
+	return t.Start(at, o), nil
+}
+
+// Start gives an order that has been checked its ID, and readies its first step.
+func (t *Table) Start(at rules.Step, o *quarryv1.Order) (id uint64) {
+	t.LastID = max(t.LastID+1, at.Position)
+	o.Id = t.LastID
+	t.arm(o)
+	return o.GetId()
+}
+
+// Guarded returns what the map holds of a region, if that is at the epoch and term named.
+func (t *Table) Guarded(named *quarryv1.Region) (*quarryv1.Region, error) {
+	held := t.findRegion(named.GetId())
+	if held == nil {
+		return nil, refusal.NotFound.Because("there is no region %d", named.GetId())
+	}
+	if !sameEpoch(held, named) || held.GetTerm() != named.GetTerm() {
+		return nil, refusal.NotFound.Because("region %d is now at version %d, conf_ver %d and term %d",
+			held.GetId(), held.GetEpoch().GetVersion(), held.GetEpoch().GetConfVer(), held.GetTerm())
+	}
+	return held, nil
+}
+
+// Cancel ends an order at once, unless its store has been told of it.
+func (t *Table) Cancel(_ rules.Step, request *quarryv1.CancelOrderRequest) (*quarryv1.CancelOrderResponse, error) {
+	o, found := t.pending.Get(request.GetId())
+	switch {
+	case !found:
+		return nil, refusal.NotFound.Because("there is no pending order %d: it may have ended", request.GetId())
+	case o.GetDelivered():
+		o = proto.CloneOf(o)
+		o.Cancelled = true
+		t.put(o)
+	default:
+		t.End(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+	}
+	return &quarryv1.CancelOrderResponse{}, nil
+}
+
+// ordersInTurn returns the orders that a store may be told of in one answer. From version 5 on, all that it knows of come
+// first, so that an older order which comes to the store displaces none, and those that cannot end hide no others.
+func (t *Table) ordersInTurn(at rules.Step, store uint64) []*quarryv1.Order {
+	var told, others []*quarryv1.Order
+	for _, id := range t.byStore[store] {
+		switch o, _ := t.pending.Get(id); {
+		case at.Version >= rules.Version5 && o.GetDelivered():
+			told = append(told, o)
+		case len(others) < PerAnswer:
+			others = append(others, o)
+		}
+	}
+	return append(told, others...)
+}
+
+// SettleOf settles the orders that a store is about to be told of, and ends those that it has declined.
+func (t *Table) SettleOf(at rules.Step, id uint64, declined []*quarryv1.Declined) {
+	for _, o := range t.ordersInTurn(at, id) {
+		t.settle(o)
+	}
+	for _, d := range declined {
+		switch o, _ := t.pending.Get(d.GetOrder()); {
+		case o.GetStore() != id || o.GetSerial() != d.GetSerial():
+		case o.GetCancelled():
+			t.End(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+		default:
+			t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d: %.200s", id, d.GetCause()))
+		}
+	}
+}
+
+// Deliver returns the orders that a store is told of, and whether any that it has been told of before is left out.
+func (t *Table) Deliver(at rules.Step, store uint64) (orders []*quarryv1.Order, cut bool) {
+	bytes, told, takesOrders := 0, 0, t.Stores.Standing(store).TakesOrders
+	for _, o := range t.ordersInTurn(at, store) {
+		if !takesOrders || bytes > answerBytes {
+			break
+		}
+		if !o.GetDelivered() {
+			if at.Version >= rules.Version5 && (t.awaitedBy(o) != 0 || !t.stands(o)) {
+				continue
+			}
+			o = proto.CloneOf(o)
+			o.Delivered = true
+			t.pending.Set(o.GetId(), o)
+		}
+		orders, bytes = append(orders, o), bytes+proto.Size(o)
+	}
+	for _, id := range t.byStore[store] {
+		o, _ := t.pending.Get(id)
+		told += int(rules.Bit(o.GetDelivered()))
+	}
+	return orders, told > len(orders)
+}
+
+// Page finds, in order, up to limit of the pending orders whose ID is above after, and whether there are more.
+// The function that it returns copies them, and needs no lock.
+func (t *Table) Page(after uint64, limit int) func() (page []*quarryv1.Order, more bool) {
+	var page []*quarryv1.Order
+	var waits []string
+	more := false
+	t.pending.Ascend(after, func(id uint64, o *quarryv1.Order) bool {
+		more = len(page) == limit
+		if !more && id != after {
+			page, waits = append(page, o), append(waits, t.waitsFor(o))
+		}
+		return !more
+	})
+	return func() ([]*quarryv1.Order, bool) {
+		for i := range page {
+			page[i] = proto.CloneOf(page[i])
+			page[i].Detail = waits[i]
+		}
+		return page, more
+	}
+}
+
+func (t *Table) waitsFor(o *quarryv1.Order) string {
+	s, target := t.Stores.Standing(o.GetStore()), t.Stores.Standing(PresentStep(o).GetStore())
+	switch awaited := t.awaitedBy(o); {
+	case awaited != 0:
+		return fmt.Sprintf("store %d to say what it holds, or to be removed", awaited)
+	case s.Down:
+		return "its store, which is down, to come back or be removed, or for another leader"
+	case !s.TakesOrders:
+		return "its store to take orders"
+	case !o.GetDelivered():
+		return "its store's next report"
+	case o.GetCancelled():
+		return "its store to decline the step, or finish it"
+	case target.Down:
+		return "the other store, which is down"
+	default:
+		return "its store to carry out the step, and report the region"
+	}
+}
+
+// Ended is Page for the last orders that ended, by their end numbers.
+func (t *Table) Ended(after uint64, limit int) func() (page []*quarryv1.Order, more bool) {
+	kept := t.ended
+	return func() ([]*quarryv1.Order, bool) { return pageOfEnded(kept, after, limit) }
+}
+
+func pageOfEnded(kept [][]byte, after uint64, limit int) (page []*quarryv1.Order, more bool) {
+
+	decode := func(i int) *quarryv1.Order {
+		o := new(quarryv1.Order)
+		_ = proto.Unmarshal(kept[i], o) // It was encoded by End.
+		return o
+	}
+	kept = kept[sort.Search(len(kept), func(i int) bool { return decode(i).GetEndNumber() > after }):]
+	for i := range min(len(kept), limit) {
+		page = append(page, decode(i))
+	}
+	return page, len(kept) > limit
+}
+
+// Pending returns the pending orders, by ID. They must not be changed.
+func (t *Table) Pending() []*quarryv1.Order { return t.pending.Values() }
+
+// Count returns how many orders are pending.
+func (t *Table) Count() int { return t.pending.Len() }
+
+// OfRegion returns the order that reserves a region.
+func (t *Table) OfRegion(id uint64) (o *quarryv1.Order, found bool) {
+	return t.pending.Get(t.byRegion[id])
+}
+
+// Sections are the table's part of a snapshot.
+func (t *Table) Sections() []rules.Section {
+	return []rules.Section{{Number: 42, Since: rules.Version4, Save: t.saveOrders, Load: t.loadOrders}}
+}
+
+func (t *Table) saveOrders() []byte {
+	buf := wire.AppendUints(nil, t.LastID, t.EndCount, uint64(len(t.ended)))
+	for _, encoded := range t.ended {
+		buf = wire.AppendBytes(buf, encoded)
+	}
+	// Pending orders have no text.
+	buf, _ = rules.AppendRecords(buf, t.pending.Values())
+	return buf
+}
+
+func (t *Table) loadOrders(d *wire.Decoder) {
+	t.LastID, t.EndCount = d.Uint(), d.Uint()
+	rules.ReadEach(d, func() { t.ended = append(t.ended, slices.Clone(d.Bytes())) })
+	rules.ReadRecords(d, t.put)
+}
+
+// EndArrivals ends the orders that are about to bring a region to a draining store. Later steps are checked in their turn.
+func (t *Table) EndArrivals(store uint64) {
+	for _, o := range t.pending.Values() {
+		if s := PresentStep(o); !o.GetDelivered() && s.GetStore() == store && (s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER || IsRecreation(o)) {
+			t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
+		}
+	}
+}

@@ -1,0 +1,269 @@
+package orders
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// Limits on one order.
+const (
+	maxSteps         = 64
+	maxSplitKeyBytes = 64 << 10
+)
+
+// PresentStep returns the step that an order has come to.
+func PresentStep(o *quarryv1.Order) *quarryv1.OrderStep { return o.GetSteps()[o.GetStep()] }
+
+func sameEpoch(a, b *quarryv1.Region) bool {
+	return a.GetEpoch().GetVersion() == b.GetEpoch().GetVersion() && a.GetEpoch().GetConfVer() == b.GetEpoch().GetConfVer()
+}
+
+// findRegion returns a copy of a region as it stood before the present entry, or nil.
+func (t *Table) findRegion(id uint64) *quarryv1.Region {
+	return t.lookUp(region.Query{By: region.ByID, ID: id})
+}
+
+func (t *Table) regionAt(key []byte) *quarryv1.Region { return t.lookUp(region.Query{Key: key}) }
+
+// arm makes the order's present step ready for delivery, under the guards that it now has.
+func (t *Table) arm(o *quarryv1.Order) {
+	o.Store, o.Delivered = o.GetRegion().GetLeader(), false
+	if s := PresentStep(o); s.GetKind() == quarryv1.OrderStep_KIND_RECREATE {
+		o.Store = s.GetStore()
+	}
+	o.Serial++
+	t.put(o)
+}
+
+// Check says why a new order cannot be carried out to its end, if it cannot.
+func (t *Table) Check(version rules.Version, o *quarryv1.Order) error {
+	steps := o.GetSteps()
+	if len(steps) == 0 || len(steps) > maxSteps {
+		return fmt.Errorf("an order has 1 to %d steps, not %d", maxSteps, len(steps))
+	}
+	if (o.GetOther() != nil) != (steps[len(steps)-1].GetKind() == quarryv1.OrderStep_KIND_MERGE) {
+		return errors.New("an order names another region if, and only if, it ends with a merge")
+	}
+	r := proto.CloneOf(o.GetRegion())
+	if version >= rules.Version5 && IsRecreation(o) {
+		// checkLost says which of them may be left.
+		r.Peers = nil
+	}
+	for i, s := range steps {
+		if err := errors.Join(t.checkStep(r, o.GetOther(), s), t.checkObeyed(r, s)); err != nil {
+			return err
+		}
+		switch s.GetKind() {
+		case quarryv1.OrderStep_KIND_ADD_PEER:
+			r.Peers = append(r.Peers, s.GetStore())
+		case quarryv1.OrderStep_KIND_REMOVE_PEER:
+			r.Peers = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == s.GetStore() })
+		case quarryv1.OrderStep_KIND_TRANSFER_LEADER:
+			r.Leader = s.GetStore()
+		default:
+			if i < len(steps)-1 {
+				return errors.New("no step can follow a split, a merge or a recreation")
+			}
+		}
+	}
+	return nil
+}
+
+// checkObeyed refuses a step that needs a store which takes no orders.
+func (t *Table) checkObeyed(r *quarryv1.Region, s *quarryv1.OrderStep) error {
+	needed := []uint64{r.GetLeader(), s.GetStore()}
+	switch s.GetKind() {
+	case quarryv1.OrderStep_KIND_RECREATE:
+		needed = needed[1:]
+	case quarryv1.OrderStep_KIND_REMOVE_PEER:
+		needed = needed[:1]
+	default:
+	}
+	for _, id := range needed {
+		if store := t.Stores.Standing(id); store.Known && (!store.TakesOrders || store.Removed) {
+			return fmt.Errorf("store %d takes no orders", id)
+		}
+	}
+	return nil
+}
+
+// checkStep says why a step is impossible for a region as it stands, if it is.
+func (t *Table) checkStep(r, other *quarryv1.Region, s *quarryv1.OrderStep) error {
+	kind, id := s.GetKind(), s.GetStore()
+	if (kind == quarryv1.OrderStep_KIND_SPLIT || kind == quarryv1.OrderStep_KIND_MERGE) != (id == 0) || kind != quarryv1.OrderStep_KIND_SPLIT && len(s.GetKeys()) > 0 {
+		return errors.New("only a split has keys, and every step but a split or a merge names a store")
+	}
+	isPeer := slices.Contains(r.GetPeers(), id)
+	switch kind {
+	case quarryv1.OrderStep_KIND_SPLIT:
+		return checkSplit(wire.RangeFromProto(r.GetRange()), s.GetKeys())
+	case quarryv1.OrderStep_KIND_MERGE:
+		return checkMerge(r, other)
+	case quarryv1.OrderStep_KIND_ADD_PEER:
+		if isPeer || len(r.GetPeers()) == region.MaxPeers {
+			return fmt.Errorf("store %d is a peer of region %d already, or that has its limit of %d", id, r.GetId(), region.MaxPeers)
+		}
+		return t.checkReceives(id)
+	case quarryv1.OrderStep_KIND_REMOVE_PEER, quarryv1.OrderStep_KIND_TRANSFER_LEADER:
+		if !isPeer || id == r.GetLeader() {
+			return fmt.Errorf("store %d must be a peer of region %d, and not its leader: store %d leads the peers %v", id, r.GetId(), r.GetLeader(), r.GetPeers())
+		}
+		if kind == quarryv1.OrderStep_KIND_TRANSFER_LEADER && !t.exists(id) {
+			return fmt.Errorf("store %d has been removed", id)
+		}
+		return nil
+	case quarryv1.OrderStep_KIND_RECREATE:
+		if slices.ContainsFunc(r.GetPeers(), t.exists) {
+			return fmt.Errorf("region %d can be made anew only once all of its peers, %v, have been removed", r.GetId(), r.GetPeers())
+		}
+		return t.checkReceives(id)
+	default:
+		return fmt.Errorf("there is no kind of step numbered %d", kind)
+	}
+}
+
+func (t *Table) checkReceives(id uint64) error {
+	if !t.exists(id) || t.Stores.Standing(id).Draining {
+		return fmt.Errorf("store %d is draining, has been removed or was never registered", id)
+	}
+	return nil
+}
+
+func checkSplit(keys region.Range, cuts [][]byte) error {
+	total := 0
+	for _, cut := range cuts {
+		total += len(cut)
+		if err := region.ValidateKey(cut); err != nil {
+			return err
+		}
+		if bytes.Compare(cut, keys.Start) <= 0 || !keys.EndsAfter(cut) {
+			return fmt.Errorf("the keys of a split must rise, and lie inside the region past its first key, and %.64q does not", cut)
+		}
+		keys.Start = cut
+	}
+	if total > maxSplitKeyBytes || len(cuts) >= region.MaxPieces {
+		return fmt.Errorf("a split has fewer than %d keys, of at most %d bytes in all", region.MaxPieces, maxSplitKeyBytes)
+	}
+	return nil
+}
+
+func checkMerge(r, other *quarryv1.Region) error {
+	precedes := func(a, b *quarryv1.Region) bool {
+		return len(a.GetRange().GetEnd()) > 0 && bytes.Equal(a.GetRange().GetEnd(), b.GetRange().GetStart())
+	}
+	switch {
+	case !precedes(r, other) && !precedes(other, r):
+		return fmt.Errorf("regions %d and %d are not neighbours", r.GetId(), other.GetId())
+	case r.GetLeader() != other.GetLeader() || !slices.Equal(slices.Sorted(slices.Values(r.GetPeers())), slices.Sorted(slices.Values(other.GetPeers()))):
+		return fmt.Errorf("regions %d and %d must have the same peers and leader before they merge", r.GetId(), other.GetId())
+	default:
+		return nil
+	}
+}
+
+// SettleAll compares every order with the map.
+func (t *Table) SettleAll() {
+	for _, o := range t.pending.Values() {
+		t.settle(o)
+	}
+}
+
+// settle compares an order with the map. If its guard no longer holds, it goes on to its next step, or ends.
+func (t *Table) settle(o *quarryv1.Order) {
+	kind := PresentStep(o).GetKind()
+	if t.stands(o) {
+		if !t.exists(o.GetStore()) {
+			t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
+		}
+		return
+	}
+	next := proto.CloneOf(o)
+	next.Region = t.findRegion(o.GetRegion().GetId())
+	if o.GetOther() != nil {
+		next.Other = t.findRegion(o.GetOther().GetId())
+	}
+	done := t.tookEffect(o, next.GetRegion())
+	if done {
+		next.Step++
+	}
+	// A step that raises the epoch has not happened while that stands, so a new leader may be given it.
+	onlyTerms := kind != quarryv1.OrderStep_KIND_TRANSFER_LEADER && sameEpoch(o.GetRegion(), next.GetRegion()) && sameEpoch(o.GetOther(), next.GetOther())
+	switch {
+	case int(next.GetStep()) == len(o.GetSteps()):
+		t.End(o, quarryv1.Order_OUTCOME_DONE, "")
+	case o.GetCancelled():
+		t.End(o, quarryv1.Order_OUTCOME_CANCELLED, "")
+	case !done && !onlyTerms, o.GetOther() != nil && (!sameEpoch(o.GetOther(), next.GetOther()) || o.GetRegion().GetEpoch().GetVersion() != next.GetRegion().GetEpoch().GetVersion()):
+		t.End(o, quarryv1.Order_OUTCOME_OUTDATED, "the region changed in another way")
+	default:
+		if err := t.checkStep(next.GetRegion(), next.GetOther(), PresentStep(next)); err != nil {
+			t.End(next, quarryv1.Order_OUTCOME_DECLINED, err.Error())
+		} else {
+			t.arm(next)
+		}
+	}
+}
+
+// tookEffect says whether the map shows what the order's present step was for. now is its region, or nil.
+func (t *Table) tookEffect(o *quarryv1.Order, now *quarryv1.Region) bool {
+	s, keys := PresentStep(o), o.GetRegion().GetRange()
+	switch s.GetKind() {
+	case quarryv1.OrderStep_KIND_SPLIT:
+		first := t.regionAt(keys.GetStart()).GetRange()
+		return len(first.GetEnd()) > 0 && wire.RangeFromProto(keys).EndsAfter(first.GetEnd()) &&
+			!slices.ContainsFunc(s.GetKeys(), func(cut []byte) bool { return !bytes.Equal(t.regionAt(cut).GetRange().GetStart(), cut) })
+	case quarryv1.OrderStep_KIND_MERGE:
+		merged := t.regionAt(keys.GetStart())
+		return merged != nil && wire.RangeFromProto(merged.GetRange()).Contains(o.GetOther().GetRange().GetStart())
+	case quarryv1.OrderStep_KIND_ADD_PEER:
+		return slices.Contains(now.GetPeers(), s.GetStore())
+	case quarryv1.OrderStep_KIND_REMOVE_PEER:
+		return now != nil && !slices.Contains(now.GetPeers(), s.GetStore())
+	default:
+		return now.GetLeader() == s.GetStore()
+	}
+}
+
+// stands says whether the map is as the order's present step needs it.
+func (t *Table) stands(o *quarryv1.Order) bool {
+	if o.GetReplaces() != nil {
+		return t.Recreations.StillLost(o)
+	}
+	return t.holds(o.GetRegion()) && (PresentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE || t.holds(o.GetOther()))
+}
+
+// holds says whether the map has a region at the epoch and term of guard.
+func (t *Table) holds(guard *quarryv1.Region) (same bool) {
+	t.regions.Read(func(r *regionmap.Reader) {
+		span := &t.guardSpan
+		same = r.ByID(guard.GetId(), span) && span.Term == guard.GetTerm() &&
+			span.Epoch == region.Epoch{Version: guard.GetEpoch().GetVersion(), ConfVer: guard.GetEpoch().GetConfVer()}
+	})
+	return same
+}
+
+func (t *Table) lookUp(query region.Query) (found *quarryv1.Region) {
+	t.regions.Read(func(r *regionmap.Reader) {
+		r.Lookup([]region.Query{query}, func(span *region.Span) {
+			if span != nil && !span.IsGap() {
+				found = wire.RegionToProto(&region.Span{Region: span.Clone()})
+			}
+		})
+	})
+	return found
+}
+
+// IsRecreation says whether an order makes keys anew.
+func IsRecreation(o *quarryv1.Order) bool {
+	return len(o.GetSteps()) == 1 && o.GetSteps()[0].GetKind() == quarryv1.OrderStep_KIND_RECREATE
+}

@@ -1,0 +1,107 @@
+package state
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// TickPeriod is how much uptime a Tick adds.
+const TickPeriod = rules.TickPeriod
+
+// Uptime returns the sum of the periods in the log, in milliseconds.
+func (m *Machine) Uptime() int64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.Uptime
+}
+
+// Stores returns, in order, up to limit of the stores whose ID is above afterID and whose record
+// changed after the position changedAfter, and whether there are more. At position 0 it leaves out those that have been removed.
+func (m *Machine) Stores(afterID, changedAfter uint64, limit int) (page []*quarryv1.Store, more bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.stores.Page(afterID, changedAfter, false, limit)
+}
+
+// ListStores is Stores for every record, whenever it changed.
+func (m *Machine) ListStores(afterID uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.stores.Page(afterID, 0, withRemoved, limit)
+}
+
+// StoreCount returns how many stores are registered.
+func (m *Machine) StoreCount() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.stores.Count()
+}
+
+// Attendance is where a store stands in the roll calls of version 5.
+type Attendance = oldstores.Attendance
+
+// Attendance is zero for a store that is unknown or removed, and once there are no roll calls.
+func (m *Machine) Attendance(store uint64) Attendance {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.old == nil {
+		return Attendance{}
+	}
+	return m.old.Attendance(store)
+}
+
+// Orders returns, in order, up to limit of the pending orders whose ID is above after, and whether there are more.
+func (m *Machine) Orders(after uint64, limit int) (page []*quarryv1.Order, more bool) {
+	m.mu.RLock()
+	finish := m.orders.Page(after, limit)
+	m.mu.RUnlock()
+	return finish()
+}
+
+// EndedOrders is Orders for the last that ended, by their end numbers.
+func (m *Machine) EndedOrders(after uint64, limit int) (page []*quarryv1.Order, more bool) {
+	m.mu.RLock()
+	finish := m.orders.Ended(after, limit)
+	m.mu.RUnlock()
+	return finish()
+}
+
+// FeedServers returns the feed servers in order of address. The records must not be changed.
+func (m *Machine) FeedServers() []*quarryv1.FeedServer {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.Servers()
+}
+
+// FeedDirectory returns the feed servers with the state of their leases, and the shards. Its keys must not be changed.
+func (m *Machine) FeedDirectory() *quarryv1.ListFeedServersResponse {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.Directory()
+}
+
+// Subscriptions returns, in order, up to limit of the subscriptions whose names sort after the given one, and whether
+// there are more. Their keys must not be changed.
+func (m *Machine) Subscriptions(after string, limit int, nowMillis int64) (page []*quarryv1.Subscription, more bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.Subscriptions(after, limit, nowMillis)
+}
+
+// Retention returns the retention point, and the least history that is kept, in milliseconds.
+func (m *Machine) Retention() (point region.Timestamp, windowMillis int64) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feeds.Retention, m.feeds.Window
+}
+
+// DescribeRetention returns the retention point and its limits, as of one log position.
+func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	answer := m.feeds.DescribeRetention(m.stores.InheritExpiry)
+	answer.RestoredFrom, answer.AheadUntil = m.ancestors, uint64(m.counters.Ahead.Until)
+	return answer
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"slices"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/regionmap"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/oldstores"
+	"quarry.example/quarry/server/internal/replica/state/once"
+	"quarry.example/quarry/server/internal/replica/state/orders"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// tables is the state other than the map.
+type tables struct {
+	version  Version
+	counters *counters.Table
+	feeds    *feeds.Table
+	orders   *orders.Table
+	writes   *once.Table
+	// stores is the store table in force. old is the same while that is the table of versions 1 to 5, and then nil.
+	stores storeTable
+	old    *oldstores.Table
+	// pardons is how the tree asks old about a report, and is nil with it.
+	pardons func(*region.Report) bool
+	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
+	ancestors []uint64
+}
+
+// storeTable is what the machine needs of a store table.
+type storeTable interface {
+	orders.Stores
+
+	Register(rules.Step, *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error)
+	SetLabels(rules.Step, *quarryv1.SetStoreLabelsRequest) (*quarryv1.SetStoreLabelsResponse, error)
+	Report(rules.Step, *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error)
+	Drain(rules.Step, *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error)
+	Remove(rules.Step, *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error)
+	// AdmitTimestamps runs before timestamps are handed out, and returns the numbers that end the answer.
+	AdmitTimestamps(at rules.Step, payload []byte) (answerEnd []uint64, err error)
+	Tick(at rules.Step, uptime int64)
+	// Refound follows a restore, once the counters have been raised.
+	Refound()
+
+	// Hear notes that a store has reported, and says whether it is registered and not removed. Known says whether it
+	// ever was. Both run for every heartbeat, and without the lock, so Hear may change only atomic values.
+	Hear(at rules.Step, id uint64) bool
+	Known(id uint64) bool
+
+	Page(afterID, changedAfter uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool)
+	Count() int
+	// InheritExpiry says whether every store knows what the earlier owners of its keys have discarded.
+	InheritExpiry() bool
+
+	// CaptureRecords is called between two entries, and what it returns while the snapshot is written.
+	CaptureRecords() func() []*quarryv1.Store
+	LoadRecord(*quarryv1.Store)
+	Sections() []rules.Section
+}
+
+// newTables returns the empty tables of a version.
+func newTables(version Version, regions *regionmap.Map) tables {
+	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(regions), writes: once.New()}
+	t.old = oldstores.New(version, regions, t.counters, t.feeds, t.orders)
+	t.stores, t.orders.Stores, t.orders.Recreations, t.pardons = t.old, t.old, t.old, t.old.ReturnsDisplaced
+	return t
+}
+
+// sections are whatever a snapshot has beside its first numbers, its lists and the map.
+func (t *tables) sections() []rules.Section {
+	return slices.Concat(t.counters.Sections(t.version), t.feeds.Sections(t.version), t.orders.Sections(), t.writes.Sections(), t.stores.Sections(),
+		[]rules.Section{{Number: 81, Since: Version5, Save: t.saveAncestors, Load: t.loadAncestors}})
+}
