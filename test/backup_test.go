@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -102,26 +101,4 @@ func requireRestoredFrom(t *testing.T, restored, old *cluster) {
 	ancestors, err := restored.Client.RestoredFrom(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []uint64{old.Client.ClusterID()}, ancestors)
-}
-
-func TestForcingAStuckReplicaToRecover(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
-	load := c.startLoad()
-	load.stop()
-	// With one replica dead for good, another cannot prove after a restart that its disk is current.
-	c.Replicas[2].Kill()
-	c.Replicas[1].Kill()
-	require.NoError(t, c.Replicas[1].Start())
-	require.Eventually(t, func() bool {
-		code, table, _ := run(t, c.aimed("status")...)
-		return code != 0 && strings.Contains(table, "quarry member force-recover")
-	}, patience, 10*time.Millisecond)
-	// The reason must still stand after recovery has started over.
-	code, table, _ := run(t, c.aimed("status", "--wait=2s")...)
-	require.NotZero(t, code)
-	require.Contains(t, table, "quarry member force-recover")
-
-	fails(t, "--accept-data-loss", "member", "force-recover", c.Replicas[1].Addr)
-	succeeds(t, "member", "force-recover", c.Replicas[1].Addr, "--accept-data-loss")
-	load.finish(c, c.Endpoints()[:2]...)
 }

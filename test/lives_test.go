@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -74,44 +73,4 @@ func TestEachRestoreStartsAboveAllEarlierLives(t *testing.T) {
 		require.Greater(t, timestamp, lastTimestamp, "life %d", i)
 		require.True(t, life.firstUpdate(client.MapWatch{After: saved}).Clear, "life %d", i)
 	}
-}
-
-func TestAForcedRecoveryRepeatsNothingThatItLost(t *testing.T) {
-	c := startCluster(t, localcluster.Config{})
-	c.issue()
-	c.waitHealthy()
-	absent, old, dead := c.Replicas[0], c.Replicas[1], c.Replicas[2]
-	old.Stop()
-	copied := t.TempDir()
-	require.NoError(t, os.CopyFS(copied, os.DirFS(old.DataDir)))
-	require.NoError(t, old.Start())
-	c.waitHealthy()
-
-	// What follows is held only by a replica that dies, and by one whose disk is put back.
-	absent.Stop()
-	c.flood()
-	lastID, lastTimestamp := c.issue()
-	lost := c.firstUpdate(client.MapWatch{ChangesOnly: true})
-	dead.Kill()
-	old.Kill()
-	require.NoError(t, os.RemoveAll(old.DataDir))
-	require.NoError(t, os.CopyFS(old.DataDir, os.DirFS(copied)))
-	require.NoError(t, old.Start())
-	require.NoError(t, absent.Start())
-	require.Eventually(t, func() bool {
-		code, _, _ := run(t, "member", "force-recover", old.Addr, "--accept-data-loss")
-		return code == 0
-	}, patience, 10*time.Millisecond)
-
-	id, timestamp := c.issue()
-	require.Greater(t, id, lastID+1000)
-	require.Greater(t, timestamp, lastTimestamp)
-
-	// The lost positions are used again, so a watch must not resume from one.
-	now := c.firstUpdate(client.MapWatch{ChangesOnly: true})
-	for ; now.Position <= lost.Position; now = c.firstUpdate(client.MapWatch{ChangesOnly: true}) {
-		c.flood()
-	}
-	require.True(t, c.firstUpdate(client.MapWatch{After: lost.Position, Recovery: lost.Recovery}).Clear)
-	require.False(t, c.firstUpdate(client.MapWatch{After: now.Position, Recovery: now.Recovery}).Clear)
 }

@@ -1,9 +1,7 @@
 package test
 
 import (
-	"regexp"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,22 +41,6 @@ func TestInitCanBeRepeated(t *testing.T) {
 	require.Contains(t, succeeds(t, append([]string{"init"}, c.Endpoints()...)...), "already")
 	fails(t, "already initialised", "init", c.Replicas[0].Addr, c.Replicas[1].Addr)
 	require.Equal(t, id, c.waitHealthy().Newest().GetClusterId())
-}
-
-func TestTheAdviceOfAStuckReplicaCanBePasted(t *testing.T) {
-	c := startCluster(t, localcluster.Config{TLS: true})
-	c.Replicas[2].Kill()
-	c.Replicas[1].Kill()
-	require.NoError(t, c.Replicas[1].Start())
-	var advice []string
-	require.Eventually(t, func() bool {
-		_, table, _ := run(t, c.aimed("status")...)
-		advice = regexp.MustCompile("`(quarry member force-recover .*?)`").FindStringSubmatch(table)
-		return advice != nil
-	}, patience, 10*time.Millisecond)
-	output(t, command(t, "", "sh", "-c", advice[1]))
-	_, err := c.Client.Timestamp(t.Context())
-	require.NoError(t, err)
 }
 
 func TestAStartThatFailsKeepsTheSeal(t *testing.T) {

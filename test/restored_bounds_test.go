@@ -2,7 +2,6 @@ package test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -45,36 +44,6 @@ func TestARestoreStartsAboveTimestampsThatStoresPushedAhead(t *testing.T) {
 	old.quarry("backup", backup)
 	last := old.restartStores(30)
 	_, timestamp := restored(t, backup).issue()
-	require.Greater(t, timestamp, last, "timestamps went back by %v", last.Time().Sub(timestamp.Time()))
-}
-
-// Stores go on running through a forced recovery, so none gives its bound again.
-func TestAForcedRecoveryStartsAboveTimestampsThatStoresPushedAhead(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{Unpinned: true})
-	c.issue()
-	c.waitHealthy()
-	absent, old, dead := c.Replicas[0], c.Replicas[1], c.Replicas[2]
-	old.Stop()
-	copied := t.TempDir()
-	require.NoError(t, os.CopyFS(copied, os.DirFS(old.DataDir)))
-	require.NoError(t, old.Start())
-	c.waitHealthy()
-
-	absent.Stop()
-	last := c.restartStores(30)
-	dead.Kill()
-	old.Kill()
-	require.NoError(t, os.RemoveAll(old.DataDir))
-	require.NoError(t, os.CopyFS(old.DataDir, os.DirFS(copied)))
-	require.NoError(t, old.Start())
-	require.NoError(t, absent.Start())
-	require.Eventually(t, func() bool {
-		code, _, _ := run(t, "member", "force-recover", old.Addr, "--accept-data-loss")
-		return code == 0
-	}, patience, 10*time.Millisecond)
-
-	_, timestamp := c.issue()
 	require.Greater(t, timestamp, last, "timestamps went back by %v", last.Time().Sub(timestamp.Time()))
 }
 

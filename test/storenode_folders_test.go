@@ -145,26 +145,6 @@ func TestTheNewestFolderWaitsForNoStoreAfterAReset(t *testing.T) {
 	awaitWrite(t, n)
 }
 
-func TestAStorenodeServesNothingOnAVerdictFromBeforeAForcedRecovery(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{Unpinned: true})
-	disk := &regionDisk{regions: []region.Region{{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1}}}}
-	n, _ := c.startStorenodeAs(1, disk, quickBeat)
-	awaitWrite(t, n)
-	c.startIdleStore(2)
-	func() {
-		disk.measuring.Lock()
-		defer disk.measuring.Unlock()
-		awaitWrite(t, n)
-		c.loseWrites(func() {})
-		c.claim(region.Region{ID: 9, Epoch: region.Epoch{Version: 50}, Leader: 2, Term: 1, Peers: []uint64{2}})
-		_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
-		require.ErrorIs(t, err, storenode.ErrNotLeader)
-	}()
-	c.quarry("reset-range", "--all", "--yes")
-	awaitWrite(t, n)
-}
-
 func TestAnOldFolderIsServedAfterAGiveUpOnlyOnceItsFeedsExpire(t *testing.T) {
 	t.Parallel()
 	reset := func(f *oldFolder) { f.quarry("reset-range", "--all", "--yes") }

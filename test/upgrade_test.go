@@ -56,12 +56,6 @@ func TestUpgradeLeavesTheCommandWorkingOnTheLastRelease(t *testing.T) {
 	output(t, command(t, "", "quarry", c.aimed("backup", filepath.Join(t.TempDir(), "backup"), "--timeout=1h")...))
 }
 
-func TestUpgradeComesBeforeAForcedRecovery(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{Replicas: 1, Binary: buildRelease(t, state.Version4)})
-	fails(t, "runs an earlier release", "member", "force-recover", c.Endpoints()[0], "--accept-data-loss")
-}
-
 func TestUpgradeOneReplicaAtATimeUnderLoad(t *testing.T) {
 	for version, commit := range releases {
 		t.Run("from "+commit, func(t *testing.T) {

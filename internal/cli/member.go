@@ -17,13 +17,12 @@ import (
 const catchUpTimeout = 10 * time.Minute
 
 type memberCmd struct {
-	List         memberListCmd         `cmd:"" help:"List the replicas."`
-	Add          memberAddCmd          `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
-	Remove       memberRemoveCmd       `cmd:"" help:"Remove a replica for good."`
-	Replace      memberReplaceCmd      `cmd:"" help:"Add a replica at a new address, then remove an old one."`
-	Move         memberMoveCmd         `cmd:"" help:"Record that a replica, with its data folder, now runs at another address."`
-	Transfer     memberTransferCmd     `cmd:"" help:"Hand the leadership to another replica."`
-	ForceRecover memberForceRecoverCmd `cmd:"" help:"Tell a replica to trust a disk that it cannot prove current."`
+	List     memberListCmd     `cmd:"" help:"List the replicas."`
+	Add      memberAddCmd      `cmd:"" help:"Add a running replica whose disk is empty, and wait until it has caught up."`
+	Remove   memberRemoveCmd   `cmd:"" help:"Remove a replica for good."`
+	Replace  memberReplaceCmd  `cmd:"" help:"Add a replica at a new address, then remove an old one."`
+	Move     memberMoveCmd     `cmd:"" help:"Record that a replica, with its data folder, now runs at another address."`
+	Transfer memberTransferCmd `cmd:"" help:"Hand the leadership to another replica."`
 }
 
 // done reports a change to one member.
@@ -209,30 +208,4 @@ func checkSuccessor(replicas survey.Replicas, id uint64) error {
 		return fmt.Errorf("member %d is %s: %s", id, member.State(), member.Trouble())
 	}
 	return nil
-}
-
-type memberForceRecoverCmd struct {
-	Address        string `arg:"" help:"HOST:PORT of the replica that is stuck recovering."`
-	AcceptDataLoss bool   `env:"-" help:"Accept that acknowledged writes are lost if its disk is an old copy."`
-}
-
-func (cmd *memberForceRecoverCmd) Run(ctx context.Context, env *Env) error {
-	if err := consensus.CheckAddress(cmd.Address); err != nil {
-		return err
-	}
-	if !cmd.AcceptDataLoss {
-		return errors.New("this is safe only if the replica's disk is the one it last ran with, not an older copy or an empty one; " +
-			"otherwise acknowledged writes can be lost. To go ahead, add --accept-data-loss")
-	}
-	c, err := connect(env, []string{cmd.Address}, 0)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	if err := c.ForceRecover(ctx, cmd.Address); err != nil {
-		return err
-	}
-	return env.Print(map[string]string{"address": cmd.Address}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s goes on with the replicas that answered. Any other that returns is refilled; replace those that are gone for good.\n", cmd.Address)
-	})
 }

@@ -40,7 +40,7 @@ func (cmd *metaCmd) Run(ctx context.Context, env *Env) error {
 	// With a thousand connections a collection takes tens of milliseconds, and heartbeats have to help.
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	for {
-		if err := cmd.run(ctx, env); !errors.Is(err, consensus.ErrSetAside) {
+		if err := cmd.run(ctx, env); !errors.Is(err, consensus.ErrReopen) {
 			return err
 		}
 	}

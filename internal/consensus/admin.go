@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -179,21 +177,4 @@ func (n *Node) RemoveMember(ctx context.Context, id uint64) error {
 // TransferLeadership hands leadership to replica id, or if id is 0 to the best placed.
 func (n *Node) TransferLeadership(ctx context.Context, id uint64) error {
 	return n.command(ctx, func(done func(error)) { n.core.TransferLeadership(id, done) })
-}
-
-// ForceRecover lets a replica that cannot prove its recovery safe go on with
-// whichever majority it can reach. What only the others held is lost. It returns once they have a leader.
-func (n *Node) ForceRecover(ctx context.Context) error {
-	if err := n.command(ctx, func(done func(error)) { done(n.core.ForceRecover()) }); err != nil {
-		return err
-	}
-	window, cancel := context.WithTimeout(ctx, core.ForceRecoverTicks*core.TickInterval)
-	defer cancel()
-	led := func() bool { v := n.view.Load(); return v.Phase != Recovering && v.Leader != 0 }
-	if err := n.poll(window, led); !errors.Is(err, context.DeadlineExceeded) {
-		return err
-	}
-	refusal := errors.New("the replicas that answer have elected no leader yet: see `quarry status`, and repeat this command if it still says so")
-	n.notify(func() { refusal = cmp.Or(n.core.ForceRefusal(), refusal) })
-	return cmp.Or(ctx.Err(), core.Refused("%w", refusal))
 }

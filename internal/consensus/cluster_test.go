@@ -71,8 +71,7 @@ func (c *counter) Apply(index uint64, data []byte, waiter any) error {
 	return nil
 }
 
-func (*counter) Opening(uint64) []byte { panic("no test here forces a recovery") }
-func (*counter) Opened() uint64        { return 0 }
+func (*counter) AllowedFor(uint64) bool { return true }
 
 func (c *counter) Version() int { return c.version }
 

@@ -48,7 +48,7 @@ var (
 	ErrStopped            = core.ErrStopped
 	ErrAlreadyInitialised = core.ErrAlreadyInitialised
 	ErrRefused            = core.ErrRefused
-	ErrSetAside           = core.ErrSetAside
+	ErrReopen             = core.ErrReopen
 )
 
 // MaxEntryBytes is the most that Application.Next may return.
@@ -67,7 +67,9 @@ type Application interface {
 	// Version returns the cluster version that the log has reached. A replica
 	// that does not know it is refused. It may be called from any goroutine.
 	Version() int
-	core.Opener
+	// AllowedFor reports whether the state has allowed for what an earlier release's forced
+	// recovery lost. It may be called from any goroutine, and with the Node's lock held.
+	AllowedFor(fork uint64) bool
 	StateMachine
 }
 

@@ -114,9 +114,6 @@ func (n *Node) awaitPing(c *peerConn, from uint64) error {
 	if fresh && !p.Clock.IsZero() {
 		n.hearClock(c, from, p.Clock.Sub(now))
 	}
-	if p.Prevailing != nil {
-		n.notify(func() { n.core.HearOf(p.Prevailing) })
-	}
 	return err
 }
 
@@ -211,9 +208,6 @@ func (n *Node) connect(ctx context.Context, address string, h hello, timeout tim
 	}
 	if err == nil && h.Purpose == forMessages {
 		err = n.meetVersion(h.To, r.Newest)
-	}
-	if err == nil && len(h.Lineage) > 0 && !r.KnowsLineages {
-		err = core.Refused("replica %d cannot follow a forced recovery: run the newer version of Quarry on it", h.To)
 	}
 	if err != nil {
 		c.close()

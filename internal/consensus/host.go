@@ -52,13 +52,6 @@ func (h *host) AddPeer(m core.Member) {
 	n.tasks.Go(func() { n.runLink(ctx, l) })
 }
 
-func (h *host) DropPeers() {
-	for _, l := range h.links {
-		l.end()
-	}
-	clear(h.links)
-}
-
 func (h *host) Run(queue core.Queue, work func() error, done func()) {
 	h.queues[queue].add(job{work, done})
 }

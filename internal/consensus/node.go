@@ -100,7 +100,7 @@ func open(config Config, app Application, folder disk.Folder) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.core, err = core.Open(core.Config{
-		Folder: folder, Host: (*host)(n), Machine: app, Opener: app, Logger: config.Logger, Seed: rand.Uint64(),
+		Folder: folder, Host: (*host)(n), Machine: app, AllowedFor: app.AllowedFor, Logger: config.Logger, Seed: rand.Uint64(),
 		ElectionTicks: int(config.ElectionTimeout / core.TickInterval), PipelineDepth: config.PipelineDepth,
 		SegmentBytes: config.SegmentBytes, CacheBytes: logCacheBytes, SnapshotBytes: config.SnapshotBytes,
 	})
@@ -141,7 +141,7 @@ func (n *Node) do(event func()) error {
 func (n *Node) notify(event func()) { _ = n.do(event) }
 
 // Run works until ctx ends, when a leader hands over and the folder is sealed, or
-// until the disk fails, which it returns. It closes the Node. See also ErrSetAside.
+// until the disk fails, which it returns. It closes the Node. See also ErrReopen.
 func (n *Node) Run(ctx context.Context) error {
 	defer close(n.done)
 	var queues [core.Queues]sync.WaitGroup

@@ -356,13 +356,14 @@ func TestAnEmptyReplicaGreetedWithOldMembersLearnsTheNewOnes(t *testing.T) {
 
 // Replicas of different versions must understand each other, whatever the fields are called here.
 func TestJSONBetweenReplicasKeepsItsReleasedNames(t *testing.T) {
-	var request core.RecoveryRequest
+	var greeting hello
 	var response core.RecoveryResponse
 	var handshake reply
-	for _, message := range []any{&request, &response, &handshake} {
-		require.NoError(t, json.Unmarshal([]byte(`{"AcceptRisk": true, "Life": 7}`), message))
+	for _, message := range []any{&greeting, &response, &handshake} {
+		require.NoError(t, json.Unmarshal([]byte(`{"Lineage": [{"ID": 9}], "KnowsLineages": true, "Life": 7}`), message))
 	}
-	require.True(t, request.Force)
+	require.Len(t, greeting.Forks, 1)
+	require.True(t, handshake.KeepsForksApart)
 	require.EqualValues(t, 7, response.Incarnation)
 	require.EqualValues(t, 7, handshake.Incarnation)
 }
@@ -385,7 +386,7 @@ func TestAnEmptyReplicaThatWasTakenForARemovedMemberCanBeAdded(t *testing.T) {
 	id, err := leader.node.AddMember(t.Context(), reused.address, false)
 	require.NoError(t, err)
 	eventually(t, func() bool { return reused.node.alive.Err() != nil })
-	require.ErrorIs(t, reused.stop(), ErrSetAside)
+	require.ErrorIs(t, reused.stop(), ErrReopen)
 	require.Equal(t, written, reused.start().read())
 	require.Equal(t, id, reused.node.Status().ID)
 }

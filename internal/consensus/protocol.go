@@ -63,12 +63,11 @@ type reply struct {
 	Newest      int // as in hello
 	// Empty says that it holds no state, even if it has been given an ID.
 	Empty bool
-	// KnowsLineages is false for a release that would take any lineage's log for its own.
-	KnowsLineages bool
+	// KeepsForksApart is always set. A replica of cluster version 5 that has forks asks for it.
+	KeepsForksApart bool `json:"KnowsLineages"`
 }
 
 type ping struct {
-	Prevailing core.Lineage `json:",omitempty"`
 	// Clock is the sender's, or zero from an earlier release.
 	Clock time.Time
 }

@@ -75,7 +75,7 @@ func (n *Node) handshake(h hello) error {
 
 func (n *Node) reply(c *peerConn, refused error) error {
 	s := n.Status()
-	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KnowsLineages: true}
+	r := reply{Cluster: s.ClusterID, ID: s.ID, Incarnation: s.Incarnation, Phase: s.Phase, Seeded: s.Seeded, Newest: n.config.NewestVersion, KeepsForksApart: true}
 	r.Empty = s.SnapshotIndex == 0
 	if refused != nil {
 		r.Refusal = refused.Error()
@@ -105,7 +105,7 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 			if err != nil {
 				return err
 			}
-			m.From, m.To, m.Lineage = h.From, h.To, h.Lineage
+			m.From, m.To = h.From, h.To
 			batch = append(batch, m)
 		}
 		if err := n.do(deliver); err != nil {
@@ -119,12 +119,7 @@ func (n *Node) receiveMessages(c *peerConn, h hello) error {
 // ping shows the dialler that the connection works, until it does not.
 func (n *Node) ping(c *peerConn) {
 	defer c.close()
-	next := func() (p ping) {
-		n.notify(func() { p.Prevailing = n.core.Prevailing() })
-		p.Clock = time.Now().UTC()
-		return p
-	}
-	for c.say(opPing, next()) == nil {
+	for c.say(opPing, ping{Clock: time.Now().UTC()}) == nil {
 		select {
 		case <-time.After(n.config.ElectionTimeout):
 		case <-n.alive.Done():
@@ -146,6 +141,6 @@ func (n *Node) receiveSnapshot(c *peerConn, h hello) error {
 	if err != nil {
 		return err
 	}
-	stopped := n.do(func() { err = n.core.ReceiveSnapshot(h.From, h.Term, h.Lineage, file) })
+	stopped := n.do(func() { err = n.core.ReceiveSnapshot(h.From, h.Term, file) })
 	return cmp.Or(stopped, err)
 }

@@ -73,7 +73,3 @@ func (s clusterService) TransferLeader(ctx context.Context, request *quarryv1.Tr
 	}
 	return &quarryv1.TransferLeaderResponse{}, consensus.Refusal(s.node.TransferLeadership(ctx, request.GetId()))
 }
-
-func (s clusterService) ForceRecover(ctx context.Context, _ *quarryv1.ForceRecoverRequest) (*quarryv1.ForceRecoverResponse, error) {
-	return &quarryv1.ForceRecoverResponse{}, consensus.Refusal(s.node.ForceRecover(ctx))
-}

@@ -122,7 +122,7 @@ func (s *Server) peerDialler(config *tls.Config) func(context.Context, uint64, s
 func (s *Server) Address() string { return s.port.Address() }
 
 // Run serves until ctx ends or the replica cannot go on. A leader hands over before it stops.
-// After consensus.ErrSetAside the caller must open and run it again.
+// After consensus.ErrReopen the caller must open and run it again.
 func (s *Server) Run(ctx context.Context) error {
 	defer s.state.Map.Close()
 	var running sync.WaitGroup

@@ -39,7 +39,7 @@ type topology struct {
 // Behind and Stuck as well.
 func (s *Server) role(node consensus.Status) *quarryv1.StatusResponse {
 	status := &quarryv1.StatusResponse{
-		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term, Recovery: node.Lineage,
+		ClusterId: node.ClusterID, Id: node.ID, Leader: node.Leader, Term: node.Term,
 		Serving: node.Phase == consensus.Serving, Phase: node.Phase.String(), Reason: node.Reason,
 		Behind: s.reads.Behind(), Stuck: s.reads.Stuck(), Gateways: s.gateways.list(),
 	}

@@ -8,11 +8,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/framed"
-	"quarry.example/quarry/internal/transport/refusal"
 )
-
-// lineagesVersion is the first cluster version whose forced recoveries mark where the log forks.
-const lineagesVersion = 5
 
 type clusterClient = quarryv1.ClusterServiceClient
 
@@ -39,21 +35,6 @@ func (c *Client) Status(ctx context.Context, address string) (*quarryv1.StatusRe
 func (c *Client) Init(ctx context.Context) (clusterID uint64, err error) {
 	response, err := direct(ctx, c, c.config.Endpoints[0], clusterClient.Init, &quarryv1.InitRequest{Addresses: c.config.Endpoints})
 	return response.GetClusterId(), err
-}
-
-// ForceRecover tells the replica at address to trust a disk that it cannot prove current. If the
-// disk is old, acknowledged writes can be lost. A replica of a release before cluster version 5 is
-// refused, since it would also lose writes that come afterwards.
-func (c *Client) ForceRecover(ctx context.Context, address string) error {
-	status, err := c.Status(ctx, address)
-	if err != nil {
-		return err
-	}
-	if status.GetNewestVersion() < lineagesVersion {
-		return refusal.Invalid.Because("%s runs an earlier release of Quarry: start it and the other replicas with this one, and repeat this command", address)
-	}
-	_, err = direct(ctx, c, address, clusterClient.ForceRecover, &quarryv1.ForceRecoverRequest{})
-	return err
 }
 
 // onLeader makes a call that may take long, so a try has no time limit of its own.

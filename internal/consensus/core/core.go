@@ -47,8 +47,9 @@ type Config struct {
 	Folder  disk.Folder
 	Host    Host
 	Machine StateMachine
-	Opener  Opener
 	Logger  *slog.Logger
+	// AllowedFor reports whether the state has allowed for an earlier release's forced recovery. It is called beside ApplyQueue.
+	AllowedFor func(fork uint64) bool
 	// Seed must be random, and new at each start.
 	Seed uint64
 	// ElectionTicks is how long a leader may at first be silent before it is replaced.
@@ -95,9 +96,7 @@ type Core struct {
 	sealer    *sealer
 	recovery  *recovery
 	responder *recoveryResponder
-	opening   *opening
-	forcing   *forcing
-	yielder   *yielder
+	forkCheck *forkCheck
 
 	readResponder *readResponder
 }
@@ -124,7 +123,7 @@ func newCore(config Config) *Core {
 	c.outbox = &outbox{host: host}
 	c.identity = &identityStore{folder: config.Folder, host: host, logger: logger}
 	c.raft = &raftNode{logger: logger, clock: c.clock, nextProbe: map[uint64]int{}, onRoleChange: c.handleRoleChange, onReady: c.handleReady}
-	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, dropPeers: host.DropPeers, send: c.send, prevailing: c.Prevailing}
+	c.members = &members{clock: c.clock, raft: c.raft, addPeer: host.AddPeer, send: c.send}
 	c.timeout = newElectionTimeout(c.clock, config.ElectionTicks)
 	c.detector = &failureDetector{clock: c.clock, raft: c.raft, timeout: c.timeout, lastHeard: map[uint64]int{}}
 	c.writer = &logWriter{host: host, clock: c.clock, raft: c.raft}
@@ -137,10 +136,10 @@ func newCore(config Config) *Core {
 		logger: logger, clock: c.clock, raft: c.raft,
 		members: c.members, detector: c.detector, writer: c.writer, transfer: c.transfer,
 	}
-	c.opening = &opening{opener: config.Opener, identity: c.identity, raft: c.raft}
+	c.forkCheck = &forkCheck{identity: c.identity, allowedFor: config.AllowedFor}
 	c.proposals = &proposals{
 		host: host, machine: config.Machine, depth: uint64(config.PipelineDepth), clock: c.clock, raft: c.raft,
-		timeout: c.timeout, writer: c.writer, transfer: c.transfer, opening: c.opening,
+		timeout: c.timeout, writer: c.writer, transfer: c.transfer, forkCheck: c.forkCheck,
 	}
 	c.reconfig = &reconfiguration{
 		logger: logger, clock: c.clock, raft: c.raft,
@@ -166,21 +165,12 @@ func newCore(config Config) *Core {
 	}
 	c.recovery = &recovery{
 		incarnation: c.incarnation, sealer: c.sealer, logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, guard: c.guard, writer: c.writer, election: c.election, opening: c.opening, addPeer: host.AddPeer, send: c.send,
+		members: c.members, guard: c.guard, writer: c.writer, election: c.election, forkCheck: c.forkCheck, addPeer: host.AddPeer, send: c.send,
 	}
 	c.responder = &recoveryResponder{
 		incarnation: c.incarnation, identity: c.identity, raft: c.raft, members: c.members, guard: c.guard,
 		writer: c.writer, election: c.election, transfer: c.transfer, snapshots: c.snapshots, sealer: c.sealer, send: c.send,
 	}
-	c.forcing = &forcing{
-		incarnation: c.incarnation, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, recovery: c.recovery, send: c.send, enter: c.enterLineage,
-	}
-	c.yielder = &yielder{
-		logger: logger, random: random, clock: c.clock, identity: c.identity, raft: c.raft,
-		members: c.members, recovery: c.recovery, reads: c.reads, send: c.send, stop: c.Stop,
-	}
-	c.forcing.parted = c.yielder.parted
 	return c
 }
 
@@ -190,7 +180,7 @@ func (c *Core) startRaft() error {
 	if err != nil {
 		return err
 	}
-	log := newStorage(stored, c.identity.Lineage.last().Term, c.config.CacheBytes, c.snapshots.describe)
+	log := newStorage(stored, c.identity.Forks.last().Term, c.config.CacheBytes, c.snapshots.describe)
 	if err := c.raft.start(c.identity.ID, log, c.config.ElectionTicks); err != nil {
 		return err
 	}
@@ -222,7 +212,6 @@ func (c *Core) Do(event func()) (stopped error) {
 	event()
 	for c.raft.started() && c.stopped == nil {
 		c.raft.drainReady()
-		c.opening.advance()
 		c.proposals.advance()
 		c.transfer.advance()
 		c.reads.advance()
@@ -276,7 +265,6 @@ func (c *Core) Tick() {
 	}
 	c.outbox.tick()
 	c.recovery.tick()
-	c.forcing.tick()
 	c.timeout.decay()
 	if c.raft.isLeader() {
 		c.tickLeader()

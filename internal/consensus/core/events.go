@@ -11,24 +11,15 @@ import (
 
 // Receive takes a message from another replica of this cluster.
 func (c *Core) Receive(m Message) {
-	if !c.raft.started() || m.To != c.identity.ID || c.stopped != nil || c.forcing.receive(m) || c.yielder.receive(m) {
+	if !c.raft.started() || m.To != c.identity.ID || c.stopped != nil {
 		return
 	}
-	if m.RecoveryResponse != nil {
-		c.HearOf(m.RecoveryResponse.Prevailing)
-	}
-	own := c.inLineage(m.Lineage)
-	if own {
-		c.rollCall.observe(m)
-	}
+	c.rollCall.observe(m)
 	switch {
 	case c.members.newest.Removed(m.From):
 		if m.RecoveryResponse == nil {
 			c.members.gossipTo(m.From)
 		}
-	case !own:
-		c.receiveForeign(m)
-	case c.identity.GivenUpFor != nil:
 	case m.RecoveryRequest != nil:
 		c.responder.respond(m.From, *m.RecoveryRequest)
 	case m.RecoveryResponse != nil:
@@ -77,12 +68,8 @@ func (c *Core) receiveRaft(m *pb.Message) {
 	}
 }
 
-// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term in a lineage. That term may have ended since.
-func (c *Core) ReceiveSnapshot(leader, term uint64, lineage Lineage, file SnapshotFile) error {
-	if !c.inLineage(lineage) {
-		c.snapshots.remove(file.name)
-		return ErrNotReady
-	}
+// ReceiveSnapshot takes a file from SaveSnapshot, sent by the leader of a term. That term may have ended since.
+func (c *Core) ReceiveSnapshot(leader, term uint64, file SnapshotFile) error {
 	return c.snapshots.receive(leader, term, file, c.receiveRaft)
 }
 
@@ -110,7 +97,7 @@ func (c *Core) Unreachable(id uint64) {
 }
 
 func (c *Core) send(m Message) {
-	m.From, m.Lineage = c.identity.ID, c.identity.Lineage
+	m.From = c.identity.ID
 	if m.To == m.From {
 		c.Receive(m)
 		return
@@ -132,9 +119,6 @@ func (c *Core) routeRead(m *pb.Message) {
 
 func (c *Core) handleRoleChange(wasLeader, hadLeader bool) {
 	c.readResponder.reset()
-	if c.raft.hasLeader() {
-		c.yielder.reset()
-	}
 	if c.guard.fenced {
 		c.detector.observeOwnVote()
 	}

@@ -87,9 +87,6 @@ type Host interface {
 	// AddPeer gives the address of a replica to connect to and send messages to.
 	// It replaces any that the ID had.
 	AddPeer(m Member)
-	// DropPeers forgets every address, and ends the connections to them. Nothing that is
-	// sent afterwards may follow a greeting from before.
-	DropPeers()
 	// Run queues work, and may be called from other work. If it succeeds, done
 	// (if not nil) is called within Core.Do; an error goes to Core.Stop.
 	Run(queue Queue, work func() error, done func())
@@ -99,9 +96,7 @@ type Host interface {
 
 // Message is what replicas send each other. One of its last fields is set.
 type Message struct {
-	From, To uint64
-	// Lineage is the sender's, as its greeting named it.
-	Lineage          Lineage
+	From, To         uint64
 	Raft             *pb.Message
 	RecoveryRequest  *RecoveryRequest
 	RecoveryResponse *RecoveryResponse

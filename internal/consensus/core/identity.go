@@ -26,10 +26,10 @@ type identity struct {
 	Claimed uint64 `json:",omitempty"`
 	// Damaged is set from when damage is found until the replica has caught up.
 	Damaged bool
-	Lineage Lineage `json:",omitempty"`
-	// GivenUpFor is a lineage that descends from this one and has opened.
-	GivenUpFor Lineage `json:",omitempty"`
-	Aside      *aside  `json:",omitempty"`
+	Forks   forks `json:"Lineage,omitempty"`
+	// GivenUpFor and Aside each say that a forced recovery has given this history up.
+	GivenUpFor forks     `json:",omitempty"`
+	Aside      *struct{} `json:",omitempty"`
 }
 
 // identityStore keeps the identity, whose ID is 0 until the replica joins a cluster.
@@ -53,10 +53,10 @@ func (s *identityStore) load() error {
 		if errors.Is(err, disk.ErrDamaged) {
 			return fmt.Errorf("%w; %s", err, refillAdvice)
 		}
-		if err != nil || s.Aside == nil {
-			return err
+		if s.GivenUpFor != nil || s.Aside != nil {
+			return errGivenUp
 		}
-		return s.setAside(names)
+		return err
 	}
 	segments, err := wal.Files(s.folder, names)
 	if err != nil {
@@ -97,7 +97,7 @@ func (s *identityStore) clearDamage(done func()) {
 		done()
 		return
 	}
-	repaired := identity{Cluster: s.Cluster, ID: s.ID, Lineage: s.Lineage}
+	repaired := identity{Cluster: s.Cluster, ID: s.ID, Forks: s.Forks}
 	s.host.Run(FileQueue, func() error { return saveIdentity(s.folder, repaired) }, func() {
 		s.identity = repaired
 		done()
@@ -107,13 +107,18 @@ func (s *identityStore) clearDamage(done func()) {
 // Greeting is what the dialler of a connection says of itself, and whom it expects to reach.
 type Greeting struct {
 	Cluster, From, To uint64
-	Lineage           Lineage
 	Membership        Membership
+	Forks             forks `json:"Lineage"`
+	// ForkServed says that the state has allowed for the last of the Forks.
+	ForkServed bool `json:",omitempty"`
 }
 
 // Greeting returns this replica's to another. It may be called outside Do, though not during it.
 func (c *Core) Greeting(to uint64) Greeting {
-	return Greeting{Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Lineage: c.identity.Lineage, Membership: c.members.newest}
+	return Greeting{
+		Cluster: c.identity.Cluster, From: c.identity.ID, To: to, Membership: c.members.newest,
+		Forks: c.identity.Forks, ForkServed: len(c.identity.Forks) > 0 && c.forkCheck.done(),
+	}
 }
 
 // Handshake checks a new connection. A replica with an empty folder becomes the one that is expected.
@@ -132,27 +137,23 @@ func (c *Core) Handshake(g Greeting) error {
 		}
 	case own.Cluster != cluster:
 		return Refused("its data folder belongs to cluster %d, not %d", own.Cluster, cluster)
-	case own.ID != id && c.claimedInError(g):
+	case c.claimedInError(g):
 		return c.reclaim(g)
 	case own.ID != id:
 		return Refused("its data folder belongs to replica %d, not %d", own.ID, id)
+	case !slices.Equal(g.Forks, own.Forks):
+		return c.refuseOtherSide(g)
 	}
-	own := c.inLineage(g.Lineage)
-	if own {
-		c.members.learn(g.Membership)
-	}
-	switch dialler, ok := g.Membership.Member(g.From); {
-	case ok && !own:
-		c.members.borrow(dialler)
-	case ok && c.members.newest.Removed(g.From):
-		// It must be told, or it could be forced, and serve beside a cluster that has forgotten its address.
+	c.members.learn(g.Membership)
+	if dialler, ok := g.Membership.Member(g.From); ok && c.members.newest.Removed(g.From) {
+		// It must be told, or it would wait for members that have forgotten its address.
 		c.members.addPeer(dialler)
 	}
 	return nil
 }
 
 func (g Greeting) addressee() identity {
-	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Lineage: g.Lineage}
+	return identity{Cluster: g.Cluster, ID: g.To, Claimed: g.Membership.Version, Forks: g.Forks}
 }
 
 // claimedInError reports whether this replica still holds nothing, and has its ID from an older membership
@@ -160,13 +161,17 @@ func (g Greeting) addressee() identity {
 func (c *Core) claimedInError(g Greeting) bool {
 	_, member := g.Membership.Member(g.To)
 	newer := g.Membership.Version > c.identity.Claimed && g.Membership.Version >= c.members.newest.Version
-	return member && (newer && c.inLineage(g.Lineage) || g.Lineage.descendsFrom(c.identity.Lineage)) && c.raft.log.last.Index == 0
+	renumbered := newer && g.To != c.identity.ID && slices.Equal(g.Forks, c.identity.Forks)
+	return member && (renumbered || g.Forks.descendFrom(c.identity.Forks)) && c.raft.log.last.Index == 0
 }
 
-// reclaim takes the ID that the greeting expects. As after setting a history aside, the replica is opened again, empty.
+// ErrReopen stops an empty replica that has taken another ID. The caller must open it again.
+var ErrReopen = errors.New("this empty replica starts again as another member")
+
+// reclaim takes the ID that the greeting expects. The replica is opened again, empty.
 func (c *Core) reclaim(g Greeting) error {
 	c.config.Logger.Warn("this empty replica was taken for an earlier member at its address; starting again", "was", c.identity.ID, "replica", g.To)
-	c.Stop(cmp.Or(c.identity.save(g.addressee()), ErrSetAside))
+	c.Stop(cmp.Or(c.identity.save(g.addressee()), ErrReopen))
 	return Refused("it is starting again, as replica %d", g.To)
 }
 

@@ -26,15 +26,15 @@ const (
 
 // proposals follows each proposal until it is dispatched or has failed.
 type proposals struct {
-	host     Host
-	machine  StateMachine
-	depth    uint64 // Config.PipelineDepth
-	clock    *clock
-	raft     *raftNode
-	timeout  *electionTimeout
-	writer   *logWriter
-	transfer *leaderTransfer
-	opening  *opening
+	host      Host
+	machine   StateMachine
+	depth     uint64 // Config.PipelineDepth
+	clock     *clock
+	raft      *raftNode
+	timeout   *electionTimeout
+	writer    *logWriter
+	transfer  *leaderTransfer
+	forkCheck *forkCheck
 
 	held       []proposal // not yet in the log
 	logged     []proposal // in the log, in order
@@ -75,7 +75,7 @@ func (p *proposals) gateForNext() Gate {
 			return Hold
 		}
 		return Refuse
-	case p.transfer.started(), p.writer.full(), p.pipelineFull(), !p.opening.done():
+	case p.transfer.started(), p.writer.full(), p.pipelineFull(), !p.forkCheck.done():
 		return Hold
 	case len(p.raft.log.confChanges) > 0:
 		// Whoever holds an entry after a change of membership then knows that the change is committed.

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-
-	"quarry.example/quarry/server/internal/consensus/wal"
 )
 
 const (
@@ -25,19 +23,19 @@ const (
 type recovery struct {
 	incarnation uint64
 
-	sealer   *sealer
-	logger   *slog.Logger
-	random   *rand.Rand
-	clock    *clock
-	identity *identityStore
-	raft     *raftNode
-	members  *members
-	guard    *voteGuard
-	writer   *logWriter
-	election *election
-	opening  *opening
-	addPeer  func(Member)
-	send     func(Message)
+	sealer    *sealer
+	logger    *slog.Logger
+	random    *rand.Rand
+	clock     *clock
+	identity  *identityStore
+	raft      *raftNode
+	members   *members
+	guard     *voteGuard
+	writer    *logWriter
+	election  *election
+	forkCheck *forkCheck
+	addPeer   func(Member)
+	send      func(Message)
 
 	attempt  *recoveryAttempt
 	obstacle string // why the last round that took long could not finish
@@ -49,7 +47,7 @@ type recovery struct {
 func (r *recovery) beginAttempt() {
 	r.attempt = &recoveryAttempt{
 		request: RecoveryRequest{Nonce: r.random.Uint64(), Incarnation: r.incarnation, Unfenced: r.sealer.unfenced()},
-		base:    r.identity.Lineage.last().Base, began: r.clock.now, answers: map[uint64]RecoveryResponse{},
+		base:    r.identity.Forks.last().Base, began: r.clock.now, answers: map[uint64]RecoveryResponse{},
 	}
 }
 
@@ -115,40 +113,24 @@ func (r *recovery) receive(from uint64, response RecoveryResponse) {
 		return
 	}
 	if a.request.Fencing {
-		r.finishAttempt()
+		r.enterRaft()
 		return
 	}
 	a.nextRound(r.random.Uint64(), r.clock.now)
 	r.broadcast()
 }
 
-// finishAttempt follows the last round of an attempt.
-func (r *recovery) finishAttempt() {
-	a, m := r.attempt, r.members.newest
-	r.enterRaft(a.request.Term, a.highestTerm(), a.minLog(m), a.answers, a.provedSeals(m))
-}
-
-// leaveRaft goes back to the first stage, as a follower of nobody.
-func (r *recovery) leaveRaft() {
-	*r.guard, r.finishing = voteGuard{}, false
-	r.raft.raiseTerm(r.raft.state.Term + 1)
-	r.beginAttempt()
-}
-
-// startOver fences a founder of a new lineage, whatever stage it had reached in the last.
-func (r *recovery) startOver(fork Fork) {
-	*r.guard, r.finishing = voteGuard{}, false
-	r.enterRaft(fork.Term, fork.Term, fork.Base, nil, nil)
-}
-
-func (r *recovery) enterRaft(fencingTerm, highestTerm uint64, minLog wal.Position, answers, sealed map[uint64]RecoveryResponse) {
+// enterRaft follows the last round of an attempt.
+func (r *recovery) enterRaft() {
+	a := r.attempt
+	minLog, sealed := a.minLog(r.members.newest), a.provedSeals(r.members.newest)
 	first := !r.guard.fenced
-	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, fencingTerm, minLog
+	r.guard.fenced, r.guard.fencingTerm, r.guard.minLog = true, a.request.Term, minLog
 	r.attempt, r.obstacle, r.fencedAt = nil, "", r.clock.now
-	r.raft.raiseTerm(highestTerm)
+	r.raft.raiseTerm(a.highestTerm())
 	if first {
 		_, r.guard.proved = sealed[r.raft.id]
-		r.sealer.observeFence(answers, sealed)
+		r.sealer.observeFence(a.answers, sealed)
 	}
 	r.election.schedule(staggerTicks)
 	r.logger.Info("catching up", "disk_proved_current", r.guard.proved, "fence", r.guard.fencingTerm, "min_term", minLog.Term, "min_index", minLog.Index)
@@ -157,9 +139,8 @@ func (r *recovery) enterRaft(fencingTerm, highestTerm uint64, minLog wal.Positio
 
 // maybeFinish ends recovery once an entry from the fencing term or later is
 // committed, applied and on this disk. All that ever committed precedes it.
-// The lineage must be open too.
 func (r *recovery) maybeFinish() {
-	if !r.guard.fenced || r.finishing || r.raft.applied.Term < r.guard.fencingTerm || !r.opening.done() {
+	if !r.guard.fenced || r.finishing || r.raft.applied.Term < r.guard.fencingTerm || !r.forkCheck.done() {
 		return
 	}
 	r.finishing, r.attempt = true, nil
@@ -170,11 +151,3 @@ func (r *recovery) maybeFinish() {
 		})
 	})
 }
-
-// stuck reports whether the present attempt has had its time, and lacks answers that would prove anything.
-func (r *recovery) stuck() bool {
-	return r.attempt != nil && r.clock.since(r.attempt.began) >= responseTicks && r.attempt.obstacle(r.raft.id, r.members.newest) != ""
-}
-
-// savingIdentity reports whether maybeFinish may yet write the identity file.
-func (r *recovery) savingIdentity() bool { return r.finishing && !r.guard.recovered }

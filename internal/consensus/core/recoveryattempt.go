@@ -16,23 +16,16 @@ type RecoveryRequest struct {
 	Term uint64
 	// Fencing says that this is the last round. Otherwise the sender may be fenced one term further.
 	Fencing bool `json:",omitempty"`
-	// Force comes from an earlier release under force-recover. It gets no answer.
-	Force bool `json:"AcceptRisk"`
 	// Incarnation is the sender's.
 	Incarnation uint64
 	// Unfenced are those of the sender's Seal. They promised nothing, so witnesses may forget them.
 	Unfenced []uint64 `json:",omitempty"`
 	// Stopping makes it a roll call.
 	Stopping bool `json:",omitempty"`
-
-	// The rest make it a request of another kind, which may cross lineages. Survey asks for a
-	// History, and Challenge for Serves. An Offer gets no answer.
-	Survey, Challenge bool   `json:",omitempty"`
-	Offer             *Offer `json:",omitempty"`
 }
 
 // RecoveryResponse describes a replica at some moment after the request was sent.
-// Gossip uses it too, with only Membership and Prevailing set. It travels as JSON.
+// Gossip uses it too, with only Membership set. It travels as JSON.
 type RecoveryResponse struct {
 	Nonce, Term uint64
 	Incarnation uint64 `json:"Life"`
@@ -53,14 +46,6 @@ type RecoveryResponse struct {
 	// Membership is committed; Pending are later ones in its log.
 	Membership Membership
 	Pending    []Membership
-
-	// Foreign says that it is of a lineage from which the asker's descends, and counts as an empty disk.
-	Foreign bool `json:",omitempty"`
-	// Serves says that it has completed a linearizable read since the request.
-	Serves  bool     `json:",omitempty"`
-	History *History `json:",omitempty"`
-	// Prevailing reaches those who do not call the sender, as Core.Prevailing does those who do.
-	Prevailing Lineage `json:",omitempty"`
 }
 
 // recoveryAttempt is one try at learning what earlier incarnations of this replica
@@ -74,7 +59,7 @@ type RecoveryResponse struct {
 //     past it, and what one acknowledged can no longer gather a majority.
 type recoveryAttempt struct {
 	request  RecoveryRequest
-	base     wal.Position                // of the lineage
+	base     wal.Position                // of the last fork
 	began    int                         // when this round began
 	previous map[uint64]RecoveryResponse // nil in the first round
 	answers  map[uint64]RecoveryResponse
@@ -136,6 +121,8 @@ func (a *recoveryAttempt) memberships(committed Membership) []Membership {
 
 func (a *recoveryAttempt) answered(id uint64) bool { _, ok := a.answers[id]; return ok }
 
+const recoverCommand = "`quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER`"
+
 // obstacle says why this round's answers prove nothing, or "" if they are enough.
 func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	if !a.answered(self) {
@@ -147,8 +134,6 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 	sealed := a.provedSeals(committed)
 	// Its own answer says Recovered only in a further attempt, after its seal was proved.
 	current := func(id uint64) bool { _, proved := sealed[id]; return proved || a.answers[id].Recovered }
-	own, _ := committed.Member(self)
-	force := forceCommand(own)
 	for _, m := range a.memberships(committed) {
 		if m.hasMajority(current) {
 			continue
@@ -156,34 +141,24 @@ func (a *recoveryAttempt) obstacle(self uint64, committed Membership) string {
 		silent := m.voters(func(id uint64) bool { return !a.answered(id) })
 		damaged := func(id uint64) bool { return a.answers[id].Damaged }
 		switch {
-		case len(silent) > 0 && !committed.hasMajority(a.answered):
-			return fmt.Sprintf("it has no majority without replicas %v: start them, or if they are gone for good, "+
-				"stop this one and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER`", silent)
 		case len(silent) > 0:
-			return fmt.Sprintf("cannot prove that its disk is up to date without an answer from replicas %v: start them, or "+
-				"if they are gone for good, %s accepts the risk of losing what only they held", silent, force)
-		case !m.hasMajority(func(id uint64) bool { return !a.answers[id].Foreign }):
-			return fmt.Sprintf("a forced recovery was cut short before a majority took part; %s begins it again", force)
-		case a.minLog(m).Index == 0 && len(m.voters(func(id uint64) bool { return a.answers[id].Foreign })) == 0:
-			return "no voter holds any state: stop every replica, and found a new cluster with `quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` " +
-				"on a learner's folder, or with `quarry restore`"
+			return fmt.Sprintf("cannot prove that its disk is up to date without an answer from replicas %v: start them, or if they are gone for good, "+
+				"stop every replica and found a new cluster with %s", silent, recoverCommand)
+		case a.minLog(m).Index == 0:
+			return "no voter holds any state: stop every replica, and found a new cluster with " + recoverCommand + " on a learner's folder, or with `quarry restore`"
 		case m.hasMajority(damaged) && !a.founding(m):
-			return fmt.Sprintf("replicas %v, a majority, have lost data; %s accepts the risk and carries on with what is left", m.voters(damaged), force)
+			return fmt.Sprintf("replicas %v, a majority, have lost data: stop every replica, and found a new cluster with %s on the folder that has the most", m.voters(damaged), recoverCommand)
 		}
 	}
 	if a.minLog(committed).Compare(a.base) < 0 {
-		return fmt.Sprintf("a forced recovery was cut short, and no voter that answers holds the log it chose; %s begins it again", force)
+		return unfinishedFork
 	}
 	// A removal may have been committed with the help of the replica that it removed.
 	if a.minLog(committed).Compare(committed.Entry) < 0 {
 		return "no voter still holds the last change of membership, or perhaps the writes before it; " +
-			"`quarry recover ITS_DATA_FOLDER --data EMPTY_FOLDER` founds a cluster on the folder of the replica that was removed, which does"
+			recoverCommand + " founds a cluster on the folder of the replica that was removed, which does"
 	}
 	return ""
-}
-
-func forceCommand(m Member) string {
-	return fmt.Sprintf("`quarry member force-recover %s --accept-data-loss`", m.Address)
 }
 
 // founding reports whether the empty disks are empty because the cluster is new.

@@ -28,12 +28,8 @@ func (r *recoveryResponder) respond(from uint64, request RecoveryRequest) {
 		r.election.campaignFirst()
 	}
 	if r.writer.writeTicks() < attemptTicks {
-		response, lineage := r.describeSelf(request.Nonce), r.identity.Lineage.ID()
-		r.writer.afterSync(func() {
-			if r.identity.Lineage.ID() == lineage {
-				r.send(Message{To: from, RecoveryResponse: response})
-			}
-		})
+		response := r.describeSelf(request.Nonce)
+		r.writer.afterSync(func() { r.send(Message{To: from, RecoveryResponse: response}) })
 	}
 }
 
@@ -52,7 +48,7 @@ func (r *recoveryResponder) describeSelf(nonce uint64) *RecoveryResponse {
 		Nonce: nonce, Incarnation: r.incarnation, Term: state.Term, Last: log.last,
 		Recovered: r.guard.current(),
 		Damaged:   r.identity.Damaged || log.last.Index == 0,
-		Founding:  snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged && len(r.identity.Lineage) == 0,
+		Founding:  snapshot.Term == foundingTerm && state.Commit == snapshot.Index && !r.identity.Damaged && len(r.identity.Forks) == 0,
 
 		Fenced: r.guard.fenced, Fence: r.guard.fencingTerm, Seal: r.sealer.seal, Testimony: r.sealer.testimony,
 		Membership: r.members.newest, Pending: log.pendingMemberships(),

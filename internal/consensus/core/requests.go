@@ -43,20 +43,6 @@ func (c *Core) MoveMember(id uint64, address string, done func(error)) {
 // transfers its leadership and answers ErrNotLeader, so that its successor is asked.
 func (c *Core) RemoveMember(id uint64, done func(error)) { c.reconfig.remove(id, done) }
 
-// ForceRecover lets recovery go on, for ForceRecoverTicks, with whichever majority
-// can be reached. If they prove nothing, they enter a new Lineage.
-func (c *Core) ForceRecover() error {
-	if phase := c.phase(); phase != Recovering && phase != CatchingUp && (phase != Serving || c.yielder.parted() == 0) {
-		return Refused("this replica is not recovering: it is %s", phase)
-	}
-	c.forcing.begin()
-	return nil
-}
-
-// ForceRefusal says why the last ForceRecover has found no way on, if it knows. It may be called
-// outside Do, though not during it.
-func (c *Core) ForceRefusal() error { return c.forcing.refusal }
-
 // BeginRollCall says that this replica is stopping, and asks which voters could witness a Seal.
 // Without it, Seal names those last heard from.
 func (c *Core) BeginRollCall() {

@@ -47,8 +47,6 @@ type Status struct {
 	SnapshotIndex           uint64
 	// Incarnation is a random number, new at each start.
 	Incarnation uint64
-	// Lineage is the ID of the one that it is in.
-	Lineage uint64
 	// Seeded says that the folder holds state to found a cluster on.
 	Seeded bool
 	// Proved says that witnesses proved the seal that it started with.
@@ -114,7 +112,7 @@ func (c *Core) Status() Status {
 		View: c.View(), Reason: c.reason(), Incarnation: c.incarnation, Seeded: c.identity.seeded && !c.raft.started(),
 		Term: c.raft.state.Term, Commit: c.raft.state.Commit, Applied: c.raft.applied.Index, Elections: c.election.count,
 		Proved: c.guard.proved, ReadIndex: c.reads.confirmed, WriteTicks: c.writer.writeTicks(),
-		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index, Lineage: c.identity.Lineage.ID(),
+		SnapshotBytes: c.snapshots.current.bytes, SnapshotIndex: c.snapshots.current.Index,
 	}
 	if !c.raft.started() {
 		return s
@@ -132,23 +130,6 @@ func (c *Core) Status() Status {
 }
 
 func (c *Core) reason() string {
-	own, member := c.members.newest.Member(c.raft.id)
-	switch other := c.yielder.parted(); {
-	case c.phase() == Removed || c.readable() == nil:
-	case other != 0 && c.yielder.rival != 0:
-		return fmt.Sprintf("it holds writes from a forced recovery, and replica %d serves without them: to keep them, stop the replicas that serve; "+
-			"to give them up, move its data folder away and start it empty", c.yielder.rival)
-	case other != 0 && member:
-		return fmt.Sprintf("a forced recovery has parted it from replica %d: the side that serves refills the other, "+
-			"and if neither does, start every voter that is left; then %s goes on with what they hold", other, forceCommand(own))
-	case c.identity.GivenUpFor != nil:
-		return "a forced recovery has given up its history: if it is still a member it is refilled once the others serve; " +
-			"otherwise empty its data folder, and run `quarry member add` with its address"
-	}
-	return c.reasonInLineage()
-}
-
-func (c *Core) reasonInLineage() string {
 	switch c.phase() {
 	case WaitingForInit:
 		if c.identity.seeded {
@@ -162,6 +143,9 @@ func (c *Core) reasonInLineage() string {
 	case CatchingUp:
 		if c.recovery.obstacle != "" && !c.raft.hasLeader() {
 			return c.recovery.obstacle
+		}
+		if c.raft.applied.Term >= c.guard.fencingTerm && !c.forkCheck.done() {
+			return unfinishedFork
 		}
 		return fmt.Sprintf("it has applied the log up to %d, and must reach at least %d", c.raft.applied.Index, max(c.guard.minLog.Index+1, c.raft.state.Commit))
 	case Serving:

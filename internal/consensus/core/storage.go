@@ -36,7 +36,7 @@ type storage struct {
 // has no way to return one, to Core.Do.
 type readError struct{ error }
 
-// newStorage starts no lower than the term of the snapshot, or of the lineage's fork.
+// newStorage starts no lower than the term of the snapshot, or of the last fork.
 func newStorage(from stored, forkTerm uint64, cacheLimit int, snapshot func() (*pb.Snapshot, error)) *storage {
 	initial := from.State
 	if term := max(from.snapshot.Term, forkTerm); term > initial.Term {

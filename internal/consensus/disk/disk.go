@@ -32,8 +32,6 @@ type Folder interface {
 	// OpenForReading opens a file that may be another user's. The caller must not write to it.
 	OpenForReading(name string) (File, error)
 	Rename(from, to string) error
-	// MoveOut renames a file to a path in a subdirectory, which it makes if need be. The new name is durable.
-	MoveOut(name, path string) error
 	Remove(name string) error
 	// List returns the names in order. A subdirectory's ends in a slash, so it is never taken for a file's.
 	List() ([]string, error)
@@ -118,18 +116,6 @@ func (d *Dir) open(name string, flags int) (File, error) {
 // Rename implements Folder.
 func (d *Dir) Rename(from, to string) error {
 	return os.Rename(filepath.Join(d.path, from), filepath.Join(d.path, to))
-}
-
-// MoveOut implements Folder.
-func (d *Dir) MoveOut(name, path string) error {
-	subdirectory := filepath.Join(d.path, filepath.Dir(path))
-	if err := MakeDir(subdirectory); err != nil {
-		return err
-	}
-	if err := d.Rename(name, path); err != nil {
-		return err
-	}
-	return SyncDir(subdirectory)
 }
 
 // Remove implements Folder.

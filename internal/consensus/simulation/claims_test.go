@@ -45,17 +45,3 @@ func TestAnEmptyReplicaGivesUpAnOutdatedID(t *testing.T) {
 		w.converge(w.replicas...)
 	})
 }
-
-func TestAnEmptyReplicaGivesUpAnIDFromAHistoryThatWasGivenUp(t *testing.T) {
-	scenario(t, 3, func(_ *testing.T, w *world) {
-		lost := w.replicas[0].process.core.Greeting(9)
-		_, emptied, survivor := w.loseWrites()
-		w.converge(emptied, survivor)
-		added := w.addReplica()
-		added.command(func(c *core.Core) { w.must(c.Handshake(lost)) })
-		w.order(func(c *core.Core, done func(error)) {
-			c.AddMember(added.address, true, func(_ uint64, err error) { done(err) })
-		})
-		w.converge(emptied, survivor, added)
-	})
-}

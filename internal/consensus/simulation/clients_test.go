@@ -28,16 +28,15 @@ type told struct {
 	versions [keys]uint64
 }
 
-// oracle is what clients have been told, and what every replica of a lineage must agree on.
+// oracle is what clients have been told, and what every replica must agree on.
 type oracle struct {
 	entries   map[uint64]uint64 // index to hash of data
 	answers   map[uint64]uint64 // index to hash of the commands' results
 	states    map[uint64]uint64 // index to hash of the state, where one was taken
 	leaders   map[uint64]uint64 // term to replica
 	addresses map[uint64]uint64 // replica to hash of its address
-	// told is by lineage. IDs and timestamps rise across them all.
-	told   map[uint64]*told
-	issued map[state.Kind]uint64
+	told      told
+	issued    map[state.Kind]uint64
 
 	nextVersion uint64
 	acks, reads int
@@ -49,24 +48,16 @@ type oracle struct {
 func newOracle() oracle {
 	return oracle{
 		entries: map[uint64]uint64{}, states: map[uint64]uint64{}, leaders: map[uint64]uint64{}, addresses: map[uint64]uint64{},
-		answers: map[uint64]uint64{}, issued: map[state.Kind]uint64{}, told: map[uint64]*told{},
+		answers: map[uint64]uint64{}, issued: map[state.Kind]uint64{},
 	}
 }
 
-func (o *oracle) toldIn(lineage uint64) *told {
-	if o.told[lineage] == nil {
-		o.told[lineage] = &told{}
-	}
-	return o.told[lineage]
-}
-
-// agree requires everyone of a lineage who names a key to give it the same value.
+// agree requires everyone who names a key to give it the same value.
 func (p *process) agree(what string, m map[uint64]uint64, key, value uint64) {
-	salted := key ^ p.lineage()
-	if earlier, ok := m[salted]; ok && earlier != value {
+	if earlier, ok := m[key]; ok && earlier != value {
 		p.fail("replicas disagree on the %s %d", what, key)
 	}
-	m[salted] = value
+	m[key] = value
 }
 
 func (w *world) checkLeadership(p *process) {
@@ -90,7 +81,6 @@ type request struct {
 	first, last int
 	version     uint64
 	issued      [2]uint64 // what had been handed out when it was sent
-	lineage     uint64
 	entry       []byte
 	answered    bool
 }
@@ -146,10 +136,7 @@ func (a *application) settle(waiter any) *request {
 	return r
 }
 
-func (a *application) Opening(lineage uint64) []byte {
-	return state.Opening(lineage, a.process.wallClock(), 0)
-}
-func (a *application) Opened() uint64 { return a.machine.Recovery() }
+func (a *application) allowedFor(fork uint64) bool { return fork != unfinishedFork }
 
 func (r *replica) wallClock() int64 {
 	return 1_800_000_000_000 + (r.now + r.clockOffset).Milliseconds()
@@ -173,7 +160,7 @@ func (w *world) write(r *replica) {
 		return
 	}
 	w.oracle.nextVersion++
-	req := &request{first: w.random.IntN(keys), version: w.oracle.nextVersion, lineage: p.lineage()}
+	req := &request{first: w.random.IntN(keys), version: w.oracle.nextVersion}
 	req.last = min(req.first+w.random.IntN(3), keys-1)
 	store, err := proto.Marshal(&quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "s:1"}})
 	w.must(err)
@@ -193,7 +180,7 @@ func (w *world) write(r *replica) {
 }
 
 func (w *world) acknowledge(r *request, index uint64, results []state.Result) {
-	o, told := &w.oracle, w.oracle.toldIn(r.lineage)
+	o, told := &w.oracle, &w.oracle.told
 	for _, result := range results {
 		w.must(result.Err)
 	}
@@ -227,8 +214,7 @@ func (w *world) read(r *replica) *outcome {
 	if p == nil {
 		return &outcome{done: true, err: core.ErrUnavailable}
 	}
-	lineage, lastID := p.lineage(), w.oracle.issued[state.AllocateIDs]
-	before := *w.oracle.toldIn(lineage)
+	before, lastID := w.oracle.told, w.oracle.issued[state.AllocateIDs]
 	p.whenRunning(func() {
 		p.do(func() {
 			p.core.Read(func(at uint64, err error) {
@@ -236,17 +222,13 @@ func (w *world) read(r *replica) *outcome {
 				if err != nil {
 					return
 				}
-				if p.lineage() != lineage {
-					before = told{}
-				}
 				if known := p.app.machine.Issued().ID; known < lastID {
 					w.fail("stale read: %s knows the IDs up to %d, after %d was handed out", r.address, known, lastID)
 				}
 				if at < before.index || p.app.index < at {
 					w.fail("stale read: %s answers at %d, having applied %d, after %d was acknowledged", r.address, at, p.app.index, before.index)
 				}
-				told := w.oracle.toldIn(p.lineage())
-				told.index = max(told.index, at)
+				w.oracle.told.index = max(w.oracle.told.index, at)
 				w.oracle.reads++
 				p.app.checkMap(before.versions)
 			})

@@ -185,3 +185,10 @@ func TestRepeatingAnAdditionDoesNotStarveThePromotion(t *testing.T) {
 		})
 	})
 }
+
+func (w *world) addLearner() {
+	leader, _ := w.leader()
+	address := w.addReplica().address
+	leader.command(func(c *core.Core) { c.AddMember(address, true, func(uint64, error) {}) })
+	w.run(300 * ms)
+}

@@ -34,6 +34,8 @@ type replica struct {
 	// damaged says that its disk has lost something that it has yet to regain.
 	damaged bool
 	retired bool
+	// forked says that a test has written a forced recovery into its past.
+	forked bool
 	// clockOffset is how wrong its wall clock is, and tickStretch its timers.
 	clockOffset, tickStretch        time.Duration
 	diskDelay                       time.Duration
@@ -93,7 +95,7 @@ func (r *replica) start() {
 	var err error
 	// Everything is tiny, so that segments, snapshots and the cache turn over.
 	p.core, err = core.Open(core.Config{
-		Folder: r.disk, Host: p, Machine: p.app, Opener: p.app, Logger: logger, Seed: r.random.Uint64(),
+		Folder: r.disk, Host: p, Machine: p.app, AllowedFor: p.app.allowedFor, Logger: logger, Seed: r.random.Uint64(),
 		ElectionTicks: electionTicks, PipelineDepth: 1 + r.random.IntN(4),
 		SegmentBytes: 2048, CacheBytes: 1024, SnapshotBytes: snapshotBytes,
 	})
@@ -207,10 +209,12 @@ func (p *process) stopped(cause error) {
 	p.lastFailure = cause
 	p.disk.FailAfter(0, nil)
 	switch {
-	case errors.Is(cause, core.ErrSetAside):
+	case errors.Is(cause, core.ErrReopen):
 		p.kill()
 		p.damaged = true
 		p.after(p.upTo(20*ms), p.start)
+	case p.forked && strings.Contains(cause.Error(), "has given up the history"):
+		p.kill()
 	case errors.Is(cause, memdisk.ErrPowerLoss):
 		p.losePower()
 	case errors.Is(cause, syscall.ENOSPC), errors.Is(cause, syscall.EIO), p.damaged && errors.Is(cause, disk.ErrDamaged):
@@ -305,17 +309,10 @@ func (p *process) tick() {
 func (p *process) greetPeers() {
 	p.later(p.upTo(200*ms), func() {
 		for _, m := range p.peers {
-			p.call(m.ID, p.ping)
+			p.call(m.ID, func(*process) {})
 		}
 		p.greetPeers()
 	})
-}
-
-// ping is what comes back on a connection to q.
-func (p *process) ping(q *process) {
-	if prevailing := q.core.Prevailing(); prevailing != nil {
-		p.transmit(q.replica, p.replica, func(to *process) { to.do(func() { to.core.HearOf(prevailing) }) })
-	}
 }
 
 // call delivers something to a member that accepts this replica's greeting. A connection
@@ -342,8 +339,8 @@ func (p *process) addressee(id uint64) *replica {
 }
 
 func (p *process) AddPeer(m core.Member) {
-	// What it names in Open was checked when it was committed, and without members it names another lineage's.
-	if p.core != nil && p.core.Membership().Version != 0 {
+	// What it names in Open was checked when it was committed.
+	if p.core != nil {
 		p.agree("address of replica", p.oracle.addresses, m.ID, xxhash.Sum64String(m.Address))
 	}
 	if !slices.ContainsFunc(p.peers, func(known core.Member) bool { return known.ID == m.ID }) {
@@ -351,10 +348,6 @@ func (p *process) AddPeer(m core.Member) {
 		p.later(0, func() { p.call(m.ID, func(*process) {}) })
 	}
 }
-
-func (p *process) DropPeers() { p.peers, p.greeted = nil, map[uint64]*process{} }
-
-func (p *process) lineage() uint64 { return p.core.Greeting(0).Lineage.ID() }
 
 func (p *process) Send(m core.Message) {
 	deliver := func() { p.call(m.To, func(q *process) { q.do(func() { q.core.Receive(m) }) }) }
@@ -369,7 +362,6 @@ func (p *process) Send(m core.Message) {
 
 func (p *process) SendSnapshot(m *pb.Message, file string) (cancel func()) {
 	p.sending[m] = true
-	lineage := p.core.Greeting(0).Lineage
 	report := func(err error) {
 		p.later(0, func() {
 			if p.sending[m] {
@@ -402,7 +394,7 @@ func (p *process) SendSnapshot(m *pb.Message, file string) (cancel func()) {
 				q.stopped(err)
 				return
 			}
-			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), lineage, saved)) }) })
+			q.later(p.upTo(5*ms), func() { q.do(func() { report(q.core.ReceiveSnapshot(m.GetFrom(), m.GetTerm(), saved)) }) })
 		}
 		p.call(m.GetTo(), receive)
 	})

@@ -89,7 +89,7 @@ func TestAnOldOrEmptyVoterCannotEraseACommit(t *testing.T) {
 			a.replaceDisk(old)
 			a.start()
 			w.requireNoService()
-			require.Contains(t, a.status().Reason, "quarry member force-recover")
+			require.Contains(t, a.status().Reason, "cannot prove")
 			w.converge(w.replicas...)
 		})
 	}
@@ -308,42 +308,6 @@ func TestAMinorityRefusesPromptly(t *testing.T) {
 		}
 		w.requireNoService()
 	})
-}
-
-func TestTheOperatorCanAcceptTheRisk(t *testing.T) {
-	for name, disaster := range map[string]func(leader *replica, followers []*replica) (left []*replica){
-		"one dead for good, the others restarted": func(leader *replica, followers []*replica) []*replica {
-			followers[0].kill()
-			followers[1].kill()
-			leader.kill()
-			return []*replica{leader, followers[1]}
-		},
-		"two wiped": func(leader *replica, followers []*replica) []*replica {
-			followers[0].replaceDisk(memdisk.New())
-			followers[1].replaceDisk(memdisk.New())
-			return append(followers, leader)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, 3, func(t *testing.T, w *world) {
-				w.run(50 * ms)
-				left := disaster(w.leader())
-				start(left...)
-				w.run(time.Second)
-				w.requireNoService()
-				unexplained := func() bool { return !strings.Contains(left[0].status().Reason, "quarry member force-recover") }
-				require.False(t, w.runUntil(3*time.Second, unexplained))
-				left[0].command(func(c *core.Core) { require.NoError(t, c.ForceRecover()) })
-				w.converge(left...)
-				// Neither disaster loses anything, so the new lineage must hold all that the first acknowledged.
-				told := w.oracle.toldIn(0)
-				for _, r := range left {
-					require.GreaterOrEqual(t, r.process.core.Greeting(0).Lineage[0].Base.Index, told.index)
-					r.process.app.checkMap(told.versions)
-				}
-			})
-		})
-	}
 }
 
 func TestDamageIsRepairedFromPeers(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"context"
 	"hash/maphash"
 	"net"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/peer"
@@ -100,13 +99,10 @@ func (s *Service) ProposeReports(from *Sender, payload []byte, to framedserver.R
 	return s.submitReports(from, payload, to, ticket)
 }
 
-// Opening returns the entry with which the log goes on after a forced recovery.
-func (s *Service) Opening(lineage uint64) []byte {
-	return state.Opening(lineage, time.Now().UnixMilli(), uint64(s.node.ClockLead().Milliseconds()))
+// AllowedFor reports whether the log has opened an earlier release's fork. No entry raises the cluster version before that.
+func (s *Service) AllowedFor(fork uint64) bool {
+	return s.state.Version() > state.Version5 || s.state.Recovery() == fork
 }
-
-// Opened names the last such entry that has been applied.
-func (s *Service) Opened() uint64 { return s.state.Recovery() }
 
 // future is a Replier for a caller that waits.
 type future struct {

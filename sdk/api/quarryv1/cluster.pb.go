@@ -293,8 +293,6 @@ type StatusResponse struct {
 	Gateways []string `protobuf:"bytes,29,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Only in the Go client's framed form of this call: a digest of the answer, to wait for a change of.
 	Topology uint64 `protobuf:"fixed64,51,opt,name=topology,proto3" json:"topology,omitempty"`
-	// Names the last forced recovery, or is 0. When it changes, stores resume their registrations.
-	Recovery uint64 `protobuf:"fixed64,61,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Commit   uint64 `protobuf:"varint,9,opt,name=commit,proto3" json:"commit,omitempty"`
 	Applied  uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	// Changes of leader seen since this process started.
@@ -450,13 +448,6 @@ func (x *StatusResponse) GetGateways() []string {
 func (x *StatusResponse) GetTopology() uint64 {
 	if x != nil {
 		return x.Topology
-	}
-	return 0
-}
-
-func (x *StatusResponse) GetRecovery() uint64 {
-	if x != nil {
-		return x.Recovery
 	}
 	return 0
 }
@@ -1057,78 +1048,6 @@ func (*TransferLeaderResponse) Descriptor() ([]byte, []int) {
 	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
-type ForceRecoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ForceRecoverRequest) Reset() {
-	*x = ForceRecoverRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ForceRecoverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ForceRecoverRequest) ProtoMessage() {}
-
-func (x *ForceRecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ForceRecoverRequest.ProtoReflect.Descriptor instead.
-func (*ForceRecoverRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
-}
-
-type ForceRecoverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ForceRecoverResponse) Reset() {
-	*x = ForceRecoverResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ForceRecoverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ForceRecoverResponse) ProtoMessage() {}
-
-func (x *ForceRecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ForceRecoverResponse.ProtoReflect.Descriptor instead.
-func (*ForceRecoverResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
-}
-
 type BackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's clock, in Unix milliseconds. It goes into the backup, where it shows a restore how
@@ -1142,7 +1061,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1073,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1086,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupRequest) GetClockMillis() int64 {
@@ -1192,7 +1111,7 @@ type ConfirmBackupRequest struct {
 
 func (x *ConfirmBackupRequest) Reset() {
 	*x = ConfirmBackupRequest{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1123,7 @@ func (x *ConfirmBackupRequest) String() string {
 func (*ConfirmBackupRequest) ProtoMessage() {}
 
 func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1136,7 @@ func (x *ConfirmBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupRequest) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 type ConfirmBackupResponse struct {
@@ -1228,7 +1147,7 @@ type ConfirmBackupResponse struct {
 
 func (x *ConfirmBackupResponse) Reset() {
 	*x = ConfirmBackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1159,7 @@ func (x *ConfirmBackupResponse) String() string {
 func (*ConfirmBackupResponse) ProtoMessage() {}
 
 func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[19]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1172,7 @@ func (x *ConfirmBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmBackupResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmBackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type BackupResponse struct {
@@ -1266,7 +1185,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1197,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quarry_v1_cluster_proto_msgTypes[20]
+	mi := &file_quarry_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1210,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_quarry_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BackupResponse) GetChunk() []byte {
@@ -1321,7 +1240,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\fupper_micros\x18\x01 \x01(\x03R\vupperMicros\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"%\n" +
 	"\rStatusRequest\x12\x14\n" +
-	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xf6\t\n" +
+	"\x05syncs\x18\x01 \x01(\bR\x05syncs\"\xe0\t\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12\x0e\n" +
@@ -1336,8 +1255,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x05stuck\x18\x1e \x01(\bR\x05stuck\x12+\n" +
 	"\amembers\x18\b \x03(\v2\x11.quarry.v1.MemberR\amembers\x12\x1a\n" +
 	"\bgateways\x18\x1d \x03(\tR\bgateways\x12\x1a\n" +
-	"\btopology\x183 \x01(\x06R\btopology\x12\x1a\n" +
-	"\brecovery\x18= \x01(\x06R\brecovery\x12\x16\n" +
+	"\btopology\x183 \x01(\x06R\btopology\x12\x16\n" +
 	"\x06commit\x18\t \x01(\x04R\x06commit\x12\x18\n" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x12\x1c\n" +
@@ -1362,7 +1280,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12%\n" +
 	"\x0enewest_version\x18) \x01(\rR\rnewestVersion\x12,\n" +
 	"\x12last_backup_millis\x187 \x01(\x03R\x10lastBackupMillis\x12.\n" +
-	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicrosJ\x04\b4\x105J\x04\b5\x106\"+\n" +
+	"\x13network_wait_micros\x186 \x01(\rR\x11networkWaitMicrosJ\x04\b4\x105J\x04\b5\x106J\x04\b=\x10>\"+\n" +
 	"\vInitRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"-\n" +
 	"\fInitResponse\x12\x1d\n" +
@@ -1382,16 +1300,14 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\x14RemoveMemberResponse\"'\n" +
 	"\x15TransferLeaderRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\x18\n" +
-	"\x16TransferLeaderResponse\"\x15\n" +
-	"\x13ForceRecoverRequest\"\x16\n" +
-	"\x14ForceRecoverResponse\"U\n" +
+	"\x16TransferLeaderResponse\"U\n" +
 	"\rBackupRequest\x12!\n" +
 	"\fclock_millis\x18\x01 \x01(\x03R\vclockMillis\x12!\n" +
 	"\fwill_confirm\x18\x02 \x01(\bR\vwillConfirm\"\x16\n" +
 	"\x14ConfirmBackupRequest\"\x17\n" +
 	"\x15ConfirmBackupResponse\"&\n" +
 	"\x0eBackupResponse\x12\x14\n" +
-	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xa9\x05\n" +
+	"\x05chunk\x18\x01 \x01(\fR\x05chunk2\xd8\x04\n" +
 	"\x0eClusterService\x12=\n" +
 	"\x06Status\x12\x18.quarry.v1.StatusRequest\x1a\x19.quarry.v1.StatusResponse\x127\n" +
 	"\x04Init\x12\x16.quarry.v1.InitRequest\x1a\x17.quarry.v1.InitResponse\x12F\n" +
@@ -1399,8 +1315,7 @@ const file_quarry_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"MoveMember\x12\x1c.quarry.v1.MoveMemberRequest\x1a\x1d.quarry.v1.MoveMemberResponse\x12O\n" +
 	"\fRemoveMember\x12\x1e.quarry.v1.RemoveMemberRequest\x1a\x1f.quarry.v1.RemoveMemberResponse\x12U\n" +
-	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12O\n" +
-	"\fForceRecover\x12\x1e.quarry.v1.ForceRecoverRequest\x1a\x1f.quarry.v1.ForceRecoverResponse\x12?\n" +
+	"\x0eTransferLeader\x12 .quarry.v1.TransferLeaderRequest\x1a!.quarry.v1.TransferLeaderResponse\x12?\n" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x19.quarry.v1.BackupResponse0\x01\x12R\n" +
 	"\rConfirmBackup\x12\x1f.quarry.v1.ConfirmBackupRequest\x1a .quarry.v1.ConfirmBackupResponseB$Z\"quarry.example/quarry/api/quarryv1b\x06proto3"
 
@@ -1416,7 +1331,7 @@ func file_quarry_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_quarry_v1_cluster_proto_rawDescData
 }
 
-var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_quarry_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*Member)(nil),                 // 0: quarry.v1.Member
 	(*SlowestSync)(nil),            // 1: quarry.v1.SlowestSync
@@ -1433,12 +1348,10 @@ var file_quarry_v1_cluster_proto_goTypes = []any{
 	(*RemoveMemberResponse)(nil),   // 12: quarry.v1.RemoveMemberResponse
 	(*TransferLeaderRequest)(nil),  // 13: quarry.v1.TransferLeaderRequest
 	(*TransferLeaderResponse)(nil), // 14: quarry.v1.TransferLeaderResponse
-	(*ForceRecoverRequest)(nil),    // 15: quarry.v1.ForceRecoverRequest
-	(*ForceRecoverResponse)(nil),   // 16: quarry.v1.ForceRecoverResponse
-	(*BackupRequest)(nil),          // 17: quarry.v1.BackupRequest
-	(*ConfirmBackupRequest)(nil),   // 18: quarry.v1.ConfirmBackupRequest
-	(*ConfirmBackupResponse)(nil),  // 19: quarry.v1.ConfirmBackupResponse
-	(*BackupResponse)(nil),         // 20: quarry.v1.BackupResponse
+	(*BackupRequest)(nil),          // 15: quarry.v1.BackupRequest
+	(*ConfirmBackupRequest)(nil),   // 16: quarry.v1.ConfirmBackupRequest
+	(*ConfirmBackupResponse)(nil),  // 17: quarry.v1.ConfirmBackupResponse
+	(*BackupResponse)(nil),         // 18: quarry.v1.BackupResponse
 }
 var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.StatusResponse.members:type_name -> quarry.v1.Member
@@ -1450,20 +1363,18 @@ var file_quarry_v1_cluster_proto_depIdxs = []int32{
 	9,  // 6: quarry.v1.ClusterService.MoveMember:input_type -> quarry.v1.MoveMemberRequest
 	11, // 7: quarry.v1.ClusterService.RemoveMember:input_type -> quarry.v1.RemoveMemberRequest
 	13, // 8: quarry.v1.ClusterService.TransferLeader:input_type -> quarry.v1.TransferLeaderRequest
-	15, // 9: quarry.v1.ClusterService.ForceRecover:input_type -> quarry.v1.ForceRecoverRequest
-	17, // 10: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
-	18, // 11: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
-	4,  // 12: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
-	6,  // 13: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
-	8,  // 14: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
-	10, // 15: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
-	12, // 16: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
-	14, // 17: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
-	16, // 18: quarry.v1.ClusterService.ForceRecover:output_type -> quarry.v1.ForceRecoverResponse
-	20, // 19: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
-	19, // 20: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
-	12, // [12:21] is the sub-list for method output_type
-	3,  // [3:12] is the sub-list for method input_type
+	15, // 9: quarry.v1.ClusterService.Backup:input_type -> quarry.v1.BackupRequest
+	16, // 10: quarry.v1.ClusterService.ConfirmBackup:input_type -> quarry.v1.ConfirmBackupRequest
+	4,  // 11: quarry.v1.ClusterService.Status:output_type -> quarry.v1.StatusResponse
+	6,  // 12: quarry.v1.ClusterService.Init:output_type -> quarry.v1.InitResponse
+	8,  // 13: quarry.v1.ClusterService.AddMember:output_type -> quarry.v1.AddMemberResponse
+	10, // 14: quarry.v1.ClusterService.MoveMember:output_type -> quarry.v1.MoveMemberResponse
+	12, // 15: quarry.v1.ClusterService.RemoveMember:output_type -> quarry.v1.RemoveMemberResponse
+	14, // 16: quarry.v1.ClusterService.TransferLeader:output_type -> quarry.v1.TransferLeaderResponse
+	18, // 17: quarry.v1.ClusterService.Backup:output_type -> quarry.v1.BackupResponse
+	17, // 18: quarry.v1.ClusterService.ConfirmBackup:output_type -> quarry.v1.ConfirmBackupResponse
+	11, // [11:19] is the sub-list for method output_type
+	3,  // [3:11] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
 	3,  // [3:3] is the sub-list for extension extendee
 	0,  // [0:3] is the sub-list for field type_name
@@ -1480,7 +1391,7 @@ func file_quarry_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quarry_v1_cluster_proto_rawDesc), len(file_quarry_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

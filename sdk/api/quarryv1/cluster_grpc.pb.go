@@ -25,7 +25,6 @@ const (
 	ClusterService_MoveMember_FullMethodName     = "/quarry.v1.ClusterService/MoveMember"
 	ClusterService_RemoveMember_FullMethodName   = "/quarry.v1.ClusterService/RemoveMember"
 	ClusterService_TransferLeader_FullMethodName = "/quarry.v1.ClusterService/TransferLeader"
-	ClusterService_ForceRecover_FullMethodName   = "/quarry.v1.ClusterService/ForceRecover"
 	ClusterService_Backup_FullMethodName         = "/quarry.v1.ClusterService/Backup"
 	ClusterService_ConfirmBackup_FullMethodName  = "/quarry.v1.ClusterService/ConfirmBackup"
 )
@@ -49,9 +48,6 @@ type ClusterServiceClient interface {
 	RemoveMember(ctx context.Context, in *RemoveMemberRequest, opts ...grpc.CallOption) (*RemoveMemberResponse, error)
 	// Hands leadership to another replica. Call the leader.
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*TransferLeaderResponse, error)
-	// Tells a replica that cannot prove its disk current to trust it. If the disk is old,
-	// acknowledged writes can be lost.
-	ForceRecover(ctx context.Context, in *ForceRecoverRequest, opts ...grpc.CallOption) (*ForceRecoverResponse, error)
 	// Streams a consistent copy of the replicated state.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error)
 	// Says that a backup has been saved whole. Call any replica.
@@ -126,16 +122,6 @@ func (c *clusterServiceClient) TransferLeader(ctx context.Context, in *TransferL
 	return out, nil
 }
 
-func (c *clusterServiceClient) ForceRecover(ctx context.Context, in *ForceRecoverRequest, opts ...grpc.CallOption) (*ForceRecoverResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ForceRecoverResponse)
-	err := c.cc.Invoke(ctx, ClusterService_ForceRecover_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *clusterServiceClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &ClusterService_ServiceDesc.Streams[0], ClusterService_Backup_FullMethodName, cOpts...)
@@ -184,9 +170,6 @@ type ClusterServiceServer interface {
 	RemoveMember(context.Context, *RemoveMemberRequest) (*RemoveMemberResponse, error)
 	// Hands leadership to another replica. Call the leader.
 	TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error)
-	// Tells a replica that cannot prove its disk current to trust it. If the disk is old,
-	// acknowledged writes can be lost.
-	ForceRecover(context.Context, *ForceRecoverRequest) (*ForceRecoverResponse, error)
 	// Streams a consistent copy of the replicated state.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error
 	// Says that a backup has been saved whole. Call any replica.
@@ -218,9 +201,6 @@ func (UnimplementedClusterServiceServer) RemoveMember(context.Context, *RemoveMe
 }
 func (UnimplementedClusterServiceServer) TransferLeader(context.Context, *TransferLeaderRequest) (*TransferLeaderResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferLeader not implemented")
-}
-func (UnimplementedClusterServiceServer) ForceRecover(context.Context, *ForceRecoverRequest) (*ForceRecoverResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ForceRecover not implemented")
 }
 func (UnimplementedClusterServiceServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupResponse]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -357,24 +337,6 @@ func _ClusterService_TransferLeader_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ClusterService_ForceRecover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ForceRecoverRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ClusterServiceServer).ForceRecover(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ClusterService_ForceRecover_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClusterServiceServer).ForceRecover(ctx, req.(*ForceRecoverRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _ClusterService_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -434,10 +396,6 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferLeader",
 			Handler:    _ClusterService_TransferLeader_Handler,
-		},
-		{
-			MethodName: "ForceRecover",
-			Handler:    _ClusterService_ForceRecover_Handler,
 		},
 		{
 			MethodName: "ConfirmBackup",

@@ -27,8 +27,6 @@ const (
 type View struct {
 	ClusterID      uint64
 	Leader, Reader Choice
-	// Recovery is the last forced recovery that the leader names, or 0.
-	Recovery uint64
 	// settled says that no better reader could turn up.
 	settled bool
 }
@@ -144,9 +142,7 @@ func (s *State) choose(gateways bool, now time.Time) View {
 		return p.ID == id && p.trouble() == nil && (p.status.GetLeader() == id || p.status.GetTerm() < term)
 	})
 	v := View{ClusterID: s.config.ClusterID, Leader: choice(leader), Reader: choice(0), settled: replicas[0].fitness(id, term, now) == prompt}
-	if leader >= 0 {
-		v.Recovery = replicas[leader].status.GetRecovery()
-	} else if gateways && s.mixed == nil {
+	if leader < 0 && gateways && s.mixed == nil {
 		if p := s.wayRound(id, now); p != nil {
 			v.Leader.Direct, v.Leader.Gateway = framed.Target{Address: p.Address, ID: id, ClusterID: v.ClusterID}, p.Gateway
 		}

@@ -144,9 +144,6 @@ func (d *Disk) Create(name string) (disk.File, error) {
 // Rename implements disk.Folder.
 func (d *Disk) Rename(from, to string) error { return d.rename(from, to, nil) }
 
-// MoveOut implements disk.Folder. The file is gone from this disk.
-func (d *Disk) MoveOut(name, _ string) error { return d.Remove(name) }
-
 // Remove implements disk.Folder.
 func (d *Disk) Remove(name string) error { return d.rename(name, "", nil) }
 
