@@ -59,13 +59,9 @@ func planResult(plan *rebalance.Plan, ranges []region.Range) map[string]any {
 	}
 	for i, keys := range ranges {
 		m := &plan.Moves[i]
-		peers := make([]jsonID, len(m.Peers))
-		for i, peer := range m.Peers {
-			peers[i] = jsonID(peer)
-		}
 		moves = append(moves, map[string]any{
 			"region": jsonID(m.Region), "start": Key(keys.Start), "end": Key(keys.End), "from": jsonID(m.From), "to": jsonID(m.To), "bytes": m.Bytes,
-			"purpose": m.Purpose.String(), "peers": peers, "leader": jsonID(m.Leader), "other": jsonID(m.Other),
+			"purpose": m.Purpose.String(), "peers": idsInJSON(m.Peers), "leader": jsonID(m.Leader), "other": jsonID(m.Other),
 		})
 	}
 	for _, b := range plan.Blocked {

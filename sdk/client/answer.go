@@ -19,7 +19,7 @@ type Answer struct {
 	Position, Replica uint64
 	// Retried says that an earlier try had no answer, and may have been saved before Position.
 	Retried bool
-	// Held is what the map holds instead of an Outdated report. It is nil if the answers to the
+	// Held is what the map holds instead of an Outdated report, less its Roles. It is nil if the answers to the
 	// reports before it in one message came to over 1 MiB: look the region up.
 	Held *region.Span
 	// Err is set for an Outdated report (ErrOutdated) and an Invalid one (ErrInvalid, ErrDenied

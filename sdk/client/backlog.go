@@ -29,7 +29,7 @@ type queued struct {
 	retried bool
 }
 
-// series names the reports that can stand for each other: they differ only in order and size.
+// series names the reports that can stand for each other: they differ only in order, size and roles.
 type series struct {
 	id, leader uint64
 	epoch      region.Epoch

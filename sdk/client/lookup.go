@@ -84,10 +84,7 @@ func (c *Client) encodeLookup(queries []region.Query) (*lane, []byte) {
 	for _, q := range queries {
 		size += len(q.Key) + overhead
 	}
-	body := make([]byte, 0, size)
-	for _, q := range queries {
-		body = wire.AppendQuery(body, q)
-	}
+	body := wire.AppendQueries(make([]byte, 0, size), queries)
 	if wire.SmallLookup(len(queries), len(body)) {
 		return c.lookups, body
 	}

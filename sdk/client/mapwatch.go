@@ -45,7 +45,7 @@ type MapUpdate struct {
 	Stores []Store
 }
 
-// WatchMap calls apply with each change of a region's range, epoch, leader or peers, until ctx ends
+// WatchMap calls apply with each change of a region's range, epoch, leader, peers or roles, until ctx ends
 // or apply fails. It moves to another replica by itself. If apply is slow it gets current state,
 // with what it missed coalesced. The update is apply's to keep.
 func (c *Client) WatchMap(ctx context.Context, from MapWatch, apply func(MapUpdate) error) error {

@@ -26,12 +26,15 @@ const (
 	Split = StepKind(quarryv1.OrderStep_KIND_SPLIT)
 	// Merge joins the region and the order's Other, which has the same peers and leader. It raises the version.
 	Merge = StepKind(quarryv1.OrderStep_KIND_MERGE)
-	// TransferLeader makes Store, which is a peer, the leader. It raises the term.
+	// TransferLeader makes Store, which is a healthy peer, the leader. It raises the term.
 	TransferLeader = StepKind(quarryv1.OrderStep_KIND_TRANSFER_LEADER)
-	// AddPeer makes Store a peer. It raises conf_ver, once Store has the data.
+	// AddPeer makes Store a peer, and raises conf_ver. It is done once Store is among the peers and not lagging.
+	// If Store first becomes a learner at a new conf_ver, the step is given again under that.
 	AddPeer = StepKind(quarryv1.OrderStep_KIND_ADD_PEER)
-	// RemovePeer drops the peer Store, which is not the leader. It raises conf_ver.
+	// RemovePeer drops Store, which is a learner or a peer other than the leader. For a peer it raises conf_ver.
 	RemovePeer = StepKind(quarryv1.OrderStep_KIND_REMOVE_PEER)
+	// SwapPeer is AddPeer for Store and RemovePeer for Leaving at once, as by joint consensus. Only stores that say they can are given it.
+	SwapPeer = StepKind(quarryv1.OrderStep_KIND_SWAP_PEER)
 	// Recreate goes to Store, for keys that have been given up. It is to lead the region anew, empty, at a higher
 	// version, and to refuse reads of its history from before that. To add the order for a gap, give that as the region.
 	Recreate = StepKind(quarryv1.OrderStep_KIND_RECREATE)
@@ -69,6 +72,8 @@ type Step struct {
 	Kind  StepKind
 	Store uint64
 	Keys  [][]byte
+	// Leaving is the peer whose place Store takes in a swap. It is not the leader.
+	Leaving uint64
 }
 
 // Order is steps for one region, which are given to its leader one at a time.
@@ -101,33 +106,6 @@ type Order struct {
 // Step returns the present step.
 func (o *Order) Step() Step { return o.Steps[o.Index] }
 
-// MoveSteps returns the steps that give a region other peers, and one of those as its leader. Each peer is
-// added before the one that it replaces is removed. Peers go in the order of r.Peers, so put dead ones first.
-func MoveSteps(r *region.Region, peers []uint64, leader uint64) (steps []Step) {
-	var leaving []Step
-	for _, peer := range r.Peers {
-		if peer != r.Leader && !slices.Contains(peers, peer) {
-			leaving = append(leaving, Step{Kind: RemovePeer, Store: peer})
-		}
-	}
-	for _, peer := range peers {
-		if slices.Contains(r.Peers, peer) {
-			continue
-		}
-		if len(steps) > 0 && len(leaving) > 0 {
-			steps, leaving = append(steps, leaving[0]), leaving[1:]
-		}
-		steps = append(steps, Step{Kind: AddPeer, Store: peer})
-	}
-	if steps = append(steps, leaving...); leader != r.Leader {
-		steps = append(steps, Step{Kind: TransferLeader, Store: leader})
-	}
-	if !slices.Contains(peers, r.Leader) {
-		steps = append(steps, Step{Kind: RemovePeer, Store: r.Leader})
-	}
-	return steps
-}
-
 func orderFromProto(o *quarryv1.Order) Order {
 	order := Order{
 		Region: wire.RegionFromProto(o.GetRegion()), Other: wire.RegionFromProto(o.GetOther()), ID: o.GetId(), Index: int(o.GetStep()), Store: o.GetStore(),
@@ -135,7 +113,7 @@ func orderFromProto(o *quarryv1.Order) Order {
 		Replaces: o.GetReplaces().GetId(), Delivered: o.GetDelivered(),
 	}
 	for _, s := range o.GetSteps() {
-		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys()})
+		order.Steps = append(order.Steps, Step{StepKind(s.GetKind()), s.GetStore(), s.GetKeys(), s.GetLeaving()})
 	}
 	return order
 }
@@ -152,7 +130,7 @@ func (o *Order) toProto() *quarryv1.Order {
 		order.Other = guard(&o.Other)
 	}
 	for _, s := range o.Steps {
-		order.Steps = append(order.Steps, &quarryv1.OrderStep{Kind: quarryv1.OrderStep_Kind(s.Kind), Store: s.Store, Keys: s.Keys})
+		order.Steps = append(order.Steps, &quarryv1.OrderStep{Kind: quarryv1.OrderStep_Kind(s.Kind), Store: s.Store, Keys: s.Keys, Leaving: s.Leaving})
 	}
 	return order
 }

@@ -43,7 +43,7 @@ type ReporterConfig struct {
 // wait for the network. While a message is unanswered, later reports wait to share the next, even if
 // asked to go at once, unless they fill one. So it sends fewer messages whenever anything on the way is slow.
 //
-// It keeps the keys and peers of each report without copying them, so they must not change until
+// It keeps the keys, peers and roles of each report without copying them, so they must not change until
 // the report is answered.
 type Reporter struct {
 	config ReporterConfig

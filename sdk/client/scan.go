@@ -30,7 +30,7 @@ func (c *Client) scanPage(ctx context.Context, list *wire.SpanList, keys region.
 		return Page{}, refusal.Invalid.Because("a page cannot hold %d spans", limit)
 	}
 	request, err := proto.Marshal(&quarryv1.ScanRequest{
-		Range: wire.RangeToProto(keys), Filter: wire.FilterToProto(filter), Limit: uint32(min(limit, region.MaxBatch)), MarkUnmeasured: true,
+		Range: wire.RangeToProto(keys), Filter: wire.FilterToProto(filter), Limit: uint32(min(limit, region.MaxBatch)), MarkUnmeasured: true, WithRoles: true,
 	})
 	if err != nil {
 		return Page{}, refusal.Invalid.If(err)

@@ -3,7 +3,6 @@ package region
 import (
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // By says how a Query finds its span.
@@ -41,7 +40,7 @@ func (q Query) Validate() error {
 
 // Filter narrows a scan to the spans that meet every condition set. The zero Filter keeps all.
 type Filter struct {
-	// Store keeps the regions that have this store among their peers.
+	// Store keeps the regions that have this store among their peers or learners.
 	Store uint64
 	// MinBytes keeps the regions of at least this size.
 	MinBytes uint64
@@ -70,7 +69,7 @@ func (f Filter) Validate() error {
 // Keeps reports whether s passes the filter.
 func (f Filter) Keeps(s *Span) bool {
 	return (!f.Gaps || s.IsGap()) &&
-		(f.Store == 0 || slices.Contains(s.Peers, f.Store)) &&
+		(f.Store == 0 || s.Names(f.Store)) &&
 		s.Bytes >= f.MinBytes &&
 		(f.HeardBeforeMillis == 0 || !s.IsGap() && s.HeardMillis < f.HeardBeforeMillis)
 }

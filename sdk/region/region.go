@@ -62,8 +62,10 @@ type Region struct {
 	Leader uint64
 	// Term rises with each new leader, and when a leader restarts.
 	Term uint64
-	// Peers are the stores that hold a copy.
+	// Peers are the stores that hold a copy and vote.
 	Peers []uint64
+	// Roles is nil unless the region has learners, or some store is lagging. Learners and Lagging read it.
+	Roles *Roles
 	// Bytes and Keys are the region's last measured size.
 	Bytes, Keys uint64
 }
@@ -71,7 +73,7 @@ type Region struct {
 // Clone returns a copy of r that shares no memory with it.
 func (r *Region) Clone() Region {
 	c := *r
-	c.Range, c.Peers = r.Range.Clone(), slices.Clone(r.Peers)
+	c.Range, c.Peers, c.Roles = r.Range.Clone(), slices.Clone(r.Peers), r.Roles.Clone()
 	return c
 }
 

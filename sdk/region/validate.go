@@ -11,7 +11,7 @@ import (
 const (
 	// MaxKeyBytes is the longest key.
 	MaxKeyBytes = 16 << 10
-	// MaxPeers is the most stores that may hold one region.
+	// MaxPeers is the most stores that may hold one region, learners included.
 	MaxPeers = 16
 	// MaxPieces is the most regions in one split or merge.
 	MaxPieces = 16384
@@ -76,6 +76,9 @@ func (r *Report) Validate() error {
 		if slices.Contains(r.Peers[:i], peer) {
 			return fmt.Errorf("store %d is among the peers twice", peer)
 		}
+	}
+	if err := r.Roles.Validate(r.Leader, r.Peers); err != nil {
+		return err
 	}
 	return r.Range.Validate()
 }

@@ -13,8 +13,8 @@ type Codec interface {
 	// decodeLookup appends a lookup's queries, and stops with an error past the limit on their number.
 	decodeLookup(queries []region.Query, request []byte) (_ []region.Query, paged bool, err error)
 	decodeSize(request []byte) (region.Range, error)
-	// appendSpan appends one span of a lookup or scan, or nil for none, and marks its size as unmeasured if told to.
-	appendSpan(out []byte, span *region.Span, unmeasured bool) []byte
+	// appendSpan appends one span of a lookup or scan, or nil for none.
+	appendSpan(out []byte, span *region.Span, extras wire.Extras) []byte
 	// endScan completes a scan's page.
 	endScan(page, next []byte) []byte
 	appendSize(out []byte, size region.Size) []byte
@@ -34,11 +34,11 @@ func (compactCodec) decodeSize(request []byte) (region.Range, error) {
 	return keys, refusal.Invalid.If(d.Err())
 }
 
-func (compactCodec) appendSpan(out []byte, span *region.Span, unmeasured bool) []byte {
+func (compactCodec) appendSpan(out []byte, span *region.Span, extras wire.Extras) []byte {
 	if span == nil {
 		span = new(region.Span)
 	}
-	return wire.AppendMarkedSpan(out, span, unmeasured)
+	return wire.AppendSpan(out, span, extras)
 }
 
 func (compactCodec) endScan(page, next []byte) []byte {

@@ -47,12 +47,13 @@ func (s *Service) Lookup(c Codec, request []byte) (r Read, err error) {
 }
 
 func (s *Service) lookUpAlone(c Codec, request, out []byte) ([]byte, error) {
+	extras := wire.ExtrasAsked(request)
 	err := withQueries(c, request, func(queries []region.Query, paged bool) error {
 		// These holds come back to back, so nearly every entry has to wait one out.
 		for chunk := range slices.Chunk(queries, lookupsPerHold/2) {
 			s.Lookups.Add(uint64(len(chunk)))
 			s.state.Map.Read(func(r *regionmap.Reader) {
-				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span, false) })
+				r.Lookup(chunk, func(span *region.Span) { out = c.appendSpan(out, span, extras) })
 			})
 			if paged && len(out) >= pageBytes {
 				break

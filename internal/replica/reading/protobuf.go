@@ -58,7 +58,7 @@ func (protobufCodec) decodeSize(body []byte) (region.Range, error) {
 	return wire.RangeFromProto(request.GetRange()), err
 }
 
-func (protobufCodec) appendSpan(out []byte, span *region.Span, unmeasured bool) []byte {
+func (protobufCodec) appendSpan(out []byte, span *region.Span, extras wire.Extras) []byte {
 	out, outer := beginField(out, 1)
 	switch {
 	case span == nil:
@@ -67,7 +67,7 @@ func (protobufCodec) appendSpan(out []byte, span *region.Span, unmeasured bool) 
 		out, gap = beginField(out, 2)
 		out = endField(appendUint(appendRange(out, 1, span.Range), 2, span.Epoch.Version), gap)
 	default:
-		out = appendRegion(out, 1, span, unmeasured)
+		out = appendRegion(out, 1, span, span.Unmeasured && extras&wire.MarkUnmeasured != 0)
 	}
 	return endField(out, outer)
 }
@@ -82,9 +82,17 @@ func appendRegion(out []byte, number byte, span *region.Span, unmeasured bool) [
 	out, outer := beginField(out, number)
 	out, epoch := beginField(appendRange(appendUint(out, 1, span.ID), 2, span.Range), 3)
 	out = endField(appendUints(out, 1, span.Epoch.Version, span.Epoch.ConfVer), epoch)
-	out, peers := beginField(appendUints(out, 4, span.Leader, span.Term), 6)
-	out = endField(wire.AppendUints(out, span.Peers...), peers)
-	return endField(appendUints(out, 7, span.Bytes, span.Keys, uint64(span.HeardMillis), protowire.EncodeBool(unmeasured)), outer)
+	out = appendStores(appendUints(out, 4, span.Leader, span.Term), 6, span.Peers)
+	out = appendUints(out, 7, span.Bytes, span.Keys, uint64(span.HeardMillis), protowire.EncodeBool(unmeasured))
+	return endField(appendStores(appendStores(out, 170, span.Learners()), 171, span.Lagging()), outer)
+}
+
+func appendStores(out []byte, number protowire.Number, stores []uint64) []byte {
+	if len(stores) == 0 {
+		return out
+	}
+	out = append(protowire.AppendTag(out, number, protowire.BytesType), 0)
+	return endField(wire.AppendUints(out, stores...), len(out))
 }
 
 func appendPart(out []byte, part *region.Part) []byte {

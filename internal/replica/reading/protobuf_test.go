@@ -3,6 +3,7 @@ package reading
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,8 +30,9 @@ func TestAnswersAreEncodedAsGeneratedCodeWould(t *testing.T) {
 			ID: n(), Range: keys, Epoch: region.Epoch{Version: n(), ConfVer: n()}, Leader: n(), Term: n(), Peers: []uint64{n(), n()}, Bytes: n(), Keys: n(),
 		}}
 		span.HeardMillis = int64(n())
-		same(&quarryv1.ScanResponse{Spans: []*quarryv1.Span{wire.SpanToProto(span)}, Next: next}, c.endScan(c.appendSpan(nil, span, false), next))
-		same(&quarryv1.LookupResponse{Spans: []*quarryv1.Span{{}, wire.SpanToProto(span)}}, c.appendSpan(c.appendSpan(nil, nil, false), span, false))
+		span.Roles = &region.Roles{Learners: []uint64{n(), n()}[:random.IntN(3)], Lagging: slices.Repeat([]uint64{n()}, random.IntN(16))}
+		same(&quarryv1.ScanResponse{Spans: []*quarryv1.Span{wire.SpanToProto(span)}, Next: next}, c.endScan(c.appendSpan(nil, span, 0), next))
+		same(&quarryv1.LookupResponse{Spans: []*quarryv1.Span{{}, wire.SpanToProto(span)}}, c.appendSpan(c.appendSpan(nil, nil, 0), span, 0))
 		same(&quarryv1.WatchResponse{Regions: []*quarryv1.Region{wire.RegionToProto(span)}}, appendRegion(nil, watchRegions, span, false))
 		marked := wire.RegionToProto(span)
 		marked.MarkedUnmeasured = true

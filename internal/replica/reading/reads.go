@@ -30,13 +30,20 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 	request, err := Decode[quarryv1.ScanRequest](body)
 	keys, filter := wire.RangeFromProto(request.GetRange()), wire.FilterFromProto(request.GetFilter())
 	spans := min(cmp.Or(int(request.GetLimit()), defaultPageSpans), region.MaxBatch)
+	var extras wire.Extras
+	if request.GetMarkUnmeasured() {
+		extras |= wire.MarkUnmeasured
+	}
+	if request.GetWithRoles() {
+		extras |= wire.WithRoles
+	}
 	return Read{
 		job: budget.Job{Keys: spans, Large: spans > spansPerHold || filter != region.Filter{}},
 		answer: func(out []byte) ([]byte, error) {
 			skips := pageSkips
 			next := s.walk(keys, func(span *region.Span) bool {
 				if filter.Keeps(span) {
-					out, spans = c.appendSpan(out, span, span.Unmeasured && request.GetMarkUnmeasured()), spans-1
+					out, spans = c.appendSpan(out, span, extras), spans-1
 				} else {
 					skips--
 				}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quarry.example/quarry/internal/spoil"
+	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/replica/regionmap"
 	"quarry.example/quarry/server/internal/transport/budget"
@@ -20,9 +21,14 @@ type scratch struct {
 	// queries are those of the round's shared lookups. Each has the codec of its read, and its span is
 	// in out from ends[i] to ends[i+1].
 	queries []region.Query
-	codecs  []Codec
+	codecs  []askedCodec
 	ends    []int
 	lookups []*Read
+}
+
+type askedCodec struct {
+	Codec
+	extras wire.Extras
 }
 
 // Small rounds are many, and would otherwise each come to hold a large one's buffer.
@@ -57,14 +63,15 @@ func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
 func (s *Service) answerLookups(w *scratch) (blocked time.Duration) {
 	for _, r := range w.lookups {
 		w.queries, _, _ = r.transport.codec.decodeLookup(w.queries, r.request) // It has been checked.
-		for len(w.codecs) < len(w.queries) {
-			w.codecs = append(w.codecs, r.transport.codec)
+		for codec := (askedCodec{r.transport.codec, wire.ExtrasAsked(r.request)}); len(w.codecs) < len(w.queries); {
+			w.codecs = append(w.codecs, codec)
 		}
 	}
 	out, ends := w.out, w.ends[:0]
 	ends = append(ends, 0)
 	encode := func(span *region.Span) {
-		out = w.codecs[len(ends)-1].appendSpan(out, span, false)
+		codec := w.codecs[len(ends)-1]
+		out = codec.appendSpan(out, span, codec.extras)
 		ends = append(ends, len(out))
 	}
 	s.Lookups.Add(uint64(len(w.queries)))

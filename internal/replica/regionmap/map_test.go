@@ -24,7 +24,7 @@ func loaded(t *testing.T, regions int) (*replica, regionmodel.Grid) {
 // Fifty clients ask for sizes back to back, while others scan and take snapshots.
 func TestEveryAnswerIsExactForItsPositionUnderLoad(t *testing.T) {
 	const entries = 1500
-	world, model, r := regionmodel.NewWorld(2, 100), regionmodel.New(), newReplica(t)
+	world, model, r := regionmodel.NewWorld(2, 100).WithRoles(2), regionmodel.New(), newReplica(t)
 	keys := region.Range{Start: []byte("pppb"), End: []byte("pppy")}
 	messages, want := []regionmodel.Message{}, []region.Size{model.Size(keys)}
 	for range entries {

@@ -32,7 +32,7 @@ func forEachSeed(t *testing.T, test func(*trial)) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			world := regionmodel.NewWorld(seed, []int{4, 30, 12, 150}[seed%4])
+			world := regionmodel.NewWorld(seed, []int{4, 30, 12, 150}[seed%4]).WithRoles(seed)
 			test(&trial{T: t, rng: rand.New(rand.NewPCG(seed, 1)), world: world, model: regionmodel.New(), real: newReplica(t)})
 		})
 	}

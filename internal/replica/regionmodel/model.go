@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"maps"
 	"math/big"
+	"reflect"
 	"slices"
 
 	"quarry.example/quarry/region"
@@ -86,6 +87,12 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 		return region.Outdated
 	case r.Short:
 		r.Range, r.Peers = held.Range, held.Peers
+		if !possibleRoles(&r.Region) {
+			return region.Invalid
+		}
+	}
+	if r.Roles = r.Roles.Clone(); r.Roles != nil {
+		r.Roles = &region.Roles{Learners: slices.Sorted(slices.Values(r.Learners())), Lagging: slices.Sorted(slices.Values(r.Lagging()))}
 	}
 	if inPlace {
 		if r.Epoch == held.Epoch {
@@ -102,7 +109,7 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 			case r.Leader != held.Leader:
 				return region.Invalid
 			case r.Counter == 0:
-			case r.Bytes == held.Bytes && r.Keys == held.Keys:
+			case r.Bytes == held.Bytes && r.Keys == held.Keys && reflect.DeepEqual(r.Roles, held.Roles):
 				return region.Saved
 			default:
 				return region.Invalid
@@ -119,6 +126,17 @@ func (m *Model) report(r region.Report, nowMillis int64) region.Verdict {
 	}
 	m.spans, m.reset, m.newest[r.ID] = spans, reset, r
 	return region.Saved
+}
+
+// possibleRoles takes it that neither list has a store twice.
+func possibleRoles(r *region.Region) bool {
+	for _, store := range r.Learners() {
+		if slices.Contains(r.Peers, store) {
+			return false
+		}
+	}
+	copies := slices.Concat(r.Peers, r.Learners())
+	return !slices.ContainsFunc(r.Lagging(), func(store uint64) bool { return store == r.Leader || !slices.Contains(copies, store) })
 }
 
 func (m *Model) wasReset(r region.Range) bool {

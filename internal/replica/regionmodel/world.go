@@ -22,7 +22,9 @@ type World struct {
 	// Regions is the truth, in key order.
 	Regions []region.Report
 
-	rng      *rand.Rand
+	rng *rand.Rand
+	// roles is nil unless reports name them. It draws apart from rng, so that a seed has the same history either way.
+	roles    *rand.Rand
 	target   int
 	prefix   []byte
 	alphabet []byte
@@ -45,6 +47,32 @@ func NewWorld(seed uint64, regions int) *World {
 }
 
 const maxSuffix = 16
+
+// WithRoles has the world's reports name learners and lagging peers from now on.
+func (w *World) WithRoles(seed uint64) *World {
+	w.roles = rand.New(rand.NewPCG(seed, 1))
+	return w
+}
+
+// drawRoles keeps a region's roles, clears them or draws others.
+func (w *World) drawRoles(r *region.Report) {
+	if w.roles == nil || w.roles.IntN(2) == 0 && possibleRoles(&r.Region) {
+		return
+	}
+	if r.Roles = nil; w.roles.IntN(2) == 0 {
+		return
+	}
+	r.Roles = new(region.Roles)
+	for _, store := range w.stores {
+		if !r.Names(store) && w.roles.IntN(4) == 0 {
+			r.Roles.Learners = append(r.Roles.Learners, store)
+		}
+		if r.Names(store) && store != r.Leader && w.roles.IntN(3) == 0 {
+			r.Roles.Lagging = append(r.Roles.Lagging, store)
+		}
+	}
+	r.Roles = r.Roles.Clone()
+}
 
 // Key draws a key. Keys often repeat, and are often prefixes of each other.
 func (w *World) Key() []byte {
@@ -91,6 +119,14 @@ func (w *World) Next() Message {
 	if w.rng.IntN(8) != 0 {
 		w.inFlight = slices.Delete(w.inFlight, i, i+1)
 	}
+	if w.roles != nil && w.roles.IntN(2) == 0 {
+		// The order of roles means nothing, even in a repeat.
+		message.Reports = slices.Clone(message.Reports)
+		r := &message.Reports[0]
+		r.Roles = r.Roles.Clone()
+		slices.Reverse(r.Learners())
+		slices.Reverse(r.Lagging())
+	}
 	return message
 }
 
@@ -126,10 +162,18 @@ func (w *World) Lie() Message {
 	case 3:
 		w.movePeers(&r)
 		r.Epoch.ConfVer--
+		w.drawRoles(&r)
 	case 4:
 		r.Short, r.Range, r.Peers, r.Leader = true, region.Range{}, nil, w.stores[w.rng.IntN(len(w.stores))]
 	default:
 		r.Bytes, r.Keys = math.MaxUint64>>w.rng.IntN(3), math.MaxUint64>>w.rng.IntN(3)
+	}
+	if w.roles != nil && w.roles.IntN(4) == 0 {
+		// Other roles at a counter that has been used, perhaps for stores that the map's peers rule out.
+		r = w.Regions[w.roles.IntN(len(w.Regions))]
+		r.Peers, r.Roles = r.Peers[w.roles.IntN(2):], nil
+		w.drawRoles(&r)
+		r.Short, r.Range, r.Peers = true, region.Range{}, nil
 	}
 	return Message{Reports: []region.Report{r}}
 }
@@ -171,6 +215,7 @@ func (w *World) send(message Message) {
 
 func (w *World) report(r *region.Report) region.Report {
 	r.Counter++
+	w.drawRoles(r)
 	report := *r
 	if w.rng.IntN(8) == 0 {
 		report.Unmeasured = true

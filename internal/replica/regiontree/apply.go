@@ -139,6 +139,9 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 			t.claims.move(from, r.Leader, price)
 		}
 		t.route(r, slot, held)
+	} else if (r.Roles != nil || held.hasRoles()) && !t.sameRoles(r, held) {
+		t.seat(held, t.peersOf(held), r.Leader, r.Roles)
+		t.rerouted = append(t.rerouted, r.ID)
 	}
 	unmeasured := r.Unmeasured && held.heard.unmeasured()
 	if !r.Unmeasured {
@@ -150,14 +153,14 @@ func (t *Tree) update(r *region.Report, slot uint32) {
 	}
 }
 
-// route takes in a report's epoch, peers, leader and term.
+// route takes in a report's epoch, peers, roles, leader and term.
 func (t *Tree) route(r *region.Report, slot uint32, held *record) {
-	if r.Epoch != (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
-		t.peers.ReleaseList(held.peers)
-		held.peers = t.peers.PutList(r.Peers)
+	peers := r.Peers
+	if r.Epoch == (region.Epoch{Version: held.version, ConfVer: held.confVer}) {
+		peers = t.peersOf(held)
 	}
+	t.seat(held, peers, r.Leader, r.Roles)
 	held.version, held.confVer, held.term = r.Epoch.Version, r.Epoch.ConfVer, r.Term
-	held.leader = uint8(t.peers.IndexOf(held.peers, r.Leader))
 	t.markDirty(slot, held, dirtRouted)
 	t.rerouted = append(t.rerouted, r.ID)
 }

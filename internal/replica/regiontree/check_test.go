@@ -31,7 +31,7 @@ func check(t *testing.T, tree *Tree, between func()) error {
 }
 
 func TestCheckerPassesASoundTreeThatGoesOnChanging(t *testing.T) {
-	world, tree := regionmodel.NewWorld(1, 600), New()
+	world, tree := regionmodel.NewWorld(1, 600).WithRoles(1), New()
 	defer tree.Free()
 	advance := func() {
 		for range 40 {

@@ -41,9 +41,10 @@ type decoder struct {
 	// lastID is where the last run read ends.
 	lastID uint64
 
-	// key and peers are those of the last span read, and total is the weight of all so far.
+	// key, peers and roles are those of the last span read, and total is the weight of all so far.
 	key   []byte
 	peers []uint64
+	roles region.Roles
 	total keytree.Weight
 }
 
@@ -125,7 +126,7 @@ func (d *decoder) run() (r run, err error) {
 	return r, nil
 }
 
-// span reads the next span into an empty record, all but its key and peers.
+// span reads the next span into an empty record, all but its key, peers and roles.
 func (d *decoder) span(r *record) error {
 	number := d.total.Regions + d.total.Gaps
 	err := d.loadFields()
@@ -212,7 +213,14 @@ func (d *decoder) state(r *record) error {
 		}
 		d.peers = append(d.peers, peer)
 	}
-	return nil
+	for _, list := range [...]*[]uint64{&d.roles.Learners, &d.roles.Lagging} {
+		if *list = (*list)[:0]; shape&rolesShape != 0 {
+			for range min(f.number(), region.MaxPeers) {
+				*list = append(*list, f.number())
+			}
+		}
+	}
+	return d.roles.Validate(d.peers[leader], d.peers)
 }
 
 // fields reads varints from one span, and remembers whether any was missing.

@@ -40,7 +40,7 @@ func (t *Tree) noteSuccessor(r *region.Report, slot uint32) {
 	if t.rules < Rules5 || held.kind() != Region || t.leaderOf(held) == r.Leader {
 		return
 	}
-	if t.peers.IndexOf(held.peers, r.Leader) < 0 || held.id != r.ID && !slices.Contains(r.Peers, t.leaderOf(held)) {
+	if !slices.Contains(t.peersOf(held), r.Leader) || held.id != r.ID && !slices.Contains(r.Peers, t.leaderOf(held)) {
 		t.displace(slot)
 	}
 }

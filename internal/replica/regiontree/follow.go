@@ -56,9 +56,10 @@ type Batch struct {
 	// Slots is above every slot in the batch.
 	Slots uint32
 
-	cursor keytree.Cursor
-	keys   []byte
-	peers  []uint64
+	cursor  keytree.Cursor
+	members members
+	keys    []byte
+	peers   []uint64
 }
 
 func (b *Batch) reset(t *Tree) {
@@ -75,9 +76,10 @@ func (b *Batch) add(t *Tree, slot uint32, keyed bool) {
 	if keyed {
 		b.keys = append(b.keys, b.cursor.Key...)
 	}
-	b.peers = t.peers.AppendList(b.peers, r.peers)
+	voters, _ := b.members.of(r, t.peers)
+	b.peers = append(b.peers, voters...)
 	b.Extents = append(b.Extents, Extent{
-		Slot: slot, Kind: r.kind(), Keyed: keyed, Leader: r.leader, Bytes: r.bytes, Keys: r.keys,
+		Slot: slot, Kind: r.kind(), Keyed: keyed, Leader: r.leaderPlace(), Bytes: r.bytes, Keys: r.keys,
 		Start: b.keys[keys:], Peers: b.peers[peers:],
 	})
 }

@@ -21,15 +21,16 @@ import (
 //	span       length of the rest, bytes shared with the last start key, length of the key's
 //	           remainder, the remainder, state
 //	state      cycle + 2×peers (a gap has none) + 64 if it was reset + from format 5, 128 if it
-//	           is unmeasured; version; for a gap from format 5, its holder; and for a region: ID,
+//	           is unmeasured + from format 6, 256 if it has roles; version; for a gap from format 5, its holder; and for a region: ID,
 //	           conf_ver, term, counter, bytes, keys, when it was heard (zigzag, from the base time),
-//	           the leader's place, each peer
+//	           the leader's place, each peer, and if it has roles, counted lists of its learners
+//	           and of those that are lagging
 //
 // The format is the tree's Rules. A span may be repeated at once. The repeat is passed over,
 // and the header does not count it.
 const (
-	resetShape, unmeasuredShape = 64, 128
-	maxSpanBytes                = region.MaxKeyBytes + (12+region.MaxPeers)*binary.MaxVarintLen64
+	resetShape, unmeasuredShape, rolesShape = 64, 128, 256
+	maxSpanBytes                            = region.MaxKeyBytes + (14+maxList)*binary.MaxVarintLen64
 )
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {
@@ -83,19 +84,23 @@ func (c *Snapshotter) appendTombstones(dst []byte) []byte {
 	return dst
 }
 
-func appendState(dst []byte, r *record, lists *slab.Arena, began int64, rules Rules) []byte {
-	peers := r.peers.Len()
-	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(peers)+resetShape*bit(r.heard.wasReset())+unmeasuredShape*bit(r.heard.unmeasured()), r.version)
+func (c *Snapshotter) appendState(dst []byte, r *record, lists *slab.Arena) []byte {
+	peers, roles := c.members.of(r, lists)
+	marks := resetShape*bit(r.heard.wasReset()) + unmeasuredShape*bit(r.heard.unmeasured()) + rolesShape*bit(roles != nil)
+	dst = appendNumbers(dst, bit(r.heard.cycle())+2*uint64(len(peers))+marks, r.version)
 	if r.kind() == Gap {
-		if rules >= Rules5 {
+		if c.rules >= Rules5 {
 			dst = appendNumbers(dst, r.counter)
 		}
 		return dst
 	}
 	dst = appendNumbers(dst, r.id, r.confVer, r.term, r.counter, r.bytes, r.keys)
-	dst = append(binary.AppendVarint(dst, r.heard.millis()-began), r.leader)
-	for i := range peers {
-		dst = binary.AppendUvarint(dst, lists.Item(r.peers, i))
+	dst = append(binary.AppendVarint(dst, r.heard.millis()-c.tombstones.began), r.leaderPlace())
+	dst = appendNumbers(dst, peers...)
+	if roles != nil {
+		for _, list := range [...][]uint64{roles.Learners, roles.Lagging} {
+			dst = appendNumbers(appendNumbers(dst, uint64(len(list))), list...)
+		}
 	}
 	return dst
 }

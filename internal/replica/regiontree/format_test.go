@@ -52,7 +52,7 @@ func play(t *Tree, message regionmodel.Message) {
 // A twin that stops at the moment of each snapshotter says what the snapshot must hold.
 func TestCaptureIsOfItsFirstMomentWhateverFollows(t *testing.T) {
 	for seed := range uint64(3) {
-		world, tree, twin := regionmodel.NewWorld(seed+1, 2500), New(), New()
+		world, tree, twin := regionmodel.NewWorld(seed+1, 2500).WithRoles(seed), New(), New()
 		defer tree.Free()
 		defer twin.Free()
 		var owed []regionmodel.Message
@@ -153,7 +153,7 @@ func FuzzRestore(f *testing.F) {
 			return
 		}
 		defer tree.Free()
-		world := regionmodel.NewWorld(1, 6)
+		world := regionmodel.NewWorld(1, 6).WithRoles(1)
 		for range 10 {
 			play(tree, world.Next())
 		}

@@ -68,13 +68,15 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 		return outdatedBy(own)
 	case r.Short && !sameEpoch:
 		return ruling{verdict: region.SendInFull}
-	case r.Short && t.leaderOf(held) != r.Leader && t.peers.IndexOf(held.peers, r.Leader) < 0:
-		return invalid(fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, t.peers.AppendList(nil, held.peers)))
+	case r.Short && t.leaderOf(held) != r.Leader && !slices.Contains(t.peersOf(held), r.Leader):
+		return invalid(fmt.Errorf("the leader, store %d, is not among the peers %v", r.Leader, t.peersOf(held)))
+	case r.Short && r.Roles != nil && r.Roles.Validate(r.Leader, t.peersOf(held)) != nil:
+		return invalid(r.Roles.Validate(r.Leader, t.peersOf(held)))
 	case !r.Short && !t.hasRange(own, r.Range):
 		return invalid(fmt.Errorf("region %d has another range at version %d: a change of range must raise the version", r.ID, held.version))
-	case !r.Short && sameEpoch && !t.hasPeers(held, r.Peers):
+	case !r.Short && sameEpoch && !sameStores(t.peersOf(held), r.Peers):
 		return invalid(fmt.Errorf("region %d has the peers %v at conf_ver %d: a change of peers must raise conf_ver",
-			r.ID, t.peers.AppendList(nil, held.peers), held.confVer))
+			r.ID, t.peersOf(held), held.confVer))
 	case order == 0 && (r.Counter == 0 && t.rules >= Rules5 || held.heard.millis() == 0) && t.repeats(r, held):
 		// This is all that an idle region sends if its store has no counter. And any report confirms a region.
 		return ruling{verdict: region.Saved, effect: inPlace}
@@ -85,6 +87,8 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	case t.rules >= Rules5 && sameEpoch && r.Term == held.term && r.Leader != t.leaderOf(held):
 		// Whatever their counters, a term has one leader.
 		return outdatedBy(own)
+	case order == 0 && r.Counter != 0 && !t.sameRoles(r, held):
+		return invalid(fmt.Errorf("region %d has other learners or lagging peers at counter %d: a change of roles must raise the counter", r.ID, r.Counter))
 	case order == 0 && r.Counter != 0:
 		// Saving it would let a late repeat of the other report undo it. A store that leaves its counter
 		// at 0 has asked for no order, so there the last to arrive counts.
@@ -99,9 +103,9 @@ func (t *Tree) judgeInPlace(r *region.Report, own uint32, held *record) ruling {
 	}
 }
 
-// repeats reports whether held has the leader and the size that r gives.
+// repeats reports whether held has the leader, the size and the roles that r gives.
 func (t *Tree) repeats(r *region.Report, held *record) bool {
-	return r.Leader == t.leaderOf(held) && (r.Unmeasured || r.Bytes == held.bytes && r.Keys == held.keys)
+	return r.Leader == t.leaderOf(held) && (r.Unmeasured || r.Bytes == held.bytes && r.Keys == held.keys) && t.sameRoles(r, held)
 }
 
 // judgeReshape rules on a full report of a new ID or a higher version. Its version must be above
@@ -147,8 +151,6 @@ func (t *Tree) overflowsExactly(r *region.Report, own uint32, replaces bool) boo
 	return overflows(r, rest.Bytes, rest.Keys)
 }
 
-func (t *Tree) leaderOf(r *record) uint64 { return t.peers.Item(r.peers, int(r.leader)) }
-
 func (t *Tree) hasRange(slot uint32, r region.Range) bool {
 	c := &t.cursor
 	c.Find(t.order, t.records.At(slot).leaf, slot)
@@ -159,12 +161,6 @@ func (t *Tree) hasRange(slot uint32, r region.Range) bool {
 		return len(r.End) == 0
 	}
 	return bytes.Equal(c.Key, r.End)
-}
-
-// hasPeers compares peers in any order.
-func (t *Tree) hasPeers(held *record, peers []uint64) bool {
-	return held.peers.Len() == len(peers) &&
-		!slices.ContainsFunc(peers, func(peer uint64) bool { return t.peers.IndexOf(held.peers, peer) < 0 })
 }
 
 // reportName tells apart the reports of one log entry.

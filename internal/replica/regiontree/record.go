@@ -40,7 +40,7 @@ type record struct {
 	leaf                                keytree.Leaf
 	mark                                snapshotMark
 	heard                               heard
-	// leader is the leader's place among the peers.
+	// leader is the leader's place among the peers, and the bit withRoles.
 	leader uint8
 	dirt   uint8
 }

@@ -43,7 +43,9 @@ func (t *Tree) restore(d *decoder) error {
 			if err := d.span(r); err != nil {
 				return err
 			}
-			r.peers = t.peers.PutList(d.peers)
+			if len(d.peers) > 0 {
+				t.seat(r, d.peers, d.peers[r.leader], &d.roles)
+			}
 			t.count(d.key, r)
 			t.charge(r)
 			if t.rules == Rules1 {

@@ -53,6 +53,7 @@ type Snapshotter struct {
 	from, last []byte
 
 	live, gone    keytree.Cursor
+	members       members
 	state, fields []byte
 }
 
@@ -199,7 +200,7 @@ func (c *Snapshotter) appendSpan(dst, key, state []byte) []byte {
 }
 
 func (c *Snapshotter) encode(r *record, peers *slab.Arena) []byte {
-	c.state = appendState(c.state[:0], r, peers, c.tombstones.began, c.rules)
+	c.state = c.appendState(c.state[:0], r, peers)
 	return c.state
 }
 

@@ -70,6 +70,7 @@ type Tree struct {
 	view View
 
 	// Working space for judging.
+	members members
 	cursor  keytree.Cursor
 	overlap overlap
 	growth  growth
@@ -125,7 +126,8 @@ const (
 	Rules3
 	Rules4
 	Rules5
-	NewestRules = Rules5
+	Rules6
+	NewestRules = Rules6
 )
 
 // Upgrade turns on the rules of a cluster version, for good. A new tree follows Rules1. It counts as a change.
@@ -149,7 +151,7 @@ func (t *Tree) Begin(position uint64, nowMillis int64) {
 	}
 }
 
-// End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers or presence
+// End finishes the entry, and returns the IDs whose range, epoch, leader, term, peers, roles or presence
 // it changed, perhaps with repeats. They are valid until the next Begin.
 func (t *Tree) End() (rerouted []uint64) {
 	if t.now != 0 {

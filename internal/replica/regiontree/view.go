@@ -10,10 +10,10 @@ import (
 // View reads spans out of a tree. It serves one goroutine, and allocates nothing once it is warm.
 // A span's slices belong to the View, and are valid until its next call.
 type View struct {
-	tree   *Tree
-	cursor keytree.Cursor
-	start  []byte
-	peers  [region.MaxPeers]uint64
+	tree    *Tree
+	cursor  keytree.Cursor
+	start   []byte
+	members members
 }
 
 // Of points the view at t.
@@ -22,7 +22,7 @@ func (v *View) Of(t *Tree) { v.tree = t }
 // Release takes back the slices that the view has lent in spans.
 func (v *View) Release() {
 	v.start, v.cursor.Key = spoil.Slice(v.start), spoil.Slice(v.cursor.Key)
-	spoil.Slice(v.peers[:])
+	spoil.Slice(v.members.list[:])
 }
 
 // Lookup calls visit with the answer to each query in order, or with nil where there is none.
@@ -112,10 +112,10 @@ func (v *View) read(span *region.Span) (more bool) {
 	r := v.tree.records.At(c.Slot)
 	span.ID, span.Epoch, span.Term = r.id, region.Epoch{Version: r.version, ConfVer: r.confVer}, r.term
 	span.Bytes, span.Keys, span.HeardMillis, span.Unmeasured = r.bytes, r.keys, r.heard.millis(), r.heard.unmeasured()
-	span.Range, span.Peers, span.Leader = region.Range{}, nil, 0
+	span.Range, span.Peers, span.Roles, span.Leader = region.Range{}, nil, nil, 0
 	if r.kind() == Region {
-		span.Peers = v.tree.peers.AppendList(v.peers[:0], r.peers)
-		span.Leader = span.Peers[r.leader]
+		span.Peers, span.Roles = v.members.of(r, v.tree.peers)
+		span.Leader = span.Peers[r.leaderPlace()]
 	}
 	if len(c.Key) > 0 {
 		v.start = append(v.start[:0], c.Key...)

@@ -70,16 +70,6 @@ func (a *Arena) Item(l List, i int) uint64 {
 	return uint64(l) >> (uint(i) * packedBits) & packedMask
 }
 
-// IndexOf returns the place of item in a list, or -1.
-func (a *Arena) IndexOf(l List, item uint64) int {
-	for i := range l.Len() {
-		if a.Item(l, i) == item {
-			return i
-		}
-	}
-	return -1
-}
-
 // AppendList appends a list's items to dst.
 func (a *Arena) AppendList(dst []uint64, l List) []uint64 {
 	for i := range l.Len() {

@@ -80,9 +80,8 @@ func TestListsHoldAnyNumbers(t *testing.T) {
 	for _, items := range [][]uint64{nil, {1}, {7, packedMask, 1}, {packedMask + 1}, {5, 0}, {1, 2, 3, 4}, {math.MaxUint64, 2}} {
 		list := arena.PutList(items)
 		require.Equal(t, items, arena.AppendList(nil, list))
-		require.Equal(t, -1, arena.IndexOf(list, 99))
 		for i, item := range items {
-			require.Equal(t, i, arena.IndexOf(list, item))
+			require.Equal(t, item, arena.Item(list, i))
 		}
 		arena.ReleaseList(list)
 	}

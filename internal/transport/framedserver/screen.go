@@ -27,6 +27,8 @@ type Reports struct {
 	To      Replier
 	// Count is how many reports it held when it arrived, and Full how many of those had their keys.
 	Count, Full int
+	// Roles says that some of them named learners or lagging peers.
+	Roles bool
 }
 
 // StoreOf returns the store that a batch is charged to: the leader of its first report, unless the
@@ -48,7 +50,7 @@ func ScreenReports(caller security.Identity, payload []byte, to Replier) (Report
 	if err := batch.Decode(payload); err != nil {
 		return Reports{}, refusal.Invalid.If(err)
 	}
-	all := Reports{Payload: payload, To: to, Count: len(batch.Reports), Full: countFull(batch.Reports)}
+	all := Reports{Payload: payload, To: to, Count: len(batch.Reports), Full: countFull(batch.Reports), Roles: batch.HasRoles()}
 	tooLong := len(payload) > wire.MaxBatchBytes
 	if !tooLong && speaksForAll(caller, batch.Reports) == nil {
 		return all, nil

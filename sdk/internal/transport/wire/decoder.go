@@ -3,8 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-
-	"quarry.example/quarry/region"
 )
 
 // ErrMalformed means that bytes are not the encoding they should be.
@@ -62,18 +60,6 @@ func (d *Decoder) Bytes() []byte {
 	return d.buf[start:d.at:d.at]
 }
 
-// peers reads a counted list onto the end of arena, and returns the list. Of one that is too long it
-// keeps only enough to show that, since a byte of it would take eight.
-func (d *Decoder) peers(arena *[]uint64) []uint64 {
-	start := len(*arena)
-	for n := d.Uint(); n > 0 && !d.failed; n-- {
-		if peer := d.Uint(); len(*arena)-start <= region.MaxPeers {
-			*arena = append(*arena, peer)
-		}
-	}
-	return (*arena)[start:len(*arena):len(*arena)]
-}
-
 // AppendUints appends each value as a varint.
 func AppendUints(buf []byte, values ...uint64) []byte {
 	for _, v := range values {
@@ -85,8 +71,4 @@ func AppendUints(buf []byte, values ...uint64) []byte {
 // AppendBytes appends a byte string.
 func AppendBytes(buf, b []byte) []byte {
 	return append(binary.AppendUvarint(buf, uint64(len(b))), b...)
-}
-
-func appendCounted(buf []byte, values []uint64) []byte {
-	return AppendUints(binary.AppendUvarint(buf, uint64(len(values))), values...)
 }

@@ -20,6 +20,7 @@ func RegionToProto(s *region.Span) *quarryv1.Region {
 	return &quarryv1.Region{
 		Id: s.ID, Range: RangeToProto(s.Range), Epoch: &quarryv1.Epoch{Version: s.Epoch.Version, ConfVer: s.Epoch.ConfVer},
 		Leader: s.Leader, Term: s.Term, Peers: s.Peers, Bytes: s.Bytes, Keys: s.Keys, HeardMillis: s.HeardMillis,
+		Learners: s.Learners(), Lagging: s.Lagging(),
 	}
 }
 
@@ -30,10 +31,14 @@ func CopyToProto(r *region.Region) *quarryv1.Region {
 
 // RegionFromProto converts r, sharing its keys and peers.
 func RegionFromProto(r *quarryv1.Region) region.Region {
+	var roles *region.Roles
+	if len(r.GetLearners())+len(r.GetLagging()) > 0 {
+		roles = &region.Roles{Learners: r.GetLearners(), Lagging: r.GetLagging()}
+	}
 	return region.Region{
 		ID: r.GetId(), Range: RangeFromProto(r.GetRange()),
 		Epoch:  region.Epoch{Version: r.GetEpoch().GetVersion(), ConfVer: r.GetEpoch().GetConfVer()},
-		Leader: r.GetLeader(), Term: r.GetTerm(), Peers: r.GetPeers(), Bytes: r.GetBytes(), Keys: r.GetKeys(),
+		Leader: r.GetLeader(), Term: r.GetTerm(), Peers: r.GetPeers(), Roles: roles, Bytes: r.GetBytes(), Keys: r.GetKeys(),
 	}
 }
 

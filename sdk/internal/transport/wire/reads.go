@@ -49,11 +49,33 @@ func AppendRange(buf []byte, r region.Range) []byte {
 func (d *Decoder) Range() region.Range { return region.Range{Start: d.Bytes(), End: d.Bytes()} }
 
 // AppendQuery appends one query of a lookup.
-func AppendQuery(buf []byte, q region.Query) []byte {
-	if q.By == region.ByID {
-		return AppendUints(buf, uint64(q.By), q.ID)
+func AppendQuery(buf []byte, q region.Query) []byte { return appendQuery(buf, q, 0) }
+
+func appendQuery(buf []byte, q region.Query, ask uint64) []byte {
+	if buf = AppendUints(buf, uint64(q.By)|ask); q.By == region.ByID {
+		return AppendUints(buf, q.ID)
 	}
-	return AppendBytes(AppendUints(buf, uint64(q.By)), q.Key)
+	return AppendBytes(buf, q.Key)
+}
+
+// askRolesBit is added to the kind of a lookup's first query. Servers that know no roles read only the byte below it.
+const askRolesBit = 1 << 8
+
+// AppendQueries appends a whole lookup, which asks for the regions' roles too.
+func AppendQueries(buf []byte, queries []region.Query) []byte {
+	ask := uint64(askRolesBit)
+	for _, q := range queries {
+		buf, ask = appendQuery(buf, q, ask), 0
+	}
+	return buf
+}
+
+// ExtrasAsked returns what a lookup wants of each span beyond the usual.
+func ExtrasAsked(lookup []byte) Extras {
+	if d := Decode(lookup); d.Uint()&askRolesBit != 0 {
+		return WithRoles
+	}
+	return 0
 }
 
 // DecodeQueries appends the queries in body to queries.
@@ -116,50 +138,66 @@ func DecodeSmallLookup(queries []region.Query, body []byte) ([]region.Query, err
 	return queries, ValidateQueries(queries)
 }
 
-// unmeasuredBit is added to the time of a region that is marked so.
-const unmeasuredBit = 1 << 48
+// Extras is what an answer says of a region only if it is asked to, since other clients could not read it.
+// Those that apply are added to the region's time.
+type Extras uint64
+
+// The extras.
+const (
+	MarkUnmeasured Extras = 1 << (48 + iota)
+	WithRoles
+)
 
 // AppendSpan appends a region, a gap or the zero Span.
-func AppendSpan(buf []byte, s *region.Span) []byte { return AppendMarkedSpan(buf, s, false) }
-
-// AppendMarkedSpan is AppendSpan with a mark for a size that is unmeasured. Only a client that asks for those can read them.
-func AppendMarkedSpan(buf []byte, s *region.Span, unmeasured bool) []byte {
+func AppendSpan(buf []byte, s *region.Span, extras Extras) []byte {
 	buf = AppendRange(AppendUints(buf, s.ID, s.Epoch.Version), s.Range)
 	if s.IsGap() {
 		return buf
 	}
-	heard := uint64(s.HeardMillis)
-	if unmeasured {
-		heard |= unmeasuredBit
+	if !s.Unmeasured {
+		extras &^= MarkUnmeasured
 	}
-	return appendCounted(AppendUints(buf, s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys, heard), s.Peers)
+	if s.Roles.Empty() {
+		extras &^= WithRoles
+	}
+	buf = appendCounted(AppendUints(buf, s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys, uint64(s.HeardMillis)|uint64(extras)), s.Peers)
+	if extras&WithRoles != 0 {
+		buf = appendRoles(buf, s.Roles)
+	}
+	return buf
 }
 
-func (d *Decoder) span(s *region.Span, peers *[]uint64) {
+func (d *Decoder) span(s *region.Span, l *lists) {
 	*s = region.Span{}
 	s.ID, s.Epoch.Version, s.Range = d.Uint(), d.Uint(), d.Range()
 	if !s.IsGap() {
 		s.Epoch.ConfVer, s.Leader, s.Term, s.Bytes, s.Keys = d.Uint(), d.Uint(), d.Uint(), d.Uint(), d.Uint()
-		heard := d.Uint()
-		s.HeardMillis, s.Unmeasured, s.Peers = int64(heard&^unmeasuredBit), heard&unmeasuredBit != 0, d.peers(peers)
+		heard := Extras(d.Uint())
+		s.HeardMillis, s.Unmeasured, s.Peers = int64(heard&^(MarkUnmeasured|WithRoles)), heard&MarkUnmeasured != 0, l.readStores(d)
+		if heard&WithRoles != 0 {
+			s.Roles = l.readRoles(d)
+		}
 	}
 }
 
 // SpanList holds decoded spans, and may be reused from one answer to the next.
 type SpanList struct {
 	Spans []region.Span
-	peers []uint64
+	lists lists
 }
 
 // Reset empties the list, and takes back its spans.
-func (l *SpanList) Reset() { l.Spans, l.peers = spoil.Slice(l.Spans), spoil.Slice(l.peers) }
+func (l *SpanList) Reset() {
+	l.Spans = spoil.Slice(l.Spans)
+	l.lists.reset()
+}
 
 // Decode replaces the list with the spans that remain in d.
 func (l *SpanList) Decode(d *Decoder) error {
 	l.Reset()
 	for d.More() {
 		l.Spans = append(l.Spans, region.Span{})
-		d.span(&l.Spans[len(l.Spans)-1], &l.peers)
+		d.span(&l.Spans[len(l.Spans)-1], &l.lists)
 	}
 	return d.Err()
 }

@@ -17,6 +17,7 @@ const (
 	flagUnmeasured // no size follows
 	flagNewLeader  // the leader differs from the previous report's, and follows
 	flagJoined     // a further piece of the previous report's split or merge
+	flagRoles      // learners and lagging stores come last, from cluster version 6
 	flagsEnd
 )
 
@@ -65,6 +66,9 @@ func (e *ReportEncoder) Add(r *region.Report, joined bool) {
 	if joined {
 		flags |= flagJoined
 	}
+	if !r.Roles.Empty() {
+		flags |= flagRoles
+	}
 	buf := AppendUints(append(e.Buf, flags), r.ID, r.Epoch.Version, r.Epoch.ConfVer, r.Term, r.Counter)
 	if r.Leader != e.leader {
 		buf, e.leader = binary.AppendUvarint(buf, r.Leader), r.Leader
@@ -75,13 +79,16 @@ func (e *ReportEncoder) Add(r *region.Report, joined bool) {
 	if !r.Short {
 		buf = appendCounted(AppendRange(buf, r.Range), r.Peers)
 	}
+	if flags&flagRoles != 0 {
+		buf = appendRoles(buf, r.Roles)
+	}
 	e.Buf = buf
 }
 
 // MaxReportBytes returns an upper bound on the encoded size of r.
 func MaxReportBytes(r *region.Report) int {
 	const varints = 12
-	return len(r.Range.Start) + len(r.Range.End) + binary.MaxVarintLen64*(varints+len(r.Peers))
+	return len(r.Range.Start) + len(r.Range.End) + binary.MaxVarintLen64*(varints+len(r.Peers)+len(r.Learners())+len(r.Lagging()))
 }
 
 // FirstLeader returns the leader in a batch's first report, or 0 if it has none.
@@ -109,7 +116,7 @@ type ReportBatch struct {
 	Reports []region.Report
 	// Joined[i] says that Reports[i] is a further piece of the split or merge before it.
 	Joined []bool
-	peers  []uint64
+	lists  lists
 }
 
 // Decode replaces the batch with the reports in body.
@@ -120,7 +127,8 @@ func (b *ReportBatch) Decode(body []byte) error {
 
 // Reset empties the batch.
 func (b *ReportBatch) Reset() {
-	b.Reports, b.Joined, b.peers = spoil.Slice(b.Reports), spoil.Slice(b.Joined), spoil.Slice(b.peers)
+	b.Reports, b.Joined = spoil.Slice(b.Reports), spoil.Slice(b.Joined)
+	b.lists.reset()
 }
 
 // Append adds the reports in body. After an error, those that it added mean nothing.
@@ -148,10 +156,28 @@ func (b *ReportBatch) Append(body []byte) error {
 			r.Bytes, r.Keys = d.Uint(), d.Uint()
 		}
 		if !r.Short {
-			r.Range, r.Peers = d.Range(), d.peers(&b.peers)
+			r.Range, r.Peers = d.Range(), b.lists.readStores(&d)
+		}
+		if flags&flagRoles != 0 {
+			r.Roles = b.lists.readRoles(&d)
 		}
 	}
 	return d.Err()
+}
+
+// HasRoles reports whether any report in the batch names roles.
+func (b *ReportBatch) HasRoles() bool { return len(b.lists.roles) > 0 }
+
+// WithoutRoles returns a well-formed batch with no roles in it, as cluster version 5 needs it.
+func WithoutRoles(body []byte) []byte {
+	var batch ReportBatch
+	var encoder ReportEncoder
+	_ = batch.Decode(body)
+	for i := range batch.Reports {
+		batch.Reports[i].Roles = nil
+		encoder.Add(&batch.Reports[i], batch.Joined[i])
+	}
+	return encoder.Buf
 }
 
 // Exception is the verdict on a report that was not saved. The answer to a batch is its log
@@ -159,7 +185,7 @@ func (b *ReportBatch) Append(body []byte) error {
 type Exception struct {
 	Index   int
 	Verdict region.Verdict
-	// Held is set for an Outdated report, and Cause for an Invalid one.
+	// Held is set, without its roles, for an Outdated report, and Cause for an Invalid one.
 	Held  region.Span
 	Cause string
 }
@@ -195,7 +221,7 @@ func AppendException(buf []byte, e *Exception) []byte {
 	buf = AppendUints(buf, uint64(e.Index), uint64(e.Verdict))
 	switch e.Verdict {
 	case region.Outdated:
-		return AppendSpan(buf, &e.Held)
+		return AppendSpan(buf, &e.Held, 0)
 	case region.Invalid:
 		return AppendBytes(buf, []byte(e.Cause))
 	default:
@@ -207,7 +233,7 @@ func AppendException(buf []byte, e *Exception) []byte {
 func DecodeVerdicts(body []byte, count int) (position uint64, exceptions []Exception, err error) {
 	d := Decode(body)
 	position = d.Uint()
-	var peers []uint64
+	var peers lists
 	for next := uint64(0); d.More(); {
 		index, verdict := d.Uint(), d.Uint()
 		if index < next || index >= uint64(count) || verdict > uint64(region.Invalid) {

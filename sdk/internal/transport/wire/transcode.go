@@ -11,7 +11,7 @@ import (
 
 // TranscodeReports appends the batch that a protobuf ReportRequest stands for, and counts its pieces.
 func TranscodeReports(batch, message []byte) (_ []byte, pieces int, err error) {
-	var peers [region.MaxPeers + 1]uint64
+	var peers, learners, lagging storeList
 	encoder := ReportEncoder{Buf: batch}
 	reports := FieldsOf(message)
 	for reports.Next() {
@@ -27,7 +27,9 @@ func TranscodeReports(batch, message []byte) (_ []byte, pieces int, err error) {
 			if pieces > region.MaxBatch {
 				return batch, 0, fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
 			}
-			r := readPiece(&report, peers[:0])
+			peers.count, learners.count, lagging.count = 0, 0, 0
+			r := readPiece(&report, &peers, &learners, &lagging)
+			r.Peers, r.Roles = peers.all(), &region.Roles{Learners: learners.all(), Lagging: lagging.all()}
 			encoder.Add(&r, joined)
 			joined = true
 		}
@@ -39,13 +41,13 @@ func TranscodeReports(batch, message []byte) (_ []byte, pieces int, err error) {
 	return encoder.Buf, pieces, nil
 }
 
-func readPiece(outer *Fields, peers []uint64) (r region.Report) {
+func readPiece(outer *Fields, peers, learners, lagging *storeList) (r region.Report) {
 	f := outer.Enter()
 	defer outer.Leave(&f)
 	for f.Next() {
 		switch f.Tag {
 		case 1<<3 | BytesField:
-			peers = readRegion(&f, &r.Region, peers)
+			readRegion(&f, &r.Region, peers, learners, lagging)
 		case 2<<3 | VarintField:
 			r.Counter = f.Number
 		case 3<<3 | VarintField:
@@ -54,12 +56,11 @@ func readPiece(outer *Fields, peers []uint64) (r region.Report) {
 			r.Short = f.Number != 0
 		}
 	}
-	r.Peers = peers
 	return r
 }
 
-// readRegion returns the peers instead of setting them, which keeps them off the heap.
-func readRegion(outer *Fields, r *region.Region, peers []uint64) []uint64 {
+// readRegion keeps the lists apart from r, and so off the heap.
+func readRegion(outer *Fields, r *region.Region, peers, learners, lagging *storeList) {
 	f := outer.Enter()
 	defer outer.Leave(&f)
 	for f.Next() {
@@ -74,29 +75,46 @@ func readRegion(outer *Fields, r *region.Region, peers []uint64) []uint64 {
 			r.Leader = f.Number
 		case 5<<3 | VarintField:
 			r.Term = f.Number
-		case 6<<3 | VarintField:
-			peers = appendPeer(peers, f.Number)
-		case 6<<3 | BytesField:
-			packed := Decode(f.Bytes)
-			for packed.More() {
-				peers = appendPeer(peers, packed.Uint())
-			}
-			f.failed = f.failed || packed.Err() != nil
+		case 6<<3 | VarintField, 6<<3 | BytesField:
+			peers.read(&f)
+		case 170<<3 | VarintField, 170<<3 | BytesField:
+			learners.read(&f)
+		case 171<<3 | VarintField, 171<<3 | BytesField:
+			lagging.read(&f)
 		case 7<<3 | VarintField:
 			r.Bytes = f.Number
 		case 8<<3 | VarintField:
 			r.Keys = f.Number
 		}
 	}
-	return peers
 }
 
-// appendPeer stops at one too many, which is enough for the report to be refused.
-func appendPeer(peers []uint64, peer uint64) []uint64 {
-	if len(peers) > region.MaxPeers {
-		return peers
+// storeList stops at one too many, which is enough for the report to be refused.
+type storeList struct {
+	stores [region.MaxPeers + 1]uint64
+	count  int
+}
+
+func (l *storeList) all() []uint64 { return l.stores[:l.count] }
+
+func (l *storeList) add(store uint64) {
+	if l.count < len(l.stores) {
+		l.stores[l.count] = store
+		l.count++
 	}
-	return append(peers, peer)
+}
+
+// read takes the present field, which may be packed.
+func (l *storeList) read(f *Fields) {
+	if f.Tag&7 == VarintField {
+		l.add(f.Number)
+		return
+	}
+	packed := Decode(f.Bytes)
+	for packed.More() {
+		l.add(packed.Uint())
+	}
+	f.failed = f.failed || packed.Err() != nil
 }
 
 func readRange(outer *Fields, r *region.Range) {

@@ -23,6 +23,7 @@ func randomRequest(random *rand.Rand) []byte {
 					Id: number(), Range: &quarryv1.KeyRange{Start: []byte("abc")[:random.IntN(4)], End: []byte("xyz")[:random.IntN(4)]},
 					Epoch: &quarryv1.Epoch{Version: number(), ConfVer: number()}, Leader: number(), Term: number(),
 					Peers: []uint64{number(), number()}[:random.IntN(3)], Bytes: number(), Keys: number(), HeardMillis: 7,
+					Learners: []uint64{number(), number()}[:random.IntN(3)], Lagging: []uint64{number(), number()}[:random.IntN(3)],
 				},
 				Counter: number(), Unmeasured: random.IntN(2) == 0, Short: random.IntN(2) == 0,
 			})

@@ -20,8 +20,9 @@ import (
 func randomRegion(rng *rand.Rand) region.Region {
 	number := func() uint64 { return rng.Uint64()>>rng.IntN(64) | 1 }
 	key := func() []byte { return bytes.Repeat([]byte{byte(rng.Uint32())}, 1+rng.IntN(300)) }
+	roles := []*region.Roles{nil, {Learners: []uint64{number()}}, {Lagging: []uint64{number()}}, {Learners: []uint64{1, 2}, Lagging: []uint64{2}}}
 	return region.Region{
-		ID: number(), Range: region.Range{Start: key(), End: key()}, Epoch: region.Epoch{Version: number(), ConfVer: number()},
+		Roles: roles[rng.IntN(len(roles))], ID: number(), Range: region.Range{Start: key(), End: key()}, Epoch: region.Epoch{Version: number(), ConfVer: number()},
 		Leader: rng.Uint64N(3), Term: number(), Peers: []uint64{number(), number()}, Bytes: number(), Keys: number(),
 	}
 }
@@ -52,6 +53,31 @@ func TestReportsSurviveEncoding(t *testing.T) {
 		require.Equal(t, want.Reports, got.Reports)
 		require.Equal(t, want.Joined, got.Joined)
 		require.ErrorIs(t, got.Decode(body[:len(body)-1]), ErrMalformed)
+	}
+}
+
+func TestAPlainHeartbeatPaysNothingForRoles(t *testing.T) {
+	plain := region.Report{Short: true, Counter: 5, Region: region.Region{ID: 1, Epoch: region.Epoch{Version: 2, ConfVer: 3}, Leader: 6, Term: 4, Bytes: 7, Keys: 8}}
+	for _, roles := range []*region.Roles{nil, {}, {Lagging: []uint64{9}}} {
+		var encoder ReportEncoder
+		plain.Roles = roles
+		if encoder.Add(&plain, false); !roles.Empty() {
+			encoder.Buf = WithoutRoles(encoder.Buf)
+		}
+		require.Equal(t, []byte{flagShort | flagNewLeader, 1, 2, 3, 4, 5, 6, 7, 8}, encoder.Buf)
+	}
+}
+
+func TestOnlyALookupThatAsksIsToldOfRoles(t *testing.T) {
+	queries := []region.Query{{By: region.ByID, ID: 3}, {Key: []byte("k")}}
+	span := region.Span{Region: region.Region{ID: 3, Peers: []uint64{1}, Roles: &region.Roles{Learners: []uint64{2}}}}
+	for want, lookup := range map[*region.Roles][]byte{span.Roles: AppendQueries(nil, queries), nil: AppendQuery(AppendQuery(nil, queries[0]), queries[1])} {
+		decoded, err := DecodeQueries(nil, lookup)
+		require.NoError(t, err)
+		require.Equal(t, queries, decoded)
+		var list SpanList
+		require.NoError(t, list.Decode(new(Decode(AppendSpan(nil, &span, ExtrasAsked(lookup))))))
+		require.Equal(t, want, list.Spans[0].Roles)
 	}
 }
 
@@ -121,7 +147,7 @@ func FuzzReports(f *testing.F) {
 // FuzzReads gives the same bytes to the decoders of queries and of every kind of answer.
 func FuzzReads(f *testing.F) {
 	span := region.Span{Region: randomRegion(rand.New(rand.NewPCG(5, 5))), HeardMillis: 1}
-	f.Add(AppendSpan(nil, &span))
+	f.Add(AppendSpan(nil, &span, WithRoles))
 	f.Add(AppendException([]byte{9}, &Exception{Index: 1, Verdict: region.Outdated, Held: span}))
 	f.Add(AppendQuery(AppendQuery(nil, region.Query{Key: []byte("k")}), region.Query{By: region.ByID, ID: 4}))
 	f.Add(AppendSize(nil, region.Size{Position: 1, Bytes: 2, HasGaps: true}))
@@ -130,7 +156,7 @@ func FuzzReads(f *testing.F) {
 		if first.Decode(new(Decode(body))) == nil {
 			var again []byte
 			for i := range first.Spans {
-				again = AppendSpan(again, &first.Spans[i])
+				again = AppendSpan(again, &first.Spans[i], WithRoles)
 			}
 			require.NoError(t, second.Decode(new(Decode(again))))
 			require.Equal(t, first.Spans, second.Spans)
@@ -157,7 +183,7 @@ func TestAListOfPeersTakesNoMoreThanShowsThatItIsTooLong(t *testing.T) {
 	encoder.Add(&valid, false)
 	var batch ReportBatch
 	require.NoError(t, batch.Decode(encoder.Buf))
-	require.Less(t, cap(batch.peers), 4*region.MaxPeers)
+	require.Less(t, cap(batch.lists.stores), 4*region.MaxPeers)
 	require.ErrorContains(t, batch.Reports[0].Validate(), "peers are past the limit of 16")
 	require.Equal(t, valid.Peers, batch.Reports[1].Peers)
 }
