@@ -35,8 +35,10 @@ type StoreConfig struct {
 	// It must compare the guard with the region in the same atomic change that carries out the step, and
 	// return ErrOutdated if they differ, which leaves it to the region's next report to end the order. Any other
 	// error declines the order, and promises that the step has not happened and never will. ctx ends if the order
-	// is cancelled or has ended. Calls for different orders overlap.
+	// is cancelled or has ended, or the step is given again under a newer guard. Calls may overlap.
 	Obey func(ctx context.Context, order Order) error
+	// SwapsPeers says that Obey can carry out SwapPeer, which moves are then made of.
+	SwapsPeers bool
 	// RollCall reports every region that the store leads, waits for the verdicts, and returns the range, epoch and term of every other
 	// copy that it has: one that is leaving, one whose report was not saved, or a follower's that has no live leader.
 	// Those are not made anew. It is called after a reset, restore or forced recovery and before keys are made
@@ -122,7 +124,7 @@ func (c *Client) RunStore(ctx context.Context, config StoreConfig) error {
 }
 
 func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportStoreRequest, ok bool) {
-	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result(), AnswersSurveys: r.Holder != nil}
+	request = &quarryv1.ReportStoreRequest{Store: r.ID, TakesOrders: r.Obey != nil, SwapsPeers: r.SwapsPeers, AnswersRollCalls: r.RollCall != nil, Answer: r.roll.result(), AnswersSurveys: r.Holder != nil}
 	if r.Capacity != nil {
 		total, available, err := r.Capacity()
 		if err != nil {

@@ -60,6 +60,7 @@ type Store struct {
 	Silent time.Duration
 	Down   bool
 	// These are what it last said through RunStore, less the room that orders have taken since. Capacity is 0 if that is unknown.
+	SwapsPeers                    bool
 	Capacity, Available           uint64
 	TakesOrders, AnswersRollCalls bool
 }
@@ -77,7 +78,7 @@ func storeFromProto(s *quarryv1.Store) Store {
 		KeepsClaims:    s.GetKeepsClaims(),
 		InheritsExpiry: s.GetInheritsExpiry(), Unowned: s.GetUnowned(), Position: s.GetPosition(), Draining: s.GetDraining(), Removed: s.GetRemoved(),
 		Silent: time.Duration(s.GetSilentMillis()) * time.Millisecond, Down: s.GetDown(),
-		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(),
+		Capacity: s.GetCapacityBytes(), Available: s.GetAvailableBytes(), TakesOrders: s.GetTakesOrders(), SwapsPeers: s.GetSwapsPeers(),
 		GivenUp: s.GetGivenUp(), GiveUpUnconfirmed: s.GetGiveUpUnconfirmed(), Awaited: s.GetAwaited(), Unaccounted: s.GetUnaccounted(),
 		Kept: regionsFromProto(s.GetKept()), Displaced: regionsFromProto(s.GetDisplaced()), ForgottenAt: s.GetForgottenAt(), AnswersRollCalls: s.GetAnswersRollCalls(),
 		LostAt: s.GetLostAt(), Restored: s.GetRestored(), RestoredAt: s.GetRestoredAt(),
