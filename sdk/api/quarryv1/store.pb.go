@@ -295,7 +295,9 @@ type ReportStoreRequest struct {
 	AnswersSurveys bool `protobuf:"varint,150,opt,name=answers_surveys,json=answersSurveys,proto3" json:"answers_surveys,omitempty"`
 	// From a store with a folder: its word that at this mark it has no claim, and is waiting for no survey's plan. It
 	// can be removed until the replicas are given a higher mark.
-	VacantAt      *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	VacantAt *Mark `protobuf:"bytes,130,opt,name=vacant_at,json=vacantAt,proto3" json:"vacant_at,omitempty"`
+	// It holds data, whatever the map shows, and so cannot be removed without being given up.
+	Occupied      bool `protobuf:"varint,131,opt,name=occupied,proto3" json:"occupied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +407,13 @@ func (x *ReportStoreRequest) GetVacantAt() *Mark {
 		return x.VacantAt
 	}
 	return nil
+}
+
+func (x *ReportStoreRequest) GetOccupied() bool {
+	if x != nil {
+		return x.Occupied
+	}
+	return false
 }
 
 // A store's word that, since it was told of a roll call, the map has saved a report of each region that it leads.
@@ -1384,7 +1393,7 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"4\n" +
 	"\x16SetStoreLabelsResponse\x12\x1a\n" +
-	"\bdiffered\x18A \x01(\bR\bdiffered\"\xc4\x03\n" +
+	"\bdiffered\x18A \x01(\bR\bdiffered\"\xe1\x03\n" +
 	"\x12ReportStoreRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12%\n" +
@@ -1397,7 +1406,8 @@ const file_quarry_v1_store_proto_rawDesc = "" +
 	"\x12answers_roll_calls\x18A \x01(\bR\x10answersRollCalls\x121\n" +
 	"\x06answer\x18B \x01(\v2\x19.quarry.v1.RollCallAnswerR\x06answer\x12(\n" +
 	"\x0fanswers_surveys\x18\x96\x01 \x01(\bR\x0eanswersSurveys\x12-\n" +
-	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\"T\n" +
+	"\tvacant_at\x18\x82\x01 \x01(\v2\x0f.quarry.v1.MarkR\bvacantAt\x12\x1b\n" +
+	"\boccupied\x18\x83\x01 \x01(\bR\boccupied\"T\n" +
 	"\x0eRollCallAnswer\x12\x1b\n" +
 	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12%\n" +
 	"\x04kept\x18\x02 \x03(\v2\x11.quarry.v1.RegionR\x04kept\"N\n" +
