@@ -56,6 +56,9 @@ type Claim struct {
 	// Spare says that this is a copy that nobody serves. It keeps the Generation that its folder had when it was last a claim.
 	Spare      bool
 	Generation uint64
+	// Doubted says that a newer copy may exist, or may have, as when the map has refused a region of a store that has
+	// adopted no plan. The plan makes it a spare.
+	Doubted bool
 }
 
 // Plan is one store's part of the outcome of a survey. It keeps or gives up each claim whole.

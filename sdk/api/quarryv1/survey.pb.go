@@ -86,7 +86,9 @@ type Claim struct {
 	// It is a copy that nobody serves.
 	Spare bool `protobuf:"varint,3,opt,name=spare,proto3" json:"spare,omitempty"`
 	// For a spare: its folder's generation when it was last a claim.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// A newer copy may exist, or may have. The plan makes it a spare.
+	Doubted       bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *Claim) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Claim) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 // Names a plan, and says which stores it asked.
@@ -1102,14 +1111,9 @@ type FinishSurveyRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Survey uint64                 `protobuf:"varint,1,opt,name=survey,proto3" json:"survey,omitempty"`
 	// Accept the loss of the keys that have no owner, and grant them anew. Their feeds expire.
-	GiveUpKeys bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
-	// For a closed cluster: the statement that every store is on its newest folder and was never given up, so that feeds
-	// from the earlier cluster may go on.
-	KeepFeeds bool `protobuf:"varint,3,opt,name=keep_feeds,json=keepFeeds,proto3" json:"keep_feeds,omitempty"`
-	// For a closed cluster: open even above a store's bound that is over an hour ahead.
-	AcceptFarBounds bool `protobuf:"varint,4,opt,name=accept_far_bounds,json=acceptFarBounds,proto3" json:"accept_far_bounds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	GiveUpKeys    bool `protobuf:"varint,2,opt,name=give_up_keys,json=giveUpKeys,proto3" json:"give_up_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FinishSurveyRequest) Reset() {
@@ -1152,20 +1156,6 @@ func (x *FinishSurveyRequest) GetSurvey() uint64 {
 func (x *FinishSurveyRequest) GetGiveUpKeys() bool {
 	if x != nil {
 		return x.GiveUpKeys
-	}
-	return false
-}
-
-func (x *FinishSurveyRequest) GetKeepFeeds() bool {
-	if x != nil {
-		return x.KeepFeeds
-	}
-	return false
-}
-
-func (x *FinishSurveyRequest) GetAcceptFarBounds() bool {
-	if x != nil {
-		return x.AcceptFarBounds
 	}
 	return false
 }
@@ -1303,14 +1293,15 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"~\n" +
+	"generation\"\x98\x01\n" +
 	"\x05Claim\x12)\n" +
 	"\x06region\x18\x01 \x01(\v2\x11.quarry.v1.RegionR\x06region\x12\x14\n" +
 	"\x05taker\x18\x02 \x01(\x04R\x05taker\x12\x14\n" +
 	"\x05spare\x18\x03 \x01(\bR\x05spare\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\\\n" +
+	"generation\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\"\\\n" +
 	"\bPlanName\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\n" +
@@ -1377,14 +1368,11 @@ const file_quarry_v1_survey_proto_rawDesc = "" +
 	"\x05range\x18\x01 \x01(\v2\x13.quarry.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1d\n" +
 	"\n" +
-	"from_spare\x18\x03 \x01(\bR\tfromSpare\"\x9a\x01\n" +
+	"from_spare\x18\x03 \x01(\bR\tfromSpare\"O\n" +
 	"\x13FinishSurveyRequest\x12\x16\n" +
 	"\x06survey\x18\x01 \x01(\x04R\x06survey\x12 \n" +
 	"\fgive_up_keys\x18\x02 \x01(\bR\n" +
-	"giveUpKeys\x12\x1d\n" +
-	"\n" +
-	"keep_feeds\x18\x03 \x01(\bR\tkeepFeeds\x12*\n" +
-	"\x11accept_far_bounds\x18\x04 \x01(\bR\x0facceptFarBounds\"B\n" +
+	"giveUpKeys\"B\n" +
 	"\x14FinishSurveyResponse\x12*\n" +
 	"\x04plan\x18\x01 \x01(\v2\x16.quarry.v1.PlanSummaryR\x04plan\".\n" +
 	"\x14AbandonSurveyRequest\x12\x16\n" +
