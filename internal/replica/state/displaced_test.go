@@ -10,7 +10,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/state/counters"
 	"quarry.example/quarry/server/internal/replica/state/oldstores"
 )
 
@@ -169,25 +168,21 @@ func TestWhatWasDisplacedFromAStoreThatIsGivenUpStaysListed(t *testing.T) {
 	}
 }
 
-func TestTheListSaysThatStoresMayBeMissingOnlyAfterARestoreOrForcedRecovery(t *testing.T) {
-	for _, lose := range []func(*log){(*log).refound, func(l *log) { l.open(7) }} {
-		l, _, _ := newHalvedLog(t)
-		l.resetKeys("", "")
-		require.False(t, l.listed(1).GetRestored())
-		lose(l)
-		require.True(t, l.listed(1).GetRestored())
-	}
+func TestTheListSaysThatStoresMayBeMissingOnlyAfterAForcedRecovery(t *testing.T) {
+	l, _, _ := newHalvedLog(t)
+	l.resetKeys("", "")
+	require.False(t, l.listed(1).GetRestored())
+	l.open(7)
+	require.True(t, l.listed(1).GetRestored())
 }
 
-func TestTheListSaysWhichRollCallsFollowedTheLastRestoreOrForcedRecovery(t *testing.T) {
+func TestTheListSaysWhichRollCallsFollowedTheLastForcedRecovery(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
-	restore := func() { l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, time.UnixMilli(l.now)) }
-	for _, lose := range []func(){restore, func() { l.open(7) }, restore} {
+	for lineage := range uint64(3) {
 		l.now = max(l.now, EpochMillis) + time.Hour.Milliseconds()
 		l.resetKeys("", "")
 		before := l.listed(1).GetForgottenAt()
-		lose()
-		l.reload()
+		l.open(lineage + 1)
 		require.Less(t, before, l.listed(1).GetRestoredAt())
 		require.Less(t, l.listed(1).GetRestoredAt(), l.listed(1).GetForgottenAt())
 	}

@@ -45,7 +45,7 @@ func TestAResumeKeepsOnlyTheLabelsThatAToolHasChanged(t *testing.T) {
 		}, labels{"row": "2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			history, l := newLog(t), newLog(t)
+			history, l := newLogAt(t, Version5), newLogAt(t, Version5)
 			for _, each := range []*log{history, l} {
 				each.serve(5 * time.Second)
 				each.rankAt("a:1", incumbent)

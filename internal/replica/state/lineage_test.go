@@ -14,7 +14,7 @@ import (
 
 func (l *log) open(lineage uint64) {
 	l.position++
-	_, err := l.Apply(l.position, Opening(lineage, l.now, 0), false)
+	_, err := l.Apply(l.position, opening(lineage, l.now, 0), false)
 	require.NoError(l, err)
 	l.reload()
 }
@@ -35,7 +35,7 @@ func (l *log) resume(address string, session, rank uint64, used Floors) error {
 }
 
 func TestAnOpeningAllowsForWhatWasLostAtAnyVersion(t *testing.T) {
-	lost := newLog(t)
+	lost := newLogAt(t, Version5)
 	lost.flood(time.Minute)
 	for version := Version1; version <= Version5; version++ {
 		kept := newLogAt(t, version)
@@ -51,14 +51,14 @@ func TestAnOpeningAllowsForWhatWasLostAtAnyVersion(t *testing.T) {
 }
 
 func TestAnOpeningAllowsForTheLostLeadersClock(t *testing.T) {
-	l := newLog(t)
-	_, err := l.Apply(l.position+1, Opening(7, l.now, uint64(time.Hour.Milliseconds())), false)
+	l := newLogAt(t, Version5)
+	_, err := l.Apply(l.position+1, opening(7, l.now, uint64(time.Hour.Milliseconds())), false)
 	require.NoError(t, err)
 	require.Greater(t, l.Issued().Timestamp, counters.TimestampAt(l.now+time.Hour.Milliseconds()))
 }
 
 func TestSiblingLineagesShareNoGenerationOrOrderID(t *testing.T) {
-	first, second := newLog(t), newLog(t)
+	first, second := newLogAt(t, Version5), newLogAt(t, Version5)
 	first.open(1)
 	second.now += 1000
 	second.open(2)
@@ -71,7 +71,7 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 	requireFenced := func(err error) { require.ErrorIs(t, err, refusal.Fenced) }
 	var first uint64
 	started := func() *log {
-		l := newLog(t)
+		l := newLogAt(t, Version5)
 		l.serve(5 * time.Second)
 		first = l.rankAt("a:1", incumbent)
 		return l
@@ -86,7 +86,7 @@ func TestASessionResumesAfterAForcedRecovery(t *testing.T) {
 
 	l := recovered()
 	named := wire.Decode(l.command(AllocateTimestamps, wire.AppendUints(nil, 1, incumbent)).Body)
-	require.Equal(t, []uint64{uint64(l.Issued().Timestamp), uint64(Newest), 7}, []uint64{named.Uint(), named.Uint(), named.Uint()})
+	require.Equal(t, []uint64{uint64(l.Issued().Timestamp), uint64(Version5), 7}, []uint64{named.Uint(), named.Uint(), named.Uint()})
 	ahead := Floors{Timestamp: counters.TimestampAt(l.now + 10*time.Minute.Milliseconds())}
 	require.NoError(t, l.resume("a:1", incumbent, first, ahead))
 	require.Greater(t, l.allocate(AllocateTimestamps, 1), uint64(ahead.Timestamp))
@@ -143,7 +143,7 @@ func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing
 		l.reload()
 		return l.message(SaveSubscription, &quarryv1.SaveSubscriptionRequest{Subscription: &quarryv1.Subscription{Name: "s", FencingToken: token}, Rank: rank})
 	}
-	history, l := newLog(t), newLog(t)
+	history, l := newLogAt(t, Version5), newLogAt(t, Version5)
 	var earlierRank uint64
 	for _, each := range []*log{history, l} {
 		require.NoError(t, each.subscribe("s", 0, time.Hour))
@@ -160,11 +160,18 @@ func TestASubscriberWhoseResumeWasLostGoesOnUnlessAnotherResumedLater(t *testing
 
 func TestALostRegistrationDoesNotOutrankALaterOneWhateverItsTimestamps(t *testing.T) {
 	const lost, later = 11, 12
-	history, l := newLog(t), newLog(t)
+	history, l := newLogAt(t, Version5), newLogAt(t, Version5)
 	history.counters.LastTimestamp = counters.TimestampAt(history.now + time.Hour.Milliseconds())
 	lostRank := history.rankAt("a:1", lost)
 	l.open(7)
 	l.rankAt("a:1", later)
 	require.ErrorIs(t, l.resume("a:1", lost, lostRank, Floors{}), refusal.Fenced)
 	require.NoError(t, l.timestampFor(later))
+}
+
+// opening is the entry with which release 30a1359 went on after a forced recovery.
+func opening(lineage uint64, nowMillis int64, aheadMillis uint64) []byte {
+	entry := AppendCommand(nil, OpenLineage, wire.AppendUints(nil, lineage, aheadMillis))
+	Stamp(entry, Version5, nowMillis)
+	return entry
 }

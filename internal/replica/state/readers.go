@@ -105,3 +105,10 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	answer.RestoredFrom, answer.AheadUntil = m.ancestors, uint64(m.counters.Ahead.Until)
 	return answer
 }
+
+// Recovery names the last forced recovery that the state has allowed for, or is 0. Names have no order.
+func (m *Machine) Recovery() uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.counters.Recovery
+}

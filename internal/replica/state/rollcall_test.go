@@ -50,11 +50,6 @@ func (l *log) resetKeys(start, end string) {
 	require.NoError(l, l.message(ResetRange, &quarryv1.ResetRangeRequest{Range: keyRange(start, end)}))
 }
 
-func (l *log) refound() {
-	l.Refound(Floors{}, time.UnixMilli(l.now))
-	l.reload()
-}
-
 func (l *log) listed(store uint64) *quarryv1.Store {
 	stores, _ := l.ListStores(store-1, true, 1)
 	return stores[0]
@@ -72,7 +67,7 @@ func ledBy(leader uint64, others ...uint64) func(*region.Report) {
 
 // newHalvedLog has the keys before "m" on store 1, and the rest on store 2.
 func newHalvedLog(t *testing.T) (l *log, left, right region.Report) {
-	l, left, right = newLog(t), report(1, "", "m", ledBy(1)), report(2, "m", "", ledBy(2))
+	l, left, right = newLogAt(t, Version5), report(1, "", "m", ledBy(1)), report(2, "m", "", ledBy(2))
 	l.announce(left, right)
 	for store := range uint64(3) {
 		l.attend(store+1, 0)
@@ -91,7 +86,7 @@ func (l *log) carryOut(o *quarryv1.Order) {
 func TestKeysThatTheMapCannotPlaceAreMadeAnewOnceGivenUpAndAllHaveAnswered(t *testing.T) {
 	for name, lose := range map[string]func(*log){
 		"a reset":                     func(l *log) { l.resetKeys("m", "") },
-		"a restore":                   (*log).refound,
+		"a restore":                   func(l *log) { l.open(7) },
 		"a split that was half heard": func(l *log) { l.announce(report(9, "m", "n", ledBy(1), func(r *region.Report) { r.Epoch.Version++ })) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -142,7 +137,7 @@ func TestKeysThatAStoreStillHasAreNotMadeAnew(t *testing.T) {
 }
 
 func TestKeysThatNoStoreEverHadAreNotMadeAnew(t *testing.T) {
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	l.announce(report(1, "", "m", ledBy(2)))
 	l.giveUp()
 	require.Contains(t, l.recreateAt("z").GetCause(), "nothing says that they are lost")
@@ -152,7 +147,7 @@ func TestARestoreLeavesRegionsAndGiveUpsUnconfirmed(t *testing.T) {
 	l, left, _ := newHalvedLog(t)
 	l.giveUp()
 	l.orderSteps(left, stepOf(split, 0))
-	l.refound()
+	l.open(7)
 	require.Equal(t, quarryv1.Order_OUTCOME_OUTDATED, l.lastOutcome())
 	require.True(t, l.listed(2).GetGiveUpUnconfirmed())
 	require.Contains(t, l.recreateAt("z").GetCause(), "even if it has been removed")
@@ -172,7 +167,7 @@ func TestARestoreLeavesRegionsAndGiveUpsUnconfirmed(t *testing.T) {
 
 func TestAnUnconfirmedRegionStaysWithAPeerThatCannotBeAsked(t *testing.T) {
 	l, _, _ := newHalvedLog(t)
-	l.refound()
+	l.open(7)
 	l.giveUp()
 	l.ordersFor(1)
 	require.Contains(t, l.recreateAt("a").GetCause(), "may have a copy on store 1")
@@ -240,7 +235,7 @@ func TestAStoreThatARestoreHasLostCanBeGivenUp(t *testing.T) {
 		return l.message(RemoveStore, &quarryv1.RemoveStoreRequest{Store: 7, GiveUpKeys: giveUp})
 	}
 	require.ErrorIs(t, removal(true), refusal.NotFound)
-	l.refound()
+	l.open(7)
 	require.ErrorContains(t, removal(true), "may yet register")
 	l.serve(30 * time.Second)
 	require.ErrorContains(t, removal(false), "--give-up-keys")
@@ -258,7 +253,7 @@ func TestARemovalThatRestedOnSilenceIsRefusedOnceTheStoreIsBack(t *testing.T) {
 }
 
 func TestAnOrderThatAStoreKnowsStaysInItsList(t *testing.T) {
-	for _, version := range []Version{Version4, Newest} {
+	for _, version := range []Version{Version4, Version5} {
 		l := newLogAt(t, version)
 		l.ordersFor(1)
 		l.ordersFor(2)
@@ -284,7 +279,7 @@ func TestAnOrderThatAStoreKnowsStaysInItsList(t *testing.T) {
 
 func TestAFenceOutlastsOthersThoughAnotherStoreListsItsSession(t *testing.T) {
 	const both, single, owner = 10, 11, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	register := func(store, session uint64, again bool) error {
 		return l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: store, Address: "s:1"}, Session: session, RegisteredBefore: again})
 	}
@@ -301,7 +296,7 @@ func TestAFenceOutlastsOthersThoughAnotherStoreListsItsSession(t *testing.T) {
 func TestACopyOfAListedRecordFencesNoLiveStore(t *testing.T) {
 	const original, copier = 10, 20
 	for _, labels := range []map[string]string{nil, {"rack": "7"}} {
-		l := newLog(t)
+		l := newLogAt(t, Version5)
 		require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original)))
 		record := l.listed(1)
 		record.Labels = labels
@@ -318,7 +313,7 @@ func TestACopyOfAListedRecordFencesNoLiveStore(t *testing.T) {
 func TestAnAdministratorWaitsForTheOwnerButNotForItsOwnReports(t *testing.T) {
 	t.Parallel()
 	const original, admin = 10, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original)))
 	require.NoError(t, l.message(RegisterStore, &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: admin, ByAdmin: true}))
 	l.serve(5 * time.Second)

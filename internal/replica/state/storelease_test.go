@@ -39,7 +39,7 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 		"reports":    func(l *log) error { return l.command(Reports, heartbeat).Err },
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := newLog(t)
+			l := newLogAt(t, Version5)
 			require.NoError(t, l.registerAt("a:1", original))
 			for tool := range uint64(2 * oldstores.MaxStoreSessions) {
 				require.NoError(t, signOfLife(l))
@@ -58,7 +58,7 @@ func TestALiveStoreKeepsItsAddress(t *testing.T) {
 // Each registration fences the process before it, so only reports can show that the store lives.
 func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T) {
 	heartbeat, _ := encode([]region.Report{report(1, "a", "b")})
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	require.NoError(t, l.registerAt("a:1", 10))
 	for other := range uint64(2 * oldstores.MaxStoreSessions) {
 		require.NoError(t, l.command(Reports, heartbeat).Err)
@@ -74,7 +74,7 @@ func TestAStoreThatReportsKeepsItsAddressThoughOthersRegisterThere(t *testing.T)
 
 func TestADeposedStoreGetsNoTimestamps(t *testing.T) {
 	const original, second = 10, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	require.NoError(t, l.registerAt("a:1", original))
 	require.NoError(t, l.timestampFor(original))
 	require.NoError(t, l.registerAt("a:2", original), "a process can move its own store")
@@ -106,14 +106,14 @@ func TestAStoreThatIsReplacedAtItsAddressGetsNoTimestamps(t *testing.T) {
 		"before the upgrade": func(l *log) error {
 			l.version = Version2
 			err := errors.Join(l.registerAt("a:1", second), l.timestampFor(second), l.timestampFor(original))
-			l.version = Newest
+			l.version = Version5
 			return errors.Join(err, l.timestampFor(second))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLogAt(t, Version2)
 			require.NoError(t, l.registerAt("a:1", original))
-			l.version = Newest
+			l.version = Version5
 			require.NoError(t, replace(l))
 			require.ErrorIs(t, l.timestampFor(original), refusal.Fenced)
 			require.NoError(t, l.timestampFor(second))
@@ -138,7 +138,7 @@ func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
 	} {
 		l := newLogAt(t, Version1)
 		require.NoError(t, l.registerAt("a:1", original))
-		l.version = Newest
+		l.version = Version5
 		require.NoError(t, l.registerAt(row.address, row.session))
 		confirmation := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 1, Address: "a:1"}, Session: original, Confirm: true}
 		require.ErrorIs(t, l.message(RegisterStore, confirmation), row.want, "registered again "+name)
@@ -146,7 +146,7 @@ func TestOnlyAStoreThatWasNotReplacedIsConfirmed(t *testing.T) {
 }
 
 func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	for _, address := range []string{"a", "a:", "a:0", "a:65536", "a:x", " a:1", "tcp//a:1"} {
 		require.ErrorIs(t, l.registerAt(address, 0), refusal.Invalid, address)
 	}
@@ -154,7 +154,7 @@ func TestAddressesThatCannotBeDialledAreRefused(t *testing.T) {
 
 func TestAFenceOutlastsAnyNumberOfOthers(t *testing.T) {
 	const original, second = 10, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	require.NoError(t, errors.Join(l.registerAt("a:1", original), l.timestampFor(original), l.registerAt("a:1", second)))
 	for restart := range uint64(oldstores.MaxStores + 2) {
 		sick := &quarryv1.RegisterStoreRequest{Store: &quarryv1.Store{Id: 2, Address: "s:1"}, Session: 100 + restart}
@@ -166,7 +166,7 @@ func TestAFenceOutlastsAnyNumberOfOthers(t *testing.T) {
 
 func TestAStoreHasAnOwnerOnlyOnceItCanBeFenced(t *testing.T) {
 	const original, second = 10, 20
-	l := newLog(t)
+	l := newLogAt(t, Version5)
 	unowned := func() bool {
 		stores, _ := l.Stores(0, 0, 1)
 		return stores[0].GetUnowned()
