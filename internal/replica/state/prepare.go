@@ -34,6 +34,7 @@ func (m *Machine) prepare(version Version, entry *wire.Decoder) error {
 	clear(m.breaks)
 	m.commands, m.breaks = m.commands[:0], m.breaks[:0]
 	m.batch.Reset()
+	m.batch.NoRoles = version < Version6
 	for entry.More() {
 		kind, payload := entry.Uint(), entry.Bytes()
 		if err := entry.Err(); err != nil {

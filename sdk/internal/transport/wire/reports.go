@@ -116,7 +116,9 @@ type ReportBatch struct {
 	Reports []region.Report
 	// Joined[i] says that Reports[i] is a further piece of the split or merge before it.
 	Joined []bool
-	lists  lists
+	// NoRoles makes a report with roles malformed, as it is before cluster version 6.
+	NoRoles bool
+	lists   lists
 }
 
 // Decode replaces the batch with the reports in body.
@@ -140,7 +142,7 @@ func (b *ReportBatch) Append(body []byte) error {
 			return fmt.Errorf("the batch is past the limit of %d reports", region.MaxBatch)
 		}
 		flags := d.Uint()
-		if flags >= flagsEnd || flags&flagJoined != 0 && len(b.Reports) == first {
+		if flags >= flagsEnd || flags&flagRoles != 0 && b.NoRoles || flags&flagJoined != 0 && len(b.Reports) == first {
 			d.Fail()
 		}
 		b.Reports, b.Joined = slices.Grow(b.Reports, 1)[:len(b.Reports)+1], append(b.Joined, flags&flagJoined != 0)
