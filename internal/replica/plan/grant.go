@@ -1,0 +1,64 @@
+package plan
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"quarry.example/quarry/region"
+)
+
+// uncovered returns the keys that none of held has. Those are in order of their starts, and may overlap.
+func uncovered(held []Held) (gaps []region.Range) {
+	var next []byte
+	for _, h := range held {
+		if bytes.Compare(next, h.Range.Start) < 0 {
+			gaps = append(gaps, region.Range{Start: next, End: h.Range.Start})
+		}
+		if len(h.Range.End) == 0 {
+			return gaps
+		}
+		if h.Range.EndsAfter(next) {
+			next = h.Range.End
+		}
+	}
+	return append(gaps, region.Range{Start: next})
+}
+
+// grant gives each lost key to the store with its best spare. The rest go to the stores in turn, the emptiest first.
+func grant(lost []region.Range, spares []Held, answers []Answer) (grants []Grant) {
+	if len(lost) == 0 {
+		return nil
+	}
+	// These ranges do not overlap, so another counts as equal to each that it does.
+	left := btree.NewBTreeGOptions(func(a, b region.Range) bool { return !a.EndsAfter(b.Start) }, btree.Options{NoLocks: true})
+	for _, keys := range lost {
+		left.Load(keys)
+	}
+	slices.SortStableFunc(spares, func(a, b Held) int { return compare(b, a) })
+	for _, spare := range spares {
+		for keys, found := left.Delete(spare.Range); found; keys, found = left.Delete(spare.Range) {
+			if bytes.Compare(keys.Start, spare.Range.Start) < 0 {
+				left.Set(region.Range{Start: keys.Start, End: spare.Range.Start})
+				keys.Start = spare.Range.Start
+			}
+			if end := spare.Range.End; len(end) > 0 && keys.EndsAfter(end) {
+				left.Set(region.Range{Start: end, End: keys.End})
+				keys.End = end
+			}
+			grants = append(grants, Grant{keys, spare.Store, spare.Claim})
+		}
+	}
+	takers := slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Draining })
+	if len(takers) == 0 {
+		takers = slices.Clone(answers)
+	}
+	slices.SortStableFunc(takers, func(a, b Answer) int { return cmp.Compare(len(a.Claims), len(b.Claims)) })
+	for i, keys := range left.Items() {
+		grants = append(grants, Grant{Range: keys, Store: takers[i%len(takers)].Store})
+	}
+	slices.SortFunc(grants, func(a, b Grant) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	return grants
+}

@@ -1,0 +1,249 @@
+package model
+
+import (
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/plan"
+)
+
+// This file has a survey: the leader's part, and then a store's.
+
+func (w world) surveySteps(c int) {
+	s, cl := w.from, &w.from.clusters[c]
+	if !cl.surveying {
+		w.beginSurvey(operator, c, cl.survey+1)
+		return
+	}
+	for i := range w.stores {
+		// A store that has joined this number or a higher one says so, and the survey begins again.
+		if disk := &s.stores[i].disk; s.registered(i) && int(s.stores[i].cluster) == c && !w.mayJoin(disk, c) {
+			w.beginSurvey(automatic, c, disk.joined+1)
+		}
+	}
+	if cl.answered == cl.roster || cl.answered != 0 && cl.closed && w.without == wholeRoster {
+		if p, err := w.makePlan(c); err == nil {
+			w.commit(c, p)
+		}
+	}
+	if !cl.closed {
+		w.step(automatic, "the survey is abandoned").clusters[c].endSurvey()
+	}
+	if w.amends && cl.answered != 0 {
+		w.step(fault, "cluster %d has a new leader, which lacks the lists", c).clusters[c].dropLists()
+	}
+}
+
+func (w world) beginSurvey(by cause, c int, number uint8) {
+	if int(number) <= w.surveys {
+		next := &w.step(by, "cluster %d begins survey %d", c, int(number)).clusters[c]
+		next.dropLists()
+		next.surveying, next.survey = true, number
+	}
+}
+
+func (c *cluster) dropLists() {
+	c.answered = 0
+	for i := range c.records {
+		c.records[i].answer = answer{}
+	}
+}
+
+func (c *cluster) endSurvey() {
+	c.dropLists()
+	c.surveying = false
+}
+
+// keyRanges has key 0, key 1, and both.
+var keyRanges = [...]region.Range{{End: []byte{1}}, {Start: []byte{1}}, {}}
+
+// makePlan gives package plan the answers that the leader has. There a store's ID is one more than here.
+func (w world) makePlan(c int) (*plan.Plan, error) {
+	cl := &w.from.clusters[c]
+	if cl.answered == 0 {
+		return nil, nil
+	}
+	var answers []plan.Answer
+	for i := range w.stores {
+		if !cl.answered.has(i) {
+			continue
+		}
+		a := &cl.records[i].answer
+		given := plan.Answer{Store: uint64(i + 1), KeepsClaims: true, Plan: plan.Name{Cluster: uint64(a.plan.cluster), Generation: uint64(a.plan.generation)}}
+		for j := range w.stores {
+			if !a.plan.omits.has(j) || w.without == rivalsRefused {
+				given.Plan.Roster = append(given.Plan.Roster, uint64(j+1))
+			}
+		}
+		for k, c := range a.claims {
+			if c.holding != absent && (k == 0 || !a.merged) {
+				given.Claims = append(given.Claims, w.listed(a, k))
+			}
+		}
+		answers = append(answers, given)
+	}
+	return plan.Make(answers)
+}
+
+func (w world) listed(a *answer, k int) plan.Claim {
+	c := a.claims[k]
+	listed := plan.Claim{
+		Range: keyRanges[k], Generation: uint64(a.plan.generation), Epoch: region.Epoch{Version: uint64(c.version)}, Term: uint64(c.term),
+		Spare: c.holding == spare, Doubted: c.doubted && w.without != doubtListed,
+	}
+	if a.merged || w.keys == 1 {
+		listed.Range = keyRanges[2]
+	}
+	if c.holding == leaving {
+		listed.Taker = uint64(w.from.moves[c.move].taker + 1)
+	}
+	if c.holding == spare {
+		listed.Generation = uint64(c.generation)
+	}
+	if w.without == generationRanksFirst {
+		listed.Generation = 0
+	}
+	return listed
+}
+
+func (w world) keysIn(keys region.Range) (in set) {
+	for k := range w.keys {
+		if keys.Contains([]byte{byte(k)}) {
+			in |= only(k)
+		}
+	}
+	return in
+}
+
+// commit has the operator consent to whatever the plan would lose, and holds that against what was given up.
+func (w world) commit(c int, p *plan.Plan) {
+	n := w.step(operator, "cluster %d commits its plan", c)
+	cl := &n.clusters[c]
+	wasClosed := cl.closed
+	if wasClosed {
+		w.open(n, cl)
+	}
+	var survive set
+	for i := range cl.records {
+		r := &cl.records[i]
+		r.outranked, r.granted, r.fromSpare, r.standIns = 0, 0, 0, 0
+		for k, c := range r.answer.claims {
+			if c.complete && !c.removed {
+				survive |= only(k)
+			}
+		}
+	}
+	mayLose := n.forfeit &^ survive
+	for _, h := range p.Outranked {
+		cl.records[h.Store-1].outranked |= w.keysIn(h.Range)
+	}
+	for _, h := range p.Kept {
+		if r := &cl.records[h.Store-1]; wasClosed {
+			r.standIns |= w.keysIn(h.Range) & mayLose &^ r.answer.completeKeys()
+		}
+	}
+	for _, g := range p.Grants {
+		r, keys, disk := &cl.records[g.Store-1], w.keysIn(g.Range), &n.stores[g.Store-1].disk
+		r.granted, cl.begun = r.granted|keys, cl.begun&^keys
+		if g.From != nil {
+			r.fromSpare |= keys
+		}
+		// A plan does nothing if its stores have gone on to another cluster.
+		heeded := !w.oldClusterRuns || disk.exists && int(disk.cluster) == c
+		n.lostWrite = n.lostWrite || heeded && keys&^r.answer.completeKeys()&^mayLose != 0
+	}
+	cl.plan = planName{cluster: uint8(c), generation: cl.survey}
+	if w.restores > 1 || w.joiners != 0 { // Otherwise nobody reads it.
+		cl.plan.omits = below(w.stores) &^ cl.roster
+	}
+	cl.endSurvey()
+}
+
+func (a *answer) completeKeys() set { return (&folder{claims: a.claims}).completeKeys() }
+
+// open has the operator vouch for feeds whenever that is truthful.
+func (w world) open(n *state, cl *cluster) {
+	cl.closed, cl.floor, cl.keepsFeeds = false, cl.last, !w.oldClusterRuns
+	for i := range w.stores {
+		if st := &n.stores[i]; cl.records[i].answer.old {
+			cl.keepsFeeds = cl.keepsFeeds && w.vouchesFalsely
+			if !w.countsShelvedWrites {
+				n.forfeit |= st.disk.completeKeys() | st.shelf.completeKeys()
+			}
+		}
+	}
+}
+
+func (w world) mayJoin(disk *folder, c int) bool {
+	survey := w.from.clusters[c].survey
+	return disk.joined < survey || disk.joined == survey && int(disk.cluster) == c || w.without == surveysRise
+}
+
+// owesPlan says that a store has yet to save the last plan.
+func (s *state) owesPlan(i int) bool {
+	disk, c := &s.stores[i].disk, s.clusterOf(i)
+	return !c.closed && disk.cluster == s.stores[i].cluster && (disk.plan.cluster != c.plan.cluster || disk.plan.generation != c.plan.generation)
+}
+
+// answer takes two steps: a store joins, and then lists its claims. Without marks they are one.
+func (w world) answer(i int) {
+	st, c := &w.from.stores[i], w.from.clusterOf(i)
+	switch {
+	case !c.surveying || c.answered.has(i) || w.from.owesPlan(i) && w.without != planBeforeAnswer || !w.mayJoin(&st.disk, int(st.cluster)):
+	case st.disk.joined != c.survey || st.disk.cluster != st.cluster:
+		n := w.step(automatic, "store %d joins survey %d", i, int(c.survey))
+		disk := w.save(n, i)
+		disk.cluster, disk.joined, disk.paused = st.cluster, c.survey, true
+		if !w.marked(i) {
+			n.list(i)
+		}
+	case w.maySpeak(i):
+		w.step(automatic, "store %d answers", i).list(i)
+	}
+}
+
+func (s *state) list(i int) {
+	disk, r := &s.stores[i].disk, s.recordOf(i)
+	s.clusterOf(i).answered |= only(i)
+	r.answer = answer{disk.plan, disk.claims, disk.merged, disk.old}
+	r.answer.claims[0].commit = 0
+}
+
+func (w world) adopt(i int) {
+	st, c, part := &w.from.stores[i], w.from.clusterOf(i), w.from.recordOf(i)
+	if !w.from.owesPlan(i) {
+		if st.disk.paused && !c.surveying {
+			w.save(w.step(automatic, "store %d learns that the survey is over", i), i).paused = false
+		}
+		return
+	}
+	n := w.step(automatic, "store %d saves the plan", i)
+	disk := w.save(n, i)
+	for k := range w.keys {
+		mine := &disk.claims[k]
+		if part.outranked.has(k) || c.plan.omits.has(i) {
+			mine.demote(disk.plan.generation)
+		}
+		mine.outlived, mine.doubted = mine.holding == leaving, false
+		if part.standIns.has(k) {
+			mine.complete = n.beginHistory(i, k)
+		}
+		if part.granted.has(k) {
+			if !part.fromSpare.has(k) {
+				*mine = claim{}
+			}
+			// Its epoch may repeat an earlier one.
+			*mine = claim{holding: owned, commit: mine.commit, complete: mine.complete || n.beginHistory(i, k), expires: k == 0 && w.without != grantExpires}
+			disk.merged = disk.merged && part.granted == below(maxKeys)
+		}
+	}
+	disk.plan, disk.paused, disk.old = c.plan, false, false
+}
+
+// beginHistory says whether a grant or stand-in is complete. A second folder that saves it may have missed writes.
+func (s *state) beginHistory(i, key int) bool {
+	c := s.clusterOf(i)
+	if !c.begun.has(key) {
+		s.forgetWrites(key)
+		c.begun, c.unwritten = c.begun|only(key), c.unwritten|only(key)
+	}
+	return c.unwritten.has(key)
+}

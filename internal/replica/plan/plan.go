@@ -1,0 +1,165 @@
+// Package plan decides who owns each key, from every store's answer to a survey. It is pure, and knows nothing of the map.
+//
+// The caller must have an answer from each store that has not been removed, all given while no store takes a copy of
+// keys that it did not list.
+package plan
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quarry.example/quarry/region"
+)
+
+// Answer is what one store holds.
+type Answer struct {
+	Store uint64
+	// KeepsClaims says that it has the only copy of what it owns. Otherwise Claims are copies, of which no plan picks one.
+	KeepsClaims bool
+	// Draining keeps it from being granted keys that it has no spare of.
+	Draining bool
+	// Plan is the last that it saved.
+	Plan   Name
+	Claims []Claim
+}
+
+// Name names an earlier plan, and has the IDs of the stores that it asked, in order.
+type Name struct {
+	Cluster, Generation uint64
+	Roster              []uint64
+}
+
+// Claim is a store's record that it has some keys.
+type Claim struct {
+	Range region.Range
+	ID    uint64
+	// Generation is that of the store's last plan, unless this is a spare.
+	Generation uint64
+	Epoch      region.Epoch
+	Term       uint64
+	// Taker is the store to which it is leaving, or 0.
+	Taker uint64
+	// Spare says that nobody serves it. Doubted says that its store has reason to think that a newer copy exists, or did.
+	Spare, Doubted bool
+}
+
+// Held is a claim and its store.
+type Held struct {
+	*Claim
+	Store uint64
+}
+
+// Grant gives a store keys that have no owner.
+type Grant struct {
+	Range region.Range
+	Store uint64
+	// From is the store's copy that they start from, or nil.
+	From *Claim
+}
+
+// Plan is the outcome of a survey. Its lists are in key order, and share the answers' memory.
+type Plan struct {
+	// Kept stay as they are, and Outranked become spares.
+	Kept, Outranked []Held
+	// Grants cover the keys that Kept does not. They need the operator's consent.
+	Grants []Grant
+}
+
+// Make returns the plan for answers, which are in order of store. An error says what the operator must do first.
+func Make(answers []Answer) (*Plan, error) {
+	if err := cmp.Or(checkOneKind(answers), checkNoRivals(answers)); err != nil {
+		return nil, err
+	}
+	var claims, spares []Held
+	for _, a := range answers {
+		for i := range a.Claims {
+			if held := (Held{&a.Claims[i], a.Store}); held.Spare {
+				spares = append(spares, held)
+			} else {
+				claims = append(claims, held)
+			}
+		}
+	}
+	slices.SortFunc(claims, func(a, b Held) int { return cmp.Or(bytes.Compare(a.Range.Start, b.Range.Start), cmp.Compare(a.Store, b.Store)) })
+	p := &Plan{Kept: claims}
+	if answers[0].KeepsClaims {
+		var err error
+		if p.Kept, p.Outranked, err = judge(claims, answers); err != nil {
+			return nil, err
+		}
+	}
+	p.Grants = grant(uncovered(p.Kept), append(spares, p.Outranked...), answers)
+	return p, nil
+}
+
+// compare ranks two copies of a key. Epochs can repeat after a loss, so the later plan's counts for more. Of a region
+// that is on both its giver and its taker, the taker's is better.
+func compare(a, b Held) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), a.Epoch.Compare(b.Epoch), cmp.Compare(a.Term, b.Term),
+		cmp.Compare(min(b.Taker, 1), min(a.Taker, 1)), cmp.Compare(b.Store, a.Store))
+}
+
+// judge sorts out claims, which are in key order. One that is outranked for any key has been succeeded for all of them, so
+// none is kept in part. Nor is one kept that leads nowhere, though it still shows that worse ones are old.
+func judge(claims []Held, answers []Answer) (kept, outranked []Held, err error) {
+	beaten := make([]bool, len(claims))
+	var open []int
+	for i, c := range claims {
+		open = slices.DeleteFunc(open, func(j int) bool { return !claims[j].Range.EndsAfter(c.Range.Start) })
+		for _, j := range open {
+			switch {
+			case claims[j].Store == c.Store:
+				return nil, nil, fmt.Errorf("store %d claims the same keys for regions %d and %d: mend it, or give it up", c.Store, claims[j].ID, c.ID)
+			case compare(c, claims[j]) > 0:
+				beaten[j] = true
+			default:
+				beaten[i] = true
+			}
+		}
+		open = append(open, i)
+	}
+	kept = claims[:0]
+	for i, c := range claims {
+		_, awaited := slices.BinarySearchFunc(answers, c.Taker, func(a Answer, store uint64) int { return cmp.Compare(a.Store, store) })
+		if beaten[i] || c.Doubted || c.Taker != 0 && !awaited {
+			outranked = append(outranked, c)
+		} else {
+			kept = append(kept, c)
+		}
+	}
+	return kept, outranked, nil
+}
+
+func checkOneKind(answers []Answer) error {
+	if len(answers) == 0 {
+		return errors.New("there is no store to ask: start one")
+	}
+	with := slices.IndexFunc(answers, func(a Answer) bool { return a.KeepsClaims })
+	without := slices.IndexFunc(answers, func(a Answer) bool { return !a.KeepsClaims })
+	if with >= 0 && without >= 0 {
+		return fmt.Errorf("store %d keeps claims and store %d does not: remove the stores of one kind", answers[with].Store, answers[without].Store)
+	}
+	return nil
+}
+
+// checkNoRivals refuses two stores that have gone on apart, each under a plan that left the other out. Both may have
+// confirmed writes to the same keys, and no rank says which matter.
+func checkNoRivals(answers []Answer) error {
+	for i, a := range answers {
+		for _, b := range answers[:i] {
+			if (a.Plan.Cluster != b.Plan.Cluster || a.Plan.Generation != b.Plan.Generation) && a.Plan.omits(b.Store) && b.Plan.omits(a.Store) {
+				return fmt.Errorf("stores %d and %d have gone on apart, in clusters %d and %d, each without the other: leave one side out of --stores",
+					b.Store, a.Store, b.Plan.Cluster, a.Plan.Cluster)
+			}
+		}
+	}
+	return nil
+}
+
+func (n Name) omits(store uint64) bool {
+	_, asked := slices.BinarySearch(n.Roster, store)
+	return n.Generation != 0 && !asked
+}
