@@ -11,6 +11,7 @@ import (
 
 	"quarry.example/quarry/region"
 	"quarry.example/quarry/server/internal/consensus"
+	"quarry.example/quarry/server/internal/ops/health"
 	"quarry.example/quarry/server/internal/replica"
 	"quarry.example/quarry/server/internal/replica/state"
 )
@@ -48,7 +49,7 @@ func (cmd *restoreCmd) Run(env *Env) error {
 		return fmt.Errorf("%s cannot be read as a backup: %w", cmd.File, err)
 	}
 	defer rescued.Close()
-	return cmd.seed(env, rescued, info.ModTime())
+	return cmd.seed(env, rescued)
 }
 
 type recoverCmd struct {
@@ -75,22 +76,7 @@ func (cmd *recoverCmd) Run(env *Env) error {
 		return fmt.Errorf("reading %s: %w", cmd.Survivor, err)
 	}
 	defer rescued.Close()
-	written, err := lastWritten(cmd.Survivor)
-	if err != nil {
-		return err
-	}
-	return cmd.seed(env, rescued, written)
-}
-
-// lastWritten returns when a file in dir was last changed.
-func lastWritten(dir string) (last time.Time, err error) {
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.ModTime().After(last) {
-			last = info.ModTime()
-		}
-	}
-	return last, err
+	return cmd.seed(env, rescued)
 }
 
 // within reports whether an absolute path, which need not exist, is folder or lies below it.
@@ -106,8 +92,9 @@ func within(path string, folder os.FileInfo) bool {
 type seedFlags struct {
 	Data      string    `required:"" type:"path" placeholder:"FOLDER" help:"Empty data folder for one replica of the new cluster."`
 	IDFloor   *uint64   `name:"id-floor" placeholder:"ID" help:"At least the highest region ID that the old cluster ever handed out."`
-	TimeFloor time.Time `placeholder:"TIME" help:"Later than every timestamp that the old cluster handed out, written as 2027-01-31T12:00:00Z."`
-	Yes       bool      `env:"-" help:"Accept the suggested floors where none are given."`
+	TimeFloor time.Time `placeholder:"TIME" help:"Your word that the old cluster handed out no later timestamp, written as 2027-01-31T12:00:00Z. A cluster without claims then opens at once."`
+	KeepFeeds bool      `env:"-" help:"With --time-floor: your word that every store is on its newest data, and was never given up. Feeds may then go on."`
+	Yes       bool      `env:"-" help:"Accept a floor that is far ahead."`
 }
 
 // check refuses what it can before the state is read, which may take a while.
@@ -118,35 +105,35 @@ func (f *seedFlags) check() error {
 	if f.IDFloor != nil && *f.IDFloor > math.MaxInt64 {
 		return fmt.Errorf("--id-floor would leave too few IDs: the most is %d", math.MaxInt64)
 	}
+	if f.KeepFeeds && f.TimeFloor.IsZero() {
+		return errors.New(`--keep-feeds goes with --time-floor: otherwise give it to "quarry survey", once the cluster has started`)
+	}
 	if err := consensus.CheckUnused(f.Data); err != nil {
 		return fmt.Errorf("--data %s: %w", f.Data, err)
 	}
 	return nil
 }
 
-// seed is given the date of the file that the state was read from.
-func (f *seedFlags) seed(env *Env, rescued *replica.Rescued, fileDate time.Time) error {
-	ahead, inDoubt := rescued.LeaderAhead(fileDate, time.Now())
-	if inDoubt && f.TimeFloor.IsZero() {
-		return fmt.Errorf("the files are dated %s, over a day before the old leader's clock says that they were written: "+
-			"if a copy changed their dates, touch them, and otherwise give --time-floor", fileDate.UTC().Format(time.RFC3339))
-	}
-	if ahead > 0 {
-		env.Logger.Warn("the old leader's clock was ahead, so the floors are higher by as much", "ahead", ahead)
-	}
-	now := time.Now().Add(ahead)
+func (f *seedFlags) seed(env *Env, rescued *replica.Rescued) error {
+	now := time.Now()
 	floors, err := f.floors(rescued, now)
 	if err != nil {
 		return err
 	}
-	if err := rescued.Seed(f.Data, floors, now); err != nil {
+	if err := rescued.Seed(f.Data, floors, state.Founding{Vouched: !f.TimeFloor.IsZero(), KeepFeeds: f.KeepFeeds}, now); err != nil {
 		return fmt.Errorf("writing %s: %w", f.Data, err)
 	}
-	result := map[string]any{"data": f.Data, "position": jsonID(rescued.Position()), "id_floor": jsonID(floors.ID), "time_floor": clock(floors.Timestamp)}
+	closed := rescued.Closure() != nil
+	result := map[string]any{"data": f.Data, "position": jsonID(rescued.Position()), "id_floor": jsonID(floors.ID), "time_floor": clock(floors.Timestamp), "closed": closed}
 	return env.Print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Wrote the state at log position %d to %s. New IDs will be above %d, and timestamps after %s.\n",
 			rescued.Position(), f.Data, floors.ID, clock(floors.Timestamp))
-		fmt.Fprintln(w, `Start "quarry meta" on that folder and the other replicas on empty ones, then run "quarry init".`)
+		fmt.Fprintln(w, "Make sure that the old cluster is stopped for good. Then:")
+		fmt.Fprintln(w, `  1. Start "quarry meta" on that folder and the other replicas on empty ones, and run "quarry init".`)
+		fmt.Fprintln(w, "  2. Restart the stores, routers, feed servers and subscribers.")
+		if closed {
+			fmt.Fprintf(w, "  3. Name every store that is left, to open the cluster: \"quarry survey --stores %s\", with any that are newer than this state.\n", health.StoreList(rescued.StoreIDs()))
+		}
 	})
 }
 
@@ -155,9 +142,6 @@ func (f *seedFlags) floors(rescued *replica.Rescued, now time.Time) (replica.Flo
 	issued, suggested := rescued.Issued(), rescued.SafeFloors(replica.Floors{}, now)
 	if err := errors.Join(f.checkIDFloor(issued, suggested), f.checkTimeFloor(issued, suggested)); err != nil {
 		return replica.Floors{}, err
-	}
-	if !f.Yes && (f.IDFloor == nil || f.TimeFloor.IsZero()) {
-		return replica.Floors{}, fmt.Errorf(floorsAdvice, rescued.Position(), issued.ID, clock(issued.Timestamp), suggested.ID, clock(suggested.Timestamp))
 	}
 	var given replica.Floors
 	if f.IDFloor != nil {
@@ -195,12 +179,5 @@ func (f *seedFlags) checkTimeFloor(issued, suggested replica.Floors) error {
 	}
 	return nil
 }
-
-const floorsAdvice = `nothing is written until you confirm the floors.
-This state ends at log position %d. It knows of IDs up to %d and timestamps up to %s,
-but the old cluster may have handed out later ones. First make sure that it is stopped for good.
-The floors below allow for that. Give higher ones if an old replica's clock ran more than 10 s further
-ahead than this state shows, or if this same state has been restored with higher ones before.
-Give both, or add --yes to accept: --id-floor %d --time-floor %s`
 
 func clock(ts region.Timestamp) string { return ts.Time().UTC().Format(time.RFC3339Nano) }

@@ -47,17 +47,18 @@ type commands struct {
 	Largest largestCmd `cmd:"" group:"map" help:"List the largest regions."`
 	Stores  storesCmd  `cmd:"" group:"map" help:"List the stores, what they hold and when they were last heard from."`
 
-	Status     statusCmd     `cmd:"" group:"operate" help:"Show the servers, who leads, and what is wrong."`
-	Member     memberCmd     `cmd:"" group:"operate" help:"List, add, remove, replace or move replicas, or hand over the leadership."`
-	Store      storeCmd      `cmd:"" group:"operate" help:"Label, drain or remove a store."`
-	Order      orderCmd      `cmd:"" group:"operate" help:"Tell stores to split, merge or move a region, or list what they have been told."`
-	Dismiss    dismissCmd    `cmd:"" group:"operate" help:"Forget a feed server that is gone for good."`
-	Rebalance  rebalanceCmd  `cmd:"" group:"operate" help:"Plan the moves that repair, drain and even out the stores, and carry them out."`
-	ResetRange resetRangeCmd `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
-	Backup     backupCmd     `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
-	Restore    restoreCmd    `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
-	Recover    recoverCmd    `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
-	Certs      certsCmd      `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
+	Status      statusCmd      `cmd:"" group:"operate" help:"Show the servers, who leads, and what is wrong."`
+	Member      memberCmd      `cmd:"" group:"operate" help:"List, add, remove, replace or move replicas, or hand over the leadership."`
+	Store       storeCmd       `cmd:"" group:"operate" help:"Label, drain or remove a store."`
+	Order       orderCmd       `cmd:"" group:"operate" help:"Tell stores to split, merge or move a region, or list what they have been told."`
+	Dismiss     dismissCmd     `cmd:"" group:"operate" help:"Forget a feed server that is gone for good."`
+	Rebalance   rebalanceCmd   `cmd:"" group:"operate" help:"Plan the moves that repair, drain and even out the stores, and carry them out."`
+	ResetRange  resetRangeCmd  `cmd:"" group:"operate" help:"Make the map forget a range that a wrong report took, so that its true owners get back in."`
+	Backup      backupCmd      `cmd:"" group:"operate" help:"Save a consistent copy of a running cluster to a file."`
+	Restore     restoreCmd     `cmd:"" group:"operate" help:"Prepare a new cluster from a backup."`
+	Recover     recoverCmd     `cmd:"" group:"operate" help:"Prepare a new cluster from a survivor, after a majority is lost for good."`
+	RaiseFloors raiseFloorsCmd `cmd:"" group:"operate" help:"Move timestamps or IDs forward for good, for a store that has used numbers far ahead."`
+	Certs       certsCmd       `cmd:"" group:"operate" help:"Make a certificate, and the cluster's authority if there is none."`
 
 	Version    versionCmd    `cmd:"" help:"Print the version."`
 	Completion completionCmd `cmd:"" help:"Print the line that turns on tab completion in a shell."`

@@ -9,7 +9,6 @@ import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/server/internal/consensus"
-	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/replica/reading"
 )
 
@@ -20,12 +19,6 @@ const (
 	// during a backup, so a stuck one would fill the disk.
 	backupPatience = 30 * time.Second
 )
-
-// backupTrailer follows the snapshot in a backup, as the header of a second block file.
-type backupTrailer struct {
-	// TakenMillis is the clock of the machine that asked for the backup, or 0.
-	TakenMillis int64
-}
 
 func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error {
 	request, err := receiveOne[quarryv1.BackupRequest](ctx, c, x)
@@ -39,9 +32,6 @@ func (s clusterService) backup(ctx context.Context, c *caller, x exchange) error
 	go func() {
 		out := bufio.NewWriterSize(backupWriter{ctx: ctx, caller: c, exchange: x, stuck: stuck}, backupChunkBytes)
 		_, err := s.node.Backup(ctx, out)
-		if err == nil {
-			err = blockfile.Write(out, backupTrailer{TakenMillis: request.GetClockMillis()}, nil)
-		}
 		if err == nil {
 			err = out.Flush()
 		}

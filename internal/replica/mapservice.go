@@ -5,6 +5,7 @@ import (
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/hostport"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -22,7 +23,14 @@ func (s mapService) RegisterStore(ctx context.Context, request *quarryv1.Registe
 	if err := hostport.CheckAdvertised(request.GetStore().GetAddress()); err != nil {
 		return nil, err
 	}
+	// Only version 5 looks at this.
 	request.ByAdmin = caller.Role == security.Admin
+	if folder := request.GetFolder(); folder != nil {
+		if s.state.Version() < state.Version6 {
+			return nil, refusal.NotReady.Because("the replicas cannot keep a folder's marks until all of them have been upgraded")
+		}
+		folder.Foreign = folder.GetClusterId() != 0 && folder.GetClusterId() != s.node.ClusterID()
+	}
 	return writing.WriteMessage(ctx, s.writes, state.RegisterStore, request, new(quarryv1.RegisterStoreResponse))
 }
 
@@ -32,13 +40,20 @@ func (s mapService) AllocateIDs(ctx context.Context, request *quarryv1.AllocateI
 }
 
 func (s mapService) AllocateTimestamps(ctx context.Context, request *quarryv1.AllocateTimestampsRequest) (*quarryv1.AllocateTimestampsResponse, error) {
-	first, err := s.writes.Allocate(ctx, state.AllocateTimestamps, request.GetCount(), request.GetSession())
+	numbers := []uint64{request.GetCount(), request.GetSession()}
+	if mark := request.GetMark(); mark != nil {
+		numbers = append(numbers, mark.GetRegistration(), mark.GetSaves())
+	}
+	first, err := s.writes.Allocate(ctx, state.AllocateTimestamps, numbers...)
+	if err == nil && first == 0 && request.GetCount() > 0 {
+		err = refusal.ErrClosed
+	}
 	return &quarryv1.AllocateTimestampsResponse{First: first}, err
 }
 
 func (s mapService) ListStores(request *quarryv1.ListStoresRequest) *quarryv1.ListStoresResponse {
 	stores, more := reading.TrimPage(s.state.ListStores(request.GetAfter(), request.GetWithRemoved(), pageLimit(request.GetLimit(), reading.StoresPerPage)))
-	return &quarryv1.ListStoresResponse{Stores: stores, More: more}
+	return &quarryv1.ListStoresResponse{Stores: stores, More: more, Closure: s.state.Closure()}
 }
 
 func pageLimit(asked, most uint32) int {

@@ -74,6 +74,8 @@ func (s *Server) listOperations() []operation {
 		{method: pb.StoreService_ListOrders_FullMethodName, maxBytes: readBytes, read: reading.List(stores.ListOrders)},
 
 		{method: pb.RepairService_ResetRange_FullMethodName, maxBytes: command, call: call(repair.ResetRange)},
+		{method: pb.RepairService_NameStores_FullMethodName, maxBytes: command, call: call(repair.NameStores)},
+		{method: pb.RepairService_RaiseFloors_FullMethodName, maxBytes: command, call: call(repair.RaiseFloors)},
 
 		{method: pb.ClusterService_Status_FullMethodName, frame: wire.OpStatus, maxBytes: readBytes, call: call(cluster.Status)},
 		{method: pb.ClusterService_Init_FullMethodName, maxBytes: command, call: call(cluster.Init)},

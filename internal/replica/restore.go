@@ -3,12 +3,13 @@ package replica
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"time"
 
+	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/server/internal/consensus"
 	"quarry.example/quarry/server/internal/consensus/blockfile"
 	"quarry.example/quarry/server/internal/replica/state"
@@ -19,9 +20,6 @@ import (
 type Rescued struct {
 	state    *state.Machine
 	position uint64
-	trailer  backupTrailer
-	// seenAhead is how far a survivor last saw another replica's clock ahead of its own.
-	seenAhead time.Duration
 }
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
@@ -39,9 +37,9 @@ func ReadBackup(backup io.Reader, logger *slog.Logger) (*Rescued, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Backups of earlier releases end with the snapshot.
+	// Backups of format 5 go on with a block that has the clock of the machine that took them.
 	if _, err := buffered.Peek(1); !errors.Is(err, io.EOF) {
-		if err := blockfile.Copy(io.Discard, buffered, &rescued.trailer); err != nil {
+		if err := blockfile.Copy(io.Discard, buffered, new(struct{})); err != nil {
 			rescued.Close()
 			return nil, err
 		}
@@ -55,14 +53,7 @@ func ReadSurvivor(dir string, logger *slog.Logger) (*Rescued, error) {
 	if err != nil {
 		return nil, err
 	}
-	rescued, err := rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
-	if err != nil {
-		return nil, err
-	}
-	if rescued.seenAhead, err = consensus.FolderClockLead(dir); err != nil {
-		logger.Warn("only the dates of the files show whether the old leader's clock was ahead", "error", err)
-	}
-	return rescued, nil
+	return rescue(logger, cluster, func(machine consensus.StateMachine) (uint64, error) { return consensus.Salvage(dir, machine) })
 }
 
 func rescue(logger *slog.Logger, cluster uint64, load func(consensus.StateMachine) (uint64, error)) (*Rescued, error) {
@@ -82,39 +73,28 @@ func (r *Rescued) Position() uint64 { return r.position }
 // Issued returns the highest ID and timestamp that the state knows to have been handed out.
 func (r *Rescued) Issued() Floors { return r.state.Issued() }
 
-// LeaderAhead returns how far the old leader's clock was ahead, where that shows and is more than the
-// floors allow for anyway. It shows against the slowest other clock that saw the state: this machine's,
-// that of the one that took the backup, or the one that dated the file. A copy resets that date and an
-// archive may make one up, so it cannot contradict the backup by more than a day. inDoubt says that
-// it does so where the backup has no clock of its own to settle the matter.
-func (r *Rescued) LeaderAhead(fileDate, now time.Time) (ahead time.Duration, inDoubt bool) {
-	written, taken := now.UnixMilli(), r.trailer.TakenMillis
-	if taken > state.EpochMillis {
-		written = min(written, taken)
-	}
-	if dated := fileDate.UnixMilli(); dated > state.EpochMillis {
-		if dated > cmp.Or(taken, min(written, r.state.LastClock().UnixMilli()))-24*time.Hour.Milliseconds() {
-			written = min(written, dated)
-		} else {
-			inDoubt = taken == 0
-		}
-	}
-	if ahead = max(r.seenAhead, r.state.LastClock().Sub(time.UnixMilli(written))); ahead <= state.ClockMargin/2 {
-		ahead = 0
-	}
-	return ahead, inDoubt
-}
-
 // SafeFloors returns floors of at least least, above all that the old cluster, or one restored from
 // it, can have handed out while its clock showed up to now.
 func (r *Rescued) SafeFloors(least Floors, now time.Time) Floors {
 	return r.state.SafeFloors(least, now)
 }
 
+// Closure returns what the cluster that Seed has founded waits for, or nil if it is open.
+func (r *Rescued) Closure() *quarryv1.Closure { return r.state.Closure() }
+
+// StoreIDs returns the stores that the state knows, and that have not been removed.
+func (r *Rescued) StoreIDs() (ids []uint64) {
+	stores, _ := r.state.Stores(0, 0, math.MaxInt)
+	for _, s := range stores {
+		ids = append(ids, s.GetId())
+	}
+	return ids
+}
+
 // Seed writes the state to an unused data folder. A cluster founded on that folder hands out only
 // IDs and timestamps above floors.
-func (r *Rescued) Seed(dir string, floors Floors, now time.Time) error {
-	r.state.Refound(floors, now)
+func (r *Rescued) Seed(dir string, floors Floors, how state.Founding, now time.Time) error {
+	r.state.Refound(floors, how, now)
 	snapshot := r.state.Snapshot()
 	defer snapshot.Close()
 	return consensus.Seed(dir, foundingPosition(r.position, now), snapshot)

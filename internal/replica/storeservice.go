@@ -2,22 +2,19 @@ package replica
 
 import (
 	"context"
-	"math"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/security"
-	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/reading"
 	"quarry.example/quarry/server/internal/replica/state"
 	"quarry.example/quarry/server/internal/replica/storelife"
 	"quarry.example/quarry/server/internal/replica/writing"
 )
 
-const ordersPerPage, callsAtOnce = 1024, 64
+const ordersPerPage = 1024
 
 // storeService holds the operations on registered stores and their orders.
 type storeService struct {
@@ -66,47 +63,15 @@ func (s storeService) RemoveStore(ctx context.Context, request *quarryv1.RemoveS
 	if err := s.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	down, err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys())
-	if err == nil && !request.GetGiveUpKeys() {
-		err = s.checkEmpty(ctx, request.GetStore())
+	if s.state.Version() < state.Version6 {
+		return nil, refusal.Invalid.Because("no store can be removed until every replica has been upgraded")
 	}
+	down, err := storelife.CheckRemoval(ctx, s.state, request.GetStore(), request.GetGiveUpKeys())
 	if err != nil {
 		return nil, err
 	}
 	request.OnlyIfDown = request.GetOnlyIfDown() || down
-	response, err := writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
-	if err == nil && request.GetGiveUpKeys() {
-		s.callStores(ctx)
-	}
-	return response, err
-}
-
-// callStores gives the stores a roll call from after a give-up, by which they can later tell that what they went on serving was not
-// lost with it. One that misses it only risks a needless expiry of feeds.
-func (s storeService) callStores(ctx context.Context) {
-	var calls errgroup.Group
-	calls.SetLimit(callsAtOnce)
-	stores, _ := s.state.Stores(0, 0, math.MaxInt)
-	for _, store := range stores {
-		if store.GetAnswersRollCalls() && !store.GetDown() {
-			calls.Go(func() error {
-				_, err := s.writes.Write(ctx, state.CallStore, wire.AppendUints(nil, store.GetId()))
-				return err
-			})
-		}
-	}
-	_ = calls.Wait()
-}
-
-// checkEmpty asks a store that is up whether it has copies which the map does not show, as after a wrong report.
-func (s storeService) checkEmpty(ctx context.Context, store uint64) error {
-	if !s.state.Attendance(store).Answers {
-		return nil
-	}
-	if _, err := s.writes.Write(ctx, state.CallStore, wire.AppendUints(nil, store)); err != nil {
-		return err
-	}
-	return storelife.AwaitEmpty(ctx, s.state, store)
+	return writing.WriteMessage(ctx, s.writes, state.RemoveStore, request, new(quarryv1.RemoveStoreResponse))
 }
 
 // catchUp makes a write that changes nothing. It shows that this replica leads, and has applied all before it.

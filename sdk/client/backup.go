@@ -55,7 +55,7 @@ func (c *Client) fetchBackup(ctx context.Context, to io.Writer) error {
 	err := c.persist(trying, anyReplica, beat, func(ctx context.Context, conn *grpc.ClientConn) error {
 		limit.Stop()
 		var first *quarryv1.BackupResponse
-		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{ClockMillis: time.Now().UnixMilli(), WillConfirm: true})
+		stream, err := quarryv1.NewClusterServiceClient(conn).Backup(ctx, &quarryv1.BackupRequest{WillConfirm: true})
 		if err == nil {
 			first, err = stream.Recv()
 		}

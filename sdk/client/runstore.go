@@ -29,6 +29,7 @@ type StoreConfig struct {
 	// Vacant is for a store that has called RegisterFolder, which cannot be removed without it except by being given up. It is
 	// called before each report. It returns the folder's saved mark, and whether at that mark the store has no claim, not even
 	// one that is leaving, and is waiting for no survey's plan. The word holds until the replicas are given a higher mark.
+	// Any other store may set it too, with the zero mark, so as not to be removed while it holds data that the map does not show.
 	Vacant func() (mark region.Mark, vacant bool)
 	// Obey carries out an order's present step, and announces the result. If it is nil the store is given no orders.
 	//
@@ -135,6 +136,8 @@ func (r *storeRun) request(orders []*quarryv1.Order) (request *quarryv1.ReportSt
 	if r.Vacant != nil {
 		if mark, vacant := r.Vacant(); vacant {
 			request.VacantAt = wire.MarkToProto(mark)
+		} else {
+			request.Occupied = true
 		}
 	}
 	for _, o := range orders {

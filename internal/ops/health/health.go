@@ -29,6 +29,8 @@ type Observation struct {
 	Stores  []Store
 	// RemovedLeaders are the stores that have been removed, and that the map still gives as leaders.
 	RemovedLeaders []uint64
+	// Closure is nil unless the cluster was restored, and has yet to open.
+	Closure *client.Closure
 	// These say why a list is unknown.
 	FeedsErr, StoresErr error
 }
@@ -61,7 +63,11 @@ func (o *Observer) Observe(ctx context.Context) Observation {
 		var seen Observation
 		var asking sync.WaitGroup
 		asking.Go(func() { seen.Feeds, seen.Missing, seen.FeedsErr = o.feeds(ctx) })
-		asking.Go(func() { seen.Stores, seen.RemovedLeaders, seen.StoresErr = o.stores(ctx) })
+		asking.Go(func() {
+			if seen.Closure, seen.StoresErr = o.Client.Closure(ctx); seen.StoresErr == nil {
+				seen.Stores, seen.RemovedLeaders, seen.StoresErr = o.stores(ctx)
+			}
+		})
 		seen.Replicas = o.Replicas(ctx)
 		if _, led := seen.Replicas.Leader(); !led {
 			cancel()

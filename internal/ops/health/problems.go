@@ -54,6 +54,9 @@ func (seen Observation) Problems() []Problem {
 	if !led {
 		return slices.Insert(problems, 0, Replicas.problem("No replica leads, so nothing can be saved or read."))
 	}
+	if seen.Closure != nil {
+		return append(problems, seen.closureProblem())
+	}
 	if leader.Status.GetGaps() > 0 && leader.Status.GetRegions()+leader.Status.GetStores() > 0 {
 		problems = append(problems, Map.problem("The map has a gap: some keys are in no region. `quarry scan --gaps` lists them."))
 	}

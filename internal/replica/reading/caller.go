@@ -45,6 +45,8 @@ type Open func(Codec, []byte) (Read, error)
 type Read struct {
 	job   budget.Job
 	needs need
+	// routes says that it reads the map, which a closed cluster may refuse.
+	routes bool
 	// answer appends the encoded answer to out, and never waits for the network. It is nil for a
 	// lookup that shares a hold of the tree with others.
 	answer func(out []byte) ([]byte, error)
@@ -64,6 +66,7 @@ func (r *Read) Bytes() int { return len(r.request) }
 // fail makes err the answer. It waits for a round as any other would, so that a flood of bad requests is paced.
 func (r *Read) fail(err error) {
 	r.answer, r.batch, r.needs = func(out []byte) ([]byte, error) { return out, err }, nil, needsNothing
+	r.routes = false
 	r.job.Large = len(r.request) > budget.SmallRequestBytes
 }
 

@@ -31,6 +31,7 @@ var errLongAnswer = refusal.Invalid.Because("the answer is past the limit of %d 
 
 // Lookup is the Open of a lookup.
 func (s *Service) Lookup(c Codec, request []byte) (r Read, err error) {
+	r.routes = true
 	shared := false
 	if len(request) <= budget.SmallRequestBytes {
 		err = withQueries(c, request, func(queries []region.Query, paged bool) error {

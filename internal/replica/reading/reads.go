@@ -38,7 +38,8 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 		extras |= wire.WithRoles
 	}
 	return Read{
-		job: budget.Job{Keys: spans, Large: spans > spansPerHold || filter != region.Filter{}},
+		job:    budget.Job{Keys: spans, Large: spans > spansPerHold || filter != region.Filter{}},
+		routes: true,
 		answer: func(out []byte) ([]byte, error) {
 			skips := pageSkips
 			next := s.walk(keys, func(span *region.Span) bool {
@@ -60,7 +61,7 @@ func (s *Service) Scan(c Codec, body []byte) (Read, error) {
 // Size is the Open of a size query.
 func (s *Service) Size(c Codec, request []byte) (Read, error) {
 	keys, err := c.decodeSize(request)
-	return Read{needs: needsSizes, answer: func(out []byte) ([]byte, error) {
+	return Read{needs: needsSizes, routes: true, answer: func(out []byte) ([]byte, error) {
 		s.Sizes.Add(1)
 		size, err := s.state.Map.Size(context.Background(), 0, keys)
 		return c.appendSize(out, size), err
@@ -74,7 +75,7 @@ func (s *Service) Cut(_ Codec, body []byte) (Read, error) {
 	if request.GetPaged() {
 		limit = pageBytes
 	}
-	return Read{job: budget.Job{Keys: count, Large: count > smallCutParts}, needs: needsSizes, answer: func(out []byte) ([]byte, error) {
+	return Read{job: budget.Job{Keys: count, Large: count > smallCutParts}, needs: needsSizes, routes: true, answer: func(out []byte) ([]byte, error) {
 		// Each key between two parts is in the answer twice.
 		parts, next, position, err := s.state.Map.CutSome(context.Background(), 0, keys, count, limit/2)
 		if err != nil {

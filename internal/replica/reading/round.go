@@ -44,9 +44,12 @@ func (s *Service) answerRound(round []*budget.Job) (blocked time.Duration) {
 	}
 	w, _ := pool.Get().(*scratch)
 	defer pool.Put(w)
+	closed := s.state.CheckRoutes()
 	for _, job := range round {
 		switch r, _ := job.Task.(*Read); {
 		case r == nil || r.wanted.Err() != nil:
+		case r.routes && closed != nil:
+			r.answered(nil, closed)
 		case r.answer == nil:
 			w.lookups = append(w.lookups, r)
 		default:

@@ -106,6 +106,9 @@ func (w *watcher) follow(ctx context.Context, c *Caller, x Stream) error {
 
 // respond appends the next response.
 func (w *watcher) respond(out []byte) ([]byte, error) {
+	if err := w.state.CheckRoutes(); err != nil {
+		return out, err
+	}
 	response := new(quarryv1.WatchResponse)
 	if w.round == nil {
 		response.Clear = w.beginRound()

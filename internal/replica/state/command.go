@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/oldstores"
 	"quarry.example/quarry/server/internal/replica/state/rules"
@@ -33,10 +34,12 @@ const (
 	AddOrders          Kind = 44
 	CancelOrder        Kind = 45
 	DismissFeedServer  Kind = 50
-	OpenLineage        Kind = 60 // the lineage's ID and a lead in milliseconds, as varints; nothing
-	Once               Kind = 75 // from once.Write.Try; that of the command in it
-	Settle             Kind = 76 // a once.Outcome, or nothing; that outcome
-	CallStore          Kind = 80 // a store's ID, as a varint; nothing
+	OpenLineage        Kind = 60  // the lineage's ID and a lead in milliseconds, as varints; nothing
+	Once               Kind = 75  // from once.Write.Try; that of the command in it
+	Settle             Kind = 76  // a once.Outcome, or nothing; that outcome
+	CallStore          Kind = 80  // a store's ID, as a varint; nothing
+	NameStores         Kind = 130 // again the gRPC messages of the same name
+	RaiseFloors        Kind = 131
 )
 
 // handler runs a command, and appends its reply to Machine.replies.
@@ -66,6 +69,8 @@ var commandTable = map[Kind]struct {
 	ReportStore:    {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Report) }},
 	DrainStore:     {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Drain) }},
 	RemoveStore:    {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.stores.Remove) }},
+	NameStores:     {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.NameStores) }},
+	RaiseFloors:    {since: Version6, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.registry.RaiseFloors) }},
 
 	AddOrders:   {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Add) }},
 	CancelOrder: {since: Version4, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.orders.Cancel) }},
@@ -77,6 +82,9 @@ var commandTable = map[Kind]struct {
 		return runMessage(m, m.timed(s), p, m.feeds.AssignShards)
 	}},
 	SaveSubscription: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error {
+		if m.closed() {
+			return refusal.ErrClosed
+		}
 		return runMessage(m, m.timed(s), p, m.feeds.SaveSubscription)
 	}},
 	DropSubscription: {since: Version1, run: func(m *Machine, s rules.Step, p []byte) error { return runMessage(m, s, p, m.feeds.DropSubscription) }},

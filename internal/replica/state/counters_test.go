@@ -49,7 +49,7 @@ func refounded(t *testing.T, backup []byte, least Floors, now int64) *log {
 	l := newLog(t)
 	require.NoError(t, l.Restore(1, bufio.NewReader(bytes.NewReader(backup))))
 	l.position, l.now = 1, now
-	l.Refound(l.SafeFloors(least, time.UnixMilli(now)), time.UnixMilli(now))
+	l.Refound(l.SafeFloors(least, time.UnixMilli(now)), Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(now))
 	return l
 }
 
@@ -112,7 +112,7 @@ func TestRestoringTwiceWhenTheCountersAreAhead(t *testing.T) {
 		"high floors are given": func(l *log) Floors { return Floors{ID: math.MaxInt64, Timestamp: ahead(l, 30*time.Minute)} },
 		"far floors are given":  func(l *log) Floors { return Floors{ID: math.MaxInt64, Timestamp: ahead(l, 400*time.Hour)} },
 		"high floors were given before": func(l *log) Floors {
-			l.Refound(Floors{ID: math.MaxInt64, Timestamp: ahead(l, 25*time.Hour)}, time.UnixMilli(l.now))
+			l.Refound(Floors{ID: math.MaxInt64, Timestamp: ahead(l, 25*time.Hour)}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 			return Floors{}
 		},
 		"the floor is among reported IDs": func(l *log) Floors {
@@ -187,7 +187,7 @@ func TestAStoreRaisesTheCountersButNotOutOfReach(t *testing.T) {
 	require.NoError(t, register(Floors{ID: 1, Timestamp: 1}))
 	require.Equal(t, issued, l.Issued())
 
-	l.Refound(Floors{ID: math.MaxInt64, Timestamp: far.Timestamp}, time.UnixMilli(l.now))
+	l.Refound(Floors{ID: math.MaxInt64, Timestamp: far.Timestamp}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 	require.NoError(t, register(l.Issued()), "what the cluster has reached is never too far")
 }
 
@@ -220,7 +220,7 @@ func TestAStoresSlackMovesTimestampsAtMostOnceAfterARestore(t *testing.T) {
 		return l.counters.LastTimestamp >= bound
 	}
 	require.False(t, restart(1))
-	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now + 3*time.Hour.Milliseconds())}, time.UnixMilli(l.now))
+	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now + 3*time.Hour.Milliseconds())}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 	require.True(t, restart(1))
 	require.False(t, restart(1))
 	l.now += 5 * time.Hour.Milliseconds()

@@ -42,6 +42,9 @@ func (m *Machine) timed(s rules.Step) rules.Step {
 }
 
 func (m *Machine) allocateIDs(s rules.Step, payload []byte) error {
+	if m.closed() {
+		return refusal.ErrClosed
+	}
 	first, err := m.counters.AllocateIDs(s, payload)
 	if err == nil {
 		m.replies = wire.AppendUints(m.replies, first)
@@ -49,10 +52,20 @@ func (m *Machine) allocateIDs(s rules.Step, payload []byte) error {
 	return err
 }
 
-func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) error {
-	answerEnd, err := m.stores.AdmitTimestamps(s, payload)
+func (m *Machine) allocateTimestamps(s rules.Step, payload []byte) (err error) {
+	var answerEnd []uint64
+	served := true
+	if m.old != nil {
+		answerEnd, err = m.old.AdmitTimestamps(s, payload)
+	} else {
+		served, err = m.registry.AdmitTimestamps(s, payload)
+	}
 	if err != nil {
 		return err
+	}
+	if !served {
+		m.replies = wire.AppendUints(m.replies, 0)
+		return nil
 	}
 	first, err := m.counters.AllocateTimestamps(m.timed(s), payload)
 	if err == nil {
@@ -67,7 +80,9 @@ func (m *Machine) tick(s rules.Step, payload []byte) error {
 		return nil
 	}
 	m.feeds.Tick(m.timed(s))
-	m.stores.Tick(s, m.feeds.Uptime)
+	if m.old != nil {
+		m.old.Tick(s, m.feeds.Uptime)
+	}
 	m.orders.SettleAll()
 	return nil
 }

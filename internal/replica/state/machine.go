@@ -34,6 +34,8 @@ type Machine struct {
 	reportCount atomic.Uint64
 	// publishedVersion is the tables' version, for other goroutines.
 	publishedVersion atomic.Uint32
+	// hidesMap says, for them too, that the cluster is closed and has claims.
+	hidesMap atomic.Bool
 
 	// The rest is working space for one entry. hints and verdicts have the indexes of batch.Reports.
 	commands []command
@@ -124,6 +126,7 @@ func (m *Machine) runOnTables(s rules.Step) (forMap bool) {
 		} else {
 			m.results[i] = m.run(s, c)
 		}
+		m.publishClosure()
 		m.mu.Unlock()
 	}
 	return forMap

@@ -20,6 +20,8 @@ type command struct {
 	// The rest is for Reports: what is wrong with the payload, or else its part of the entry's batch.
 	malformed  error
 	first, end int
+	// refused says why the cluster takes no reports.
+	refused error
 	// breaks is its part of Machine.breaks.
 	breaks []runBreak
 	// idsLeft says that some IDs above the counter are to be noted if their reports are saved.

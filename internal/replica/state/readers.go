@@ -3,7 +3,6 @@ package state
 import (
 	"quarry.example/quarry/api/quarryv1"
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/server/internal/replica/state/oldstores"
 	"quarry.example/quarry/server/internal/replica/state/rules"
 )
 
@@ -39,17 +38,11 @@ func (m *Machine) StoreCount() int {
 	return m.stores.Count()
 }
 
-// Attendance is where a store stands in the roll calls of version 5.
-type Attendance = oldstores.Attendance
-
-// Attendance is zero for a store that is unknown or removed, and once there are no roll calls.
-func (m *Machine) Attendance(store uint64) Attendance {
+// CheckVacant says why a store may hold keys, as far as its own word goes. The cluster must be at version 6.
+func (m *Machine) CheckVacant(store uint64) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.old == nil {
-		return Attendance{}
-	}
-	return m.old.Attendance(store)
+	return m.registry.CheckVacant(store)
 }
 
 // Orders returns, in order, up to limit of the pending orders whose ID is above after, and whether there are more.
@@ -103,6 +96,9 @@ func (m *Machine) DescribeRetention() *quarryv1.GetRetentionResponse {
 	defer m.mu.RUnlock()
 	answer := m.feeds.DescribeRetention(m.stores.InheritExpiry)
 	answer.RestoredFrom, answer.AheadUntil = m.ancestors, uint64(m.counters.Ahead.Until)
+	if m.registry != nil && m.registry.FeedsExpiredUntil() > m.feeds.Retention {
+		answer.DoubtfulUntil = max(answer.GetDoubtfulUntil(), uint64(m.registry.FeedsExpiredUntil()))
+	}
 	return answer
 }
 

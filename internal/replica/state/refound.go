@@ -3,31 +3,27 @@ package state
 import (
 	"time"
 
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
 // Floors are a region ID and a timestamp above which a cluster hands out new ones.
 type Floors = counters.Floors
 
-// What a restore assumes of clocks.
-const (
-	ClockMargin = counters.ClockMargin
-	EpochMillis = counters.EpochMillis
-)
+// EpochMillis is the start of 2020. A clock before it is wrong.
+const EpochMillis = counters.EpochMillis
+
+// Founding is what the operator has said of a restore.
+type Founding = stores.Founding
 
 // Issued returns the highest region ID and timestamp that this state knows to have been handed out.
 func (m *Machine) Issued() Floors {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return Floors{ID: m.counters.LastID, Timestamp: m.counters.LastTimestamp}
-}
-
-// LastClock returns the latest reading of a leader's clock that the state has seen.
-func (m *Machine) LastClock() time.Time {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return time.UnixMilli(max(m.feeds.Swept, m.counters.LastClock()))
 }
 
 // SafeFloors returns floors of at least least, and above all that can have been handed out until now
@@ -38,16 +34,53 @@ func (m *Machine) SafeFloors(least Floors, now time.Time) Floors {
 	return m.counters.SafeFloors(least, counters.FloorLead, now.UnixMilli())
 }
 
-// Refound readies the state to found a new cluster, which hands out only IDs and timestamps above
-// floors. It is not replicated, and the cluster will need the newest version, which keeps the rates.
-func (m *Machine) Refound(floors Floors, now time.Time) {
+// Refound readies the state to found a new cluster, which starts closed and hands out only IDs and timestamps above
+// floors. It is not replicated, and the cluster will need the newest version.
+func (m *Machine) Refound(floors Floors, how Founding, now time.Time) {
 	m.enterVersion(Newest)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.counters.Refound(floors, now.UnixMilli(), m.feeds.Uptime)
 	m.counters.Recovery = 0
+	m.registry.Refound(how)
 	m.feeds.NoteLoss(m.counters.LastTimestamp)
-	m.stores.Refound()
+	// Stores may know later orders by the next numbers. No cluster has given out one for each microsecond.
+	unused := uint64(max(m.counters.LastTimestamp.Time().UnixMilli()-EpochMillis, 0)) * 1000
+	m.orders.LastID, m.orders.EndCount = max(m.orders.LastID, unused), max(m.orders.EndCount, unused)
+	for _, o := range m.orders.Pending() {
+		m.orders.End(o, quarryv1.Order_OUTCOME_OUTDATED, "the cluster was restored: the step may have happened")
+	}
+	m.Map.Unconfirm()
+	m.publishClosure()
+}
+
+// closed says whether the cluster has yet to open after a restore.
+func (t *tables) closed() bool { return t.registry != nil && t.registry.Closed() }
+
+// publishClosure follows whatever may have changed the tables.
+func (m *Machine) publishClosure() {
+	if hides := m.closed() && m.registry.HasClaims(); hides != m.hidesMap.Load() {
+		m.hidesMap.Store(hides)
+	}
+}
+
+// CheckRoutes refuses any use of the map while its routes are only a backup's, and the stores have yet to say who owns
+// what. It takes no lock.
+func (m *Machine) CheckRoutes() error {
+	if m.hidesMap.Load() {
+		return refusal.ErrClosed
+	}
+	return nil
+}
+
+// Closure returns what a closed cluster waits for, or nil.
+func (m *Machine) Closure() *quarryv1.Closure {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.registry == nil {
+		return nil
+	}
+	return m.registry.Closure()
 }
 
 // Descend notes, before Refound, which cluster the state was rescued from. It is not replicated.

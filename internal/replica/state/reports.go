@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"quarry.example/quarry/internal/transport/refusal"
 	"quarry.example/quarry/internal/transport/wire"
 	"quarry.example/quarry/region"
@@ -16,6 +18,9 @@ type runBreak struct {
 
 // checkReports does all that a command's reports need of the tables, and finds its breaks.
 func (m *Machine) checkReports(s rules.Step, c *command) {
+	if c.refused = m.CheckRoutes(); c.refused != nil {
+		return
+	}
 	reports, first := m.batch.Reports, len(m.breaks)
 	var heard uint64
 	for start, end := c.first, c.first+1; start < c.end; start, end = end, end+1 {
@@ -35,8 +40,8 @@ func (m *Machine) checkReports(s rules.Step, c *command) {
 // applyReports judges a command's checked reports in order. Heartbeats go to the tree in runs, which
 // lets it fetch their memory ahead.
 func (m *Machine) applyReports(s rules.Step, c *command) (count int, err error) {
-	if c.malformed != nil {
-		return 0, refusal.Invalid.If(c.malformed)
+	if err := cmp.Or(refusal.Invalid.If(c.malformed), c.refused); err != nil {
+		return 0, err
 	}
 	m.replies = wire.AppendUints(m.replies, s.Position)
 	run := c.first

@@ -21,11 +21,16 @@ func keysToReset(request *quarryv1.ResetRangeRequest) (region.Range, error) {
 // beforeReset does the tables' part of a reset, which cannot be done under the map's lock.
 func (m *Machine) beforeReset(s rules.Step, payload []byte) {
 	request := new(quarryv1.ResetRangeRequest)
-	if m.old == nil || s.Version < Version5 || proto.Unmarshal(payload, request) != nil {
+	if s.Version < Version5 || proto.Unmarshal(payload, request) != nil {
 		return
 	}
-	if _, err := keysToReset(request); err == nil {
+	if _, err := keysToReset(request); err != nil {
+		return
+	}
+	if m.old != nil {
 		m.old.Forget()
+	} else {
+		m.registry.NoteReset()
 	}
 }
 

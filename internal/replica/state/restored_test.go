@@ -18,7 +18,7 @@ func newRestoredLog(t *testing.T) (l *log, checkpoint, consumed uint64) {
 	l.now += time.Hour.Milliseconds()
 	consumed = uint64(counters.TimestampAt(l.now))
 	l.now += time.Hour.Milliseconds()
-	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, time.UnixMilli(l.now))
+	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 	l.reload()
 	require.Greater(t, l.DescribeRetention().GetRestoredAt(), consumed)
 	return l, l.subscription("s").GetCheckpoint(), consumed

@@ -90,6 +90,7 @@ func (m *Machine) Restore(position uint64, r *bufio.Reader) error {
 	// The tables go first, because a watch takes the map's position as the tables' too.
 	m.mu.Lock()
 	m.tables = *restored
+	m.publishClosure()
 	m.mu.Unlock()
 	m.publishedVersion.Store(uint32(restored.version))
 	return m.Map.Restore(position, r)

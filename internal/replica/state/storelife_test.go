@@ -75,7 +75,7 @@ func TestOrdersOfALostLifeKeepTheirNumbersToThemselves(t *testing.T) {
 
 	l.position = position
 	require.NoError(t, l.Restore(position, bufio.NewReader(bytes.NewReader(saved))))
-	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, time.UnixMilli(l.now))
+	l.Refound(Floors{Timestamp: counters.TimestampAt(l.now)}, Founding{Vouched: true, KeepFeeds: true}, time.UnixMilli(l.now))
 	next := addAndCancel()
 	require.Greater(t, next.GetId(), lost.GetId())
 	for _, after := range []*quarryv1.Order{kept, lost} {

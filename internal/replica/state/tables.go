@@ -12,6 +12,7 @@ import (
 	"quarry.example/quarry/server/internal/replica/state/once"
 	"quarry.example/quarry/server/internal/replica/state/orders"
 	"quarry.example/quarry/server/internal/replica/state/rules"
+	"quarry.example/quarry/server/internal/replica/state/stores"
 )
 
 // tables is the state other than the map.
@@ -21,9 +22,10 @@ type tables struct {
 	feeds    *feeds.Table
 	orders   *orders.Table
 	writes   *once.Table
-	// stores is the store table in force. old is the same while that is the table of versions 1 to 5, and then nil.
-	stores storeTable
-	old    *oldstores.Table
+	// stores is the store table in force: old up to version 5, and then registry. The other is nil.
+	stores   storeTable
+	old      *oldstores.Table
+	registry *stores.Table
 	// pardons is how the tree asks old about a report, and is nil with it.
 	pardons func(*region.Report) bool
 	// ancestors are the IDs of the clusters that this one was restored from, oldest first.
@@ -39,11 +41,6 @@ type storeTable interface {
 	Report(rules.Step, *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error)
 	Drain(rules.Step, *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error)
 	Remove(rules.Step, *quarryv1.RemoveStoreRequest) (*quarryv1.RemoveStoreResponse, error)
-	// AdmitTimestamps runs before timestamps are handed out, and returns the numbers that end the answer.
-	AdmitTimestamps(at rules.Step, payload []byte) (answerEnd []uint64, err error)
-	Tick(at rules.Step, uptime int64)
-	// Refound follows a restore, once the counters have been raised.
-	Refound()
 
 	// Hear notes that a store has reported, and says whether it is registered and not removed. Known says whether it
 	// ever was. Both run for every heartbeat, and without the lock, so Hear may change only atomic values.
@@ -64,9 +61,20 @@ type storeTable interface {
 // newTables returns the empty tables of a version.
 func newTables(version Version, regions *regionmap.Map) tables {
 	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(regions), writes: once.New()}
+	if version >= Version6 {
+		t.useRegistry()
+		return t
+	}
 	t.old = oldstores.New(version, regions, t.counters, t.feeds, t.orders)
 	t.stores, t.orders.Stores, t.orders.Recreations, t.pardons = t.old, t.old, t.old, t.old.ReturnsDisplaced
 	return t
+}
+
+// useRegistry puts an empty store table of version 6 in force.
+func (t *tables) useRegistry() {
+	t.registry = stores.New(t.counters, t.feeds, t.orders)
+	t.stores, t.orders.Stores = t.registry, t.registry
+	t.old, t.orders.Recreations, t.pardons = nil, nil, nil
 }
 
 // sections are whatever a snapshot has beside its first numbers, its lists and the map.

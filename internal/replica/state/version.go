@@ -32,7 +32,11 @@ func (m *Machine) enterVersion(version Version) {
 	if m.version == Version2 {
 		m.counters.FreeFutureIDs(m.Map)
 	}
-	m.old.Enter(version)
+	if m.old.Enter(version); version >= Version6 {
+		kept := m.old.Retire()
+		m.useRegistry()
+		m.registry.Convert(kept)
+	}
 	m.version = version
 	m.publishedVersion.Store(uint32(version))
 }

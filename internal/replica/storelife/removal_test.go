@@ -37,14 +37,19 @@ func newReplica(t *testing.T) *replica {
 	return r
 }
 
-func (r *replica) apply(kind state.Kind, payload []byte) []byte {
+func (r *replica) try(kind state.Kind, payload []byte) state.Result {
 	entry := state.AppendCommand(nil, kind, payload)
 	state.Stamp(entry, state.Newest, clock)
 	r.position++
 	results, err := r.Apply(r.position, entry, true)
 	require.NoError(r, err)
-	require.NoError(r, results[0].Err)
-	return results[0].Body
+	return results[0]
+}
+
+func (r *replica) apply(kind state.Kind, payload []byte) []byte {
+	result := r.try(kind, payload)
+	require.NoError(r, result.Err)
+	return result.Body
 }
 
 func (r *replica) send(kind state.Kind, request proto.Message) []byte {
@@ -66,78 +71,66 @@ func (r *replica) reset() {
 	r.send(state.ResetRange, &quarryv1.ResetRangeRequest{Range: &quarryv1.KeyRange{Start: []byte("m")}})
 }
 
-// answer has a store answer the roll call that is due.
-func (r *replica) answer(store uint64, kept ...*quarryv1.Region) {
-	request, response := &quarryv1.ReportStoreRequest{Store: store, AnswersRollCalls: true}, new(quarryv1.ReportStoreResponse)
-	require.NoError(r, proto.Unmarshal(r.send(state.ReportStore, request), response))
-	request.Answer = &quarryv1.RollCallAnswer{RollCall: response.GetRollCall(), Kept: kept}
-	r.send(state.ReportStore, request)
-}
-
 func (r *replica) silence() {
 	for range 30 {
 		r.apply(state.Tick, nil)
 	}
 }
 
-func TestADownStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere(t *testing.T) {
-	const unreported, last = "no store has reported", "last copy of some regions"
-	restore := func(r *replica) { r.Refound(state.Floors{}, time.UnixMilli(clock)) }
+func (r *replica) remove(giveUpKeys bool) error {
+	down, err := CheckRemoval(r.Context(), r.Machine, 2, giveUpKeys)
+	if err != nil {
+		return err
+	}
+	payload, err := proto.Marshal(&quarryv1.RemoveStoreRequest{Store: 2, GiveUpKeys: giveUpKeys, OnlyIfDown: down})
+	require.NoError(r, err)
+	return r.try(state.RemoveStore, payload).Err
+}
+
+func TestAStoreThatIsDownMustBeGivenUp(t *testing.T) {
+	for name, before := range map[string]func(*replica){
+		"it holds nothing":                  func(*replica) {},
+		"it follows":                        func(r *replica) { r.report(2, "m", "", 1, 1, 2) },
+		"it leads, beside a peer":           func(r *replica) { r.report(2, "m", "", 1, 2, 1) },
+		"a wrong report has taken its keys": func(r *replica) { r.report(2, "m", "", 1, 2); r.report(3, "m", "", 50, 1) },
+		"a reset":                           func(r *replica) { r.report(2, "m", "", 1, 2); r.reset() },
+		"a restore":                         func(r *replica) { r.Refound(state.Floors{}, state.Founding{Vouched: true}, time.UnixMilli(clock)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplica(t)
+			before(r)
+			r.silence()
+			require.ErrorContains(t, r.remove(false), "is down, and may have the last copy")
+			require.NoError(t, r.remove(true))
+		})
+	}
+}
+
+func TestADrainedStoreIsRemovedOnlyIfTheMapShowsItsKeysElsewhere(t *testing.T) {
+	const unreported = "no store has reported"
+	restore := func(r *replica) { r.Refound(state.Floors{}, state.Founding{Vouched: true}, time.UnixMilli(clock)) }
 	for name, row := range map[string]struct {
 		before  func(*replica)
 		refusal string
 	}{
-		"some keys were never used": {func(*replica) {}, ""},
-		"it follows":                {func(r *replica) { r.report(2, "m", "", 1, 1, 2) }, ""},
-		"it leads, beside a peer":   {func(r *replica) { r.report(2, "m", "", 1, 2, 1) }, last},
-		"it follows a removed leader": {func(r *replica) {
-			r.report(2, "m", "", 1, 3, 2, 1)
-			r.silence()
-			r.send(state.RemoveStore, &quarryv1.RemoveStoreRequest{Store: 3, GiveUpKeys: true})
-		}, last},
-		"a split was half heard":       {func(r *replica) { r.report(2, "m", "", 1, 2); r.report(3, "m", "n", 2, 1) }, unreported},
-		"a reset":                      {func(r *replica) { r.report(2, "m", "", 1, 2); r.reset() }, unreported},
-		"a reset, and it has answered": {func(r *replica) { r.reset(); r.answer(2) }, ""},
-		"a reset, and it keeps a copy": {func(r *replica) { r.reset(); r.answer(2, &quarryv1.Region{}) }, unreported},
-		"a reset, and others have all": {func(r *replica) { r.reset(); r.report(2, "m", "", 1, 1) }, ""},
-		"a reset, and another has an outdated copy": {func(r *replica) {
-			r.reset()
-			r.report(2, "m", "", 1, 1)
-			r.answer(1, &quarryv1.Region{Range: &quarryv1.KeyRange{Start: []byte("m")}, Epoch: &quarryv1.Epoch{Version: 1}})
-		}, "may have a newer copy"},
-		"it has named a copy of keys that the map gives to another": {func(r *replica) {
-			r.report(2, "m", "", 50, 1)
-			r.apply(state.CallStore, wire.AppendUints(nil, 2))
-			r.answer(2, &quarryv1.Region{Range: &quarryv1.KeyRange{Start: []byte("m")}, Epoch: &quarryv1.Epoch{Version: 1}})
-		}, "that the map does not give it"},
+		"some keys were never used":      {func(*replica) {}, ""},
+		"it follows":                     {func(r *replica) { r.report(2, "m", "", 1, 1, 2) }, "holds 1 regions"},
+		"a split was half heard":         {func(r *replica) { r.report(2, "m", "", 1, 2); r.report(3, "m", "n", 2, 1) }, unreported},
+		"a reset":                        {func(r *replica) { r.report(2, "m", "", 1, 2); r.reset() }, unreported},
+		"a reset, and others have all":   {func(r *replica) { r.reset(); r.report(2, "m", "", 1, 1) }, ""},
 		"a restore":                      {func(r *replica) { r.report(2, "m", "", 1, 1); restore(r); r.report(1, "", "m", 1, 1) }, unreported},
 		"a restore, and others have all": {func(r *replica) { restore(r); r.report(1, "", "", 2, 1) }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReplica(t)
 			row.before(r)
-			r.silence()
-			down, err := CheckRemoval(t.Context(), r.Machine, 2, true)
-			require.NoError(t, err)
-			require.True(t, down)
-			if _, err = CheckRemoval(t.Context(), r.Machine, 2, false); row.refusal == "" {
+			r.send(state.ReportStore, &quarryv1.ReportStoreRequest{Store: 2})
+			r.send(state.DrainStore, &quarryv1.DrainStoreRequest{Store: 2})
+			if err := r.remove(false); row.refusal == "" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorContains(t, err, row.refusal)
 			}
 		})
 	}
-}
-
-func TestALiveStoreIsNotTakenForEmptyUntilItHasAnswered(t *testing.T) {
-	r := newReplica(t)
-	r.report(2, "m", "", 1, 2)
-	r.reset()
-	for _, giveUp := range []bool{false, true} {
-		_, err := CheckRemoval(t.Context(), r.Machine, 2, giveUp)
-		require.ErrorContains(t, err, "has yet to report")
-	}
-	r.answer(2)
-	_, err := CheckRemoval(t.Context(), r.Machine, 2, false)
-	require.NoError(t, err)
 }

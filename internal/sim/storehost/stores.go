@@ -91,7 +91,7 @@ func (set *storeSet) register(ctx context.Context, cluster *client.Client, addre
 		registering.Go(func() error {
 			labels := map[string]string{Label: strconv.Itoa(hostIndex)}
 			// The host's client is new, so only a store that has been removed is fenced.
-			if err := cluster.RegisterStore(ctx, client.Store{ID: s.id, Address: address, Labels: labels}); errors.Is(err, client.ErrFenced) {
+			if err := cluster.TakeOverStore(ctx, client.Store{ID: s.id, Address: address, Labels: labels}); errors.Is(err, client.ErrFenced) {
 				s.draining = true
 			} else if err != nil {
 				return fmt.Errorf("register store %d: %w", s.id, err)

@@ -49,7 +49,7 @@ func (t *Table) SafeFloors(least Floors, lead time.Duration, now int64) Floors {
 
 func (t *Table) idFloor(least uint64, now int64) uint64 {
 	// A counter that started at 0 stays below this, unless it was given a higher floor.
-	usual := idRate.floorRise(now + ClockMargin.Milliseconds() - EpochMillis)
+	usual := UsualIDFloor(now + ClockMargin.Milliseconds())
 	reach := rules.Add(t.LastID, idRate.burst-t.idBucket.used)
 	if least > usual {
 		reach = max(reach, least)
@@ -121,6 +121,9 @@ func Later(ts region.Timestamp, by time.Duration) region.Timestamp {
 	return region.Timestamp(rules.Add(uint64(ts), uint64(TimestampAt(by.Milliseconds()))))
 }
 
+// UsualIDFloor is above every ID that a counter which started at 0 has reached by a time.
+func UsualIDFloor(millis int64) uint64 { return idRate.floorRise(millis - EpochMillis) }
+
 // CheckUsed refuses what a store says that it has used, if only an operator should move the counters so far.
 func (t *Table) CheckUsed(used Floors, furthest region.Timestamp, now int64) error {
 	const advice = "if the cluster was restored and the store is right, restore it again with a higher"
@@ -128,7 +131,7 @@ func (t *Table) CheckUsed(used Floors, furthest region.Timestamp, now int64) err
 	case used.Timestamp > max(t.LastTimestamp, furthest):
 		return refusal.Invalid.Because("the store has used timestamp %d (%s), which was never handed out and is over an hour ahead of the leader's clock: %s --time-floor",
 			used.Timestamp, used.Timestamp.Time().UTC().Format(time.RFC3339), advice)
-	case used.ID > max(t.LastID, idRate.floorRise(now+MaxStoreLead.Milliseconds()-EpochMillis)):
+	case used.ID > max(t.LastID, UsualIDFloor(now+MaxStoreLead.Milliseconds())):
 		return refusal.Invalid.Because("the store has used region ID %d, which is far above any that was handed out: %s --id-floor", used.ID, advice)
 	default:
 		return nil

@@ -11,6 +11,8 @@ type Export struct {
 	Stores []ExportedStore
 	// Changed is the last position at which any store's record changed.
 	Changed uint64
+	// Unaccounted says that some store has yet to say that the map shows all that it holds, since a reset or restore.
+	Unaccounted bool
 	// Leases has the uptime until which each session is live.
 	Leases map[uint64]int64
 	// Fenced has the sessions that were deposed, oldest first.
@@ -50,6 +52,7 @@ func (old *Table) Retire() Export {
 		all.Fenced = append(all.Fenced, FencedSession{session, old.stores.fenced[session]})
 	}
 	for _, s := range old.stores.sorted {
+		all.Unaccounted = all.Unaccounted || old.roll.unaccounted(s) && !s.record.GetRemoved()
 		all.Stores = append(all.Stores, ExportedStore{
 			Record: s.current().describe(), Sessions: s.sessions, Owned: s.hasOwner(),
 			LeasedUntil: s.leasedUntil.Load(), Registered: s.status.registered, BoundsKnown: s.boundsKnown,

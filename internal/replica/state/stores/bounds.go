@@ -1,0 +1,98 @@
+package stores
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+const (
+	// maxLead is how far ahead a store can move the counters, which never come back.
+	maxLead = time.Hour
+	// maxFloorLead is how far the operator can. Any more can only be a slip.
+	maxFloorLead = 10 * 365 * 24 * time.Hour
+)
+
+// bounds is what is kept of the numbers that stores say they have used.
+type bounds struct {
+	// accepted is the highest floor that the operator has accepted.
+	accepted region.Timestamp
+	// aheadStore is the last that a closed cluster refused for its bounds, or 0, and ahead those of them that were too far ahead.
+	aheadStore uint64
+	ahead      counters.Floors
+}
+
+// passBounds moves the counters past what a store used before it came to this cluster. Later bounds cover only numbers
+// that this cluster has handed out, and passing those would run the counters ahead by the rounding of each store that starts.
+func (t *Table) passBounds(at rules.Step, id uint64, used counters.Floors) error {
+	// A closed cluster may be shown another folder of the store.
+	counts := t.gate.closed || t.byID[id] == nil || !t.byID[id].bounded
+	from := max(counters.TimestampAt(at.Now), t.gate.accepted)
+	if !counts {
+		from = max(from, t.counters.LastTimestamp)
+	}
+	var ahead counters.Floors
+	if used.Timestamp > max(t.counters.LastTimestamp, counters.Later(from, maxLead)) {
+		ahead.Timestamp = used.Timestamp
+	}
+	if used.ID > max(t.counters.LastID, counters.UsualIDFloor(at.Now+maxLead.Milliseconds())) {
+		ahead.ID = used.ID
+	}
+	if ahead != (counters.Floors{}) {
+		return t.refuseBounds(id, ahead)
+	}
+	if counts {
+		t.pass(used)
+	}
+	if t.gate.aheadStore == id {
+		t.gate.aheadStore = 0
+	}
+	return nil
+}
+
+func (t *Table) pass(floors counters.Floors) {
+	if t.counters.Pass(floors); t.gate.closed {
+		t.feeds.RestoredAt = t.counters.LastTimestamp
+	}
+}
+
+// refuseBounds has the store try again if the cluster is closed, since the operator is at hand then.
+func (t *Table) refuseBounds(id uint64, ahead counters.Floors) error {
+	reason := refusal.Invalid
+	if t.gate.closed {
+		reason, t.gate.aheadStore, t.gate.ahead = refusal.NotReady, id, ahead
+	}
+	return reason.Because("%s", AheadAdvice(id, ahead))
+}
+
+// AheadAdvice says what to do about a store whose bounds are too far ahead.
+func AheadAdvice(id uint64, ahead counters.Floors) string {
+	var flags string
+	if ahead.Timestamp != 0 {
+		flags = " --time-floor " + ahead.Timestamp.Time().Add(time.Second).UTC().Format(time.RFC3339)
+	}
+	if ahead.ID != 0 {
+		flags += fmt.Sprint(" --id-floor ", ahead.ID)
+	}
+	return fmt.Sprintf("store %d has used a number that was never handed out here, and is over an hour ahead: if the store is right, accept that for good with `quarry raise-floors%s`", id, flags)
+}
+
+// RaiseFloors moves the counters forward on the operator's word.
+func (t *Table) RaiseFloors(at rules.Step, request *quarryv1.RaiseFloorsRequest) (*quarryv1.RaiseFloorsResponse, error) {
+	floors := counters.Floors{ID: request.GetRegionId(), Timestamp: region.Timestamp(request.GetTimestamp())}
+	if floors.ID > math.MaxInt64 || floors.Timestamp > counters.Later(max(counters.TimestampAt(at.Now), t.counters.LastTimestamp), maxFloorLead) {
+		return nil, refusal.Invalid.Because("the counters never go back, so a floor must leave half of the IDs, and be at most ten years ahead")
+	}
+	t.pass(floors)
+	t.gate.accepted = max(t.gate.accepted, floors.Timestamp)
+	if t.gate.ahead.ID <= t.counters.LastID && t.gate.ahead.Timestamp <= t.counters.LastTimestamp {
+		t.gate.aheadStore = 0
+	}
+	return &quarryv1.RaiseFloorsResponse{}, nil
+}

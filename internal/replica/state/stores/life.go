@@ -1,0 +1,105 @@
+package stores
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/server/internal/replica/state/orders"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// status is what a store last said of itself, less the room that orders have taken since.
+type status struct {
+	capacity, available uint64
+	// taken is the room that orders have taken since its last report, and takenBefore what they took between its last two,
+	// which the last may have been measured without.
+	taken, takenBefore uint64
+	// tookOrders is takesOrders as of its last report, which a new process does not clear.
+	takesOrders, tookOrders bool
+	// occupied says that it holds data, whatever the map shows.
+	occupied   bool
+	swapsPeers bool
+}
+
+func errRemoved(id uint64) error {
+	return refusal.Fenced.Because("store %d has been removed, and its ID cannot be used again", id)
+}
+
+// CheckProcess refuses a caller that is not the store's process.
+func (t *Table) CheckProcess(id, session uint64) error {
+	s := t.byID[id]
+	if s != nil && s.removed {
+		return errRemoved(id)
+	}
+	if _, err := t.process(session); err != nil {
+		return err
+	}
+	if s == nil {
+		return refusal.NotFound.If(rules.UnknownStore(id))
+	}
+	if s.session != 0 && s.session != session || s.session == 0 && s.keepsClaims {
+		return refusal.Invalid.Because("only the session that registered store %d can speak for it", id)
+	}
+	return nil
+}
+
+// Report takes a store's word on itself, and answers with its orders.
+func (t *Table) Report(at rules.Step, request *quarryv1.ReportStoreRequest) (*quarryv1.ReportStoreResponse, error) {
+	if err := t.CheckProcess(request.GetStore(), request.GetSession()); err != nil {
+		return nil, err
+	}
+	if request.GetAvailableBytes() > request.GetCapacityBytes() || len(request.GetDeclined()) > orders.MaxPending {
+		return nil, refusal.Invalid.Because("a store's report has no more room than capacity, and declines at most %d orders", orders.MaxPending)
+	}
+	s := t.byID[request.GetStore()]
+	t.Hear(at, s.id)
+	if own := t.running[s.session]; own != nil {
+		own.liveUntil = t.feeds.Uptime + lease
+		// A process that has yet to save has only its predecessor's mark, which says nothing new.
+		if mark := wire.MarkFromProto(request.GetVacantAt()); s.keepsClaims {
+			s.vacant = mark.Registration == s.registration && own.takeMark(mark) == nil && mark == s.mark
+		}
+	}
+	s.takesOrders, s.tookOrders, s.occupied = request.GetTakesOrders(), request.GetTakesOrders(), request.GetOccupied()
+	s.swapsPeers = request.GetSwapsPeers()
+	t.orders.SettleOf(at, s.id, request.GetDeclined())
+	s.capacity, s.available = request.GetCapacityBytes(), request.GetAvailableBytes()
+	s.takenBefore, s.taken = s.taken, 0
+	response := &quarryv1.ReportStoreResponse{Draining: s.draining}
+	response.Orders, response.Cut = t.orders.Deliver(at, s.id)
+	response.NextMillis = wire.StoreReportPeriod(t.Count(), t.orders.Count() > 0).Milliseconds()
+	return response, nil
+}
+
+// Standing says how a store stands.
+func (t *Table) Standing(id uint64) orders.Standing {
+	s := t.byID[id]
+	if s == nil {
+		return orders.Standing{}
+	}
+	return orders.Standing{Known: true, Removed: s.removed, Draining: s.draining, Down: t.isDown(s), TakesOrders: s.takesOrders}
+}
+
+// TakeRoom counts a copy against a store's room until its second report from now, which has measured it.
+func (t *Table) TakeRoom(id, bytes uint64) {
+	if s := t.byID[id]; s != nil {
+		s.available -= min(s.available, bytes)
+		s.taken += bytes
+	}
+}
+
+// Drain starts or cancels a drain.
+func (t *Table) Drain(at rules.Step, request *quarryv1.DrainStoreRequest) (*quarryv1.DrainStoreResponse, error) {
+	s, err := t.find(request.GetStore())
+	if err != nil {
+		return nil, err
+	}
+	if s.draining == request.GetCancel() {
+		s.draining = !request.GetCancel()
+		t.announce(at, s)
+	}
+	if s.draining {
+		t.orders.EndArrivals(s.id)
+	}
+	return &quarryv1.DrainStoreResponse{}, nil
+}

@@ -1,0 +1,120 @@
+package stores
+
+import (
+	"cmp"
+	"maps"
+	"math"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// Register adds a store, gives it a new process, or lets its process change its record.
+func (t *Table) Register(at rules.Step, request *quarryv1.RegisterStoreRequest) (*quarryv1.RegisterStoreResponse, error) {
+	given, folder := request.GetStore(), request.GetFolder()
+	s := t.byID[given.GetId()]
+	err := cmp.Or(t.checkRoomFor(given.GetId()), t.checkLabels(s, given.GetLabels()), rules.ValidateAddress(at.Version, given.GetAddress()),
+		t.checkCaller(s, request), t.checkFolder(s, request), t.checkSuccession(s, request))
+	if err != nil {
+		return nil, err
+	}
+	used := counters.Floors{ID: request.GetHighestRegionId(), Timestamp: region.Timestamp(request.GetHighestTimestamp())}
+	if err := t.passBounds(at, given.GetId(), used); err != nil {
+		return nil, err
+	}
+
+	// Only a cluster's first store can show that none has data from before claims.
+	t.adopted = t.adopted || folder != nil && len(t.sorted) == 0
+	s = t.add(given.GetId())
+	// Only the first since a report is a sign of life, so that a store which keeps failing to start is down.
+	if s.position == 0 || s.registered <= s.leasedUntil.Load()-lease {
+		s.registered = t.feeds.Uptime
+	}
+	s.heard.Store(at.Now)
+	// With a folder even the same session starts afresh, since it may have gone back to another copy.
+	if s.position == 0 || s.awaited || s.session != request.GetSession() || s.session == 0 && s.proven || folder != nil {
+		t.succeed(at, s, request)
+	}
+	if s.address != given.GetAddress() || !maps.Equal(s.labels, given.GetLabels()) || s.inheritsExpiry != given.GetInheritsExpiry() {
+		s.address, s.inheritsExpiry = given.GetAddress(), given.GetInheritsExpiry()
+		s.setLabels(given.GetLabels())
+		t.announce(at, s)
+	}
+	s.awaited, s.bounded = false, s.bounded || used.Timestamp != 0
+	t.openIfHeard()
+	return &quarryv1.RegisterStoreResponse{SessionKept: true, Registration: s.registration}, nil
+}
+
+// succeed gives a store a new process, and fences the last.
+func (t *Table) succeed(at rules.Step, s *store, request *quarryv1.RegisterStoreRequest) {
+	t.release(s, s.session != request.GetSession())
+	s.session, s.keepsClaims = request.GetSession(), request.GetFolder() != nil
+	s.registration = max(at.Position, s.registration+1, request.GetFolder().GetMark().GetRegistration()+1)
+	s.takesOrders = false
+	t.bind(s)
+	t.announce(at, s)
+}
+
+// checkCaller refuses a session that has been fenced, and an ID that has been removed.
+func (t *Table) checkCaller(s *store, request *quarryv1.RegisterStoreRequest) error {
+	if s != nil && s.removed {
+		return errRemoved(s.id)
+	}
+	if _, fenced := t.fenced[request.GetSession()]; !fenced && !request.GetRegisteredBefore() {
+		return nil
+	}
+	_, err := t.process(request.GetSession())
+	return err
+}
+
+// checkFolder refuses a folder that has gone back, and a caller that should have one.
+func (t *Table) checkFolder(s *store, request *quarryv1.RegisterStoreRequest) error {
+	const join = "start it on its newest folder, or if that is lost, give the store up and let this folder join under a new ID"
+	id, folder, own := request.GetStore().GetId(), request.GetFolder(), t.running[request.GetSession()]
+	mark := wire.MarkFromProto(folder.GetMark())
+	switch {
+	case folder == nil && s != nil && own != nil && own.folder == s:
+	case folder == nil && (t.adopted || s != nil && s.keepsClaims):
+		return refusal.Invalid.Because("store %d must register with its folder, since this cluster's stores keep claims: upgrade its program, or to change labels, call SetStoreLabels", id)
+	case folder == nil:
+	case request.GetSession() == 0 || own != nil && own.folder != nil && own.folder != s || mark.Registration > math.MaxInt64:
+		return refusal.Invalid.Because("a folder needs a session that has registered no other, and a mark that a cluster has issued")
+	case t.gate.closed:
+		// The backup knows nothing of the newest folders. The survey ranks whatever they hold.
+	case folder.GetForeign() && t.gate.restored && !t.adopted:
+		return refusal.OldFolder.Because("store %d's folder belongs to cluster %d, and this one opened without a survey: restore it again, without --time-floor", id, folder.GetClusterId())
+	case folder.GetForeign():
+		return refusal.OldFolder.Because("store %d's folder belongs to another cluster, %d: if that one is gone, let the folder join under a new ID", id, folder.GetClusterId())
+	case s != nil && mark.Compare(s.mark) < 0:
+		return refusal.OldFolder.Because("store %d's folder has the mark %v, and the store has been at %v: %s", id, mark, s.mark, join)
+	}
+	return nil
+}
+
+// checkSuccession says why the caller cannot take a store from its process now. A tool makes the same calls as a
+// successor, so a live process is replaced only by a caller that has its folder or names it.
+func (t *Table) checkSuccession(s *store, request *quarryv1.RegisterStoreRequest) error {
+	if s == nil || s.session != 0 && s.session == request.GetSession() {
+		return nil
+	}
+	now, last := t.feeds.Uptime, t.running[s.session]
+	live := last != nil && last.liveUntil > now
+	switch {
+	case s.address != request.GetStore().GetAddress():
+		// Reports of regions name no session, so at the same address they may be the caller's own.
+		live = live || s.leasedUntil.Load() > now
+	case request.GetSession() == 0 && last != nil:
+		return refusal.Invalid.Because("store %d was registered with a session, and a process without one cannot replace it: give one, or call SetStoreLabels", s.id)
+	case request.GetFolder() != nil || request.GetReplaces() == s.registration:
+		live = false
+	}
+	if live {
+		return refusal.Unavailable.Because("store %d is live at %s, and this process can register it once it has been silent for %d s: to change labels, call SetStoreLabels",
+			s.id, s.address, lease/1000)
+	}
+	return nil
+}

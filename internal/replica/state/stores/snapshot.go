@@ -1,0 +1,96 @@
+package stores
+
+import (
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+// CaptureRecords returns a function that returns the stores' records as they are now.
+func (t *Table) CaptureRecords() func() []*quarryv1.Store {
+	records, heard := make([]record, len(t.sorted)), make([]int64, len(t.sorted))
+	for i, s := range t.sorted {
+		records[i], heard[i] = s.record, s.heard.Load()
+	}
+	return func() []*quarryv1.Store {
+		messages := make([]*quarryv1.Store, len(records))
+		for i := range records {
+			messages[i] = records[i].toProto(heard[i])
+		}
+		return messages
+	}
+}
+
+// LoadRecord adds a record from a snapshot.
+func (t *Table) LoadRecord(r *quarryv1.Store) {
+	s := t.add(r.GetId())
+	s.record = record{
+		id: r.GetId(), address: r.GetAddress(), position: r.GetPosition(), registration: r.GetRegistration(),
+		inheritsExpiry: r.GetInheritsExpiry(), keepsClaims: r.GetKeepsClaims(), draining: r.GetDraining(), removed: r.GetRemoved(), givenUp: r.GetGivenUp(),
+	}
+	s.setLabels(r.GetLabels())
+	s.heard.Store(r.GetHeardMillis())
+	t.removed, t.changed = t.removed+int(rules.Bit(s.removed)), max(t.changed, s.position)
+}
+
+// Sections are the table's part of a snapshot, beside its records.
+func (t *Table) Sections() []rules.Section {
+	return []rules.Section{
+		{Number: 130, Since: rules.Version6, Save: t.saveStores, Load: t.loadStores},
+		{Number: 131, Since: rules.Version6, Save: t.saveGate, Load: t.loadGate},
+	}
+}
+
+// saveStores writes the fenced sessions, and then one item for each store, in order.
+func (t *Table) saveStores() []byte {
+	buf := wire.AppendUints(nil, rules.Bit(t.adopted), rules.Bit(t.mapForgot), rules.Bit(t.forgetful), uint64(len(t.fencedOrder)))
+	for _, session := range t.fencedOrder {
+		buf = wire.AppendUints(buf, session, t.fenced[session])
+	}
+	for _, s := range t.sorted {
+		var liveUntil int64
+		if own := t.running[s.session]; own != nil {
+			liveUntil = own.liveUntil
+		}
+		buf = wire.AppendUints(buf, uint64(s.leasedUntil.Load()), uint64(s.registered), s.session, rules.Bit(s.proven), rules.Bit(s.awaited), rules.Bit(s.bounded),
+			s.mark.Registration, s.mark.Saves, rules.Bit(s.vacant),
+			s.capacity, s.available, s.taken, s.takenBefore, rules.Bit(s.takesOrders), rules.Bit(s.tookOrders), rules.Bit(s.occupied), rules.Bit(s.swapsPeers),
+			uint64(liveUntil))
+	}
+	return buf
+}
+
+func (t *Table) loadStores(d *wire.Decoder) {
+	set := func() bool { return d.Uint() != 0 }
+	t.adopted, t.mapForgot, t.forgetful = set(), set(), set()
+	rules.ReadEach(d, func() { t.fence(d.Uint(), d.Uint()) })
+	for _, s := range t.sorted {
+		s.leasedUntil.Store(int64(d.Uint()))
+		s.registered, s.session, s.proven, s.awaited, s.bounded = int64(d.Uint()), d.Uint(), set(), set(), set()
+		s.mark, s.vacant = region.Mark{Registration: d.Uint(), Saves: d.Uint()}, set()
+		s.status = status{d.Uint(), d.Uint(), d.Uint(), d.Uint(), set(), set(), set(), set()}
+		t.resume(s, int64(d.Uint()))
+	}
+}
+
+// resume binds a store that has been loaded.
+func (t *Table) resume(s *store, liveUntil int64) {
+	if t.bind(s); s.session != 0 {
+		t.running[s.session].liveUntil = liveUntil
+	}
+}
+
+func (t *Table) saveGate() []byte {
+	g := &t.gate
+	buf := wire.AppendUints(nil, rules.Bit(g.restored), rules.Bit(g.closed), rules.Bit(g.expiresFeeds), uint64(g.expiredUntil),
+		uint64(g.accepted), g.aheadStore, g.ahead.ID, uint64(g.ahead.Timestamp), uint64(len(g.named)))
+	return wire.AppendUints(buf, g.named...)
+}
+
+func (t *Table) loadGate(d *wire.Decoder) {
+	t.gate = gate{restored: d.Uint() != 0, closed: d.Uint() != 0, expiresFeeds: d.Uint() != 0, expiredUntil: region.Timestamp(d.Uint())}
+	t.gate.bounds = bounds{region.Timestamp(d.Uint()), d.Uint(), counters.Floors{ID: d.Uint(), Timestamp: region.Timestamp(d.Uint())}}
+	rules.ReadEach(d, func() { t.gate.named = append(t.gate.named, d.Uint()) })
+}

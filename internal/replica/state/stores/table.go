@@ -1,0 +1,183 @@
+// Package stores is the store table from cluster version 6 on: each store's record, the process that runs it, the
+// mark of its folder, and the gate that keeps a restored cluster closed until it has heard from its stores.
+package stores
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"quarry.example/quarry/api/quarryv1"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/internal/transport/wire"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/replica/state/counters"
+	"quarry.example/quarry/server/internal/replica/state/feeds"
+	"quarry.example/quarry/server/internal/replica/state/orders"
+	"quarry.example/quarry/server/internal/replica/state/rules"
+)
+
+const (
+	maxStores = 1 << 16
+	// lease is how much uptime a sign of life keeps other processes from registering a store for.
+	lease = 3 * rules.TickMillis
+	// downAfter is how much uptime a store can be silent for and still be up.
+	downAfter = 30 * rules.TickMillis
+)
+
+// Table is the stores, and the other tables that their commands reach.
+type Table struct {
+	byID   map[uint64]*store
+	sorted []*store
+	// removed counts those of them that have been removed.
+	removed int
+	// changed is the last position at which any record changed.
+	changed uint64
+	// adopted says that every store must keep claims.
+	adopted bool
+	// mapForgot says that a reset or a restore has made the map forget keys, which any store may hold.
+	mapForgot bool
+	processes
+	gate gate
+
+	counters *counters.Table
+	feeds    *feeds.Table
+	orders   *orders.Table
+}
+
+// record is the part of a store that watches are told of. Its labels are replaced, never changed.
+type record struct {
+	id      uint64
+	address string
+	labels  map[string]string
+	// position is where it last changed, and registration numbers its process.
+	position, registration      uint64
+	inheritsExpiry, keepsClaims bool
+	draining, removed, givenUp  bool
+}
+
+type store struct {
+	record
+	labelBytes int
+	// heard is the clock when it last registered or reported, and leasedUntil the uptime until which its last report shows it live.
+	heard, leasedUntil atomic.Int64
+	// registered is the uptime of the last registration that counted as a sign of life.
+	registered int64
+	// session is its process's, or 0. proven says that this has taken a timestamp with it, so that a fence would stop it.
+	session uint64
+	proven  bool
+	// awaited says that it has not registered since the cluster was restored. bounded says that the counters are
+	// past all that it used elsewhere: it has given its bounds, or been content with a timestamp.
+	awaited, bounded bool
+	// mark is the highest that its folder has given. vacant is its word that it had no claim then.
+	mark   region.Mark
+	vacant bool
+	status
+}
+
+// New returns an empty table.
+func New(c *counters.Table, f *feeds.Table, o *orders.Table) *Table {
+	return &Table{byID: map[uint64]*store{}, processes: newProcesses(), counters: c, feeds: f, orders: o}
+}
+
+func (t *Table) exists(id uint64) bool { return t.byID[id] != nil && !t.byID[id].removed }
+
+func (t *Table) find(id uint64) (*store, error) {
+	if !t.exists(id) {
+		return nil, refusal.NotFound.If(rules.UnknownStore(id))
+	}
+	return t.byID[id], nil
+}
+
+func (t *Table) checkRoomFor(id uint64) error {
+	switch {
+	case id == 0:
+		return refusal.Invalid.Because("store ID 0 is not allowed")
+	case t.byID[id] == nil && len(t.sorted) == maxStores:
+		return refusal.Invalid.Because("the cluster already has its limit of %d stores", maxStores)
+	}
+	return nil
+}
+
+// add returns a store, which it makes if the ID is new.
+func (t *Table) add(id uint64) *store {
+	if t.byID[id] == nil {
+		t.byID[id] = &store{record: record{id: id}}
+		at, _ := slices.BinarySearchFunc(t.sorted, id, func(s *store, id uint64) int { return cmp.Compare(s.id, id) })
+		t.sorted = slices.Insert(t.sorted, at, t.byID[id])
+	}
+	return t.byID[id]
+}
+
+// announce has watches told of a store.
+func (t *Table) announce(at rules.Step, s *store) { s.position, t.changed = at.Position, at.Position }
+
+// Hear notes that a store has reported, and says whether it is registered and not removed.
+func (t *Table) Hear(at rules.Step, id uint64) bool {
+	s := t.byID[id]
+	if s == nil || s.removed {
+		return false
+	}
+	s.heard.Store(at.Now)
+	if until := t.feeds.Uptime + lease; s.leasedUntil.Load() != until {
+		s.leasedUntil.Store(until)
+	}
+	return true
+}
+
+// Known says whether a store was ever registered.
+func (t *Table) Known(id uint64) bool { return t.byID[id] != nil }
+
+// Count returns how many stores are registered and not removed.
+func (t *Table) Count() int { return len(t.sorted) - t.removed }
+
+// InheritExpiry says whether every store knows what the earlier owners of its keys have discarded.
+func (t *Table) InheritExpiry() bool {
+	return !slices.ContainsFunc(t.sorted, func(s *store) bool { return !s.inheritsExpiry && !s.removed })
+}
+
+// NoteReset says that the map has forgotten some keys.
+func (t *Table) NoteReset() { t.mapForgot = true }
+
+// silence is the uptime since the store last registered or reported.
+func (t *Table) silence(s *store) int64 {
+	return t.feeds.Uptime - max(s.registered, s.leasedUntil.Load()-lease)
+}
+
+func (t *Table) isDown(s *store) bool { return t.silence(s) >= downAfter }
+
+// Page returns, in order, up to limit of the stores whose ID is above afterID and whose record changed after the
+// position changedAfter, and whether there are more. At position 0 those that were removed need withRemoved.
+func (t *Table) Page(afterID, changedAfter uint64, withRemoved bool, limit int) (page []*quarryv1.Store, more bool) {
+	if t.changed <= changedAfter {
+		return nil, false
+	}
+	for _, s := range t.sorted[sort.Search(len(t.sorted), func(i int) bool { return t.sorted[i].id > afterID }):] {
+		if s.position <= changedAfter || s.removed && changedAfter == 0 && !withRemoved {
+			continue
+		}
+		if len(page) == limit {
+			return page, true
+		}
+		page = append(page, t.list(s))
+	}
+	return page, false
+}
+
+func (t *Table) list(s *store) *quarryv1.Store {
+	listed := s.toProto(s.heard.Load())
+	listed.Unowned, listed.SilentMillis, listed.Down, listed.Unaccounted = !s.proven, t.silence(s), t.isDown(s), t.mapForgot
+	listed.SwapsPeers, listed.Awaited = s.swapsPeers, s.awaited && !s.removed
+	listed.CapacityBytes, listed.AvailableBytes = s.capacity, s.available-min(s.available, s.takenBefore)
+	// A process that died before its first report leaves a store whose silence still means that it is lost.
+	listed.TakesOrders = s.takesOrders || s.tookOrders && t.silence(s) > wire.TwoStoreReports(t.Count()).Milliseconds()
+	return listed
+}
+
+func (r *record) toProto(heard int64) *quarryv1.Store {
+	return &quarryv1.Store{
+		Id: r.id, Address: r.address, Labels: r.labels, Position: r.position, Registration: r.registration, HeardMillis: heard,
+		InheritsExpiry: r.inheritsExpiry, KeepsClaims: r.keepsClaims, Draining: r.draining, Removed: r.removed, GivenUp: r.givenUp,
+	}
+}
