@@ -96,6 +96,11 @@ func (m *Machine) check(s rules.Step, pieces []region.Report, heard *uint64) err
 				return rules.UnknownStore(peer)
 			}
 		}
+		for _, learner := range piece.Learners() {
+			if !m.stores.Known(learner) {
+				return rules.UnknownStore(learner)
+			}
+		}
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ type storeTable interface {
 
 // newTables returns the empty tables of a version.
 func newTables(version Version, regions *regionmap.Map) tables {
-	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(regions), writes: once.New()}
+	t := tables{version: version, counters: new(counters.Table), feeds: feeds.New(), orders: orders.New(version, regions), writes: once.New()}
 	if version >= Version6 {
 		t.useRegistry()
 		return t

@@ -37,6 +37,7 @@ func (m *Machine) enterVersion(version Version) {
 		m.useRegistry()
 		m.registry.Convert(kept)
 	}
+	m.orders.Enter(version)
 	m.version = version
 	m.publishedVersion.Store(uint32(version))
 }

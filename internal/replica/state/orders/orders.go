@@ -2,6 +2,7 @@
 package orders
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -43,14 +44,18 @@ type Table struct {
 	// Recreations is nil unless the store table of version 5 is in force.
 	Recreations Recreations
 	regions     *regionmap.Map
+	version     rules.Version
 	// guardSpan is working space.
 	guardSpan region.Span
 }
 
 // New returns an empty table, whose Stores the caller sets.
-func New(regions *regionmap.Map) *Table {
-	return &Table{regions: regions, pending: new(btree.Map[uint64, *quarryv1.Order]), byRegion: map[uint64]uint64{}, byStore: map[uint64][]uint64{}}
+func New(version rules.Version, regions *regionmap.Map) *Table {
+	return &Table{version: version, regions: regions, pending: new(btree.Map[uint64, *quarryv1.Order]), byRegion: map[uint64]uint64{}, byStore: map[uint64][]uint64{}}
 }
+
+// Enter puts a newer version in force.
+func (t *Table) Enter(version rules.Version) { t.version = version }
 
 // put adds an order, or replaces the one with its ID.
 func (t *Table) put(o *quarryv1.Order) {
@@ -107,7 +112,11 @@ func (t *Table) End(o *quarryv1.Order, outcome quarryv1.Order_Outcome, detail st
 		record.Other = &quarryv1.Region{Id: o.GetOther().GetId()}
 	}
 	for _, s := range o.GetSteps() {
-		record.Steps = append(record.Steps, &quarryv1.OrderStep{Kind: s.GetKind(), Store: s.GetStore()})
+		kept := &quarryv1.OrderStep{Kind: s.GetKind(), Store: s.GetStore()}
+		if Brings(s) {
+			kept.Leaving = dropped(s)
+		}
+		record.Steps = append(record.Steps, kept)
 	}
 	// Only text that is not UTF-8 fails to encode, and a store's was decoded from the log.
 	encoded, _ := proto.Marshal(record)
@@ -206,19 +215,22 @@ func (t *Table) Cancel(_ rules.Step, request *quarryv1.CancelOrderRequest) (*qua
 	return &quarryv1.CancelOrderResponse{}, nil
 }
 
-// ordersInTurn returns the orders that a store may be told of in one answer. From version 5 on, all that it knows of come
-// first, so that an older order which comes to the store displaces none, and those that cannot end hide no others.
+// ordersInTurn returns the orders that a store may be told of in one answer. From version 5 on, all that it knows of come first,
+// so that an older order which comes to the store displaces none, and those that cannot end, or are held, hide no others.
 func (t *Table) ordersInTurn(at rules.Step, store uint64) []*quarryv1.Order {
-	var told, others []*quarryv1.Order
+	var told, others, held []*quarryv1.Order
 	for _, id := range t.byStore[store] {
 		switch o, _ := t.pending.Get(id); {
 		case at.Version >= rules.Version5 && o.GetDelivered():
 			told = append(told, o)
-		case len(others) < PerAnswer:
+		case len(others) == PerAnswer:
+		case t.heldFor(o) != "":
+			held = append(held, o)
+		default:
 			others = append(others, o)
 		}
 	}
-	return append(told, others...)
+	return slices.Concat(told, others, held)
 }
 
 // SettleOf settles the orders that a store is about to be told of, and ends those that it has declined.
@@ -245,7 +257,7 @@ func (t *Table) Deliver(at rules.Step, store uint64) (orders []*quarryv1.Order, 
 			break
 		}
 		if !o.GetDelivered() {
-			if at.Version >= rules.Version5 && (t.awaitedBy(o) != 0 || !t.stands(o)) {
+			if at.Version >= rules.Version5 && (t.awaitedBy(o) != 0 || t.heldFor(o) != "" || !t.stands(o)) {
 				continue
 			}
 			o = proto.CloneOf(o)
@@ -285,7 +297,7 @@ func (t *Table) Page(after uint64, limit int) func() (page []*quarryv1.Order, mo
 
 func (t *Table) waitsFor(o *quarryv1.Order) string {
 	s, target := t.Stores.Standing(o.GetStore()), t.Stores.Standing(PresentStep(o).GetStore())
-	switch awaited := t.awaitedBy(o); {
+	switch awaited, held := t.awaitedBy(o), t.heldFor(o); {
 	case awaited != 0:
 		return fmt.Sprintf("store %d to say what it holds, or to be removed", awaited)
 	case s.Down:
@@ -293,11 +305,13 @@ func (t *Table) waitsFor(o *quarryv1.Order) string {
 	case !s.TakesOrders:
 		return "its store to take orders"
 	case !o.GetDelivered():
-		return "its store's next report"
+		return cmp.Or(held, "its store's next report")
 	case o.GetCancelled():
 		return "its store to decline the step, or finish it"
 	case target.Down:
 		return "the other store, which is down"
+	case Brings(PresentStep(o)) && slices.Contains(o.GetRegion().GetLearners(), PresentStep(o).GetStore()):
+		return "the learner to catch up, and be made a peer"
 	default:
 		return "its store to carry out the step, and report the region"
 	}
@@ -310,7 +324,6 @@ func (t *Table) Ended(after uint64, limit int) func() (page []*quarryv1.Order, m
 }
 
 func pageOfEnded(kept [][]byte, after uint64, limit int) (page []*quarryv1.Order, more bool) {
-
 	decode := func(i int) *quarryv1.Order {
 		o := new(quarryv1.Order)
 		_ = proto.Unmarshal(kept[i], o) // It was encoded by End.
@@ -358,7 +371,7 @@ func (t *Table) loadOrders(d *wire.Decoder) {
 // EndArrivals ends the orders that are about to bring a region to a draining store. Later steps are checked in their turn.
 func (t *Table) EndArrivals(store uint64) {
 	for _, o := range t.pending.Values() {
-		if s := PresentStep(o); !o.GetDelivered() && s.GetStore() == store && (s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER || IsRecreation(o)) {
+		if s := PresentStep(o); !o.GetDelivered() && s.GetStore() == store && (Brings(s) || IsRecreation(o)) {
 			t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d is draining", store))
 		}
 	}

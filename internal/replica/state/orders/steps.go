@@ -2,6 +2,7 @@ package orders
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,18 +64,13 @@ func (t *Table) Check(version rules.Version, o *quarryv1.Order) error {
 		if err := errors.Join(t.checkStep(r, o.GetOther(), s), t.checkObeyed(r, s)); err != nil {
 			return err
 		}
-		switch s.GetKind() {
-		case quarryv1.OrderStep_KIND_ADD_PEER:
-			r.Peers = append(r.Peers, s.GetStore())
-		case quarryv1.OrderStep_KIND_REMOVE_PEER:
-			r.Peers = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == s.GetStore() })
-		case quarryv1.OrderStep_KIND_TRANSFER_LEADER:
-			r.Leader = s.GetStore()
-		default:
-			if i < len(steps)-1 {
-				return errors.New("no step can follow a split, a merge or a recreation")
-			}
+		if err := t.checkHealth(r, s); err != nil {
+			return err
 		}
+		if i < len(steps)-1 && (s.GetStore() == 0 || s.GetKind() == quarryv1.OrderStep_KIND_RECREATE) {
+			return errors.New("no step can follow a split, a merge or a recreation")
+		}
+		r = after(r, s)
 	}
 	return nil
 }
@@ -103,32 +99,68 @@ func (t *Table) checkStep(r, other *quarryv1.Region, s *quarryv1.OrderStep) erro
 	if (kind == quarryv1.OrderStep_KIND_SPLIT || kind == quarryv1.OrderStep_KIND_MERGE) != (id == 0) || kind != quarryv1.OrderStep_KIND_SPLIT && len(s.GetKeys()) > 0 {
 		return errors.New("only a split has keys, and every step but a split or a merge names a store")
 	}
-	isPeer := slices.Contains(r.GetPeers(), id)
+	isPeer, isLearner := slices.Contains(r.GetPeers(), id), slices.Contains(r.GetLearners(), id)
+	if t.version < rules.Version6 && kind == quarryv1.OrderStep_KIND_SWAP_PEER || t.Recreations == nil && kind == quarryv1.OrderStep_KIND_RECREATE {
+		return noSuchKind(kind)
+	}
+	if t.version >= rules.Version6 && (kind == quarryv1.OrderStep_KIND_SWAP_PEER) != (s.GetLeaving() != 0) {
+		return errors.New("a swap names the peer that is leaving, and no other step does")
+	}
 	switch kind {
 	case quarryv1.OrderStep_KIND_SPLIT:
 		return checkSplit(wire.RangeFromProto(r.GetRange()), s.GetKeys())
 	case quarryv1.OrderStep_KIND_MERGE:
 		return checkMerge(r, other)
-	case quarryv1.OrderStep_KIND_ADD_PEER:
-		if isPeer || len(r.GetPeers()) == region.MaxPeers {
+	case quarryv1.OrderStep_KIND_ADD_PEER, quarryv1.OrderStep_KIND_SWAP_PEER:
+		if isPeer || !isLearner && len(r.GetPeers())+len(r.GetLearners()) == region.MaxPeers {
 			return fmt.Errorf("store %d is a peer of region %d already, or that has its limit of %d", id, r.GetId(), region.MaxPeers)
 		}
+		if kind == quarryv1.OrderStep_KIND_SWAP_PEER {
+			return cmp.Or(checkFollower(r, s.GetLeaving()), t.checkGoesOn(r, s))
+		}
 		return t.checkReceives(id)
-	case quarryv1.OrderStep_KIND_REMOVE_PEER, quarryv1.OrderStep_KIND_TRANSFER_LEADER:
-		if !isPeer || id == r.GetLeader() {
-			return fmt.Errorf("store %d must be a peer of region %d, and not its leader: store %d leads the peers %v", id, r.GetId(), r.GetLeader(), r.GetPeers())
+	case quarryv1.OrderStep_KIND_REMOVE_PEER:
+		if isLearner {
+			return nil
 		}
-		if kind == quarryv1.OrderStep_KIND_TRANSFER_LEADER && !t.exists(id) {
-			return fmt.Errorf("store %d has been removed", id)
+		return checkFollower(r, id)
+	case quarryv1.OrderStep_KIND_TRANSFER_LEADER:
+		if err := checkFollower(r, id); err != nil || t.exists(id) {
+			return err
 		}
-		return nil
+		return fmt.Errorf("store %d has been removed", id)
 	case quarryv1.OrderStep_KIND_RECREATE:
 		if slices.ContainsFunc(r.GetPeers(), t.exists) {
 			return fmt.Errorf("region %d can be made anew only once all of its peers, %v, have been removed", r.GetId(), r.GetPeers())
 		}
 		return t.checkReceives(id)
 	default:
-		return fmt.Errorf("there is no kind of step numbered %d", kind)
+		return noSuchKind(kind)
+	}
+}
+
+func noSuchKind(kind quarryv1.OrderStep_Kind) error {
+	return fmt.Errorf("there is no kind of step numbered %d", kind)
+}
+
+func checkFollower(r *quarryv1.Region, id uint64) error {
+	if !slices.Contains(r.GetPeers(), id) || id == r.GetLeader() {
+		return fmt.Errorf("store %d must be a peer of region %d, and not its leader: store %d leads the peers %v", id, r.GetId(), r.GetLeader(), r.GetPeers())
+	}
+	return nil
+}
+
+// checkGoesOn is checkStep for a step that is under way.
+func (t *Table) checkGoesOn(r *quarryv1.Region, s *quarryv1.OrderStep) error {
+	switch {
+	case dropped(s) == r.GetLeader():
+		return checkFollower(r, dropped(s))
+	case !Brings(s):
+		return nil
+	case dropped(s) != 0 && !t.Stores.Standing(r.GetLeader()).SwapsPeers:
+		return fmt.Errorf("store %d has not said that it can swap peers", r.GetLeader())
+	default:
+		return t.checkReceives(s.GetStore())
 	}
 }
 
@@ -180,13 +212,13 @@ func (t *Table) SettleAll() {
 
 // settle compares an order with the map. If its guard no longer holds, it goes on to its next step, or ends.
 func (t *Table) settle(o *quarryv1.Order) {
-	kind := PresentStep(o).GetKind()
 	if t.stands(o) {
-		if !t.exists(o.GetStore()) {
-			t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", o.GetStore()))
+		if o = t.withPresentRoles(o); !tookEffectOnPeers(PresentStep(o), o.GetRegion()) {
+			t.endIfOrphaned(o)
+			return
 		}
-		return
 	}
+	kind := PresentStep(o).GetKind()
 	next := proto.CloneOf(o)
 	next.Region = t.findRegion(o.GetRegion().GetId())
 	if o.GetOther() != nil {
@@ -198,20 +230,53 @@ func (t *Table) settle(o *quarryv1.Order) {
 	}
 	// A step that raises the epoch has not happened while that stands, so a new leader may be given it.
 	onlyTerms := kind != quarryv1.OrderStep_KIND_TRANSFER_LEADER && sameEpoch(o.GetRegion(), next.GetRegion()) && sameEpoch(o.GetOther(), next.GetOther())
+	goesOn := !done && underWay(o, next.GetRegion())
 	switch {
 	case int(next.GetStep()) == len(o.GetSteps()):
 		t.End(o, quarryv1.Order_OUTCOME_DONE, "")
 	case o.GetCancelled():
 		t.End(o, quarryv1.Order_OUTCOME_CANCELLED, "")
-	case !done && !onlyTerms, o.GetOther() != nil && (!sameEpoch(o.GetOther(), next.GetOther()) || o.GetRegion().GetEpoch().GetVersion() != next.GetRegion().GetEpoch().GetVersion()):
+	case !done && !onlyTerms && !goesOn, o.GetOther() != nil && (!sameEpoch(o.GetOther(), next.GetOther()) || o.GetRegion().GetEpoch().GetVersion() != next.GetRegion().GetEpoch().GetVersion()):
 		t.End(o, quarryv1.Order_OUTCOME_OUTDATED, "the region changed in another way")
 	default:
-		if err := t.checkStep(next.GetRegion(), next.GetOther(), PresentStep(next)); err != nil {
+		err := t.checkStep(next.GetRegion(), next.GetOther(), PresentStep(next))
+		if goesOn {
+			err = t.checkGoesOn(next.GetRegion(), PresentStep(next))
+		}
+		if err != nil {
 			t.End(next, quarryv1.Order_OUTCOME_DECLINED, err.Error())
 		} else {
 			t.arm(next)
 		}
 	}
+}
+
+// withPresentRoles brings the roles up to date in an order whose guard holds. They are no part of that, so its store is not told anew.
+func (t *Table) withPresentRoles(o *quarryv1.Order) *quarryv1.Order {
+	if t.version < rules.Version6 || sameRoles(&t.guardSpan.Region, o.GetRegion()) {
+		return o
+	}
+	o = proto.CloneOf(o)
+	o.Region = t.findRegion(o.GetRegion().GetId())
+	t.put(o)
+	return o
+}
+
+// endIfOrphaned ends an order whose store has been removed, or that is held for one that has been.
+func (t *Table) endIfOrphaned(o *quarryv1.Order) {
+	store := o.GetStore()
+	if s := PresentStep(o); t.exists(store) && t.version >= rules.Version6 && !o.GetDelivered() && s.GetStore() != 0 && s.GetStore() != dropped(s) {
+		store = s.GetStore()
+	}
+	if !t.exists(store) {
+		t.End(o, quarryv1.Order_OUTCOME_DECLINED, fmt.Sprintf("store %d was removed", store))
+	}
+}
+
+// tookEffectOnPeers says whether a step changes peers, and the region shows all of that.
+func tookEffectOnPeers(s *quarryv1.OrderStep, now *quarryv1.Region) bool {
+	r := new(wire.RegionFromProto(now))
+	return now != nil && (Brings(s) || dropped(s) != 0) && (!Brings(s) || r.CaughtUp(s.GetStore())) && !r.Names(dropped(s))
 }
 
 // tookEffect says whether the map shows what the order's present step was for. now is its region, or nil.
@@ -225,21 +290,19 @@ func (t *Table) tookEffect(o *quarryv1.Order, now *quarryv1.Region) bool {
 	case quarryv1.OrderStep_KIND_MERGE:
 		merged := t.regionAt(keys.GetStart())
 		return merged != nil && wire.RangeFromProto(merged.GetRange()).Contains(o.GetOther().GetRange().GetStart())
-	case quarryv1.OrderStep_KIND_ADD_PEER:
-		return slices.Contains(now.GetPeers(), s.GetStore())
-	case quarryv1.OrderStep_KIND_REMOVE_PEER:
-		return now != nil && !slices.Contains(now.GetPeers(), s.GetStore())
+	case quarryv1.OrderStep_KIND_ADD_PEER, quarryv1.OrderStep_KIND_REMOVE_PEER, quarryv1.OrderStep_KIND_SWAP_PEER:
+		return tookEffectOnPeers(s, now)
 	default:
 		return now.GetLeader() == s.GetStore()
 	}
 }
 
-// stands says whether the map is as the order's present step needs it.
+// stands says whether the map is as the order's present step needs it. If so, guardSpan has the order's region.
 func (t *Table) stands(o *quarryv1.Order) bool {
 	if o.GetReplaces() != nil {
 		return t.Recreations.StillLost(o)
 	}
-	return t.holds(o.GetRegion()) && (PresentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE || t.holds(o.GetOther()))
+	return (PresentStep(o).GetKind() != quarryv1.OrderStep_KIND_MERGE || t.holds(o.GetOther())) && t.holds(o.GetRegion())
 }
 
 // holds says whether the map has a region at the epoch and term of guard.

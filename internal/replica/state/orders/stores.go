@@ -14,7 +14,7 @@ type Stores interface {
 
 // Standing is how a store stands. It is zero for one that was never registered.
 type Standing struct {
-	Known, Removed, Draining, Down, TakesOrders bool
+	Known, Removed, Draining, Down, TakesOrders, SwapsPeers bool
 }
 
 // Recreations are version 5's rules for orders that make keys anew.
@@ -41,7 +41,7 @@ func (t *Table) awaitedBy(o *quarryv1.Order) uint64 {
 // takeRoom counts the copies of an order that ends. That of its present step is among them, since it may have been made.
 func (t *Table) takeRoom(o *quarryv1.Order) {
 	for _, s := range o.GetSteps()[:o.GetStep()+1] {
-		if s.GetKind() == quarryv1.OrderStep_KIND_ADD_PEER {
+		if Brings(s) {
 			t.Stores.TakeRoom(s.GetStore(), o.GetRegion().GetBytes())
 		}
 	}

@@ -77,7 +77,7 @@ func (t *Table) Standing(id uint64) orders.Standing {
 	if s == nil {
 		return orders.Standing{}
 	}
-	return orders.Standing{Known: true, Removed: s.removed, Draining: s.draining, Down: t.isDown(s), TakesOrders: s.takesOrders}
+	return orders.Standing{Known: true, Removed: s.removed, Draining: s.draining, Down: t.isDown(s), TakesOrders: s.takesOrders, SwapsPeers: s.swapsPeers}
 }
 
 // TakeRoom counts a copy against a store's room until its second report from now, which has measured it.
