@@ -10,6 +10,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/server/internal/ops/rebalance"
 )
 
 type orderCmd struct {
@@ -18,8 +19,8 @@ type orderCmd struct {
 	Merge      orderMergeCmd      `cmd:"" help:"Merge a region into its neighbour, first moving it to that one's stores."`
 	Move       orderMoveCmd       `cmd:"" help:"Replace one of a region's peers by another store."`
 	Transfer   orderTransferCmd   `cmd:"" help:"Make one of a region's peers its leader."`
-	AddPeer    orderAddPeerCmd    `cmd:"" help:"Give a region one more peer."`
-	RemovePeer orderRemovePeerCmd `cmd:"" help:"Drop one of a region's peers."`
+	AddPeer    orderAddPeerCmd    `cmd:"" help:"Give a region one more peer, which may be one of its learners."`
+	RemovePeer orderRemovePeerCmd `cmd:"" help:"Drop one of a region's peers or learners."`
 	Cancel     orderCancelCmd     `cmd:"" help:"Cancel an order, as far as it has not been carried out."`
 }
 
@@ -58,7 +59,7 @@ func orderResult(o *client.Order) any {
 		for _, key := range s.Keys {
 			keys = append(keys, key)
 		}
-		steps = append(steps, map[string]any{"kind": s.Kind.String(), "store": jsonID(s.Store), "keys": keys})
+		steps = append(steps, map[string]any{"kind": s.Kind.String(), "store": jsonID(s.Store), "leaving": jsonID(s.Leaving), "keys": keys})
 	}
 	return map[string]any{
 		"id": jsonID(o.ID), "region": jsonID(o.Region.ID), "other": jsonID(o.Other.ID), "store": jsonID(o.Store), "steps": steps, "step": o.Index,
@@ -70,6 +71,9 @@ func describeStep(o *client.Order) string {
 	words := o.Step().Kind.String()
 	if o.Step().Store != 0 {
 		words += fmt.Sprint(" ", o.Step().Store)
+	}
+	if o.Step().Leaving != 0 {
+		words += fmt.Sprint(" for ", o.Step().Leaving)
 	}
 	if len(o.Steps) > 1 {
 		words += fmt.Sprintf(" (%d of %d)", o.Index+1, len(o.Steps))
@@ -149,7 +153,11 @@ type orderMergeCmd struct {
 func (cmd *orderMergeCmd) Run(ctx context.Context, env *Env) error {
 	return cmd.add(ctx, env, func(c *client.Client, o *client.Order) error {
 		other, err := c.RegionByID(ctx, cmd.Neighbour)
-		o.Other, o.Steps = other.Region, append(client.MoveSteps(&o.Region, other.Peers, other.Leader), client.Step{Kind: client.Merge})
+		if err != nil {
+			return err
+		}
+		stores, err := c.Stores(ctx)
+		o.Other, o.Steps = other.Region, append(rebalance.Steps(&o.Region, other.Peers, other.Leader, stores), client.Step{Kind: client.Merge})
 		return err
 	})
 }
@@ -161,13 +169,16 @@ type orderMoveCmd struct {
 }
 
 func (cmd *orderMoveCmd) Run(ctx context.Context, env *Env) error {
-	return cmd.add(ctx, env, func(_ *client.Client, o *client.Order) (err error) {
-		o.Steps, err = cmd.steps(&o.Region)
+	return cmd.add(ctx, env, func(c *client.Client, o *client.Order) error {
+		stores, err := c.Stores(ctx)
+		if err == nil {
+			o.Steps, err = cmd.steps(&o.Region, stores)
+		}
 		return err
 	})
 }
 
-func (cmd *orderMoveCmd) steps(r *region.Region) ([]client.Step, error) {
+func (cmd *orderMoveCmd) steps(r *region.Region, stores []client.Store) ([]client.Step, error) {
 	peers, leader := slices.Clone(r.Peers), r.Leader
 	at := slices.Index(peers, cmd.From)
 	if at < 0 || slices.Contains(peers, cmd.To) {
@@ -176,7 +187,7 @@ func (cmd *orderMoveCmd) steps(r *region.Region) ([]client.Step, error) {
 	if peers[at] = cmd.To; leader == cmd.From {
 		leader = cmd.To
 	}
-	return client.MoveSteps(r, peers, leader), nil
+	return rebalance.Steps(r, peers, leader, stores), nil
 }
 
 type orderStoreArguments struct {

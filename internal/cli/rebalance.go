@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -19,7 +20,7 @@ type rebalanceCmd struct {
 	clusterFlags
 	rangeFlags
 	Peers      uint          `placeholder:"N" help:"How many peers each region should have. Default: as many as most have, but none loses one."`
-	Spread     string        `default:"zone" placeholder:"LABEL" help:"Spread each region's peers over the values of this label. Default: zone."`
+	Spread     []string      `placeholder:"LABEL" help:"Spread each region's peers over the values of these labels, the widest first, or with \"\" over none. Default: zone, if any store has one."`
 	Tolerance  float64       `default:"5" placeholder:"PERCENT" help:"How far a store may stay from the mean. Default: 5."`
 	Silence    time.Duration `default:"5m" positive:"" help:"Replace the peers of a store that has been down for this long."`
 	MaxLost    float64       `default:"10" placeholder:"PERCENT" help:"Hold those repairs back while more of the stores are down. Default: 10."`
@@ -70,6 +71,9 @@ func (cmd *rebalanceCmd) Run(ctx context.Context, env *Env) error {
 	keys, err := cmd.keyRange()
 	if err != nil {
 		return err
+	}
+	for i, label := range cmd.Spread {
+		cmd.Spread[i] = strings.TrimSpace(label)
 	}
 	options := rebalance.Options{
 		Range: keys, Drain: cmd.Drain, Peers: int(cmd.Peers), Spread: cmd.Spread, Tolerance: cmd.Tolerance / 100, LostAfter: cmd.Silence, MaxLost: cmd.MaxLost / 100,

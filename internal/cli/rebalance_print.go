@@ -37,7 +37,7 @@ func rangesOf(ctx context.Context, c *client.Client, moves []rebalance.Move) (ra
 	for moves := range slices.Chunk(moves, batch) {
 		queries := make([]region.Query, len(moves))
 		for i := range moves {
-			queries[i] = moves[i].Query()
+			queries[i] = region.Query{By: region.ByID, ID: moves[i].Region}
 		}
 		spans, err := c.Lookup(ctx, queries)
 		if err != nil {
@@ -75,11 +75,7 @@ func (cmd *rebalanceCmd) describe(w io.Writer, plan *rebalance.Plan, ranges []re
 		humanize.IBytes(plan.Bytes), plural(plan.Regions, "region"), plural(uint64(len(plan.Stores)), "store"), plural(uint64(plan.Peers), "peer"))
 	describeStores(w, plan.Stores)
 	for _, b := range plan.Blocked {
-		what := plural(b.Regions, "gap")
-		if b.Example != 0 {
-			what = fmt.Sprintf("%s, such as %d", plural(b.Regions, "region"), b.Example)
-		}
-		fmt.Fprintf(w, "\nHeld up: %s, where %s.\n", what, b.Obstacle)
+		fmt.Fprintf(w, "\nHeld up: %s, such as %d, where %s.\n", plural(b.Regions, "region"), b.Example, b.Obstacle)
 	}
 	if len(plan.Moves) == 0 {
 		fmt.Fprintln(w, "\nThere is nothing to move.")

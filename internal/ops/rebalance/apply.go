@@ -93,7 +93,7 @@ func (a *applier) run(ctx context.Context, progress func(Outcome)) (Outcome, err
 			return a.Outcome, err
 		}
 		a.roster = newRoster(stores)
-		if err := a.step(ctx, pending); err != nil {
+		if err := a.step(ctx, plainOrders(pending)); err != nil {
 			return a.Outcome, err
 		}
 		progress(a.Outcome)
@@ -246,11 +246,7 @@ func (a *applier) choose(pending []client.Order) (chosen []*Move) {
 func (a *applier) order(ctx context.Context, moves []*Move) error {
 	var queries []region.Query
 	for _, m := range moves {
-		other := m.Query()
-		if m.Other != 0 {
-			other.ID = m.Other
-		}
-		queries = append(queries, m.Query(), other)
+		queries = append(queries, region.Query{By: region.ByID, ID: m.Region}, region.Query{By: region.ByID, ID: cmp.Or(m.Other, m.Region)})
 	}
 	spans, err := a.client.Lookup(ctx, queries)
 	if err != nil {
@@ -281,48 +277,9 @@ func (a *applier) order(ctx context.Context, moves []*Move) error {
 	return err
 }
 
-// Query finds the move's region, or its gap.
-func (m *Move) Query() region.Query {
-	if m.Region == 0 {
-		return region.Query{Key: m.Gap.Start}
-	}
-	return region.Query{By: region.ByID, ID: m.Region}
-}
-
 // isCurrent says whether an order's regions are still those that the move was planned for.
 func (m *Move) isCurrent(o *client.Order) bool {
-	return o.Region.Epoch == m.epoch && (m.Purpose != Merge || o.Other.Epoch == m.otherEpoch && o.Region.Bytes+o.Other.Bytes < m.below)
-}
-
-func (m *Move) order(r, other *region.Region, stores roster) client.Order {
-	o := client.Order{Region: *r}
-	// MoveSteps removes peers in their order.
-	r = new(r.Clone())
-	slices.SortStableFunc(r.Peers, func(a, b uint64) int { return cmp.Compare(stores.absence(b), stores.absence(a)) })
-	switch m.Purpose {
-	case Recreate:
-		o.Steps = []client.Step{{Kind: client.Recreate, Store: m.Leader}}
-	case Split:
-		o.Steps = []client.Step{{Kind: client.Split}}
-	case Merge:
-		o.Other, o.Steps = *other, append(client.MoveSteps(r, m.Peers, m.Leader), client.Step{Kind: client.Merge})
-	default:
-		o.Steps = m.dropSurplus(r)
-		o.Steps = append(o.Steps, client.MoveSteps(r, m.Peers, m.Leader)...)
-	}
-	return o
-}
-
-// dropSurplus takes the peers that nothing replaces out of r, and returns the steps for that. They go first, or a region with
-// a peer too many would have two too many on the way.
-func (m *Move) dropSurplus(r *region.Region) (steps []client.Step) {
-	surplus := len(r.Peers) - len(m.Peers)
-	r.Peers = slices.DeleteFunc(r.Peers, func(peer uint64) bool {
-		drops := len(steps) < surplus && peer != r.Leader && !slices.Contains(m.Peers, peer)
-		if drops {
-			steps = append(steps, client.Step{Kind: client.RemovePeer, Store: peer})
-		}
-		return drops
-	})
-	return steps
+	// Only a repair or a drain cannot wait for a peer to catch up.
+	healthy := len(o.Region.Lagging())+len(o.Other.Lagging()) == 0 || m.Purpose <= Drain && !slices.Contains(o.Region.Lagging(), m.Leader)
+	return healthy && o.Region.Epoch == m.epoch && (m.Purpose != Merge || o.Other.Epoch == m.otherEpoch && o.Region.Bytes+o.Other.Bytes < m.below)
 }

@@ -78,7 +78,7 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 	failures := make([]int, len(p.loads))
 	var space, fullest [region.MaxPeers]place
 	p.eachMovable(func(index int, r *entry) bool {
-		if r.bytes == 0 || r.change != 0 && p.changes[r.change-1].purpose == Recreate {
+		if r.bytes == 0 {
 			return true
 		}
 		peers, leader := p.now(r)
@@ -88,8 +88,8 @@ func (p *planner) movePeers(wanted func() bool, gives func(place) bool, below fu
 		slices.SortStableFunc(givers, func(a, b place) int { return cmp.Compare(p.heldBy(b), p.heldBy(a)) })
 		for _, giver := range givers {
 			others, bytes := without(append(space[:0], peers...), giver), int64(r.bytes)
-			taker := p.taker(others, bytes, min(below(giver), p.heldBy(giver)-bytes), p.inZone(others, p.loads[giver].zone))
-			if taker < 0 || p.zonesOf(append(others, taker)) < p.zonesOf(peers) {
+			taker := p.taker(others, bytes, min(below(giver), p.heldBy(giver)-bytes), p.crowding(others, giver))
+			if taker < 0 {
 				failures[giver]++
 				continue
 			}
@@ -141,7 +141,7 @@ func (p *planner) reshape() {
 	if p.SplitAbove > 0 {
 		p.small, large = min(p.small, p.SplitAbove/4), p.SplitAbove
 	}
-	free := func(r *entry) bool { return r.obstacle == noObstacle && r.change == 0 }
+	free := func(r *entry) bool { return r.obstacle == noObstacle && r.change == 0 && r.learners == 0 }
 	for i := 0; i < len(p.regions) && !p.cut; i++ {
 		r := &p.regions[i]
 		switch {
@@ -167,7 +167,7 @@ func (p *planner) reshape() {
 // maySplit includes the regions that lack only a store to go to, which their halves may find, or a number of peers.
 func (p *planner) maySplit(r *entry) bool {
 	return r.change == 0 && !r.unmeasured && (r.obstacle == noObstacle || r.obstacle == noTaker || r.obstacle == morePeers) &&
-		!slices.ContainsFunc(p.peersOf(r), func(at place) bool { return p.loads[at].silent }) && !r.unconfirmed
+		!slices.ContainsFunc(p.peersOf(r), func(at place) bool { return p.loads[at].silent }) && !r.unconfirmed && r.lagging == 0
 }
 
 // keepsEven says whether a region can join its neighbour's stores without making other moves necessary.

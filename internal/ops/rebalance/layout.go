@@ -17,16 +17,18 @@ const scanParts = 8
 
 // layout is where every region of a range lies. It has no keys and no pointers, so that millions are cheap.
 type layout struct {
-	stores, removed []client.Store
-	orders          []client.Order
-	gaps            []region.Span
+	stores []client.Store
+	orders []client.Order
 	// regions is in key order.
 	regions []entry
-	// peers has every region's peers, as indexes of stores.
+	// peers has every region's peers and then its learners, as indexes of stores.
 	peers []place
 	// places has each store's index. Those past the stores' are for stores that have been removed.
 	places map[uint64]place
 	ids    []uint64
+	// gaps counts the stretches of keys that no store has reported, and filling says that this has lately changed.
+	gaps    int
+	filling bool
 	// unordered has the moves that the plan before did not get to.
 	unordered []*Move
 }
@@ -44,9 +46,11 @@ type entry struct {
 	first  uint32
 	leader place
 	// change is its index among the planner's changes, counted from 1.
-	change   uint32
-	count    uint8
-	obstacle Obstacle
+	change uint32
+	// lagging has a bit for each peer that is, by its place among them.
+	lagging         uint16
+	count, learners uint8
+	obstacle        Obstacle
 	// follows says that it starts where the one before it ends.
 	follows bool
 	// unconfirmed and unmeasured are as for a span.
@@ -54,11 +58,9 @@ type entry struct {
 }
 
 func newLayout(stores []client.Store, orders []client.Order) *layout {
-	l := &layout{orders: orders, places: map[uint64]place{}}
+	l := &layout{orders: plainOrders(orders), places: map[uint64]place{}}
 	for _, s := range stores {
-		if s.Removed {
-			l.removed = append(l.removed, s)
-		} else {
+		if !s.Removed {
 			l.stores = append(l.stores, s)
 			l.placeOf(s.ID)
 		}
@@ -77,12 +79,25 @@ func (l *layout) placeOf(store uint64) place {
 
 func (l *layout) peersOf(r *entry) []place { return l.peers[r.first : r.first+uint32(r.count)] }
 
+func (l *layout) learnersOf(r *entry) []place { return l.peers[r.first+uint32(r.count):][:r.learners] }
+
+func (l *layout) isLagging(r *entry, store place) bool {
+	at := slices.Index(l.peersOf(r), store)
+	return at >= 0 && r.lagging>>at&1 != 0
+}
+
 func (l *layout) add(r *region.Region, follows bool) {
 	e := entry{id: r.ID, bytes: r.Bytes, epoch: r.Epoch, first: uint32(len(l.peers)), count: uint8(len(r.Peers)), follows: follows}
-	for _, peer := range r.Peers {
+	for i, peer := range r.Peers {
 		if l.peers = append(l.peers, l.placeOf(peer)); peer == r.Leader {
 			e.leader = l.peers[len(l.peers)-1]
 		}
+		if slices.Contains(r.Lagging(), peer) {
+			e.lagging |= 1 << i
+		}
+	}
+	for _, learner := range r.Learners() {
+		l.peers, e.learners = append(l.peers, l.placeOf(learner)), e.learners+1
 	}
 	l.regions = append(l.regions, e)
 }
@@ -100,7 +115,7 @@ func (l *layout) join(next *layout) {
 	for _, peer := range next.peers {
 		l.peers = append(l.peers, places[peer])
 	}
-	l.gaps = append(l.gaps, next.gaps...)
+	l.gaps += next.gaps
 }
 
 // readLayout lists the orders before the regions, so that one which ends meanwhile is not missed in both.
@@ -120,7 +135,7 @@ func readLayout(ctx context.Context, c *client.Client, keys region.Range) (*layo
 		return nil, err
 	}
 	// The stores come last, so that a peer which is not among them has been removed, and is not new.
-	stores, err := c.AllStores(ctx)
+	stores, err := c.Stores(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -146,13 +161,13 @@ func (l *layout) scan(ctx context.Context, c *client.Client, part region.Part, f
 		// One that overlaps the last has merged during the scan, and is left to the next plan.
 		switch order := bytes.Compare(span.Range.Start, end); {
 		case order < 0:
-		case !span.IsGap():
+		case span.IsGap():
+			l.gaps++
+		default:
 			l.add(&span.Region, order == 0)
 			added := &l.regions[len(l.regions)-1]
 			added.unconfirmed, added.unmeasured = span.Unconfirmed(), span.Unmeasured
 			end = append(end[:0], span.Range.End...)
-		case len(l.gaps) < maxGaps:
-			l.gaps = append(l.gaps, span.CloneSpan())
 		}
 	}
 	return nil

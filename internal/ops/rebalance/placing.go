@@ -22,14 +22,14 @@ func (p *planner) eachMovable(visit func(index int, r *entry) bool) {
 	}
 }
 
-// placeAll gives each region its number of peers, on stores that stay, as evenly over the zones as can be.
+// placeAll gives each region its number of peers, on stores that stay, as far apart as can be.
 func (p *planner) placeAll() {
 	var misplaced [Spread + 1][]int
 	for i := range p.regions {
 		r := &p.regions[i]
 		if r.obstacle == noObstacle {
 			purpose := p.examine(r)
-			if purpose != 0 && (len(p.Drain) == 0 || slices.ContainsFunc(p.peersOf(r), p.isToBeEmptied)) {
+			if purpose != 0 && (len(p.Drain) == 0 || slices.ContainsFunc(p.peersOf(r), p.isToBeEmptied) || slices.ContainsFunc(p.learnersOf(r), p.isToBeEmptied)) {
 				misplaced[purpose] = append(misplaced[purpose], i)
 			}
 		}
@@ -40,12 +40,9 @@ func (p *planner) placeAll() {
 		// Nor must those that are given more room than they are likely to need.
 		var doubtful []int
 		for _, i := range indexes {
-			switch r := &p.regions[i]; {
-			case Purpose(purpose) == Recreate:
-				p.recreate(i)
-			case p.mostRoom(r) > r.room:
+			if r := &p.regions[i]; p.mostRoom(r) > r.room {
 				doubtful = append(doubtful, i)
-			default:
+			} else {
 				p.place(i, Purpose(purpose))
 			}
 		}
@@ -66,25 +63,25 @@ func (p *planner) examine(r *entry) (need Purpose) {
 		}
 	}
 	switch leader := int(r.leader); {
-	case r.unconfirmed:
-		if r.obstacle = p.whyNotLost(&region.Span{Region: region.Region{ID: r.id}}); r.obstacle == noObstacle {
-			return Recreate
-		}
-	case removed == len(peers) || p.lostWithLeader(r):
-		return Recreate
+	case r.unconfirmed || removed == len(peers):
+		r.obstacle = unreported
 	case leader < len(p.stores) && !p.stores[leader].TakesOrders:
 		r.obstacle = leaderTakesNoOrders
 	case !p.loads[leader].obeys:
 		r.obstacle = leaderDown
 	case conditions[lost] > 0 || len(peers) != p.peersFor(r):
 		return Repair
-	case conditions[draining] > 0:
+	case conditions[draining] > 0 || slices.ContainsFunc(p.learnersOf(r), p.isToBeEmptied):
 		return Drain
+	case len(p.shedBy(r, nil)) > 0:
+		return Repair
 	case conditions[resting] > 0 && p.holding:
 		r.obstacle = repairsHeld
 	case conditions[resting] > 0:
 		r.obstacle = peerDown
-	case p.isUneven(peers):
+	case r.lagging != 0:
+		r.obstacle = peerLagging
+	case p.mostCrowded(peers) >= 0:
 		return Spread
 	case r.unmeasured:
 		r.obstacle = unmeasured
@@ -94,100 +91,36 @@ func (p *planner) examine(r *entry) (need Purpose) {
 	return 0
 }
 
-func (p *planner) inZone(peers []place, zone int32) (count int) {
-	for _, peer := range peers {
-		if p.loads[peer].zone == zone {
-			count++
-		}
+// mostSurplus returns the peer to drop first: one that is lost, down, silent, lagging or draining, in that order, or else
+// the fullest of the most crowded.
+func (p *planner) mostSurplus(r *entry, peers []place) place {
+	rank := func(peer place) int {
+		s := &p.loads[peer]
+		return slices.Index([]bool{s.condition == lost, s.silent && !s.obeys, s.silent, p.isLagging(r, peer), s.condition == draining, true}, true)
 	}
-	return count
+	return slices.MinFunc(peers, func(a, b place) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(p.crowding(peers, b), p.crowding(peers, a)), cmp.Compare(p.heldBy(b), p.heldBy(a)))
+	})
 }
 
-func (p *planner) zonesOf(peers []place) (count int) {
-	for i, peer := range peers {
-		if p.inZone(peers[:i], p.loads[peer].zone) == 0 {
-			count++
-		}
-	}
-	return count
-}
-
-// crowding returns the most of peers that share a zone.
-func (p *planner) crowding(peers []place) (most int) {
-	for _, peer := range peers {
-		most = max(most, p.inZone(peers, p.loads[peer].zone))
-	}
-	return most
-}
-
-// isUneven says whether a zone with a working store to spare has at least two of peers fewer than another.
-func (p *planner) isUneven(peers []place) bool {
-	most := p.crowding(peers)
-	if most <= 1 {
-		return false
-	}
-	// Only these use up a zone's working stores.
-	var space [2 * region.MaxPeers]place
-	workers := slices.DeleteFunc(append(space[:0], peers...), func(at place) bool { return p.loads[at].condition != working })
-	for zone, stores := range p.zones {
-		if p.inZone(peers, zone) < most-1 && p.inZone(workers, zone) < stores {
-			return true
-		}
-	}
-	return false
-}
-
-// mostSurplus returns the peer to drop first: one that is lost, down, silent or draining, in that order, or else the fullest in
-// the most crowded zone. With crowded, it is only one that shares its zone, or -1.
-func (p *planner) mostSurplus(peers []place, crowded bool) place {
-	best, bestRank := place(-1), 0
-	for _, peer := range peers {
-		rank := p.inZone(peers, p.loads[peer].zone)
-		if crowded && rank == 1 {
-			continue
-		}
-		switch s := &p.loads[peer]; {
-		case crowded:
-		case s.condition == lost:
-			rank += 4 * region.MaxPeers
-		case s.silent && !s.obeys:
-			rank += 3 * region.MaxPeers
-		case s.silent:
-			rank += 2 * region.MaxPeers
-		case s.condition == draining:
-			rank += region.MaxPeers
-		}
-		if rank > bestRank || rank == bestRank && p.loads[peer].held > p.loads[best].held {
-			best, bestRank = peer, rank
-		}
-	}
-	return best
-}
-
-// taker returns the lightest store that can join peers, holds less than below, and has no more than sharing
-// of them in its zone, or -1.
-func (p *planner) taker(peers []place, bytes, below int64, sharing int) place {
+// taker returns the lightest store that can join peers, holds less than below, and is at most so crowded beside them, or -1.
+func (p *planner) taker(peers []place, bytes, below int64, most crowding) place {
 	for _, store := range p.lightest {
 		s := &p.loads[store]
 		if s.held >= below {
 			break
 		}
-		if p.inZone(peers, s.zone) <= sharing && bytes <= s.room && !slices.Contains(peers, store) {
+		if bytes <= s.room && p.crowding(peers, store) <= most && !slices.Contains(peers, store) {
 			return store
 		}
 	}
 	return -1
 }
 
-// bestTaker is taker in the least crowded zone that has one.
+// bestTaker is the taker that is least crowded.
 func (p *planner) bestTaker(peers []place, bytes int64) place {
-	// Where every zone is likely to be taken, a look at each store in vain would be most of the work.
-	least := 0
-	if !slices.ContainsFunc(peers, func(at place) bool { return p.loads[at].condition != working }) && p.zonesOf(peers) == len(p.zones) {
-		least = 1
-	}
-	for sharing := least; sharing <= len(peers); sharing++ {
-		if store := p.taker(peers, bytes, math.MaxInt64, sharing); store >= 0 {
+	for least, found := p.leastCrowding(peers, peers, 0); found; least, found = p.leastCrowding(peers, peers, least+1) {
+		if store := p.taker(peers, bytes, math.MaxInt64, least); store >= 0 {
 			return store
 		}
 	}
@@ -204,7 +137,7 @@ func (p *planner) place(index int, purpose Purpose) {
 	old, bytes, wanted := p.peersOf(r), int64(r.room), p.peersFor(r)
 	peers := append(space[:0], old...)
 	for len(peers) > wanted {
-		peers = without(peers, p.mostSurplus(peers, false))
+		peers = without(peers, p.mostSurplus(r, peers))
 	}
 	leaving := slices.DeleteFunc(slices.Clone(peers), func(at place) bool { return !p.loads[at].leaving() })
 	peers = slices.DeleteFunc(peers, func(at place) bool { return p.loads[at].leaving() })
@@ -229,35 +162,48 @@ func (p *planner) place(index int, purpose Purpose) {
 			}
 		}
 	}
-	for r.obstacle == noObstacle && p.isUneven(peers) {
-		store := p.bestTaker(peers, bytes)
-		if store < 0 || p.inZone(peers, p.loads[store].zone) >= p.crowding(peers)-1 {
+	if r.lagging != 0 && p.realCopies(r, peers) < min(p.realCopies(r, old), wanted) {
+		r.obstacle = peerLagging
+		return
+	}
+	if purpose == Drain && p.crowdsNeedlessly(old, peers) {
+		r.obstacle = crowded
+		return
+	}
+	for giver := p.mostCrowded(peers); r.obstacle == noObstacle && r.lagging == 0 && giver >= 0; giver = p.mostCrowded(peers) {
+		others := without(slices.Clone(peers), giver)
+		if store := p.bestTaker(others, bytes); store < 0 || p.crowding(others, store) >= p.knownCrowding(others, giver) {
 			r.obstacle = noTaker
-			break
+		} else {
+			peers = append(others, store)
 		}
-		peers = append(without(peers, p.mostSurplus(peers, true)), store)
 	}
 	if r.obstacle == noTaker && r.unmeasured && p.bestTaker(peers, 0) >= 0 {
 		r.obstacle = unmeasured
 	}
-	leader := p.leaderAmong(peers, r.leader)
-	if leader >= 0 && (leader != r.leader || len(peers) != len(old) || firstMissing(peers, old, -1) >= 0) {
+	leader := p.leaderAmong(r, peers)
+	if leader >= 0 && (leader != r.leader || len(peers) != len(old) || firstMissing(peers, old, -1) >= 0 || len(p.shedBy(r, peers)) > 0) {
 		p.set(index, purpose, peers, leader)
 	} else if leader < 0 {
 		r.obstacle = noTaker
 	}
 }
 
-// leaderAmong keeps the present leader if it stays. Otherwise it returns the working peer that leads least, or -1.
-func (p *planner) leaderAmong(peers []place, present place) place {
-	best := place(-1)
+// realCopies counts those of peers that are neither lagging nor lost.
+func (p *planner) realCopies(r *entry, peers []place) int {
+	return len(slices.DeleteFunc(slices.Clone(peers), func(at place) bool { return p.isLagging(r, at) || p.loads[at].condition == lost }))
+}
+
+// leaderAmong keeps the present leader if it stays. Otherwise it returns the working peer that leads least and is not lagging, or -1.
+func (p *planner) leaderAmong(r *entry, peers []place) place {
+	best, present := place(-1), r.leader
 	if slices.Contains(peers, present) {
 		if best = present; !p.loads[present].leaving() {
 			return present
 		}
 	}
 	for _, peer := range peers {
-		if p.loads[peer].condition == working && (best < 0 || p.loads[best].leaving() || p.loads[peer].led < p.loads[best].led) {
+		if p.loads[peer].condition == working && !p.isLagging(r, peer) && (best < 0 || p.loads[best].leaving() || p.loads[peer].led < p.loads[best].led) {
 			best = peer
 		}
 	}

@@ -31,8 +31,7 @@ type load struct {
 	obeys bool
 	// silent says that its copies cannot be counted on.
 	silent bool
-	// zone numbers its value of the label to spread over. Each store without one has a zone to itself.
-	zone      int32
+	site
 	held, led int64
 	// room is how much more it may be given. What leaves it makes none, since that may be the last to happen.
 	room int64
@@ -60,8 +59,8 @@ type planner struct {
 	loads  []load
 	// lightest has the working stores, in order of the bytes that they hold.
 	lightest []place
-	// zones counts the working stores in each zone that has any.
-	zones map[int32]int
+	// sites has the working stores, grouped by site.
+	sites [][]place
 	// holding says that repairs are held back.
 	holding bool
 	// inferred says that Peers was not given.
@@ -77,10 +76,11 @@ type planner struct {
 }
 
 func (l *layout) plan(options Options) (*Plan, error) {
-	p := &planner{layout: l, Options: options, roster: newRoster(l.stores), zones: map[int32]int{}, loads: make([]load, len(l.ids))}
-	if err := p.judgeStores(); err != nil {
+	p := &planner{layout: l, Options: options, roster: newRoster(l.stores), loads: make([]load, len(l.ids))}
+	if err := errors.Join(p.judgeStores(), p.chooseLabels()); err != nil {
 		return nil, err
 	}
+	p.locateStores()
 	l.estimateSizes()
 	p.noteUnexplained()
 	plan := &Plan{Regions: uint64(len(l.regions)), layout: l}
@@ -99,7 +99,7 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	slices.SortFunc(p.lightest, p.compareHeld)
 
 	p.placeAll()
-	if len(p.Drain) == 0 {
+	if plan.Filling = l.filling; len(p.Drain) == 0 && !l.filling {
 		p.resume(l.unordered)
 		p.untilSettled(p.evenBytes)
 		p.untilSettled(p.evenLeaders)
@@ -108,9 +108,6 @@ func (l *layout) plan(options Options) (*Plan, error) {
 	// The moves would keep every earlier plan in memory.
 	l.unordered = nil
 	p.describe(plan)
-	if len(p.Drain) == 0 {
-		p.recreateGaps(plan)
-	}
 	return plan, nil
 }
 
@@ -146,21 +143,15 @@ func (p *planner) judgeStores() error {
 		}
 	}
 	p.holding = down > 1 && float64(down) > p.MaxLost*float64(obedient)
-	zones := map[string]int32{}
 	for i := range p.loads {
 		s := &p.loads[i]
-		if s.zone, s.condition, s.silent = int32(i), lost, true; i >= len(p.stores) {
+		if s.condition, s.silent = lost, true; i >= len(p.stores) {
 			continue
 		}
 		store := &p.stores[i]
 		s.silent = p.roster.isSilent(store.ID)
-		if zone, labelled := store.Labels[p.Spread]; labelled {
-			s.zone = cmp.Or(zones[zone], int32(i)+1) - 1
-			zones[zone] = s.zone + 1
-		}
 		if s.condition, s.obeys = p.conditionOf(store), store.TakesOrders && !store.Down; s.condition == working {
 			p.lightest = append(p.lightest, place(i))
-			p.zones[s.zone]++
 		}
 	}
 	for _, id := range p.Drain {
@@ -202,7 +193,7 @@ func (p *planner) countOrders() (stuck []uint64) {
 	byRegion := map[uint64]*client.Order{}
 	for i := range p.orders {
 		o := &p.orders[i]
-		byRegion[o.Region.ID], byRegion[o.Other.ID], byRegion[o.Replaces] = o, o, o
+		byRegion[o.Region.ID], byRegion[o.Other.ID] = o, o
 		if o.Region.Range.Overlaps(p.Range) && p.roster.isStuck(o) {
 			stuck = append(stuck, o.ID)
 		}
@@ -343,7 +334,7 @@ func (p *planner) describe(plan *Plan) {
 			// Those that join come first.
 			joining := 0
 			for _, peer := range c.peers {
-				if slices.Contains(p.peersOf(r), peer) || c.purpose == Recreate {
+				if slices.Contains(p.peersOf(r), peer) {
 					ids = append(ids, p.ids[peer])
 				} else {
 					ids, joining = slices.Insert(ids, first, p.ids[peer]), joining+1
@@ -353,13 +344,14 @@ func (p *planner) describe(plan *Plan) {
 				Purpose: c.purpose, Region: r.id, Other: c.other, Bytes: r.bytes, Peers: slices.Clip(ids[first:]), Leader: p.ids[c.leader],
 				room: r.room, epoch: r.epoch, otherEpoch: c.otherEpoch, below: p.small, sender: p.ids[r.leader], joining: ids[first : first+joining],
 				silent: p.silentAmong(p.peersOf(r)), From: p.ids[firstMissing(p.peersOf(r), c.peers, r.leader)], To: p.ids[firstMissing(c.peers, p.peersOf(r), c.leader)],
+				shed: p.shedBy(r, c.peers),
 			})
 		}
 	}
 	plan.Blocked = p.blocked(func(*entry) bool { return true })
 	plan.DrainBlocked = p.blocked(func(r *entry) bool {
 		peers, _ := p.now(r)
-		return r.obstacle != hasOrder && slices.ContainsFunc(peers, p.isToBeEmptied)
+		return r.obstacle != hasOrder && (slices.ContainsFunc(peers, p.isToBeEmptied) || r.change == 0 && slices.ContainsFunc(p.learnersOf(r), p.isToBeEmptied))
 	})
 }
 
@@ -380,6 +372,17 @@ func (p *planner) isToBeEmptied(store place) bool {
 		return slices.Contains(p.Drain, p.ids[store])
 	}
 	return int(store) < len(p.stores) && p.stores[store].Draining
+}
+
+// shedBy returns the learners that a region loses as it gets these peers: those on stores that are leaving, and the rest
+// too if its number of peers was given.
+func (p *planner) shedBy(r *entry, peers []place) (ids []uint64) {
+	for _, learner := range p.learnersOf(r) {
+		if (p.loads[learner].leaving() || !p.inferred) && !slices.Contains(peers, learner) {
+			ids = append(ids, p.ids[learner])
+		}
+	}
+	return ids
 }
 
 func (p *planner) silentAmong(peers []place) (ids []uint64) {

@@ -14,7 +14,7 @@ import (
 	"quarry.example/quarry/region"
 )
 
-var usual = Options{Spread: "zone", Tolerance: 0.05, LostAfter: time.Minute, MaxLost: 0.1, MaxMoves: math.MaxInt}
+var usual = Options{Tolerance: 0.05, LostAfter: time.Minute, MaxLost: 0.1, MaxMoves: math.MaxInt}
 
 // world is a cluster that obeys at once.
 type world struct {
@@ -87,6 +87,8 @@ func (w *world) settle(options Options) (copied uint64) {
 				r.Peers, copied = append(r.Peers, s.Store), copied+r.Bytes
 			case client.RemovePeer:
 				r.Peers = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == s.Store })
+			case client.SwapPeer:
+				r.Peers[slices.Index(r.Peers, s.Leaving)], copied = s.Store, copied+r.Bytes
 			default:
 				r.Leader = s.Store
 			}
@@ -234,13 +236,11 @@ func TestThePlannerSaysWhyARegionStays(t *testing.T) {
 	w.stores[3].Capacity, w.stores[3].Available = 1000, 105
 	w.orders = []client.Order{{ID: 7, Store: 2, Region: w.regions[2], Steps: []client.Step{{Kind: client.AddPeer, Store: 9}}}}
 	plan := w.plan(usual)
-	for id, want := range map[uint64]Obstacle{1: leaderTakesNoOrders, 2: noTaker, 3: orderWaits, 4: leaderDown} {
+	for id, want := range map[uint64]Obstacle{1: leaderTakesNoOrders, 2: noTaker, 3: orderWaits, 4: leaderDown, 5: unreported} {
 		move, obstacle, _ := plan.Why(id)
 		require.Nil(t, move)
 		require.Equal(t, want, obstacle, id)
 	}
-	move, _, _ := plan.Why(5)
-	require.Equal(t, Recreate, move.Purpose)
 	require.Equal(t, []uint64{7}, plan.Stuck)
 
 	w.orders[0].Steps = []client.Step{{Kind: client.TransferLeader, Store: 4}}

@@ -20,8 +20,9 @@ type Options struct {
 	Drain []uint64
 	// Peers is how many a region should have. If it is 0, that is as many as most have, and none loses one.
 	Peers int
-	// Spread is the label over whose values each region's peers are spread.
-	Spread string
+	// Spread is the labels over whose values each region's peers are spread, the widest first. Each must be some
+	// store's. If it is nil, that is "zone" if any store has one.
+	Spread []string
 	// Tolerance is how far a store may stay from the mean, as a share of it.
 	Tolerance float64
 	// LostAfter is how long a store may be down before its peers are replaced. If more than the share MaxLost
@@ -39,8 +40,7 @@ type Purpose uint8
 
 // The purposes.
 const (
-	Recreate Purpose = iota + 1
-	Repair
+	Repair Purpose = iota + 1
 	Drain
 	Spread
 	EvenBytes
@@ -50,7 +50,7 @@ const (
 )
 
 func (p Purpose) String() string {
-	return [...]string{"", "recreate", "repair", "drain", "spread", "even bytes", "even leaders", "split", "merge"}[p]
+	return [...]string{"", "repair", "drain", "spread", "even bytes", "even leaders", "split", "merge"}[p]
 }
 
 // Obstacle is why a region is not being moved, or not as far as it should be.
@@ -66,7 +66,8 @@ const (
 	peerDown
 	repairsHeld
 	unreported
-	keeperDown
+	peerLagging
+	crowded
 	noTaker
 	morePeers
 	unmeasured
@@ -80,11 +81,12 @@ func (o Obstacle) String() string {
 		hasOrder:            "an order for it is pending",
 		orderWaits:          "an order for it waits for a store that is down: start that, or remove it",
 		leaderTakesNoOrders: "its leader takes no orders",
-		leaderDown:          "its leader is down or removed: another peer must take over, or the leader be given up",
+		leaderDown:          "its leader is down or removed: another peer must take over, or else run \"quarry survey\"",
 		peerDown:            "one of its stores is silent, and not yet for long enough to be replaced",
 		repairsHeld:         "so many stores are down that repairs are held back: remove those that are gone for good",
-		unreported:          "no store has reported the keys: start the stores that are left, and then give up those that are lost, even if that was done before",
-		keeperDown:          "the keys may be on a store that is down: start it, or give it up",
+		unreported:          "no store that is left has reported the keys: start every store that can be started, and run \"quarry survey\"",
+		peerLagging:         "one of its peers is lagging: if it does not catch up, replace it with \"quarry order move\"",
+		crowded:             "only a store that is silent or full could keep its peers apart: start it, add one beside it, or leave that label out of --spread",
 		noTaker:             "it needs another store, and none is up, takes orders and has room",
 		morePeers:           "it has more peers than most, and none is dropped unless --peers is given",
 		unmeasured:          "its size is not known: no heartbeat has given one since it was made, split or merged",
@@ -98,8 +100,6 @@ type Move struct {
 	// Other is the neighbour in a merge.
 	Region, Other uint64
 	Bytes         uint64
-	// Gap is the keys to make anew, if Region is 0.
-	Gap region.Range
 	// Peers and Leader are those that it is to have.
 	Peers  []uint64
 	Leader uint64
@@ -112,6 +112,8 @@ type Move struct {
 	epoch   region.Epoch
 	sender  uint64
 	joining []uint64
+	// shed are the learners that are to go.
+	shed []uint64
 	// otherEpoch is that of the neighbour in a merge. The two must be smaller than below together.
 	otherEpoch region.Epoch
 	below      uint64
@@ -129,7 +131,7 @@ type Store struct {
 type Blocked struct {
 	Obstacle Obstacle
 	Regions  uint64
-	// Example is one of them, or 0 if they are gaps.
+	// Example is one of them.
 	Example uint64
 }
 
@@ -147,8 +149,12 @@ type Plan struct {
 	Stuck []uint64
 	// Cut says that the plan ended at MaxMoves.
 	Cut bool
+	// Filling says that stores are still reporting keys which the map lacks, so nothing is evened out, split or merged.
+	Filling bool
 
 	layout *layout
+	// gapsChanged is when a plan last found another number of gaps than the one before it.
+	gapsChanged time.Time
 }
 
 // Make reads the cluster and returns a plan. It changes nothing.
@@ -162,10 +168,29 @@ func makeAfter(ctx context.Context, c *client.Client, options Options, last *app
 	if err != nil {
 		return nil, err
 	}
-	if last != nil && last.plan.Fits(l.stores) {
-		l.unordered = last.queue
+	return l.planAfter(options, last, time.Now())
+}
+
+// fillingTime is how long the number of gaps must stay the same for the map to count as complete. A store that has not
+// reported in that time is down.
+const fillingTime = 30 * time.Second
+
+func (l *layout) planAfter(options Options, last *applier, now time.Time) (*Plan, error) {
+	var changed time.Time
+	if last != nil {
+		if changed = last.plan.gapsChanged; l.gaps != last.plan.layout.gaps {
+			changed = now
+		}
+		if last.plan.Fits(l.stores) {
+			l.unordered = last.queue
+		}
 	}
-	return l.plan(options)
+	l.filling = l.gaps > 0 && now.Sub(changed) < fillingTime
+	plan, err := l.plan(options)
+	if err == nil {
+		plan.gapsChanged = changed
+	}
+	return plan, err
 }
 
 // Why returns a region's move, or what keeps it where it is. found is false if the plan's range does not have it.

@@ -10,7 +10,7 @@ func (p *planner) resume(unordered []*Move) {
 	}
 	byRegion := make(map[uint64]*Move, len(unordered))
 	for _, m := range unordered {
-		if m.Purpose >= Repair && m.Purpose <= EvenLeaders {
+		if m.Purpose <= EvenLeaders {
 			byRegion[m.Region] = m
 		}
 	}
@@ -38,7 +38,7 @@ func (p *planner) resumeMove(index int, m *Move) {
 		peers = append(peers, at)
 	}
 	leader := p.places[m.Leader]
-	if len(peers) == len(planned) && !p.isUneven(peers) && (leader != plannedLeader || firstMissing(peers, planned, -1) >= 0) {
+	if len(peers) == len(planned) && p.mostCrowded(peers) < 0 && (leader != plannedLeader || firstMissing(peers, planned, -1) >= 0) {
 		p.set(index, max(m.Purpose, EvenBytes), peers, leader)
 	}
 }

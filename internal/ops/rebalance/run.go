@@ -26,6 +26,9 @@ func Run(ctx context.Context, c *client.Client, options Options, limits Limits, 
 		plan, err := makeAfter(ctx, c, options, last)
 		took := time.Since(began)
 		if err == nil {
+			if plan.Filling && !last.plan.Filling {
+				logger.Info("stores are reporting keys that the map lacks, so evening out waits")
+			}
 			told, last = tellBlocked(logger, plan, told), newApplier(c, plan, limits, pace)
 			err = follow(ctx, last, shortestPlanLife, logger.With("planned_in", took.Round(time.Millisecond)))
 		}

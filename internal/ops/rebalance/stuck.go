@@ -35,18 +35,6 @@ func (r roster) isSilent(id uint64) bool {
 	return r.isDown(id) || s.TakesOrders && s.Silent > r.twoReports
 }
 
-// absence ranks the stores whose peers are to go first: those that are down, and then those that are silent.
-func (r roster) absence(id uint64) int {
-	switch {
-	case r.isDown(id):
-		return 2
-	case r.isSilent(id):
-		return 1
-	default:
-		return 0
-	}
-}
-
 // reshapes says whether an order ends with a split or a merge, for which a store may need every peer.
 func reshapes(o *client.Order) bool {
 	last := o.Steps[len(o.Steps)-1].Kind
