@@ -96,7 +96,7 @@ func listen(config Config, self grpc.ClientConnInterface, release func()) (*Serv
 
 func (s *Server) handle(pattern, operation string, handler http.Handler) {
 	host, _, _ := net.SplitHostPort(s.config.Listen)
-	s.routes.Handle(pattern, port.GuardHTTP(operation, host, s.config.TLS != nil, handler))
+	s.routes.Handle(pattern, security.GuardHTTP(operation, host, s.config.TLS != nil, handler))
 }
 
 func (s *Server) limited(next http.Handler) http.Handler {

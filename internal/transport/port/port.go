@@ -3,7 +3,7 @@
 // A connection's first four bytes, after the TLS handshake, choose its protocol. Register gRPC
 // services and protocol handlers before calling Serve. A handler owns its connection until it
 // returns, and must return once the connection is closed. gRPC calls are checked against the
-// security policy here; a framed protocol's handler must check its own. GuardHTTP does the same for
+// security policy here; a framed protocol's handler must check its own. security.GuardHTTP does the same for
 // Web, a server's second port.
 package port
 

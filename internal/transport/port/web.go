@@ -28,7 +28,7 @@ const (
 )
 
 // Web is a server's second port, which speaks HTTP. With TLS it lets in a caller without a
-// certificate, for the probes: every other route must be behind GuardHTTP.
+// certificate, for the probes: every other route must be behind security.GuardHTTP.
 //
 // A connection is outside the lobby only while the handler has a request of a caller with a role.
 type Web struct {

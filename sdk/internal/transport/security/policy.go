@@ -19,6 +19,9 @@ const (
 	OpSubscribe = "subscribe"
 	// OpGateway is offering to carry other clients' requests.
 	OpGateway = "serve as a gateway"
+	// OpReadKeys and OpWriteKeys are for a storage node's own port.
+	OpReadKeys  = "read keys"
+	OpWriteKeys = "write keys"
 	// OpProfile is taking a profile of a running server.
 	OpProfile = "profile"
 )
@@ -32,6 +35,8 @@ var policy = map[string][]Role{
 	OpCapture:   {Feed},
 	OpGateway:   {Gateway},
 	OpSubscribe: {Subscriber, Feed},
+	OpReadKeys:  {Store, Subscriber, Feed},
+	OpWriteKeys: {Store},
 
 	"/quarry.v1.MapService/RegisterStore":      {Store},
 	"/quarry.v1.MapService/Report":             {Store, Gateway},

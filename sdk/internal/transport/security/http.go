@@ -1,4 +1,4 @@
-package port
+package security
 
 import (
 	"net"
@@ -7,18 +7,17 @@ import (
 	"strings"
 
 	"quarry.example/quarry/internal/transport/refusal"
-	"quarry.example/quarry/internal/transport/security"
 )
 
 // GuardHTTP serves only callers that may perform operation, and nothing to a page from another
 // origin. Unless the listener is secured with TLS, it also refuses requests for a host name other
 // than localhost and ownHost: a page could have pointed its own name at this server. The
-// request's context names the caller, for security.PeerOf.
+// request's context names the caller, for PeerOf.
 func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		caller, wrongHost := security.Verified(r.TLS), error(nil)
+		caller, wrongHost := Verified(r.TLS), error(nil)
 		if !secured {
-			caller, wrongHost = security.Unchecked(), checkHost(r, ownHost)
+			caller, wrongHost = Unchecked(), CheckHost(r, ownHost)
 		}
 		for _, err := range []error{wrongHost, checkOrigin(r), caller.May(operation)} {
 			if err != nil {
@@ -28,16 +27,17 @@ func GuardHTTP(operation, ownHost string, secured bool, next http.Handler) http.
 		}
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		next.ServeHTTP(w, r.WithContext(security.WithCaller(r.Context(), caller)))
+		next.ServeHTTP(w, r.WithContext(WithCaller(r.Context(), caller)))
 	})
 }
 
-func checkHost(r *http.Request, ownHost string) error {
+// CheckHost refuses a request for any host but an IP address, localhost or ownHost.
+func CheckHost(r *http.Request, ownHost string) error {
 	host := (&url.URL{Host: r.Host}).Hostname()
-	if net.ParseIP(host) != nil || security.IsLoopback(host) || strings.EqualFold(host, ownHost) {
+	if net.ParseIP(host) != nil || IsLoopback(host) || strings.EqualFold(host, ownHost) {
 		return nil
 	}
-	return refusal.Denied.Because("without TLS, ask for this server by its IP address or by the name it listens on, not as %q", host)
+	return refusal.Denied.Because("ask for this server by its IP address or by the name it listens on, not as %q", host)
 }
 
 // checkOrigin covers GET too, unlike http.CrossOriginProtection: a GET here can start a profile or

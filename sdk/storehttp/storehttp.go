@@ -1,0 +1,45 @@
+// Package storehttp gives a storage node's own HTTP port the checks that Quarry's ports have.
+package storehttp
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+
+	"quarry.example/quarry/internal/transport/security"
+)
+
+// Guard checks each request to a listener that has config, which is nil if it has no TLS.
+//
+// With TLS, GET and HEAD take the role store, subscriber, feed or admin, and other methods store or admin. Either way it
+// refuses pages from another origin, and requests for any host but an IP address, localhost or ownHost.
+func Guard(config *tls.Config, ownHost string, next http.Handler) http.Handler {
+	read := security.GuardHTTP(security.OpReadKeys, ownHost, config != nil, next)
+	write := security.GuardHTTP(security.OpWriteKeys, ownHost, config != nil, next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, distrust := context.WithCancel(r.Context())
+		defer distrust()
+		if config != nil && r.TLS != nil {
+			security.OnDistrust(ctx, config, r.TLS, distrust)
+		}
+		switch err := security.CheckHost(r, ownHost); {
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusForbidden)
+		case ctx.Err() != nil:
+			http.Error(w, "the authority of this certificate is no longer trusted", http.StatusForbidden)
+		case r.Method == http.MethodGet || r.Method == http.MethodHead:
+			read.ServeHTTP(w, r.WithContext(ctx))
+		default:
+			write.ServeHTTP(w, r.WithContext(ctx))
+		}
+	})
+}
+
+// Client returns a client for one call to a store. With a config, it speaks only to that store's certificate.
+func Client(config *tls.Config, store uint64) *http.Client {
+	transport := &http.Transport{DisableKeepAlives: true}
+	if config != nil {
+		transport.TLSClientConfig = security.Expect(config, security.StoreID(store))
+	}
+	return &http.Client{Transport: transport}
+}
