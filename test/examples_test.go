@@ -81,19 +81,11 @@ func TestTheFirstExampleNodeMakesNoRegionAfterARestore(t *testing.T) {
 	t.Parallel()
 	binary, backup := buildExample(t, "node"), filepath.Join(t.TempDir(), "backup")
 	startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true}).quarry("backup", backup)
-	c := &nodeCluster{cluster: restored(t, backup), binary: binary}
-	c.addNode("-first")
-	c.awaitStore(1, func(s client.Store) bool { return s.TakesOrders && !s.Awaited })
-	made := func() bool {
-		span, err := c.Client.Locate(t.Context(), nil)
-		return err == nil && !span.IsGap()
-	}
-	require.Never(t, made, timeToErr, 10*time.Millisecond)
-
-	// What it logs is the way to go on.
-	require.Eventually(t, func() bool { return c.Client.GiveUpStore(t.Context(), 99) == nil }, patience, 100*time.Millisecond)
-	startProgram(t, append([]string{"quarry"}, c.aimed("rebalance", "--apply", "--keep-running")...)...)
-	require.Eventually(t, made, patience, 10*time.Millisecond)
+	c := restored(t, backup)
+	require.NoError(t, c.Client.NameStores(t.Context(), []uint64{1}, false))
+	said, err := command(t, "", binary, "-id=1", "-first", "-data", t.TempDir(), "-endpoints", c.Endpoints()[0]).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(said), "the cluster has been restored")
 }
 
 func TestTheSmallExampleStoreAdmitsItsLostHistory(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -40,7 +41,7 @@ const (
 )
 
 // Each run has example nodes under writes and random orders, and loses a node at one step of a move. The map is reset,
-// restored or left alone, both before the node is removed and just after. In some runs the node then starts again.
+// restored or left alone, both before the node is removed and just after. In some runs the second restore names it, and it starts again.
 func TestNoKeyIsLostOrHasTwoOwners(t *testing.T) {
 	t.Parallel()
 	binary := buildExample(t, "node")
@@ -53,16 +54,17 @@ func TestNoKeyIsLostOrHasTwoOwners(t *testing.T) {
 			stop := o.startLoad()
 			o.churn()
 			victim, led := o.loseNode(step, seed%2 == 0)
+			if before == "restore" {
+				o.forfeit(led)
+			}
 			o.upset(before)
 			o.startPlanner()
 			o.remove(victim, led)
 			time.Sleep(time.Duration(o.rng.IntN(700)) * time.Millisecond)
-			returns := after == "restore" && seed%2 == 1
-			if returns {
-				o.awaitOwners(victim)
-			}
-			if o.upset(after); !returns || !o.bringBack(victim) {
-				o.remove(victim, led)
+			if after == "restore" && seed%2 == 1 {
+				o.upset(after, victim)
+			} else {
+				o.upset(after)
 			}
 			o.churn()
 			stop()
@@ -87,10 +89,11 @@ type owners struct {
 	backups []string
 	keys    []*ownedKey
 	// live is a feed from the start, until a restore or a give-up excuses it.
-	live   *client.Subscription
-	gaveUp bool
+	live *client.Subscription
 	// calm keeps random orders away.
 	calm atomic.Bool
+	// parcel is the last region that intercept has seen.
+	parcel atomic.Pointer[string]
 }
 
 const ownersNodes = 4
@@ -139,21 +142,26 @@ func (o *owners) await(what string, happened func() bool) {
 	o.t.Helper()
 	for began := time.Now(); !happened(); time.Sleep(20 * time.Millisecond) {
 		if c := o.now.Load(); time.Since(began) > patience {
-			o.t.Fatalf("waited in vain for %s\n%s%s%s%s", what, c.quarry("scan"), c.quarry("stores"), c.quarry("order", "list"), c.quarry("rebalance", "--peers=1"))
+			o.t.Errorf("waited in vain for %s", what)
+			o.t.Fatal(c.quarry("stores"), c.quarry("order", "list"), c.quarry("scan"))
 		}
 	}
 }
 
-// startNode returns once the node serves HTTP, and so has registered.
-func (o *owners) startNode(id uint64) {
+func (o *owners) nodeFlags(id uint64, dir string, more []string) []string {
+	return append(more, fmt.Sprint("-id=", id), fmt.Sprint("-first=", id == 1), "-data", dir,
+		"-http", o.address(id, 0), "-listen", o.address(id, 1), "-endpoints", o.now.Load().Endpoints()[0])
+}
+
+// startNode returns once the node serves HTTP, and has reported.
+func (o *owners) startNode(id uint64, flags ...string) {
 	if o.dirs[id] == "" {
 		o.dirs[id] = o.t.TempDir()
 	}
-	o.nodes[id] = startProgram(o.t, o.binary, fmt.Sprint("-id=", id), fmt.Sprint("-first=", id == 1), "-data", o.dirs[id],
-		"-http", o.address(id, 0), "-listen", o.address(id, 1), "-endpoints", o.now.Load().Endpoints()[0])
+	o.nodes[id] = startProgram(o.t, append([]string{o.binary}, o.nodeFlags(id, o.dirs[id], flags)...)...)
 	o.await("a node to start", func() bool {
 		status, _ := o.request(http.DefaultClient, http.MethodGet, id, "/", "")
-		return status != 0
+		return status != 0 && o.store(id).TakesOrders
 	})
 }
 
@@ -170,12 +178,9 @@ func (o *owners) backUp() {
 }
 
 // running returns the nodes in a random order.
-func (o *owners) running() (ids []uint64) {
-	for _, i := range o.rng.Perm(ownersNodes) {
-		if id := uint64(i + 1); o.nodes[id] != nil {
-			ids = append(ids, id)
-		}
-	}
+func (o *owners) running() []uint64 {
+	ids := slices.Sorted(maps.Keys(o.nodes))
+	o.rng.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	return ids
 }
 
@@ -301,30 +306,52 @@ func (o *owners) reset() {
 	require.NoError(o.t, err)
 }
 
-func (o *owners) upset(kind string) {
+// upset resets or restores the map. A restore brings back the running nodes, and any others that are named.
+func (o *owners) upset(kind string, others ...uint64) {
 	switch kind {
 	case "reset":
 		o.reset()
 	case "restore":
-		for _, id := range o.running() {
-			o.nodes[id].Kill()
-		}
-		for _, p := range o.now.Load().Processes() {
-			p.Kill()
-		}
-		if o.planner != nil {
-			o.planner.Kill()
-		}
-		o.planner, o.live = nil, nil
-		o.now.Store(restored(o.t, o.backups[o.rng.IntN(len(o.backups))]))
-		_, err := o.now.Load().StartFeed()
-		require.NoError(o.t, err)
-		o.startPlanner()
-		for _, id := range o.running() {
+		roster, planned := append(o.running(), others...), o.planner != nil
+		o.restore(o.backups[o.rng.IntN(len(o.backups))], roster...)
+		for _, id := range roster {
 			o.startNode(id)
-			time.Sleep(time.Duration(o.rng.IntN(1500)) * time.Millisecond)
+		}
+		if o.survey(); planned {
+			o.startPlanner()
 		}
 	}
+}
+
+// restore stops everything, and founds a cluster that waits for some stores.
+func (o *owners) restore(backup string, roster ...uint64) {
+	o.kill(o.running()...)
+	for _, p := range o.now.Load().Processes() {
+		p.Kill()
+	}
+	if o.planner != nil {
+		o.planner.Kill()
+	}
+	o.planner, o.live = nil, nil
+	o.now.Store(restored(o.t, backup))
+	require.NoError(o.t, o.client().NameStores(o.t.Context(), roster, false))
+	_, err := o.now.Load().StartFeed()
+	require.NoError(o.t, err)
+}
+
+func (o *owners) survey() { o.quarry("survey", "--give-up-keys") }
+
+// giveUp is for a store that has been killed. Draining it saves the wait until it is down.
+func (o *owners) giveUp(id uint64) {
+	o.await("the store to be given up", func() bool {
+		_ = o.client().DrainStore(o.t.Context(), id)
+		return o.client().GiveUpStore(o.t.Context(), id) == nil
+	})
+}
+
+// reconnect undoes intercept.
+func (o *owners) reconnect(taker uint64) {
+	require.NoError(o.t, o.client().SetStoreLabels(o.t.Context(), taker, map[string]string{"http": o.address(taker, 0)}))
 }
 
 // loseNode kills a node during a move, and returns the keys that the map shows it to lead. With newTaker, the move is its taker's first.
@@ -333,9 +360,8 @@ func (o *owners) loseNode(step moveStep, newTaker bool) (victim uint64, led []re
 	defer o.calm.Store(false)
 	o.await("the orders to end, and the map to be whole", func() bool {
 		orders, err := o.client().Orders(o.t.Context())
-		stores, _ := o.client().AllStores(o.t.Context())
 		spans := o.spans()
-		return err == nil && len(orders) == 0 && client.MapIsWhole(stores) && spans != nil && !slices.ContainsFunc(spans, func(s region.Span) bool { return s.IsGap() })
+		return err == nil && len(orders) == 0 && spans != nil && !slices.ContainsFunc(spans, func(s region.Span) bool { return s.IsGap() })
 	})
 	o.backUp()
 	spans := o.spans()
@@ -368,7 +394,11 @@ func (o *owners) loseNode(step moveStep, newTaker bool) (victim uint64, led []re
 	})
 	o.nodes[victim].Kill()
 	delete(o.nodes, victim)
-	require.NoError(o.t, o.client().SetStoreLabels(o.t.Context(), taker, map[string]string{"http": o.address(taker, 0)}))
+	o.reconnect(taker)
+	if step == takerWhileSaving {
+		// It serves what it has saved before the map has heard.
+		led = append(led, moving.Range)
+	}
 	// Its last reports may still be on their way.
 	o.await("its silence", func() bool { return o.store(victim).Silent >= 2*time.Second })
 	o.await("the map", func() bool { spans = o.spans(); return spans != nil })
@@ -391,6 +421,9 @@ func (o *owners) intercept(taker uint64, step moveStep) (reached chan struct{}) 
 			return
 		}
 		body, _ := io.ReadAll(r.Body)
+		if r.Method == http.MethodPost {
+			o.parcel.Store(new(string(body)))
+		}
 		pass := func() int {
 			status, _ := o.request(http.DefaultClient, r.Method, taker, r.URL.Path, string(body))
 			return status
@@ -430,42 +463,26 @@ func (o *owners) store(id uint64) client.Store {
 
 // remove gives a store up only if it must. That can cost the keys that it led, and no others.
 func (o *owners) remove(victim uint64, led []region.Range) {
-	o.await("the store to be removed", func() bool {
-		switch s := o.store(victim); {
-		case s.ID != 0 && !s.Down && !s.Removed:
-			return false
-		case s.Removed && !s.GiveUpUnconfirmed, !s.Removed && o.client().RemoveStore(o.t.Context(), victim) == nil:
-			return true
-		}
+	_ = o.client().DrainStore(o.t.Context(), victim)
+	if s := o.store(victim); s.ID != 0 && !s.Removed && o.client().RemoveStore(o.t.Context(), victim) != nil {
+		o.forfeit(led)
+		o.giveUp(victim)
+	}
+	// A region that was leaving for the store is lost to feeds, even if that never had it.
+	if code, _, _ := run(o.t, o.now.Load().aimed("survey")...); code != 0 {
 		o.live = nil
-		for _, k := range o.keys {
-			k.mu.Lock()
-			// A key that has had a write since the first give-up has a new owner.
-			k.givenUp = k.givenUp || !o.gaveUp && slices.ContainsFunc(led, func(keys region.Range) bool { return keys.Contains([]byte(k.name)) })
-			k.mu.Unlock()
-		}
-		o.gaveUp = true
-		return o.client().GiveUpStore(o.t.Context(), victim) == nil
-	})
+		o.survey()
+	}
 	o.backUp()
 }
 
-// awaitOwners waits until the map has every key from a live store, with no peer on the one that was removed.
-func (o *owners) awaitOwners(victim uint64) {
-	o.await("every key to have a live owner", func() bool {
-		spans := o.spans()
-		return spans != nil && !slices.ContainsFunc(spans, func(s region.Span) bool { return s.IsGap() || s.Unconfirmed() || slices.Contains(s.Peers, victim) })
-	})
-}
-
-// bringBack starts a store whose removal a restore has undone, once the true leaders of its old keys have reported.
-func (o *owners) bringBack(victim uint64) (started bool) {
-	if o.store(victim).Removed {
-		return false
+// forfeit lets some keys hold anything.
+func (o *owners) forfeit(led []region.Range) {
+	for _, k := range o.keys {
+		k.mu.Lock()
+		k.givenUp = slices.ContainsFunc(led, func(keys region.Range) bool { return keys.Contains([]byte(k.name)) })
+		k.mu.Unlock()
 	}
-	o.awaitOwners(victim)
-	o.startNode(victim)
-	return true
 }
 
 // checkKeys requires that each key is served by one node, and that the feeds agree.

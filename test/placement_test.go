@@ -231,6 +231,7 @@ func TestFeedsGoOnOnceTheKeysOfALostStoreAreGivenUp(t *testing.T) {
 	require.Contains(t, c.quarry("rebalance"), "its leader is down")
 
 	c.quarry("store", "remove", "3", "--give-up-keys")
+	c.quarry("survey", "--give-up-keys")
 	_, now = c.issue()
 	_, err = readThrough(feed, now)
 	require.ErrorIs(t, err, client.ErrExpired)

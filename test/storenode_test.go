@@ -1,16 +1,18 @@
 package test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"quarry.example/quarry/client"
@@ -20,152 +22,363 @@ import (
 	"quarry.example/quarry/storenode"
 )
 
-// regionDisk is a storenode.Engine with regions and no data, and a Courier that reaches nobody.
-type regionDisk struct {
-	storenode.Engine
-	storenode.Courier
+// timeToErr is how long a node is given to do what it must not.
+const timeToErr = time.Second
+
+// memoryFolder is a storenode.Engine that a test can copy at any moment.
+type memoryFolder struct {
 	mu      sync.Mutex
-	regions []region.Region
-	bounds  storenode.Bounds
-	// loaded, if set, is called after each Load.
-	loaded func()
-	// measuring is held to stall Measure, and with it the node's reports.
-	measuring sync.Mutex
-	leaving   []region.Region
-	takeBack  func(back region.Region, lost region.Timestamp)
-	// sent, forgot and tookBack say that those have been called.
-	sent, forgot, tookBack atomic.Bool
-	// noCourier has it be an Engine alone.
-	noCourier bool
+	saves   uint64
+	records map[string][]byte
+	changes []region.Change
+	// around, if set, is called before and after each save.
+	around atomic.Pointer[func(b storenode.Batch, saved bool) error]
 }
 
-// idleDisk has been used, and has no regions.
-func idleDisk() *regionDisk { return &regionDisk{bounds: storenode.Bounds{Timestamp: 1}} }
+func newFolder() *memoryFolder { return &memoryFolder{records: map[string][]byte{}} }
 
-func (d *regionDisk) Load() ([]region.Region, storenode.Bounds, error) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.loaded != nil {
-		defer d.loaded()
+func (f *memoryFolder) copy() *memoryFolder {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return &memoryFolder{saves: f.saves, records: maps.Clone(f.records), changes: slices.Clone(f.changes)}
+}
+
+func (f *memoryFolder) Save(b storenode.Batch) (saves uint64, err error) {
+	if around := f.around.Load(); around != nil {
+		if err := (*around)(b, false); err != nil {
+			return 0, err
+		}
+		defer func() { err = (*around)(b, true) }()
 	}
-	return slices.Clone(d.regions), d.bounds, nil
-}
-
-func (d *regionDisk) SaveRegions(old, next []region.Region) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.regions = append(slices.DeleteFunc(d.regions, func(r region.Region) bool {
-		return slices.ContainsFunc(old, func(gone region.Region) bool { return gone.ID == r.ID })
-	}), next...)
-	return nil
-}
-
-func (d *regionDisk) SaveBounds(bounds storenode.Bounds) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.bounds = bounds
-	return nil
-}
-
-func (*regionDisk) Save([]region.Change) error          { return nil }
-func (*regionDisk) Discard(region.Timestamp) error      { return nil }
-func (d *regionDisk) Leaving() ([]region.Region, error) { return d.leaving, nil }
-
-func (d *regionDisk) Measure(region.Range) (uint64, uint64, []byte, error) {
-	d.measuring.Lock()
-	defer d.measuring.Unlock()
-	return 0, 0, nil, nil
-}
-
-func (d *regionDisk) Send(context.Context, region.Region) error {
-	d.sent.Store(true)
-	return io.EOF
-}
-
-func (d *regionDisk) Forget(region.Region) error {
-	d.forgot.Store(true)
-	return nil
-}
-
-func (d *regionDisk) TakeBack(_, back region.Region, lost region.Timestamp) error {
-	if d.tookBack.Store(true); d.takeBack != nil {
-		d.takeBack(back, lost)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, keys := range b.Clear {
+		f.changes = slices.DeleteFunc(f.changes, func(c region.Change) bool { return keys.Contains(c.Key) })
 	}
-	return nil
+	f.changes = append(f.changes, b.Changes...)
+	slices.SortStableFunc(f.changes, func(a, b region.Change) int { return bytes.Compare(a.Key, b.Key) })
+	maps.Copy(f.records, b.Records)
+	f.saves++
+	return f.saves, nil
 }
 
-// withWholeRegion returns a cluster whose map has one region, on store 1.
-func withWholeRegion(t *testing.T) (*cluster, region.Region) {
-	c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
-	whole := region.Region{ID: 1, Epoch: region.Epoch{Version: 1}, Leader: 1, Term: 1, Peers: []uint64{1}}
-	n, stop := c.startStorenode(&regionDisk{regions: []region.Region{whole}})
-	awaitWrite(t, n)
-	require.Eventually(t, func() bool {
-		stores, err := c.Client.Stores(t.Context())
-		return err == nil && stores[0].TakesOrders
-	}, patience, 10*time.Millisecond)
-	stop()
-	return c, whole
-}
+func (f *memoryFolder) Saves() (uint64, error)       { return f.copy().saves, nil }
+func (*memoryFolder) Discard(region.Timestamp) error { return nil }
 
-func (c *cluster) startStorenode(disk *regionDisk) (_ *storenode.Node, stop func()) {
-	return c.startStorenodeAs(1, disk, 0)
-}
+func (*memoryFolder) Measure(region.Range) (uint64, uint64, []byte, error) { return 0, 0, nil, nil }
 
-func (c *cluster) startStorenodeAs(id uint64, disk *regionDisk, heartbeatEvery time.Duration) (_ *storenode.Node, stop func()) {
-	own, err := client.New(client.Config{Endpoints: c.Endpoints(), Timeout: patience})
-	require.NoError(c.t, err)
-	ctx, cancel := context.WithCancel(c.t.Context())
-	var courier storenode.Courier
-	if !disk.noCourier {
-		courier = disk
+func (f *memoryFolder) Records(prefix string, yield func([]byte) error) (err error) {
+	records := f.copy().records
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		if err == nil && strings.HasPrefix(name, prefix) && records[name] != nil {
+			err = yield(records[name])
+		}
 	}
+	return err
+}
+
+func (f *memoryFolder) between(keys region.Range, after, through region.Timestamp) []region.Change {
+	return slices.DeleteFunc(f.copy().changes, func(c region.Change) bool {
+		return !keys.Contains(c.Key) || c.Timestamp <= after || c.Timestamp > through
+	})
+}
+
+func (f *memoryFolder) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) (err error) {
+	for _, c := range f.between(keys, after, through) {
+		if err == nil {
+			err = yield(c)
+		}
+	}
+	return err
+}
+
+func (f *memoryFolder) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) (err error) {
+	all := f.between(keys, 0, at)
+	for i, c := range all {
+		if err == nil && (i+1 == len(all) || !bytes.Equal(all[i+1].Key, c.Key)) {
+			err = yield(c)
+		}
+	}
+	return err
+}
+
+// storenodes runs package storenode in the test's own process, and is the nodes' Courier.
+type storenodes struct {
+	*cluster
+	running sync.Map
+	// onSend, if set, is called before a region is taken.
+	onSend func(manifest []byte) error
+}
+
+type runningNode struct {
+	*storenode.Node
+	folder *memoryFolder
+	stop   func()
+}
+
+// startStorenodes starts stores 1, which has every key and a value for x, and 2.
+func startStorenodes(t *testing.T) (s *storenodes, first, second *runningNode) {
+	t.Parallel()
+	s = &storenodes{cluster: startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})}
+	first, second = s.start(1, newFolder()), s.start(2, newFolder())
+	require.NoError(t, first.put(t.Context(), "first"))
+	return s, first, second
+}
+
+func (s *storenodes) try(id uint64, folder *memoryFolder) (*runningNode, error) {
+	own, err := client.New(client.Config{Endpoints: s.Endpoints(), Timeout: patience})
+	require.NoError(s.t, err)
+	s.t.Cleanup(own.Close)
+	ctx, cancel := context.WithCancel(s.t.Context())
 	n, err := storenode.Start(ctx, storenode.Config{
-		Client: own, Engine: disk, Courier: courier, Store: client.Store{ID: id, Address: fmt.Sprint("store.invalid:", id)},
-		Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"}, HeartbeatEvery: heartbeatEvery,
+		Client: own, Engine: folder, Courier: courierOf{s, folder}, Store: client.Store{ID: id, Address: fmt.Sprint("store.invalid:", id)},
+		Listen: storefeed.ListenConfig{Address: "127.0.0.1:0"}, First: id == 1,
 	})
-	require.NoError(c.t, err)
-	stop = sync.OnceFunc(func() {
+	if err != nil {
 		cancel()
-		_ = n.Wait()
-		own.Close()
-	})
-	c.t.Cleanup(stop)
-	return n, stop
-}
-
-func awaitWrite(t *testing.T, n *storenode.Node) {
-	require.Eventually(t, func() bool {
-		_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
-		return err == nil
-	}, patience, time.Millisecond)
-}
-
-func TestAStorenodeTakesUpWhatItsPredecessorLeftAtTheFence(t *testing.T) {
-	t.Parallel()
-	c, whole := withWholeRegion(t)
-	disk := &regionDisk{regions: []region.Region{whole}}
-	// The predecessor releases the region just after its successor's first look.
-	disk.loaded = func() { disk.regions, disk.loaded = nil, nil }
-	n, stop := c.startStorenode(disk)
-	_, err := n.Write(t.Context(), region.Change{Key: []byte("a")})
-	require.ErrorIs(t, err, storenode.ErrNotLeader)
-	stop()
-	require.Empty(t, disk.regions)
-}
-
-func TestAStorenodeThatRestartsAnnouncesASplitWhole(t *testing.T) {
-	t.Parallel()
-	c, whole := withWholeRegion(t)
-	const count = 3000
-	disk, rest := new(regionDisk), whole
-	rest.Epoch.Version++
-	for i := range count - 1 {
-		piece := rest
-		piece.ID, piece.Range.End = uint64(2+i), fmt.Appendf(nil, "k%04d", i)
-		disk.regions, rest.Range.Start = append(disk.regions, piece), piece.Range.End
+		return nil, err
 	}
-	disk.regions = append(disk.regions, rest)
+	running := &runningNode{n, folder, func() { cancel(); _ = n.Wait() }}
+	s.t.Cleanup(running.stop)
+	s.running.Store(id, running)
+	return running, nil
+}
+
+func (s *storenodes) start(id uint64, folder *memoryFolder) *runningNode {
+	n, err := s.try(id, folder)
+	require.NoError(s.t, err)
+	s.awaitStore(id, func(s client.Store) bool { return s.TakesOrders })
+	return n
+}
+
+func (s *storenodes) requireOld(id uint64, folder *memoryFolder) {
+	s.t.Helper()
+	saves := folder.saves
+	_, err := s.try(id, folder)
+	require.ErrorIs(s.t, err, client.ErrOldFolder)
+	require.Equal(s.t, saves, folder.copy().saves, "starts that are refused must not raise its mark")
+}
+
+func (c *cluster) awaitStore(id uint64, wanted func(client.Store) bool) {
+	require.Eventually(c.t, func() bool {
+		stores, _ := c.Client.AllStores(c.t.Context())
+		return slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id && wanted(s) })
+	}, patience, 10*time.Millisecond)
+}
+
+// order returns one for the region of x.
+func (s *storenodes) order(step client.Step) client.Order {
+	var span region.Span
+	require.Eventually(s.t, func() bool { span, _ = s.Client.Locate(s.t.Context(), []byte("x")); return !span.IsGap() }, patience, 10*time.Millisecond)
+	return client.Order{Region: span.Region, Steps: []client.Step{step}}
+}
+
+// transfer returns the order that hands x to store 2.
+func (s *storenodes) transfer(giver *runningNode) client.Order {
+	require.NoError(s.t, giver.Obey(s.t.Context(), s.order(client.Step{Kind: client.AddPeer, Store: 2})))
+	return s.order(client.Step{Kind: client.TransferLeader, Store: 2})
+}
+
+type courierOf struct {
+	*storenodes
+	folder *memoryFolder
+}
+
+func (c courierOf) Offer(ctx context.Context, store uint64, manifest []byte) error {
+	taker, _ := c.running.Load(store)
+	return taker.(*runningNode).AwaitVacancy(ctx, manifest)
+}
+
+func (c courierOf) Send(ctx context.Context, store uint64, keys region.Range, manifest func() ([]byte, error)) error {
+	history := c.folder.between(keys, 0, 1<<64-1)
+	sent, err := manifest()
+	if err == nil && c.onSend != nil {
+		err = c.onSend(sent)
+	}
+	if err != nil {
+		return err
+	}
+	taker, _ := c.running.Load(store)
+	return taker.(*runningNode).Take(ctx, sent, func(b storenode.Batch) (uint64, error) {
+		b.Changes = history
+		return taker.(*runningNode).folder.Save(b)
+	})
+}
+
+func (n *runningNode) put(ctx context.Context, value string) error {
+	_, err := n.Write(ctx, region.Change{Key: []byte("x"), Value: []byte(value)})
+	return err
+}
+
+func (n *runningNode) await(t *testing.T, want string) {
+	t.Helper()
+	var value []byte
+	require.Eventually(t, func() bool {
+		var err error
+		value, _, err = n.Get(t.Context(), []byte("x"))
+		return err == nil
+	}, patience, 10*time.Millisecond)
+	require.Equal(t, want, string(value))
+}
+
+func (n *runningNode) keepsData() bool { return len(n.folder.copy().changes) > 0 }
+
+// stallWrites holds up each save of changes, before or after it is made, until resume is called.
+func (n *runningNode) stallWrites(t *testing.T, whenSaved bool) (reached <-chan struct{}, resume func()) {
+	arrived, arrive := context.WithCancel(t.Context())
+	stalled, resume := context.WithCancel(t.Context())
+	n.folder.around.Store(new(func(b storenode.Batch, saved bool) error {
+		if len(b.Changes) > 0 && saved == whenSaved {
+			arrive()
+			<-stalled.Done()
+		}
+		return nil
+	}))
+	return arrived.Done(), resume
+}
+
+func TestStorenodeCannotStartWithoutAWriteThatItConfirmed(t *testing.T) {
+	s, first, _ := startStorenodes(t)
+	var before *memoryFolder
+	first.folder.around.Store(new(func(b storenode.Batch, saved bool) error {
+		if len(b.Changes) > 0 && !saved {
+			before = first.folder.copy()
+		}
+		return nil
+	}))
+	require.NoError(t, first.put(t.Context(), "confirmed"))
+	s.requireOld(1, before)
+	s.requireOld(1, newFolder())
+	first.await(t, "confirmed")
+	s.start(1, first.folder.copy()).await(t, "confirmed")
+	require.ErrorIs(t, first.put(t.Context(), "fenced"), client.ErrFenced)
+}
+
+func TestStorenodeCannotStartWithoutAMoveThatItTookPartIn(t *testing.T) {
+	s, first, second := startStorenodes(t)
+	order := s.transfer(first)
+	giver, taker, sent := first.folder.copy(), second.folder.copy(), make(chan struct{})
+	s.onSend = func([]byte) error {
+		defer close(sent)
+		if _, err := s.try(1, giver); !errors.Is(err, client.ErrOldFolder) {
+			t.Errorf("a folder from before the region was sent: %v", err)
+		}
+		return nil
+	}
+	require.NoError(t, first.Obey(t.Context(), order))
+	<-sent
+	require.False(t, t.Failed())
+	require.Eventually(t, func() bool { return !first.keepsData() }, patience, 10*time.Millisecond)
+	s.requireOld(2, taker)
+	second.await(t, "first")
+}
+
+func TestStorenodeShowsNoWriteUntilTheReplicasHaveItsMark(t *testing.T) {
+	s, first, _ := startStorenodes(t)
+	reached, resume := first.stallWrites(t, true)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	written := make(chan error, 1)
+	go func() { written <- first.put(ctx, "second") }()
+	<-reached
+	first.await(t, "first")
+	replica := s.Processes()[0]
+	replica.Kill()
+	cancel()
+	resume()
+	require.Never(t, func() bool { return len(written) > 0 }, timeToErr, 10*time.Millisecond, "it may neither confirm the write, nor say that it failed")
+	require.ErrorIs(t, first.put(ctx, "third"), context.Canceled, "a write behind it keeps to its deadline")
+	require.NoError(t, replica.Start())
+	require.NoError(t, <-written)
+	first.await(t, "second")
+}
+
+func TestStorenodeSendsARegionWithTheWritesThatWereOpen(t *testing.T) {
+	s, first, second := startStorenodes(t)
+	order := s.transfer(first)
+	reached, resume := first.stallWrites(t, false)
+	written, obeyed := make(chan error, 1), make(chan error, 1)
+	go func() { written <- first.put(t.Context(), "open") }()
+	<-reached
+	go func() { obeyed <- first.Obey(t.Context(), order) }()
+	require.Never(t, second.keepsData, timeToErr, 10*time.Millisecond)
+	resume()
+	require.NoError(t, errors.Join(<-written, <-obeyed))
+	second.await(t, "open")
+}
+
+func TestStorenodeRaisesItsBoundBeforeItTakesARegion(t *testing.T) {
+	s, first, second := startStorenodes(t)
+	order := s.transfer(first)
+	// The taker's ticks do not get to save a bound, while the giver writes at a later time.
+	stalled, resume := context.WithCancel(t.Context())
+	defer resume()
+	second.folder.around.Store(new(func(b storenode.Batch, _ bool) error {
+		if b.Records["bound"] != nil {
+			<-stalled.Done()
+		}
+		return nil
+	}))
+	require.NoError(t, s.Client.RaiseFloors(t.Context(), client.Floors{Timestamp: region.TimestampAt(time.Now().Add(time.Hour))}))
+	require.NoError(t, first.put(t.Context(), "later"))
+	require.NoError(t, first.Obey(t.Context(), order))
+	require.Never(t, second.keepsData, timeToErr, 10*time.Millisecond)
+	resume()
+	second.await(t, "later")
+}
+
+func TestStorenodeStopsOnASaveThatFailsAndShowsNothingOfIt(t *testing.T) {
+	s, first, _ := startStorenodes(t)
+	order, broken := s.order(client.Step{Kind: client.Split, Keys: [][]byte{[]byte("m")}}), errors.New("the disk has failed")
+	first.folder.around.Store(new(func(b storenode.Batch, _ bool) error {
+		if len(b.Records) > 1 {
+			return broken
+		}
+		return nil
+	}))
+	require.ErrorIs(t, first.Obey(t.Context(), order), client.ErrOutdated, "the step may be on disk, so it must not be declined")
+	require.ErrorIs(t, first.Wait(), broken)
+	require.Equal(t, order.Region.Epoch, s.order(client.Step{}).Region.Epoch)
+	require.NoError(t, s.start(1, first.folder.copy()).Obey(t.Context(), order))
+}
+
+func TestStorenodeIsRemovedOnlyOnItsOwnWord(t *testing.T) {
+	s, first, second := startStorenodes(t)
+	var lost atomic.Bool
+	lost.Store(true)
+	s.onSend = func([]byte) error {
+		if lost.Load() {
+			return errors.New("lost on the way")
+		}
+		return nil
+	}
+	require.NoError(t, first.Obey(t.Context(), s.transfer(first)))
+	s.quarry("reset-range", "--all", "--yes")
+	s.quarry("store", "drain", "1")
+	removed := func() bool { return s.Client.RemoveStore(t.Context(), 1) == nil }
+	require.Never(t, removed, 3*timeToErr, 50*time.Millisecond, "the map gives it nothing, and it has the only copy")
+	lost.Store(false)
+	second.await(t, "first")
+	require.NoError(t, second.Obey(t.Context(), s.order(client.Step{Kind: client.RemovePeer, Store: 1})))
+	require.Eventually(t, removed, patience, 50*time.Millisecond)
+	require.ErrorIs(t, first.Wait(), client.ErrFenced)
+}
+
+func TestStorenodeThatRestartsAnnouncesASplitWhole(t *testing.T) {
+	s, first, _ := startStorenodes(t)
+	const count = 1000
+	split := client.Step{Kind: client.Split}
+	for i := range count - 1 {
+		split.Keys = append(split.Keys, fmt.Appendf(nil, "k%04d", i))
+	}
+	order := s.order(split)
+	first.folder.around.Store(new(func(b storenode.Batch, saved bool) error {
+		if saved && len(b.Records) >= count {
+			return errors.New("it crashes once the split is on disk")
+		}
+		return nil
+	}))
+	require.Error(t, first.Obey(t.Context(), order))
 
 	var halves atomic.Int64
 	var readers sync.WaitGroup
@@ -174,54 +387,34 @@ func TestAStorenodeThatRestartsAnnouncesASplitWhole(t *testing.T) {
 	for range 4 {
 		readers.Go(func() {
 			for size := (region.Size{}); size.Regions != count && ctx.Err() == nil; {
-				if size, _ = c.Client.Size(ctx, region.Range{}); size.HasGaps {
+				if size, _ = s.Client.Size(ctx, region.Range{}); size.HasGaps {
 					halves.Add(1)
 				}
 			}
 		})
 	}
-	c.startStorenode(disk)
+	s.start(1, first.folder.copy())
 	readers.Wait()
 	require.NoError(t, ctx.Err())
 	require.Zero(t, halves.Load())
 }
 
-func TestAStorenodeThatHasLostARegionDeclinesItsOrders(t *testing.T) {
-	t.Parallel()
-	c, whole := withWholeRegion(t)
-	id, err := c.Client.AddOrder(t.Context(), client.Order{Region: whole, Steps: []client.Step{{Kind: client.Split}}})
-	require.NoError(t, err)
-	c.startStorenode(idleDisk())
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	ended, err := c.Client.AwaitOrder(ctx, id)
-	require.NoError(t, err)
-	require.Equal(t, client.OrderDeclined, ended.Outcome)
-	require.Contains(t, ended.Detail, "does not have region 1")
+// claim makes a report in any store's name.
+func (c *cluster) claim(r region.Region) {
+	reporter := c.Client.NewReporter(client.ReporterConfig{})
+	defer reporter.Close()
+	require.NoError(c.t, reporter.Announce([]region.Report{{Region: r}}, 0))
+	require.Eventually(c.t, func() bool {
+		held, err := c.Client.Locate(c.t.Context(), r.Range.Start)
+		return err == nil && held.ID == r.ID && held.Epoch == r.Epoch
+	}, patience, 10*time.Millisecond)
 }
 
-func TestAStorenodeTakesBackARegionThatTheMapDoesNotShow(t *testing.T) {
-	t.Parallel()
-	for _, taker := range []struct{ givenUp, waitsForTheMap bool }{{false, true}, {true, true}, {false, false}} {
-		givenUp, mayHaveServed := taker.givenUp, taker.givenUp || !taker.waitsForTheMap
-		c := startCluster(t, localcluster.Config{Replicas: 1, Unpinned: true})
-		leaving := region.Region{ID: 1, Epoch: region.Epoch{Version: 1, ConfVer: 1}, Leader: 2, Term: 2, Peers: []uint64{1, 2}}
-		var removing atomic.Bool
-		n, _ := c.startStorenode(&regionDisk{leaving: []region.Region{leaving}, takeBack: func(back region.Region, lost region.Timestamp) {
-			assert.True(t, removing.Load(), "its taker has not been removed")
-			assert.Equal(t, mayHaveServed, lost != 0)
-			assert.Greater(t, back.Epoch.Version, leaving.Epoch.Version+1, "a split by the taker, even after a restore, must not outdate it")
-		}})
-		// It has time to act on a taker that is not listed.
-		time.Sleep(time.Second)
-		if taker.waitsForTheMap {
-			c.startIdleStore(2)
-		} else {
-			c.registered(client.Store{ID: 2, Address: "store.invalid:2"})
-		}
-		c.quarry("store", "drain", "2")
-		removing.Store(true)
-		c.quarry("store", "remove", "2", fmt.Sprint("--give-up-keys=", givenUp))
-		awaitWrite(t, n)
-	}
+func TestStorenodeDeclinesOrdersForARegionThatOnlyTheMapGivesIt(t *testing.T) {
+	s, first, second := startStorenodes(t)
+	wrong := region.Region{ID: 1 << 20, Epoch: region.Epoch{Version: 50}, Leader: 2, Term: 1, Peers: []uint64{2}}
+	s.claim(wrong)
+	require.ErrorContains(t, second.Obey(t.Context(), s.order(client.Step{Kind: client.Split})), "does not have region")
+	require.ErrorIs(t, second.put(t.Context(), "wrong"), storenode.ErrNotLeader)
+	first.await(t, "first")
 }

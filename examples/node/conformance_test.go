@@ -16,11 +16,12 @@ import (
 	"quarry.example/quarry/storetest"
 )
 
-func TestStorageConforms(t *testing.T) {
-	e, err := openEngine(t.TempDir())
-	require.NoError(t, err)
-	storetest.TestStorage(t, e)
-	require.NoError(t, e.close())
+func TestEngineConforms(t *testing.T) {
+	storetest.TestEngine(t, func(dir string) (storenode.Engine, func() error) {
+		e, err := openEngine(dir)
+		require.NoError(t, err)
+		return e, e.close
+	})
 }
 
 type testedNode struct{ *node }
@@ -59,12 +60,25 @@ func TestNodeConforms(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", quarry, "../../cmd/quarry").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
-	storetest.TestNode(t, storetest.Config{Quarry: quarry, NotLeader: storenode.ErrNotLeader, Start: func(t *testing.T, s storetest.Setting) storetest.Node {
-		n, err := start(context.WithoutCancel(t.Context()), settings{
+	startAs := func(t *testing.T, s storetest.Setting) (*node, error) {
+		return start(context.WithoutCancel(t.Context()), settings{
 			id: s.ID, endpoints: strings.Join(s.Endpoints, ","), dir: s.Dir, listen: s.Address, http: "127.0.0.1:0", first: s.First,
 			discardEvery: 200 * time.Millisecond, aroundWrite: s.Disk,
 		})
-		require.NoError(t, err)
-		return testedNode{n}
-	}})
+	}
+	storetest.TestNode(t, storetest.Config{
+		Quarry: quarry, NotLeader: storenode.ErrNotLeader,
+		Start: func(t *testing.T, s storetest.Setting) storetest.Node {
+			n, err := startAs(t, s)
+			require.NoError(t, err)
+			return testedNode{n}
+		},
+		Refusal: func(t *testing.T, s storetest.Setting) error {
+			n, err := startAs(t, s)
+			if err == nil {
+				testedNode{n}.Stop()
+			}
+			return err
+		},
+	})
 }

@@ -3,9 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,29 +14,23 @@ import (
 // The first byte of a Pebble key says what it holds.
 const (
 	versionPrefix = 'v' // the user's key, escaped, and a timestamp
-	recordPrefix  = 'k' // a region's first key
-	receiptPrefix = 'h' // a region's ID, term and epoch: that handover has been taken
-	storeKey      = "s"
-	boundsKey     = "b"
-	discardedKey  = "d"
-	// Records were once kept by ID, which a region that arrives can share with one that is leaving.
-	byIDPrefix = 'r'
+	recordPrefix  = "n" // the name of one of storenode's records
+	savesKey      = "m"
 )
 
 // engine is a storenode.Engine on Pebble.
 type engine struct {
 	db *pebble.DB
-	// aroundWrite, if set, is called before and after each write. Tests use it to slow the disk and to fail it.
+	// aroundWrite is called before and after each write. Tests use it to slow the disk and to fail it.
 	aroundWrite func(written bool) error
 
 	// open is held for reading by each read, since feed servers' may outlast the node.
 	open   sync.RWMutex
 	closed bool
 
-	// mu guards the rest, which mirrors the disk.
-	mu        sync.Mutex
-	records   map[string]record
-	discarded region.Timestamp
+	// ordering is held to put a batch in Pebble's log, but not while that is synced. saves counts those that are in it.
+	ordering sync.Mutex
+	saves    uint64
 }
 
 func openEngine(dir string) (*engine, error) {
@@ -46,17 +38,9 @@ func openEngine(dir string) (*engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &engine{db: db, records: map[string]record{}}
-	var byID []record
-	err = errors.Join(e.get([]byte(discardedKey), &e.discarded),
-		e.eachRecord(recordPrefix, func(r record) { e.records[string(r.Range.Start)] = r }),
-		e.eachRecord(byIDPrefix, func(r record) { byID = append(byID, r) }))
-	if err != nil || len(byID) == 0 {
-		return e, err
-	}
-	return e, e.replace(nil, byID, func(b *batch) {
-		b.err = errors.Join(b.err, b.DeleteRange([]byte{byIDPrefix}, []byte{byIDPrefix + 1}, nil))
-	})
+	e := &engine{db: db, aroundWrite: func(bool) error { return nil }}
+	e.saves, err = e.Saves()
+	return e, err
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -86,9 +70,11 @@ func (e *engine) each(from, to []byte, visit func(key, value []byte) error) erro
 	return errors.Join(err, it.Close())
 }
 
-// get leaves value as it is if the key is absent.
-func (e *engine) get(key []byte, value any) error {
-	return e.each(key, append(slices.Clone(key), 0), func(_, encoded []byte) error { return json.Unmarshal(encoded, value) })
+// under visits the keys that start with prefix, whose last byte must not be 0xff.
+func (e *engine) under(prefix string, visit func(key, value []byte) error) error {
+	end := []byte(prefix)
+	end[len(end)-1]++
+	return e.each([]byte(prefix), end, visit)
 }
 
 // batch is writes that reach the disk together.
@@ -97,47 +83,52 @@ type batch struct {
 	err error
 }
 
-func (b *batch) put(key []byte, value any) {
-	encoded, err := json.Marshal(value)
-	b.err = errors.Join(b.err, err, b.Set(key, encoded, nil))
-}
+func (b *batch) note(err error) { b.err = errors.Join(b.err, err) }
 
 func (b *batch) putChange(c region.Change) {
 	value := append([]byte{1}, c.Value...)
 	if c.Deleted {
 		value = []byte{0}
 	}
-	b.err = errors.Join(b.err, b.Set(versionKey(c.Key, c.Timestamp), value, nil))
+	b.note(b.Set(versionKey(c.Key, c.Timestamp), value, nil))
 }
 
-func (b *batch) clear(keys region.Range) {
-	from, to := boundsOf(keys)
-	b.err = errors.Join(b.err, b.DeleteRange(from, to, nil))
-}
-
-func (e *engine) write(fill func(*batch)) (err error) {
+// write makes a batch durable. If it is counted, it returns the count.
+func (e *engine) write(counted bool, fill func(*batch)) (saves uint64, err error) {
 	b := &batch{Batch: e.db.NewBatch()}
 	defer b.Close()
-	around := func(written bool) {
-		if err == nil && e.aroundWrite != nil {
-			err = e.aroundWrite(written)
-		}
+	if fill(b); b.err != nil {
+		return 0, b.err
 	}
-	fill(b)
-	err = b.err
-	if around(false); err == nil {
-		err = b.Commit(pebble.Sync)
+	if err := e.aroundWrite(false); err != nil {
+		return 0, err
 	}
-	around(true)
-	return err
+	if saves, err = e.apply(b, counted); err != nil {
+		return 0, err
+	}
+	if err := b.SyncWait(); err != nil {
+		return 0, err
+	}
+	return saves, e.aroundWrite(true)
 }
 
-func numberKey(prefix byte, numbers ...uint64) []byte {
-	key := []byte{prefix}
-	for _, n := range numbers {
-		key = binary.BigEndian.AppendUint64(key, n)
+// apply gives a batch its place in the log, which a crash keeps from the start on. Batches still share their syncs.
+func (e *engine) apply(b *batch, counted bool) (saves uint64, _ error) {
+	e.ordering.Lock()
+	defer e.ordering.Unlock()
+	if saves = e.saves; counted {
+		if saves++; saves == 1 {
+			b.dropEarlier()
+		}
+		b.note(b.Set([]byte(savesKey), binary.BigEndian.AppendUint64(nil, saves), nil))
 	}
-	return key
+	if b.err == nil {
+		b.note(e.db.ApplyNoSyncWait(b.Batch, pebble.Sync))
+	}
+	if b.err == nil {
+		e.saves = saves
+	}
+	return saves, b.err
 }
 
 // versionKey sorts by the user's key, whatever bytes that has, and then by timestamp.

@@ -2,89 +2,84 @@ package main
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
 
 	"quarry.example/quarry/region"
-	"quarry.example/quarry/storefeed"
 	"quarry.example/quarry/storenode"
 )
 
-// read checks for expiry afterwards too, since history may be discarded meanwhile.
-func (e *engine) read(keys region.Range, from region.Timestamp, read func() error) error {
-	if expired := e.expiry(keys, from); expired != nil {
-		return expired
-	}
-	err := read()
-	return cmp.Or(e.expiry(keys, from), err)
-}
-
-func (e *engine) expiry(keys region.Range, from region.Timestamp) error {
-	for _, h := range e.horizons(keys) {
-		if from < h.Since {
-			return storefeed.ExpiredError{Keys: h.Keys}
-		}
-	}
-	return nil
-}
-
 func (e *engine) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
-	return e.read(keys, after, func() error {
-		return e.versions(keys, func(c region.Change) error {
-			if c.Timestamp <= after || c.Timestamp > through {
-				return nil
-			}
-			return yield(c)
-		})
+	return e.versions(keys, func(c region.Change) error {
+		if c.Timestamp <= after || c.Timestamp > through {
+			return nil
+		}
+		return yield(c)
 	})
 }
 
 func (e *engine) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
-	return e.read(keys, at, func() error {
-		newest := region.Change{Deleted: true}
-		flush := func() (err error) {
-			if !newest.Deleted {
-				err = yield(newest)
-			}
-			newest.Deleted = true
-			return err
+	newest := region.Change{Deleted: true}
+	flush := func() (err error) {
+		if !newest.Deleted {
+			err = yield(newest)
 		}
-		err := e.versions(keys, func(c region.Change) (err error) {
-			if !bytes.Equal(c.Key, newest.Key) {
-				err = flush()
-			}
-			if c.Timestamp <= at {
-				newest = c
-			}
-			return err
-		})
-		if err != nil {
-			return err
+		newest.Deleted = true
+		return err
+	}
+	err := e.versions(keys, func(c region.Change) (err error) {
+		if !bytes.Equal(c.Key, newest.Key) {
+			err = flush()
 		}
-		return flush()
+		if c.Timestamp <= at {
+			newest = c
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (e *engine) Save(save storenode.Batch) (uint64, error) {
+	return e.write(true, func(b *batch) {
+		for _, keys := range save.Clear {
+			from, to := boundsOf(keys)
+			b.note(b.DeleteRange(from, to, nil))
+		}
+		for _, c := range save.Changes {
+			b.putChange(c)
+		}
+		for name, value := range save.Records {
+			if key := []byte(recordPrefix + name); value == nil {
+				b.note(b.Delete(key, nil))
+			} else {
+				b.note(b.Set(key, value, nil))
+			}
+		}
 	})
 }
 
-func (e *engine) Save(changes []region.Change) error {
-	return e.write(func(b *batch) {
-		for _, c := range changes {
-			b.putChange(c)
-		}
+func (e *engine) Saves() (saves uint64, err error) {
+	err = e.under(savesKey, func(_, value []byte) error {
+		_, err := binary.Decode(value, binary.BigEndian, &saves)
+		return err
 	})
+	return saves, err
+}
+
+func (e *engine) Records(prefix string, yield func(value []byte) error) error {
+	return e.under(recordPrefix+prefix, func(_, value []byte) error { return yield(value) })
 }
 
 // Discard reads every version, which is good enough for an example.
 func (e *engine) Discard(point region.Timestamp) error {
-	e.mu.Lock()
-	e.discarded = max(e.discarded, point)
-	point = e.discarded
-	e.mu.Unlock()
-	return e.write(func(b *batch) {
-		b.put([]byte(discardedKey), point)
+	_, err := e.write(false, func(b *batch) {
 		var last region.Change
-		b.err = errors.Join(b.err, e.versions(region.Range{}, func(c region.Change) (err error) {
+		b.note(e.versions(region.Range{}, func(c region.Change) (err error) {
 			if c.Timestamp > point {
 				return nil
 			}
@@ -97,6 +92,7 @@ func (e *engine) Discard(point region.Timestamp) error {
 			return err
 		}))
 	})
+	return err
 }
 
 func (e *engine) Measure(keys region.Range) (total, count uint64, middle []byte, err error) {
@@ -111,21 +107,4 @@ func (e *engine) Measure(keys region.Range) (total, count uint64, middle []byte,
 		middle = starts[min(at+1, len(starts)-1)]
 	}
 	return total, uint64(len(starts)), middle, err
-}
-
-func (e *engine) Load() (led []region.Region, bounds storenode.Bounds, err error) {
-	err = e.get([]byte(boundsKey), &bounds)
-	return e.regions(false), bounds, err
-}
-
-func (e *engine) SaveRegions(old, next []region.Region) error {
-	var records []record
-	for _, r := range next {
-		records = append(records, e.recordOf(r))
-	}
-	return e.replace(old, records, func(*batch) {})
-}
-
-func (e *engine) SaveBounds(bounds storenode.Bounds) error {
-	return e.write(func(b *batch) { b.put([]byte(boundsKey), bounds) })
 }

@@ -24,12 +24,7 @@ const (
 
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc(fmt.Sprint("GET /stores/", n.id), fromPeer(func(ctx context.Context, p *parcel) error {
-		if p.Record.ID == 0 {
-			return nil
-		}
-		return n.served.AwaitVacancy(ctx, p.Record.Range)
-	}))
+	mux.HandleFunc(fmt.Sprint("PUT /stores/", n.id), fromPeer(n.awaitVacancy))
 	mux.HandleFunc(fmt.Sprint("POST /stores/", n.id), fromPeer(n.take))
 	byMethod := map[string]http.HandlerFunc{http.MethodGet: n.routed(n.get), http.MethodHead: n.routed(n.get), http.MethodPut: n.routed(n.write), http.MethodDelete: n.routed(n.write)}
 	// A mux would take "a//b" or ".." for an untidy path, and redirect to another key.
@@ -86,10 +81,10 @@ func (n *node) redirect(w http.ResponseWriter, r *http.Request, key []byte) (don
 	if err != nil || span.IsGap() || span.Unconfirmed() || span.Leader == n.id {
 		return false
 	}
-	address, err := n.addressOf(r.Context(), span.Leader)
+	leader, err := n.urlOf(r.Context(), span.Leader)
 	if err == nil {
 		// Whoever follows the redirect would resolve the keys "." and "..".
-		http.Redirect(w, r, "http://"+address+keysPath+strings.ReplaceAll(url.PathEscape(string(key)), ".", "%2E"), http.StatusTemporaryRedirect)
+		http.Redirect(w, r, leader+keysPath+strings.ReplaceAll(url.PathEscape(string(key)), ".", "%2E"), http.StatusTemporaryRedirect)
 	}
 	return err == nil
 }

@@ -4,14 +4,14 @@
 //	go run ./examples/node -id 1 -data data/node1 -http 127.0.0.1:7701 -first
 //
 // It keeps one copy of each region, and sends one whole when it moves, so regions should be a few MiB. Its HTTP port
-// checks nobody, so it listens only on loopback.
+// is on loopback. With -tls it needs a certificate too: see storehttp.Guard.
 package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"flag"
-	"fmt"
 	"log"
 	"log/slog"
 	"net"
@@ -26,6 +26,7 @@ import (
 
 	"quarry.example/quarry/client"
 	"quarry.example/quarry/storefeed"
+	"quarry.example/quarry/storehttp"
 	"quarry.example/quarry/storenode"
 	"quarry.example/quarry/tlsfolder"
 )
@@ -33,10 +34,9 @@ import (
 type settings struct {
 	id                                      uint64
 	endpoints, tls, dir, listen, http, zone string
-	// first makes the region that holds every key, if the folder is new and no store has any.
-	first        bool
-	discardEvery time.Duration
-	aroundWrite  func(written bool) error
+	first, rejoin                           bool
+	discardEvery                            time.Duration
+	aroundWrite                             func(written bool) error
 }
 
 func main() {
@@ -48,7 +48,8 @@ func main() {
 	flag.StringVar(&s.listen, "listen", "127.0.0.1:0", "address for feed servers")
 	flag.StringVar(&s.http, "http", "127.0.0.1:0", "loopback address for users and other nodes")
 	flag.StringVar(&s.zone, "zone", "", "its zone")
-	flag.BoolVar(&s.first, "first", false, "make the cluster's first region; give it to one node only")
+	flag.BoolVar(&s.first, "first", false, "take every key, if the cluster is new")
+	flag.BoolVar(&s.rejoin, "rejoin", false, "start the folder of a store that was given up under this new ID, with its data as spares")
 	flag.Parse()
 	if s.id == 0 || s.dir == "" {
 		log.Fatal("give -id and -data")
@@ -65,13 +66,14 @@ func run(s settings) error {
 	if err != nil {
 		return err
 	}
-	log.Printf("store %d serves http://%s/keys/", s.id, n.address)
+	log.Printf("store %d serves %s/keys/", s.id, n.url(n.address))
 	return n.wait()
 }
 
 type node struct {
 	id      uint64
 	address string
+	tls     *tls.Config
 	life    context.Context
 	stop    context.CancelCauseFunc
 	cluster *client.Client
@@ -83,9 +85,8 @@ type node struct {
 func start(ctx context.Context, s settings) (n *node, err error) {
 	n = &node{id: s.id}
 	n.life, n.stop = context.WithCancelCause(ctx)
-	config := client.Config{Endpoints: strings.Split(s.endpoints, ",")}
 	if s.tls != "" {
-		if config.TLS, err = tlsfolder.Follow(ctx, s.tls, slog.Default()); err != nil {
+		if n.tls, err = tlsfolder.Follow(ctx, s.tls, slog.Default()); err != nil {
 			return nil, err
 		}
 	}
@@ -93,17 +94,25 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
+	defer func(n *node) {
+		if err != nil {
+			err = errors.Join(err, listener.Close(), n.close(err))
+		}
+	}(n)
 	if n.address = listener.Addr().String(); !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		return nil, errors.New("-http must be a loopback address")
 	}
-	if n.cluster, err = client.New(config); err != nil {
+	if n.cluster, err = client.New(client.Config{Endpoints: strings.Split(s.endpoints, ","), TLS: n.tls}); err != nil {
 		return nil, err
 	}
 	if n.engine, err = openEngine(s.dir); err != nil {
 		return nil, err
 	}
-	n.engine.aroundWrite = s.aroundWrite
-	if err := n.engine.claim(s.id); err != nil {
+	if s.aroundWrite != nil {
+		n.engine.aroundWrite = s.aroundWrite
+	}
+	earlier, err := n.engine.earlier()
+	if err != nil {
 		return nil, err
 	}
 
@@ -112,9 +121,10 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 		labels["zone"] = s.zone
 	}
 	n.served, err = storenode.Start(n.life, storenode.Config{
-		Client: n.cluster, Engine: n.engine, Move: n.move, Courier: n, HeartbeatEvery: time.Second, DiscardEvery: s.discardEvery,
-		Store:  client.Store{ID: s.id, Labels: labels, InheritsExpiry: true},
-		Listen: storefeed.ListenConfig{Address: s.listen, TLS: config.TLS},
+		Client: n.cluster, Engine: n.engine, Courier: n, First: s.first, Rejoin: s.rejoin, Earlier: earlier,
+		HeartbeatEvery: time.Second, DiscardEvery: s.discardEvery,
+		Store:  client.Store{ID: s.id, Labels: labels},
+		Listen: storefeed.ListenConfig{Address: s.listen, TLS: n.tls},
 		Capacity: func() (total, available uint64, err error) {
 			usage, err := vfs.Default.GetDiskUsage(s.dir)
 			return usage.TotalBytes, usage.AvailBytes, err
@@ -123,32 +133,28 @@ func start(ctx context.Context, s settings) (n *node, err error) {
 	if err != nil {
 		return nil, err
 	}
-	n.web.Handler, n.web.ReadHeaderTimeout = n.routes(), time.Minute
+	if n.tls != nil {
+		listener = tls.NewListener(listener, n.tls)
+	}
+	n.web.Handler, n.web.ReadHeaderTimeout = storehttp.Guard(n.tls, "", n.routes()), time.Minute
 	go func() { n.stop(n.web.Serve(listener)) }()
-	if s.first {
-		return n, n.makeFirstRegion()
-	}
 	return n, nil
-}
-
-// claim refuses the data folder of another store. One that is still empty, as after a start that was refused, is nobody's.
-func (e *engine) claim(id uint64) error {
-	owner := id
-	led, bounds, err := e.Load()
-	if err := errors.Join(err, e.get([]byte(storeKey), &owner)); err != nil {
-		return err
-	}
-	if owner != id && (len(led) > 0 || bounds.Timestamp != 0) {
-		return fmt.Errorf("the data folder is that of store %d", owner)
-	}
-	return e.write(func(b *batch) { b.put([]byte(storeKey), id) })
 }
 
 // wait returns once the node has stopped, with the cause.
 func (n *node) wait() error {
 	err := n.served.Wait()
-	n.stop(err)
-	n.cluster.Close()
+	return errors.Join(err, n.close(err))
+}
+
+// close lets go of whatever start has opened.
+func (n *node) close(cause error) error {
+	if n.stop(cause); n.cluster != nil {
+		n.cluster.Close()
+	}
 	_ = n.web.Shutdown(context.WithoutCancel(n.life))
-	return errors.Join(err, n.engine.close())
+	if n.engine == nil {
+		return nil
+	}
+	return n.engine.close()
 }

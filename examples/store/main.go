@@ -101,7 +101,7 @@ func run(ctx context.Context) (err error) {
 // locate returns this store's region, or the gap that is to become it. After a reset, a gap may be other stores' keys.
 func (n *node) locate(ctx context.Context, stores []client.Store) (region.Span, error) {
 	held, err := n.cluster.Locate(ctx, nil)
-	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && !s.Removed && held.MayHide(s.Unaccounted) })
+	hidden := slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID != *storeID && !s.Removed && held.IsGap() })
 	if err == nil && (hidden || !held.Range.Equal(region.Range{}) || !held.IsGap() && held.Leader != *storeID) {
 		err = errors.New("this store is to hold every key, and the cluster has other regions")
 	}

@@ -9,129 +9,99 @@ import (
 	"slices"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/internal/ledger"
 	"quarry.example/quarry/region"
 )
 
-// versionLead is how far a region that is made anew starts ahead of the lost one. After a restore, the store that was
-// given up can return and split its copy before the true leader has reported, and must still be outdated then.
-const versionLead = 512
-
-// Obey carries out an order's present step. The node calls it for each order that it is given.
+// Obey carries out an order's present step, once no survey is under way. The node calls it for each order that it is given.
 func (n *Node) Obey(ctx context.Context, order client.Order) error {
-	kind := order.Step().Kind
-	err := n.awaitGuard(ctx, &order)
-	switch {
-	case errors.Is(err, errNoTrace):
-		err = n.explainAbsence(&order.Region)
-	case err != nil:
-	case kind == client.Split || kind == client.Merge || kind == client.RemovePeer:
-		err = n.Reshape(ctx, order)
-	case n.config.Move == nil:
-		err = fmt.Errorf("this store cannot %s", kind)
-	default:
-		err = n.config.Move(ctx, n, order)
-	}
-	if n.life.Err() != nil {
-		// The step may be on disk, so it must not be declined.
-		return client.ErrOutdated
+	ctx, release := n.whileAlive(ctx)
+	defer release()
+	err := retry(ctx, mustWait, func() error { return n.obey(ctx, &order) })
+	if err != nil {
+		// The step may have been done by an earlier call, or be on disk, and must not be declined then.
+		if stale := n.checkUndone(&order); stale != nil {
+			return stale
+		}
 	}
 	return err
 }
 
-var (
-	errNoTrace  = fmt.Errorf("%w: the store has none of the region's keys", client.ErrOutdated)
-	errUnserved = errors.New("the map has not saved this store as the region's leader")
-)
-
-// awaitGuard is check, but waits for the region's verdict, which an order can overtake.
-func (n *Node) awaitGuard(ctx context.Context, order *client.Order) error {
-	for {
-		n.mu.RLock()
-		err := n.check(ctx, order)
-		n.mu.RUnlock()
-		if !errors.Is(err, errUnserved) {
-			return err
-		}
-		wake.Sleep(ctx, firstPause)
-	}
-}
-
-// check says why a step may not be carried out now. The caller holds mu.
-func (n *Node) check(ctx context.Context, order *client.Order) error {
-	kind, ended := order.Step().Kind, cmp.Or(ctx.Err(), context.Cause(n.life))
-	here, some := n.copyOf(order.Region.Range)
-	switch {
-	case kind == client.Recreate && !some:
-		return ended
-	case kind == client.Recreate && here.Epoch.Version <= order.Region.Epoch.Version:
-		return errStillHere(&here)
-	case !some:
-		return errNoTrace
-	case kind == client.Recreate, !n.guarded(&order.Region), kind == client.Merge && !n.guarded(&order.Other):
+// checkUndone returns ErrOutdated unless a step is certain not to have happened.
+func (n *Node) checkUndone(order *client.Order) error {
+	if n.changing.take(n.life) != nil {
 		return client.ErrOutdated
-	case !n.find(order.Region.Range.Start).served(), kind == client.Merge && !n.find(order.Other.Range.Start).served():
-		return cmp.Or(ended, errUnserved)
+	}
+	err := n.view.Load().Guard(guardsOf(order)...)
+	n.changing.free()
+	switch {
+	case n.life.Err() != nil:
+		return client.ErrOutdated
+	case errors.Is(err, ledger.ErrNoTrace):
+		return n.explainAbsence(&order.Region)
+	case mustWait(err):
+		return nil
 	default:
-		return ended
+		return err
 	}
 }
 
-// explainAbsence declines an order for a region that the store has lost, as with its disk. No report would ever end that.
+// explainAbsence declines an order for a region that the map wrongly gives to this store. No report would ever end that.
 func (n *Node) explainAbsence(guard *region.Region) error {
-	// Only with a Courier does the Node know of every region that is leaving.
-	if n.config.Courier == nil {
-		return errNoTrace
-	}
 	held, err := n.config.Client.Locate(n.life, guard.Range.Start)
-	if err != nil || !sameState(&held.Region, guard) {
-		return errNoTrace
+	if err != nil || !ledger.SameState(&held.Region, guard) {
+		return ledger.ErrNoTrace
 	}
 	return fmt.Errorf("store %d does not have region %d on its disk", n.config.Store.ID, guard.ID)
 }
 
-// Reshape carries out a Split, Merge, AddPeer or RemovePeer under its guard: it saves the regions that result, and announces them.
-func (n *Node) Reshape(ctx context.Context, order client.Order) error {
-	old, next := []region.Region{order.Region}, []region.Region{order.Region.Clone()}
+// guardsOf returns the regions that a step replaces, in key order.
+func guardsOf(order *client.Order) []region.Region {
+	guards := []region.Region{order.Region}
+	if order.Step().Kind == client.Merge {
+		guards = append(guards, order.Other)
+		slices.SortFunc(guards, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+	}
+	return guards
+}
+
+func (n *Node) obey(ctx context.Context, order *client.Order) (err error) {
+	old, next := guardsOf(order), []region.Region{order.Region.Clone()}
+	if err := n.view.Load().Guard(old...); err != nil {
+		return err
+	}
 	switch step, r := order.Step(), &next[0]; step.Kind {
-	case client.Split:
-		var err error
-		if next, err = n.split(ctx, order.Region, step.Keys); err != nil {
+	case client.TransferLeader:
+		if err := n.offer(ctx, order); err != nil {
 			return err
 		}
+		return n.release(ctx, order)
+	case client.Split:
+		next, err = n.split(ctx, order.Region, step.Keys)
 	case client.Merge:
 		// The neighbour stays, since it is the one whose stores the other has joined.
-		old, *r = append(old, order.Other), order.Other
-		slices.SortFunc(old, func(a, b region.Region) int { return bytes.Compare(a.Range.Start, b.Range.Start) })
+		*r = order.Other
 		r.Range, r.Epoch.Version = region.Range{Start: old[0].Range.Start, End: old[1].Range.End}, max(old[0].Epoch.Version, old[1].Epoch.Version)+1
 	case client.AddPeer:
+		err = n.offer(ctx, order)
 		r.Peers, r.Epoch.ConfVer = append(r.Peers, step.Store), r.Epoch.ConfVer+1
 	case client.RemovePeer:
 		r.Peers, r.Epoch.ConfVer = slices.DeleteFunc(r.Peers, func(peer uint64) bool { return peer == step.Store }), r.Epoch.ConfVer+1
 	default:
-		return fmt.Errorf("a step of kind %s reshapes no region", step.Kind)
+		err = fmt.Errorf("this store cannot %s", step.Kind)
 	}
-	var installed []*led
-	err := n.change(ctx, &order, func() error { return n.config.Engine.SaveRegions(old, next) }, func() { installed = n.install(next, true) })
+	if err != nil {
+		return err
+	}
+	err = n.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
+		edit, err := l.Reshape(old, next)
+		return edit, cmp.Or(err, ctx.Err())
+	})
 	if err == nil {
 		// Whoever hears next of the change finds it in the map. Without an answer, heartbeats bring that up to date.
-		n.announce(ctx, installed)
+		_ = n.announce(ctx, region.Range{Start: next[0].Range.Start, End: next[len(next)-1].Range.End})
 	}
 	return err
-}
-
-// change checks the guard, saves and applies in one step, with no write open.
-func (n *Node) change(ctx context.Context, order *client.Order, save func() error, apply func()) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := n.check(ctx, order); err != nil {
-		return err
-	}
-	if err := n.fatal(save()); err != nil {
-		return err
-	}
-	apply()
-	return nil
 }
 
 func (n *Node) split(ctx context.Context, parent region.Region, cuts [][]byte) (pieces []region.Region, err error) {
@@ -152,13 +122,5 @@ func (n *Node) split(ctx context.Context, parent region.Region, cuts [][]byte) (
 		piece.ID, piece.Range.End, parent.Range.Start = first+uint64(i), cut, cut
 		pieces = append(pieces, piece)
 	}
-	return append(pieces, parent), n.cover(Bounds{RegionID: first + uint64(len(cuts)) - 1})
-}
-
-// Recreated returns the region that a Recreate order asks for.
-func Recreated(order client.Order) region.Region {
-	r, store := order.Region, order.Step().Store
-	r.Epoch, r.Term = region.Epoch{Version: r.Epoch.Version + versionLead, ConfVer: r.Epoch.ConfVer + 1}, r.Term+1
-	r.Leader, r.Peers = store, []uint64{store}
-	return r
+	return append(pieces, parent), nil
 }

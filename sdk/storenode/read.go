@@ -6,45 +6,81 @@ import (
 
 	"quarry.example/quarry/internal/feed/keymap"
 	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
 )
 
 // Get returns a key's last committed value, and waits for no write. It fails as Write does: with ErrNotLeader,
 // or if it cannot get a timestamp, since the store may then have been fenced.
 func (n *Node) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	at, err := n.beginRead(ctx, key)
-	for err == nil {
-		value, found = nil, false
-		err = n.config.Engine.Contents(keymap.Point(key), at, func(c region.Change) error {
-			value, found = append(value, c.Value...), true
-			return nil
-		})
-		// The engine may show a change before it is durable.
-		commit, open := n.saving.Load(string(key))
-		if !open || commit.(region.Timestamp) > at {
-			break
+	for {
+		r, at, err := n.beginRead(ctx, key)
+		if err != nil {
+			return nil, false, err
 		}
-		at = commit.(region.Timestamp) - 1
+		value, found, err = n.committed(key, at)
+		// Otherwise the key may have left meanwhile, and its data with it.
+		if v := n.view.Load(); v.find(key) == r && at >= v.Discarded {
+			return value, found, err
+		}
+	}
+}
+
+func (n *Node) committed(key []byte, at region.Timestamp) (value []byte, found bool, err error) {
+	err = n.config.Engine.Contents(keymap.Point(key), at, func(c region.Change) error {
+		value, found = append(value, c.Value...), true
+		return nil
+	})
+	// The engine shows a change before the replicas have its mark, and may before it is durable.
+	if commit, open := n.saving.Load(string(key)); open && commit.(region.Timestamp) <= at {
+		return n.committed(key, commit.(region.Timestamp)-1)
 	}
 	return value, found, err
 }
 
 // Read is Get for a node that reads its engine by itself. It calls read once no write to key is open, so it may wait for the disk.
 func (n *Node) Read(key []byte, read func() error) error {
-	defer n.lockKeys([]region.Change{{Key: key}})()
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	if _, err := n.beginRead(n.life, key); err != nil {
+	unlock, err := n.lockKeys(n.life, []region.Change{{Key: key}})
+	if err != nil {
+		return ErrNotLeader
+	}
+	defer unlock()
+	if _, _, err := n.beginRead(n.life, key); err != nil {
 		return err
 	}
 	return read()
 }
 
-func (n *Node) beginRead(ctx context.Context, key []byte) (region.Timestamp, error) {
-	if !n.find(key).served() || n.life.Err() != nil {
-		return 0, ErrNotLeader
+func (n *Node) beginRead(ctx context.Context, key []byte) (*led, region.Timestamp, error) {
+	r := n.view.Load().find(key)
+	if r == nil || n.life.Err() != nil {
+		return nil, 0, ErrNotLeader
 	}
 	now, err := n.unfenced(ctx)
-	return now, cmp.Or(err, n.checkRecovery())
+	return r, now, err
+}
+
+// history is the engine as feed servers read it: a read is refused if it needs changes that are gone.
+type history struct{ *Node }
+
+func (h history) History(keys region.Range, after, through region.Timestamp, yield func(region.Change) error) error {
+	return h.unlessExpired(keys, after, func() error { return h.config.Engine.History(keys, after, through, yield) })
+}
+
+func (h history) Contents(keys region.Range, at region.Timestamp, yield func(region.Change) error) error {
+	return h.unlessExpired(keys, at, func() error { return h.config.Engine.Contents(keys, at, yield) })
+}
+
+// unlessExpired checks afterwards too, since history may be discarded meanwhile.
+func (h history) unlessExpired(keys region.Range, from region.Timestamp, read func() error) error {
+	check := func() error {
+		if gone, some := h.view.Load().Expired(keys, from); some {
+			return storefeed.ExpiredError{Keys: gone}
+		}
+		return nil
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	err := read()
+	return cmp.Or(check(), err)
 }

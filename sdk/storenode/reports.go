@@ -4,13 +4,41 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"quarry.example/quarry/client"
-	"quarry.example/quarry/internal/wake"
+	"quarry.example/quarry/internal/ledger"
 	"quarry.example/quarry/region"
 )
+
+// reports is the Node's state for keeping the map up to date.
+type reports struct {
+	reporter *client.Reporter
+	// reporting keeps a report with an old size from getting a later counter.
+	reporting sync.Mutex
+	// firstCounter is where each region's counter starts: a timestamp, which is above the last process's counters.
+	firstCounter atomic.Uint64
+	// unanswered has, by tag, each message that waits for its verdicts.
+	unanswered sync.Map
+	tags       atomic.Uint64
+}
+
+// led is a region that the store owns. Its Claim never changes: a new epoch is a new led.
+type led struct {
+	*ledger.Claim
+	counter, bytes, keys atomic.Uint64
+	// measured says that bytes and keys are up to date.
+	measured atomic.Bool
+	// known says that the map has saved it at some time, and refused that it did not save its last report.
+	known, refused atomic.Bool
+	// outdated says that the map has ever held something newer.
+	outdated atomic.Bool
+	// unanswered counts its reports that wait for a verdict.
+	unanswered atomic.Int64
+}
 
 // round is reports whose verdicts are waited for together.
 type round struct {
@@ -46,10 +74,7 @@ func (r *round) wait(ctx context.Context) error {
 type message struct {
 	round    *round
 	pieces   []*led
-	counters []uint64
 	answered int
-	// called is the node's from before it was sent.
-	called uint64
 }
 
 // report returns a region's next report. It can measure the region first, if that has been written to.
@@ -63,7 +88,7 @@ func (n *Node) report(r *led, measure bool) region.Report {
 			r.measured.Store(false)
 		}
 	}
-	report.Counter, report.Bytes, report.Keys = r.counter.Add(1), r.bytes.Load(), r.keys.Load()
+	report.Counter, report.Bytes, report.Keys = n.firstCounter.Load()+r.counter.Add(1), r.bytes.Load(), r.keys.Load()
 	return report
 }
 
@@ -71,14 +96,13 @@ func (n *Node) report(r *led, measure bool) region.Report {
 func (n *Node) send(in *round, pieces []*led, measure bool) (err error) {
 	n.reporting.Lock()
 	defer n.reporting.Unlock()
-	m, tag := &message{round: in, pieces: pieces, called: n.called.Load()}, n.tags.Add(1)
+	m, tag := &message{round: in, pieces: pieces}, n.tags.Add(1)
 	var reports []region.Report
-	for i, r := range pieces {
+	for _, r := range pieces {
 		reports = append(reports, n.report(r, measure))
-		m.counters = append(m.counters, reports[i].Counter)
 	}
 	// After a reset, the map would take it for the present state.
-	if slices.ContainsFunc(pieces, func(r *led) bool { return r.gone.Load() }) {
+	if slices.ContainsFunc(pieces, func(r *led) bool { return !n.view.Load().Has(r.Claim) }) {
 		return errors.New("the region has changed")
 	}
 	count := func(change int64) {
@@ -101,30 +125,25 @@ func (n *Node) send(in *round, pieces []*led, measure bool) (err error) {
 	return err
 }
 
-// announce reports new regions, and waits for the verdicts.
-func (n *Node) announce(ctx context.Context, pieces []*led) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(n.life, cancel)()
-	if in := newRound(); n.send(in, pieces, true) == nil {
-		_ = in.wait(ctx)
+// canReport takes the first counter, which a closed cluster refuses.
+func (n *Node) canReport(ctx context.Context) error {
+	if n.firstCounter.Load() != 0 {
+		return nil
 	}
+	now, err := n.Timestamp(ctx)
+	if err == nil {
+		n.firstCounter.CompareAndSwap(0, min(uint64(now), region.MaxSequence/2))
+	}
+	return err
 }
 
-// awaitVerdicts waits until no report of some keys, which have been released, is on its way. Once their next leader
-// serves them, a reset would let such a report name this store again.
-func (n *Node) awaitVerdicts(ctx context.Context, keys region.Range) bool {
-	for {
-		open := false
-		n.reporting.Lock()
-		for _, m := range n.unanswered.Range {
-			open = open || slices.ContainsFunc(m.(*message).pieces, func(r *led) bool { return r.Range.Overlaps(keys) })
-		}
-		n.reporting.Unlock()
-		if !open || !wake.Sleep(ctx, firstPause) {
-			return !open
-		}
+// announce reports the new regions that have some keys, and waits for the verdicts. ctx must end with the node.
+func (n *Node) announce(ctx context.Context, keys region.Range) error {
+	pieces := slices.DeleteFunc(slices.Clone(n.view.Load().led), func(r *led) bool { return !r.Range.Overlaps(keys) || r.known.Load() })
+	if err := n.canReport(ctx); err != nil {
+		return err
 	}
+	return n.reportAll(pieces, true).wait(ctx)
 }
 
 // reportAll reports regions, which are in key order. Those that may be the pieces of a split that the map
@@ -162,50 +181,40 @@ func siblings(regions []*led) (count int) {
 
 // heartbeat leaves out announcements that are still on their way, which the reporter could not coalesce.
 func (n *Node) heartbeat() {
-	n.reportAll(slices.DeleteFunc(n.led(), func(r *led) bool { return !r.known.Load() && r.unanswered.Load() > 0 }), true)
-}
-
-// rollCall is client.StoreConfig's. It ends at a moment when each region has had a verdict on a report made during the call.
-func (n *Node) rollCall(ctx context.Context, number uint64) (kept []region.Region, err error) {
-	n.noteCall(number)
-	before := map[*led]uint64{}
-	for {
-		regions, leaving := n.holdings()
-		var unjudged, saved []*led
-		kept = leaving
-		for _, r := range regions {
-			if _, seen := before[r]; !seen {
-				before[r] = r.counter.Load()
-			}
-			switch {
-			case r.judged.Load() <= before[r]:
-				unjudged = append(unjudged, r)
-			case r.refused.Load():
-				kept = append(kept, r.Region)
-			default:
-				saved = append(saved, r)
-			}
-		}
-		if len(unjudged) == 0 {
-			rivalled, err := n.waitingForRivals(saved)
-			return append(kept, rivalled...), err
-		}
-		if n.reportAll(unjudged, true).wait(ctx) != nil || !wake.Sleep(ctx, firstPause) {
-			return nil, context.Cause(ctx)
-		}
+	if n.canReport(n.life) == nil && n.heedMap(n.life) == nil {
+		n.reportAll(slices.DeleteFunc(slices.Clone(n.view.Load().led), func(r *led) bool { return !r.known.Load() && r.unanswered.Load() > 0 }), true)
 	}
 }
 
-// holdings returns all that is on the store's disk.
-func (n *Node) holdings() (regions []*led, leaving []region.Region) {
-	n.arriving.Lock()
-	defer n.arriving.Unlock()
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	for _, r := range n.leaving {
-		leaving = append(leaving, *r)
+// heedMap is for regions from an earlier release, in which the map said who owns keys. Until the first plan, those that it
+// refuses are doubted, and the others are served.
+func (n *Node) heedMap(ctx context.Context) error {
+	v := n.view.Load()
+	if !v.Planless() || len(v.led) == 0 {
+		return nil
 	}
-	return slices.Clone(n.regions), leaving
+	if err := n.canReport(ctx); err != nil {
+		return err
+	}
+	if err := n.reportAll(v.led, false).wait(ctx); err != nil {
+		return err
+	}
+	refused := map[*ledger.Claim]bool{}
+	for _, r := range v.led {
+		known := r.known.Load()
+		if refused[r.Claim] = r.outdated.Load() || !known; !known && !r.refused.Load() {
+			return fmt.Errorf("the map has given no verdict on region %d", r.ID)
+		}
+	}
+	if err := n.changing.take(ctx); err != nil {
+		return err
+	}
+	defer n.changing.free()
+	err := n.commit(n.view.Load().Doubt(refused), n.config.Engine.Save)
+	if v = n.view.Load(); err != nil || !v.waiting {
+		return err
+	}
+	return n.show(v, v.after(&v.Ledger, false))
 }
 
 func (n *Node) onAnswers(answers []client.Answer) {
@@ -214,9 +223,8 @@ func (n *Node) onAnswers(answers []client.Answer) {
 		sent, _ := n.unanswered.Load(a.Tag)
 		m := sent.(*message)
 		r := m.pieces[a.Piece]
-		if counter := m.counters[a.Piece]; a.Verdict != region.Superseded && counter > r.judged.Load() {
-			n.heed(r, a, m.called)
-			r.judged.Store(counter)
+		if a.Verdict != region.Superseded {
+			n.note(r, a)
 		}
 		if m.answered++; m.answered == len(m.pieces) {
 			n.unanswered.Delete(a.Tag)
@@ -226,34 +234,21 @@ func (n *Node) onAnswers(answers []client.Answer) {
 	}
 }
 
-// heed acts on a region's newest verdict, which is from after the roll call called.
-func (n *Node) heed(r *led, a *client.Answer, called uint64) {
+// note records a verdict, which changes nothing that the store owns.
+func (n *Node) note(r *led, a *client.Answer) {
 	// A report is also outdated by a later one of the same region.
-	saved := a.Verdict == region.Saved || a.Held != nil && sameState(&a.Held.Region, &r.Region) && a.Held.Leader == r.Leader
+	saved := a.Verdict == region.Saved || a.Held != nil && ledger.SameState(&a.Held.Region, &r.Region) && a.Held.Leader == r.Leader
 	if saved {
 		r.known.Store(true)
+	} else if a.Verdict == region.Outdated {
+		r.outdated.Store(true)
 	}
-	if r.refused.Swap(!saved) == saved && !r.gone.Load() {
-		if saved {
-			n.config.Logger.Info("the map has saved a region that it had refused", "store", r.Leader, "region", r.ID)
-		} else {
-			n.config.Logger.Warn("the map refuses a region, whose data is kept", "store", r.Leader, "region", r.ID, "cause", a.Err)
-		}
-	}
-	n.judging.Lock()
-	defer n.judging.Unlock()
 	switch {
-	case a.Verdict == region.Invalid:
-		// It says nothing of who owns the keys.
-		return
-	case !saved:
-		r.doubt.Store(r.doubt.Load().outdatedBy(a.Held, called))
-		n.judged.Raise()
-	case r.doubt.Load() != nil:
-		n.resaved.Raise()
-		return
-	}
-	if r.allowed.Swap(saved) != saved {
-		n.overturn(r)
+	case r.refused.Swap(!saved) != saved || !n.view.Load().Has(r.Claim):
+	case saved:
+		n.config.Logger.Info("the map has saved a region that it had refused", "store", r.Leader, "region", r.ID)
+	default:
+		n.config.Logger.Warn("the map refuses a region of this store, so routers cannot find it: if that lasts, run `quarry reset-range`",
+			"store", r.Leader, "region", r.ID, "cause", a.Err)
 	}
 }

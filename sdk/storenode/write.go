@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+	"sync"
 
 	"quarry.example/quarry/region"
 )
@@ -14,19 +15,18 @@ import (
 // ErrNotLeader means that the store does not lead a key now. Nothing was done: look the key up, and try there.
 var ErrNotLeader = errors.New("the store does not lead the key")
 
-// Write commits changes to different keys at one timestamp, and returns that. If it fails because the node
-// has stopped, they may have been committed all the same.
+// Write commits changes to different keys at one timestamp, and returns that. An error means that nothing was written, unless
+// the node has stopped. So once the changes are on disk, it waits for the replicas to have their mark even after ctx has ended.
 func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit region.Timestamp, err error) {
 	changes, txn := slices.Clone(changes), n.writes.Add(1)
 	if err := validate(changes); err != nil {
 		return 0, err
 	}
-	defer n.lockKeys(changes)()
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	if err := context.Cause(n.life); err != nil {
+	unlock, err := n.lockKeys(ctx, changes)
+	if err != nil {
 		return 0, err
 	}
+	defer unlock()
 	if commit, err = n.open(ctx, txn, changes); err != nil {
 		for _, change := range changes {
 			n.feed.Abort(txn, change.Key)
@@ -37,12 +37,18 @@ func (n *Node) Write(ctx context.Context, changes ...region.Change) (commit regi
 		n.saving.Store(string(change.Key), commit)
 	}
 	// A save that fails may have reached the disk, so its writes stay open until the node has stopped.
-	if err := n.fatal(n.config.Engine.Save(changes)); err != nil {
+	saves, err := n.config.Engine.Save(Batch{Changes: changes})
+	if n.fatal(err) != nil {
+		return 0, err
+	}
+	if err := n.lodge(region.Mark{Registration: n.view.Load().Registration, Saves: saves}); err != nil {
 		return 0, err
 	}
 	for _, change := range changes {
 		n.saving.Delete(string(change.Key))
-		n.find(change.Key).measured.Store(false)
+		if r := n.view.Load().find(change.Key); r != nil {
+			r.measured.Store(false)
+		}
 		err = errors.Join(err, n.feed.Commit(txn, change))
 	}
 	return commit, n.fatal(err)
@@ -62,27 +68,46 @@ func validate(changes []region.Change) error {
 	return nil
 }
 
-func (n *Node) lockKeys(changes []region.Change) (unlock func()) {
-	var locks []uint64
+// lockKeys fails once ctx has ended or the node has stopped.
+func (n *Node) lockKeys(ctx context.Context, changes []region.Change) (unlock func(), err error) {
+	var wanted, held []uint64
 	for _, change := range changes {
-		locks = append(locks, maphash.Bytes(n.seed, change.Key)%uint64(len(n.keyLocks)))
+		wanted = append(wanted, maphash.Bytes(n.seed, change.Key)%uint64(len(n.keyLocks)))
 	}
-	slices.Sort(locks)
-	locks = slices.Compact(locks)
-	for _, i := range locks {
-		n.keyLocks[i].Lock()
-	}
-	return func() {
-		for _, i := range locks {
-			n.keyLocks[i].Unlock()
+	slices.Sort(wanted)
+	unlock = func() {
+		for _, i := range held {
+			n.keyLocks[i].free()
 		}
 	}
+	for _, i := range slices.Compact(wanted) {
+		if err = n.keyLocks[i].take(ctx); err != nil {
+			break
+		}
+		held = append(held, i)
+	}
+	if err = cmp.Or(err, context.Cause(n.life)); err != nil {
+		unlock()
+	}
+	return unlock, err
+}
+
+// awaitWrites returns once the writes that are open now have ended. It holds up no others.
+func (n *Node) awaitWrites() {
+	var waiting sync.WaitGroup
+	for _, l := range &n.keyLocks {
+		waiting.Go(func() {
+			l <- struct{}{}
+			l.free()
+		})
+	}
+	waiting.Wait()
 }
 
 // open begins the writes, and only then takes their timestamp, so that no tick can resolve past them.
 func (n *Node) open(ctx context.Context, txn uint64, changes []region.Change) (region.Timestamp, error) {
 	for _, change := range changes {
-		if !n.find(change.Key).served() {
+		if n.view.Load().find(change.Key) == nil {
 			return 0, ErrNotLeader
 		}
 		if err := n.feed.Begin(txn, change.Key); err != nil {
@@ -90,7 +115,6 @@ func (n *Node) open(ctx context.Context, txn uint64, changes []region.Change) (r
 		}
 	}
 	commit, err := n.Timestamp(ctx)
-	err = cmp.Or(err, n.checkRecovery())
 	for i := 0; i < len(changes) && err == nil; i++ {
 		changes[i].Timestamp = commit
 		err = n.feed.Stamp(txn, changes[i].Key, commit)

@@ -42,7 +42,7 @@ type Setting struct {
 	Dir string
 	// Address is a free port on loopback for it to register, and the same at each start too.
 	Address string
-	// First says to make a region of every key, with this store as its only peer, unless the map has regions.
+	// First says to make a region of every key, with this store as its only peer, if the cluster is new.
 	First bool
 	// Disk must be called before each durable write, and with written after it. It may be slow. If it fails, so has the write.
 	Disk func(written bool) error
@@ -54,12 +54,14 @@ type Config struct {
 	Quarry string
 	// Start runs a node. It should look for history to discard several times a second.
 	Start func(t *testing.T, s Setting) Node
+	// Refusal is for a node that keeps claims. It starts one on a folder that is an old copy, and returns why that failed.
+	Refusal func(t *testing.T, s Setting) error
 	// NotLeader is the error of a write that was not made because the store does not lead its key now.
 	NotLeader error
 }
 
 // TestNode runs three nodes on a cluster of their own, twice. "traffic" has writes, orders, crashes and a fence, and checks the
-// map and the feeds. "ownership" has a wrong report, an outage, a restore and a fence, and checks who serves and keeps what.
+// map and the feeds. "ownership" has a wrong report, an old folder, an outage, a restore and a fence, and checks who serves and keeps what.
 func TestNode(t *testing.T, config Config) {
 	t.Run("traffic", func(t *testing.T) {
 		s := newSuite(t, config)

@@ -3,6 +3,7 @@ package storetest
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -34,10 +35,19 @@ func (s *suite) ownership() {
 	s.order("", region.Region{}, client.Step{Kind: client.Split, Keys: [][]byte{[]byte(lastKey)}})
 	s.commit(1, firstKey)
 	await(s.T, "a feed server has attached keys while a write to them was open", s.openWrite)
-	s.wrongReport()
+	if s.keepsClaims() {
+		s.wrongReport()
+		s.oldFolder()
+	}
 	s.outageDuringAMove()
 	s.restoreDuringAMove(backup)
 	s.fence(3)
+}
+
+func (s *suite) keepsClaims() bool {
+	stores, err := s.client.Stores(s.Context())
+	must(s.T, err)
+	return stores[0].KeepsClaims
 }
 
 func (s *suite) node(id uint64) Node { return s.stores[id-1].process.Load().Node }
@@ -57,11 +67,11 @@ func (s *suite) awaitRefusal(what string) {
 	await(s.T, what, func() bool { return errors.Is(s.put(1, lastKey, committed), s.NotLeader) })
 }
 
-// mustRefuse requires that store 1 serves no read or write of a key for a moment.
-func (s *suite) mustRefuse(key, why string) {
+// mustRefuse requires that a store serves no read or write of a key for a moment.
+func (s *suite) mustRefuse(id uint64, key, why string) {
 	s.Helper()
 	for began := time.Now(); time.Since(began) < moment; time.Sleep(10 * time.Millisecond) {
-		if _, read := s.read(s.Context(), 1, key); read || s.put(1, key, uncommitted) == nil {
+		if _, read := s.read(s.Context(), id, key); read || s.put(id, key, uncommitted) == nil {
 			s.Fatalf("a node served a key %s (obligation 8)", why)
 		}
 	}
@@ -95,7 +105,7 @@ func (s *suite) mustRead(id uint64, key, complaint string) {
 func (s *suite) mustKeep(why string) {
 	s.Helper()
 	if n, inspected := s.node(1).(Inspected); inspected && !n.Keeps([]byte(lastKey)) {
-		s.Fatalf("a node deleted its copy of a region %s (obligation 9)", why)
+		s.Fatalf("a node deleted its copy of a region %s (obligation 8)", why)
 	}
 }
 
@@ -176,7 +186,7 @@ func (s *suite) openWrite() bool {
 	return len(values) > 0 && len(attached) > 0
 }
 
-// wrongReport gives a region to another store behind its leader's back, and then has the map forget that.
+// wrongReport routes a region to another store, which must change nothing that either owns, and then has the map forget that.
 func (s *suite) wrongReport() {
 	wrong := s.at(lastKey)
 	id, err := s.client.AllocateIDs(s.Context(), 1)
@@ -185,18 +195,33 @@ func (s *suite) wrongReport() {
 	reporter := s.client.NewReporter(client.ReporterConfig{})
 	defer reporter.Close()
 	must(s.T, reporter.Announce([]region.Report{{Region: wrong}}, 0))
-	s.awaitRefusal("a node stops serving a region that the map calls outdated (obligation 8)")
-	s.mustRefuse(lastKey, "that the map gives to another store")
-	await(s.T, "a node stops ticking for a region that the map calls outdated (obligation 8)", func() bool {
-		now := s.now()
-		_, resolved := s.listen(now, 2*moment)
-		return resolved <= now
-	})
-	s.mustKeep("that the map calls outdated")
+	await(s.T, "the map has saved a wrong report", func() bool { return s.at(lastKey).ID == id })
+	s.mustRefuse(2, lastKey, "because the map gives it that")
+	s.commit(1, lastKey)
 	_, _, err = s.client.ResetRange(s.Context(), wrong.Range)
 	must(s.T, err)
+	await(s.T, "the map has the true owner again", func() bool { return s.at(lastKey).Leader == 1 })
 	s.mustRead(1, lastKey, "a region came back after a reset with another value")
+}
+
+// oldFolder starts store 1 on a copy of its folder that lacks a confirmed write.
+func (s *suite) oldFolder() {
+	store := s.stores[0]
+	store.process.Load().Stop()
+	old := store.Setting
+	old.Dir, old.Disk = s.TempDir(), func(bool) error { return nil }
+	must(s.T, os.CopyFS(old.Dir, os.DirFS(store.Dir)))
+	s.start(store)
 	s.commit(1, lastKey)
+	store.process.Load().Stop()
+	if s.Refusal == nil {
+		s.Fatal("a node that keeps claims needs Config.Refusal")
+	}
+	if err := s.Refusal(s.T, old); !errors.Is(err, client.ErrOldFolder) {
+		s.Fatalf("a node on an old copy of its folder must fail with ErrOldFolder, not %v (obligation 9)", err)
+	}
+	s.start(store)
+	s.awaitStores()
 }
 
 // outageDuringAMove stops the replica just before store 3 saves the region of lastKey.
@@ -215,10 +240,10 @@ func (s *suite) outageDuringAMove() {
 		s.Fatal("a node answered a read though it could not tell whether it had been fenced (obligation 7)")
 	}
 	<-ctx.Done()
-	s.mustKeep("before the map showed it on another store")
+	s.mustKeep("before its taker could give a receipt")
 }
 
-// restoreDuringAMove starts store 1 first, on a map that has not heard of the peers of its regions.
+// restoreDuringAMove starts store 1 first, on a backup that has not heard of the peers of its regions.
 func (s *suite) restoreDuringAMove(backup string) {
 	for _, store := range s.stores {
 		store.process.Load().Stop()
@@ -226,23 +251,30 @@ func (s *suite) restoreDuringAMove(backup string) {
 	s.client.Close()
 	s.restore(backup)
 	s.client = connect(s.T, s.endpoint)
+	must(s.T, s.client.NameStores(s.Context(), []uint64{1, 2, 3}, false))
 	s.start(s.stores[0])
-	s.mustRefuse(firstKey, "of a region that the map has not saved")
-	s.mustRefuse(lastKey, "that it had released to a store which has not been removed")
-	s.mustKeep("because the map did not list its taker")
+	s.mustRefuse(1, firstKey, "before the stores had all been heard after a restore")
+	s.mustKeep("after a restore")
 	s.start(s.stores[1])
 	s.start(s.stores[2])
+	if s.keepsClaims() {
+		must(s.T, s.command("survey", "--endpoints", s.endpoint).Run())
+	}
 	s.mustRead(1, firstKey, "a restore changed a value")
 	s.mustRead(3, lastKey, "a restore during a move changed a value")
+	s.mustRefuse(1, lastKey, "that it had handed over")
 }
 
 // fence takes over the store that leads lastKey, whose node must then commit nothing.
 func (s *suite) fence(id uint64) {
 	s.commit(id, lastKey)
 	victim, successor := s.stores[id-1], connect(s.T, s.endpoint)
-	must(s.T, successor.RegisterStore(s.Context(), client.Store{ID: victim.ID, Address: victim.Address}))
-	_, err := successor.Timestamp(s.Context())
-	must(s.T, err)
+	if next := (client.Store{ID: id, Address: victim.Address}); s.keepsClaims() {
+		_, err := successor.RegisterFolder(s.Context(), next, client.Folder{ClusterID: s.client.ClusterID(), Mark: region.Mark{Registration: 1 << 20}})
+		must(s.T, err)
+	} else {
+		must(s.T, successor.TakeOverStore(s.Context(), next))
+	}
 	if _, read := s.read(s.Context(), victim.ID, lastKey); read || s.put(victim.ID, lastKey, uncommitted) == nil {
 		s.Fatal("a node served a key after another process had taken over its store (obligation 7)")
 	}

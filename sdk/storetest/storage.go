@@ -1,4 +1,4 @@
-// Package storetest is the conformance suite for storage nodes. A node calls [TestStorage] and [TestNode] from its own tests.
+// Package storetest is the conformance suite for storage nodes. A node calls [TestStorage] or [TestEngine], and [TestNode] from its own tests.
 package storetest
 
 import (
@@ -19,7 +19,7 @@ import (
 // patience is how long anything may take before it counts as never happening.
 const patience = time.Minute
 
-// Storage is a storefeed.Storage that the suite can fill. A storenode.Engine is one.
+// Storage is a storefeed.Storage that the suite can fill. For a storenode.Engine, call TestEngine.
 type Storage interface {
 	storefeed.Storage
 	// Save adds changes that share a timestamp.

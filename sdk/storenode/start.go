@@ -1,0 +1,171 @@
+package storenode
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"slices"
+	"time"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// Start fences the store's last process, and serves what its folder owns until ctx ends or the node fails. In a cluster
+// that has been restored, that is nothing until a survey has ended.
+//
+// It is client.ErrOldFolder, and fences nobody, if the folder is an old copy or is empty though the store has run.
+func Start(ctx context.Context, config Config) (*Node, error) {
+	config.HeartbeatEvery, config.DiscardEvery = cmp.Or(config.HeartbeatEvery, 10*time.Second), cmp.Or(config.DiscardEvery, time.Minute)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	n := &Node{config: config, seed: maphash.MakeSeed(), changing: make(lock, 1)}
+	for i := range n.keyLocks {
+		n.keyLocks[i] = make(lock, 1)
+	}
+	n.feed = storefeed.New(config.Store.ID, history{n})
+	n.life, n.stop = context.WithCancelCause(ctx)
+	n.reporter = config.Client.NewReporter(client.ReporterConfig{OnAnswers: n.onAnswers})
+	if err := n.start(); err != nil {
+		n.stop(err)
+		return nil, n.Wait()
+	}
+	return n, nil
+}
+
+func (n *Node) start() error {
+	c, store := n.config.Client, n.config.Store
+	// This also tells the client its cluster's ID.
+	stores, err := c.Stores(n.life)
+	if err != nil {
+		return err
+	}
+	server := storefeed.NewServer(c.ClusterID())
+	address, err := server.Listen(n.life, n.config.Listen)
+	if err != nil {
+		return err
+	}
+	store.Address, store.InheritsExpiry = cmp.Or(store.Address, address), true
+	if err := n.register(store, stores); err != nil {
+		return err
+	}
+	if n.config.First && n.view.Load().Active() && n.view.Load().Planless() {
+		if err := c.ClaimFirst(n.life, store.ID); err != nil {
+			return err
+		}
+	}
+	if err := c.AdoptPlan(n.life, store.ID, holder{n}); err != nil {
+		return err
+	}
+	server.Add(n.feed)
+	n.every(storefeed.TickInterval, n.tick)
+	n.every(n.config.HeartbeatEvery, n.heartbeat)
+	n.every(n.config.DiscardEvery, n.discard)
+	n.running.Go(func() {
+		n.stop(c.RunStore(n.life, client.StoreConfig{
+			ID: store.ID, Capacity: n.config.Capacity, Obey: n.Obey, Holder: holder{n}, Vacant: n.vacant, OnDraining: n.draining.Store,
+		}))
+	})
+	return nil
+}
+
+// vacant is the store's word that it can be removed.
+func (n *Node) vacant() (region.Mark, bool) {
+	v := n.view.Load()
+	return v.mark, v.Vacant()
+}
+
+// folder is what a process finds on its disk.
+type folder struct {
+	ledger.Ledger
+	saves uint64
+	bound region.Timestamp
+	// imported says that it is from Config.Earlier, and has yet to be saved with its receipts.
+	imported bool
+	receipts []uint64
+}
+
+func (n *Node) load() (f folder, err error) {
+	engine := n.config.Engine
+	if f.saves, err = engine.Saves(); err != nil {
+		return f, err
+	}
+	if f.saves == 0 {
+		if f.imported = n.config.Earlier != nil; f.imported {
+			f.Ledger, f.receipts = n.config.Earlier.Import()
+			f.bound = n.config.Earlier.Timestamp
+		}
+		return f, nil
+	}
+	folders, folderErr := load[ledger.Folder](engine, folderRecord)
+	bounds, boundErr := load[region.Timestamp](engine, boundRecord)
+	f.Claims, err = load[*ledger.Claim](engine, claimPrefix)
+	if err := errors.Join(folderErr, boundErr, err); err != nil {
+		return f, err
+	}
+	if len(folders) != 1 || len(bounds) != 1 {
+		return f, errors.New("the data folder is damaged, or was written by a later release")
+	}
+	f.Folder, f.bound = folders[0], bounds[0]
+	return f, nil
+}
+
+// register ends with the folder in view. Nothing is saved before the replicas have judged its mark.
+func (n *Node) register(store client.Store, stores []client.Store) error {
+	c := n.config.Client
+	f, err := n.load()
+	if err != nil {
+		return err
+	}
+	claimed := client.Folder{ClusterID: f.Cluster, Mark: region.Mark{Registration: f.Registration, Saves: f.saves}}
+	if f.Store != store.ID {
+		if claimed, err = (client.Folder{}), n.checkNewStore(&f, stores); err != nil {
+			return err
+		}
+	}
+	store.HighestTimestamp, store.HighestRegionID = f.bound, f.RegionID
+	registration, err := c.RegisterFolder(n.life, store, claimed)
+	if err != nil {
+		return err
+	}
+	_, err = c.Timestamp(n.life)
+	closed := errors.Is(err, client.ErrClusterClosed)
+	if err != nil && !closed {
+		return err
+	}
+	edit := f.Register(ledger.Session{Store: store.ID, Cluster: c.ClusterID(), Registration: registration}, closed)
+	n.bound.Store(uint64(f.bound))
+	n.view.Store(&view{Ledger: edit.Next, waiting: true, unsaved: &f})
+	if edit.Next.Cluster != c.ClusterID() {
+		n.config.Logger.Warn("the cluster has been restored, so the store serves nothing until `quarry survey` has run", "store", store.ID)
+		return nil
+	}
+	return n.change(n.life, func(*ledger.Ledger) (ledger.Edit, error) { return edit, nil })
+}
+
+// checkNewStore is for a folder that is empty, or another store's. If the ID has run before, its answer in a survey would
+// be taken for the lost folder's. The replicas cannot tell that by marks after a restore or an upgrade.
+func (n *Node) checkNewStore(f *folder, stores []client.Store) error {
+	id := n.config.Store.ID
+	closure, err := n.config.Client.Closure(n.life)
+	switch {
+	case err != nil:
+		return err
+	case f.Store != 0 && !n.config.Rejoin:
+		return fmt.Errorf("the data folder is that of store %d: start it with that ID, or if that store has been given up, let it rejoin", f.Store)
+	case f.Store != 0 && slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == f.Store }):
+		return fmt.Errorf("the data folder is that of store %d, which has not been given up: first run `quarry store remove %[1]d --give-up-keys`", f.Store)
+	case closure != nil:
+		return fmt.Errorf("%w: the cluster has been restored, and the data folder is not that of store %d: start it on its own folder, "+
+			"or leave it out of the survey and start this node with a new ID afterwards", client.ErrOldFolder, id)
+	case slices.ContainsFunc(stores, func(s client.Store) bool { return s.ID == id && (s.TakesOrders || s.Capacity > 0) }):
+		return fmt.Errorf("%w: store %d has run before, and this folder has none of its data: start it on its own folder, "+
+			"or if that is lost, run `quarry store remove %[2]d --give-up-keys` and start this node with a new ID", client.ErrOldFolder, id)
+	default:
+		return nil
+	}
+}

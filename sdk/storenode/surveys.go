@@ -1,0 +1,42 @@
+package storenode
+
+import (
+	"context"
+
+	"quarry.example/quarry/client"
+	"quarry.example/quarry/internal/ledger"
+)
+
+// holder is the Node's client.Holder.
+type holder struct{ *Node }
+
+func (h holder) Standing() client.Standing { return h.view.Load().Standing() }
+
+func (h holder) Join(ctx context.Context, cluster, survey uint64) ([]client.Claim, error) {
+	if err := h.heedMap(ctx); err != nil {
+		return nil, err
+	}
+	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) {
+		if cluster != l.Session.Cluster {
+			return ledger.Edit{}, h.fatal(client.ErrWrongCluster)
+		}
+		return l.Join(survey)
+	})
+	return h.view.Load().List(), err
+}
+
+func (h holder) Resume(ctx context.Context) error {
+	return h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Resume(), nil })
+}
+
+func (h holder) Adopt(ctx context.Context, plan client.Plan) error {
+	err := h.change(ctx, func(l *ledger.Ledger) (ledger.Edit, error) { return l.Adopt(&plan), nil })
+	if err != nil {
+		return err
+	}
+	if len(plan.Outranked) > 0 || plan.LostBefore != 0 && len(plan.Grants) > 0 {
+		h.config.Logger.Warn("a survey has changed what the store owns", "store", h.config.Store.ID, "survey", plan.Generation, "granted", len(plan.Grants))
+	}
+	h.running.Go(h.heartbeat)
+	return nil
+}

@@ -1,0 +1,176 @@
+package storenode
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+
+	"quarry.example/quarry/internal/feed/keymap"
+	"quarry.example/quarry/internal/ledger"
+	"quarry.example/quarry/internal/transport/refusal"
+	"quarry.example/quarry/region"
+	"quarry.example/quarry/storefeed"
+)
+
+// view is the folder as others may see it: the replicas have a mark that covers it. It never changes.
+type view struct {
+	ledger.Ledger
+	mark region.Mark
+	// led has the regions that are reported, and served those of them that take reads and writes. Both are in key order.
+	led, served []*led
+	// waiting says that they are from an earlier release, and this process has yet to hear what the map says of them.
+	waiting bool
+	// unsaved is what the disk has, until the process's first save.
+	unsaved *folder
+}
+
+// find returns the served region that holds key, or nil.
+func (v *view) find(key []byte) *led {
+	served := v.served
+	if i := sort.Search(len(served), func(i int) bool { return served[i].Range.EndsAfter(key) }); i < len(served) && served[i].Range.Contains(key) {
+		return served[i]
+	}
+	return nil
+}
+
+// after returns the view of the next ledger, but for its mark.
+func (v *view) after(next *ledger.Ledger, waiting bool) *view {
+	after := &view{Ledger: *next, mark: v.mark, waiting: waiting && next.Planless()}
+	before := make(map[*ledger.Claim]*led, len(v.led))
+	for _, r := range v.led {
+		before[r.Claim] = r
+	}
+	for _, c := range next.Claims {
+		if !next.Active() || c.State != ledger.Owned && c.State != ledger.Doubted {
+			continue
+		}
+		r := before[c]
+		if r == nil {
+			r = &led{Claim: c}
+		}
+		if after.led = append(after.led, r); c.State == ledger.Owned && !after.waiting {
+			after.served = append(after.served, r)
+		}
+	}
+	return after
+}
+
+// leaving returns the claims that are to be sent.
+func (v *view) leaving() (claims []*ledger.Claim) {
+	for _, c := range v.Claims {
+		if c.State == ledger.Leaving && v.unsaved == nil {
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
+
+// change applies one of the ledger's rules. Once that has passed, only the node's end can fail it.
+func (n *Node) change(ctx context.Context, rule func(*ledger.Ledger) (ledger.Edit, error)) error {
+	return n.changeBy(ctx, n.config.Engine.Save, rule)
+}
+
+func (n *Node) changeBy(ctx context.Context, save func(Batch) (uint64, error), rule func(*ledger.Ledger) (ledger.Edit, error)) error {
+	if err := n.changing.take(ctx); err != nil {
+		return err
+	}
+	defer n.changing.free()
+	edit, err := rule(&n.view.Load().Ledger)
+	if err != nil {
+		return err
+	}
+	return n.commit(edit, save)
+}
+
+// commit stops serving what an edit gives up, saves it, gives the replicas its mark, and only then shows it. The caller holds changing.
+func (n *Node) commit(edit ledger.Edit, save func(Batch) (uint64, error)) error {
+	old := n.view.Load()
+	batch := batchOf(&old.Ledger, &edit)
+	if f := old.unsaved; f != nil && edit.Next.Cluster == edit.Next.Session.Cluster {
+		batch = f.firstBatch(edit)
+	}
+	if err := context.Cause(n.life); err != nil || len(batch.Records) == 0 {
+		return err
+	}
+	next := old.after(&edit.Next, old.waiting)
+	n.withdraw(old, next)
+	saves, err := save(batch)
+	if n.fatal(err) != nil {
+		return err
+	}
+	next.mark = region.Mark{Registration: next.Registration, Saves: saves}
+	if err := n.lodge(next.mark); err != nil {
+		return err
+	}
+	return n.show(old, next)
+}
+
+// firstBatch is batchOf for a process's first save.
+func (f *folder) firstBatch(edit ledger.Edit) Batch {
+	onDisk := f.Ledger
+	if f.imported {
+		onDisk, edit.Receipts = ledger.Ledger{}, slices.Concat(f.receipts, edit.Receipts)
+	}
+	batch := batchOf(&onDisk, &edit)
+	batch.Records[folderRecord], batch.Records[boundRecord] = encode(edit.Next.Folder), encode(f.bound)
+	return batch
+}
+
+// lodge returns once the replicas have a mark. It fails only if the node stops.
+func (n *Node) lodge(mark region.Mark) error {
+	err := retry(n.life, refusal.Retryable, func() error { return n.config.Client.SaveMark(n.life, mark) })
+	if n.fatal(err) != nil {
+		return context.Cause(n.life)
+	}
+	return nil
+}
+
+// withdraw stops serving the keys that next lacks. When it returns, no write to them is open.
+func (n *Node) withdraw(old, next *view) {
+	lost := keysOnlyIn(old, next)
+	if len(lost) == 0 {
+		return
+	}
+	meanwhile := *old
+	meanwhile.served = slices.DeleteFunc(slices.Clone(old.served), func(r *led) bool { return next.find(r.Range.Start) == nil })
+	n.view.Store(&meanwhile)
+	n.awaitWrites()
+	for _, keys := range lost {
+		n.feed.Release(keys)
+	}
+}
+
+// show serves what next has, and sends off what has begun to leave.
+func (n *Node) show(old, next *view) (err error) {
+	// Feed servers must find the new keys' horizons, and writes must find the keys in the feed.
+	meanwhile := *n.view.Load()
+	meanwhile.Ledger = next.Ledger
+	n.view.Store(&meanwhile)
+	for _, keys := range keysOnlyIn(next, old) {
+		err = errors.Join(err, n.feed.Adopt(storefeed.Handover{Range: keys}))
+	}
+	n.view.Store(next)
+	for _, c := range without(next.leaving(), old.leaving()) {
+		n.running.Go(func() { n.deliver(c) })
+	}
+	return n.fatal(err)
+}
+
+// keysOnlyIn returns those that a serves and b does not.
+func keysOnlyIn(a, b *view) (only []region.Range) {
+	inA, inB := difference(a.served, b.served)
+	keys := keymap.New(false, nil)
+	for _, r := range inA {
+		keys.Set(r.Range, true)
+	}
+	for _, r := range inB {
+		keys.Set(r.Range, false)
+	}
+	for piece, set := range keys.Pieces(region.Range{}) {
+		if set {
+			only = append(only, piece.Clone())
+		}
+	}
+	return only
+}
